@@ -46,15 +46,11 @@ which running servers and clients read again when you copy it to them. "tollgate
 	return cmd
 }
 
-// inFolder makes a command that acts on the cluster's folder.
+// inFolder makes a command that changes the cluster's folder.
 func inFolder(cmd *cobra.Command, do func(*provision.Folder, []string) error) *cobra.Command {
 	dir := folderFlag(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		folder, err := provision.Open(*dir)
-		if err != nil {
-			return err
-		}
-		return do(folder, args)
+		return provision.Change(cmd.Context(), *dir, func(folder *provision.Folder) error { return do(folder, args) })
 	}
 	return cmd
 }
@@ -132,14 +128,14 @@ func rotateCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	path := cmd.Flags().String("certificate", "", "a `file` with your company's answer to \"tollgate authority request\"")
-	return inFolder(cmd, func(folder *provision.Folder, _ []string) (err error) {
-		var certificate []byte
+	var certificate []byte
+	cmd.PreRunE = func(*cobra.Command, []string) (err error) { // before its turn, which "authority request" may need first
 		if cmd.Flags().Changed("certificate") {
 			certificate, err = os.ReadFile(*path)
-			if err != nil {
-				return err
-			}
 		}
+		return err
+	}
+	return inFolder(cmd, func(folder *provision.Folder, _ []string) error {
 		if err := folder.Rotate(certificate); err != nil {
 			return err
 		}

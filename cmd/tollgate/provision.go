@@ -23,17 +23,15 @@ func folderFlag(cmd *cobra.Command) *string {
 	return cmd.Flags().String("dir", defaultFolder, "the cluster's folder")
 }
 
-// authorityFlags returns a function that opens the folder, for a command that issues certificates.
-func authorityFlags(cmd *cobra.Command) func() (*provision.Folder, error) {
+// authorityFlags returns a function that changes the folder in its turn, for a command that issues certificates.
+func authorityFlags(cmd *cobra.Command) func(change func(*provision.Folder) error) error {
 	dir := folderFlag(cmd)
 	days := cmd.Flags().Uint16("days", uint16(identity.DefaultValidity/(24*time.Hour)), "how long new certificates last")
-	return func() (*provision.Folder, error) {
-		folder, err := provision.Open(*dir)
-		if err != nil {
-			return nil, err
-		}
-		folder.Authority.Validity = time.Duration(*days) * 24 * time.Hour
-		return folder, nil
+	return func(change func(*provision.Folder) error) error {
+		return provision.Change(cmd.Context(), *dir, func(folder *provision.Folder) error {
+			folder.Authority.Validity = time.Duration(*days) * 24 * time.Hour
+			return change(folder)
+		})
 	}
 }
 
@@ -128,7 +126,7 @@ stays good until it expires. Servers need not be told.`,
   tollgate enrol 0.3 --role read    one who only reads`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	open := authorityFlags(cmd)
+	change := authorityFlags(cmd)
 	gateway := cmd.Flags().Bool("gateway", false, "give them a gateway's higher limits")
 	role := cmd.Flags().String("role", "all", "what operators may do: read, servers, accounts or all")
 	request := cmd.Flags().String("request", "", "a `file` with the terminal's signing request")
@@ -154,41 +152,34 @@ stays good until it expires. Servers need not be told.`,
 				ids[i] = identity.Terminal(terminal)
 			}
 		}
-		folder, err := open()
-		if err != nil {
-			return err
-		}
+		enrol := func(folder *provision.Folder) error { return folder.Enrol(ids...) }
 		if cmd.Flags().Changed("request") {
-			err = enrolRequest(folder, ids, *request)
-		} else {
-			err = folder.Enrol(ids...)
+			if len(ids) != 1 {
+				return errors.New("a request is for one key: name one terminal")
+			}
+			text, err := os.ReadFile(*request)
+			if err != nil {
+				return err
+			}
+			enrol = func(folder *provision.Folder) error { return folder.EnrolRequest(ids[0], text) }
 		}
-		if err != nil {
-			return err
-		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Enrolled %s in %s", ids[0], folder.TerminalDir(terminals[0]))
-		if len(ids) > 1 {
-			fmt.Fprintf(cmd.OutOrStdout(), ", and %d more beside it", len(ids)-1)
-		}
-		fmt.Fprintln(cmd.OutOrStdout())
-		return nil
+		return change(func(folder *provision.Folder) error {
+			if err := enrol(folder); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Enrolled %s in %s", ids[0], folder.TerminalDir(terminals[0]))
+			if len(ids) > 1 {
+				fmt.Fprintf(cmd.OutOrStdout(), ", and %d more beside it", len(ids)-1)
+			}
+			fmt.Fprintln(cmd.OutOrStdout())
+			return nil
+		})
 	}
 	return cmd
 }
 
 var operatorRoles = map[string]identity.Role{
 	"all": identity.RoleOperator, "read": identity.RoleReader, "servers": identity.RoleServers, "accounts": identity.RoleAccounts,
-}
-
-func enrolRequest(folder *provision.Folder, ids []identity.Identity, path string) error {
-	if len(ids) != 1 {
-		return errors.New("a request is for one key: name one terminal")
-	}
-	request, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	return folder.EnrolRequest(ids[0], request)
 }
 
 func renewCommand() *cobra.Command {
@@ -204,7 +195,7 @@ With --terminals, give every terminal and operator in the folder a new certifica
 same key and role. To renew only one, or to give it a new key, enrol it again.`,
 		Example: "  tollgate renew\n  tollgate renew 4 5 --days 90\n  tollgate renew --terminals",
 	}
-	open := authorityFlags(cmd)
+	change := authorityFlags(cmd)
 	terminals := cmd.Flags().Bool("terminals", false, "renew everyone who is enrolled, and no server")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if *terminals && len(args) > 0 {
@@ -217,23 +208,21 @@ same key and role. To renew only one, or to give it a new key, enrol it again.`,
 				return err
 			}
 		}
-		folder, err := open()
-		if err != nil {
-			return err
-		}
-		if *terminals {
-			count, err := folder.RenewTerminals()
-			if err == nil {
-				fmt.Fprintf(cmd.OutOrStdout(), "Renewed %d. Send each its ca.pem and cert.pem; running clients take them up.\n", count)
-				err = folder.CheckListed()
+		return change(func(folder *provision.Folder) error {
+			if *terminals {
+				count, err := folder.RenewTerminals()
+				if err == nil {
+					fmt.Fprintf(cmd.OutOrStdout(), "Renewed %d. Send each its ca.pem and cert.pem; running clients take them up.\n", count)
+					err = folder.CheckListed()
+				}
+				return err
 			}
-			return err
-		}
-		if err := folder.Renew(ids...); err != nil {
-			return err
-		}
-		fmt.Fprintln(cmd.OutOrStdout(), "Renewed. Copy key.pem and cert.pem from each bundle to its host; nothing needs a restart.")
-		return nil
+			if err := folder.Renew(ids...); err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), "Renewed. Copy key.pem and cert.pem from each bundle to its host; nothing needs a restart.")
+			return nil
+		})
 	}
 	return cmd
 }
@@ -249,27 +238,25 @@ the server catches up from the rest of its shard.`,
 		Example: "  tollgate move 7 db9=west",
 		Args:    cobra.ExactArgs(2),
 	}
-	open := authorityFlags(cmd)
+	change := authorityFlags(cmd)
 	port := cmd.Flags().Int("port", clusterfile.DefaultPort, "the first of its three ports")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		id, err := parseServerID(args[0])
 		if err != nil {
 			return err
 		}
-		folder, err := open()
-		if err != nil {
-			return err
-		}
-		if err := folder.Move(id, parseHost(args[1]), *port); err != nil {
-			return err
-		}
-		fmt.Fprintf(cmd.OutOrStdout(), `Server %d is now at %s. Next:
+		return change(func(folder *provision.Folder) error {
+			if err := folder.Move(id, parseHost(args[1]), *port); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), `Server %d is now at %s. Next:
   1. Stop it on the old host, if it still runs.
   2. Copy %s to every other server's bundle. They need no restart.
   3. Copy %s to the new host and run "tollgate server" there. Do not format.
 `, id, folder.Config.Server(id).Door, clusterfile.FileName, folder.Bundle(id))
-		warnOfWeakSpot(cmd, folder.Config)
-		return nil
+			warnOfWeakSpot(cmd, folder.Config)
+			return nil
+		})
 	}
 	return cmd
 }

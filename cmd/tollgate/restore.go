@@ -108,28 +108,26 @@ Use the folder itself, and never an older copy of it.`,
 		if len(operators) != 1 {
 			return errors.New("--as names several operators: name one")
 		}
-		folder, err := provision.Open(*dir)
-		if err != nil {
-			return err
-		}
-		if len(*revoked) > 0 {
-			if err := folder.AddRevoked(*revoked...); err != nil {
+		return provision.Change(cmd.Context(), *dir, func(folder *provision.Folder) error {
+			if len(*revoked) > 0 {
+				if err := folder.AddRevoked(*revoked...); err != nil {
+					return err
+				}
+			}
+			admits := folder.Admits()
+			ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
+			defer cancel()
+			generation, err := folder.Activate(ctx, operators[0])
+			if err != nil {
 				return err
 			}
-		}
-		admits := folder.Admits()
-		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
-		defer cancel()
-		generation, err := folder.Activate(ctx, operators[0])
-		if err != nil {
-			return err
-		}
-		fmt.Fprintf(cmd.OutOrStdout(), "The cluster is at generation %d, whose fencing tokens are above %d.\n"+
-			"Write that down, and back the folder up again.\n", generation, generation.Floor())
-		if !admits {
-			fmt.Fprintln(cmd.OutOrStdout(), "Terminals from before the restore are kept out, unless you have run this with --revoked since.")
-		}
-		return nil
+			fmt.Fprintf(cmd.OutOrStdout(), "The cluster is at generation %d, whose fencing tokens are above %d.\n"+
+				"Write that down, and back the folder up again.\n", generation, generation.Floor())
+			if !admits {
+				fmt.Fprintln(cmd.OutOrStdout(), "Terminals from before the restore are kept out, unless you have run this with --revoked since.")
+			}
+			return nil
+		})
 	}
 	return cmd
 }

@@ -95,7 +95,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		err = c.createLasting()
 	default:
 		first, err = c.resumeFirstRun()
-		err = errors.Join(err, c.reopen())
+		err = errors.Join(err, c.reopen(ctx))
 	}
 	if err != nil {
 		return err
@@ -181,13 +181,15 @@ func (c *Cluster) avoidRevoked(ctx context.Context, was identity.Identity) (iden
 }
 
 func (c *Cluster) activateAs(ctx context.Context, operator identity.Identity) error {
-	if operator != identity.Operator(1) {
-		if err := c.Enrol(operator); err != nil {
-			return err
+	return provision.Change(ctx, c.Dir, func(folder *provision.Folder) error {
+		if operator != identity.Operator(1) {
+			if err := folder.Enrol(operator); err != nil {
+				return err
+			}
 		}
-	}
-	_, err := c.Activate(ctx, operator.Terminal)
-	return err
+		_, err := folder.Activate(ctx, operator.Terminal)
+		return err
+	})
 }
 
 func (c *Cluster) create() error {
@@ -247,19 +249,18 @@ func (c *Cluster) create() error {
 	return err
 }
 
-func (c *Cluster) reopen() error {
+func (c *Cluster) reopen(ctx context.Context) error {
 	dir, err := filepath.Abs(c.options.Dir)
 	if err != nil {
 		return err
 	}
-	c.Folder, err = provision.Open(dir)
-	if err != nil {
-		return err
-	}
-	if err := checkPorts(c.Config); err != nil {
-		return err
-	}
-	return c.Publish()
+	return provision.Change(ctx, dir, func(folder *provision.Folder) error {
+		c.Folder = folder
+		if err := checkPorts(c.Config); err != nil {
+			return err
+		}
+		return c.Publish()
+	})
 }
 
 // Servers returns every server's id.

@@ -63,6 +63,9 @@ func Init(dir string, config *clusterfile.Config) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := claim(dir); err != nil {
+		return nil, err
+	}
 	return fill(dir, config, authority)
 }
 
@@ -95,7 +98,7 @@ func checkEmpty(dir string) error {
 		return err
 	}
 	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != FirstRunFile }) {
-		return fmt.Errorf("%s is not empty: name a new folder", dir)
+		return notEmpty(dir)
 	}
 	return nil
 }
@@ -120,7 +123,7 @@ func ClearForFirstRun(dir string) error {
 	return checkEmpty(dir)
 }
 
-// Open reads a folder that Init filled, unless its cluster has been replaced.
+// Open reads a folder that Init filled, unless its cluster has been replaced. A command that writes to it uses Change.
 func Open(dir string) (*Folder, error) {
 	if err := CheckNotReplaced(dir); err != nil {
 		return nil, err

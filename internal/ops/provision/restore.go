@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
@@ -58,6 +58,14 @@ func InitFromBackup(dir string, config *clusterfile.Config, r Restore) (*Folder,
 	if err != nil {
 		return nil, err
 	}
+	// Otherwise the new folder would lack what another command adds to the old one, after it is read and before it is marked.
+	if r.Replaces != "" && r.Generation == 0 {
+		turn, err := takeTurn(context.Background(), r.Replaces)
+		if err != nil {
+			return nil, fmt.Errorf("--replaces: %w", err)
+		}
+		defer turn.Close()
+	}
 	generation, old, err := r.generation(m)
 	if err != nil {
 		return nil, err
@@ -78,8 +86,11 @@ func InitFromBackup(dir string, config *clusterfile.Config, r Restore) (*Folder,
 	if !r.Rehearsal {
 		config.Restore.LongestLease, config.Restore.Replaced = predecessors(m, old, config)
 	}
+	if err := claim(dir); err != nil {
+		return nil, err
+	}
 	if old == nil {
-		if err := errors.Join(atomicfile.MakeFolder(dir), folderOf(dir, config, authority).inherit(nil)); err != nil {
+		if err := folderOf(dir, config, authority).inherit(nil); err != nil {
 			return nil, err
 		}
 		if r.Authority != "" {
@@ -113,9 +124,6 @@ func predecessors(m *backup.Manifest, old *Folder, config *clusterfile.Config) (
 func replace(old *Folder, dir string, config *clusterfile.Config, authority *identity.Authority) (*Folder, error) {
 	oldDir, err := filepath.Abs(old.Dir)
 	if err != nil {
-		return nil, err
-	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
 	if err := createOnce(filepath.Join(dir, pendingFile), oldDir); err != nil {
