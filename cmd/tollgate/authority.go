@@ -73,7 +73,9 @@ func listAuthoritiesCommand() *cobra.Command {
 		authorities := slices.Concat(trust.Retired, trust.Authorities)
 		if *asPEM {
 			for _, authority := range authorities {
-				fmt.Fprintf(cmd.OutOrStdout(), "%s", identity.EncodeCertificates(authority.Raw))
+				if _, err := cmd.OutOrStdout().Write(identity.EncodeCertificates(authority.Raw)); err != nil {
+					return err
+				}
 			}
 			return nil
 		}
