@@ -134,7 +134,9 @@ func (r *run) runUnder(lease *client.Lease, path string) error {
 		lost = fmt.Errorf("%s: %w: %w", lease.Resource, client.ErrLeaseLost, err)
 	}
 	switch {
-	case lost != nil:
+	case errors.Is(err, job.ErrMayHaveOutlasted):
+		return exit{exitLost, fmt.Errorf("%w; %w", lost, err)}
+	case err != nil && lost != nil:
 		return exit{exitLost, fmt.Errorf("%w; the command was stopped", lost)}
 	case err != nil:
 		return err

@@ -38,6 +38,9 @@ const SupervisorCommand = "supervise-job"
 // ErrOutOfTime means that the job was killed because its lease was about to end.
 var ErrOutOfTime = errors.New("it was about to run out")
 
+// ErrMayHaveOutlasted means that the job ended by itself, but is not known to have done so before its lease was lost.
+var ErrMayHaveOutlasted = errors.New("the command ended by itself, but perhaps only after that")
+
 const (
 	// Finding and killing processes takes time, so the job is killed early: by
 	// this much, or by a tenth of the lease if that is less.
@@ -74,6 +77,7 @@ type (
 	// Invariant (exclusion): a report is sent only when no process of the job is left.
 	report struct {
 		Status      syscall.WaitStatus
+		Late        bool // the command was found to have ended only once it was due to be killed
 		OutOfTime   bool
 		CannotStart string
 	}
@@ -81,6 +85,7 @@ type (
 
 // Run runs a command, and returns how it ended once all its descendants are gone
 // too. If ctx ends they are sent SIGTERM, and may go on while the lease lasts.
+// With no error, the command ended within the lease, which may have run out since.
 // The caller must start no other process meanwhile.
 func Run(ctx context.Context, lease Lease, command Command) (syscall.WaitStatus, error) {
 	if err := adoptOrphans(); err != nil {
@@ -115,6 +120,9 @@ func Run(ctx context.Context, lease Lease, command Command) (syscall.WaitStatus,
 		return 0, errors.New(r.CannotStart)
 	case r.OutOfTime:
 		return 0, ErrOutOfTime
+	// The supervisor knows only of the expiry, so its word is no good for a lease that was lost ahead of that.
+	case lease.Context().Err() != nil && (r.Late || time.Now().Before(lease.Expiry())):
+		return 0, ErrMayHaveOutlasted
 	}
 	return r.Status, nil
 }

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"fmt"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+)
+
+func TestALockThatIsPausedPastItsLeaseReportsAFinishedJob(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	localtest.Enrol(t, c, "1.1-2")
+	for name, test := range map[string]struct {
+		supervisorToo bool
+		exit          int
+	}{"alone": {false, 7}, "with-its-supervisor": {true, 5}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, ttl := range []time.Duration{3 * time.Second, 10 * time.Second, 30 * time.Second} {
+				exit, inTime := finishWhilePaused(newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "LOCK="+name), ttl, test.supervisorToo)
+				if inTime {
+					if exit != test.exit {
+						t.Errorf("exit code %d, want %d", exit, test.exit)
+					}
+					return
+				}
+			}
+			t.Skip("this machine is too busy to end a job well within its lease")
+		})
+	}
+}
+
+// finishWhilePaused lets a job exit with 7 while its lock is stopped, and resumes the lock once the lease has run out.
+// The exit code means something only if all went fast enough for the job to have ended well within the lease.
+func finishWhilePaused(sh *shell, ttl time.Duration, supervisorToo bool) (exit int, inTime bool) {
+	t, began := sh.t, time.Now()
+	lock := exec.Command("bash", "-c", `exec tollgate lock --as 1.1 $LOCK --ttl $0 -- sh -c 'echo $$ $PPID; read line; exit 7'`, ttl.String())
+	lock.Env = sh.env
+	lock.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	in, err := lock.StdinPipe()
+	noError(t, err)
+	out, err := lock.StdoutPipe()
+	noError(t, err)
+	noError(t, lock.Start())
+	defer lock.Wait()
+	defer lock.Process.Kill()
+	var job, supervisor int
+	if _, err := fmt.Fscan(out, &job, &supervisor); err != nil {
+		if time.Since(began) < ttl/3 {
+			t.Fatalf("the job did not start: %v", err)
+		}
+		return 0, false
+	}
+
+	paused, last := []int{lock.Process.Pid}, supervisor
+	if supervisorToo {
+		paused = append(paused, supervisor)
+		last = job
+	}
+	for _, pid := range paused {
+		syscall.Kill(pid, syscall.SIGSTOP)
+		awaitStateOrEnd(pid, "TZ")
+	}
+	in.Close()
+	awaitStateOrEnd(last, "Z")
+	inTime = time.Since(began) < ttl/3
+	sh.play("$ tollgate lock --as 1.2 $LOCK --ttl 1m -- true 2>/dev/null")
+	for _, pid := range paused {
+		syscall.Kill(pid, syscall.SIGCONT)
+	}
+	lock.Wait()
+	return lock.ProcessState.ExitCode(), inTime
+}
+
+// awaitStateOrEnd waits until every thread of a process is in one of some states, or it is gone.
+func awaitStateOrEnd(pid int, states string) {
+	for waiting := true; waiting; time.Sleep(5 * time.Millisecond) {
+		waiting = false
+		threads, _ := procfs.AllThreads(pid)
+		for _, thread := range threads {
+			if stat, err := thread.Stat(); err == nil && !strings.Contains(states, stat.State) {
+				waiting = true
+			}
+		}
+	}
+}

@@ -1,0 +1,16 @@
+# `tollgate lock` said that a finished job had been stopped
+
+**Kind:** wrong answer. **State:** fixed. **Found by:** a tester of the clients.
+
+**How it showed.** A job of 1 s ended with 0 under a lease of 3 s, while `tollgate` alone was paused for 4 s. On waking it said "the command was stopped", and exited with 5. A script that repeats the job after 5 ran it twice.
+
+**Cause.** The holder looked at the lease when it came to read the supervisor's report, and did not ask when the job had ended.
+
+**Fix.** The supervisor reports whether it found the command ended before it was due to be killed. If so, and the lease has merely run out since, the command's exit code is passed on.
+If the supervisor was late too, or the lease is found lost ahead of its expiry, the code is still 5, and the message says that the command ended by itself, but perhaps only after that.
+
+**Test.** `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` in `cmd/tollgate`.
+
+**Tried and dropped.** On paper, passing on the code of any command that was not killed. With the supervisor stopped too, it may have run on under the next holder.
+
+**Cost.** A holder that is paused does not hear that an operator ended its lease, so it passes on the code of a job that ended before the expiry. So does one whose job ends before the next renewal.
