@@ -27,8 +27,8 @@ type Settlement struct {
 	Closed time.Time `json:"closed"`
 	// Positions are in order of member and currency. Those that are zero are left out.
 	Positions []Position `json:"positions"`
-	// Restored means that the cluster was restored from a backup in this period. It then takes the
-	// place of any with this number or a higher one that the cluster had settled since the backup.
+	// Restored means that the cluster was restored from a backup in this period, or a shard accepted a loss. It then takes the
+	// place of any with this number or a higher one that the cluster had settled in the time that was lost.
 	// More than one period can be marked: docs/api.md says how to take the difference.
 	Restored bool `json:"restored,omitempty"`
 

@@ -103,6 +103,22 @@ $ eventually 'tollgate acts | grep "revoke.*7[.]2"'
 `)
 }
 
+// No shard is left that could tell the others.
+func TestAcceptingTheLastShardsLossRepeatsTheFoldersRevocations(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 3})
+	noError(t, c.WaitReady(t.Context()))
+	noError(t, errors.Join(c.WipeDisk(2), c.WipeDisk(3), c.WipeDisk(5), c.WipeDisk(6), c.Restart(2, 3, 5, 6)))
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
+$ echo 7.2 >> "$TOLLGATE_CLUSTER/revoked.txt"
+$ eventually 'tollgate status | grep "^server 1: .*LOSE FOR GOOD"'
+$ eventually 'tollgate status | grep "^server 4: .*LOSE FOR GOOD"'
+$ eventually 'tollgate vouch 1 --accept-loss 2>&1 | grep "revocations have NOT been repeated"'
+$ eventually 'tollgate vouch 4 --accept-loss --json | grep "revocations_repeated.*true"'
+$ eventually 'tollgate acts | grep "revoke.*7[.]2"'
+`)
+}
+
 func TestAcceptingALossIsASeparateAct(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})

@@ -281,3 +281,29 @@ func TestAShardTakesNoAnswerToAMessageThatItHasForgotten(t *testing.T) {
 	}
 	s.throughout(3*time.Second, "it takes nothing", func() bool { return s.leaderOf(0).node().Shard.Ends.Applied(1) == applied })
 }
+
+// No link has a part in the loss, since every shard forgets the same close.
+func TestAPeriodThatAnAcceptedLossOpensAgainIsMarked(t *testing.T) {
+	t.Parallel()
+	for shards := 1; shards <= 2; shards++ {
+		s := newStory(t, calm(shards, 3))
+		settle := func(period domain.Period) (marked bool) {
+			s.expect("done", s.once(s.operator, s.servers[0], &call.ClosePeriod{Period: period}))
+			return s.leaderOf(0).node().Shard.Ledger.Settlement(period, 0, 0).Restored
+		}
+		s.losing(0, func() {
+			if shards == 1 {
+				settle(1)
+			} else {
+				s.losing(1, func() { settle(1) })
+			}
+		})
+		for shard := range domain.ShardID(shards) {
+			s.acceptLossAt(shard)
+		}
+		s.runFor(3 * time.Second)
+		if again, next := settle(1), settle(2); !again || next {
+			t.Errorf("with %d shards, the period that is settled again is marked: %t, and the next: %t", shards, again, next)
+		}
+	}
+}

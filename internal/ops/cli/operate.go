@@ -127,10 +127,11 @@ the lost disks had are then gone for good, and the shard may disagree with the o
 			if err := server.AcceptLoss(r.ctx); err != nil {
 				return err
 			}
-			if err := r.repeatRevocations(); err != nil {
+			repeated, err := r.repeatRevocations(server)
+			if err != nil {
 				return fmt.Errorf("the loss is accepted, but the folder's revocations were not all repeated, so run this again: %w", err)
 			}
-			return r.say(object{"loss_accepted": true}, "server %s's shard goes on with what is left: run tollgate audit", r.args[0])
+			return r.say(object{"loss_accepted": true, "revocations_repeated": repeated}, "server %s's shard goes on with what is left: run tollgate audit", r.args[0])
 		}
 		if err := server.Vouch(r.ctx); err != nil {
 			return err
@@ -143,27 +144,60 @@ the lost disks had are then gone for good, and the shard may disagree with the o
 	return cmd
 }
 
-// repeatRevocations gives a cluster of one shard those in its folder, since no other shard can.
-func (r *run) repeatRevocations() error {
-	if r.chosen.shards() != 1 {
-		return nil
+// repeatRevocations gives the cluster those in its folder, since every shard may have lost them: each has a replica in each site.
+// It reports false if there is no folder, or another shard has no leader, as one has whose loss is yet to be accepted.
+func (r *run) repeatRevocations(accepted *client.Server) (bool, error) {
+	if r.chosen.Cluster == "" {
+		r.note("revocations have NOT been repeated: if every shard has lost data, run this again with --cluster")
+		return false, nil
 	}
 	list, err := backup.ReadRevoked(filepath.Join(r.chosen.Cluster, backup.RevokedFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
 	}
+	if len(list.Terminals) == 0 {
+		return true, nil
+	}
+	leaderless, err := r.otherLeaderless(accepted)
 	if err != nil {
-		return err
+		return false, err
+	}
+	if len(leaderless) > 0 {
+		r.note("the folder's revocations have NOT been repeated, since shards %v have no leader: keep terminals out, "+
+			"and accept those shards' losses too, or run this again once they serve", leaderless)
+		return false, nil
 	}
 	if err := r.connect(r.ctx); err != nil {
-		return err
+		return false, err
 	}
 	for _, terminal := range list.Terminals {
-		if err := r.Revoke(r.ctx, client.Terminal{Member: uint32(terminal.Member()), Number: terminal.Number()}); err != nil {
-			return err
+		ctx, cancel := r.step()
+		err := r.Revoke(ctx, client.Terminal{Member: uint32(terminal.Member()), Number: terminal.Number()})
+		cancel()
+		if err != nil {
+			return false, err
 		}
 	}
-	return nil
+	return true, nil
+}
+
+// otherLeaderless returns the shards that have no leader, but for a server's own. It gives them time for an election.
+func (r *run) otherLeaderless(server *client.Server) ([]int, error) {
+	const electionTime = 3 * time.Second
+	own, err := server.Describe(r.ctx)
+	if err != nil {
+		return nil, err
+	}
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		status, err := r.clusterStatus()
+		if err != nil {
+			return nil, err
+		}
+		others := slices.DeleteFunc(status.Leaderless, func(shard int) bool { return shard == int(own.Shard) })
+		if len(others) == 0 || time.Since(began) > electionTime {
+			return others, nil
+		}
+	}
 }
 
 func revokeCommand() *cobra.Command {

@@ -92,7 +92,7 @@ func withCSV(cmd *cobra.Command, get func(*run) (client.Settlement, error)) *cob
 			return err
 		}
 		if s.Restored {
-			r.note("period %d follows a restore, and may have payments that were settled before it: add up all periods through this one, "+
+			r.note("period %d follows a restore or an accepted loss, and may have payments that were settled before it: add up all periods through this one, "+
 				"and pay only the difference from all that you have ever paid", s.Period)
 		}
 		if *asCSV {

@@ -68,7 +68,7 @@ func (l *Ledger) OpenPeriod() domain.Period {
 // LastSettled returns the last period whose figures are final here, or zero.
 func (l *Ledger) LastSettled() domain.Period { return l.periods.settled }
 
-// NoteRestore marks the open period. One that was closed here before the backup has lost none of this shard's payments.
+// NoteRestore marks the open period, after a restore or an accepted loss. One that is still closed here has lost none of this shard's payments.
 func (l *Ledger) NoteRestore() { l.periods.restoredIn = l.OpenPeriod() }
 
 // ClosePeriod closes the open period, and opens the next. It passes over every account.

@@ -1516,8 +1516,8 @@ type Settlement struct {
 	NextMember uint32 `protobuf:"varint,4,opt,name=next_member,json=nextMember,proto3" json:"next_member,omitempty"`
 	// With this cursor, Feed gives just the postings of this period, and then has no more.
 	FeedCursor string `protobuf:"bytes,5,opt,name=feed_cursor,json=feedCursor,proto3" json:"feed_cursor,omitempty"`
-	// The cluster was restored from a backup in this period. So it takes the place of
-	// any with this number or a higher one that had been settled since the backup.
+	// The cluster was restored from a backup in this period, or a shard accepted a loss. So it takes the place of
+	// any with this number or a higher one that had been settled in the time that was lost.
 	Restored bool `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"`
 	// The period of the payments that commit now, and the last whose figures can be read.
 	OpenPeriod    uint32 `protobuf:"varint,7,opt,name=open_period,json=openPeriod,proto3" json:"open_period,omitempty"`

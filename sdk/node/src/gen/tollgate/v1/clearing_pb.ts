@@ -805,8 +805,8 @@ export type Settlement = Message<"tollgate.v1.Settlement"> & {
   feedCursor: string;
 
   /**
-   * The cluster was restored from a backup in this period. So it takes the place of
-   * any with this number or a higher one that had been settled since the backup.
+   * The cluster was restored from a backup in this period, or a shard accepted a loss. So it takes the place of
+   * any with this number or a higher one that had been settled in the time that was lost.
    *
    * @generated from field: bool restored = 6;
    */
