@@ -79,13 +79,30 @@ func (s *Shard) beginClosing(m *commit.Closing) *domain.Problem {
 			return domain.Refuse(domain.Unavailable, "shard %d is not answering, and a closing needs every shard: ask again", other).After(domain.OutageRetry(out))
 		}
 	}
+	s.sendClosing(m)
+	s.noteClosing(m)
+	return nil
+}
+
+// repeatClosings follows an accepted loss, which may have forgotten that an account was reopened. No link would show that.
+// Otherwise: another shard counts on the account, and opens a payment; the account is emptied, and closed; the payment commits.
+func (s *Shard) repeatClosings() {
+	others := s.Topology.Shards() - 1
+	if others == 0 {
+		return
+	}
+	for _, a := range s.Ledger.RepeatClosings(others) {
+		s.sendClosing(&commit.Closing{Account: a.ID, Currency: a.Currency})
+		s.closings.counts[s.Self]++
+	}
+}
+
+func (s *Shard) sendClosing(m *commit.Closing) {
 	for other := range domain.ShardID(s.Topology.Shards()) {
 		if other != s.Self {
 			s.Links.Send(other, m)
 		}
 	}
-	s.noteClosing(m)
-	return nil
 }
 
 func (s *Shard) noteClosing(m *commit.Closing) {

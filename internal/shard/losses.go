@@ -73,6 +73,7 @@ func (s *Shard) acceptLoss() {
 	k.Forgotten = false
 	k.Recalls = s.Topology.Shards() > 1
 	s.Ledger.NoteRestore() // the open period may have been settled, and paid, in the time that is lost
+	s.repeatClosings()
 	if name, ok := k.Lives.Current().AfterLoss(); ok && !k.Dormant() {
 		k.Lives = append(k.Lives, domain.Life{Generation: name, After: inherited})
 	}

@@ -16,6 +16,9 @@ const (
 	controlled Marks = 1 << iota // it has a ControlRow
 	frozen
 	closing
+	// repeated says that the last closing came into force, and that only its repeat after an accepted loss is awaited.
+	// Otherwise: a link has stopped, so no answer comes; the account takes credits again, and cannot be read.
+	repeated
 )
 
 // A ControlRow is written when an account's controls are first set, so most accounts have none.
@@ -53,7 +56,15 @@ func (a *account) closed(row ControlRow) bool {
 // tooSoonToRefuse reports whether a credit was found wanting only for a closing that some shard has yet to answer.
 // Otherwise: a payment aborts as account_closed; a later one, on a shard that has not heard, credits the account.
 func (l *Ledger) tooSoonToRefuse(a *account, code domain.Code) bool {
-	return code == domain.AccountClosed && l.controlRow(a).Awaited > 0
+	return code == domain.AccountClosed && l.awaited(a) > 0
+}
+
+// awaited returns how many answers must come before an account's closing is in force.
+func (l *Ledger) awaited(a *account) int {
+	if a.marks&repeated != 0 {
+		return 0
+	}
+	return int(l.controlRow(a).Awaited)
 }
 
 // SetControls replaces the controls of an existing account, whose available amount must not be below the new floor.
@@ -65,7 +76,10 @@ func (l *Ledger) SetControls(id domain.AccountID, controls domain.Controls, awai
 	row.Awaited += uint32(await)
 	l.dirty.Put(rows.Controls.Key(uint64(id)), &row)
 	a.Floor = controls.Floor
-	a.marks = controlled
+	a.marks = a.marks&repeated | controlled
+	if await > 0 {
+		a.marks &^= repeated
+	}
 	if controls.Frozen {
 		a.marks |= frozen
 	}
@@ -75,6 +89,29 @@ func (l *Ledger) SetControls(id domain.AccountID, controls domain.Controls, awai
 	l.noteChanged(l.placeOf(id))
 }
 
+// RepeatClosings has each account that is closing, and not closed, await more Cleared calls before it can be closed. It returns those accounts.
+// It passes over every account.
+func (l *Ledger) RepeatClosings(await int) (accounts []*domain.Account) {
+	for place := range l.count {
+		a := l.at(place)
+		if a.marks&closing == 0 {
+			continue
+		}
+		row := l.controlRow(a)
+		if a.closed(row) {
+			continue
+		}
+		if row.Awaited == 0 {
+			a.marks |= repeated
+			l.noteChanged(place)
+		}
+		row.Awaited += uint32(await)
+		l.dirty.Put(rows.Controls.Key(uint64(a.id)), &row)
+		accounts = append(accounts, l.Account(a.id))
+	}
+	return accounts
+}
+
 // Cleared notes that another shard has answered a closing. The account may have been opened again meanwhile.
 func (l *Ledger) Cleared(id domain.AccountID) {
 	row := l.controlRow(l.find(id))
@@ -82,8 +119,8 @@ func (l *Ledger) Cleared(id domain.AccountID) {
 	l.dirty.Put(rows.Controls.Key(uint64(id)), &row)
 }
 
-// Awaited returns how many shards have yet to answer the closings of an existing account.
-func (l *Ledger) Awaited(id domain.AccountID) int { return int(l.controlRow(l.find(id)).Awaited) }
+// Awaited returns how many shards have yet to answer the closings of an existing account, unless they are only repeats.
+func (l *Ledger) Awaited(id domain.AccountID) int { return l.awaited(l.find(id)) }
 
 // Owner returns an existing account's.
 func (l *Ledger) Owner(id domain.AccountID) domain.MemberID { return l.find(id).Owner }
