@@ -49,6 +49,7 @@ type History struct {
 	farReaders readers
 	archiver   archiver
 	mender     mender
+	inherited  inherited
 	sending    map[domain.ServerID]*atomic.Bool // whether a job is reading pieces for each other replica
 
 	jobs    sync.WaitGroup
@@ -89,6 +90,7 @@ func (h *History) Load() {
 	h.state = &state{rows: h.Store.State}
 	h.state.collected.Store(store.Collected(h.Store.State))
 	h.mender.load(h.state)
+	h.checkInherited()
 }
 
 // Work starts whatever the shard's state calls for. It returns the last segment that this replica has written.

@@ -97,6 +97,7 @@ func (h *History) Gather(encoded []byte) error {
 	if err := codec.Decode(encoded, &m); err != nil {
 		return err
 	}
+	h.inherited.spare(m)
 	h.mender.offered = m
 	h.mender.idle = false
 	return nil

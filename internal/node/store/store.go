@@ -275,6 +275,9 @@ func (s *Store) FreeBytes() int64 {
 	return int64(usage.AvailBytes)
 }
 
+// AsideDir returns the folder that has what was last set aside.
+func (s *Store) AsideDir() string { return s.path(damagedDir) }
+
 func (s *Store) path(name string) string { return s.FS.PathJoin(s.Dir, name) }
 
 func (s *Store) exists(name string) bool {
