@@ -238,3 +238,28 @@ func TestAShardRemembersThatItIsOldUntilTheLossIsAccepted(t *testing.T) {
 	s.runFor(5 * time.Second)
 	s.expect("done", s.once(s.alice, s.servers[0], stale))
 }
+
+// Neither could be confirmed, and until then the account, or any period, could not be read.
+func TestNoClosingAndNoCloseOfAPeriodBeginsWhileALinkIsStopped(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(2, 3))
+	s.expect("done", s.once(s.operator, s.servers[0], &call.ClosePeriod{Period: 1}))
+	s.runFor(time.Second)
+	s.putBack(0)
+	s.acceptLossAt(0)
+	s.runFor(5 * time.Second)
+	for shard := range domain.ShardID(2) {
+		on, account := call.OnShard{To: shard}, call.OnAccount{Account: s.account(int(shard), 1)}
+		for _, request := range []call.Request{&call.SetControls{OnAccount: account, Controls: domain.Controls{Closing: true}}, &call.ClosePeriod{OnShard: on, Period: 2}} {
+			answer := s.once(s.operator, s.servers[0], request)
+			if problem, ok := answer.(*domain.Problem); !ok || problem.Reason != domain.Unavailable || problem.Unknown {
+				t.Errorf("shard %d answers a %T with %s", shard, request, describe(answer))
+			}
+		}
+		if l := s.leaderOf(shard).node().Shard.Ledger; l.OpenPeriod() != 2 || l.Account(account.Account).Closing {
+			t.Fatalf("shard %d has begun one", shard)
+		}
+		s.expect("done", s.once(s.operator, s.servers[0], &call.ClosePeriod{OnShard: on, Period: 1}))
+		s.expect("done", s.once(s.operator, s.servers[0], &call.SetControls{OnAccount: account, Controls: domain.Controls{Frozen: true}}))
+	}
+}

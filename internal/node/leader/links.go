@@ -318,15 +318,32 @@ func (l *Leader) stopped(to domain.ShardID) bool {
 	return k.broken != "" || k.stoppedThereUntil != 0 && l.now() < k.stoppedThereUntil
 }
 
-// checkLinks refuses a new payment that needs a stopped link, since it would take the payer's money and never end.
+// checkLinks refuses what would begin, and never end, because it needs a stopped link. A repeat is answered as ever.
+// A payment would take the payer's money. After a closing nobody could read the account, and after a period's close no settlement.
 func (l *Leader) checkLinks(request call.Request) *domain.Problem {
-	pay, ok := request.(*call.Pay)
-	if !ok {
-		return nil
+	switch r := request.(type) {
+	case *call.Pay:
+		for other := range l.shardsOf(&r.Terms) {
+			if l.stopped(other) && !l.shard.InHistory(r) && l.shard.Coordinator.Find(r.ID) == nil {
+				return domain.Refuse(domain.Unavailable, "the link between shards %d and %d is stopped: tell an operator, and ask again with the same id", l.shard.Self, other).After(stoppedThereFor)
+			}
+		}
+	case *call.SetControls:
+		if old := l.shard.Ledger.Account(r.Account); old != nil && old.ControlsVersion == r.Replaces && r.Closing && !old.Closing {
+			return l.checkAllLinks("a closing")
+		}
+	case *call.ClosePeriod:
+		if r.Period == l.shard.Ledger.OpenPeriod() {
+			return l.checkAllLinks("a period's close")
+		}
 	}
-	for other := range l.shardsOf(&pay.Terms) {
-		if l.stopped(other) && !l.shard.InHistory(pay) && l.shard.Coordinator.Find(pay.ID) == nil { // a repeat is answered as ever
-			return domain.Refuse(domain.Unavailable, "the link between shards %d and %d is stopped: tell an operator, and ask again with the same id", l.shard.Self, other).After(stoppedThereFor)
+	return nil
+}
+
+func (l *Leader) checkAllLinks(what string) *domain.Problem {
+	for other := range domain.ShardID(len(l.links)) {
+		if l.stopped(other) {
+			return domain.Refuse(domain.Unavailable, "the link between shards %d and %d is stopped, and %s needs every shard: see tollgate status", l.shard.Self, other, what).After(stoppedThereFor)
 		}
 	}
 	return nil
