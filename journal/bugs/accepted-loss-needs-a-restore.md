@@ -8,11 +8,11 @@
 2. The loss forgot the close of a period. The link stopped, closing the period again did not help, and the shard never settled it. So `GetSettlement` has no figures for it.
 3. The loss forgot a restore's activation. The shard served nothing, and `tollgate activate` asked for another restore.
 
-**Cause.** The first two are one: a link whose ends remember different messages stays stopped, and decisions and a period's markers go only by links. In the third, the shard cannot be told from one that was [restored again without the others](restore-misses-a-shard.md), which must not be activated.
+**Cause.** The first two are one: a link whose ends remember different messages stays stopped, and decisions and a period's markers go only by links. So do the answers to a closing, which [a loss repeats](closed-account-credited-after-a-loss.md), so such an account never becomes closed. In the third, the shard cannot be told from one that was [restored again without the others](restore-misses-a-shard.md), which must not be activated.
 
 **Fix.** None. Restore the cluster.
 
-**Test.** `TestAPaymentDecidedBeforeItsLinkStopsEnds` and `TestAPeriodIsSettledThoughAnAcceptedLossForgotItsClose` in the simulator, and `TestAShardWhoseAcceptedLossForgotItsActivationCanBeActivated` in `internal/server`, are expected to fail.
+**Test.** `TestAPaymentDecidedBeforeItsLinkStopsEnds`, `TestAnEmptyAccountClosesThoughAnAcceptedLossStoppedALink` and `TestAPeriodIsSettledThoughAnAcceptedLossForgotItsClose` in the simulator, and `TestAShardWhoseAcceptedLossForgotItsActivationCanBeActivated` in `internal/server`, are expected to fail.
 
 **Tried and dropped.** All on paper. Aborting the payment: its decision is final, and a third shard may have posted it. Having a new leader wait for each link before it decides: the other shard can still lose its disks just after. Starting the link again from where it is: the lost messages have left the outbox, so payments would stay split with no alarm, and a period's figures would be wrong. Activating the one shard: it lacks all that the others have done with it since the restore.
 

@@ -141,7 +141,7 @@ var breaks = map[string]string{
 	"standby-late-after-slowness":               "P117",
 	"stranger-delays-closing":                   "P80",
 	"stranger-learns-an-id-exists":              "P100",
-	"accepted-loss-needs-a-restore":             "P2 P7 P70",
+	"accepted-loss-needs-a-restore":             "P2 P7 P70 P80",
 	"kill-waits-for-threads":                    "P99",
 	"terminal-with-a-wrong-date-cannot-connect": "P118",
 	"vouch-for-a-damaged-last-record":           "P4 P58",

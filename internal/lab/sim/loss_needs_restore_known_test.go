@@ -40,3 +40,16 @@ func TestAPeriodIsSettledThoughAnAcceptedLossForgotItsClose(t *testing.T) {
 		t.Errorf("the period is not settled; the link is stopped: %v", s.says(s.leaderOf(0), stopped))
 	}
 }
+
+func TestAnEmptyAccountClosesThoughAnAcceptedLossStoppedALink(t *testing.T) {
+	t.Parallel()
+	s := newClosingStory(t)
+	s.putBack(0)
+	s.acceptLossAt(0)
+	s.runFor(5 * time.Second)
+	s.empty()
+	s.runFor(time.Minute)
+	if !s.state().Closed {
+		t.Errorf("it is not closed: %+v", s.state())
+	}
+}
