@@ -143,7 +143,7 @@ var breaks = map[string]string{
 	"standby-late-after-slowness":               "P117",
 	"stranger-delays-closing":                   "P80",
 	"stranger-learns-an-id-exists":              "P100",
-	"accepted-loss-needs-a-restore":             "P2 P7 P70",
+	"accepted-loss-needs-a-restore":             "P2 P7 P70 P80",
 	"kill-waits-for-threads":                    "P99",
 	"terminal-with-a-wrong-date-cannot-connect": "P118",
 	"turn-runs-out-during-a-pause":              "P14 P96",
