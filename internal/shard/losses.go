@@ -70,6 +70,7 @@ func (s *Shard) acceptLoss() {
 	if k.Forgotten { // it has served since it lost them, and cannot tell from when
 		inherited = 0
 	}
+	s.endLostLeases()
 	k.Forgotten = false
 	k.Recalls = s.Topology.Shards() > 1
 	if name, ok := k.Lives.Current().AfterLoss(); ok && !k.Dormant() {

@@ -133,7 +133,13 @@ func (s *Shard) activate(r *call.Activate) *domain.Problem {
 	return nil
 }
 
-// checkLeasesFrom refuses to grant while a holder from before a restore may still be certain of its lease.
+// endLostLeases does for an accepted loss what a restore and its activation do for leases.
+func (s *Shard) endLostLeases() {
+	s.Leases.AcceptLoss()
+	s.Catalogue.LeasesFrom = max(s.Catalogue.LeasesFrom, s.Now.Lease.Add(s.Limits.MaxLease))
+}
+
+// checkLeasesFrom refuses to grant while a holder from before a restore or an accepted loss may still be certain of its lease.
 func (s *Shard) checkLeasesFrom(r *call.Acquire) *domain.Problem {
 	if s.Now.Lease >= s.Catalogue.LeasesFrom || len(s.Catalogue.Lives) == 0 {
 		return nil
@@ -142,7 +148,7 @@ func (s *Shard) checkLeasesFrom(r *call.Acquire) *domain.Problem {
 	if r.WaitLimit <= 0 {
 		code = domain.Busy
 	}
-	return domain.Refuse(code, "the cluster was restored, and a lease from before that may last for another %v: ask again then", left.Round(time.Millisecond)).After(min(left, time.Second))
+	return domain.Refuse(code, "the cluster was restored or has accepted a loss, and a lease from before that may last for another %v: ask again then", left.Round(time.Millisecond)).After(min(left, time.Second))
 }
 
 // checkCursor refuses a cursor that would skip postings, or stand among others than its holder has read.

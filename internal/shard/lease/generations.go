@@ -1,6 +1,9 @@
 package lease
 
 import (
+	"slices"
+	"time"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -19,6 +22,21 @@ func Restore(backup rows.Disk, w rows.Writer) {
 	}
 	t.Checkpoint(w)
 	dirty.Checkpoint(w)
+}
+
+// tokenLeap is more tokens than lost disks can have granted: eleven days' worth at 10,000 a second.
+const tokenLeap = 10_000_000_000
+
+// AcceptLoss ends every lease and wait, since the lost disks may have ended them and granted others, and skips the tokens of those.
+// It can take no generation. The clock covers a disk that has missed an earlier leap too.
+func (t *Table) AcceptLoss() {
+	for _, c := range slices.SortedFunc(t.timers.All(), byArrival) {
+		t.timers.Set(c, min(c.Due, t.now.Lease))
+		t.dirty.Touch(c)
+	}
+	g := t.Generation()
+	byClock := g.Floor() + domain.Token(max(0, time.Duration(t.now.Wall).Milliseconds()))
+	t.lastToken = min(max(t.lastToken, byClock)+tokenLeap, g.LastToken())
 }
 
 // Activate moves on to a later generation's tokens. Leases that are held stay current.

@@ -38,7 +38,7 @@ type pool struct {
 // A claim is a waiter, which becomes a lease, which may have to drain.
 type claim struct {
 	// Due is when a waiter gives up or a lease expires.
-	// Invariant (exclusion): a lease's Due never moves earlier, since its holder counts on it.
+	// Invariant (exclusion): a lease's Due never moves earlier, since its holder counts on it. Only a restore or an accepted loss moves it, and no grant follows until it has passed.
 	timers.Timer
 	claimKey
 	serial  domain.Serial // the highest of its attempts
