@@ -78,12 +78,13 @@ func findCommand() *cobra.Command {
 		accounts []string
 		dates    dateFlags
 	)
-	cmd := connected(&cobra.Command{
+	cmd := answering(&cobra.Command{
 		Use:   "find REFERENCE",
 		Short: "Find the postings of the committed payments that have a reference",
 		Long: `Find the postings of the committed payments that have a reference. This looks through the
 statements of all the accounts that your member owns, so name the account and the dates if there are many.
-An account of which it is only a delegate must be named. The exit code is 1 if there are none.`,
+An account of which it is only a delegate must be named. The exit code is 1 if there are none,
+and 4 if an outage kept it from looking.`,
 		Example: `  tollgate payment find order-1042
   tollgate payment find order-1042 --account 8 --from 2027-01-01`,
 		Args: cobra.ExactArgs(1),

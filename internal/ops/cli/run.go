@@ -2,12 +2,15 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/clientcore"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // A run is one use of a command that calls a cluster.
@@ -63,6 +66,23 @@ func connected(cmd *cobra.Command, do func(*run) error) *cobra.Command {
 			return err
 		}
 		return do(r)
+	})
+}
+
+// answering is like connected, for a command whose exit code of 1 is an answer, such as "it had committed".
+// An outage leaves that answer unknown, even if every attempt was refused.
+func answering(cmd *cobra.Command, do func(*run) error) *cobra.Command {
+	return configured(cmd, func(r *run) error {
+		err := r.connect(r.ctx)
+		if err == nil {
+			err = do(r)
+		}
+		if e, ok := errors.AsType[*client.Error](err); ok && clientcore.Passing(pb.Code(e.Code)) {
+			unknown := *e
+			unknown.Unknown = true
+			return &unknown
+		}
+		return err
 	})
 }
 

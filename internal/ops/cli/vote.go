@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -145,7 +146,7 @@ func listenCommand() *cobra.Command {
 	cmd := configured(&cobra.Command{
 		Use:   "listen",
 		Short: "Show a terminal's invitations as they come, and perhaps answer them",
-		Long: `Show a terminal's invitations as they come, until interrupted. At each server only a
+		Long: `Show a terminal's invitations as they come, until interrupted or revoked. At each server only a
 terminal's newest listener is invited, so this may take them from a program that is running as it.
 
 With --vote yes it still votes no on a payment that asks for a debit or a lease that --debit and --fence
@@ -165,7 +166,7 @@ do not name. Those limits are for each payment, and anyone may send any number o
 		r.config.Consent = func(context.Context, client.Invitation) (client.Consent, error) { return consent, nil }
 		r.config.Overruled = func(i client.Invitation, why error) { r.note("voting no on %s: %v\n%s", i.ID, why, consentRemedy) }
 		// A full disk may come right, but a closed pipe cannot. A listener that stayed would take invitations that nobody answers.
-		printing, stop := context.WithCancelCause(context.Background())
+		printing, stop := context.WithCancelCause(r.cmd.Context())
 		defer stop(nil)
 		say := func(value any, line string) error {
 			err := r.say(value, "%s", line)
@@ -189,17 +190,31 @@ do not name. Those limits are for each payment, and anyone may send any number o
 			return err
 		}
 		r.note("listening as %s", r.Self())
-		select {
-		case <-r.cmd.Context().Done():
+		err = r.stayConnected(printing)
+		if r.cmd.Context().Err() != nil {
 			return nil
-		case <-printing.Done():
-			return context.Cause(printing)
 		}
+		return cmp.Or(context.Cause(printing), err)
 	})
 	named.addFlags(cmd)
 	cmd.Flags().StringVar(&vote, "vote", "", "answer every invitation with yes or no")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("vote", cobra.FixedCompletions([]string{"yes", "no"}, cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
+}
+
+// stayConnected returns once the context ends, or the client stops looking for a server, as it does when it is revoked.
+func (r *run) stayConnected(ctx context.Context) error {
+	for {
+		conn, err := r.Conn(ctx)
+		if err != nil {
+			return err
+		}
+		select {
+		case <-conn.Done():
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
 }
 
 func captureCommand() *cobra.Command {
@@ -246,12 +261,12 @@ func (r *run) capturePart(id client.PaymentID, text string) (client.Payment, err
 }
 
 func cancelCommand() *cobra.Command {
-	return connected(&cobra.Command{
+	return answering(&cobra.Command{
 		Use:     "cancel ID",
 		Aliases: []string{"void"},
 		Short:   "Abort a payment of one's own member, unless it is decided",
 		Long: `Abort a payment of one's own member, unless it is decided. An id that was never proposed
-can then never be. The exit code is 1 if the payment had committed.`,
+can then never be. The exit code is 1 if the payment had committed, and 4 if an outage leaves that unknown.`,
 		Example: "  tollgate cancel 2.1:7:1799150400000:019b8a2f6c1e7d34a1c05e9f3b7d2468",
 		Args:    cobra.ExactArgs(1),
 	}, func(r *run) error {
