@@ -163,13 +163,16 @@ func (d *dateFlags) parse() (from, until time.Time, err error) {
 	return from, until, cmp.Or(badFrom, badUntil)
 }
 
-// parseDate returns the zero time for an empty text.
+// parseDate returns the zero time for an empty text, and for no other, since the client takes it for an open end.
 func parseDate(text string) (time.Time, error) {
 	if text == "" {
 		return time.Time{}, nil
 	}
 	for _, layout := range []string{time.DateOnly, time.RFC3339} {
 		if t, err := time.Parse(layout, text); err == nil {
+			if t.IsZero() {
+				t = t.Add(time.Nanosecond)
+			}
 			return t, nil
 		}
 	}
