@@ -1,8 +1,10 @@
 package door
 
 import (
+	"bytes"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"regexp"
 )
@@ -16,6 +18,9 @@ func expandID(body []byte) ([]byte, error) {
 	var printed string
 	if json.Unmarshal(body, &fields) != nil || json.Unmarshal(fields["id"], &printed) != nil || printed == "" {
 		return body, nil
+	}
+	if countFields(body) != len(fields) { // the map has kept only the last, so protojson would not see it
+		return nil, errors.New("a field is given twice")
 	}
 	parts := printedID.FindStringSubmatch(printed)
 	if parts == nil {
@@ -32,4 +37,17 @@ func expandID(body []byte) ([]byte, error) {
 		return nil, err
 	}
 	return json.Marshal(fields)
+}
+
+// countFields counts the fields of a valid JSON object, repeats included.
+func countFields(object []byte) (n int) {
+	d := json.NewDecoder(bytes.NewReader(object))
+	var value json.RawMessage
+	_, err := d.Token() // the brace
+	for ; err == nil && d.More(); n++ {
+		if _, err = d.Token(); err == nil { // the name
+			err = d.Decode(&value)
+		}
+	}
+	return n
 }
