@@ -2,17 +2,25 @@ package door
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 )
 
+// idleFeedWait is how long a follower waits at the end of a period. It asks again at once, and would otherwise spin.
+const idleFeedWait = time.Second
+
 // readFeed asks every shard, or for a follower only those that may have something for it. One that
 // does not answer holds up only its own postings, until the others have no more.
 //
 // A call either waits or reads, since the two together could take more than 2 s.
 func (d *Door) readFeed(c *caller, f *wire.Feed) (_ call.Answer, marked bool) {
+	if f.Idle {
+		time.Sleep(idleFeedWait)
+		return f.Empty(false), false
+	}
 	var unread []domain.ShardID
 	if f.Wait {
 		woken := make(chan bool, 1)

@@ -28,6 +28,8 @@ type Feed struct {
 	// Unless it is zero, only this period's postings are given, and each shard is read only as far as its end.
 	period domain.Period
 	ends   []uint64
+	// Idle says that the caller asked to wait, and has read the whole period.
+	Idle bool
 }
 
 // A feedPage is the answer to a Feed.
@@ -67,6 +69,10 @@ func feedIn(in *pb.FeedRequest, shards int) (call.Request, *domain.Problem) {
 	if ofPeriod {
 		f.period = domain.Period(numbers[shards+2])
 		f.ends = numbers[shards+3:]
+		f.Idle = f.Wait
+		for shard := range shards {
+			f.Idle = f.Idle && f.Ended(shard)
+		}
 		f.Wait = false // nothing more will come
 	}
 	return f, nil
