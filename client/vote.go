@@ -14,11 +14,10 @@ import (
 const voteMemory = 10 * time.Second
 
 // voteStates tracks the invitations that the client is answering or has answered. The
-// cluster bounds how many are open. Finished ones are forgotten as new ones come.
+// cluster bounds how many are open. Finished ones are forgotten after voteMemory.
 type voteStates struct {
-	mu       sync.Mutex
-	of       map[voteKey]voteState
-	finished []finishedVote // oldest first
+	mu sync.Mutex
+	of map[voteKey]voteState
 }
 
 // A voteKey names what a vote is about. An id alone does not: a restore can lose a payment,
@@ -36,19 +35,10 @@ const (
 	votedNo
 )
 
-type finishedVote struct {
-	key voteKey
-	at  time.Time
-}
-
 // take returns a vote's state. If it has none, take returns zero and sets it to thinking.
-func (vs *voteStates) take(key voteKey, now time.Time) voteState {
+func (vs *voteStates) take(key voteKey) voteState {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
-	for len(vs.finished) > 0 && now.Sub(vs.finished[0].at) > voteMemory {
-		delete(vs.of, vs.finished[0].key)
-		vs.finished = vs.finished[1:]
-	}
 	if vs.of == nil {
 		vs.of = map[voteKey]voteState{}
 	}
@@ -68,16 +58,18 @@ func (vs *voteStates) mark(key voteKey, yes bool) {
 	}
 }
 
-func (vs *voteStates) abandon(key voteKey) {
+func (vs *voteStates) forget(key voteKey) {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
 	delete(vs.of, key)
 }
 
-func (vs *voteStates) finish(key voteKey) {
-	vs.mu.Lock()
-	defer vs.mu.Unlock()
-	vs.finished = append(vs.finished, finishedVote{key, time.Now()})
+// finish forgets a vote after two timers, one after the other, so that a pause of the process can use up only one.
+// Otherwise: a repeat waits in the socket through the pause, the vote is forgotten on waking, and the handler is asked again.
+func (vs *voteStates) finish(key voteKey, after func(time.Duration, func()) *time.Timer) {
+	after(voteMemory/2, func() {
+		after(voteMemory/2, func() { vs.forget(key) })
+	})
 }
 
 // invited never asks the handler twice, for it might answer differently, and a
@@ -88,7 +80,7 @@ func (c *Client) invited(m *pb.Invitation) {
 	}
 	id, now := idFrom(m.Id), time.Now()
 	key := voteKey{id, string(m.Digest)}
-	switch b := c.voteStates.take(key, now); b {
+	switch b := c.voteStates.take(key); b {
 	case thinking:
 	case votedYes, votedNo:
 		vote := voteRequest(id, m.Digest, b == votedYes, false)
@@ -104,11 +96,11 @@ func (c *Client) participate(key voteKey, invitation Invitation, terms *pb.Terms
 	yes, err := c.chooseVote(ctx, invitation, terms)
 	cancel()
 	if err != nil {
-		c.voteStates.abandon(key)
+		c.voteStates.forget(key)
 		return
 	}
 	c.voteStates.mark(key, yes)
-	defer c.voteStates.finish(key)
+	defer c.voteStates.finish(key, time.AfterFunc)
 
 	// A late vote is still sent: its answer is how the voter learns the outcome.
 	vote := voteRequest(key.id, []byte(key.digest), yes, true)

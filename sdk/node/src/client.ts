@@ -36,7 +36,7 @@ export interface RestrictionsInit {
   suspended?: boolean;
   /** It signs no debit and leases no account. */
   receiveOnly?: boolean;
-  /** The only accounts that it may debit or lease, up to 16. */
+  /** The only accounts that it may debit or lease, from 1 to 16. */
   accounts?: bigint[];
   /** The most that all the debits which it signs in one payment may come to. They must be in `currency`. */
   limit?: bigint;
@@ -297,7 +297,8 @@ export class Client {
    * Says which members may invite this terminal, its own among them if it wishes. With none, anyone may. It needs
    * every shard. Once it has succeeded, no attempt of an earlier call can take effect.
    */
-  setInviters(members: number[], signal?: AbortSignal): Promise<Inviters> {
+  async setInviters(members: number[], signal?: AbortSignal): Promise<Inviters> {
+    if (!Array.isArray(members)) throw new TollgateError(Code.MALFORMED, false, "the members are not an array: give one, or [] to let anyone invite");
     return replaceEverywhere(
       () => this.inviters(signal),
       ({ version }) => this.call({ case: "setInviters", value: { members, replaces: version } }, signal),
@@ -310,10 +311,11 @@ export class Client {
   }
 
   /**
-   * Replaces the restrictions of another terminal of this member. With none, it lifts them. An operator can confine
+   * Replaces the restrictions of another terminal of this member. With `{}`, it lifts them. An operator can confine
    * any terminal, and can suspend a whole member by giving a number of 0. It succeeds once every shard has the change.
    */
-  confine(terminal: Pick<Terminal, "member" | "number">, restrictions: RestrictionsInit, signal?: AbortSignal): Promise<Confinement> {
+  async confine(terminal: Pick<Terminal, "member" | "number">, restrictions: RestrictionsInit, signal?: AbortSignal): Promise<Confinement> {
+    checkRestrictions(restrictions);
     return replaceEverywhere(
       () => this.confinement(terminal, signal),
       ({ version }) => this.call({ case: "setConfinement", value: { terminal, restrictions, replaces: version } }, signal),
@@ -436,7 +438,7 @@ export class Client {
       if (!this.#session.closed.aborted) (this.config.error ?? warn)(error);
     }
     if (yes === undefined) this.#votes.delete(voteKey);
-    else setTimeout(() => this.#votes.delete(voteKey), voteMemoryMs).unref();
+    else afterVoteMemory(() => this.#votes.delete(voteKey));
   }
 
   /** Asks the application, and turns a yes that would give away too much into a no. */
@@ -449,6 +451,25 @@ export class Client {
     if (refusal) (this.config.error ?? warn)(refusal);
     return !refusal;
   }
+}
+
+/**
+ * Waits for two timers, one after the other, so that a pause of the process can use up only one. Otherwise: a repeat
+ * waits in the socket through the pause, the vote is forgotten on waking, and the handler is asked again.
+ */
+function afterVoteMemory(forget: () => void): void {
+  setTimeout(() => setTimeout(forget, voteMemoryMs / 2).unref(), voteMemoryMs / 2).unref();
+}
+
+/** Throws if a slip would leave a terminal free, since the API takes what is missing, empty or zero for no restriction. */
+function checkRestrictions(restrictions: RestrictionsInit): void {
+  const slip = (what: string) => new TollgateError(Code.MALFORMED, false, `${what}, which would restrict nothing: give receiveOnly to allow no debit, or {} to lift all restrictions`);
+  if (typeof restrictions !== "object" || restrictions === null) throw slip("the restrictions are missing");
+  if ("$typeName" in restrictions) return; // read from the cluster, so it has every field
+  const values = Object.values(restrictions);
+  if (values.length > 0 && values.every((value) => value === undefined || value === null)) throw slip("no restriction has a value");
+  if (restrictions.accounts?.length === 0) throw slip("the list of accounts is empty");
+  if (Number(restrictions.limit ?? 1) === 0) throw slip("the limit is zero");
 }
 
 function checkUint32(what: string, value: number): void {

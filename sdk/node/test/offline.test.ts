@@ -6,7 +6,7 @@ import { TLSSocket } from "node:tls";
 import { runInNewContext } from "node:vm";
 import { create, fromBinary, type MessageInitShape } from "@bufbuild/protobuf";
 import { Connection, encodeRequest } from "../src/connection.js";
-import { type ServerBatch, ServerBatchSchema } from "../src/gen/tollgate/v1/clearing_pb.js";
+import { RestrictionsSchema, type ServerBatch, ServerBatchSchema } from "../src/gen/tollgate/v1/clearing_pb.js";
 import { Fate } from "../src/gen/tollgate/v1/types_pb.js";
 import { checkConsent, Client, Code, type Config, RequestSchema, State, transfer } from "../src/index.js";
 
@@ -209,4 +209,43 @@ test("a lease counts the time for which its machine was suspended before the gra
   t.mock.method(Date, "now", () => later); // the monotonic clock stands still meanwhile
   await say({ responses: [{ tag, body: { case: "standing", value: { lease: { token: 1n, validForUs: 60_000_000n } } } }] });
   assert.ok((await acquiring).signal.aborted);
+});
+
+test("what is missing or empty is not taken for the lifting of a restriction", { timeout: 30_000 }, async (t) => {
+  const { client, say, next } = await play(t);
+  const till = { member: 2, number: 7 };
+  const refused = { code: Code.MALFORMED, unknown: false };
+  const givenUp = AbortSignal.abort(); // so that a call which is let through fails with another code
+  for (const members of [undefined, null]) await assert.rejects(client.setInviters(members as never, givenUp), refused);
+  for (const slip of [undefined, null, { accounts: [] }, { accounts: [], limit: 5n, currency: "EUR" }, { limit: 0n }, { accounts: undefined }, { suspended: null }]) {
+    await assert.rejects(client.confine(till, slip as never, givenUp), refused);
+  }
+  const read = create(RestrictionsSchema, { receiveOnly: true });
+  for (const meant of [{}, { suspended: false }, { receiveOnly: true, accounts: undefined }, read, { ...read, suspended: true }]) {
+    const confining = client.confine(till, meant, t.signal);
+    for (const call of ["getConfinement", "setConfinement"]) {
+      const { tag, body } = await next();
+      assert.equal(body.case, call);
+      await say({ responses: [{ tag, body: { case: "confinement", value: {} } }] });
+    }
+    await confining;
+  }
+});
+
+test("a vote is not forgotten while the client is paused", { timeout: 30_000 }, async (t) => {
+  let asked = 0;
+  const { say, next } = await play(t, { vote: () => ++asked === 1 });
+  const timers: (() => void)[] = [];
+  t.mock.method(globalThis, "setTimeout", (fire: () => void, ms: number) => {
+    if (ms >= 5_000 && Number.isInteger(ms / 5_000)) timers.push(fire);
+    return { unref() {} };
+  });
+  const pause = () => timers.splice(0).forEach((fire) => fire()); // on waking, timers run before sockets are read
+  const id = { proposer: { member: 1, number: 1 }, key: new Uint8Array(16) };
+  for (const wantAsked of [1, 1, 2]) {
+    await say({ invitations: [{ id, terms: {}, digest: Uint8Array.of(1), remainingMs: 10_000 }] });
+    await say({ responses: [{ tag: (await next()).tag, body: { case: "payment", value: { id, state: State.COMMITTED } } }] });
+    assert.equal(asked, wantAsked);
+    pause();
+  }
 });
