@@ -9,6 +9,7 @@
 **Fix.** If every replica has answered, none is lost, and no log has an entry, a replica moves to the latest life. Nothing can have been confirmed in any of them.
 
 **What is left.** The third joins the earlier life and serves in it, and both of those reboot before they have met the other. Nothing is lost, but the shard waits until an operator empties the disk that has logged nothing, as [the runbook](../../docs/runbook.md#shardhasnoleader) says.
+A tester of this fix met the same wait in the simulator when a disk was wiped while there were two lives, in 2 of 1,500 random cases.
 
 **Test.** `TestReplicasThatAreVouchedForApartAndRebootShareALife`. `TestALifeThatNeverServedGivesWayAfterABlackout` is expected to fail.
 
