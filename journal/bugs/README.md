@@ -69,9 +69,12 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [last-generation-ruins-backups](last-generation-ruins-backups.md) | fixed | `TestOneActivationCannotMakeEveryBackupUseless` |
 | [machine-restored-with-its-memory](machine-restored-with-its-memory.md) | **partly fixed** | `TestAPeerShowsUpAMachineThatWentBackWithItsMemory` |
 | [old-disk-then-lost-disk](old-disk-then-lost-disk.md) | **open** | `TestAQuietReplicaKeepsTheProofOfAnOldDisk` |
+| [power-cut-while-a-compaction-waits](power-cut-while-a-compaction-waits.md) | refuted | `TestAPowerCutLosesNoEntryWhileACompactionIsPutOff` |
 | [replaced-before-its-successor-exists](replaced-before-its-successor-exists.md) | fixed | `TestARestoreThatCannotWriteItsFolderLeavesTheOldOneUsable` |
 | [restore-drops-a-requested-key](restore-drops-a-requested-key.md) | fixed | `TestARestoreKeepsTheKeyOfAPendingRequestWithItsAuthority` |
+| [restore-step-5-kills-lost-payments](restore-step-5-kills-lost-payments.md) | fixed | `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` |
 | [restored-bit-flip-wins](restored-bit-flip-wins.md) | fixed | `TestPartOfTheRowsNeverPassesForAll` |
+| [second-restore-misses-its-leap](second-restore-misses-its-leap.md) | fixed | `TestASecondRestoreThatIsHeardOnlyInPartKeepsItsPayments` |
 | [stopped-link-restarts-at-an-election](stopped-link-restarts-at-an-election.md) | fixed | `TestALinkIsNotFooledByNumbersThatAreGivenAgain` |
 | [two-old-disks-outrun-their-proof](two-old-disks-outrun-their-proof.md) | fixed | `TestAWitnessShowsUpTwoOldDisks` |
 | [unmounted-archive-taken-for-the-real-one](unmounted-archive-taken-for-the-real-one.md) | fixed | `TestAnEmptyPlaceIsNotTakenForTheOneThatWasUsed` |
@@ -92,6 +95,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [backup-stuck-on-decayed-place](backup-stuck-on-decayed-place.md) | fixed | `TestABackupGetsPastOneDecayedPlace` |
 | [bad-run-opens-other-accounts](bad-run-opens-other-accounts.md) | fixed | `TestABadRunOfAccountsOpensNothing` |
 | [capture-of-unproposed-id](capture-of-unproposed-id.md) | fixed | `TestACaptureOfAnAuthorisationThatWasVoidedBeforeItArrivedIsAborted` |
+| [closed-account-credited-after-a-loss](closed-account-credited-after-a-loss.md) | fixed | `TestAClosedAccountGetsNoMoneyAfterALossForgotItsReopening` |
+| [closed-pipe-hides-a-missing-shard](closed-pipe-hides-a-missing-shard.md) | fixed | `TestAMissingShardIsReportedThoughTheReaderHasGone` |
 | [closing-answer-hides-a-credit](closing-answer-hides-a-credit.md) | fixed | `TestAnAnswerThatWaitedForAClosingHasEveryCredit` |
 | [committed-then-expired](committed-then-expired.md) | fixed | `TestAPaymentFromBeforeTheFirstActivationIsLostAndNotExpired` |
 | [credit-after-a-read-showed-closing](credit-after-a-read-showed-closing.md) | fixed | `TestAClosingIsConfirmedOnlyWhenEveryShardHasHeard` |
@@ -99,8 +104,10 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [dead-replicas-clock-kept](dead-replicas-clock-kept.md) | fixed | `TestADeadReplicasClockIsForgotten` |
 | [deadlines-gain-time-at-elections](deadlines-gain-time-at-elections.md) | fixed | `TestLateReadingsOfClocksMoveNoDeadline` |
 | [delegates-version-wraps](delegates-version-wraps.md) | fixed | `TestAnOpeningCanBeRepeatedAfterTheDelegatesVersionHasWrapped` |
+| [delete-of-a-leased-lock-succeeds](delete-of-a-leased-lock-succeeds.md) | fixed | See the entry |
 | [earlier-release-backup-whole-but-unreadable](earlier-release-backup-whole-but-unreadable.md) | fixed | `TestABackupFromBeforeTheRowsChangedIsRefused` |
 | [empty-flag-taken-for-default](empty-flag-taken-for-default.md) | fixed | `TestAnEmptyFlagIsNotTakenForItsDefault` |
+| [every-shard-accepts-a-loss](every-shard-accepts-a-loss.md) | fixed | `TestAPeriodThatAnAcceptedLossOpensAgainIsMarked` |
 | [example-gateway-authorised](example-gateway-authorised.md) | fixed | `TestTheGatewayAgreesWithAnAuthorisationThatIsCaptured` |
 | [exit-1-for-a-committed-payment](exit-1-for-a-committed-payment.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
 | [export-and-rotate-not-synced](export-and-rotate-not-synced.md) | fixed | `TestExportAndRotateSyncTheirLastStep` |
@@ -111,6 +118,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [export-takes-a-wrong-shard](export-takes-a-wrong-shard.md) | fixed | `TestAnExportRefusesTheWrongShard` |
 | [feed-cursor-after-restore](feed-cursor-after-restore.md) | fixed | `TestACursorHoldsAcrossARestoreOnlyWithinTheBackup` |
 | [find-believes-strangers-account](find-believes-strangers-account.md) | fixed | `TestFindIsNotFooledByAnUnaskedDelegation` |
+| [first-date-taken-for-none](first-date-taken-for-none.md) | fixed | `TestADateThatIsGivenIsNeverTakenForNone` |
 | [fresh-id-expired-after-outage](fresh-id-expired-after-outage.md) | fixed | `TestAnIdleStreamIsToldWhenTheIDClockLeaps` |
 | [gateway-takes-anothers-prepare-for-its-own](gateway-takes-anothers-prepare-for-its-own.md) | fixed | `TestAGatewayDoesNotTakeAnothersPrepareForItsOwn` |
 | [grant-that-ran-out-unheard](grant-that-ran-out-unheard.md) | fixed | `TestAWaiterIsToldThatItsLeaseMayHaveRunOutUnheard` |
@@ -119,15 +127,19 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [keys-wait-passes-at-once](keys-wait-passes-at-once.md) | fixed | `TestTheWaitsOfARotationWaitForAnOperatorWithItsOwnFolder` |
 | [kill-waits-for-threads](kill-waits-for-threads.md) | **partly fixed** | `TestAProcessIsKilledBeforeItsThreadsAreRead` |
 | [late-capture-after-restore](late-capture-after-restore.md) | fixed | `TestALateCaptureOfAnAuthorisationFromTheBackupMarksItsPeriod` |
+| [late-replica-keeps-its-term](late-replica-keeps-its-term.md) | **partly fixed** | `TestAReplicaThatTakesALateOnesLifeTakesItsTerm` |
 | [late-restored-replica-passes-for-a-loss](late-restored-replica-passes-for-a-loss.md) | fixed | `TestAReplicaThatIsRestoredLateIsNoAcceptedLoss` |
 | [leading-zero-pays-another-account](leading-zero-pays-another-account.md) | fixed | `TestEveryIntegerFlagIsDecimal` |
+| [lease-granted-twice-across-a-loss](lease-granted-twice-across-a-loss.md) | fixed | `TestAnAcceptedLossWaitsOutTheLeasesThatItForgot` |
 | [lease-granted-twice-across-a-restore](lease-granted-twice-across-a-restore.md) | fixed | `TestNoLeaseIsGrantedUntilThoseOfTheLostLifeHaveEnded` |
 | [lock-job-outlives-process-limit](lock-job-outlives-process-limit.md) | fixed | `TestASupervisorNeedsNoNewThreadOnceItsJobHasStarted` |
 | [lock-job-outruns-the-kill](lock-job-outruns-the-kill.md) | fixed | `TestLockKillsAJobThatKeepsChangingItsProcess` |
 | [lock-misses-hidden-daemons](lock-misses-hidden-daemons.md) | fixed | `TestAChildThatProcHidesIsStillFound` |
 | [lock-reads-another-namespaces-proc](lock-reads-another-namespaces-proc.md) | fixed | `TestAnotherNamespacesProcIsRefused` |
+| [lock-says-stopped-of-a-finished-job](lock-says-stopped-of-a-finished-job.md) | fixed | `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` |
 | [loss-in-a-rehearsal-begins-no-life](loss-in-a-rehearsal-begins-no-life.md) | fixed | `TestALossThatIsAcceptedInARehearsalBeginsALife` |
 | [lost-life-wins-one-shard](lost-life-wins-one-shard.md) | fixed | `TestARestoreThatMissesOneDiskWaitsForIt` |
+| [merchant-agrees-despite-a-later-lost-period](merchant-agrees-despite-a-later-lost-period.md) | fixed | `TestMerchantReportsAnOrderOfALaterPeriodThatARestoreLost` |
 | [merchant-agrees-with-a-lost-period](merchant-agrees-with-a-lost-period.md) | fixed | `TestMerchantReconcilesItsOrdersWithASettlement` |
 | [missed-shard-after-a-failed-activation](missed-shard-after-a-failed-activation.md) | fixed | `TestARestoreThatMissedAShardIsNotActivatedAfterAnActivationWithNoAnswer` |
 | [node-consent-bypassed-by-strings](node-consent-bypassed-by-strings.md) | fixed | See the entry |
@@ -137,6 +149,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [one-bad-server-refuses-new-clients](one-bad-server-refuses-new-clients.md) | fixed | See the entry |
 | [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | fixed | `TestOneWrongClockMovesNoDeadlineAcrossAnOutage` |
 | [open-period-read-too-soon](open-period-read-too-soon.md) | fixed | `TestNoPeriodIsSaidToBeOpenUntilItIsOnEveryShard` |
+| [outage-exits-as-an-answer](outage-exits-as-an-answer.md) | fixed | `TestAnOutageDoesNotExitAsAnAnswer` |
 | [paid-into-a-closed-period](paid-into-a-closed-period.md) | fixed | `TestAPeriodIsSaidToBeClosedOnlyWhenEveryShardHasClosedIt` |
 | [pending-call-told-of-other-terms](pending-call-told-of-other-terms.md) | fixed | `TestAPendingPayIsNotToldTheOutcomeOfOtherTerms` |
 | [ready-with-an-expired-certificate](ready-with-an-expired-certificate.md) | fixed | `TestAServerWhoseCertificateHasExpiredIsNotReady` |
@@ -147,6 +160,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [resource-name-reads-as-another](resource-name-reads-as-another.md) | fixed | `TestAResourceSurvivesBeingPrintedAndParsed` |
 | [restore-misses-a-shard](restore-misses-a-shard.md) | fixed | `TestARestoreThatMissedAShardIsNotActivated` |
 | [restored-door-guesses-an-old-id](restored-door-guesses-an-old-id.md) | fixed | `TestARestoredDoorThatKnowsNothingGivesNoIDFromTheGap` |
+| [returned-disk-exports-lost-segments](returned-disk-exports-lost-segments.md) | fixed | `TestOnlySegmentsOfThePresentHistoryAreInherited` |
 | [settled-twice-after-restore](settled-twice-after-restore.md) | fixed | `TestNoPeriodClosesUntilEveryShardHasLeftTheGap` |
 | [settlement-rule-after-a-newer-backup](settlement-rule-after-a-newer-backup.md) | fixed | `TestARestoredPeriodIsMarkedInItsCSV` |
 | [stale-id-time-at-start](stale-id-time-at-start.md) | fixed | `TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart` |
@@ -198,6 +212,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [revoked-waiter-granted](revoked-waiter-granted.md) | fixed | See the entry |
 | [rooms-taken-in-turn](rooms-taken-in-turn.md) | fixed | `TestHoardersThatComeInTurnEachGetAPart` |
 | [second-restore-admits-the-revoked](second-restore-admits-the-revoked.md) | fixed | `TestASecondRestoreKeepsOutThoseWhomTheFirstDid` |
+| [server-revocations-at-once-lose-one](server-revocations-at-once-lose-one.md) | fixed | `TestCommandsThatChangeAFolderWaitForTheirTurn` |
 | [slowly-read-answers](slowly-read-answers.md) | fixed | `TestSlowlyReadAnswersAreCountedByTheirSize` |
 | [stolen-authority-forges-receipts](stolen-authority-forges-receipts.md) | fixed | `TestARetiredAuthorityVouchesOnlyForTheServersThatItHadCertified` |
 | [stranger-delays-closing](stranger-delays-closing.md) | **open** | `TestAStrangersAuthorisationDoesNotKeepAnAccountFromClosing` |
@@ -225,6 +240,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [freeze-waits-for-a-closing](freeze-waits-for-a-closing.md) | fixed | `TestAClosingAccountCanBeFrozenWhileAShardIsCutOff` |
 | [giant-segment-blocks-archive](giant-segment-blocks-archive.md) | fixed | `TestTheSegmentAfterAGapCanBeArchived` |
 | [idle-voter-stays-on-lost-servers](idle-voter-stays-on-lost-servers.md) | fixed | `TestAnIdleVoterRecoversWhenItsStandbyIsLostToo` |
+| [invitation-misses-the-fourth-door](invitation-misses-the-fourth-door.md) | fixed | `TestAnOpenInvitationGoesToTheOnlyDoorThatComesBack` |
 | [invitations-starve-voter](invitations-starve-voter.md) | fixed | `TestOneMembersPaymentsLeaveWatchesForAnothers` |
 | [largest-limit-overflows](largest-limit-overflows.md) | fixed | `TestTheLargestIntegerIsNoLimit` |
 | [late-replica-vouched-still-splits](late-replica-vouched-still-splits.md) | fixed | `TestANewDiskIsNotVouchedForWhileTheOthersMayHaveGoneOn` |
@@ -236,6 +252,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [lost-lifes-disk-ignores-the-leader](lost-lifes-disk-ignores-the-leader.md) | fixed | `TestADiskOfAnEarlierLifeHearsALeaderOfALowerIncarnation` |
 | [no-generation-to-admit](no-generation-to-admit.md) | fixed | `TestTerminalsCanBeLetInAmongTheLastGenerations` |
 | [old-machine-returns-after-a-move](old-machine-returns-after-a-move.md) | fixed | `TestAMovedServerCountsThoughItsOldMachineHasReturned` |
+| [old-machine-with-the-new-file](old-machine-with-the-new-file.md) | **open** | `TestAMovedServerCountsThoughItsOldMachineHasTheNewClusterFile` |
 | [one-slow-sync-delays-election](one-slow-sync-delays-election.md) | fixed | `TestOneSlowSyncDoesNotHoldUpAnElection` |
 | [ping-merged-with-a-request](ping-merged-with-a-request.md) | fixed | `TestAPingHasABatchToItself` |
 | [plain-wait-hangs-on-an-authorisation](plain-wait-hangs-on-an-authorisation.md) | fixed | `TestPlainPayWaitsOnlyForVoters` |
@@ -262,6 +279,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [up-stuck-on-a-backup-without-its-operator](up-stuck-on-a-backup-without-its-operator.md) | fixed | `TestABackupIsRestoredLocallyAlthoughItHasTheFirstOperatorRevoked` |
 | [up-stuck-once-first-operator-is-revoked](up-stuck-once-first-operator-is-revoked.md) | fixed | `TestALocalClusterIsRestoredAlthoughItsFirstOperatorIsRevoked` |
 | [voter-deaf-at-an-empty-restored-door](voter-deaf-at-an-empty-restored-door.md) | fixed | `TestAVoterLeavesADoorThatCannotLetItListen` |
+| [vouched-apart-begin-two-lives](vouched-apart-begin-two-lives.md) | **partly fixed** | `TestReplicasThatAreVouchedForApartAndRebootShareALife` |
 | [vouched-shard-ignored-by-others](vouched-shard-ignored-by-others.md) | fixed | `TestOtherShardsFollowAShardThatAcceptedALoss` |
 | [yield-outlasts-its-election](yield-outlasts-its-election.md) | fixed | `TestAnElectionThatWaitedForADiskDoesNotHoldUpTheNext` |
 
@@ -270,8 +288,10 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | Bug | State | A test |
 |---|---|---|
 | [accepted-loss-needs-a-restore](accepted-loss-needs-a-restore.md) | **open** | `TestAPaymentDecidedBeforeItsLinkStopsEnds` |
-| [act-unrecorded-after-a-stop](act-unrecorded-after-a-stop.md) | fixed | `TestAnActIsRecordedThoughItsServerStopsFirst` |
+| [act-unrecorded-after-a-stop](act-unrecorded-after-a-stop.md) | **partly fixed** | `TestAnActIsRecordedThoughItsServerStopsFirst` |
+| [archive-keeps-a-draft](archive-keeps-a-draft.md) | refuted | `TestADraftThatACrashHasLeftHindersNoUploadOrExport` |
 | [audit-fails-at-a-pile-up](audit-fails-at-a-pile-up.md) | fixed | `TestTheSummaryOfAPileUpCanBeRead` |
+| [audit-finds-the-checkers-own-damage](audit-finds-the-checkers-own-damage.md) | fixed | `TestAnAuditMayFindOnlyTheDamageThatAFaultDidAndOnlyOnce` |
 | [authorisations-end-tracing](authorisations-end-tracing.md) | fixed | `TestOpenAuthorisationsDoNotStopPaymentsBeingTimed` |
 | [backoff-outlasts-grace](backoff-outlasts-grace.md) | fixed | See the entry |
 | [busy-client-stays-at-a-cut-off-door](busy-client-stays-at-a-cut-off-door.md) | fixed | `TestABusyClientLeavesADoorThatIsCutOffFromACallsShard` |
@@ -292,6 +312,9 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [export-of-a-place-that-is-behind](export-of-a-place-that-is-behind.md) | refuted | `TestAnExportDuringAnUploadEndsBeforeItAndTheNextGoesOn` |
 | [export-refused-during-an-upload](export-refused-during-an-upload.md) | fixed | `TestAnExportDuringAnUploadEndsBeforeItAndTheNextGoesOn` |
 | [failed-backup-spoils-its-folder](failed-backup-spoils-its-folder.md) | fixed | `TestABackupThatFailsLeavesItsFolderFitForTheNext` |
+| [far-voter-swaps-for-nothing](far-voter-swaps-for-nothing.md) | refuted | `TestAFarVoterThatThinksKeepsItsStreams` |
+| [following-a-period-spins](following-a-period-spins.md) | fixed | `TestAFollowerAtTheEndOfAPeriodIsKeptWaiting` |
+| [four-doors-stall-a-leader](four-doors-stall-a-leader.md) | fixed | `TestADoorsReportSpendsNothingOnTerminalsThatHaveNoInvitation` |
 | [full-disk-start-panics](full-disk-start-panics.md) | fixed | `TestAStartThatFailsLeavesNoCompactionRunning` |
 | [further-standby-never-takes-over](further-standby-never-takes-over.md) | fixed | See the entry |
 | [grant-longer-than-the-hold](grant-longer-than-the-hold.md) | refuted | None |
@@ -307,19 +330,26 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [newer-cuts-evict-a-backup](newer-cuts-evict-a-backup.md) | fixed | `TestNewerCutsDoNotEvictOneThatIsBeingRead` |
 | [no-receipt-after-clock-jump](no-receipt-after-clock-jump.md) | fixed | `TestADecisionThatIsDatedBeyondTheCertificateIsDatedAtTheSigning` |
 | [node-ignores-a-repeated-invitation](node-ignores-a-repeated-invitation.md) | fixed | See the entry |
+| [node-slip-lifts-a-restriction](node-slip-lifts-a-restriction.md) | fixed | See the entry |
 | [oracle-misplaces-a-waiter-queued-afresh](oracle-misplaces-a-waiter-queued-afresh.md) | fixed | `TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace` |
 | [partial-partitions-of-five-drained](partial-partitions-of-five-drained.md) | fixed | `TestALeaderThatMostDoNotHearStepsDown` |
+| [pause-forgets-a-vote](pause-forgets-a-vote.md) | **partly fixed** | `TestAVoteIsNotForgottenWhileTheClientIsPaused` |
 | [paused-leader-drops-waiters](paused-leader-drops-waiters.md) | fixed | `TestAnOutageIsNotAWaitersSilence` |
 | [pay-exits-141-on-closed-pipe](pay-exits-141-on-closed-pipe.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
 | [plain-await-keeps-dead-waiters](plain-await-keeps-dead-waiters.md) | fixed | `TestAPlainAwaitIsAskedOnce` |
+| [printed-id-hides-a-repeated-field](printed-id-hides-a-repeated-field.md) | fixed | `TestAFieldThatIsGivenTwiceIsRefusedBesideAPrintedID` |
+| [pushes-keep-a-ceiling](pushes-keep-a-ceiling.md) | **open** | `TestACeilingGoesThoughOnlyPushesAndPendingAreHeard` |
 | [quiet-shard-floor](quiet-shard-floor.md) | fixed | `TestTheFloorOfAQuietShardRises` |
+| [refused-beside-a-direct-attempt](refused-beside-a-direct-attempt.md) | refuted | `TestAClientThatSaysRefusedAnswersForEachOfItsOwnAttempts` |
 | [relays-skip-far-followers](relays-skip-far-followers.md) | fixed | `TestALeaderCutOffFromOtherShardsIsReachedThroughItsFollowers` |
 | [resends-fill-a-stalled-leader](resends-fill-a-stalled-leader.md) | fixed | `TestResendsToAStalledReplicaAreBoundedInBytes` |
+| [revoked-listener-stays-silent](revoked-listener-stays-silent.md) | fixed | `TestAListenerEndsOnceItsTerminalIsRevoked` |
 | [revoked-stand-in-unexplained](revoked-stand-in-unexplained.md) | fixed | `TestARevocationExplainsAnAbortOnlyOfWhatThatTerminalAgreedTo` |
 | [revoked-stand-ins-yes-stands](revoked-stand-ins-yes-stands.md) | fixed | See the entry |
 | [saved-up-deadlines](saved-up-deadlines.md) | fixed | `TestMembersTakeTurnsAtExpiring` |
 | [short-lease-crowd-costs-two-leases](short-lease-crowd-costs-two-leases.md) | fixed | `TestADeadCrowdCostsOneGracePeriodWhateverLeasesItAskedFor` |
 | [short-lease-turn-told-not-waiting](short-lease-turn-told-not-waiting.md) | fixed | `TestABriefLeaseNeedsNoAcceptingOnceTheFirmTimeIsSpent` |
+| [side-streams-meet-at-one-server](side-streams-meet-at-one-server.md) | refuted | `TestConnectionsAndStreamsAreBounded` |
 | [slow-door-reconnect-storm](slow-door-reconnect-storm.md) | **partly fixed** | `TestAPauseOfThePollerIsNotChargedToTheOwnerThatItWasReading` |
 | [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | **partly fixed** | `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` |
 | [slow-rounds-hold-expiry-up](slow-rounds-hold-expiry-up.md) | **partly fixed** | `TestSlowRoundsHaveMoreOverdueEntriesInFlight` |
@@ -332,6 +362,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [standby-late-after-slowness](standby-late-after-slowness.md) | **open** | `TestAStandbyTakesOverInTimeAfterBothStreamsWereSlow` |
 | [start-clears-a-gibibyte](start-clears-a-gibibyte.md) | fixed | `TestAskingForHugePagesTouchesNone` |
 | [statement-between-comment](statement-between-comment.md) | fixed | `TestARangeOfDatesHasExactlyItsPostingsWhateverClocksDid` |
+| [stopped-link-takes-closings](stopped-link-takes-closings.md) | fixed | `TestNoClosingAndNoCloseOfAPeriodBeginsWhileALinkIsStopped` |
+| [storm-waits-under-overload](storm-waits-under-overload.md) | fixed | See the entry |
 | [suspended-hides-id-ahead](suspended-hides-id-ahead.md) | fixed | `TestAnIDThatIsAheadIsRefusedAsSuchWhoeverSendsIt` |
 | [suspended-shard-stretches-deadlines](suspended-shard-stretches-deadlines.md) | fixed | `TestASuspensionCountsTowardsDeadlines` |
 | [terminal-with-a-wrong-date-cannot-connect](terminal-with-a-wrong-date-cannot-connect.md) | **partly fixed** | `TestATerminalWhoseDateIsAYearSlowConnects` |
@@ -339,8 +371,13 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [tests-that-race-at-the-server](tests-that-race-at-the-server.md) | fixed | `TestAFailedSyncIsNotBelievedAfterARestart` |
 | [tests-that-race-in-the-drills](tests-that-race-in-the-drills.md) | fixed | `TestTheReaderDoesNotGiveUpOnAClusterThatKeepsAnswering` |
 | [turn-runs-out-during-a-cut](turn-runs-out-during-a-cut.md) | **partly fixed** | `TestATurnDoesNotRunOutWhileItsWaiterCannotBeHeard` |
+| [turn-runs-out-during-a-pause](turn-runs-out-during-a-pause.md) | **partly fixed** | `TestATurnDoesNotRunOutWhileItsShardIsPaused` |
+| [unlabelled-copy-is-trusted](unlabelled-copy-is-trusted.md) | refuted | `TestAWrongNumberForAnUnlabelledCopyStopsTheNextExport` |
+| [unread-call-is-not-refunded](unread-call-is-not-refunded.md) | refuted | `TestACallThatIsGivenUpForHavingLainUnreadCostsCredit` |
 | [up-forgets-an-unfinished-restore](up-forgets-an-unfinished-restore.md) | fixed | `TestARestoreThatWasCutShortIsNotTakenForANewCluster` |
 | [vote-advises-asking-by-the-id](vote-advises-asking-by-the-id.md) | fixed | `TestAVoteThatGivesUpDoesNotAdviseAskingByTheIDAlone` |
+| [waiter-dropped-when-its-door-returns-in-a-cut](waiter-dropped-when-its-door-returns-in-a-cut.md) | fixed | `TestAWaiterIsNotBlamedInACutOnceItsDoorHasBeenAway` |
+| [watched-replica-never-catches-up](watched-replica-never-catches-up.md) | fixed | `TestWatchingAReplicaThatIsBehindDoesNotHoldItBack` |
 | [young-backup-loses-its-stand-ins](young-backup-loses-its-stand-ins.md) | fixed | `TestCutsThatWereReleasedGoBeforeOneThatHasYetToBeRead` |
 
 ## The leads
@@ -387,7 +424,7 @@ The first search also left forty suspicions that had no test.
 | L36 | [draining-slot-shields-holders](draining-slot-shields-holders.md): fixed |
 | L37 | [grant-longer-than-the-hold](grant-longer-than-the-hold.md): refuted |
 | L38 | [dead-waiter-costs-a-lease](dead-waiter-costs-a-lease.md): fixed |
-| L39 | [act-unrecorded-after-a-stop](act-unrecorded-after-a-stop.md): fixed |
+| L39 | [act-unrecorded-after-a-stop](act-unrecorded-after-a-stop.md): partly fixed |
 | L40 | [statement-between-comment](statement-between-comment.md): fixed |
 
 ## Leads that nobody has followed
@@ -395,14 +432,11 @@ The first search also left forty suspicions that had no test.
 Testers and developers suspected these, mostly from reading, and had no time to try them.
 
 - Repeated elections restart the grace of dead waiters, as leases.md says. The simulator's leases are too short to reach the acceptance of a grant.
-- With 80 ms to every door, a voter that thinks for 300 ms seems to swap its streams for nothing.
-- On overloaded cores, waiters were dropped during a cut in three runs, and not when those were repeated. In those that were traced, an `Await` had timed out at the only good door, and its client had left.
-- An invitation that went to three doors, which all fell silent, [is not sent to a fourth](fourth-listener-deafens-the-first.md). Very many terminals with four doors each might stall a new leader.
-- A stream that hears only pushes and "pending" [keeps its ceiling](ceiling-outlasts-a-short-pause.md) for 10 s. A door does not refund a call that it gave up for having lain unread.
-- Clients of one door all choose the same server for their first side stream, which might pass a terminal's limit of connections.
-- Two new replicas that are vouched for apart, and both reboot before they meet, may begin two lives. Of five, a late one that hears only disks with no entries may pass for an accepted loss. So may one that is restored very late in a rehearsal.
-- A copy of a history folder, with no label beside it, is trusted on its first export. Nothing removes an archive's draft that a crash has left.
-- Nobody has tried an upgrade under faults since the layouts changed, an accepted loss in the middle of a closing, or a power cut while a log's compaction waits for the next entry.
+- On overloaded cores, waiters were dropped during a cut in three runs, and not when those were repeated. That may be [a waiter that leaves a sound door](dead-waiter-keeps-a-lock-for-an-outage.md).
+- Two operators can share one cut. Once one has released it, it may be evicted first, and the other's audit then exits with 4.
+- A long run of leases of 0.5 s or less that run out unreleased may use up the shared bound on prolonging, although no waiter is dead.
+- A replica that fails to read a segment which it has only just archived may not mend it until another read fails.
+- The role `servers` may accept a loss, but may be unable to repeat the folder's revocations. Two gateways that run as one terminal might vote both ways.
 
 These were refuted. The empty lists of a cluster that was wholly wiped let nobody in. A debit without a fence needs no holding back after a restore, which ends every lease.
 An id clock that gains expires no id early, as `TestAnIDClockThatGainsExpiresNoIDEarly` shows.

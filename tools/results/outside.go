@@ -148,6 +148,7 @@ var breaks = map[string]string{
 	"terminal-with-a-wrong-date-cannot-connect": "P118",
 	"turn-runs-out-during-a-pause":              "P14 P96",
 	"late-replica-keeps-its-term":               "P21 P47 P72",
+	"pause-forgets-a-vote":                      "P36",
 	"vouch-for-a-damaged-last-record":           "P4 P58",
 	"vouched-apart-begin-two-lives":             "P22",
 }
