@@ -20,8 +20,9 @@ Two other things depended on the machine's speed:
 | `.ci/run race_drills` | Which eight drills ran together. Five of them take all the processor time that they can get, and starve their neighbours and each other. [`impatient` had failed that way](tests-that-race-in-the-drills.md), and `dead-waiters` took 65 s of its 120 to fill its queue | Those five run first, with eight cores each. The rest follow, with nearly five each |
 | The drill `backup-restore` | Every shard sealing a segment within 5 s. It was not seen to fail | After those 5 s it waits until each has. Its audit must still show them all |
 
-**Test.** The drills.
+**Test.** The drills. Under the detector, `storm` passed with two and with three busy loops on one server's core. Before the two fixes, with two, it had waited for that server until it was stopped.
+The whole step passed on 12 cores with the schedule meant for 20, in 738 s. Without the detector, all 26 drills passed at once on 12 cores.
 
 **Tried and dropped.** Nothing.
 
-**Cost.** No drill now asks that the slowest replica keep up with a shard that is overloaded. CI's step takes longer.
+**Cost.** No drill now asks that the slowest replica keep up with a shard that is overloaded. CI's step takes longer, since its second part waits for `hostile`, which took 276 s.
