@@ -343,6 +343,8 @@ func (n network) Round(id domain.ServerID) (time.Duration, bool)    { return n.M
 
 func (n network) ApplyTime(id domain.ServerID) time.Duration { return n.Mesh.ApplyTime(id) }
 func (n network) Applying() *peer.Stopwatch                  { return &n.Mesh.Applying }
+func (n network) RoundTrip(id domain.ServerID) time.Duration { return n.Mesh.RoundTrip(id) }
+func (n network) Reaches(from, to domain.ServerID) bool      { return n.Mesh.Reaches(from, to) }
 
 func (n network) Flush() {
 	n.History.StartReads(n.Shard) // after a slow sync they would be too old to answer

@@ -84,6 +84,14 @@ func (m *Mesh) Slowness(id domain.ServerID) (slowness time.Duration, alive bool)
 	return max(p.lastRoundTrip, p.waited(now, 0)) + time.Duration(p.busyMillis.Load())*time.Millisecond, now < p.answersUntil
 }
 
+// RoundTrip is Slowness without the round of work.
+func (m *Mesh) RoundTrip(id domain.ServerID) time.Duration {
+	p, now := m.path(id), m.clock.Now()
+	p.sending.Lock()
+	defer p.sending.Unlock()
+	return max(p.lastRoundTrip, p.waited(now, 0))
+}
+
 // Round is Slowness without the round trip.
 func (m *Mesh) Round(id domain.ServerID) (round time.Duration, alive bool) {
 	if id == m.self {

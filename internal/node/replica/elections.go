@@ -54,6 +54,7 @@ type elections struct {
 	attempts      int  // real elections since there was a leader
 	draining      bool
 	yieldsUntil   time.Duration // see yieldTo
+	distantFor    time.Duration // the ticks in a row at which leaderIsDistant
 }
 
 func (r *Replica) startElections() {
@@ -106,7 +107,7 @@ func (r *Replica) place() (place int) {
 // notices in about 100 ms. The election timeout is left for an idle shard, and a leader that is stuck in a sync.
 func (r *Replica) replaceDarkLeader() {
 	e := &r.elections
-	lateness := r.Network.Lateness(e.lastLeader)
+	lateness := r.leadersLateness()
 	if lateness == 0 {
 		e.triedAt, e.rivalIsBehind = 0, false
 		return
@@ -129,7 +130,7 @@ func (r *Replica) doubtLeader(request *raftpb.Message) {
 	if domain.ServerID(request.GetFrom()) == e.lastLeader && request.GetTerm() > e.lastTerm {
 		_ = r.raft.ForgetLeader()
 	}
-	if r.Network.Lateness(e.lastLeader) == 0 {
+	if r.leadersLateness() == 0 {
 		return
 	}
 	_ = r.raft.ForgetLeader()
@@ -160,6 +161,7 @@ func (r *Replica) noteTerm(term uint64) {
 		e.briefTerms = 0
 	}
 	e.lastTerm, e.termBegan = term, now
+	e.distantFor = 0
 }
 
 func (r *Replica) noteForElections(m *raftpb.Message) {
@@ -199,6 +201,10 @@ func (r *Replica) tickElections(now time.Duration) {
 	e.timeout = max(r.neededTimeout(), e.timeout-e.timeout/timeoutFall)
 	e.yieldsUntil = min(e.yieldsUntil, now+e.timeout) // the disks may have turned quick, and the rival have died
 	e.majorityRound = r.quickestMajority(r.Network.Round)
+	e.distantFor += tick
+	if !r.leaderIsDistant(status) {
+		e.distantFor = 0
+	}
 	if status.RaftState == raft.StateLeader {
 		// One tick however many were missed: followers must have time to answer.
 		e.unchecked += tick

@@ -56,6 +56,8 @@ type Network interface {
 	Fitness(domain.ServerID) peer.Fitness
 	Slowness(domain.ServerID) (slowness time.Duration, alive bool)
 	Round(domain.ServerID) (round time.Duration, alive bool)
+	RoundTrip(domain.ServerID) time.Duration
+	Reaches(from, to domain.ServerID) bool
 	ApplyTime(domain.ServerID) time.Duration
 	Applying() *peer.Stopwatch
 	NoteSync(took time.Duration)

@@ -13,6 +13,9 @@ import (
 // A replica reads no message while it syncs. From slowRound on, each wait for one is a large part of the time that a door allows a call.
 const slowRound = 300 * time.Millisecond
 
+// A leader whose round trips take distantRoundTrip cannot answer a call in the time that a door allows.
+const distantRoundTrip = time.Second
+
 // quickestMajority returns the most that measure gives within the quickest majority of the living replicas, or 0 if too few live.
 func (r *Replica) quickestMajority(measure func(domain.ServerID) (_ time.Duration, alive bool)) time.Duration {
 	var living []time.Duration
@@ -68,6 +71,28 @@ func (r *Replica) leaderIsGone(status raft.BasicStatus) bool {
 	e := &r.elections
 	_, alive := r.Network.Round(e.lastLeader)
 	return !alive && status.RaftState == raft.StateFollower && status.GetTerm() == e.lastTerm && r.quickestMajority(r.Network.Slowness) > 0
+}
+
+// leaderIsDistant reports whether a follower's round trip to its leader takes distantRoundTrip, while it reaches a majority of others promptly.
+func (r *Replica) leaderIsDistant(status raft.BasicStatus) bool {
+	leader := r.elections.lastLeader
+	if status.RaftState == raft.StateLeader || leader == r.Self || r.Network.RoundTrip(leader) < distantRoundTrip {
+		return false
+	}
+	near := 0
+	for _, id := range r.Replicas {
+		if id == r.Self || id != leader && r.Network.Reaches(r.Self, id) && r.Network.RoundTrip(id) < slowRound {
+			near++
+		}
+	}
+	return 2*near > len(r.Replicas)
+}
+
+// leadersLateness is the mesh's Lateness, but a leader that stays distant grows later too, however used to that the mesh is.
+// Otherwise: the queue on the leader's link grows little by little; patience and the timeout grow with it; so it leads on, seconds behind.
+func (r *Replica) leadersLateness() int {
+	e := &r.elections
+	return max(r.Network.Lateness(e.lastLeader), int((e.distantFor-electionTimeout)/turn))
 }
 
 // majorityIsPrompt reports whether the replicas that are not late are a majority. If not, a late leader is no worse than the rest.
