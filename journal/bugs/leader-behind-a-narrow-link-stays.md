@@ -2,7 +2,7 @@
 
 **Kind:** broken promise (P7, P64). **State:** fixed. **Found by:** a tester of the operator's tools.
 
-**How it showed.** On real servers, all that was sent to one server was limited to 300 kbit/s. Payments were decided in time, but were on every shard up to 7.3 s after their deadlines, although a sound majority was there to elect another leader.
+**How it showed.** On real servers, all that was sent to one server was limited to 300 kbit/s. Payments were decided in time, but some were on every shard only 7 s after their deadlines, although a sound majority was there to elect another leader.
 With that fault aimed at 11 leaders in turn, 26 of 5,308 payments and 11 of 562 authorisations were late. Four of those leaders stayed for over 7 s.
 
 **Cause.** The link's queue grew gradually. The followers' patience follows the round trip, so they never found the leader dark, and its election timeout follows it too, so it never stepped down.
