@@ -19,13 +19,17 @@ func TestALockThatIsPausedPastItsLeaseReportsAFinishedJob(t *testing.T) {
 	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
 	localtest.Enrol(t, c, "1.1-2")
 	for name, test := range map[string]struct {
-		supervisorToo bool
-		exit          int
-	}{"alone": {false, 7}, "with-its-supervisor": {true, 5}} {
+		supervisorToo, late bool
+		exit                int
+	}{
+		"alone":               {exit: 7},
+		"with-its-supervisor": {supervisorToo: true, exit: 5},
+		"past-a-renewal":      {late: true, exit: 5}, // which might have told it that an operator had ended the lease
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for _, ttl := range []time.Duration{3 * time.Second, 10 * time.Second, 30 * time.Second} {
-				exit, inTime := finishWhilePaused(newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "LOCK="+name), ttl, test.supervisorToo)
+				exit, inTime := finishWhilePaused(newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "LOCK="+name), ttl, test.supervisorToo, test.late)
 				if inTime {
 					if exit != test.exit {
 						t.Errorf("exit code %d, want %d", exit, test.exit)
@@ -40,7 +44,7 @@ func TestALockThatIsPausedPastItsLeaseReportsAFinishedJob(t *testing.T) {
 
 // finishWhilePaused lets a job exit with 7 while its lock is stopped, and resumes the lock once the lease has run out.
 // The exit code means something only if all went fast enough for the job to have ended well within the lease.
-func finishWhilePaused(sh *shell, ttl time.Duration, supervisorToo bool) (exit int, inTime bool) {
+func finishWhilePaused(sh *shell, ttl time.Duration, supervisorToo, late bool) (exit int, inTime bool) {
 	t, began := sh.t, time.Now()
 	lock := exec.Command("bash", "-c", `exec tollgate lock --as 1.1 $LOCK --ttl $0 -- sh -c 'echo $$ $PPID; read line; exit 7'`, ttl.String())
 	lock.Env = sh.env
@@ -69,9 +73,12 @@ func finishWhilePaused(sh *shell, ttl time.Duration, supervisorToo bool) (exit i
 		syscall.Kill(pid, syscall.SIGSTOP)
 		awaitStateOrEnd(pid, "TZ")
 	}
+	if late {
+		time.Sleep(ttl * 7 / 10)
+	}
 	in.Close()
 	awaitStateOrEnd(last, "Z")
-	inTime = time.Since(began) < ttl/3
+	inTime = late || time.Since(began) < ttl/3
 	sh.play("$ tollgate lock --as 1.2 $LOCK --ttl 1m -- true 2>/dev/null")
 	for _, pid := range paused {
 		syscall.Kill(pid, syscall.SIGCONT)

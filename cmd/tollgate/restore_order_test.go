@@ -20,6 +20,9 @@ $ quietly tollgate account open 4 --owner 2 --currency EUR
 $ quietly tollgate account floor 4 --to -5.00
 $ quietly tollgate account delegates 2 2 --as 1.1
 `
+	const voids = `
+$ quietly tollgate cancel $(cat held) --as 1.1
+`
 	const payments = `
 $ quietly pay a 1.1 1 3 && quietly pay b 1.1 3 2 && quietly pay c 2.1 2 1 && quietly pay d 2.1 4 1 && quietly pay e 1.1 1 4
 `
@@ -33,8 +36,10 @@ $ quietly tollgate confinement set 2.1 --receive-only
 	sh.play(`
 $ quietly() { "$@" >said 2>&1 || { cat said; false; }; }
 $ pay() { test -e $1 || tollgate payment new-id $3 --as $2 >$1; tollgate pay --id $(cat $1) --as $2 --from $3 --to $4 --amount 1.00 --currency EUR; }
+$ tollgate payment new-id 1 --as 1.1 >held
+$ quietly tollgate pay --id $(cat held) --as 1.1 --from 1 --to 2 --amount 10.00 --currency EUR --capture-within 168h
 $ quietly tollgate backup "$BACKUP"
-` + opening + payments + controls + `
+` + opening + voids + payments + controls + `
 $ tollgate account show 1 2 3 4 --json | grep '"balance' >balances
 `)
 	old.Kill(old.Servers()...)
@@ -51,7 +56,7 @@ $ pay a 1.1 1 3 2>&1 | grep -q suspended
 
 # Step 6.
 $ quietly tollgate member resume 1
-` + payments + controls + `
+` + voids + payments + controls + `
 $ quietly tollgate close-gap
 $ tollgate account show 1 2 3 4 --json | grep '"balance' | diff balances -
 `)

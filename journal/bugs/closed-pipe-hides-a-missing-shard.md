@@ -6,8 +6,10 @@
 
 **Cause.** That fix kept quiet about any error that had a closed pipe in it, and the listings join theirs to that one. `status` and `audit` gave the failure to print in place of their verdicts.
 
-**Fix.** Only a closed pipe by itself is not reported, and those verdicts come first.
+**Fix.** Only a closed pipe by itself is not reported. A missing shard, and those verdicts, come first.
 
 **Test.** `TestAMissingShardIsReportedThoughTheReaderHasGone` in `cmd/tollgate`.
+
+**Tried and dropped.** Still joining the two errors. A tester found that listings of a sound cluster then complained of a closed pipe again. `TestAPaymentThatCommitsNeverExitsAsRefused` now has that case.
 
 **Cost.** None.

@@ -6,11 +6,11 @@
 
 **Cause.** The holder looked at the lease when it came to read the supervisor's report, and did not ask when the job had ended.
 
-**Fix.** The supervisor reports whether it found the command ended before it was due to be killed. If so, and the lease has merely run out since, the command's exit code is passed on.
-If the supervisor was late too, or the lease is found lost ahead of its expiry, the code is still 5, and the message says that the command ended by itself, but perhaps only after that.
+**Fix.** The supervisor reports whether it found the command ended [in the first half of the lease](lock-exits-0-after-its-lease-was-ended.md). If so, and the lease has merely run out since, the command's exit code is passed on.
+If it ended later, or the supervisor was late too, or the lease is found lost ahead of its expiry, the code is still 5, and the message says that the command ended by itself, but perhaps only after that.
 
 **Test.** `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` in `cmd/tollgate`.
 
 **Tried and dropped.** On paper, passing on the code of any command that was not killed. With the supervisor stopped too, it may have run on under the next holder.
 
-**Cost.** A holder that is paused does not hear that an operator ended its lease, so it passes on the code of a job that ended before the expiry. So does one whose job ends before the next renewal.
+**Cost.** A holder does not hear that an operator ended its lease until it renews, so it passes on the code of a job that ends before that.

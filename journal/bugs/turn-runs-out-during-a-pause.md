@@ -16,4 +16,4 @@ The first case now passes in 3 runs of 3. But with 24 workers at 8 locks, three 
 **Tried and dropped.** On paper: naming every waiter in that entry, for the grants in flight. On disks that take 1.5 s to sync, every entry would then carry them all.
 Prolonging an accepted lease would let a holder that has died keep its lock beyond its time.
 
-**Cost.** A dead waiter whose turn came just before a pause costs a grace period after it. The rules changed, and no format did.
+**Cost.** A dead waiter whose turn came just before a pause costs a grace period after it. If pauses keep coming, it can cost the whole bound: with repeated pauses of 2 s a tester measured 32 s, against 11 s before. The rules changed, and no format did.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,7 +42,7 @@ the latest are shown unless --member-changes asks for more. No act of an operato
 			return errNoServer
 		}
 		acts, incomplete := r.readActs(status.Shards, latest)
-		return errors.Join(incomplete, printRows(r, acts, "WHEN\tWHO\tWHAT\tDETAILS", func(a *act) string {
+		return cmp.Or(incomplete, printRows(r, acts, "WHEN\tWHO\tWHAT\tDETAILS", func(a *act) string {
 			return timestamp(a.At) + "\t" + describeAct(a.Act)
 		}))
 	})

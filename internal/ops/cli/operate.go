@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -236,7 +237,7 @@ func evidenceCommand() *cobra.Command {
 	}, func(r *run) error {
 		survey, incomplete := r.surveyAll()
 		slices.SortFunc(survey.Evidence, func(a, b client.Evidence) int { return b.Last.Compare(a.Last) })
-		return errors.Join(incomplete, printRows(r, survey.Evidence, "TERMINAL\tDOUBLE VOTES\tDOUBLE TERMS\tLAST\tPAYMENT", func(e client.Evidence) string {
+		return cmp.Or(incomplete, printRows(r, survey.Evidence, "TERMINAL\tDOUBLE VOTES\tDOUBLE TERMS\tLAST\tPAYMENT", func(e client.Evidence) string {
 			return fmt.Sprintf("%s\t%d\t%d\t%s\t%s", e.Terminal, e.DoubleVotes, e.DoubleTerms, timestamp(e.Last), e.LastPayment)
 		}))
 	})

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -140,7 +141,7 @@ func pendingCommand() *cobra.Command {
 		survey, incomplete := r.surveyAuthorisedBy(by)
 		payments := survey.OpenPayments
 		slices.SortFunc(payments, func(a, b client.Payment) int { return a.Detail.Proposed.Compare(b.Detail.Proposed) })
-		return errors.Join(incomplete, r.print(object{"payments": orEmpty(payments)}, func(w io.Writer) {
+		return cmp.Or(incomplete, r.print(object{"payments": orEmpty(payments)}, func(w io.Writer) {
 			fmt.Fprintln(w, "PAYMENT\tAGE\tWAITS FOR")
 			for _, p := range payments {
 				fmt.Fprintf(w, "%s\t%v\t%s\n", p.ID, time.Since(p.Detail.Proposed).Round(time.Millisecond), awaited(p))

@@ -71,13 +71,15 @@ type (
 	order struct {
 		// KillAt is a reading of the machine's clock. It is not a duration, which
 		// would grow by however long either process was stopped.
-		KillAt    time.Duration
+		KillAt time.Duration
+		// DoubtAt is half a lease before the expiry. A holder that runs has renewed by then, or heard that its lease was ended.
+		DoubtAt   time.Duration
 		Terminate bool // the job is to be sent SIGTERM, once
 	}
 	// Invariant (exclusion): a report is sent only when no process of the job is left.
 	report struct {
 		Status      syscall.WaitStatus
-		Late        bool // the command was found to have ended only once it was due to be killed
+		Late        bool // the command was found to have ended only after DoubtAt
 		OutOfTime   bool
 		CannotStart string
 	}
@@ -85,7 +87,7 @@ type (
 
 // Run runs a command, and returns how it ended once all its descendants are gone
 // too. If ctx ends they are sent SIGTERM, and may go on while the lease lasts.
-// With no error, the command ended within the lease, which may have run out since.
+// With no error, the command ended before its holder could have heard that the lease was lost. It may have run out since.
 // The caller must start no other process meanwhile.
 func Run(ctx context.Context, lease Lease, command Command) (syscall.WaitStatus, error) {
 	if err := adoptOrphans(); err != nil {
@@ -181,15 +183,17 @@ func sendOrders(until, interrupt context.Context, socket *os.File, supervisor *o
 		_ = encoder.Encode(message)
 	}
 	send(command)
-	var lead time.Duration
+	var lead, longest time.Duration
 	interrupted := interrupt.Done()
 	for until.Err() == nil {
 		// The clock is read first, so that a pause between the two readings makes the time earlier.
 		now := machineClock()
 		left := time.Until(lease.Expiry())
 		lead = max(lead, min(maxKillLead, left/10)) // a grant that came late had little left until it was renewed
+		longest = max(longest, left)
+		doubtAt := now + left - longest/2
 		left -= lead
-		send(order{KillAt: now + left, Terminate: interrupt.Err() != nil})
+		send(order{KillAt: now + left, DoubtAt: doubtAt, Terminate: interrupt.Err() != nil})
 		select {
 		case <-time.After(max(left/8, minOrderGap)):
 		case <-interrupted:

@@ -76,7 +76,7 @@ func watch(command Command, orders <-chan order) (report, error) {
 	for {
 		status, ended := reapChildren(pid)
 		if ended {
-			return report{Status: status, Late: machineClock() >= current.KillAt}, nil
+			return report{Status: status, Late: machineClock() >= current.DoubtAt}, nil
 		}
 		select {
 		case current = <-orders: // it came while this process was busy or kept waiting

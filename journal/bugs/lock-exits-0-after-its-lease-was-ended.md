@@ -1,0 +1,13 @@
+# A paused `tollgate lock` exited with 0, though its lease had been ended
+
+**Kind:** wrong answer (P119). **State:** fixed. **Found by:** a tester of the fix for [lock-says-stopped-of-a-finished-job](lock-says-stopped-of-a-finished-job.md), which had caused it.
+
+**How it showed.** The holder was paused, an operator ended its lease, and a second job got the lock. The first job ran on for 7 s, and its lock then exited with 0.
+
+**Cause.** That fix took "ended before the expiry" for "ended within the lease".
+
+**Fix.** A paused holder passes the code on only if the job ended with half of the lease left. That is about as long as a running holder might not have heard. Otherwise it exits with 5, and says that the job ended by itself.
+
+**Test.** `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob`, in its case `past-a-renewal`.
+
+**Cost.** A job that did end within its lease, but in the second half of it, exits with 5 if its holder sleeps through the rest.
