@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
 
@@ -63,6 +64,21 @@ func TestAnAcceptedLossEndsTheLeasesAndWaitsThatItRemembers(t *testing.T) {
 	s.Advance(2 * time.Second)
 	if s.Shard(0).Leases.Leased(s.lock.Resource.Account) {
 		t.Error("the waiter was granted while a forgotten lease may last")
+	}
+}
+
+func TestATurnThatAnAcceptedLossEndsIsNotProlonged(t *testing.T) {
+	s := newLockedShard(t)
+	s.acquire(1, time.Second, 0)
+	s.acquire(2, 10*time.Second, time.Hour)
+	s.Advance(2 * time.Second)
+	waiter := lease.Key{Resource: s.lock.Resource, Terminal: domain.Terminal(1, 2), Ticket: s.tickets}
+	if !s.Shard(0).Leases.Unaccepted(waiter) {
+		t.Fatal("its turn has not come")
+	}
+	s.Apply(0, shard.Entry{Term: domain.TermLeap, Unheard: []lease.Key{waiter}})
+	if s.Shard(0).Leases.Leased(s.lock.Resource.Account) {
+		t.Error("its lease goes on, though the lost disks may have granted another")
 	}
 }
 

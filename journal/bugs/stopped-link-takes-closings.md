@@ -12,4 +12,4 @@
 
 **Tried and dropped.** On paper: giving an earlier settlement while shards differ on the open period. Each page names the open period, and [neither would be true](open-period-read-too-soon.md).
 
-**Cost.** None: what is refused could not have succeeded.
+**Cost.** What is refused could not have been confirmed. At first it also refused [a close that was needed](forgotten-close-cannot-be-repeated.md).

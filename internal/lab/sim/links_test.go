@@ -263,3 +263,18 @@ func TestNoClosingAndNoCloseOfAPeriodBeginsWhileALinkIsStopped(t *testing.T) {
 		s.expect("done", s.once(s.operator, s.servers[0], &call.SetControls{OnAccount: account, Controls: domain.Controls{Frozen: true}}))
 	}
 }
+
+func TestACloseThatAShardHasForgottenIsRepeatedThoughItsLinkIsStopped(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(2, 3))
+	s.losing(0, func() { s.expect("done", s.once(s.operator, s.servers[0], &call.ClosePeriod{Period: 1})) })
+	s.acceptLossAt(0)
+	s.runFor(5 * time.Second)
+	if !s.says(s.leaderOf(0), "is stopped") {
+		t.Fatal("the link has not stopped")
+	}
+	s.once(s.operator, s.servers[0], &call.ClosePeriod{Period: 1})
+	if open := s.leaderOf(0).node().Shard.Ledger.OpenPeriod(); open != 2 {
+		t.Errorf("period %d is open on the shard that forgot, and 2 on the other, so no settlement can be read", open)
+	}
+}

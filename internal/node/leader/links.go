@@ -53,6 +53,7 @@ type linkState struct {
 	query             *query
 	broken            string
 	stoppedThereUntil domain.LeaseTime
+	openThere         domain.Period // by the last query or report
 }
 
 // A query checks a cursor that looked impossible.
@@ -259,7 +260,7 @@ func (l *Leader) doubt(shard domain.ShardID) {
 		return
 	}
 	k.query = &query{nonce: l.term<<40 ^ uint64(now), trimmed: l.shard.Ends.Trimmed(shard), sentAt: now}
-	l.Network.Send(k.peer.Server, &peer.LinkQuery{Nonce: k.query.nonce, Trimmed: k.query.trimmed, Stopped: k.broken != ""})
+	l.Network.Send(k.peer.Server, &peer.LinkQuery{Nonce: k.query.nonce, Trimmed: k.query.trimmed, Stopped: k.broken != "", Open: l.shard.Ledger.OpenPeriod()})
 }
 
 // whenProved runs f once an entry stamped from now on has been applied.
@@ -275,10 +276,11 @@ func (l *Leader) answerQuery(from domain.ServerID, m *peer.LinkQuery) {
 		if applied < m.Trimmed {
 			l.noteForgotten(asker)
 		}
+		l.links[asker].openThere = m.Open
 		if m.Stopped {
 			l.links[asker].stoppedThereUntil = l.now().Add(stoppedThereFor)
 		}
-		l.Network.Send(from, &peer.LinkReport{Nonce: m.Nonce, Applied: applied, AppliedSum: l.shard.Ends.AppliedSum(asker)})
+		l.Network.Send(from, &peer.LinkReport{Nonce: m.Nonce, Applied: applied, AppliedSum: l.shard.Ends.AppliedSum(asker), Open: l.shard.Ledger.OpenPeriod()})
 	})
 }
 
@@ -288,6 +290,7 @@ func (l *Leader) receiveReport(from domain.ShardID, m *peer.LinkReport) {
 	if q == nil || q.nonce != m.Nonce {
 		return
 	}
+	k.openThere = m.Open
 	l.whenProved(func() {
 		switch {
 		case m.Applied < q.trimmed:
@@ -333,7 +336,9 @@ func (l *Leader) checkLinks(request call.Request) *domain.Problem {
 			return l.checkAllLinks("a closing")
 		}
 	case *call.ClosePeriod:
-		if r.Period == l.shard.Ledger.OpenPeriod() {
+		// If this shard has forgotten a close, no settlement can be read until it is repeated.
+		forgotten := slices.ContainsFunc(l.links, func(k linkState) bool { return k.openThere > r.Period })
+		if r.Period == l.shard.Ledger.OpenPeriod() && !forgotten {
 			return l.checkAllLinks("a period's close")
 		}
 	}

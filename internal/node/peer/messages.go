@@ -145,13 +145,15 @@ type (
 	// LinkQuery asks for a cursor that is not stale.
 	LinkQuery struct {
 		Nonce   uint64
-		Trimmed uint64 // through which message the sender has had acknowledgements
-		Stopped bool   // the sender has stopped the link, and asks only in case it is mended
+		Trimmed uint64        // through which message the sender has had acknowledgements
+		Stopped bool          // the sender has stopped the link, and asks only in case it is mended
+		Open    domain.Period // the sender's
 	}
 	// LinkReport is the answer.
 	LinkReport struct {
 		Nonce, Applied uint64
 		AppliedSum     link.Sum
+		Open           domain.Period // the sender's
 	}
 	// SettingsQuery asks, after an accepted loss, for the page that begins at a terminal. Term is the asker's.
 	SettingsQuery struct {
@@ -369,12 +371,14 @@ func (m *LinkQuery) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Uint(c, &m.Trimmed)
 	c.Bool(&m.Stopped)
+	codec.Uint(c, &m.Open)
 }
 
 func (m *LinkReport) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Uint(c, &m.Applied)
 	codec.Uint(c, &m.AppliedSum)
+	codec.Uint(c, &m.Open)
 }
 
 func (m *SettingsQuery) Fields(c *codec.Coder) {

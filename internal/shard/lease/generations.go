@@ -32,6 +32,7 @@ const tokenLeap = 10_000_000_000
 func (t *Table) AcceptLoss() {
 	for _, c := range slices.SortedFunc(t.timers.All(), byArrival) {
 		t.timers.Set(c, min(c.Due, t.now.Lease))
+		c.unaccepted = false // or the same entry could prolong it
 		t.dirty.Touch(c)
 	}
 	g := t.Generation()
