@@ -135,9 +135,24 @@ func (p *process) live(cfg node.Config) error {
 			wait = 0
 		}
 		p.inDisk = false
-		p.sleep(max(wait, workTime))
+		p.rest(max(wait, workTime))
 	}
 	return nil
+}
+
+// rest sleeps between two calls of Work. A real replica that waits for the manifest does so inside one, so the time must count as work.
+// Otherwise: it stands still for a slow sync, and its door tells the others that it is quick.
+func (p *process) rest(d time.Duration) {
+	working, heldUp := &p.node.Mesh.Working, false
+	p.mainHeldUp = func() {
+		p.mainHeldUp, heldUp = nil, true
+		working.Start()
+	}
+	p.sleep(d)
+	p.mainHeldUp = nil
+	if heldUp {
+		working.Stop()
+	}
 }
 
 // exit ends the process because its disk has failed. A supervisor starts the next.

@@ -34,6 +34,7 @@ type threads struct {
 	// that would never give its turn back, so the others get none until the flush has ended.
 	inManifest *thread
 	postponed  []*thread
+	mainHeldUp func() // if set, is told when the replica's side is postponed
 }
 
 // spawn returns a thread that will begin work after a delay.
@@ -73,6 +74,9 @@ func (p *process) setAlarm(t *thread, d time.Duration) {
 		case alarm != t.alarm:
 		case p.inManifest != nil && p.inManifest != t:
 			p.postponed = append(p.postponed, t)
+			if t == p.main && p.mainHeldUp != nil {
+				p.mainHeldUp()
+			}
 		default:
 			p.giveTurn(t)
 			p.runOutIfDead()
