@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -154,7 +155,8 @@ func (n *nemesis) partialPartitions(*server) func() {
 	share := pick(n.world, 0.2, 0.5, 0.8)
 	for shard := range domain.ShardID(n.shards) {
 		replicas := n.replicasOf(shard)
-		minority := only(n.soleVictim(pick(n.world, n.leaderOf(shard), pick(n.world, replicas...))))
+		leader := cmp.Or(n.leaderOf(shard), replicas[0]) // it may be catching up just now
+		minority := only(n.soleVictim(pick(n.world, leader, pick(n.world, replicas...))))
 		if n.replicas >= 5 {
 			minority = append(minority, pick(n.world, replicas...))
 		}
