@@ -15,4 +15,4 @@ A shard whose paths are all slow is not affected.
 
 **Tried and dropped.** On paper: having the leader hand over. It must first hear that its successor has caught up, and hearing is what takes it seconds.
 
-**Cost.** None measured. No format changed.
+**Cost.** While snapshots filled links of 7 to 50 Mbit/s, a tester saw two more terms than before in 2 of 7 pairs of runs. No format changed.

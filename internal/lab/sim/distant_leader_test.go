@@ -41,3 +41,20 @@ func TestALeaderThatHearsEverLaterIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestADrainedLeaderDoesNotHandOverToADistantReplica(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(1, 3))
+	distant, followers := s.cast(0)
+	for _, follower := range followers {
+		follower.setDrained(true)
+		s.network.path(follower, distant).delay = 600 * time.Millisecond
+		s.network.path(distant, follower).delay = 600 * time.Millisecond
+	}
+	s.runFor(20 * time.Second)
+	term := followers[0].status().Term
+	s.runFor(time.Minute)
+	if later := followers[0].status().Term; later != term {
+		t.Errorf("the term went from %d to %d", term, later)
+	}
+}

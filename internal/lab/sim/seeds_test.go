@@ -118,6 +118,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{
 		7000000800006,    // TestALeaderCutOffFromOtherShardsIsReachedThroughItsFollowers
 		1007000001300016, // TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace
+		180588124109,     // these two found faults of the simulator itself
+		929348813128,
 	} {
 		if err := Run(seed, nil).Err; err != nil {
 			t.Errorf("seed %d: %v", seed, err)

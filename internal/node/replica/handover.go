@@ -111,7 +111,7 @@ func (r *Replica) betterSuccessor(id, than domain.ServerID) bool {
 }
 
 func (r *Replica) mayTakeOver(id domain.ServerID) bool {
-	return r.answers(id) && r.Network.Lateness(id) == 0 && r.others[id].willing && r.progress(id).Match+nearlyThere >= r.applied.Index
+	return r.answers(id) && r.Network.Lateness(id) == 0 && !r.isDistant(id) && r.others[id].willing && r.progress(id).Match+nearlyThere >= r.applied.Index
 }
 
 // tickHandovers counts the rest, and then has a leader give way if it should.

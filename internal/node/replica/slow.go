@@ -73,15 +73,18 @@ func (r *Replica) leaderIsGone(status raft.BasicStatus) bool {
 	return !alive && status.RaftState == raft.StateFollower && status.GetTerm() == e.lastTerm && r.quickestMajority(r.Network.Slowness) > 0
 }
 
-// leaderIsDistant reports whether a follower's round trip to its leader takes distantRoundTrip, while it reaches a majority of others promptly.
 func (r *Replica) leaderIsDistant(status raft.BasicStatus) bool {
-	leader := r.elections.lastLeader
-	if status.RaftState == raft.StateLeader || leader == r.Self || r.Network.RoundTrip(leader) < distantRoundTrip {
+	return status.RaftState != raft.StateLeader && r.isDistant(r.elections.lastLeader)
+}
+
+// isDistant reports whether the round trip to a replica takes distantRoundTrip, while this one reaches a majority of others promptly.
+func (r *Replica) isDistant(other domain.ServerID) bool {
+	if other == r.Self || r.Network.RoundTrip(other) < distantRoundTrip {
 		return false
 	}
 	near := 0
 	for _, id := range r.Replicas {
-		if id == r.Self || id != leader && r.Network.Reaches(r.Self, id) && r.Network.RoundTrip(id) < slowRound {
+		if id == r.Self || id != other && r.Network.Reaches(r.Self, id) && r.Network.RoundTrip(id) < slowRound {
 			near++
 		}
 	}
