@@ -253,7 +253,7 @@ func (n *Node) work() time.Duration {
 	n.mustApply("the cluster", n.Mesh.Version())
 	n.propose()
 	wait := n.Replica.Work()
-	written := n.History.Work(n.Shard)
+	written := n.History.Work(n.Shard, n.Replica.NeedsNoSnapshot())
 	if n.leader != nil {
 		n.leader.Seal(written)
 		if !n.Shard.Catalogue.Dormant() { // its life has no name yet

@@ -84,18 +84,24 @@ func New(cfg Config) *History {
 
 // Load says that the store has other rows: at the start, and after a snapshot.
 func (h *History) Load() {
-	if h.state != nil {
+	first := h.state == nil
+	if !first {
 		h.state.stopped.Store(true)
 	}
 	h.state = &state{rows: h.Store.State}
 	h.state.collected.Store(store.Collected(h.Store.State))
 	h.mender.load(h.state)
-	h.checkInherited()
+	h.loadInherited(first)
 }
 
 // Work starts whatever the shard's state calls for. It returns the last segment that this replica has written.
-func (h *History) Work(s *shard.Shard) shard.Sealing {
+// caughtUp must be false while the replica is fetching a snapshot, and so counts on Gathered.
+func (h *History) Work(s *shard.Shard, caughtUp bool) shard.Sealing {
 	h.StartReads(s)
+	h.noteLife(s.Catalogue.Lives.Current())
+	if caughtUp {
+		h.checkInherited(&s.Catalogue)
+	}
 	h.mend(&s.Catalogue)
 	h.offerMended()
 	h.startTidying(&s.Catalogue)

@@ -3,83 +3,120 @@ package history
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
 // A replica that sets its log and rows aside keeps its segments, since they need not be copied again, and may be the only sound ones.
-// But some may be of a history that an accepted loss or a restore has given up, and an export of the folder goes by the files' names.
-// So once it has rows again, it sets aside every file that their chain does not name. It writes any later segment itself, from its log.
+// And one that is to install a snapshot copies segments that its rows do not name yet. Either may be of a history that an accepted loss
+// or a restore has given up, and an export of the folder goes by the files' names. So once it has caught up after such a start, or after an accepted loss,
+// it sets aside every file that their chain does not name. It writes any later segment itself, from its log.
 
-// uncheckedFile is in the folder until then, in case the process stops just after it has installed those rows.
-const uncheckedFile = "UNCHECKED"
+// UncheckedFile is in the folder until then, in case the process stops first. An export refuses such a folder.
+const UncheckedFile = "UNCHECKED"
 
 type inherited struct {
-	unchecked bool
-	// spared are the files that a manifest has listed meanwhile. They stay, since the mender may have them down as sound.
-	spared map[string]bool
+	life domain.Generation // the last that was noted
+	due  bool
 }
 
-func (i *inherited) spare(m Manifest) {
-	if !i.unchecked {
+// loadInherited takes up a check that an earlier process left, or that failed.
+func (h *History) loadInherited(first bool) {
+	view := h.state.rows.Current()
+	defer view.Close()
+	life := shard.CatalogueOf(view).Lives.Current()
+	if first {
+		h.inherited.life = life
+	}
+	h.noteLife(life)
+	if h.state.rows.Applied().Index == 0 {
+		h.reportUnchecked(h.markUnchecked())
+	}
+	names, err := h.Files.FS.List(h.Files.Dir)
+	h.reportUnchecked(err)
+	h.inherited.due = h.inherited.due || slices.Contains(names, UncheckedFile)
+}
+
+func (h *History) noteLife(life domain.Generation) {
+	if life != h.inherited.life && life.FollowsLoss() {
+		h.inherited.due = true
+		h.reportUnchecked(h.markUnchecked())
+	}
+	h.inherited.life = life
+}
+
+// checkInherited is only for a replica that has caught up. It waits until nothing else counts on a file. After a failure, the next Load tries again.
+//
+// Invariant (durability): no file is moved while a snapshot waits for it, or while a job may yet report that it is here.
+// Only this goroutine starts jobs, so none begins meanwhile.
+func (h *History) checkInherited(k *shard.Catalogue) {
+	m := &h.mender
+	if !h.inherited.due {
 		return
 	}
-	if i.spared == nil {
-		i.spared = map[string]bool{}
+	m.offered = nil // the next offer brings its own manifest
+	m.finishJob()
+	if m.job != nil || m.copying != nil || h.state.busy.Load() {
+		return
 	}
-	for _, g := range m {
-		i.spared[Name(g.Number, g.Hash)] = true
+	view := h.state.rows.Current()
+	defer view.Close()
+	if saved := shard.CatalogueOf(view); saved.Lives.Current() != k.Lives.Current() || saved.Sealed.Number != k.Sealed.Number { // the rows lag the log
+		return
 	}
+	h.inherited.due = false
+	h.reportUnchecked(h.setAsideUnnamed(view))
 }
 
-// checkInherited must run before any segment is written from the present rows. After a failure, the next Load tries again.
-func (h *History) checkInherited() {
-	names, err := h.Files.FS.List(h.Files.Dir)
-	slices.Sort(names)
-	h.inherited.unchecked = h.inherited.unchecked || slices.Contains(names, uncheckedFile)
-	switch {
-	case err != nil:
-		err = ignoreMissing(err)
-	case h.state.rows.Applied().Index == 0 && len(names) > 0:
-		h.inherited.unchecked = true
-		err = h.markUnchecked()
-	case h.state.rows.Applied().Index > 0 && h.inherited.unchecked:
-		err = h.setAsideUnnamed(names)
-	}
-	if err != nil {
+func (h *History) reportUnchecked(err error) {
+	if ignoreMissing(err) != nil {
 		h.Log.Error("could not set aside the segments that may be of a lost history: export nothing from this replica's folder", "error", err)
 	}
 }
 
 func (h *History) markUnchecked() error {
 	f := h.Files
-	file, err := f.FS.Create(f.FS.PathJoin(f.Dir, uncheckedFile), vfs.WriteCategoryUnspecified)
+	if names, err := f.FS.List(f.Dir); err != nil || len(names) == 0 {
+		return err
+	}
+	file, err := f.FS.Create(f.FS.PathJoin(f.Dir, UncheckedFile), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	return errors.Join(file.Close(), f.syncFolder())
 }
 
-func (h *History) setAsideUnnamed(names []string) error {
-	f, view := h.Files, h.state.rows.Current()
-	defer view.Close()
+// needs reports whether the chain names a file, or the sealer has written it and will delete its rows.
+func (h *History) needs(view *store.View, number uint64, name string) bool {
+	written := h.state.written.Load()
+	return name == Name(number, shard.SegmentOn(view, number).Hash) || written != nil && name == Name(written.Number, written.Hash)
+}
+
+func (h *History) setAsideUnnamed(view *store.View) error {
+	f := h.Files
+	names, err := f.FS.List(f.Dir)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
 	aside := f.FS.PathJoin(h.Store.AsideDir(), Folder)
 	for _, name := range names {
 		var number uint64
-		if _, err := fmt.Sscanf(name, "%d-", &number); err != nil || !strings.HasSuffix(name, ".seg") {
+		if _, err := fmt.Sscanf(name, "%d-", &number); err != nil || !strings.HasSuffix(name, ".seg") || h.needs(view, number, name) {
 			continue
 		}
-		if h.inherited.spared[name] || name == Name(number, shard.SegmentOn(view, number).Hash) {
-			continue
-		}
+		maps.DeleteFunc(h.mender.conditions, func(g shard.Seal, _ condition) bool { return g.Number == number && Name(number, g.Hash) == name })
 		if err := f.FS.MkdirAll(aside, 0o700); err != nil {
 			return err
 		}
-		if err := f.FS.Rename(f.FS.PathJoin(f.Dir, name), f.FS.PathJoin(aside, name)); err != nil {
+		if err := f.FS.Rename(f.FS.PathJoin(f.Dir, name), f.FS.PathJoin(aside, name)); ignoreMissing(err) != nil { // it may just have been dropped
 			return err
 		}
 		h.Log.Warn("set aside a segment that its shard's history does not name", "segment", number, "aside", aside)
@@ -87,6 +124,5 @@ func (h *History) setAsideUnnamed(names []string) error {
 	if err := f.syncFolder(); err != nil {
 		return err
 	}
-	h.inherited = inherited{}
-	return ignoreMissing(f.FS.Remove(f.FS.PathJoin(f.Dir, uncheckedFile)))
+	return f.FS.Remove(f.FS.PathJoin(f.Dir, UncheckedFile))
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -40,10 +41,10 @@ func TestOnlySegmentsOfThePresentHistoryAreInherited(t *testing.T) {
 		}
 		same, other, beyond := add(1, 1), add(2, 9), add(3, 9)
 		h.Load() // on empty rows
-		kept := []shard.Seal{same}
+		kept, aside := []shard.Seal{same}, []shard.Seal{other, beyond}
 		if !restarts { // an earlier snapshot was further on
-			kept = append(kept, add(4, 4))
-			r.check(h.Gather(codec.Append(nil, &Manifest{kept[1]})))
+			aside = append(aside, add(4, 4))
+			r.check(h.Gather(codec.Append(nil, &Manifest{aside[2]})))
 		}
 
 		h.Store.State.Save(domain.Position{Term: 1, Index: 9}, func(w rows.Writer) {
@@ -55,12 +56,52 @@ func TestOnlySegmentsOfThePresentHistoryAreInherited(t *testing.T) {
 			h = New(h.Config)
 		}
 		h.Load()
+		h.checkInherited(&shard.Catalogue{})
 		expect(h.Files.Dir, kept...)
-		expect("/data/damaged/history", other, beyond)
+		expect("/data/damaged/history", aside...)
 
 		kept = append(kept, add(5, 5)) // as a copy for a later snapshot would be
 		h = New(h.Config)
 		h.Load()
+		h.checkInherited(&shard.Catalogue{})
 		expect(h.Files.Dir, kept...)
+	}
+}
+
+func TestNoSegmentIsSetAsideWhileSomethingCountsOnIt(t *testing.T) {
+	r := newCopyRig(t)
+	h := r.wanter
+	r.check(r.donor.Files.createVerified(r.seal, r.write))
+	if !r.gathersWithin(5 * time.Second) {
+		t.Fatal("the segment was not gathered")
+	}
+	here := func() bool { return h.Files.check(Name(1, r.seal.Hash), r.seal, false) == nil }
+	stays := func(while string, caughtUp bool) {
+		t.Helper()
+		h.inherited.due = true
+		h.Work(new(shard.Shard), caughtUp)
+		if !here() {
+			t.Fatal("it was moved while", while)
+		}
+	}
+	stays("a snapshot waited for it", false)
+	h.mender.job = make(chan func(), 1)
+	stays("the mender's job ran", true)
+	h.mender.job <- func() { h.mender.note(r.seal, sound) }
+	h.state.busy.Store(true)
+	stays("the sealer ran", true)
+	h.state.busy.Store(false)
+	h.state.written.Store(&shard.Sealing{Seal: r.seal})
+	stays("the sealer was to delete its rows", true)
+	h.state.written.Store(nil)
+
+	h.inherited.due = true
+	h.checkInherited(&shard.Catalogue{})
+	r.check(h.Gather(codec.Append(nil, &Manifest{r.seal})))
+	if here() || h.Gathered() {
+		t.Fatalf("it is here: %t, and counts as gathered: %t", here(), h.Gathered())
+	}
+	if !r.gathersWithin(5*time.Second) || !here() {
+		t.Fatal("it was not copied again")
 	}
 }

@@ -97,7 +97,6 @@ func (h *History) Gather(encoded []byte) error {
 	if err := codec.Decode(encoded, &m); err != nil {
 		return err
 	}
-	h.inherited.spare(m)
 	h.mender.offered = m
 	h.mender.idle = false
 	return nil
@@ -171,14 +170,19 @@ func (m *mender) update(s *state, archived uint64) {
 	}
 }
 
-// mend starts the next job, if the last has ended.
-func (h *History) mend(k *shard.Catalogue) {
-	m, now := &h.mender, h.Clock.Now()
+// finishJob takes in the result of the job, if that has ended.
+func (m *mender) finishJob() {
 	if len(m.job) > 0 {
 		then := <-m.job
 		m.job = nil
 		then()
 	}
+}
+
+// mend starts the next job, if the last has ended.
+func (h *History) mend(k *shard.Catalogue) {
+	m, now := &h.mender, h.Clock.Now()
+	m.finishJob()
 	m.update(h.state, k.Archived)
 	if m.copying != nil && m.job == nil {
 		h.continueCopy(now)

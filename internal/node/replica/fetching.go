@@ -150,6 +150,11 @@ func (r *Replica) installSnapshot() {
 	r.Log.Info("installed a snapshot", "index", r.applied.Index)
 }
 
+// NeedsNoSnapshot reports whether the replica is up to date, and is not about to install one either.
+func (r *Replica) NeedsNoSnapshot() bool {
+	return r.Sound() && r.snapshots.fetching == nil && r.upToDate()
+}
+
 func (r *Replica) stopFetching() {
 	f := r.snapshots.fetching
 	r.snapshots.fetching = nil

@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/archive"
@@ -92,6 +93,10 @@ var fileName = regexp.MustCompile(`^(\d{1,18})-([0-9a-f]{64})\.seg$`)
 // InFolder returns the segments among the files of one replica's history folder, which may have dropped the oldest.
 func InFolder(objects []archive.Object, shard domain.ShardID) (parts []Part, _ error) {
 	for _, o := range objects {
+		if o.Name == history.UncheckedFile {
+			return nil, fmt.Errorf("its file %s says that some segments may be of a history that was given up: "+
+				"wait until its replica has caught up, or export from another replica or from the archive", o.Name)
+		}
 		if m := fileName.FindStringSubmatch(o.Name); m != nil {
 			number, _ := strconv.ParseUint(m[1], 10, 64) // the pattern admits only numbers that fit
 			parts = append(parts, Part{shard, number, m[2], []archive.Object{o}})
@@ -115,8 +120,8 @@ func CheckShard(from *archive.Place, shard domain.ShardID) error {
 	if err != nil {
 		return err
 	}
-	for _, history := range []string{folder, target} { // a link may lead out of a data folder, or into one
-		switch label, err := store.ReadLabel(filepath.Join(history, "..")); {
+	for _, path := range []string{folder, target} { // a link may lead out of a data folder, or into one
+		switch label, err := store.ReadLabel(filepath.Join(path, "..")); {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil:
 			return err

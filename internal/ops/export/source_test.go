@@ -10,6 +10,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
+	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment/segmenttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/archive"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
@@ -111,5 +112,13 @@ func TestAReplicasFolderIsExported(t *testing.T) {
 	}
 	if all, named := must(filepath.Glob(to+"/*/*")), must(filepath.Glob(to+"/*/shard-3-00000007-*.parquet")); len(all) != 2 || len(named) != 2 {
 		t.Errorf("the export has %q", all)
+	}
+}
+
+func TestAFolderThatMayHaveLostSegmentsIsRefused(t *testing.T) {
+	objects := []archive.Object{{Name: history.Name(1, segment.Hash{1})}}
+	must(InFolder(objects, 0))
+	if _, err := InFolder(append(objects, archive.Object{Name: history.UncheckedFile}), 0); err == nil {
+		t.Error("it was taken")
 	}
 }
