@@ -19,17 +19,18 @@ func TestALockThatIsPausedPastItsLeaseReportsAFinishedJob(t *testing.T) {
 	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
 	localtest.Enrol(t, c, "1.1-2")
 	for name, test := range map[string]struct {
-		supervisorToo, late bool
-		exit                int
+		pause
+		exit int
 	}{
 		"alone":               {exit: 7},
-		"with-its-supervisor": {supervisorToo: true, exit: 5},
-		"past-a-renewal":      {late: true, exit: 5}, // which might have told it that an operator had ended the lease
+		"with-its-supervisor": {pause: pause{supervisorToo: true}, exit: 5},
+		"past-a-renewal":      {pause: pause{late: true}, exit: 5},
+		"ended-meanwhile":     {pause: pause{late: true, ended: true}, exit: 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for _, ttl := range []time.Duration{3 * time.Second, 10 * time.Second, 30 * time.Second} {
-				exit, inTime := finishWhilePaused(newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "LOCK="+name), ttl, test.supervisorToo, test.late)
+				exit, inTime := finishWhilePaused(newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "LOCK="+name), ttl, test.pause)
 				if inTime {
 					if exit != test.exit {
 						t.Errorf("exit code %d, want %d", exit, test.exit)
@@ -42,11 +43,17 @@ func TestALockThatIsPausedPastItsLeaseReportsAFinishedJob(t *testing.T) {
 	}
 }
 
-// finishWhilePaused lets a job exit with 7 while its lock is stopped, and resumes the lock once the lease has run out.
+type pause struct {
+	supervisorToo bool
+	late          bool // the job ends after a renewal was due, which might have told the lock that its lease was ended
+	ended         bool // an operator does end it
+}
+
+// finishWhilePaused lets a job exit with 7 while its lock is stopped, and resumes the lock once the lease is over.
 // The exit code means something only if all went fast enough for the job to have ended well within the lease.
-func finishWhilePaused(sh *shell, ttl time.Duration, supervisorToo, late bool) (exit int, inTime bool) {
+func finishWhilePaused(sh *shell, ttl time.Duration, p pause) (exit int, inTime bool) {
 	t, began := sh.t, time.Now()
-	lock := exec.Command("bash", "-c", `exec tollgate lock --as 1.1 $LOCK --ttl $0 -- sh -c 'echo $$ $PPID; read line; exit 7'`, ttl.String())
+	lock := exec.Command("bash", "-c", `exec tollgate lock --as 1.1 $LOCK --ttl $0 -- sh -c 'echo $$ $PPID $TOLLGATE_TOKEN; read line; exit 7'`, ttl.String())
 	lock.Env = sh.env
 	lock.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	in, err := lock.StdinPipe()
@@ -56,8 +63,8 @@ func finishWhilePaused(sh *shell, ttl time.Duration, supervisorToo, late bool) (
 	noError(t, lock.Start())
 	defer lock.Wait()
 	defer lock.Process.Kill()
-	var job, supervisor int
-	if _, err := fmt.Fscan(out, &job, &supervisor); err != nil {
+	var job, supervisor, token int
+	if _, err := fmt.Fscan(out, &job, &supervisor, &token); err != nil {
 		if time.Since(began) < ttl/3 {
 			t.Fatalf("the job did not start: %v", err)
 		}
@@ -65,7 +72,7 @@ func finishWhilePaused(sh *shell, ttl time.Duration, supervisorToo, late bool) (
 	}
 
 	paused, last := []int{lock.Process.Pid}, supervisor
-	if supervisorToo {
+	if p.supervisorToo {
 		paused = append(paused, supervisor)
 		last = job
 	}
@@ -73,12 +80,15 @@ func finishWhilePaused(sh *shell, ttl time.Duration, supervisorToo, late bool) (
 		syscall.Kill(pid, syscall.SIGSTOP)
 		awaitStateOrEnd(pid, "TZ")
 	}
-	if late {
+	if p.ended {
+		sh.play(fmt.Sprintf("$ tollgate end-lease 1/$LOCK %d >/dev/null 2>&1 || true", token)) // it may have run out
+	}
+	if p.late {
 		time.Sleep(ttl * 7 / 10)
 	}
 	in.Close()
 	awaitStateOrEnd(last, "Z")
-	inTime = late || time.Since(began) < ttl/3
+	inTime = p.late || time.Since(began) < ttl/3
 	sh.play("$ tollgate lock --as 1.2 $LOCK --ttl 1m -- true 2>/dev/null")
 	for _, pid := range paused {
 		syscall.Kill(pid, syscall.SIGCONT)
