@@ -20,6 +20,7 @@ rule compared a replica's role with the truth. With replicas left drained, 13 of
 
 The rest is half a second of a working shard, then 2 s, 8 s and 32 s. It outlasts a term, since an attempt can also fail by deposing the leader, which
 is then elected again. An operator's request waits only for the first half second, so that a server can still stop promptly.
+An attempt lasts only while its successor answers, and for as long as that replica's slowness calls for ([why](bugs/handover-outlasts-its-successor.md)).
 
 These are simulated runs of 30 s, from `TestHandoversThatFailCostLittle`:
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tollgate-clearing/tollgate/internal/node"
 )
 
@@ -22,5 +24,43 @@ func TestALateLeaderHandsOverOnlyToAWillingReplicaThatWouldBeQuicker(t *testing.
 	drained.post(func(n *node.Node) { n.Replica.SetDraining(false) })
 	if successor := s.awaitSuccessor(time.Second, first); successor != drained {
 		t.Fatalf("%v took over", successor)
+	}
+}
+
+// A leader's one stalled sync lengthens its election timeout, and it syncs nothing more while it hands over.
+func TestALeaderThatHasStalledSoonGivesUpAHandoverThatFails(t *testing.T) {
+	t.Parallel()
+	const stall = 2500 * time.Millisecond
+	for name, harm := range map[string]func(s *story, leader, successor *server){
+		"the successor died during the stall": func(s *story, _, successor *server) {
+			s.after(200*time.Millisecond, successor.kill)
+		},
+		"the successor is never told": func(s *story, leader, _ *server) {
+			leader.censor(ofType(raftpb.MsgTimeoutNow))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, calm(1, 3))
+			leader, followers := s.cast(0)
+			successor, other := followers[0], followers[1]
+			other.setDrained(true)
+			for _, f := range followers { // so that the leader outlasts its stall
+				f.censor(ofType(raftpb.MsgPreVote))
+			}
+			s.runFor(time.Second)
+
+			harm(s, leader, successor)
+			leader.stalledTo = s.now + stall
+			s.alice.send(leader, s.transfer(s.alice, s.account(0, 0), s.account(0, 1)), ignore)
+			s.runFor(100 * time.Millisecond)
+			leader.setDrained(true)
+			other.stalledTo = s.now + stall
+			s.runFor(stall)
+			longest, _ := s.watchPayments(leader, 10*time.Second)
+			t.Logf("the shard stopped for %v at most", longest)
+			if longest > time.Second {
+				t.Error("that is over a second")
+			}
+		})
 	}
 }

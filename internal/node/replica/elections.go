@@ -73,7 +73,11 @@ func (r *Replica) startElections() {
 // may wait for a round of the asker's work and two of the other's. One slow replica of three changes nothing, so a slow leader is still replaced soon.
 // Otherwise: most syncs take longer than the timeout; every leader and candidate gives up before its answers come; nothing is ever decided.
 func (r *Replica) neededTimeout() time.Duration {
-	return min(max(3*r.quickestMajority(r.Network.Slowness)+heartbeatEvery, electionTimeout), maxTimeout)
+	return timeoutFor(r.quickestMajority(r.Network.Slowness))
+}
+
+func timeoutFor(slowness time.Duration) time.Duration {
+	return min(max(3*slowness+heartbeatEvery, electionTimeout), maxTimeout)
 }
 
 // runOutTimeout makes the library's election timeout pass. This is the one way to do that without campaigning.

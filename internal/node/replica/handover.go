@@ -117,6 +117,9 @@ func (r *Replica) mayTakeOver(id domain.ServerID) bool {
 // tickHandovers counts the rest, and then has a leader give way if it should.
 func (r *Replica) tickHandovers() {
 	h, status := &r.handovers, r.raft.BasicStatus()
+	if status.LeadTransferee != raft.None {
+		r.callOffIfOverdue(domain.ServerID(status.LeadTransferee))
+	}
 	if status.Lead == raft.None || status.LeadTransferee != raft.None {
 		return
 	}
@@ -133,6 +136,16 @@ func (r *Replica) tickHandovers() {
 	case r.handOverIfTooSlow():
 	case r.elections.timeout < tooSlowToHandOver:
 		r.handOverIfUnfit()
+	}
+}
+
+// callOffIfOverdue ends an attempt whose successor has fallen silent, or has had the time that it needs. The election timeout may be far longer.
+// Otherwise: a leader's disk stalls once; it reads old word from a replica that has since died, and hands over to it; so it
+// syncs nothing more, still seems slow, and stops the shard for three times as long as the stall did.
+func (r *Replica) callOffIfOverdue(successor domain.ServerID) {
+	slowness, alive := r.Network.Slowness(successor)
+	if !alive || r.elections.unchecked >= timeoutFor(slowness) {
+		r.raft.TransferLeader(uint64(r.Self))
 	}
 }
 
