@@ -21,6 +21,8 @@ const (
 	settleFor = time.Second
 	// A handover takes several of the majority's syncs. From this election timeout on, that is too long a stop to make for speed.
 	tooSlowToHandOver = 2 * time.Second
+	// minAttempt is the least that an attempt is allowed, where the election timeout does not end it sooner.
+	minAttempt = 2 * time.Second
 	// A call waits for two of its leader's syncs. From this time for each, a door gives up first.
 	tooSlowToLead = 700 * time.Millisecond
 	// tooSlowFor is how long that must last. A handover would otherwise chase disks whose times vary.
@@ -35,6 +37,8 @@ type handovers struct {
 	term     uint64 // of the last attempt
 	ledSince time.Duration
 	ordered  bool // its successor has caught up, and so has been told to campaign
+	// waited counts the ticks since the attempt began, or since that order. The attempt is called off when it reaches allowed.
+	waited, allowed time.Duration
 	// worked is how long the shard has had a leader, and no handover by this replica, since the last attempt.
 	worked time.Duration
 	// Invariant (termination): a replica makes no attempt of its own accord while worked < rest.
@@ -88,6 +92,8 @@ func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
 		return domain.Refuse(domain.Unavailable, "no such replica of this shard is answering, up to date and not drained: see tollgate status")
 	}
 	*h = handovers{term: status.GetTerm(), ledSince: h.ledSince, rest: min(max(minRest, restGrowth*h.rest), maxRest)}
+	slowness, _ := r.Network.Slowness(best)
+	h.allowed = max(3*slowness+heartbeatEvery, minAttempt)
 	r.raft.TransferLeader(uint64(best))
 	r.elections.unchecked = 0
 	return nil
@@ -99,6 +105,7 @@ func (r *Replica) noteSuccessorsProgress(id domain.ServerID) {
 	h := &r.handovers
 	if !h.ordered && r.raft.BasicStatus().LeadTransferee == uint64(id) && r.progress(id).Match >= r.Store.Log.End().Index {
 		h.ordered = true
+		h.waited = 0
 		r.elections.unchecked = 0
 	}
 }
@@ -117,7 +124,11 @@ func (r *Replica) mayTakeOver(id domain.ServerID) bool {
 // tickHandovers counts the rest, and then has a leader give way if it should.
 func (r *Replica) tickHandovers() {
 	h, status := &r.handovers, r.raft.BasicStatus()
-	if status.Lead == raft.None || status.LeadTransferee != raft.None {
+	if status.LeadTransferee != raft.None {
+		r.callOffIfOverdue(domain.ServerID(status.LeadTransferee))
+		return
+	}
+	if status.Lead == raft.None {
 		return
 	}
 	h.worked += tick
@@ -133,6 +144,18 @@ func (r *Replica) tickHandovers() {
 	case r.handOverIfTooSlow():
 	case r.elections.timeout < tooSlowToHandOver:
 		r.handOverIfUnfit()
+	}
+}
+
+// callOffIfOverdue ends an attempt that has taken longer than its successor needed, however long the election timeout is.
+// Otherwise: a pause catches most replicas in a sync, so the timeout becomes the longest; the successor misses
+// its order; nothing is proposed, so nobody syncs and finds that its disk is quick; the shard waits out that timeout.
+func (r *Replica) callOffIfOverdue(to domain.ServerID) {
+	h := &r.handovers
+	h.waited += tick
+	if h.waited >= h.allowed {
+		r.Log.Warn("calling a handover off, since the successor has not taken over", "to", to, "waited", h.waited)
+		r.raft.TransferLeader(uint64(r.Self))
 	}
 }
 
