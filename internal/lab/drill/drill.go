@@ -54,6 +54,9 @@ var All = []Drill{
 	{"business-day", "banks and shops authorise, capture, refund and settle under every fault, as the authority is rotated", businessDay},
 }
 
+// Greedy names the drills that overload their clusters, and so take whatever processor time there is.
+var Greedy = []string{"storm", "hostile", "impatient", "long-life", "dead-waiters"}
+
 // Options say how to run a drill.
 type Options struct {
 	// Full is the real size, which needs about 32 cores. Otherwise two will do.

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,12 +11,15 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 )
 
-// TestDrills asserts safety, and progress in the end. It never asserts speed.
+// TestDrills asserts safety, and progress in the end. It never asserts speed. Package greedy runs the rest.
 func TestDrills(t *testing.T) {
 	if testing.Short() {
 		t.Skip("drills take minutes")
 	}
 	for _, d := range All {
+		if slices.Contains(Greedy, d.Name) {
+			continue
+		}
 		t.Run(d.Name, func(t *testing.T) {
 			t.Parallel()
 			result, err := Run(t.Context(), d.Name, Options{Seed: 1, Untimed: true, Binary: localtest.Binary(t), Log: t.Output()})

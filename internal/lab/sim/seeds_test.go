@@ -120,6 +120,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		1007000001300016, // TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace
 		180588124109,     // these two found faults of the simulator itself
 		929348813128,
+		929348814023, // TestAHandoverThatFailsAfterAPauseDoesNotStopTheShard
+		929348814062, // TestALeaderThatHasStalledSoonGivesUpAHandoverThatFails
 	} {
 		if err := Run(seed, nil).Err; err != nil {
 			t.Errorf("seed %d: %v", seed, err)

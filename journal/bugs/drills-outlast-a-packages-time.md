@@ -1,0 +1,13 @@
+# On two cores, the drills took longer than Go allows a package
+
+**Kind:** a faulty test. **State:** fixed. **Found by:** running the README's commands on two cores.
+
+**How it showed.** `go test ./...` ended the drills' package after ten minutes, while two drills that had only just begun were running. Other work shared those cores for part of the time.
+
+**Cause.** All 26 drills were in one package, and two cores run two at a time.
+
+**Fix.** The five that overload their clusters are tested by a package of their own. The drills and their checks are the same.
+
+**Test.** The README's command, under `taskset`.
+
+**Cost.** None.
