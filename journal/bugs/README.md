@@ -28,8 +28,10 @@ The first of the later drills was invalid, since its load ran 523 ms late. The p
 | `88cbd71`, in turn with that | 2,323; 1,385; 605 | 489; 487; 470 |
 | `43b0987`, a day later | 10,901; 621; 328 | 607; 494; 481 |
 | `6ff51c5`, in turn with that | 991; 392; 350 | 486; 486; 489 |
+| `07d7c75`, later that day | 6,873; 2,020 | 552; 495 |
+| `be116dc`, in turn with that | 4,071; 8,091; 637 | 547; 538; 496 |
 
-The first run of `43b0987` waited 66 core-seconds for its host. So the fixes cost about 4% more processor time, and a machine that was just able to carry the peak now queues. Which fix costs most has not been traced.
+The first run of `43b0987` waited 66 core-seconds for its host. That of `07d7c75` waited 1,649, and could not connect its terminals. So the fixes cost about 4% more processor time, and a machine that was just able to carry the peak now queues. Which fix costs most has not been traced.
 
 **Availability.**
 
@@ -42,6 +44,8 @@ The first run of `43b0987` waited 66 core-seconds for its host. So the fixes cos
 - If a shard dies just as an account begins to close, [credits go on arriving](abort-shows-a-closing-early.md) until it is back.
 - A queue [waits longer for a waiter whose door is out of reach](turn-runs-out-during-a-cut.md), and a busy client [keeps one more connection](detour-leaves-the-sound-shards.md) while a shard is down.
 - A new disk [cannot be vouched for alone](late-replica-vouched-still-splits.md). After an accepted loss, backups [need a new folder](backup-after-a-loss-that-no-link-shows.md).
+- After an accepted loss, a shard [grants no lease](lease-granted-twice-across-a-loss.md) for `max_lease`, and a replica's folder [cannot be exported](copier-keeps-lost-segments.md) until it has caught up.
+- While a shard keeps pausing, [a dead waiter can keep its turn](turn-runs-out-during-a-pause.md) for up to 36 s.
 - For 10 s after a sign of slowness, a client [is slower to leave a server](slow-door-reconnect-storm.md), and holds new work back.
 
 **Formats.** Version 1 is unreleased, and changed: the rules, the rows, the log's records, the packets between servers and the backups. [No data carries over](earlier-release-backup-whole-but-unreadable.md) from `bc22278`, and none from `43b0987`.
