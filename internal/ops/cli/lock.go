@@ -67,7 +67,7 @@ A frozen machine can kill nothing, so pass the token with every write that matte
 				return err
 			}
 		}
-		return r.runUnder(lease, options.TTL, path)
+		return r.runUnder(lease, path)
 	})
 	cmd.Flags().DurationVar(&options.TTL, "ttl", 10*time.Second, "how long the lease outlasts a holder that dies")
 	cmd.Flags().BoolVar(&options.Try, "try", false, "fail if the resource is taken")
@@ -107,7 +107,7 @@ func (r *run) release(lease *client.Lease) {
 	}
 }
 
-func (r *run) runUnder(lease *client.Lease, ttl time.Duration, path string) error {
+func (r *run) runUnder(lease *client.Lease, path string) error {
 	credentials, err := filepath.Abs(r.chosen.Credentials)
 	if err != nil {
 		return err
@@ -130,8 +130,10 @@ func (r *run) runUnder(lease *client.Lease, ttl time.Duration, path string) erro
 	status, err := job.Run(ctx, lease, job.Command{Path: path, Args: r.args[1:], Env: child.Environ()})
 
 	lost := lease.Err()
-	if err == nil && time.Until(lease.Expiry()) < ttl/2 && r.endedEarly(lease) { // it has missed a renewal, which would have told it
-		lost, err = fmt.Errorf("%s: %w: it was ended", lease.Resource, client.ErrLeaseLost), job.ErrMayHaveOutlasted
+	if errors.Is(err, job.ErrMayHaveOutlasted) {
+		if lost = r.whyLost(lease); lost == nil {
+			err = nil
+		}
 	}
 	if lost == nil && errors.Is(err, job.ErrOutOfTime) {
 		lost = fmt.Errorf("%s: %w: %w", lease.Resource, client.ErrLeaseLost, err)
@@ -151,12 +153,20 @@ func (r *run) runUnder(lease *client.Lease, ttl time.Duration, path string) erro
 	return nil
 }
 
-// endedEarly reports whether the cluster says that a lease is over, while its holder still counts on it.
-func (r *run) endedEarly(lease *client.Lease) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), min(2*time.Second, time.Until(lease.Expiry())))
+// whyLost returns why a lease is lost, or nil. It asks the cluster, since a holder that has missed a renewal would not know that it was ended.
+func (r *run) whyLost(lease *client.Lease) error {
+	if lost := lease.Err(); lost != nil {
+		return lost
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
-	_, err := r.CheckToken(ctx, lease.Fence())
-	return errors.Is(err, client.StaleToken) && time.Now().Before(lease.Expiry())
+	switch _, err := r.CheckToken(ctx, lease.Fence()); {
+	case err == nil:
+		return nil
+	case errors.Is(err, client.StaleToken):
+		return fmt.Errorf("%s: %w: it has ended", lease.Resource, client.ErrLeaseLost)
+	}
+	return lease.Err()
 }
 
 // superviseCommand is the second process of `tollgate lock`.

@@ -38,7 +38,7 @@ const SupervisorCommand = "supervise-job"
 // ErrOutOfTime means that the job was killed because its lease was about to end.
 var ErrOutOfTime = errors.New("it was about to run out")
 
-// ErrMayHaveOutlasted means that the job ended by itself, but is not known to have done so before its lease was lost.
+// ErrMayHaveOutlasted means that the job ended by itself, but so late that its lease may have been lost by then. Its status is good if the lease still holds.
 var ErrMayHaveOutlasted = errors.New("the command ended by itself, but perhaps only after that")
 
 const (
@@ -123,8 +123,8 @@ func Run(ctx context.Context, lease Lease, command Command) (syscall.WaitStatus,
 	case r.OutOfTime:
 		return 0, ErrOutOfTime
 	// The supervisor knows only of the expiry, so its word is no good for a lease that was lost ahead of that.
-	case lease.Context().Err() != nil && (r.Late || time.Now().Before(lease.Expiry())):
-		return 0, ErrMayHaveOutlasted
+	case r.Late || lease.Context().Err() != nil && time.Now().Before(lease.Expiry()):
+		return r.Status, ErrMayHaveOutlasted
 	}
 	return r.Status, nil
 }
