@@ -6,8 +6,10 @@
 
 **Cause.** All 26 drills were in one package, and two cores run two at a time.
 
-**Fix.** The five that overload their clusters are tested by a package of their own. The drills and their checks are the same.
+**Fix.** The five that overload their clusters are tested by a package of their own, behind the tag `greedy`. CI runs them as before, with the same checks.
 
 **Test.** The README's command, under `taskset`.
 
-**Cost.** None.
+**Tried and dropped.** That package with no tag. Go ran the two side by side, they starved each other, and both ran out of time.
+
+**Cost.** A plain `go test ./...` leaves those five out.

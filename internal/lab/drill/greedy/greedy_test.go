@@ -1,5 +1,7 @@
-// Package greedy tests the drills that overload their clusters. With the others, on two
-// cores, they would take longer than the ten minutes that Go allows one package.
+//go:build greedy
+
+// Package greedy tests the drills that overload their clusters. They need the tag: on two
+// cores they would starve the other tests, and outlast the ten minutes that Go allows a package.
 package greedy
 
 import (
