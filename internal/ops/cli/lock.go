@@ -131,7 +131,8 @@ func (r *run) runUnder(lease *client.Lease, path string) error {
 
 	lost := lease.Err()
 	if errors.Is(err, job.ErrMayHaveOutlasted) {
-		if lost = r.whyLost(lease); lost == nil {
+		lost = r.whyLost(lease)
+		if lost == nil {
 			err = nil
 		}
 	}
