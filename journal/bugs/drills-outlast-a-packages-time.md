@@ -6,10 +6,11 @@
 
 **Cause.** All 26 drills were in one package, and two cores run two at a time.
 
-**Fix.** The five that overload their clusters are tested by a package of their own, behind the tag `greedy`. CI runs them as before, with the same checks.
+**Fix.** The five that overload their clusters are tested by a package of their own. They and the nine next longest need the tag `alldrills`. CI runs all 26 as before, with the same checks.
 
 **Test.** The README's command, under `taskset`.
 
 **Tried and dropped.** That package with no tag. Go ran the two side by side, they starved each other, and both ran out of time.
+Tagging only those five. The other 21 took 357 s alone, but still over ten minutes beside the other packages.
 
-**Cost.** A plain `go test ./...` leaves those five out.
+**Cost.** A plain `go test ./...` runs only twelve drills.

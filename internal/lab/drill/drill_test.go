@@ -11,13 +11,16 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 )
 
+// tagged are the longest drills, which need the tag alldrills. With them, this package outlasts Go's ten minutes on two cores.
+var tagged = []string{"backup-restore", "empty-disk", "melee", "pile-up", "business-day", "upgrade", "lock-churn", "failover", "lost-site"}
+
 // TestDrills asserts safety, and progress in the end. It never asserts speed. Package greedy runs the rest.
 func TestDrills(t *testing.T) {
 	if testing.Short() {
 		t.Skip("drills take minutes")
 	}
 	for _, d := range All {
-		if slices.Contains(Greedy, d.Name) {
+		if slices.Contains(Greedy, d.Name) || slices.Contains(tagged, d.Name) {
 			continue
 		}
 		t.Run(d.Name, func(t *testing.T) {

@@ -1,4 +1,4 @@
-//go:build greedy
+//go:build alldrills
 
 // Package greedy tests the drills that overload their clusters. They need the tag: on two
 // cores they would starve the other tests, and outlast the ten minutes that Go allows a package.

@@ -1,0 +1,5 @@
+//go:build alldrills
+
+package drill
+
+func init() { tagged = nil }
