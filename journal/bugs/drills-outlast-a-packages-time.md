@@ -8,7 +8,8 @@
 
 **Fix.** The five that overload their clusters are tested by a package of their own. They and the nine next longest need the tag `alldrills`. CI runs all 26 as before, with the same checks.
 
-**Test.** The README's command, under `taskset`.
+**Test.** The README's command, under `taskset`. From a fresh clone and an empty build cache, two runs passed in 694 and 749 s.
+The drills took 134 and 144 s of that, and the slowest package, the simulator, 192 and 245 s.
 
 **Tried and dropped.** That package with no tag. Go ran the two side by side, they starved each other, and both ran out of time.
 Tagging only those five. The other 21 took 357 s alone, but still over ten minutes beside the other packages.
