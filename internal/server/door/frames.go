@@ -86,8 +86,7 @@ func (f *frames) read(task *netpoll.Task) (finished bool) {
 	}
 	var rest func()
 	if f.session != nil {
-		f.session.unread = task.Unread()
-		rest = f.takeBatches()
+		rest = f.takeBatches(task)
 	} else if f.drain() {
 		return true
 	}
@@ -108,12 +107,14 @@ func (f *frames) rest(do func(), task *netpoll.Task) {
 }
 
 // takeBatches goes on until a read would block, or must rest.
-func (f *frames) takeBatches() (rest func()) {
+func (f *frames) takeBatches(task *netpoll.Task) (rest func()) {
 	for rest == nil {
 		f.kind, f.message, f.err = f.in.Next()
 		if f.err == netpoll.ErrWouldBlock {
 			return nil
-		} else if len(f.message) > maxInline {
+		}
+		f.session.unread = task.Unread()
+		if len(f.message) > maxInline {
 			f.hold(f.in.Held())
 			return f.stepAside
 		}

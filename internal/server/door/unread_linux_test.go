@@ -5,26 +5,65 @@ package door
 import (
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/proto/frame"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-func TestTheBackendIsToldHowLongACallLayUnread(t *testing.T) {
-	const stall = 300 * time.Millisecond
-	r := newRig(t)
-	r.frames = true
-	s := r.connect(alice, false)
+const pollerStall = 300 * time.Millisecond
+
+// leaveUnread keeps the poller from reading while send runs, and for pollerStall after.
+func (r *rig) leaveUnread(send func()) {
 	stalled, sent := make(chan struct{}), make(chan struct{})
 	r.door.Poller.Deferred(func() {
 		close(stalled)
 		<-sent
-		time.Sleep(stall)
+		time.Sleep(pollerStall)
 	}).Wake()
 	<-stalled
-	s.send(payRequest(1))
+	send()
 	close(sent)
+}
+
+func TestTheBackendIsToldHowLongACallLayUnread(t *testing.T) {
+	r := newRig(t)
+	r.frames = true
+	s := r.connect(alice, false)
+	r.leaveUnread(func() { s.send(payRequest(1)) })
 	s.responses(1)
 	r.backend.with(func() {
-		if r.backend.waited < stall {
-			t.Errorf("a call lay unread for over %v, and was said to have waited %v", stall, r.backend.waited)
+		if r.backend.waited < pollerStall {
+			t.Errorf("a call lay unread for over %v, and was said to have waited %v", pollerStall, r.backend.waited)
+		}
+	})
+}
+
+// Two batches leave the socket in one read. The door rests between them, and meanwhile a third comes.
+func TestACallKeepsItsAgeThroughARest(t *testing.T) {
+	r := newRig(t)
+	r.frames = true
+	s := r.connect(alice, false)
+	var waited []time.Duration
+	r.backend.answerWith(func(c call.Call) call.Answer {
+		waited = append(waited, r.backend.waited)
+		if len(waited) == 1 {
+			s.send(payRequest(3))
+			r.door.caller(alice.Terminal).inDebt.Store(true) // which makes it rest
+		}
+		return commitAll(c)
+	})
+	var both []byte
+	for n := range 2 {
+		both = frame.Append(both, frame.Batch, must(proto.Marshal(&pb.ClientBatch{Requests: []*pb.Request{payRequest(n + 1)}})))
+	}
+	r.leaveUnread(func() { must(s.batches.(*framesClient).Write(both)) })
+	s.responses(3)
+	r.backend.with(func() {
+		if waited[1] < pollerStall {
+			t.Errorf("the second call lay unread for over %v, and was said to have waited %v", pollerStall, waited[1])
 		}
 	})
 }

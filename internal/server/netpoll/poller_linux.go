@@ -60,11 +60,14 @@ type Task struct {
 	got    int  // bytes that it read when it last ran; only the poller uses it
 	due    bool // under the poller's lock
 
-	unreadSince time.Time // only the poller uses it
+	// What is in the socket came after unreadSince, and what was last read from it after readSince. Only the poller uses them.
+	// Invariant (termination): bytes keep their age once they are read. Otherwise: TLS reads two batches and empties
+	// the socket; the door rests after the first; a third comes; the second passes for as young, and is answered late.
+	unreadSince, readSince time.Time
 }
 
-// Unread returns for how long, at most, what a watched connection now has to read has lain there. Only the task itself may ask.
-func (t *Task) Unread() time.Duration { return time.Since(t.unreadSince) }
+// Unread returns how long ago, at most, the bytes that were last read from a watched connection came. Only the task itself may ask.
+func (t *Task) Unread() time.Duration { return time.Since(t.readSince) }
 
 // NewPoller returns a poller, which must be Run.
 func NewPoller(interval time.Duration) (*Poller, error) {

@@ -120,8 +120,8 @@ func TestUnreadCountsFromWhenTheBytesCame(t *testing.T) {
 	for i := range sinks {
 		sinks[i] = connect(t)
 		must(0, p.Watch(sinks[i].Conn, Untrusted, func(task *Task) bool {
-			unread[i] = task.Unread()
 			_, err := io.Copy(&sinks[i].got, sinks[i].Conn)
+			unread[i] = task.Unread()
 			return err != ErrWouldBlock
 		}))
 	}

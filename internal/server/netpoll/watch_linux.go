@@ -42,7 +42,8 @@ func (p *Poller) Watch(c *Conn, rank Rank, read func(*Task) (finished bool)) err
 		return err
 	}
 	w, finished := &watch{conn: c, fd: fd, writable: make(chan struct{}, 1), readable: true}, false
-	w.Task = Task{poller: p, rank: rank, share: cmp.Or(c.Share, new(Share)), unreadSince: time.Now(), run: func() {
+	now := time.Now()
+	w.Task = Task{poller: p, rank: rank, share: cmp.Or(c.Share, new(Share)), unreadSince: now, readSince: now, run: func() {
 		w.got = 0
 		finished = finished || read(&w.Task)
 	}}
@@ -133,6 +134,7 @@ func (w *watch) read(attempt func(uintptr) bool) error {
 	last := &w.conn.read
 	w.readable = last.n == len(last.buf) || w.ending
 	w.got += last.n
+	w.readSince = w.unreadSince
 	return nil
 }
 
