@@ -20,6 +20,7 @@ clients do, or if it only spares the machine. It is undone if it makes the serve
 | `failover` and `no-majority` put a proxy only on the paths that they break (`6df3793`). | It spared the machine, but it came after a failure. | Undone in `692184c` |
 | Large load processes held more firmly to 128 connection attempts at once (`6df3793`). | Terminals connected gently just when the servers were busy. | Undone in `692184c` |
 | A crowded load [computes its handshakes in turns](bugs/late-answers-after-a-blackout.md), and no longer limits its dials. | It dials as often in all. Whether the peak of handshakes is lower was not measured. | Kept |
+| Each load process of `blackout --full` has [three threads](bugs/late-answers-after-a-blackout.md) instead of one. | Less of its own delay counts against the servers. Calls are timed as before, and the servers get less of the machine in the rush. | Kept |
 | `storm` [stops a search for the capacity](bugs/storm-waits-under-overload.md) before it waits for every replica to be up to date. | Under that overload every server must still answer, and every shard commit. The servers' work is the same. | Kept |
 
 ## What we got wrong

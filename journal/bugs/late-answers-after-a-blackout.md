@@ -1,6 +1,6 @@
 # Answers take over 2 s after a blackout
 
-**Kind:** broken promise (Termination), and a fault of the load. **State:** fixed. **Found by:** `drill blackout --full`.
+**Kind:** broken promise (Termination), and a fault of the load. **State:** partly fixed. **Found by:** `drill blackout --full`.
 
 **How it showed.** `drill blackout --full` counted 60 to 3,811 answers over 2 s in six runs. The load ran late too. Once it kept time, there were still up to 1,626, on 32 cores that ran nothing else.
 
@@ -32,6 +32,29 @@ Nor had three at full size of `3b3c120`, which failed 0, 1 and 3 payments. In tu
 
 **Tried and dropped.** Refusing a parked call after 1.5 s, to leave more room: in the simulation of overload, goodput among impolite terminals fell below its bound.
 Taking back the cap on what the poller charges for a turn: 259, 130 and 117 were late. A firmer limit on dials had been [tried and undone](../connecting-the-load.md#the-choice), because it made the load gentle.
+
+**It came back.** On a quiet but slower machine, with about 7% steal, two valid runs of `70296d68` at full size had 172 and 152 late answers, with 42 and 114 violations. Those shown took 2.05 to 2.2 s, and were `unavailable`.
+The load's own sending was up to 420 and 449 ms late. So calls were stamped again, in half of the drill on 10 cores of a crowded machine. There were three more causes.
+
+4. **The load still wrote and read late.** The history has a call from before its write until after its read, and each waited for a part's one thread, which handshakes and dials kept busy.
+   The slowest call of one run was `unavailable` too: 204 ms before the write, 13 in the socket, 1,517 at the door, and 160 before the read. This fits the runs at full size, but those were not stamped, and at half size it made no answer late.
+5. **A call that had left the socket lost its age.** TLS reads ahead. If the door then rested, as it does for a long batch, and more came meanwhile, what TLS held passed for as young as that.
+   One run had 72 late answers, in which a gateway's calls had waited 1,190 ms and were counted as 727. The stamps fit this cause and the next, and cannot tell them apart.
+6. **A full socket holds calls back in the caller's kernel,** where the door cannot see them. A gateway was seen with a closed window after 136 KB.
+
+For the fourth, each part of the full drill has three threads, so that one is free of handshakes. Calls are timed as before. For the fifth, a batch is as old as the read that brought it: `TestACallKeepsItsAgeThroughARest`.
+
+| In each run of the half, for calls that took over 1 s | One thread | Two | Three |
+|---|---|---|---|
+| The most that the load added, with 12 parts, ms | 465, 301, 413, 370 | 140, 134, 96, 123 | 165, 95 |
+| With 8 parts | 394, 392 | 346, 282 | 232, 299 |
+
+The door missed up to 548 and 574 ms of a call's wait in two of the twelve stamped runs of the half before the fifth was mended, and at most 57 ms in the seven after. None of those seven had a late answer.
+The threads take processor time from the servers in the rush: doors greeted 4,055 and 4,684 of the stampede in time, against 7,398 to 8,837. So figures from before and after cannot be compared.
+
+**Still open.** The sixth cause. A gateway that has written more than its socket takes, at a door that is about half a second behind, may be answered late. `TestACallThatAFullSocketHeldBackKeepsItsAge` is expected to fail.
+Two fixes were dropped on paper. Giving such calls the age of those before them overstates it, and the router gives a call that seems older than 1.5 s the usual time, so some that are now in time would be late.
+Larger sockets would let any caller take more of the kernel's memory.
 
 **What it leaves.** A door so short of processor time that a call lies unread for over 1.5 s may still answer it late, as [the promises say](../../docs/promises.md). Only streams of frames on Linux know how long a call lay unread.
 Calls that a door puts together from several shards, and a feed's wait, still count from when they were read.

@@ -18,8 +18,9 @@ func blackout(r *run) {
 	w.Size.Shards = sized(r, 2, 4) // so that each server has as many terminals as at the peak
 	w.Size.Terminals = sized(r, 600, 62_500)
 	if r.Full {
-		// With one thread, a part writes its calls and reads their answers behind its handshakes, and that time passes for the servers'.
-		r.partEnv = []string{"GOMAXPROCS=2"}
+		// A part computes two handshakes at a time. Without a third thread its calls and
+		// their answers wait behind those, and the history counts that against the servers.
+		r.partEnv = []string{"GOMAXPROCS=3"}
 	}
 	r.start(w, localcluster.Options{}, 10*time.Second)
 	r.prober()
