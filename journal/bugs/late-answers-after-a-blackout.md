@@ -44,7 +44,7 @@ The load's own sending was up to 420 and 449 ms late. So calls were stamped agai
 
 For the fourth, each part of the full drill has three threads, so that one is free of handshakes. Calls are timed as before. For the fifth, a batch is as old as the read that brought it: `TestACallKeepsItsAgeThroughARest`.
 
-| In each run of the half, for calls that took over 1 s | One thread | Two | Three |
+| In each run of the half at its full rate, for calls that took over 1 s | One thread | Two | Three |
 |---|---|---|---|
 | The most that the load added, with 12 parts, ms | 465, 301, 413, 370 | 140, 134, 96, 123 | 165, 95 |
 | With 8 parts | 394, 392 | 346, 282 | 232, 299 |
