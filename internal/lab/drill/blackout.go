@@ -17,6 +17,11 @@ func blackout(r *run) {
 	w := r.workload()
 	w.Size.Shards = sized(r, 2, 4) // so that each server has as many terminals as at the peak
 	w.Size.Terminals = sized(r, 600, 62_500)
+	if r.Full {
+		// A part computes two handshakes at a time. Without a third thread its calls and
+		// their answers wait behind those, and the history counts that against the servers.
+		r.partEnv = []string{"GOMAXPROCS=3"}
+	}
 	r.start(w, localcluster.Options{}, 10*time.Second)
 	r.prober()
 	r.sleep(sized(r, time.Second, 3*time.Second))
