@@ -72,9 +72,13 @@ func (l *Lease) extend(sent time.Time, m *pb.Lease) {
 	if expiry.After(l.expiry) {
 		l.expiry = expiry
 	}
-	left := time.Until(l.expiry)
-	l.expirer = time.AfterFunc(left, l.runOut)
-	if gap := left / 3; !l.options.NoRenewal && gap >= minRenewalGap {
+	l.expirer = time.AfterFunc(time.Until(l.expiry), l.runOut)
+	l.planRenewal()
+}
+
+// planRenewal needs mu to be held.
+func (l *Lease) planRenewal() {
+	if gap := time.Until(l.expiry) / 3; l.ctx.Err() == nil && !l.options.NoRenewal && gap >= minRenewalGap {
 		l.renewer = time.AfterFunc(gap, l.renew)
 	}
 }
@@ -96,8 +100,12 @@ func (l *Lease) renew() {
 		l.extend(a.Sent, a.Response.GetLease())
 	case errors.Is(err, StaleToken), errors.Is(err, NotHolder), errors.Is(err, Revoked):
 		l.end(fmt.Errorf("%s: %w: %s", l.Resource, ErrLeaseLost, asError(err).Message))
+	default:
+		// What was granted still holds until it runs out, unless it is ended. Only a renewal would hear of that.
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.planRenewal()
 	}
-	// After any other refusal, what was granted still holds until it runs out.
 }
 
 func (l *Lease) runOut() {

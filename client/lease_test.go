@@ -103,6 +103,39 @@ func TestLeaseEndedByForceIsLostAtItsNextRenewal(t *testing.T) {
 	})
 }
 
+func TestAHolderWhoseRenewalWasRefusedStillHearsThatItsLeaseWasEnded(t *testing.T) {
+	withFake(t, func(f *fake) {
+		l := f.held()
+		for _, code := range []client.Code{client.NotPermitted, client.Suspended, client.Confined} {
+			f.next("renew").refuse(code)
+			f.quietFor(500 * time.Millisecond)
+			f.is(l.Err(), nil)
+		}
+		f.next("renew").refuse(client.StaleToken)
+		f.quietFor(time.Millisecond)
+		f.is(l.Err(), client.ErrLeaseLost)
+	})
+}
+
+func TestRefusedRenewalsEndWithTheLease(t *testing.T) {
+	withFake(t, func(f *fake) {
+		l, end := f.held(), time.Now().Add(10*time.Second)
+		for renewals := 0; l.Err() == nil; {
+			select {
+			case r := <-f.requests:
+				r.refuse(client.Suspended)
+				renewals++
+				if renewals > 20 {
+					f.Fatal("it keeps renewing")
+				}
+			case <-l.Context().Done():
+			}
+		}
+		f.endsJustBefore(l.Context(), end)
+		f.quietFor(time.Minute)
+	})
+}
+
 func TestLeaseIsLostEvenIfItsTimersHaveNotRun(t *testing.T) {
 	withFake(t, func(f *fake) {
 		l := f.held()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -15,7 +16,11 @@ import (
 // a script's mistake, such as a variable that was not set. To take it for the default would drop a voter, or a backup's key.
 var mayBeEmpty = []string{"memo", "reference", "cursor", "id", "key"}
 
-var errEmpty = errors.New("empty value")
+var (
+	errEmpty    = errors.New("empty value")
+	errLines    = errors.New("several lines")
+	errNegative = errors.New("negative time")
+)
 
 // A decimal is an integer flag in which a leading zero does not mean octal: 00001000 is a thousand.
 type decimal struct{ pflag.Value }
@@ -45,17 +50,42 @@ func (n nonEmpty) Set(text string) error {
 	return n.Value.Set(text)
 }
 
+// A oneLine is a list flag that refuses a value of several lines, of which pflag would read only the first, or make one item.
+type oneLine struct{ pflag.Value }
+
+func (o oneLine) Set(text string) error {
+	if strings.Contains(strings.Trim(text, "\r\n"), "\n") {
+		return errLines
+	}
+	return o.Value.Set(text)
+}
+
+// A nonNegative is a flag for a length of time. A negative one would be taken for the default.
+type nonNegative struct{ pflag.Value }
+
+func (n nonNegative) Set(text string) error {
+	if d, err := time.ParseDuration(text); err == nil && d < 0 {
+		return errNegative
+	}
+	return n.Value.Set(text)
+}
+
 // makeFlagsStrict changes the flags of a command and of all below it, so that a new flag cannot be forgotten.
 func makeFlagsStrict(cmd *cobra.Command) {
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
+		if _, isList := flag.Value.(pflag.SliceValue); isList {
+			flag.Value = oneLine{flag.Value}
+		}
 		switch kind := flag.Value.Type(); {
 		case strings.HasPrefix(kind, "int") || strings.HasPrefix(kind, "uint"):
 			flag.Value = decimal{flag.Value}
 		case strings.HasPrefix(kind, "string") && !slices.Contains(mayBeEmpty, flag.Name):
 			flag.Value = nonEmpty{flag.Value}
-			if flag.DefValue == "[]" {
-				flag.DefValue = "" // or help would show it
-			}
+		case kind == "duration":
+			flag.Value = nonNegative{flag.Value}
+		}
+		if flag.DefValue == "[]" || flag.DefValue == "0s" {
+			flag.DefValue = "" // or help would show it
 		}
 	})
 	for _, below := range cmd.Commands() {
@@ -63,15 +93,20 @@ func makeFlagsStrict(cmd *cobra.Command) {
 	}
 }
 
-// explainFlag puts plain words in place of pflag's, for a flag that is empty or is not a number.
+// explainFlag puts plain words in place of pflag's, for a flag that is refused above or is not a number.
 func explainFlag(_ *cobra.Command, err error) error {
 	invalid, isValue := errors.AsType[*pflag.InvalidValueError](err)
 	if !isValue {
 		return err
 	}
 	flag := invalid.GetFlag()
-	if errors.Is(err, errEmpty) {
+	switch {
+	case errors.Is(err, errEmpty):
 		return fmt.Errorf("--%s is empty: give it a value, or leave it out", flag.Name)
+	case errors.Is(err, errLines):
+		return fmt.Errorf("--%s has several lines: repeat the flag for each", flag.Name)
+	case errors.Is(err, errNegative):
+		return fmt.Errorf("--%s is negative: give a length of time, such as 10s", flag.Name)
 	}
 	if _, isStrconv := errors.AsType[*strconv.NumError](err); !isStrconv {
 		return err

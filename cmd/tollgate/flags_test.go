@@ -39,3 +39,27 @@ func TestAnEmptyFlagIsNotTakenForItsDefault(t *testing.T) {
 		}
 	})
 }
+
+func TestNoListFlagDropsALine(t *testing.T) {
+	eachFlag(rootCommand(), func(name string, flag *pflag.Flag) {
+		if kind := flag.Value.Type(); !strings.HasSuffix(kind, "Slice") && !strings.HasSuffix(kind, "Array") {
+			return
+		}
+		for _, text := range []string{"1\n2", "1,2\r\n3", " \n1"} {
+			if flag.Value.Set(text) == nil {
+				t.Errorf("%s reads %q as %s", name, text, flag.Value)
+			}
+		}
+		if err := flag.Value.Set("1\n"); err != nil {
+			t.Errorf("%s refuses a single line: %v", name, err)
+		}
+	})
+}
+
+func TestNoTimeInAFlagIsNegative(t *testing.T) {
+	eachFlag(rootCommand(), func(name string, flag *pflag.Flag) {
+		if flag.Value.Type() == "duration" && flag.Value.Set("-1s") == nil {
+			t.Errorf("%s may be negative", name)
+		}
+	})
+}

@@ -135,13 +135,17 @@ func (s *Shard) checkConfinement(c call.Call) *domain.Problem {
 	if s.wouldKillID(c) {
 		return domain.Refuse(domain.Suspended, "%s or its member is suspended, so it may not start or cancel this new payment: use a terminal that is not, or wait", c.Caller)
 	}
-	switch c.Request.(type) {
+	switch r := c.Request.(type) {
 	case *call.Pay, *call.Vote: // the coordinator judges each yes, so a repeat still learns its outcome
 		return nil
 	case *call.Cancel, *call.Release: // and it judges whose payment may be cancelled
 		return nil
 	case *call.Await: // a lease that was granted before the confinement stands
 		return nil
+	case *call.Renew: // the token comes first, since this is how a holder hears that its lease was ended
+		if problem := s.Leases.Verify(domain.Fence{Resource: r.Resource, Token: r.Token, Holder: c.Caller}); problem != nil {
+			return problem
+		}
 	}
 	if s.Confinements.Suspended(c.Caller) {
 		return domain.Refuse(domain.Suspended, "%s or its member is suspended: see tollgate confinement show", c.Caller)

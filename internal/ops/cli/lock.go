@@ -16,6 +16,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/ops/job"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 const resourceHelp = `A resource is a name of the caller's member, MEMBER/NAME for another's, or account:NUMBER.`
@@ -57,6 +58,9 @@ A frozen machine can kill nothing, so pass the token with every write that matte
 		if err != nil {
 			return err
 		}
+		if r.cmd.Flags().Changed("wait") && wait == 0 {
+			options.Try = true
+		}
 		lease, err := r.acquire(resource, options, wait)
 		if err != nil {
 			return err
@@ -71,7 +75,7 @@ A frozen machine can kill nothing, so pass the token with every write that matte
 	})
 	cmd.Flags().DurationVar(&options.TTL, "ttl", 10*time.Second, "how long the lease outlasts a holder that dies")
 	cmd.Flags().BoolVar(&options.Try, "try", false, "fail if the resource is taken")
-	cmd.Flags().DurationVar(&wait, "wait", 0, "the longest to wait in the queue (default: for ever)")
+	cmd.Flags().DurationVar(&wait, "wait", 0, "the longest to wait in the queue; 0s is --try (default: for ever)")
 	cmd.MarkFlagsMutuallyExclusive("try", "wait")
 	return cmd
 }
@@ -131,7 +135,9 @@ func (r *run) runUnder(lease *client.Lease, path string) error {
 
 	lost := lease.Err()
 	if errors.Is(err, job.ErrMayHaveOutlasted) {
-		lost = r.whyLost(lease)
+		asking, cancel := context.WithTimeout(context.Background(), 2*time.Second) // even after an interrupt
+		defer cancel()
+		lost = r.whyLost(asking, lease)
 		if lost == nil {
 			err = nil
 		}
@@ -141,9 +147,9 @@ func (r *run) runUnder(lease *client.Lease, path string) error {
 	}
 	switch {
 	case errors.Is(err, job.ErrMayHaveOutlasted):
-		return exit{exitLost, fmt.Errorf("%w; %w", lost, err)}
+		return r.leaseLost(fmt.Errorf("%w; %w", lost, err))
 	case err != nil && lost != nil:
-		return exit{exitLost, fmt.Errorf("%w; the command was stopped", lost)}
+		return r.leaseLost(fmt.Errorf("%w; the command was stopped", lost))
 	case err != nil:
 		return err
 	case status.Signaled():
@@ -155,19 +161,30 @@ func (r *run) runUnder(lease *client.Lease, path string) error {
 }
 
 // whyLost returns why a lease is lost, or nil. It asks the cluster, since a holder that has missed a renewal would not know that it was ended.
-func (r *run) whyLost(lease *client.Lease) error {
+func (r *run) whyLost(ctx context.Context, lease *client.Lease) error {
 	if lost := lease.Err(); lost != nil {
 		return lost
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
-	defer cancel()
 	switch _, err := r.CheckToken(ctx, lease.Fence()); {
 	case err == nil:
 		return nil
 	case errors.Is(err, client.StaleToken):
 		return fmt.Errorf("%s: %w: it has ended", lease.Resource, client.ErrLeaseLost)
+	case errors.Is(err, client.NotPermitted), errors.Is(err, client.Revoked):
+		// It may no longer ask. A release needs no right to the resource, and says whether there was still a lease to end.
+		release := &pb.ReleaseRequest{Resource: lease.Resource.Proto(), Token: lease.Token}
+		if answer, failed := r.Do(ctx, &pb.Request{Body: &pb.Request_Release{Release: release}}); failed == nil && answer.GetReleased().GetEnded() {
+			return nil
+		}
+		return fmt.Errorf("%s: %w: the right to it has been taken away", lease.Resource, client.ErrLeaseLost)
 	}
 	return lease.Err()
+}
+
+// leaseLost tells a script that asked for JSON, which could not otherwise tell this from a command that exits with 5.
+func (r *run) leaseLost(err error) error {
+	r.printError(&client.Error{Code: client.StaleToken, Message: err.Error(), Unknown: true}) // the command may have had its effect
+	return exit{exitLost, err}
 }
 
 // superviseCommand is the second process of `tollgate lock`.

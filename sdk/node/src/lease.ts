@@ -100,6 +100,10 @@ export class Lease {
       this.#expiry = sent + trusted;
       this.#wallExpiry = sentWall + trusted;
     }
+    this.#setTimers();
+  }
+
+  #setTimers(): void {
     const left = Math.min(this.#expiry - performance.now(), this.#wallExpiry - Date.now());
     this.#timers.forEach(clearTimeout);
     this.#timers = [setTimeout(() => this.#runOut(), Math.max(left, 0))];
@@ -111,9 +115,10 @@ export class Lease {
       const { body, ...sent } = await this.session.call({ case: "renew", value: { ...this.fence, ttlMs: this.ttlMs } }, this.signal);
       if (!this.signal.aborted) this.#extend(body.value as Grant, sent);
     } catch (error) {
-      // After any other failure, what was granted still holds until it runs out.
       const ended = [Code.STALE_TOKEN, Code.NOT_HOLDER, Code.REVOKED];
       if (error instanceof TollgateError && ended.includes(error.code)) this.#end(`the lease was lost: ${error.detail}`);
+      // After any other failure, what was granted still holds until it runs out, unless it is ended. Only a renewal would hear of that.
+      if (!this.signal.aborted) this.#setTimers();
     }
   }
 

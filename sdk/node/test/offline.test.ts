@@ -211,6 +211,28 @@ test("a lease counts the time for which its machine was suspended before the gra
   assert.ok((await acquiring).signal.aborted);
 });
 
+test("a holder whose renewal was refused still hears that its lease was ended", { timeout: 30_000 }, async (t) => {
+  const { client, say, next } = await play(t);
+  const acquiring = client.acquire({ name: "job" });
+  const { tag } = await next();
+  // The lease's timers are the only ones of over an hour. The test runs them by hand.
+  const timers = t.mock.method(globalThis, "setTimeout").mock;
+  await say({ responses: [{ tag, body: { case: "standing", value: { lease: { token: 1n, validForUs: 36_000_000_000n } } } }] });
+  const lease = await acquiring;
+  for (const code of [Code.NOT_PERMITTED, Code.SUSPENDED, Code.STALE_TOKEN]) {
+    assert.equal(lease.signal.aborted, false);
+    const renewals = timers.calls.filter(({ arguments: [, ms = 0] }) => ms > 3600_000 && ms < 4 * 3600_000);
+    assert.equal(renewals.length, 1);
+    timers.resetCalls();
+    clearTimeout(renewals[0].result);
+    renewals[0].arguments[0]();
+    const renewal = await next();
+    assert.equal(renewal.body.case, "renew");
+    await say({ responses: [{ tag: renewal.tag, body: { case: "problem", value: { code, fate: Fate.REFUSED } } }] });
+  }
+  assert.match(lease.signal.reason.message, /the lease was lost/);
+});
+
 test("what is missing or empty is not taken for the lifting of a restriction", { timeout: 30_000 }, async (t) => {
   const { client, say, next } = await play(t);
   const till = { member: 2, number: 7 };
