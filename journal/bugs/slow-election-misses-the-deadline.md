@@ -1,6 +1,6 @@
 # An election among slow disks misses the 5 s
 
-**Kind:** broken promise (Termination). **State:** partly fixed. **Found by:** the simulator, once it held payments to the 5 s while faults last. It has not been shown on real processes.
+**Kind:** broken promise (Termination). **State:** partly fixed. **Found by:** the simulator, once it held payments to the 5 s while faults last. A tester then showed it on real processes, in two runs of two, by killing the leader of a shard whose syncs took 950 ms.
 
 **How it showed.** A shard's syncs began to take 0.72 to 0.80 s, its leader was replaced, and a payment was still open 5 s after its deadline. Nobody had died. That was 3 of 583 seeds that were all given such a spell, or slow round trips.
 One in 1,351 missed them in an election with round trips of 0.9 s, and one in 2,785 under a leader that stayed, with syncs of 0.97 s. Those seeds were not kept.
