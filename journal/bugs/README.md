@@ -324,6 +324,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [draining-slot-shields-holders](draining-slot-shields-holders.md) | fixed | See the entry |
 | [drills-outlast-a-packages-time](drills-outlast-a-packages-time.md) | fixed | See the entry |
 | [endless-wait-ends](endless-wait-ends.md) | fixed | `TestAWaitWithNoLimitOutlastsALongLivedLeader` |
+| [export-lacks-postings-for-ever](export-lacks-postings-for-ever.md) | fixed, in the pages alone | `TestAQuietShardSealsItsPaymentsAndKeepsItsNewestPostings` |
 | [export-of-a-place-that-is-behind](export-of-a-place-that-is-behind.md) | refuted | `TestAnExportDuringAnUploadEndsBeforeItAndTheNextGoesOn` |
 | [export-refused-during-an-upload](export-refused-during-an-upload.md) | fixed | `TestAnExportDuringAnUploadEndsBeforeItAndTheNextGoesOn` |
 | [failed-backup-spoils-its-folder](failed-backup-spoils-its-folder.md) | fixed | `TestABackupThatFailsLeavesItsFolderFitForTheNext` |
