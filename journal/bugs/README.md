@@ -169,6 +169,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [reopened-account-aborts-as-closed](reopened-account-aborts-as-closed.md) | fixed | `TestAReopeningIsConfirmedOnlyWhenEveryShardHasHeardOfTheClosing` |
 | [resource-name-reads-as-another](resource-name-reads-as-another.md) | fixed | `TestAResourceSurvivesBeingPrintedAndParsed` |
 | [restore-misses-a-shard](restore-misses-a-shard.md) | fixed | `TestARestoreThatMissedAShardIsNotActivated` |
+| [restore-times-out-a-captured-authorisation](restore-times-out-a-captured-authorisation.md) | **open** | `TestACaptureThatARestoreLosesIsNotCalledAborted` |
 | [restored-door-guesses-an-old-id](restored-door-guesses-an-old-id.md) | fixed | `TestARestoredDoorThatKnowsNothingGivesNoIDFromTheGap` |
 | [returned-disk-exports-lost-segments](returned-disk-exports-lost-segments.md) | **partly fixed** | `TestOnlySegmentsOfThePresentHistoryAreInherited` |
 | [settled-twice-after-restore](settled-twice-after-restore.md) | fixed | `TestNoPeriodClosesUntilEveryShardHasLeftTheGap` |
@@ -361,7 +362,6 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [refused-beside-a-direct-attempt](refused-beside-a-direct-attempt.md) | refuted | `TestAClientThatSaysRefusedAnswersForEachOfItsOwnAttempts` |
 | [relays-skip-far-followers](relays-skip-far-followers.md) | fixed | `TestALeaderCutOffFromOtherShardsIsReachedThroughItsFollowers` |
 | [resends-fill-a-stalled-leader](resends-fill-a-stalled-leader.md) | fixed | `TestResendsToAStalledReplicaAreBoundedInBytes` |
-| [restore-times-out-a-captured-authorisation](restore-times-out-a-captured-authorisation.md) | fixed, in the page alone | `TestALostCaptureWhoseTimeHasRunOutIsMadeGoodByANewPayment` |
 | [revoked-listener-stays-silent](revoked-listener-stays-silent.md) | fixed | `TestAListenerEndsOnceItsTerminalIsRevoked` |
 | [revoked-stand-in-unexplained](revoked-stand-in-unexplained.md) | fixed | `TestARevocationExplainsAnAbortOnlyOfWhatThatTerminalAgreedTo` |
 | [revoked-stand-ins-yes-stands](revoked-stand-ins-yes-stands.md) | fixed | See the entry |
