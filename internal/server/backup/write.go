@@ -21,6 +21,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
@@ -147,6 +148,10 @@ func (w *Writer) WriteRows(id domain.ShardID, next func() (chunk []byte, last bo
 	})
 	file.Rows = count
 	w.manifest.Shards[id] = file
+	// Before any row is relied on. Otherwise a backup that this release cannot read would replace one that it can.
+	if err := version.This.Check(fmt.Sprintf("shard %d", id), shard.VersionOf(contents.kept)); err != nil {
+		return nil, fmt.Errorf("no backup was taken, and any earlier one is kept, since %w", err)
+	}
 	sealed = contents.segments()
 	if len(sealed) > 0 && sealed[len(sealed)-1].Number != uint64(len(sealed)) {
 		return nil, fmt.Errorf("shard %d lists only %d of its %d segments: run tollgate audit", id, len(sealed), sealed[len(sealed)-1].Number)
