@@ -192,8 +192,9 @@ After a restore, the servers of that number in the clusters that were replaced a
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), `Server %d's certificates so far are revoked. Back the folder up. Next:
   1. Copy ca.pem to every other server, and to every terminal. Until then each still trusts the old key.
-     Wait with: tollgate keys --until copied --version %d
-  2. Copy %s, which has a new key, to a machine that you trust.
+     "tollgate keys" shows which servers have version %d. It shows server %[1]d as down until step 2.
+  2. Copy %[3]s, which has a new key, to a machine that you trust, and start the server there.
+     Wait with: tollgate keys --until copied --version %[2]d
 `, id, folder.Authority.Trust().Version(), folder.Bundle(id))
 		return nil
 	})

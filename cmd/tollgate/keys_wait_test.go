@@ -38,3 +38,17 @@ $ cp offline/servers/3/ca.pem "$CLUSTER"/servers/3
 $ tollgate keys --until copied --version 2 >/dev/null
 `)
 }
+
+// A revoked server counts as down until it has its new key, so a wait before that would never end.
+func TestTheWaitOfARevocationComesAfterTheServersNewStart(t *testing.T) {
+	t.Parallel()
+	newShell(t).play(`
+$ tollgate init --dir c --shards 1 --replicas 3 >/dev/null 2>&1
+$ tollgate authority revoke-server 3 --dir c
+Server 3's certificates so far are revoked. ...
+1. Copy ca.pem to every other server, ...
+"tollgate keys" shows which servers have version 2. It shows server 3 as down until step 2.
+2. Copy ...servers/3, which has a new key, to a machine that you trust, and start the server there.
+Wait with: tollgate keys --until copied --version 2
+`)
+}

@@ -131,12 +131,16 @@ func (keys clusterKeys) reached(step, version int) error {
 	for _, k := range keys {
 		version = max(version, int(k.TrustVersion))
 	}
+	// First, since a revoked server is down for a while, and must not hide one that still trusts its old key.
+	for _, k := range keys {
+		if k.Down == "" && int(k.TrustVersion) < version {
+			return fmt.Errorf("server %d has version %d of ca.pem, and not %d: copy it there, and see tollgate status", k.Server, k.TrustVersion, version)
+		}
+	}
 	for _, k := range keys {
 		switch {
 		case k.Down != "":
 			return fmt.Errorf("server %d is down: %s", k.Server, k.Down)
-		case int(k.TrustVersion) < version:
-			return fmt.Errorf("server %d has version %d of ca.pem, and not %d: copy it there, and see tollgate status", k.Server, k.TrustVersion, version)
 		case step >= 1 && k.BehindCount > 0:
 			return fmt.Errorf("%d are connected to server %d with an old certificate, such as %s", k.BehindCount, k.Server, list(k.Behind))
 		case step >= 2 && k.Issuer != slices.Max(k.Trusted):
