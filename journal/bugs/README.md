@@ -102,6 +102,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [bad-run-opens-other-accounts](bad-run-opens-other-accounts.md) | fixed | `TestABadRunOfAccountsOpensNothing` |
 | [capture-of-unproposed-id](capture-of-unproposed-id.md) | fixed | `TestACaptureOfAnAuthorisationThatWasVoidedBeforeItArrivedIsAborted` |
 | [closed-account-credited-after-a-loss](closed-account-credited-after-a-loss.md) | fixed | `TestAClosedAccountGetsNoMoneyAfterALossForgotItsReopening` |
+| [closed-account-said-to-be-open](closed-account-said-to-be-open.md) | fixed | `TestOpeningAClosedAccountDoesNotSayThatItIsOpen` |
 | [closed-pipe-hides-a-missing-shard](closed-pipe-hides-a-missing-shard.md) | fixed | `TestAMissingShardIsReportedThoughTheReaderHasGone` |
 | [closing-answer-hides-a-credit](closing-answer-hides-a-credit.md) | fixed | `TestAnAnswerThatWaitedForAClosingHasEveryCredit` |
 | [committed-then-expired](committed-then-expired.md) | fixed | `TestAPaymentFromBeforeTheFirstActivationIsLostAndNotExpired` |
@@ -133,6 +134,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [idle-till-makes-lost-ids](idle-till-makes-lost-ids.md) | **partly fixed** | `TestAnIdleClientHearsTheTimeOfTheNextServer` |
 | [keys-wait-passes-at-once](keys-wait-passes-at-once.md) | fixed | `TestTheWaitsOfARotationWaitForAnOperatorWithItsOwnFolder` |
 | [kill-waits-for-threads](kill-waits-for-threads.md) | **partly fixed** | `TestAProcessIsKilledBeforeItsThreadsAreRead` |
+| [last-drain-exits-as-refused](last-drain-exits-as-refused.md) | fixed | `TestADrainThatTookEffectIsNoRefusalThoughNobodyTakesOver` |
 | [late-capture-after-restore](late-capture-after-restore.md) | fixed | `TestALateCaptureOfAnAuthorisationFromTheBackupMarksItsPeriod` |
 | [late-replica-keeps-its-term](late-replica-keeps-its-term.md) | **partly fixed** | `TestAReplicaThatTakesALateOnesLifeTakesItsTerm` |
 | [late-restored-replica-passes-for-a-loss](late-restored-replica-passes-for-a-loss.md) | fixed | `TestAReplicaThatIsRestoredLateIsNoAcceptedLoss` |
@@ -140,6 +142,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [lease-granted-twice-across-a-loss](lease-granted-twice-across-a-loss.md) | **partly fixed** | `TestAnAcceptedLossWaitsOutTheLeasesThatItForgot` |
 | [lease-granted-twice-across-a-restore](lease-granted-twice-across-a-restore.md) | fixed | `TestNoLeaseIsGrantedUntilThoseOfTheLostLifeHaveEnded` |
 | [list-flag-drops-all-but-its-first-line](list-flag-drops-all-but-its-first-line.md) | fixed | `TestNoListFlagDropsALine` |
+| [lists-stop-at-200-in-silence](lists-stop-at-200-in-silence.md) | fixed | `TestAListOfAuthorisationsThatMayBeCutShortFails` |
 | [lock-exits-0-after-its-lease-was-ended](lock-exits-0-after-its-lease-was-ended.md) | fixed | `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` |
 | [lock-exits-0-after-its-right-was-taken](lock-exits-0-after-its-right-was-taken.md) | fixed | `TestALockThatHasLostItsRightStillLearnsWhetherItsLeaseHeld` |
 | [lock-job-outlives-process-limit](lock-job-outlives-process-limit.md) | fixed | `TestASupervisorNeedsNoNewThreadOnceItsJobHasStarted` |
@@ -156,6 +159,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [node-drops-a-fence-that-is-no-list](node-drops-a-fence-that-is-no-list.md) | fixed | See the entry |
 | [node-drops-unknown-fields](node-drops-unknown-fields.md) | fixed | See the entry |
 | [node-lease-after-suspension](node-lease-after-suspension.md) | fixed | See the entry |
+| [old-command-backs-up-an-upgraded-cluster](old-command-backs-up-an-upgraded-cluster.md) | fixed | `TestTheOldReleaseTakesNoBackupOfAnUpgradedCluster` |
 | [one-bad-server-refuses-new-clients](one-bad-server-refuses-new-clients.md) | fixed | See the entry |
 | [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | fixed | `TestOneWrongClockMovesNoDeadlineAcrossAnOutage` |
 | [open-period-read-too-soon](open-period-read-too-soon.md) | fixed | `TestNoPeriodIsSaidToBeOpenUntilItIsOnEveryShard` |
@@ -171,6 +175,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [restore-misses-a-shard](restore-misses-a-shard.md) | fixed | `TestARestoreThatMissedAShardIsNotActivated` |
 | [restored-door-guesses-an-old-id](restored-door-guesses-an-old-id.md) | fixed | `TestARestoredDoorThatKnowsNothingGivesNoIDFromTheGap` |
 | [returned-disk-exports-lost-segments](returned-disk-exports-lost-segments.md) | **partly fixed** | `TestOnlySegmentsOfThePresentHistoryAreInherited` |
+| [revoke-server-wait-never-ends](revoke-server-wait-never-ends.md) | fixed | `TestTheWaitOfARevocationComesAfterTheServersNewStart` |
+| [servers-role-told-to-vouch-again](servers-role-told-to-vouch-again.md) | fixed | `TestARoleThatCannotRepeatRevocationsIsToldWhoCan` |
 | [settled-twice-after-restore](settled-twice-after-restore.md) | fixed | `TestNoPeriodClosesUntilEveryShardHasLeftTheGap` |
 | [settlement-rule-after-a-newer-backup](settlement-rule-after-a-newer-backup.md) | fixed | `TestARestoredPeriodIsMarkedInItsCSV` |
 | [stale-id-time-at-start](stale-id-time-at-start.md) | fixed | `TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart` |
@@ -455,7 +461,10 @@ Testers and developers suspected these, mostly from reading, and had no time to 
 - Two operators can share one cut. Once one has released it, it may be evicted first, and the other's audit then exits with 4.
 - A long run of leases of 0.5 s or less that run out unreleased may use up the shared bound on prolonging, although no waiter is dead.
 - A replica that fails to read a segment which it has only just archived may not mend it until another read fails.
-- The role `servers` may accept a loss, but may be unable to repeat the folder's revocations. Two gateways that run as one terminal might vote both ways.
+- Two gateways that run as one terminal might vote both ways.
+- `account open` of several accounts [counts closed ones as open](closed-account-said-to-be-open.md). The list of contended resources stops at 200 for each shard without saying so.
+- A backup checks each shard's version, and not that of the messages in its links. With a third version, a release might write a backup that it finds partly too old to verify.
+- `TestTurmoil`, which runs only on request, seems to upgrade nothing: it sets the cluster's `Binary`, and servers take theirs from `Install`.
 
 These were refuted. The empty lists of a cluster that was wholly wiped let nobody in. A debit without a fence needs no holding back after a restore, which ends every lease.
 An id clock that gains expires no id early, as `TestAnIDClockThatGainsExpiresNoIDEarly` shows.

@@ -33,6 +33,7 @@ func openCommand() *cobra.Command {
 		Short: "Open one account or millions (for operators)",
 		Long: `Open one account or millions. An account that exists with the same settings is left
 alone, so a command that was interrupted can be repeated. Numbers go from 1 to 2^64-2.
+One that is closing or closed stays so. That is an error only if it is the one account named.
 
 A file has a line for each run of consecutive accounts with the same settings:
 FIRST,COUNT,OWNER,CURRENCY,BALANCE[,FLOOR[,DELEGATE...]]. Lines that start with # are skipped.
@@ -100,9 +101,28 @@ func (r *run) open(runs []client.AccountRun) error {
 	}
 	result := object{"open": total, "seconds": time.Since(began).Seconds()}
 	if total == 1 && len(runs) == 1 {
+		if err := r.checkOpen(runs[0].First); err != nil {
+			return err
+		}
 		return r.say(result, "account %d is open", runs[0].First)
 	}
 	return r.say(result, "%d accounts are open", total)
+}
+
+// checkOpen fails if an account has begun to close. A shard accepts a repeated opening whatever has happened since.
+func (r *run) checkOpen(id uint64) error {
+	ctx, cancel := r.step()
+	defer cancel()
+	account, err := r.Account(ctx, id)
+	switch {
+	case err != nil:
+		return &client.Error{Code: client.Unavailable, Unknown: true, Message: fmt.Sprintf("account %d exists, but could not be read (%v): run this again", id, err)}
+	case account.Closed:
+		return &client.Error{Code: client.AccountClosed, Message: fmt.Sprintf("account %d is closed for good: open one with another number", id)}
+	case account.Closing:
+		return &client.Error{Code: client.AccountClosed, Message: fmt.Sprintf("account %d is closing: tollgate account reopen calls that off", id)}
+	}
+	return nil
 }
 
 // progressBar returns a function that draws a bar, if a person is watching. A full bar is erased.

@@ -98,8 +98,9 @@ func drainCommand() *cobra.Command {
 			return r.say(object{"draining": false}, "server %s serves terminals again", r.args[0])
 		}
 		state, err := r.untilLed(server)
-		if err != nil {
-			return err
+		if err != nil { // no refusal, since the drain stands, and no success, since the server may still lead
+			return cmp.Or(r.say(object{"draining": true}, "server %s is drained, until --undo or a restart", r.args[0]),
+				error(exit{exitUnknown, fmt.Errorf("it may still lead its shard: %w", err)}))
 		}
 		return r.say(object{"draining": true, "leader": state.Leader},
 			"server %d sends terminals elsewhere, and server %d leads shard %d", state.Server, state.Leader, state.Shard)
@@ -129,6 +130,10 @@ the lost disks had are then gone for good, and the shard may disagree with the o
 				return err
 			}
 			repeated, err := r.repeatRevocations(server)
+			if errors.Is(err, client.NotPermitted) {
+				return fmt.Errorf("the loss is accepted, but your role may not repeat the folder's revocations, "+
+					"so keep terminals out until an operator with every power has run this command: %w", err)
+			}
 			if err != nil {
 				return fmt.Errorf("the loss is accepted, but the folder's revocations were not all repeated, so run this again: %w", err)
 			}
@@ -231,11 +236,11 @@ func evidenceCommand() *cobra.Command {
 	return connected(&cobra.Command{
 		Use:     "evidence",
 		Short:   "List terminals that contradicted themselves",
-		Long:    "List terminals that voted both ways on a payment, or proposed one id with different terms.\nEach shard keeps its own evidence, so a terminal may have several lines.",
+		Long:    "List terminals that voted both ways on a payment, or proposed one id with different terms.\nEach shard keeps its own evidence, so a terminal may have several lines.\nIt lists the newest 200 of each shard, and fails if there may be more.",
 		Example: "  tollgate evidence",
 		Args:    cobra.NoArgs,
 	}, func(r *run) error {
-		survey, incomplete := r.surveyAll()
+		survey, incomplete := r.survey(client.Terminal{}, func(s client.Survey) error { return checkWhole(len(s.Evidence)) })
 		slices.SortFunc(survey.Evidence, func(a, b client.Evidence) int { return b.Last.Compare(a.Last) })
 		return cmp.Or(incomplete, printRows(r, survey.Evidence, "TERMINAL\tDOUBLE VOTES\tDOUBLE TERMS\tLAST\tPAYMENT", func(e client.Evidence) string {
 			return fmt.Sprintf("%s\t%d\t%d\t%s\t%s", e.Terminal, e.DoubleVotes, e.DoubleTerms, timestamp(e.Last), e.LastPayment)

@@ -244,11 +244,20 @@ func forecast(seconds int64) string {
 	return fmt.Sprint(seconds/day, "d")
 }
 
-// surveyAll joins the surveys of the shards that answer, and names those that do not.
-func (r *run) surveyAll() (client.Survey, error) { return r.surveyAuthorisedBy(client.Terminal{}) }
+// surveyLimit is the most that a shard gives of each list. It does not say whether it has more.
+const surveyLimit = 200
 
-// surveyAuthorisedBy is surveyAll, narrowed to a terminal's authorisations unless that is zero.
-func (r *run) surveyAuthorisedBy(terminal client.Terminal) (all client.Survey, _ error) {
+// checkWhole fails if a list of so many entries may have been cut short.
+func checkWhole(entries int) error {
+	if entries < surveyLimit {
+		return nil
+	}
+	return fmt.Errorf("only its newest %d are listed, and it may have more", surveyLimit)
+}
+
+// survey joins the surveys of the shards that answer. It names those that do not, and those whose
+// answers fail check, if there is one. Unless terminal is zero, the payments are only its authorisations.
+func (r *run) survey(terminal client.Terminal, check func(client.Survey) error) (all client.Survey, _ error) {
 	status, err := r.clusterStatus()
 	if err != nil {
 		return all, err
@@ -261,12 +270,16 @@ func (r *run) surveyAuthorisedBy(terminal client.Terminal) (all client.Survey, _
 	surveys, errs := make([]client.Survey, status.Shards), make([]error, status.Shards)
 	var group sync.WaitGroup
 	for shard := range status.Shards {
-		group.Go(func() { surveys[shard], errs[shard] = r.SurveyAuthorisedBy(ctx, uint32(shard), 200, terminal) })
+		group.Go(func() { surveys[shard], errs[shard] = r.SurveyAuthorisedBy(ctx, uint32(shard), surveyLimit, terminal) })
 	}
 	group.Wait()
 	for shard, s := range surveys {
 		if errs[shard] != nil {
 			errs[shard] = fmt.Errorf("shard %d is left out: %w", shard, errs[shard])
+		} else if check != nil {
+			if err := check(s); err != nil {
+				errs[shard] = fmt.Errorf("shard %d: %w", shard, err)
+			}
 		}
 		all.OpenPayments = append(all.OpenPayments, s.OpenPayments...)
 		all.Contended = append(all.Contended, s.Contended...)
