@@ -463,7 +463,6 @@ Testers and developers suspected these, mostly from reading, and had no time to 
 - A replica that fails to read a segment which it has only just archived may not mend it until another read fails.
 - Two gateways that run as one terminal might vote both ways.
 - `account open` of several accounts [counts closed ones as open](closed-account-said-to-be-open.md). The list of contended resources stops at 200 for each shard without saying so.
-- A backup checks each shard's version, and not that of the messages in its links. With a third version, a release might write a backup that it finds partly too old to verify.
 - `TestTurmoil`, which runs only on request, seems to upgrade nothing: it sets the cluster's `Binary`, and servers take theirs from `Install`.
 
 These were refuted. The empty lists of a cluster that was wholly wiped let nobody in. A debit without a fence needs no holding back after a restore, which ends every lease.

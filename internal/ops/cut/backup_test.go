@@ -58,6 +58,17 @@ func take(t *testing.T, c *shardtest.Cluster) (dir string) {
 	return dir
 }
 
+// takeAsNext backs up with the next release, which has this one's version and the trial version.
+func takeAsNext(t *testing.T, c *shardtest.Cluster) (string, *backup.Manifest) {
+	defer func(this version.Release) { version.This = this }(version.This)
+	version.This = version.This.Next()
+	dir := t.TempDir()
+	taken, _ := cuttest.New(c.Rows(), 1)
+	m, err := taken.BackUp(t.Context(), dir)
+	check(t, err)
+	return dir, m
+}
+
 func newCluster(t *testing.T, shards int) *clusterfile.Config {
 	config, err := clusterfile.New(clusterfile.Layout{Shards: shards, Replicas: 1, Hosts: []clusterfile.Host{{Name: "localhost"}}, Port: clusterfile.DefaultPort})
 	check(t, err)
@@ -198,7 +209,7 @@ func TestABackupOfALaterVersionIsRefusedByName(t *testing.T) {
 	c := busy(t)
 	c.Version = version.Trial
 	c.Apply(1, shard.Entry{})
-	dir := take(t, c)
+	dir, _ := takeAsNext(t, c)
 	_, err := backup.Verify(dir)
 	refuses(t, err, "is at version trial")
 	_, err = backup.Filler(dir, newCluster(t, 2), 0)
@@ -285,9 +296,7 @@ func TestABackupNamesTheVersionsThatItsRowsNeed(t *testing.T) {
 	c := busy(t)
 	expect := func(when string, oldest, newest version.Number) {
 		t.Helper()
-		taken, _ := cuttest.New(c.Rows(), 1)
-		m, err := taken.BackUp(t.Context(), t.TempDir())
-		check(t, err)
+		_, m := takeAsNext(t, c)
 		if m.OldestVersion != oldest || m.Version != newest {
 			t.Errorf("%s, the manifest names versions %v to %v, and the rows need %v to %v", when, m.OldestVersion, m.Version, oldest, newest)
 		}
@@ -302,11 +311,24 @@ func TestABackupNamesTheVersionsThatItsRowsNeed(t *testing.T) {
 	expect("after the upgrade", next, next)
 }
 
+func TestNoBackupIsTakenOfMessagesThatAreTooOld(t *testing.T) {
+	c := busy(t)
+	c.Version = version.Trial
+	c.Apply(0, shard.Entry{})
+	c.Apply(1, shard.Entry{})
+	defer func(this version.Release) { version.This = this }(version.This)
+	version.This.Oldest = version.Trial
+	version.This.Newest = version.Trial
+	taken, _ := cuttest.New(c.Rows(), 1)
+	_, err := taken.BackUp(t.Context(), t.TempDir())
+	refuses(t, err, "is at version 1")
+}
+
 func TestABackupWithAShardThatIsTooOldIsRefused(t *testing.T) {
 	c := busy(t)
 	c.Version = version.Trial
 	c.Apply(0, shard.Entry{})
-	dir := take(t, c)
+	dir, _ := takeAsNext(t, c)
 	defer func(this version.Release) { version.This = this }(version.This)
 	version.This.Oldest = version.Trial
 	version.This.Newest = version.Trial

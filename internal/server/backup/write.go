@@ -266,8 +266,12 @@ func (w *Writer) Finish() (err error) {
 			return fmt.Errorf("since the backup in %s was taken, %w. That backup is kept, and no other was taken: name a new folder", w.dir, err)
 		}
 	}
-	defer func() { err = errors.Join(err, w.lock.Close()) }()
 	w.manifest.describe(w.contents)
+	if err := version.This.Check("a message between shards", w.manifest.OldestVersion); err != nil {
+		w.Abandon()
+		return fmt.Errorf("no backup was taken, and any earlier one is kept, since %w", err)
+	}
+	defer func() { err = errors.Join(err, w.lock.Close()) }()
 	if err := syncDir(w.dir); err != nil {
 		return err
 	}
