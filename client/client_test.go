@@ -127,6 +127,19 @@ func TestLeavingServerStillAnswersWhatItTook(t *testing.T) {
 	})
 }
 
+func TestAClientLearnsAddressesFromALaterWelcome(t *testing.T) {
+	withFake(t, func(f *fake) {
+		c := f.dial()
+		result := pay(f.Context(), c)
+		taken := f.next("pay")
+		taken.send(&pb.ServerBatch{Welcome: &pb.Welcome{Servers: []string{"new:1", "new:2"}}})
+		taken.state(client.Committed)
+		must(result())
+		f.equal(c.Servers(), "[new:1 new:2]")
+		f.equal(c.Server(), taken.server)
+	})
+}
+
 func TestServerThatIsCutOffIsLeftButNotOften(t *testing.T) {
 	withFake(t, func(f *fake) {
 		c, began := f.dial(), time.Now()

@@ -214,7 +214,7 @@ func (c *Conn) read(batch *pb.ServerBatch) {
 
 func signalsOf(batch *pb.ServerBatch) clientcore.Batch {
 	return clientcore.Batch{Window: batch.Window, Time: batch.Time, TimeIsGuess: batch.TimeIsGuess, Leave: batch.Leave, TakeOver: batch.TakeOver,
-		Check: batch.Check, Invited: len(batch.Invitations) > 0}
+		Check: batch.Check, Invited: len(batch.Invitations) > 0, Servers: batch.Welcome.GetServers()}
 }
 
 func (c *Conn) receive(batch *pb.ServerBatch, received time.Time) {

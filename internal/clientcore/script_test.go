@@ -179,7 +179,7 @@ func (p *player) play(words []string) {
 		p.client.Failed(p.now, p.streams[subject], o.problem(), o.has("timed_out"))
 	case "heard":
 		p.client.Heard(p.now, p.streams[subject], Batch{Window: uint32(o.number("window")), Leave: o.has("leave"), TakeOver: o.has("take_over"),
-			Check: o.has("check"), Invited: o.has("invited")})
+			Check: o.has("check"), Invited: o.has("invited"), Servers: strings.Fields(strings.ReplaceAll(o["servers"], ",", " "))})
 	case "broken":
 		p.client.Broken(p.now, p.streams[subject])
 	case "call":

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -185,6 +187,16 @@ func (c *Client) allAddresses() (all []string) {
 		}
 	}
 	return all
+}
+
+// learnAddresses takes the addresses from a stream's later welcome. The driver may be reading the first, so that is copied.
+func (c *Client) learnAddresses(s *Stream, servers []string) {
+	updated := proto.CloneOf(s.welcome)
+	updated.Servers = servers
+	if c.welcome == s.welcome {
+		c.welcome = updated
+	}
+	s.welcome = updated
 }
 
 // addresses returns those of the last welcome's servers that are wanted, and may be used.

@@ -44,6 +44,9 @@ func (c *Client) connectStandby(now Time) {
 	if len(choices) == 0 || c.standbyFailed {
 		choices = c.otherSites()
 	}
+	if len(choices) == 0 { // they have moved to addresses that may not be used
+		return
+	}
 	c.standby = &Stream{Address: c.pick(choices), StandbyFor: c.welcome.Server, dialledAt: now}
 	c.out.Connect(c.standby, maxLimit)
 }

@@ -96,6 +96,8 @@ type Batch struct {
 	TimeIsGuess            bool
 	Leave, TakeOver, Check bool
 	Invited                bool // it has an invitation
+	// Servers are the addresses in its welcome, if it has one.
+	Servers []string
 }
 
 // Heard takes each batch after a stream's first, even an empty one.
@@ -114,6 +116,9 @@ func (c *Client) Heard(now Time, s *Stream, b Batch) {
 	c.idClock.hear(now, b)
 	if b.Window != 0 {
 		s.window = int(b.Window)
+	}
+	if len(b.Servers) > 0 {
+		c.learnAddresses(s, b.Servers)
 	}
 	switch {
 	case s == c.standby && b.Leave:

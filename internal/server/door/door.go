@@ -202,6 +202,7 @@ func (d *Door) SetDraining(on bool) {
 
 // SayLeave asks the terminals that are here now to move to another door.
 func (d *Door) SayLeave() {
+	d.tellAddresses()
 	for _, c := range d.allCallers() {
 		for _, s := range c.allSessions() {
 			s.out.post(func(m *mail) { m.leave = true })
@@ -300,6 +301,7 @@ func (d *Door) sweep() {
 				conn.drop()
 			}
 		}
+		d.tellAddresses()
 		d.renewStandbys(now)
 		d.forgetIdle(now)
 	}

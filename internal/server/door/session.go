@@ -41,6 +41,7 @@ type session struct {
 	deafened   atomic.Bool     // it asked to listen or stand by while it had to wait after a restore
 	invitedAt  atomic.Int64    // when it was first sent an invitation since it last spoke, or zero
 
+	addressesTold atomic.Uint64 // the hash of those in its last welcome
 	mayTakeOverAt time.Duration // under the standbys' lock
 }
 
@@ -114,6 +115,7 @@ func (s *session) begin(hello *pb.Hello) {
 	s.conn.caller().start(d.now())
 	// Nobody else has the outbox yet. Its first batch is sent only once the session has joined.
 	s.out.welcome = d.welcome(s.conn.caller().id)
+	s.addressesTold.Store(hashAddresses(s.out.welcome.Servers))
 	s.out.leave = d.Leaving()
 	if s.deafened.Load() { // another door may know that the wait is over, and an idle voter would never try one
 		s.out.welcome.Draining = d.stopping.Err() == nil

@@ -3330,7 +3330,7 @@ func (*Request_SetConfinement) isRequest_Body() {}
 
 type ServerBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the first batch.
+	// In the first batch. Another follows when a server has moved: take only its servers.
 	Welcome   *Welcome    `protobuf:"bytes,1,opt,name=welcome,proto3" json:"welcome,omitempty"`
 	Responses []*Response `protobuf:"bytes,2,rep,name=responses,proto3" json:"responses,omitempty"`
 	// An invitation may come more than once, and comes again after a

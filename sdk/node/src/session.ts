@@ -195,7 +195,7 @@ export class Session {
 
   #receive(s: Stream, batch: ServerBatch): void {
     const now = performance.now();
-    if (s.welcome) this.#core.heard(now, s, { ...batch, invited: batch.invitations.length > 0 });
+    if (s.welcome) this.#core.heard(now, s, { ...batch, invited: batch.invitations.length > 0, servers: batch.welcome?.servers });
     else if (!batch.welcome) return this.#failed(s, unavailable(`${s.address} sent no welcome`));
     else {
       this.#endOpening(s);

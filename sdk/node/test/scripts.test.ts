@@ -73,7 +73,7 @@ class Player implements Effects {
       case "failed":
         return core.failed(now, stream, problemOf(o), "timed_out" in o);
       case "heard":
-        return core.heard(now, stream, { window, leave: "leave" in o, takeOver: "take_over" in o, check: "check" in o, invited: "invited" in o });
+        return core.heard(now, stream, { window, leave: "leave" in o, takeOver: "take_over" in o, check: "check" in o, invited: "invited" in o, servers: o.servers?.split(",") });
       case "broken":
         return core.broken(now, stream);
       case "call":

@@ -59,6 +59,8 @@ export interface Batch {
   check?: boolean;
   /** It has an invitation. */
   invited?: boolean;
+  /** The addresses in its welcome, if it has one. */
+  servers?: string[];
 }
 
 /** A search tries one server at a time until one welcomes the client. */
@@ -587,7 +589,7 @@ export class Core {
   // Rule 4: move when told to, or when a server says only its own "unavailable".
 
   /** Takes each batch after a stream's first, even an empty one. */
-  heard(now: number, s: Stream, { window, time, timeIsGuess, leave, takeOver, check, invited }: Batch): void {
+  heard(now: number, s: Stream, { window, time, timeIsGuess, leave, takeOver, check, invited, servers }: Batch): void {
     const asked = s.steps > 0;
     // With nothing else to come, this is the ping's own answer.
     if (asked && s.open.size === 0 && s.following.size === 0 && !invited) s.roundTrip = Math.min(s.roundTrip, now - s.pingedAt);
@@ -596,6 +598,7 @@ export class Core {
     s.heard(now);
     this.#hearTime(now, time, timeIsGuess);
     if (window) s.window = window;
+    if (servers?.length) this.#learnAddresses(s, servers);
     if (s === this.#standby && leave) this.#closeStream(now, s);
     else if (s === this.#standby && (takeOver || this.#swapIsDue(now))) this.#swap(now, this.#main!, s);
     else if (s === this.#standby && check && this.#main!.steps === 0) this.#ping(now, this.#main!);
@@ -898,6 +901,13 @@ export class Core {
     return [...new Set([...servers, ...(onlyThese ? [] : (this.welcome?.servers ?? []))])];
   }
 
+  /** Takes the addresses from a stream's later welcome. */
+  #learnAddresses(s: Stream, servers: string[]): void {
+    const updated = { ...s.welcome!, servers };
+    if (this.welcome === s.welcome) this.welcome = updated;
+    s.welcome = updated;
+  }
+
   /** Those of the last welcome's servers that are wanted, and may be used. */
   #addresses(wanted: (server: number) => boolean): string[] {
     const { servers, onlyThese } = this.settings;
@@ -1038,6 +1048,7 @@ export class Core {
 
   #connectStandby(now: number): void {
     this.#standbyAt = Infinity;
+    if (this.#otherSites().length === 0) return; // they have moved to addresses that may not be used
     const { server, standbys, leaders } = this.welcome!;
     const followers = this.#addresses((other) => standbys.includes(other) && !leaders.includes(other)); // leaders have enough to do
     this.#standby = new Stream(this.#pick(followers.length > 0 && !this.#standbyFailed ? followers : this.#otherSites()), server);

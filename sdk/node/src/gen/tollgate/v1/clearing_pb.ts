@@ -1660,7 +1660,7 @@ export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
  */
 export type ServerBatch = Message<"tollgate.v1.ServerBatch"> & {
   /**
-   * In the first batch.
+   * In the first batch. Another follows when a server has moved: take only its servers.
    *
    * @generated from field: tollgate.v1.Welcome welcome = 1;
    */
