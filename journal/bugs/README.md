@@ -238,6 +238,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | Bug | State | A test |
 |---|---|---|
 | [blackout-and-one-disk](blackout-and-one-disk.md) | fixed | `TestReplicasThatWaitForALostLeaderGoOn` |
+| [client-stranded-by-moves](client-stranded-by-moves.md) | fixed | `TestADoorTellsItsTerminalsOfAMove` |
 | [closing-stalls-other-shards](closing-stalls-other-shards.md) | fixed | `TestAClosingPreparesItsPaymentsInSlices` |
 | [dead-waiter-keeps-a-lock-for-an-outage](dead-waiter-keeps-a-lock-for-an-outage.md) | **partly fixed** | `TestADeadCrowdSharesOneBoundOnProlonging` |
 | [delegates-of-a-closing-account-crash-leaders](delegates-of-a-closing-account-crash-leaders.md) | fixed | `TestAChangeOfDelegatesThatWaitsForAClosingEndsInDoubt` |

@@ -27,7 +27,7 @@ const (
 const renewStandbyAfter = 48 * time.Hour
 
 // standbys are the sessions that wait for another server to fall silent. No
-// leader knows of them, and nothing is sent on them until then.
+// leader knows of them, and no invitation is sent on them until then.
 type standbys struct {
 	mu      sync.Mutex
 	waiting map[domain.ServerID]map[*session]time.Duration // by the server that they stand by for, with when each is renewed
