@@ -467,6 +467,10 @@ Testers and developers suspected these, mostly from reading, and had no time to 
 - Two gateways that run as one terminal might vote both ways.
 - `account open` of several accounts [counts closed ones as open](closed-account-said-to-be-open.md). The list of contended resources stops at 200 for each shard without saying so.
 - `TestTurmoil`, which runs only on request, seems to upgrade nothing: it sets the cluster's `Binary`, and servers take theirs from `Install`.
+- A batch of over 16 KiB is not counted as waiting while it is decoded, which may add to [late answers](late-answers-after-a-blackout.md).
+- `ReadCut` has no deadline, so a disk that hangs on reads may hang a backup. A replica that has lost the cut costs a backup 5 s for each segment.
+- Renewing a server during step 2 of a rotation would issue from the new authority, which terminals that are not yet renewed refuse. Once, `drain` just after a move used the old address.
+- `--ttl 0s` and `--vote-timeout 0s` mean the defaults. The error of `lock --json` follows a job's unfinished line with no break.
 
 These were refuted. The empty lists of a cluster that was wholly wiped let nobody in. A debit without a fence needs no holding back after a restore, which ends every lease.
 An id clock that gains expires no id early, as `TestAnIDClockThatGainsExpiresNoIDEarly` shows.

@@ -53,6 +53,7 @@ The door missed up to 548 and 574 ms of a call's wait in two of the twelve stamp
 The threads take processor time from the servers in the rush: doors greeted 4,055 and 4,684 of the stampede in time, against 7,398 to 8,837. So figures from before and after cannot be compared.
 
 **That did not cure it.** Three valid runs of `0b91479` at full size had 440, 14 and 0 late answers, with 376, 5 and 0 violations. They were not stamped, so it is not known whether the sixth cause accounts for them all.
+A second reader found the drill as strict as before. In those runs doors greeted 43,191 to 48,172 of the stampede in time, against 61,204 and 62,500, and they skip the handshake of a caller that has hung up.
 
 **Still open.** The sixth cause. A gateway that has written more than its socket takes, at a door that is about half a second behind, may be answered late. `TestACallThatAFullSocketHeldBackKeepsItsAge` is expected to fail.
 Two fixes were dropped on paper. Giving such calls the age of those before them overstates it, and the router gives a call that seems older than 1.5 s the usual time, so some that are now in time would be late.

@@ -10,6 +10,7 @@ Both clients stopped renewing after a refusal that left the lease standing, so t
 
 **Fix.** A lock that may no longer ask releases the lease, and passes its job's code on only if that ended one. The Go and Node clients go on renewing after such a refusal, each time a third of what is left has passed.
 The shard looks at a renewal's token before its caller's confinement. All 72 runs of the tester's script then exited with 5, and every running holder killed its job.
+Another tester could not break that in 120 cases of `lock`, 80 of them under kills and pauses, and 25 of the Node client.
 
 **Test.** `TestALockThatHasLostItsRightStillLearnsWhetherItsLeaseHeld` in `internal/ops/cli`, `TestAHolderWhoseRenewalWasRefusedStillHearsThatItsLeaseWasEnded` in `client`,
 its namesake in `sdk/node/test/offline.test.ts`, and the story `confinements`.

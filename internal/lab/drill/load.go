@@ -12,7 +12,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/workloads"
 )
 
-// A part has one thread, which gets no more of a full machine than each of the
+// Most drills give a part one thread, which gets no more of a full machine than each of the
 // servers' threads does. Faults bring it retries, and all its terminals' handshakes.
 const paymentsPerPart, terminalsPerPart = 1250, 2500
 

@@ -16,7 +16,7 @@ const Crowd = 1000
 // for its server, so a slow server is dialled no less than a quick one.
 var handshakes = netpoll.NewTurns(maxComputing)
 
-// A load process has one thread, or two.
+// A load process has one to three threads.
 const maxComputing = 2
 
 // A handshake is one attempt to connect. Nil is one that takes no turns.
