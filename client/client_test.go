@@ -127,6 +127,15 @@ func TestLeavingServerStillAnswersWhatItTook(t *testing.T) {
 	})
 }
 
+func TestAClientGoesOnFromAServerWhoseWelcomeSaysLeave(t *testing.T) {
+	withFake(t, func(f *fake) {
+		f.leaving = 1
+		if f.dial().Server() == f.leaving {
+			f.Error("it stayed")
+		}
+	})
+}
+
 func TestAClientLearnsAddressesFromALaterWelcome(t *testing.T) {
 	withFake(t, func(f *fake) {
 		c := f.dial()

@@ -31,6 +31,7 @@ type fake struct {
 	mu       sync.Mutex
 	down     map[string]bool   // refuses connections
 	frozen   map[uint32]bool   // accepts them, and says nothing
+	leaving  uint32            // the server, if any, whose welcome says leave
 	refusal  error             // ends every new stream
 	standbys bool              // are offered
 	streams  []*stream         // oldest first
@@ -115,6 +116,7 @@ func (s fakeServer) read(st *stream) error {
 		}
 		frozen, first := s.frozen[s.id], batch.Hello != nil && len(st.hellos) == 1
 		welcome := &pb.Welcome{You: &pb.Terminal{Member: 12, Number: 3}, Server: s.id, Servers: addresses}
+		leave := s.leaving == s.id
 		if s.standbys {
 			welcome.Standbys = []uint32{s.id%3 + 1, (s.id+1)%3 + 1}
 		}
@@ -122,7 +124,7 @@ func (s fakeServer) read(st *stream) error {
 		switch {
 		case frozen:
 		case first:
-			st.send(&pb.ServerBatch{Welcome: welcome})
+			st.send(&pb.ServerBatch{Welcome: welcome, Leave: leave})
 		case batch.Hello == nil && len(batch.Requests) == 0:
 			st.send(&pb.ServerBatch{})
 		default:

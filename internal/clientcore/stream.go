@@ -117,7 +117,7 @@ func (c *Client) Heard(now Time, s *Stream, b Batch) {
 	if b.Window != 0 {
 		s.window = int(b.Window)
 	}
-	if len(b.Servers) > 0 {
+	if len(b.Servers) > 0 && s.welcome != nil { // it has none if its first batch sent it away
 		c.learnAddresses(s, b.Servers)
 	}
 	switch {

@@ -13,6 +13,9 @@ A client with `OnlyThese` may then have no address left for a standby that it ha
 **Test.** `TestADoorTellsItsTerminalsOfAMove` and `TestATerminalHearsOfAMoveOnceAndBeforeItLeaves` in `internal/server/door`, `TestAClientLearnsAddressesFromALaterWelcome` in `client`,
 and `internal/clientcore/testdata/addresses.txt`, which both clients run.
 
+**The fix crashed Go clients at first.** A tester of it found that 8 of 20 commands died while one of three servers was drained. The Go client hears a stream's first batch twice, and one that says leave has left the stream with no welcome to update.
+Such a stream now learns nothing: `TestAClientGoesOnFromAServerWhoseWelcomeSaysLeave`. With that, 148 of 150 Go and Node clients followed the moves of every server. The other two were idle, and away for all of them.
+
 **Tried and dropped.** On paper: sending the streams away after a move would make every terminal reconnect for each server that moves. Addresses only with `leave` would miss a server that is killed.
 
 **Cost.** The protocol changed: a `welcome` may come again. Each move costs one batch on every stream, which was not measured. A terminal that restarts, or is away for all of the moves, still needs a current address in its `Servers`.
