@@ -17,5 +17,6 @@ between TLS and gRPC. That one place gives the bytes, the true end of each call,
 
 **What we guessed wrong.** That closing a connection frees its memory. Long messages that queued to be decoded stayed in the queue, uncounted, and ten members took 1.8 GB that way.
 Now whatever waits for a turn gives up with its connection. In `TestTenMembersCannotTakeAGibibyte`, with up to 4,640 connections at one door, the server's peak was 484 MiB with that attack and 621 MiB with all at once (one run).
+The same guess was wrong for [unfinished frames](bugs/half-frames-pass-a-gibibyte.md), which a closed connection kept until the poller came to it.
 
 **Weak points.** The sizes of a call, a header and a frame are estimates of two libraries' insides, and may drift as those change. The kernel's socket buffers are not counted.

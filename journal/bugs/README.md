@@ -198,6 +198,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [enrolling-again-admits-the-kept-out](enrolling-again-admits-the-kept-out.md) | fixed | `TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut` |
 | [forged-archive-copy](forged-archive-copy.md) | fixed | `TestAForgedCopyIsNotBelieved` |
 | [forgotten-shard-confirms-operators-acts](forgotten-shard-confirms-operators-acts.md) | fixed | `TestAShardThatKnowsItIsOldConfirmsNoOperatorsAct` |
+| [half-frames-pass-a-gibibyte](half-frames-pass-a-gibibyte.md) | fixed | `TestADroppedConnectionFreesItsFrameWithoutThePoller` |
 | [half-sent-grpc-exhausts-memory](half-sent-grpc-exhausts-memory.md) | fixed | `TestEveryTransportDrawsOnOneAccount` |
 | [health-watches-hold-gigabytes](health-watches-hold-gigabytes.md) | fixed | `TestOnlyTheWholeServersHealthCanBeWatched` |
 | [http2-control-frames](http2-control-frames.md) | fixed | `TestWhatAsksNoLeaderIsChargedAsRequests` |

@@ -194,6 +194,8 @@ type conn struct {
 	claimsUntil  atomic.Int64 // until when it is taken to keep a place in a queue, or a lease
 	http2        *http2Conn   // if it carries gRPC
 
+	frames atomic.Pointer[frames] // if it carries frames
+
 	alive context.Context // until it is dropped
 	kill  context.CancelFunc
 }
@@ -214,6 +216,9 @@ func (c *conn) drop() {
 		c.kill()
 		if c.http2 != nil {
 			c.http2.endAll()
+		}
+		if f := c.frames.Load(); f != nil {
+			go f.freeBuffer() // it waits for a read that has begun
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,23 +24,28 @@ const maxInline = 16 << 10
 // its reads nor its writes block, and an idle one has no goroutine.
 type frames struct {
 	conn    *conn
-	in      frame.Reader
 	held    int      // of in's bytes, as the door was last told
 	session *session // nil once it has ended
 	done    func()   // with the caller's count of streams
+
+	// Invariant: a dropped connection has no buffer here, since the door's holdings no longer count it. Otherwise: a heavy
+	// one is dropped; its reader rests, or waits for the poller; its caller connects again and fills another, and so on.
+	inMu sync.Mutex // held during a read, which ends when the socket is closed
+	in   frame.Reader
 
 	// What in last returned, for the session's next step.
 	kind    frame.Kind
 	message []byte
 	err     error
 
-	// Invariant: while resting, all else here is one goroutine's, and not the poller's.
+	// Invariant: while resting, all here but in is one goroutine's, and not the poller's.
 	resting atomic.Bool
 }
 
 func (d *Door) serveFrames(c *conn) {
 	f := &frames{conn: c}
 	f.in = frame.Reader{From: f, Limit: maxMessage}
+	c.frames.Store(f)
 	raw := c.under.Conn.(*netpoll.Conn)
 	raw.Share = &c.caller().member.share
 	c.under.queue = netpoll.NewQueue(raw)
@@ -109,18 +115,38 @@ func (f *frames) rest(do func(), task *netpoll.Task) {
 // takeBatches goes on until a read would block, or must rest.
 func (f *frames) takeBatches(task *netpoll.Task) (rest func()) {
 	for rest == nil {
-		f.kind, f.message, f.err = f.in.Next()
+		f.kind, f.message, f.err = f.next()
 		if f.err == netpoll.ErrWouldBlock {
 			return nil
 		}
 		f.session.unread = task.Unread()
 		if len(f.message) > maxInline {
-			f.hold(f.in.Held())
 			return f.stepAside
 		}
 		rest = f.step()
 	}
 	return rest
+}
+
+// next reads nothing of a closed connection: after freeBuffer, what TLS still has may be the middle of a frame.
+func (f *frames) next() (frame.Kind, []byte, error) {
+	f.inMu.Lock()
+	defer f.inMu.Unlock()
+	if f.conn.under.closed.Load() {
+		return 0, nil, net.ErrClosed
+	}
+	kind, message, err := f.in.Next()
+	if len(message) > maxInline {
+		f.hold(f.in.Held())
+	}
+	return kind, message, err
+}
+
+// freeBuffer may be called by anyone once the connection is closed. The buffer is not reused, since a step may be decoding it.
+func (f *frames) freeBuffer() {
+	f.inMu.Lock()
+	defer f.inMu.Unlock()
+	f.in = frame.Reader{}
 }
 
 func (f *frames) step() (rest func()) {
@@ -173,8 +199,8 @@ func (c *conn) decodeInTurn(data []byte, decode func([]byte) *domain.Problem) *d
 func (f *frames) end(why error) {
 	f.conn.awaitedSince.Store(0)
 	f.session.end()
-	f.session, f.message = nil, nil
-	f.in = frame.Reader{}
+	f.session = nil
+	f.freeBuffer()
 	f.hold(0)
 	f.done()
 	if p, ok := errors.AsType[*domain.Problem](why); ok {
@@ -197,6 +223,7 @@ func (f *frames) receive(decode func([]byte) *domain.Problem) error {
 	kind := f.kind
 	message := f.message
 	err := f.err
+	f.message = nil // a rest may follow, which must not keep the buffer
 	if err != nil {
 		if _, ok := errors.AsType[frame.TooLarge](err); ok {
 			return domain.Refuse(domain.TooLarge, "%v", err)

@@ -2,6 +2,7 @@ package door
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -154,4 +155,32 @@ func TestUnfinishedFramesCostTheirMemberItsConnections(t *testing.T) {
 	if got := (stream{batches: slow}).responses(1)[0]; len(long) < maxInline || got.GetPayment() == nil {
 		t.Errorf("another member's frame of %d bytes got {%v}", len(long), got)
 	}
+}
+
+// A poller that is behind may not come to a closed connection for seconds.
+func TestADroppedConnectionFreesItsFrameWithoutThePoller(t *testing.T) {
+	r := newRig(t)
+	longest := frame.Append(documentedHello, frame.Batch, make([]byte, maxMessage))
+	r.dialFrames(alice).Write(longest[:len(longest)-1])
+	r.eventually("the frame is counted", func() bool { return r.metric("held_bytes") >= maxMessage })
+	c := r.door.caller(alice.Terminal)
+	f := c.allSessions()[0].carrier.(*frames)
+
+	stalled := make(chan struct{})
+	stall, resume := context.WithCancel(t.Context())
+	defer resume()
+	r.door.Poller.Deferred(func() {
+		close(stalled)
+		<-stall.Done()
+	}).Wake()
+	<-stalled
+	c.hangUp()
+	r.eventually("the buffer, which is no longer counted, is freed", func() bool {
+		f.inMu.Lock()
+		defer f.inMu.Unlock()
+		return f.in.Held() == 0
+	})
+	resume()
+	r.eventually("its session ends", func() bool { return len(c.allSessions()) == 0 })
+	r.wantServed(bob)
 }
