@@ -15,7 +15,14 @@ Meanwhile new connections filled the room. `tollgate_held_bytes` stayed at 128 M
 These are the ten-member rounds of `tollgate drill hostile --full --attacks half-frames`, on 8 cores that other work crowded. There the attack on all six doors was too slow to pass the bound,
 so it was also aimed at one door, by a change to `atEveryDoor` that was not kept.
 
-TABLE
+| | Largest server, MB | Honest payments that failed |
+|---|---|---|
+| One door, before | 1,629; 1,575; 1,678 | 0; 0; 0 |
+| One door, after | 637\*; 621\*; 619 | 0\*; 0\*; 0 |
+| Six doors, before | 608; 878; 548; 699; 660 | 12; 5; 0; 62; 121 |
+| Six doors, after | 547\*; 530\*; 579; 653; 594; 595 | 176\*; 7\*; 63; 288; 24; 98 |
+
+A star marks the first form of the fix, below. With six doors the cores were overloaded, and honest payments failed on both sides, more of them after. These runs vary too much to say whether the fix is why.
 
 **Tried and dropped.** Freeing the buffer in `drop` itself, which must not wait for a read.
 
