@@ -102,7 +102,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [bad-run-opens-other-accounts](bad-run-opens-other-accounts.md) | fixed | `TestABadRunOfAccountsOpensNothing` |
 | [capture-of-unproposed-id](capture-of-unproposed-id.md) | fixed | `TestACaptureOfAnAuthorisationThatWasVoidedBeforeItArrivedIsAborted` |
 | [closed-account-credited-after-a-loss](closed-account-credited-after-a-loss.md) | fixed | `TestAClosedAccountGetsNoMoneyAfterALossForgotItsReopening` |
-| [closed-account-said-to-be-open](closed-account-said-to-be-open.md) | fixed | `TestOpeningAClosedAccountDoesNotSayThatItIsOpen` |
+| [closed-account-said-to-be-open](closed-account-said-to-be-open.md) | **partly fixed** | `TestOpeningAClosedAccountDoesNotSayThatItIsOpen` |
 | [closed-pipe-hides-a-missing-shard](closed-pipe-hides-a-missing-shard.md) | fixed | `TestAMissingShardIsReportedThoughTheReaderHasGone` |
 | [closing-answer-hides-a-credit](closing-answer-hides-a-credit.md) | fixed | `TestAnAnswerThatWaitedForAClosingHasEveryCredit` |
 | [committed-then-expired](committed-then-expired.md) | fixed | `TestAPaymentFromBeforeTheFirstActivationIsLostAndNotExpired` |
@@ -466,8 +466,8 @@ Testers and developers suspected these, mostly from reading, and had no time to 
 - A long run of leases of 0.5 s or less that run out unreleased may use up the shared bound on prolonging, although no waiter is dead.
 - A replica that fails to read a segment which it has only just archived may not mend it until another read fails.
 - Two gateways that run as one terminal might vote both ways.
-- `account open` of several accounts [counts closed ones as open](closed-account-said-to-be-open.md). The list of contended resources stops at 200 for each shard without saying so.
-- `TestTurmoil`, which runs only on request, seems to upgrade nothing: it sets the cluster's `Binary`, and servers take theirs from `Install`.
+- The list of contended resources stops at 200 for each shard without saying so.
+- `TestTurmoil`, which runs only on request, seems to upgrade nothing: it sets the cluster's `Binary`, and servers take theirs from `Install`. It takes no backup after its upgrade, and once failed on a busy machine because it does not expect `overloaded`.
 - A batch of over 16 KiB is not counted as waiting while it is decoded, which may add to [late answers](late-answers-after-a-blackout.md).
 - `ReadCut` has no deadline, so a disk that hangs on reads may hang a backup. A replica that has lost the cut costs a backup 5 s for each segment.
 - Renewing a server during step 2 of a rotation would issue from the new authority, which terminals that are not yet renewed refuse. Once, `drain` just after a move used the old address.
