@@ -49,7 +49,7 @@ The first run of `43b0987` waited 66 core-seconds for its host. That of `07d7c75
 - For 10 s after a sign of slowness, a client [is slower to leave a server](slow-door-reconnect-storm.md), and holds new work back.
 
 **Formats.** Version 1 is unreleased, and changed: the rules, the rows, the log's records, the packets between servers and the backups. [No data carries over](earlier-release-backup-whole-but-unreadable.md) from `bc22278`, and none from `43b0987`.
-The public API only gained fields, of which [a payment's digest](pending-call-told-of-other-terms.md) adds 34 bytes to each answer. But a plain `Await` [returns after about a second](plain-await-keeps-dead-waiters.md), and `settle --csv` has one more column.
+The public API only gained fields, of which [a payment's digest](pending-call-told-of-other-terms.md) adds 34 bytes to each answer. But a plain `Await` [returns after about a second](plain-await-keeps-dead-waiters.md), and `settle --csv` has one more column. A stream may get [a second welcome](client-stranded-by-moves.md).
 
 ## Lost data
 
@@ -208,6 +208,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [half-frames-pass-a-gibibyte](half-frames-pass-a-gibibyte.md) | fixed | `TestADroppedConnectionFreesItsFrameWithoutThePoller` |
 | [half-sent-grpc-exhausts-memory](half-sent-grpc-exhausts-memory.md) | fixed | `TestEveryTransportDrawsOnOneAccount` |
 | [health-watches-hold-gigabytes](health-watches-hold-gigabytes.md) | fixed | `TestOnlyTheWholeServersHealthCanBeWatched` |
+| [health-watches-starve-payments](health-watches-starve-payments.md) | **open** | `TestAFloodOfHealthWatchesFailsNoHonestPayment` |
 | [http2-control-frames](http2-control-frames.md) | fixed | `TestWhatAsksNoLeaderIsChargedAsRequests` |
 | [kept-out-operator-takes-profiles](kept-out-operator-takes-profiles.md) | fixed | `TestAnOperatorWhoIsKeptOutGetsNoProfile` |
 | [later-payment-in-an-earlier-period](later-payment-in-an-earlier-period.md) | **conflict** | `TestAPaymentIsInNoEarlierPeriodThanOneThatEndedBeforeItBegan` |

@@ -1,6 +1,6 @@
 # Connections that a door had closed kept their unfinished frames, uncounted
 
-**Kind:** security. **State:** fixed. **Found by:** a tester, with `tollgate drill hostile --full`.
+**Kind:** security. **State:** fixed. **Found by:** `tollgate drill hostile --full`.
 
 **How it showed.** Ten members sent all but the last byte of the longest frame, on every connection, and connected again when closed.
 A server reached 1,518 MB on a quiet 32-core machine (`0b914796`), and 1,110 MB on 8 crowded cores (`70296d68`). The bound is 1 GiB.
@@ -23,6 +23,8 @@ so it was also aimed at one door, by a change to `atEveryDoor` that was not kept
 | Six doors, after | 547\*; 530\*; 579; 653; 594; 595 | 176\*; 7\*; 63; 288; 24; 98 |
 
 A star marks the first form of the fix, below. With six doors the cores were overloaded, and honest payments failed on both sides, more of them after. These runs vary too much to say whether the fix is why.
+
+The first case was then run again on the whole machine, at `56395fa`. That attack took the largest server to 634 MB, and failed no honest payment. A tester found no fault in about 24,700 dropped connections, under the race detector.
 
 **Tried and dropped.** Freeing the buffer in `drop` itself, which must not wait for a read.
 

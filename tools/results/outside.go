@@ -135,6 +135,7 @@ var breaks = map[string]string{
 	"old-machine-with-the-new-file":              "P22 P117",
 	"restore-times-out-a-captured-authorisation": "P1",
 	"closed-account-said-to-be-open":             "P119",
+	"health-watches-starve-payments":             "P105",
 	"pushes-keep-a-ceiling":                      "P117",
 	"late-answers-after-a-blackout":              "P9",
 	"reboot-while-another-is-down":               "P7 P22",
