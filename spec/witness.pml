@@ -1,0 +1,647 @@
+/*
+ * Sums and witnesses: one shard's N replicas and N witnesses, while replicas come back empty, old,
+ * or resumed with their memory, and witnesses reboot on true, empty or old disks.
+ *
+ * Each turn of the main loop is one event, or one question and its answer. The asker may hold that
+ * answer, and count it, long after its giver has forgotten it. A whole log stands for its sum.
+ * rejoin.pml has what this model leaves out: how incarnations are numbered, and late messages.
+ */
+#include "common.pml"
+
+promise(ConfirmedEntriesAgree); /* durability: nothing confirmed is replaced, or missing from a later leader */
+promise(OneLeaderPerTerm);
+promise(NoForgottenWordCounts); /* no entry is confirmed on the word of a replica that has since rejoined without it */
+promise(RejoinersLackNothing);  /* a recovery point has all that was confirmed when its replica came back */
+promise(ReadsAreFresh);
+promise(FloorsAreReplicated);   /* until a replica goes back, any majority of them can reach every floor */
+promise(SomeoneCanBeElected);   /* a resumed leader alone never stops the shard for good */
+
+/* What a machine can come back with. A setting may add several up. */
+#define TRUE_DISK 1
+#define EMPTY 2
+#define OLD 4           /* an old disk, and nothing to show that it is old */
+#define RESUMED 8       /* an old disk and the memory that went with it: a leader still leads */
+
+#ifndef N
+#define N 3
+#endif
+#ifndef TERMS
+#define TERMS 2         /* the highest term; at most 3 */
+#endif
+#ifndef ENTRIES
+#define ENTRIES 1       /* the longest log; at most 2 */
+#endif
+#ifndef FIRST
+#define FIRST 0         /* what replica 0 can come back with. Its copy is from any moment, or with EARLY_COPY from the start */
+#endif
+#ifndef SECOND
+#define SECOND 0        /* replica 1: EMPTY, or OLD with nothing on it */
+#endif
+#ifndef THIRD
+#define THIRD 0         /* replica 2: the same */
+#endif
+#ifndef WITNESS
+#define WITNESS 0       /* any witness: the same, or TRUE_DISK */
+#endif
+#ifndef WITNESS_FAULTS
+#define WITNESS_FAULTS 1
+#endif
+#ifndef CANDIDATES
+#define CANDIDATES 7    /* the set of replicas that can campaign. With LED=r, replica r has won the first term */
+#endif
+#ifndef LOWERS
+#define LOWERS false    /* whether a replica that waits at a recovery point goes on asking, and may lower it */
+#endif
+
+#define MAJORITY (N / 2 + 1)
+#define ACTORS 3        /* replicas that can campaign or fail. Any others only follow */
+#define COPY ACTORS     /* replica 0's copy is kept as one more actor, which does nothing */
+
+/* An entry is three bits: its term, and whether a resumed leader wrote it. The first entry is lowest. */
+#define LENGTH(log) ((log > 0) + (log > 7))
+#define PREFIX(log, n) (log & (BIT(3 * (n)) - 1))
+#define ONLY_TERMS(log) ((log) & 27)
+#define TERM_AT(log, n) (log << 3 >> 3 * (n) & 3)
+#define LAST_TERM(log) TERM_AT(log, LENGTH(log))
+#define END(log) (4 * LAST_TERM(log) + LENGTH(log))
+#ifdef NO_SUMS
+#define HOLDS(log, start) (ONLY_TERMS(PREFIX(log, LENGTH(start))) == ONLY_TERMS(start))
+#define FORK_AT(a, b, n) false
+#else
+#define HOLDS(log, start) EXTENDS(log, start)
+#define FORK_AT(a, b, n) (TERM_AT(a, n) != 0 && TERM_AT(a, n) == TERM_AT(b, n) && PREFIX(a, n) != PREFIX(b, n))
+#endif
+#define EXTENDS(log, start) (PREFIX(log, LENGTH(start)) == start)
+#define FORKED(a, b) (FORK_AT(a, b, 1) || FORK_AT(a, b, 2))
+#define COVERS(log, floor) (LAST_TERM(log) > LAST_TERM(floor) || HOLDS(log, floor))
+
+/*
+ * A replica or a witness. What an actor remembers of a party's answers is kept with the party,
+ * so that parties which are alike can be put in order, and the search need not try every order.
+ */
+typedef Party {
+	byte term;
+	byte vote;              /* the set voted for in term: one replica, or none */
+	byte log;               /* a witness's floor */
+	byte knows;             /* the replicas whose second incarnation it has heard of */
+	bool unproven;          /* a replica is rejoining */
+	bool lost;              /* a witness is blank */
+	bool stoodBy;           /* it has told the reader that it still leads */
+	byte acked[ACTORS + 1]; /* how much of each leader's log it has acknowledged */
+	byte stale[ACTORS + 1]; /* how much of each leader's log is older than a witness's nonce; 1 for such a campaign */
+	byte granted;           /* the candidates that count its vote */
+	byte answered;          /* the rejoiners that have its answer, */
+	byte saidSound;         /* in which it was Sound, or proven, */
+	byte saidLost           /* or lost, or blank */
+}
+
+typedef Actor {
+	bool campaigns, leads;
+	bool resumed;           /* what it writes differs from what it wrote before */
+	byte commit;
+	byte recoveryPoint;
+	byte owed;              /* only for the checks: the END of what was confirmed when it came back */
+	byte bestEnd, highestFloor      /* the most that a rejoiner's answers reported */
+}
+
+Party party[2 * N];         /* the replicas, then the witnesses */
+Actor actor[ACTORS + 1];
+byte copiedTerm, copiedVote, copiedLog, copiedKnows;
+bool copied;
+chan spare = [2] of { Party };
+
+/* What really happened. Only the checks and the faults read these. */
+byte wentBack;              /* the replicas that have had their fault */
+byte witnessFaults;
+byte confirmed;             /* the longest log that was confirmed */
+byte winner[TERMS + 1];
+byte reader, confirmedBeforeRead, readFrom;
+
+/* Actor r is talking to party p. All zero between turns. */
+byte r, p, i, j, n, replicas, witnesses;
+#define R party[r]
+#define A actor[r]
+#define P party[p]
+#define IS_WITNESS (p >= N)
+#define EACH(i) for (i : 0 .. 2 * N - 1)
+#define put(set, x, member) set = set & ~BIT(x) | (member) << (x)
+
+/* tally counts the replicas and the witnesses j of which something is true. */
+#define tally(condition) replicas = 0; witnesses = 0; \
+	for (j : 0 .. N - 1) { replicas = replicas + (condition) }; \
+	for (j : N .. 2 * N - 1) { witnesses = witnesses + (condition) }
+#define QUORUM (replicas > MAJORITY || replicas == MAJORITY && witnesses >= MAJORITY)
+#define BARE_MAJORITY (replicas >= MAJORITY)
+
+/* ---- Raft, and its quorums ---- */
+
+inline endRead() {
+	reader = 0; confirmedBeforeRead = 0; readFrom = 0;
+	EACH(j) { party[j].stoodBy = false }
+}
+
+inline forgetQuorums(x) {
+	EACH(j) { party[j].acked[x] = 0; party[j].stale[x] = 0; put(party[j].granted, x, false) }
+}
+
+inline stepDown(x) {
+	if
+	:: x < ACTORS ->
+		actor[x].campaigns = false; actor[x].leads = false; actor[x].commit = 0;
+		forgetQuorums(x);
+		when(reader == BIT(x), endRead())
+	:: else
+	fi
+}
+
+/* Party x hears of new incarnations, and discards what the earlier ones told it. */
+inline learn(x, incarnations) {
+	for (j : 0 .. ACTORS - 1) {
+		if
+		:: x < ACTORS && HAS(incarnations & ~party[x].knows, j) ->
+			party[j].acked[x] = 0; put(party[j].granted, x, false); put(party[j].saidSound, x, false);
+#ifndef COUNT_OUTDATED_ANSWERS
+			put(party[j].answered, x, false); put(party[j].saidLost, x, false);
+#endif
+			when(reader == BIT(x), party[j].stoodBy = false)
+		:: else
+		fi
+	};
+	party[x].knows = party[x].knows | incarnations
+}
+
+inline shareIncarnations() {
+#ifdef WITNESSES_KNOW_NOBODY
+	when(!IS_WITNESS, learn(r, P.knows); learn(p, R.knows))
+#else
+	learn(r, P.knows); learn(p, R.knows)
+#endif
+}
+
+inline meet() {
+	shareIncarnations();
+	when(R.term > P.term, stepDown(p); P.term = R.term; P.vote = 0)
+}
+
+inline propose() {
+	when(LENGTH(R.log) < ENTRIES, R.log = R.log | (R.term | A.resumed << 2) << 3 * LENGTH(R.log))
+}
+
+inline campaign() {
+	stepDown(r);
+	R.term++; R.vote = BIT(r); A.campaigns = true
+}
+
+inline lead() {
+	check(OneLeaderPerTerm, winner[R.term] == 0 || winner[R.term] == BIT(r));
+	check(ConfirmedEntriesAgree, R.term <= LAST_TERM(confirmed) || EXTENDS(R.log, confirmed));
+	winner[R.term] = BIT(r);
+	A.campaigns = false; A.leads = true;
+	forgetQuorums(r);
+	propose()
+}
+
+#ifdef BARE_ELECTIONS
+#define ELECTED BARE_MAJORITY
+#else
+#define ELECTED QUORUM
+#endif
+
+/* A log that forks from most witnesses' floors can never be confirmed, and must not keep the other branch from being elected. */
+#define countForks(x) tally(FORKED(party[x].log, party[j].log))
+#ifdef KEEP_BEATEN_FORKS
+#define BEATEN false
+#else
+#define BEATEN (witnesses >= MAJORITY)
+#endif
+
+/* A longer log need not hold a shorter one of the same term, if a resumed leader wrote it. */
+#define RIVALS(candidate, voter) (LAST_TERM(candidate) == LAST_TERM(voter) && FORKED(candidate, voter))
+#ifdef COUNT_FORKED_VOTES
+#define VOTE_COUNTS true
+#else
+#define VOTE_COUNTS (!RIVALS(R.log, P.log) || BEATEN)
+#endif
+#ifdef COUNT_ANY_GRANT
+#define GRANT_COUNTS true
+#else
+#define GRANT_COUNTS COVERS(R.log, P.log)
+#endif
+
+inline askForVote() {
+	meet();
+	if
+	:: (P.vote == 0 || P.vote == BIT(r)) && END(R.log) >= END(P.log) && (p >= ACTORS || END(R.log) >= actor[p].recoveryPoint) ->
+		P.vote = BIT(r);
+		countForks(p);
+		when((IS_WITNESS -> GRANT_COUNTS : VOTE_COUNTS), put(P.granted, r, true));
+		tally(j == r || HAS(party[j].granted, r));
+		when(ELECTED, lead())
+	:: else
+	fi
+}
+
+#ifdef BARE_COMMITS
+#define SETTLED BARE_MAJORITY
+#else
+#define SETTLED QUORUM
+#endif
+
+inline confirm(index) {
+	n = PREFIX(R.log, index);
+	check(ConfirmedEntriesAgree, EXTENDS(confirmed, n) || EXTENDS(n, confirmed));
+#if !((FIRST) & RESUMED)    /* a resumed replica can hide an entry from a rejoiner, and then the floor protects it */
+	for (j : 0 .. ACTORS - 1) {
+		check(NoForgottenWordCounts, n <= confirmed || party[j].acked[r] < index || party[j].unproven ||
+			MAX(END(party[j].log), actor[j].recoveryPoint) >= END(n))
+	};
+#endif
+#ifdef READS
+	A.commit = MAX(A.commit, index);
+#endif
+	confirmed = MAX(confirmed, n)
+}
+
+inline settle() {
+	for (i : 1 .. 2) {
+		tally(j == r || party[j].acked[r] >= i);
+		when(TERM_AT(R.log, i) == R.term && SETTLED, confirm(i))
+	}
+}
+
+/* ---- Rejoining ---- */
+
+#define SOUND(x) (!party[x].unproven && (x >= ACTORS || actor[x].recoveryPoint == 0))
+#define HAS_REJOINED(x) HAS(party[x].knows, x)
+
+inline forgetAnswers(x) {
+	actor[x].bestEnd = 0; actor[x].highestFloor = 0;
+	EACH(j) { put(party[j].answered, x, false); put(party[j].saidSound, x, false); put(party[j].saidLost, x, false) }
+}
+
+inline startRejoining(x) {
+	stepDown(x);
+	party[x].unproven = true;
+	put(party[x].knows, x, true)
+}
+
+inline startOver(kept) {
+	R.log = PREFIX(R.log, kept); R.lost = true;
+	startRejoining(r)
+}
+
+inline wipe(x, knowingly) {
+	party[x].term = 0; party[x].vote = 0; party[x].log = 0; party[x].knows = 0;
+	party[x].lost = knowingly
+}
+
+/* The model has two incarnations of each actor, so any other replica just stays as it is. */
+inline setAside(x) {
+	when(x < ACTORS && !HAS_REJOINED(x), wipe(x, true); startRejoining(x))
+}
+
+inline checkRecoveryPoint(x) {
+	when(x < ACTORS && END(party[x].log) >= actor[x].recoveryPoint,
+		actor[x].recoveryPoint = 0; actor[x].owed = 0; party[x].lost = false; forgetAnswers(x))
+}
+
+/* What a rejoiner's answers come to. The first three count replicas, the others witnesses. */
+hidden byte others, sound, lost, heard, proven, filled;
+
+#define ALL (others == N - 1)
+#define MOST_ARE_SOUND (sound >= MAJORITY)
+#ifdef ONE_SOUND_IS_ENOUGH
+#define ONE_FEWER_IS_SOUND (sound >= 1 && proven >= MAJORITY)
+#elif defined(COUNT_UNPROVEN)
+#define ONE_FEWER_IS_SOUND (sound >= MAJORITY - 1 && heard >= MAJORITY)
+#else
+#define ONE_FEWER_IS_SOUND (sound >= MAJORITY - 1 && proven >= MAJORITY)
+#endif
+#ifdef ALL_NEED_NO_WITNESS
+#define FEW_ARE_LOST (ALL && lost < MAJORITY)
+#else
+#define FEW_ARE_LOST (ALL && lost < MAJORITY && heard >= MAJORITY)
+#endif
+#ifdef COUNT_BLANK
+#define MOST_ARE_LOST (ALL && lost == MAJORITY && heard >= MAJORITY)
+#elif defined(ANY_MAY_BE_LOST)
+#define MOST_ARE_LOST (ALL && filled >= MAJORITY)
+#else
+#define MOST_ARE_LOST (ALL && lost == MAJORITY && filled >= MAJORITY)
+#endif
+#ifdef MOST_STAND_FOR_ALL
+#define ONE_IS_SILENT (others == N - 2 && lost == 0 && filled >= MAJORITY)
+#else
+#define ONE_IS_SILENT (others == N - 2 && lost == 0 && heard == N && filled >= MAJORITY)
+#endif
+#ifdef IGNORE_FLOORS
+#define REACHES_FLOORS true
+#else
+#define REACHES_FLOORS (MAX(A.bestEnd, END(R.log)) >= A.highestFloor)
+#endif
+#define HEARD_ENOUGH (MOST_ARE_SOUND || REACHES_FLOORS && (ONE_FEWER_IS_SOUND || FEW_ARE_LOST || MOST_ARE_LOST || ONE_IS_SILENT))
+
+inline askToRejoin() {
+#ifdef LEARN_ONLY_FROM_REPLICAS
+	when(!IS_WITNESS, learn(r, P.knows));
+#else
+	learn(r, P.knows);
+#endif
+#ifdef WITNESSES_KNOW_NOBODY
+	when(!IS_WITNESS, learn(p, BIT(r)));
+#else
+	learn(p, BIT(r));
+#endif
+	when(R.unproven, R.term = MAX(R.term, P.term));
+	put(P.answered, r, true); put(P.saidSound, r, SOUND(p)); put(P.saidLost, r, P.lost);
+	if
+	:: IS_WITNESS -> A.highestFloor = MAX(A.highestFloor, END(P.log))
+	:: else       -> A.bestEnd = MAX(A.bestEnd, END(P.log))
+	fi;
+
+	tally(HAS(party[j].answered, r)); others = replicas; heard = witnesses;
+	tally(HAS(party[j].saidSound, r)); sound = replicas; proven = witnesses;
+	tally(HAS(party[j].saidLost, r)); lost = replicas + R.lost; filled = heard - witnesses;
+	if
+	:: HEARD_ENOUGH ->
+		if
+		:: R.unproven -> R.unproven = false; R.vote = BIT(r); A.recoveryPoint = A.bestEnd
+		:: else       -> A.recoveryPoint = MIN(A.recoveryPoint, A.bestEnd)
+		fi;
+		check(RejoinersLackNothing, MAX(A.recoveryPoint, END(R.log)) >= A.owed);
+		forgetAnswers(r);
+		checkRecoveryPoint(r)
+	:: else
+	fi
+}
+
+/* ---- Appends and marks ---- */
+
+/* An append carries the leader's whole log. A fork in the leader's own term is the leader's fault. */
+#define FORKED_EARLIER (FORK_AT(R.log, P.log, 1) && TERM_AT(R.log, 1) < R.term || FORK_AT(R.log, P.log, 2) && TERM_AT(R.log, 2) < R.term)
+
+inline append() {
+	meet();
+	stepDown(p);
+	if
+	:: !FORKED(R.log, P.log) ->
+		when(!HOLDS(P.log, R.log), P.log = R.log);
+		checkRecoveryPoint(p);
+		P.acked[r] = LENGTH(R.log);
+		settle()
+#ifdef ANY_FORK_LOSES
+	:: else -> setAside(p)
+#else
+	:: FORKED_EARLIER -> setAside(p)
+#ifdef COUNT_UNREAD_ACKS
+	:: else -> P.acked[r] = LENGTH(R.log); settle()
+#else
+	:: else
+#endif
+#endif
+	fi
+}
+
+#ifdef MARK_EARLY
+#define MAY_MARK true
+#else
+#define MAY_MARK BARE_MAJORITY
+#endif
+#ifdef REPLACE_ANY_FLOOR
+#define RAISES_FLOOR (END(n) >= END(P.log))
+#else
+#define RAISES_FLOOR COVERS(n, P.log)
+#endif
+#ifdef PROVE_BY_ANY_MARK
+#define MARK_NAMES_NONCE true
+#else
+#define MARK_NAMES_NONCE (LENGTH(n) > P.stale[r])
+#endif
+#ifdef VOTE_IN_ANY_CAMPAIGN
+#define CAMPAIGN_NAMES_NONCE true
+#else
+#define CAMPAIGN_NAMES_NONCE (P.stale[r] == 0)
+#endif
+
+inline mark() {
+	learn(r, P.knows);      /* a witness refuses a mark that names an old incarnation, and says why */
+	n = 0;
+	for (i : 1 .. 2) {
+		tally(j == r || party[j].acked[r] >= i);
+		when(MAY_MARK, n = PREFIX(R.log, i))
+	};
+	if
+	:: LAST_TERM(n) == R.term && RAISES_FLOOR && MARK_NAMES_NONCE ->
+		meet();
+		P.vote = BIT(r); P.log = n; P.unproven = false; P.lost = false;
+		for (i : 0 .. COPY) { P.stale[i] = 0 };
+		P.acked[r] = LENGTH(n);
+		settle()
+	:: else
+	fi
+}
+
+/* ---- Reads ---- */
+
+inline startRead() {
+	reader = BIT(r); confirmedBeforeRead = confirmed;
+#ifdef READ_AT_COMMIT
+	readFrom = PREFIX(R.log, A.commit)
+#else
+	readFrom = R.log
+#endif
+}
+
+#ifdef BARE_READS
+#define STILL_LEADS BARE_MAJORITY
+#else
+#define STILL_LEADS QUORUM
+#endif
+#ifdef HIDE_ENDS
+#define FOLLOWER_STANDS_BY true
+#else
+#define FOLLOWER_STANDS_BY (LAST_TERM(P.log) < R.term || HOLDS(R.log, P.log))
+#endif
+
+inline confirmLeading() {
+	if
+	:: IS_WITNESS -> learn(r, P.knows); when(COVERS(R.log, P.log), P.stoodBy = true)
+	:: else       -> meet(); when(FOLLOWER_STANDS_BY, P.stoodBy = true)
+	fi;
+	tally(j == r || party[j].stoodBy);
+	when(STILL_LEADS, check(ReadsAreFresh, EXTENDS(readFrom, confirmedBeforeRead)); endRead())
+}
+
+/* ---- Faults ---- */
+
+inline copyActor(from, to) {
+	actor[to].campaigns = actor[from].campaigns; actor[to].leads = actor[from].leads; actor[to].commit = actor[from].commit;
+	EACH(j) {
+		party[j].acked[to] = party[j].acked[from]; party[j].stale[to] = party[j].stale[from];
+		put(party[j].granted, to, HAS(party[j].granted, from))
+	}
+}
+
+inline takeCopy() {
+	copied = true;
+	copiedTerm = party[0].term; copiedVote = party[0].vote; copiedLog = party[0].log; copiedKnows = party[0].knows;
+	when((FIRST) & RESUMED, copyActor(0, COPY))
+}
+
+inline dropCopy() {
+	copied = false; copiedTerm = 0; copiedVote = 0; copiedLog = 0; copiedKnows = 0;
+	actor[COPY].campaigns = false; actor[COPY].leads = false; actor[COPY].commit = 0;
+	forgetQuorums(COPY)
+}
+
+#define MAY_COME_BACK(how) (!HAS(wentBack, r) && !HAS_REJOINED(r) && ((r == 0 -> (FIRST) : (r == 1 -> (SECOND) : (THIRD))) & how) && \
+	(r != 0 || how == EMPTY || copied))
+
+inline comeBack(how) {
+	put(wentBack, r, true);
+	wipe(r, how == EMPTY);
+	when(r == 0 && how != EMPTY, R.term = copiedTerm; R.vote = copiedVote; R.log = copiedLog; R.knows = copiedKnows);
+	if
+	:: how == RESUMED -> stepDown(r); copyActor(COPY, 0); A.resumed = true
+	:: else           -> startRejoining(r); A.owed = END(confirmed)
+	fi;
+	when(r == 0, dropCopy())
+}
+
+/* Everyone hears the new nonce at once, which lets the witness take the most. */
+inline rebootWitness(how) {
+	witnessFaults++;
+	when(how != TRUE_DISK, wipe(p, how == EMPTY));
+#ifndef TRUST_REBOOTED_WITNESS
+	P.unproven = true;
+	for (i : 0 .. ACTORS - 1) { P.stale[i] = (actor[i].leads -> LENGTH(party[i].log) : actor[i].campaigns) };
+	P.stale[COPY] = (actor[COPY].leads -> LENGTH(copiedLog) : actor[COPY].campaigns)
+#endif
+}
+
+/* ---- What must be true between turns ---- */
+
+inline checkFloors() {
+	for (i : N .. 2 * N - 1) {
+		tally(COVERS(party[j].log, party[i].log));
+		check(FloorsAreReplicated, BARE_MAJORITY)
+	}
+}
+
+/* A beaten replica sets its log aside, and can then vote for any. */
+inline checkElections() {
+	n = 0;
+	for (i : 0 .. N - 1) { countForks(i); put(n, i, BEATEN) };
+	p = false;
+	for (i : 0 .. N - 1) {
+		tally((j >= N -> COVERS(party[i].log, party[j].log) :
+			HAS(n, j) || END(party[i].log) >= END(party[j].log) && !RIVALS(party[i].log, party[j].log)));
+		p = p || !HAS(n, i) && QUORUM
+	};
+	check(SomeoneCanBeElected, p)
+}
+
+inline checkState() {
+#if (FIRST) == RESUMED && !(SECOND) && !(THIRD) && (WITNESS) <= TRUE_DISK
+	when(wentBack != 0, checkElections());
+#endif
+	when(wentBack == 0, checkFloors())
+}
+
+/* Any order is right. One that tells more parties apart saves more states. */
+#define SPREAD(a) (a[0] + 3 * a[1] + 9 * a[2] + 27 * a[3])
+#define DISK_RANK(x) (x.term | x.vote << 2 | x.log << 5 | x.knows << 11 | x.unproven << 14 | x.lost << 15 | x.stoodBy << 16 | SPREAD(x.stale) << 17)
+#define WORD_RANK(x) (SPREAD(x.acked) | x.granted << 7 | x.answered << 11 | x.saidSound << 14 | x.saidLost << 17)
+#define BEFORE(x, y) (DISK_RANK(x) < DISK_RANK(y) || DISK_RANK(x) == DISK_RANK(y) && WORD_RANK(x) < WORD_RANK(y))
+
+inline sort(first, last) {
+	i = first;
+	do
+	:: i >= last -> break
+	:: i < last && BEFORE(party[i + 1], party[i]) ->
+		spare ! party[i]; spare ! party[i + 1]; spare ? party[i + 1]; spare ? party[i];
+		i = first
+	:: else -> i++
+	od
+}
+
+inline endTurn() {
+	sort(ACTORS, N - 1);
+	sort(N, 2 * N - 1);
+	r = 0; p = 0; i = 0; j = 0; n = 0; replicas = 0; witnesses = 0
+}
+
+#define LISTENS (R.term >= P.term && (IS_WITNESS || !P.unproven))
+#define ASKS (R.unproven || LOWERS && A.recoveryPoint != 0)
+#define MAY_REBOOT(how) (witnessFaults < WITNESS_FAULTS && ((WITNESS) & (how)))
+#define turn(condition, statements) d_step { (condition) -> statements; skip }
+
+inline talk() {
+	if
+	:: turn(r != p && LISTENS && A.campaigns && !HAS(P.granted, r) && CAMPAIGN_NAMES_NONCE, askForVote())
+	:: turn(r != p && LISTENS && A.leads && !IS_WITNESS, append())
+	:: turn(LISTENS && A.leads && IS_WITNESS, mark())
+	/* Floors move, so a rejoiner keeps each witness's first proven answer. */
+	:: turn(r != p && ASKS && !(IS_WITNESS && HAS(P.saidSound, r)), askToRejoin())
+#ifdef READS
+	:: turn(r != p && LISTENS && reader == BIT(r) && !P.unproven, confirmLeading())
+#endif
+	:: else -> goto idle
+	fi
+}
+
+inline actAlone() {
+	if
+	:: turn(HAS(CANDIDATES, r) && SOUND(r) && R.term < TERMS, campaign())
+	:: turn(A.leads && LENGTH(R.log) < ENTRIES, propose())
+#ifdef READS
+	:: turn(A.commit > 0 && reader == 0 && wentBack != 0, startRead())
+#endif
+#if (FIRST) & RESUMED
+	:: turn(MAY_COME_BACK(RESUMED), comeBack(RESUMED))
+	:: turn(wentBack != 0, countForks(r); when(BEATEN, setAside(r)))
+	/* It may be found out at any moment, or never. It then keeps its log, or drops what it has not applied. */
+	:: turn(A.resumed && !HAS_REJOINED(r), startOver(ENTRIES))
+	:: turn(A.resumed && !HAS_REJOINED(r), startOver(0))
+	:: turn(A.resumed && !HAS_REJOINED(r) && EXTENDS(confirmed, PREFIX(R.log, 1)), startOver(1))
+#endif
+	:: turn(r == 0 && ((FIRST) & (OLD | RESUMED)) && !copied && !HAS(wentBack, 0), takeCopy())
+	:: turn(MAY_COME_BACK(EMPTY), comeBack(EMPTY))
+	:: turn(MAY_COME_BACK(OLD), comeBack(OLD))
+	:: turn(r == 0, checkState())
+	:: else -> goto idle
+	fi
+}
+
+inline harmWitness() {
+	if
+	:: turn(MAY_REBOOT(TRUE_DISK), rebootWitness(TRUE_DISK))
+	:: turn(MAY_REBOOT(EMPTY), rebootWitness(EMPTY))
+	:: turn(MAY_REBOOT(OLD), rebootWitness(OLD))
+	fi
+}
+
+active proctype shard() {
+	d_step {
+#ifdef LED
+		for (i : 0 .. N - 1) { party[i].term = 1; party[i].vote = BIT(LED) };
+		r = LED; lead();
+#endif
+#ifdef EARLY_COPY
+		takeCopy();
+#endif
+		endTurn()
+	};
+	do
+	:: atomic {
+		select (r : 0 .. ACTORS - 1);
+		if
+		:: actAlone()
+		:: A.campaigns || A.leads || ASKS               -> select (p : 0 .. 2 * N - 1); talk()
+		:: r == 0 && MAY_REBOOT(TRUE_DISK | EMPTY | OLD) -> select (p : N .. 2 * N - 1); harmWitness()
+		fi;
+		d_step { endTurn() };
+idle:		r = 0; p = 0
+	}
+	od
+}
