@@ -31,6 +31,9 @@ type Account struct {
 	Closed  bool `json:"closed,omitempty"`
 	// ControlsVersion counts the times that Frozen, Closing and Floor have been set.
 	ControlsVersion uint32 `json:"controls_version,omitempty"`
+	// Guarded means that only its owner's and delegates' authorisations may credit it. GuardVersion counts the times that this has been set.
+	Guarded      bool   `json:"guarded,omitempty"`
+	GuardVersion uint32 `json:"guard_version,omitempty"`
 }
 
 // A Posting is one committed leg, or an opening balance. Its shard and number identify it.
@@ -74,7 +77,7 @@ func (c *Client) Account(ctx context.Context, account uint64) (Account, error) {
 func (c *Client) Accounts(ctx context.Context, member uint32) iter.Seq2[Account, error] {
 	return func(yield func(Account, error) bool) {
 		for page := (&pb.AccountPage{More: true}); page.More; {
-			response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_ListAccounts{ListAccounts: &pb.ListAccountsRequest{Member: member, Cursor: page.Cursor}}})
+			response, err := c.doPage(ctx, &pb.Request{Body: &pb.Request_ListAccounts{ListAccounts: &pb.ListAccountsRequest{Member: member, Cursor: page.Cursor}}})
 			if err != nil {
 				yield(Account{}, err)
 				return
@@ -96,6 +99,26 @@ func (c *Client) SetDelegates(ctx context.Context, account uint64, delegates ...
 	return replace(read, func(present Account) (Account, error) {
 		return c.account(ctx, &pb.Request{Body: &pb.Request_SetDelegates{
 			SetDelegates: &pb.SetDelegatesRequest{Account: account, Delegates: delegates, Replaces: present.DelegatesVersion}}})
+	})
+}
+
+// Guard makes a new authorisation that credits an account abort as NotPermitted, unless the account's owner or a delegate proposes it.
+// So no stranger can keep the account from closing for weeks. Anyone can still pay it outright, and what is incoming already can still be captured.
+// It is for the owner and operators, as is Unguard. Once either has succeeded, no attempt of an earlier call can take effect.
+func (c *Client) Guard(ctx context.Context, account uint64) (Account, error) {
+	return c.setGuard(ctx, account, true)
+}
+
+// Unguard undoes Guard.
+func (c *Client) Unguard(ctx context.Context, account uint64) (Account, error) {
+	return c.setGuard(ctx, account, false)
+}
+
+func (c *Client) setGuard(ctx context.Context, account uint64, guarded bool) (Account, error) {
+	read := func() (Account, error) { return c.Account(ctx, account) }
+	return replace(read, func(present Account) (Account, error) {
+		return c.account(ctx, &pb.Request{Body: &pb.Request_SetGuard{
+			SetGuard: &pb.SetGuardRequest{Account: account, Guarded: guarded, Replaces: present.GuardVersion}}})
 	})
 }
 
@@ -198,11 +221,13 @@ func accountFrom(a *pb.Account) Account {
 		Closing:          a.GetClosing(),
 		Closed:           a.GetClosed(),
 		ControlsVersion:  a.GetControlsVersion(),
+		Guarded:          a.GetGuarded(),
+		GuardVersion:     a.GetGuardVersion(),
 	}
 }
 
 func (c *Client) page(ctx context.Context, request *pb.Request) (Page, error) {
-	response, err := c.Do(ctx, request)
+	response, err := c.doPage(ctx, request)
 	page := response.GetPostings()
 	return Page{Postings: each(page.GetPostings(), postingFrom), Cursor: page.GetCursor(), More: page.GetMore()}, err
 }

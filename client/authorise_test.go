@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 )
 
 func TestAnAuthorisationIsCapturedLongAfterItsTimeIsSealed(t *testing.T) {
@@ -61,5 +63,26 @@ func TestANegativeTimeToCaptureDoesNotPayAtOnce(t *testing.T) {
 	terms.CaptureWithin = -time.Hour
 	if terms.Proto().CaptureWithinMs == 0 {
 		t.Error("the terms are those of an ordinary payment")
+	}
+}
+
+// One gateway's void overtakes another's proposal. Every later capture should learn that the authorisation has aborted.
+func TestACaptureOfAnAuthorisationThatWasVoidedBeforeItArrivedIsAborted(t *testing.T) {
+	ctx, c := t.Context(), localtest.Start(t, localcluster.Options{Replicas: 1})
+	localtest.Open(t, c, client.AccountRun{First: 1, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: 1_000}, client.AccountRun{First: 2, Count: 1, Owner: 2, Currency: "EUR"})
+	proposer, voider := localtest.Dial(t, c, "2.1", client.Config{}), localtest.Dial(t, c, "2.2", client.Config{})
+	terms := client.Transfer(1, 2, 100, "EUR")
+	terms.Legs[0].Signer = client.Terminal{Member: 1, Number: 1}
+	terms.CaptureWithin = time.Hour
+	id := proposer.NewID(terms)
+	must(voider.Cancel(ctx, id))
+	if p := must(proposer.Pay(ctx, id, terms)); p.Reason != client.Cancelled {
+		t.Fatalf("the proposal is %+v", p)
+	}
+	if p, err := proposer.Capture(ctx, id); p.Reason != client.Cancelled {
+		t.Errorf("the proposer's capture gets %v", err)
+	}
+	if p, err := voider.CapturePart(ctx, id, 50); p.Reason != client.Cancelled {
+		t.Errorf("a partial capture gets %v", err)
 	}
 }

@@ -23,11 +23,12 @@ type Client struct {
 
 	mu sync.Mutex // guards its calls and Conns too
 	// The core makes every decision. This package gives it sockets, goroutines and a clock.
-	core    *clientcore.Client
-	timer   *time.Timer
-	later   []func() // to run once the lock is released
-	closed  []*Conn  // whose Done is closed after that
-	failure *Error   // why the last server that was tried was no good
+	core      *clientcore.Client
+	timer     *time.Timer
+	later     []func()  // to run once the lock is released
+	closed    []*Conn   // whose Done is closed after that
+	failure   *Error    // why the last server that was tried was no good
+	timeHeard time.Time // when the core last took the time from a server
 
 	voteStates voteStates
 }
@@ -85,21 +86,14 @@ func (c *Client) Server() uint32 { return c.welcome.Load().Server }
 // Servers returns every server's address. Server n is at index n-1.
 func (c *Client) Servers() []string { return slices.Clone(c.welcome.Load().Servers) }
 
-// Time returns the cluster's time, for the id of a new payment. It counts on from what a
-// server last said, so it neither waits nor depends on this machine's date. See [Client.NewID].
-//
-// A client that loses its server finds another by itself, to hear if that time leaps. One that has been
-// cut off or suspended for most of the cluster's window should make any call before it makes an id.
-func (c *Client) Time() uint64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.core.IDTime(time.Since(c.started))
-}
-
 // step tells the core of an event, and then runs what must not run under the lock.
 func (c *Client) step(event func(now clientcore.Time)) {
 	c.mu.Lock()
+	heardAt := c.core.IDTimeHeardAt()
 	event(time.Since(c.started))
+	if c.core.IDTimeHeardAt() != heardAt {
+		c.timeHeard = time.Now()
+	}
 	c.welcome.Store(c.core.Welcome())
 	later, closed := c.later, c.closed
 	c.later, c.closed = nil, nil

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -97,6 +98,7 @@ func TestFrozenServerIsLeftAfterASecond(t *testing.T) {
 }
 
 func TestSlowServerIsKeptAndAnIdleClientIsSilent(t *testing.T) {
+	shorttest.Skip(t)
 	withFake(t, func(f *fake) {
 		result := pay(f.Context(), f.dial())
 		r := f.next("pay")
@@ -239,6 +241,7 @@ func TestForeignCertificateFailsAtOnce(t *testing.T) {
 }
 
 func TestRevokedClientStopsTrying(t *testing.T) {
+	shorttest.Skip(t)
 	withFake(t, func(f *fake) {
 		f.config.Listen = true
 		c := f.dial()

@@ -150,9 +150,10 @@ func (cfg *Config) dial(ctx context.Context, address string) (net.Conn, error) {
 	if idle := cfg.keepAlive(); idle > 0 {
 		dialer.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: idle, Interval: time.Second, Count: 3}
 	}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
-	if err == nil {
-		tcp.ResendSooner(conn.(*net.TCPConn))
+	conn, err := tcp.Dial(ctx, &dialer, address)
+	if err != nil {
+		return nil, err
 	}
-	return conn, err
+	tcp.ResendSooner(conn)
+	return conn, nil
 }

@@ -31,10 +31,11 @@ type Conn struct {
 	edition *edition // of the credentials, from no later than its handshake
 
 	// The client's lock guards the rest.
-	cancel  context.CancelFunc // ends the attempt to open it
-	channel *grpc.ClientConn   // for an operator's plain calls; nil until the first
-	outbox  outbox
-	err     error // why it closed
+	cancel    context.CancelFunc // ends the attempt to open it
+	channel   *grpc.ClientConn   // for an operator's plain calls; nil until the first
+	outbox    outbox
+	err       error         // why it closed
+	nextBatch chan struct{} // nil unless a caller waits for the time
 }
 
 func (c *Client) newConn(state *clientcore.Stream) *Conn {
@@ -71,6 +72,9 @@ func (c *Conn) greet(ctx context.Context) (stream, *pb.ServerBatch, *Error) {
 	}
 	c.edition = cfg.keyring.current()
 	hello := c.state.Hello(cfg.listens())
+	if folder := folderBehind(cfg.TLS); folder != nil {
+		hello.KnownWithdrawals = new(uint32(folder.withdrawals()))
+	}
 	var first *pb.ServerBatch
 	stream, err := cfg.openStream(ctx, address)
 	if err == nil {
@@ -83,6 +87,7 @@ func (c *Conn) greet(ctx context.Context) (stream, *pb.ServerBatch, *Error) {
 	}
 	switch {
 	case err == nil && first.Welcome != nil:
+		c.heed(first) // even if it says leave, and so is never received
 		return stream, first, nil
 	case err == nil:
 		err = leaving(address)
@@ -218,9 +223,14 @@ func signalsOf(batch *pb.ServerBatch) clientcore.Batch {
 }
 
 func (c *Conn) receive(batch *pb.ServerBatch, received time.Time) {
+	c.heed(batch)
 	client, outcomes := c.client, batch.Outcomes
 	client.step(func(now clientcore.Time) {
 		client.core.Heard(now, c.state, signalsOf(batch))
+		if c.nextBatch != nil {
+			close(c.nextBatch)
+			c.nextBatch = nil
+		}
 		for _, response := range batch.Responses {
 			state, first := c.state.Call(response.Tag)
 			payment := response.GetPayment()

@@ -4,18 +4,17 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc/credentials"
 
 	"github.com/tollgate-clearing/tollgate/internal/clientcore"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // ServerName is the name in every server's certificate, whatever its address.
@@ -29,6 +28,7 @@ const renewalCheck = 2 * time.Second
 // A Client that is given the result, or a clone, keeps reading the folder. When the files are
 // replaced it moves to a connection that uses the new ones, and no call fails for that.
 // To have it keep to the files as they are now, set ClientSessionCache to nil or to a cache of your own.
+// Either way it also refuses the servers that a door proves to be revoked, for as long as the process runs.
 func LoadCredentials(folder string) (*tls.Config, error) {
 	first, err := readEdition(folder, nil)
 	if err != nil {
@@ -52,6 +52,9 @@ type edition struct {
 	files        [3]string // ca.pem, cert.pem and key.pem
 	certificates []tls.Certificate
 	roots        *x509.CertPool
+	// own is what ca.pem says, and learnt what a door has added, with that proof.
+	own, learnt trust
+	proof       *pb.Withdrawals
 }
 
 // readEdition returns last itself if the files have not changed.
@@ -74,6 +77,13 @@ func readEdition(folder string, last *edition) (*edition, error) {
 	e.certificates = []tls.Certificate{pair}
 	if !e.roots.AppendCertsFromPEM([]byte(e.files[0])) {
 		return nil, fmt.Errorf("%s holds no certificate", filepath.Join(folder, "ca.pem"))
+	}
+	e.own, err = parseTrust([]byte(e.files[0]))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(folder, "ca.pem"), err)
+	}
+	if last != nil {
+		e = e.told(last.proof)
 	}
 	return e, nil
 }
@@ -99,21 +109,6 @@ func (f *credentialsFolder) read() *edition {
 		f.newest = e
 	}
 	return f.newest
-}
-
-func (f *credentialsFolder) refuseRevoked(state tls.ConnectionState) error {
-	if len(state.PeerCertificates) == 0 {
-		return errors.New("the server has no certificate")
-	}
-	authorities := f.read().files[0]
-	for _, uri := range state.PeerCertificates[0].URIs {
-		for line := range strings.Lines(authorities) {
-			if strings.TrimSpace(line) == "# revoked server: "+uri.String() {
-				return fmt.Errorf("the key of %s has been revoked", uri)
-			}
-		}
-	}
-	return nil
 }
 
 // A keyring makes the settings for each of one client's connections.
@@ -153,32 +148,15 @@ func (k *keyring) settings() *tls.Config {
 		k.edition = now
 		k.ticket = new(clientcore.Ticket)
 	}
-	if k.folder != nil && k.edition != k.folder.first { // until then, what the caller changed stands
+	if k.folder != nil && k.edition.files != k.folder.first.files { // until then, what the caller changed stands
 		settings.Certificates = k.edition.certificates
 		settings.RootCAs = k.edition.roots
 	}
 	if k.folder != nil || settings.ClientSessionCache == nil {
 		settings.ClientSessionCache = k.ticket
 	}
-	settings.ClientSessionCache = clientcore.SafeTickets{ClientSessionCache: settings.ClientSessionCache, Withdrawals: withdrawalsKnownTo(k.given)}
+	settings.ClientSessionCache = clientcore.SafeTickets{ClientSessionCache: settings.ClientSessionCache, Withdrawals: folderBehind(k.given).withdrawals()}
 	return settings
-}
-
-// withdrawalsKnownTo counts the revoked servers and retired authorities in ca.pem, if the settings are from LoadCredentials.
-func withdrawalsKnownTo(settings *tls.Config) int {
-	if settings.GetConfigForClient == nil {
-		return 0
-	}
-	carrier, _ := settings.GetConfigForClient(new(tls.ClientHelloInfo)) // ours does not fail
-	if carrier == nil {
-		return 0
-	}
-	folder, ok := carrier.ClientSessionCache.(*credentialsFolder)
-	if !ok {
-		return 0
-	}
-	authorities := folder.read().files[0]
-	return strings.Count(authorities, "# revoked server: ") + strings.Count(authorities, "# retired authority: ")
 }
 
 // GRPCCredentials is credentials.NewTLS for a channel of your own to a server. If the

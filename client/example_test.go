@@ -39,7 +39,10 @@ var (
 
 func ExampleClient_Pay() {
 	terms := client.Transfer(7, 8, 250, "EUR")
-	id := c.NewID(terms) // store it first, if the payment must survive a crash
+	id, err := c.FreshID(ctx, terms) // store it first, if the payment must survive a crash
+	if err != nil {
+		log.Fatal("nothing happened: ", err)
+	}
 	switch p, err := c.Pay(ctx, id, terms); {
 	case errors.Is(err, client.ErrUnknown):
 		log.Println("ask again later, with the same id:", id)
@@ -92,5 +95,10 @@ func ExampleClient_Acquire() {
 	// The fence aborts the payment if the lease has ended, whatever this process believes.
 	terms := client.Transfer(7, 8, 250, "EUR")
 	terms.Fences = []client.Fence{lease.Fence()}
-	log.Println(c.Pay(lease.Context(), c.NewID(terms), terms))
+	id, err := c.FreshID(lease.Context(), terms)
+	if err != nil {
+		log.Println("nothing happened:", err)
+		return
+	}
+	log.Println(c.Pay(lease.Context(), id, terms))
 }

@@ -21,3 +21,9 @@ func (c *Client) Socket() *net.TCPConn {
 	defer c.mu.Unlock()
 	return connOf(c.core.Main()).tcp.Load()
 }
+
+func (c *Client) VotesRemembered() int {
+	c.voteStates.mu.Lock()
+	defer c.voteStates.mu.Unlock()
+	return len(c.voteStates.of)
+}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,7 @@ type fake struct {
 	leaving  uint32            // the server, if any, whose welcome says leave
 	refusal  error             // ends every new stream
 	standbys bool              // are offered
+	pong     *pb.ServerBatch   // answers pings, if set
 	streams  []*stream         // oldest first
 	batches  []*pb.ClientBatch // all but hellos
 }
@@ -117,6 +119,7 @@ func (s fakeServer) read(st *stream) error {
 		frozen, first := s.frozen[s.id], batch.Hello != nil && len(st.hellos) == 1
 		welcome := &pb.Welcome{You: &pb.Terminal{Member: 12, Number: 3}, Server: s.id, Servers: addresses}
 		leave := s.leaving == s.id
+		pong := cmp.Or(s.pong, &pb.ServerBatch{})
 		if s.standbys {
 			welcome.Standbys = []uint32{s.id%3 + 1, (s.id+1)%3 + 1}
 		}
@@ -126,7 +129,7 @@ func (s fakeServer) read(st *stream) error {
 		case first:
 			st.send(&pb.ServerBatch{Welcome: welcome, Leave: leave})
 		case batch.Hello == nil && len(batch.Requests) == 0:
-			st.send(&pb.ServerBatch{})
+			st.send(pong)
 		default:
 			for _, r := range batch.Requests {
 				s.requests <- request{r, st}

@@ -2,10 +2,15 @@ package client_test
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -49,6 +54,7 @@ func (f *fake) endsJustBefore(ctx context.Context, end time.Time) {
 }
 
 func TestLeaseCountsFromWhenTheAnsweredAttemptWasSent(t *testing.T) {
+	shorttest.Skip(t)
 	withFake(t, func(f *fake) {
 		result := acquire(f.Context(), f.dial(), client.LeaseOptions{NoRenewal: true})
 		f.next("acquire").queued()
@@ -137,6 +143,7 @@ func TestRefusedRenewalsEndWithTheLease(t *testing.T) {
 }
 
 func TestLeaseIsLostEvenIfItsTimersHaveNotRun(t *testing.T) {
+	shorttest.Skip(t)
 	withFake(t, func(f *fake) {
 		l := f.held()
 		ctx := l.Context()
@@ -183,6 +190,7 @@ type lateContext struct {
 func (c lateContext) Deadline() (time.Time, bool) { return c.deadline, true }
 
 func TestAWaitThatTheClusterEndsFirstIsBusyToo(t *testing.T) {
+	shorttest.Skip(t)
 	withFake(t, func(f *fake) {
 		c := f.dial()
 		result := acquire(lateContext{f.within(600 * time.Millisecond), time.Now().Add(500 * time.Millisecond)}, c, client.LeaseOptions{})
@@ -209,6 +217,7 @@ func TestDroppedWaiterIsTold(t *testing.T) {
 
 // A door that is cut off from the other sites holds a request for 1.5 s before it gives up.
 func TestWaiterLeavesASiteThatIsCutOffAtItsFirstFailure(t *testing.T) {
+	shorttest.Skip(t)
 	withFake(t, func(f *fake) {
 		result := acquire(f.Context(), f.dial(), client.LeaseOptions{})
 		f.next("acquire").queued()
@@ -271,4 +280,23 @@ func TestAWaiterWithdrawsOnlyItsOwnSerials(t *testing.T) {
 			f.Errorf("it asked with serial %d, and withdrew through %d", want, got)
 		}
 	})
+}
+
+// A waiter's turn comes and goes between two of its calls. It must not be told only that it was silent for too long.
+func TestAWaiterIsToldThatItsLeaseMayHaveRunOutUnheard(t *testing.T) {
+	ctx, c := t.Context(), localtest.Start(t, localcluster.Options{Replicas: 1})
+	holder, waiter, job := localtest.Dial(t, c, "1.1", client.Config{}), localtest.Dial(t, c, "1.2", client.Config{}), client.Resource{Name: "job"}
+	held := must(holder.Acquire(ctx, job, client.LeaseOptions{TTL: time.Minute}))
+	_, err := waiter.Acquire(ctx, job, client.LeaseOptions{TTL: 500 * time.Millisecond, Queued: func(int) {
+		if err := held.Release(ctx); err != nil {
+			t.Fatal(err)
+		}
+		localtest.Eventually(t, func(context.Context) error {
+			_, err := holder.Acquire(ctx, job, client.LeaseOptions{Try: true})
+			return err
+		})
+	}})
+	if !errors.Is(err, client.NotWaiting) || !strings.Contains(err.Error(), "granted") {
+		t.Errorf("got %v", err)
+	}
 }

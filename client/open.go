@@ -38,13 +38,29 @@ func (c *Client) OpenAccounts(ctx context.Context, runs ...AccountRun) error {
 }
 
 // OpenInBulk is OpenAccounts for millions. If progress is set, it is told how
-// many accounts are open so far, by one goroutine at a time.
-func (c *Client) OpenInBulk(ctx context.Context, runs iter.Seq[AccountRun], progress func(opened uint64)) error {
+// many accounts have been dealt with so far, by one goroutine at a time.
+func (c *Client) OpenInBulk(ctx context.Context, runs iter.Seq[AccountRun], progress func(done uint64)) error {
+	_, err := c.OpenAndCount(ctx, runs, progress)
+	return err
+}
+
+// Opened says what became of the accounts that were to be opened.
+type Opened struct {
+	// Open counts those that are new, or were open already.
+	Open uint64
+	// Closed counts those that were opened before, and are closing or closed. They stay so.
+	Closed uint64
+	// HighestClosed is the highest number among those.
+	HighestClosed uint64
+}
+
+// OpenAndCount is OpenInBulk, and also says how many of the accounts are open.
+func (c *Client) OpenAndCount(ctx context.Context, runs iter.Seq[AccountRun], progress func(done uint64)) (Opened, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelOpens)
 	var (
 		mu     sync.Mutex
-		opened uint64
+		opened Opened
 		calls  int
 		beyond error
 	)
@@ -65,14 +81,17 @@ func (c *Client) OpenInBulk(ctx context.Context, runs iter.Seq[AccountRun], prog
 		}
 		calls++
 		group.Go(func() error {
-			if _, err := operate(ctx, c, pb.OperatorClient.OpenAccounts, request); err != nil {
+			response, err := operate(ctx, c, pb.OperatorClient.OpenAccounts, request)
+			if err != nil {
 				return err
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			opened += accounts
+			opened.Open += accounts - response.Closed
+			opened.Closed += response.Closed
+			opened.HighestClosed = max(opened.HighestClosed, response.HighestClosed)
 			if progress != nil {
-				progress(opened)
+				progress(opened.Open + opened.Closed)
 			}
 			return nil
 		})
@@ -83,9 +102,9 @@ func (c *Client) OpenInBulk(ctx context.Context, runs iter.Seq[AccountRun], prog
 	}
 	err := cmp.Or(beyond, group.Wait())
 	if err != nil && calls > 1 || beyond != nil && calls > 0 {
-		return afterEffect(err)
+		return opened, afterEffect(err)
 	}
-	return err
+	return opened, err
 }
 
 // openRequests packs runs into requests, and says how many accounts each opens.

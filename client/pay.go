@@ -8,8 +8,18 @@ import (
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// NewID returns a fresh id for a payment with these terms. It is anchored at the
+// FreshID returns a new id for a payment with these terms. It is anchored at the
 // first payer that another terminal signs for, or else at the first payer.
+// It may wait for a server, as [Client.FreshTime] does.
+func (c *Client) FreshID(ctx context.Context, terms Terms) (PaymentID, error) {
+	if _, err := c.FreshTime(ctx); err != nil {
+		return PaymentID{}, err
+	}
+	return c.NewID(terms), nil
+}
+
+// NewID is like FreshID, but never waits, and so may use a time that is out of date. If the client has been cut off
+// since before a restore, the id may be answered Lost. If its machine has been suspended, the id may have expired.
 func (c *Client) NewID(terms Terms) PaymentID {
 	id := PaymentID{Proposer: c.Self(), Time: c.Time(), Key: NewKey()}
 	// A debit can be held only once it is signed. The proposer's are held while the
@@ -59,7 +69,7 @@ func (c *Client) CapturePart(ctx context.Context, id PaymentID, amount int64) (P
 		return Payment{ID: id}, refusal(BadAmount, "an amount of %d cannot be captured: give a positive one, or cancel the authorisation", amount)
 	}
 	request := voteRequest(id, nil, true, true)
-	request.GetVote().Amount = amount
+	request.GetVote().Amount = &amount
 	return c.decide(ctx, id, request)
 }
 

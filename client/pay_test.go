@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -8,6 +9,9 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -57,6 +61,7 @@ func (f *fake) inviteTo(id client.PaymentID, terms client.Terms) {
 }
 
 func TestRepeatedInvitationGetsTheSameVote(t *testing.T) {
+	shorttest.Skip(t)
 	withFake(t, func(f *fake) {
 		var asked atomic.Int32
 		outcomes := make(chan client.Payment, 10)
@@ -101,6 +106,7 @@ func TestVoterThatFailsCastsNoVoteAndIsAskedAgain(t *testing.T) {
 }
 
 func TestIdleListenerComesBack(t *testing.T) {
+	shorttest.Skip(t)
 	withFake(t, func(f *fake) {
 		f.config.Vote = func(context.Context, client.Invitation) (bool, error) { return true, nil }
 		f.dial()
@@ -112,6 +118,7 @@ func TestIdleListenerComesBack(t *testing.T) {
 }
 
 func TestNewIDIsAnchoredAtThePayerWhoSignsLaterAndOrderedByTime(t *testing.T) {
+	shorttest.Skip(t)
 	withFake(t, func(f *fake) {
 		c := f.dial()
 		legs := client.Terms{Legs: []client.Leg{{Account: 1, Amount: 5}, {Account: 2, Amount: -3}, {Account: 3, Amount: -2}}}
@@ -172,4 +179,23 @@ func TestABusyTerminalIsRefusedThroughAnOutageAndRecovers(t *testing.T) {
 		f.next("pay").state(client.Committed)
 		must(result())
 	})
+}
+
+// A client tells by the digests alone whether an id has been given other terms, so it would miss that if they were all empty.
+func TestAnswersAboutAPaymentCarryItsDigest(t *testing.T) {
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	localtest.Open(t, c, client.AccountRun{First: 7, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: opening})
+	till, terms := localtest.Dial(t, c, "1.1", client.Config{}), client.Transfer(7, 8, 1, "EUR")
+	terms.VoteLater, terms.VoteTimeout = true, 5*time.Minute
+	id := till.NewID(terms)
+	for _, request := range []*pb.Request{
+		{Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id.Proto(), Terms: terms.Proto()}}},
+		{Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Id: id.Proto(), Yes: true}}},
+		{Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id.Proto()}}},
+	} {
+		got := must(till.Do(t.Context(), request)).GetPayment().Digest
+		if want := must(till.Explain(t.Context(), id)).Detail.Digest; len(got) == 0 || !bytes.Equal(got, want) {
+			t.Errorf("{%v} was answered with the digest %x, and the terms have %x", request, got, want)
+		}
+	}
 }

@@ -37,6 +37,8 @@ type ServerState struct {
 	// Shards is how many the cluster has, and Servers has every server's address, whether or not they are up.
 	Shards  uint32   `json:"-"`
 	Servers []string `json:"-"`
+	// NoFourthParty says why some shard has no witnesses on other machines than its replicas'. It is empty if all have.
+	NoFourthParty string `json:"-"`
 
 	// Deprecated: use HealthProblems.
 	Troubles []string `json:"-"`
@@ -97,7 +99,7 @@ func (s *Server) Describe(ctx context.Context) (ServerState, error) {
 	return ServerState{
 		Server: m.Server, Shard: m.Shard, Role: m.Role, Term: m.Term, Leader: m.Leader,
 		LastIndex: m.LastIndex, AppliedIndex: m.AppliedIndex, Versions: versions, Keys: keysFrom(m.Keys),
-		HealthProblems: m.HealthProblems, Metrics: m.Metrics, Shards: m.Shards, Servers: m.Servers,
+		HealthProblems: m.HealthProblems, Metrics: m.Metrics, Shards: m.Shards, Servers: m.Servers, NoFourthParty: m.NoFourthParty,
 		Troubles: m.HealthProblems, Figures: m.Metrics,
 	}, nil
 }
@@ -107,14 +109,6 @@ func (s *Server) Describe(ctx context.Context) (ServerState, error) {
 func (s *Server) Vouch(ctx context.Context) error {
 	return s.act(ctx, func(server pb.OperatorClient, version uint64) (*pb.Done, error) {
 		return server.Vouch(ctx, &pb.VouchRequest{StateVersion: version})
-	})
-}
-
-// AcceptLoss lets the server's shard go on although most of its disks are empty or old.
-// Confirmed payments that only those disks had are lost for good.
-func (s *Server) AcceptLoss(ctx context.Context) error {
-	return s.act(ctx, func(server pb.OperatorClient, version uint64) (*pb.Done, error) {
-		return server.Vouch(ctx, &pb.VouchRequest{StateVersion: version, AcceptLoss: true})
 	})
 }
 

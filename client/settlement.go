@@ -86,7 +86,7 @@ func (c *Client) Settlement(ctx context.Context, period uint32) (Settlement, err
 }
 
 func (c *Client) settlementPage(ctx context.Context, request *pb.GetSettlementRequest) (*pb.Settlement, error) {
-	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_GetSettlement{GetSettlement: request}})
+	response, err := c.doPage(ctx, &pb.Request{Body: &pb.Request_GetSettlement{GetSettlement: request}})
 	return response.GetSettlement(), err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -32,6 +33,7 @@ func (f *fake) streamCount(want int) {
 }
 
 func TestAStandbyTakesOverAtOnceAndIsReplacedMuchLater(t *testing.T) {
+	shorttest.Skip(t)
 	for name, lose := range map[string]func(main, standby *stream){
 		"crash": func(main, _ *stream) { main.crash() },
 		"leave": func(main, _ *stream) { main.send(&pb.ServerBatch{Leave: true}) },
@@ -54,6 +56,7 @@ func TestAStandbyTakesOverAtOnceAndIsReplacedMuchLater(t *testing.T) {
 }
 
 func TestAStandbyThatIsToldToTakeOverChangesPlacesWithTheMainStream(t *testing.T) {
+	shorttest.Skip(t)
 	withFake(t, func(f *fake) {
 		c, main, standby := f.dialWithStandby()
 		standby.send(&pb.ServerBatch{TakeOver: true})
@@ -86,6 +89,7 @@ func TestACallThatAStandbyTakesOverIsNeverRefused(t *testing.T) {
 
 // After a swap the old stream stays open, so both copies of a call may be answered.
 func TestARefusalOfACallsFirstCopyIsNotItsAnswer(t *testing.T) {
+	shorttest.Skip(t)
 	withFake(t, func(f *fake) {
 		c, _, standby := f.dialWithStandby()
 		result := pay(f.Context(), c)
@@ -100,6 +104,7 @@ func TestARefusalOfACallsFirstCopyIsNotItsAnswer(t *testing.T) {
 }
 
 func TestALeaseIsNotTimedFromACopyThatWasSentAfterItsGrant(t *testing.T) {
+	shorttest.Skip(t)
 	withFake(t, func(f *fake) {
 		c, _, standby := f.dialWithStandby()
 		result := acquire(f.Context(), c, client.LeaseOptions{NoRenewal: true})
@@ -116,6 +121,7 @@ func TestALeaseIsNotTimedFromACopyThatWasSentAfterItsGrant(t *testing.T) {
 }
 
 func TestALeaseIsNotTimedFromACopyThatWasSentAfterItsRenewal(t *testing.T) {
+	shorttest.Skip(t)
 	withFake(t, func(f *fake) {
 		c, _, standby := f.dialWithStandby()
 		result := acquire(f.Context(), c, client.LeaseOptions{})
@@ -134,6 +140,7 @@ func TestALeaseIsNotTimedFromACopyThatWasSentAfterItsRenewal(t *testing.T) {
 }
 
 func TestAnIdleClientLeavesAPromotedStandbyThatIsSilent(t *testing.T) {
+	shorttest.Skip(t)
 	withFake(t, func(f *fake) {
 		c, main, standby := f.dialWithStandby()
 		f.with(func() { f.frozen[standby.server] = true })
@@ -146,6 +153,7 @@ func TestAnIdleClientLeavesAPromotedStandbyThatIsSilent(t *testing.T) {
 }
 
 func TestAnIdleClientThatWaitsForAStandbyLeavesAFrozenServer(t *testing.T) {
+	shorttest.Skip(t)
 	withFake(t, func(f *fake) {
 		c, main, standby := f.dialWithStandby()
 		standby.crash()
@@ -159,6 +167,7 @@ func TestAnIdleClientThatWaitsForAStandbyLeavesAFrozenServer(t *testing.T) {
 }
 
 func TestAnIdleClientThatWaitsForAStandbyBearsASlowServer(t *testing.T) {
+	shorttest.Skip(t)
 	withFake(t, func(f *fake) {
 		c, main, standby := f.dialWithStandby()
 		main.send(&pb.ServerBatch{})
@@ -173,6 +182,7 @@ func TestAnIdleClientThatWaitsForAStandbyBearsASlowServer(t *testing.T) {
 }
 
 func TestAStandbyThatMustLeaveIsReplaced(t *testing.T) {
+	shorttest.Skip(t)
 	withFake(t, func(f *fake) {
 		c, _, standby := f.dialWithStandby()
 		standby.send(&pb.ServerBatch{Leave: true, TakeOver: true})
@@ -183,6 +193,7 @@ func TestAStandbyThatMustLeaveIsReplaced(t *testing.T) {
 }
 
 func TestSomeClientsKeepNoStandby(t *testing.T) {
+	shorttest.Skip(t)
 	for _, config := range []client.Config{{}, {Listen: true, NoStandby: true}, {Listen: true, OnlyThese: true}} {
 		withFake(t, func(f *fake) {
 			f.with(func() { f.standbys = true })

@@ -3,14 +3,14 @@ package client
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// voteMemory is how long a finished vote is remembered, so that an invitation
-// that was delayed on its way is recognised as a repeat.
+// voteMemory is how long a finished vote is remembered. A repeat that is delayed for longer is recognised by its date.
 const voteMemory = 10 * time.Second
 
 // voteStates tracks the invitations that the client is answering or has answered. The
@@ -18,6 +18,8 @@ const voteMemory = 10 * time.Second
 type voteStates struct {
 	mu sync.Mutex
 	of map[voteKey]voteState
+	// Invariant: no invitation to a forgotten vote is dated after forgottenTo, which is in the cluster's time.
+	forgottenTo uint64
 }
 
 // A voteKey names what a vote is about. An id alone does not: a restore can lose a payment,
@@ -64,12 +66,23 @@ func (vs *voteStates) forget(key voteKey) {
 	delete(vs.of, key)
 }
 
-// finish forgets a vote after two timers, one after the other, so that a pause of the process can use up only one.
-// Otherwise: a repeat waits in the socket through the pause, the vote is forgotten on waking, and the handler is asked again.
-func (vs *voteStates) finish(key voteKey, after func(time.Duration, func()) *time.Timer) {
-	after(voteMemory/2, func() {
-		after(voteMemory/2, func() { vs.forget(key) })
+// finish forgets, after voteMemory, a vote whose answer came at a time of the cluster's.
+// Its invitations are all dated before that, but for the little by which servers' clocks differ.
+func (vs *voteStates) finish(key voteKey, answeredAt uint64) {
+	const margin = uint64(voteMemory / 2 / time.Millisecond)
+	time.AfterFunc(voteMemory, func() {
+		vs.mu.Lock()
+		defer vs.mu.Unlock()
+		delete(vs.of, key)
+		vs.forgottenTo = max(vs.forgottenTo, answeredAt+margin)
 	})
+}
+
+// mayHaveForgotten reports whether an invitation with this date may be to a vote that was cast and forgotten.
+func (vs *voteStates) mayHaveForgotten(asOf uint64) bool {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	return asOf != 0 && asOf <= vs.forgottenTo
 }
 
 // invited never asks the handler twice, for it might answer differently, and a
@@ -87,20 +100,33 @@ func (c *Client) invited(m *pb.Invitation) {
 		go func() { _, _ = c.Do(c.ctx, vote) }() // if the vote is lost, the invitation comes again or the payment times out
 	default:
 		deadline := now.Add(time.Duration(m.RemainingMs) * time.Millisecond)
-		go c.participate(key, Invitation{ID: id, Terms: termsFrom(m.Terms), Digest: []byte(key.digest), Deadline: deadline}, m.Terms)
+		go c.participate(key, Invitation{ID: id, Terms: termsFrom(m.Terms), Digest: []byte(key.digest), Deadline: deadline}, m)
 	}
 }
 
-func (c *Client) participate(key voteKey, invitation Invitation, terms *pb.Terms) {
+// stillAwaited asks the cluster whether a payment still waits for this terminal's vote.
+func (c *Client) stillAwaited(key voteKey) bool {
+	p, err := c.Explain(c.ctx, key.id)
+	if err != nil || p.State != Pending || p.Detail == nil {
+		return false
+	}
+	return string(p.Detail.Digest) == key.digest && slices.Contains(p.Detail.AwaitedVoters, c.Self())
+}
+
+func (c *Client) participate(key voteKey, invitation Invitation, m *pb.Invitation) {
+	if c.voteStates.mayHaveForgotten(m.AsOf) && !c.stillAwaited(key) {
+		c.voteStates.forget(key)
+		return
+	}
 	ctx, cancel := context.WithDeadline(c.ctx, invitation.Deadline)
-	yes, err := c.chooseVote(ctx, invitation, terms)
+	yes, err := c.chooseVote(ctx, invitation, m.Terms)
 	cancel()
 	if err != nil {
 		c.voteStates.forget(key)
 		return
 	}
 	c.voteStates.mark(key, yes)
-	defer c.voteStates.finish(key, time.AfterFunc)
+	defer func() { c.voteStates.finish(key, c.Time()) }()
 
 	// A late vote is still sent: its answer is how the voter learns the outcome.
 	vote := voteRequest(key.id, []byte(key.digest), yes, true)

@@ -37,6 +37,14 @@ groups:
           summary: "Server {{ $labels.server }} runs, but does not count towards its shard's majority."
           runbook: docs/runbook.md#replicaoutofservice
 
+      - alert: WitnessMissing
+        expr: max by (shard) (tollgate_witnesses_missing) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shard {{ $labels.shard }} lacks {{ $value }} of its witnesses, and needs most of them if a replica fails."
+          runbook: docs/runbook.md#witnessmissing
+
       - alert: ServerUnhealthy
         expr: tollgate_health_problems > 0
         for: 2m
@@ -147,12 +155,22 @@ groups:
           summary: "Server {{ $labels.server }} cannot use the archive, or shard {{ $labels.shard }} is behind with archiving."
           runbook: docs/runbook.md#archivefailing
 
+      # A replica that lags has an older figure than its leader. A negative one means that there is no point at all.
+      - alert: BackupBehind
+        expr: min by (shard) (tollgate_restorable_age_seconds >= 0) > 30
+          or (max by (shard) (tollgate_restorable_age_seconds) < 0 and max by (shard) (tollgate_backup_place) == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }}'s log is not reaching the backups, so a disaster would lose every shard's recent payments."
+          runbook: docs/runbook.md#backupbehind
+
       - alert: RunningOutOfDescriptors
-        expr: process_open_fds{job="tollgate"} / process_max_fds > 0.8
+        expr: process_open_fds{job="tollgate"} / process_max_fds > 0.8 or increase(tollgate_connections_turned_away_total[5m]) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} will soon take no more connections."
+          summary: "{{ $labels.instance }} is turning connections away, or soon will."
           runbook: docs/runbook.md#runningoutofdescriptors
 
       - alert: CertificateExpiring

@@ -11,6 +11,17 @@ tests:
         eval_time: 5m
         exp_samples: [{labels: '{shard="0"}', value: 1}, {labels: '{shard="2"}', value: 1}]
 
+  # Shard 0's witness stays away through an election. Shard 1's only restarts.
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_witnesses_missing{server="1",shard="0"}', values: 1x5 0x6}
+      - {series: 'tollgate_witnesses_missing{server="2",shard="0"}', values: 0x5 1x6}
+      - {series: 'tollgate_witnesses_missing{server="4",shard="1"}', values: 0x9 1x2}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="WitnessMissing", alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{shard="0"}', value: 1}]
+
   # Shard 0's leader is stuck. Shard 1 has one replica cut off. Shard 2 has no replica in service.
   - interval: 1m
     input_series:
@@ -220,3 +231,20 @@ tests:
       - expr: count(ALERTS{alertname="TrustDiffers", alertstate="firing"})
         eval_time: 18m
         exp_samples: [{labels: '{}', value: 1}]
+
+  # Shard 0 has a replica that lags, and an empty one. Shard 1 ships nothing, shard 2 has no backup, and shard 3 has no place for one.
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_restorable_age_seconds{server="1",shard="0"}', values: 1x5}
+      - {series: 'tollgate_restorable_age_seconds{server="2",shard="0"}', values: 0+60x5}
+      - {series: 'tollgate_restorable_age_seconds{server="3",shard="0"}', values: -0.001x5}
+      - {series: 'tollgate_restorable_age_seconds{server="4",shard="1"}', values: 0+60x5}
+      - {series: 'tollgate_restorable_age_seconds{server="7",shard="2"}', values: -0.001x5}
+      - {series: 'tollgate_restorable_age_seconds{server="10",shard="3"}', values: -0.001x5}
+      - {series: 'tollgate_backup_place{server="1",shard="0"}', values: 1x5}
+      - {series: 'tollgate_backup_place{server="7",shard="2"}', values: 1x5}
+      - {series: 'tollgate_backup_place{server="10",shard="3"}', values: 0x5}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="BackupBehind", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{shard="1"}', value: 1}, {labels: '{shard="2"}', value: 1}]

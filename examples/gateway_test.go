@@ -147,3 +147,41 @@ func TestABuyerCannotHaveTheGatewaySignTheTheatresMoneyAway(t *testing.T) {
 	db.await("SELECT count(*) FROM pg_prepared_xacts", "[0]")
 	db.await("SELECT name FROM seats WHERE payment IS NULL", "[A1]")
 }
+
+// The buyer makes its order an authorisation, with itself as payee and the seat's price as a fixed credit.
+// Whatever the gateway answers, a seat must be sold exactly when it has been paid for.
+func TestTheGatewayAgreesWithAnAuthorisationThatIsCaptured(t *testing.T) {
+	const change = 5
+	ctx, c := t.Context(), start(t)
+	localtest.Open(t, c, client.AccountRun{First: change, Count: 1, Owner: 1, Currency: "EUR"})
+	db := startPostgres(t, "gateway/schema.sql")
+	must(db.Exec(ctx, "INSERT INTO seats (name, price) VALUES ('A1', 100)"))
+	theatre := client.Terminal{Member: 2, Number: 1}
+	gateway := build(t, c, "gateway")(theatre.String(), "-database", db.address, "-account", "2")
+	if err := gateway.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { gateway.Wait() })
+
+	buyer := localtest.Dial(t, c, "1.1", client.Config{})
+	held := client.Terms{Memo: "A1", Voters: []client.Terminal{theatre}, VoteTimeout: time.Minute, CaptureWithin: time.Hour, Legs: []client.Leg{
+		{Account: 1, Amount: -101, Currency: "EUR"},
+		{Account: change, Amount: 1, Currency: "EUR"},
+		{Account: 2, Amount: 100, Currency: "EUR"},
+	}}
+	id := buyer.NewID(held)
+	first := must(buyer.Pay(ctx, id, held))
+	time.Sleep(2 * time.Second)
+	if first.State == client.Authorised {
+		first = must(buyer.Capture(ctx, id))
+	}
+
+	outright := client.Transfer(1, 2, 100, "EUR")
+	outright.Memo = "A1"
+	outright.Voters = []client.Terminal{theatre}
+	second := must(buyer.Pay(ctx, buyer.NewID(outright), outright))
+	if first.Committed() && second.Committed() {
+		t.Fatalf("two payments committed with the gateway's yes for seat A1, and the theatre has %v for one seat",
+			must(localtest.Operator(t, c).Account(ctx, 2)).Balance)
+	}
+}

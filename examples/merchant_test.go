@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 )
@@ -25,6 +26,7 @@ func start(t *testing.T) *localcluster.Cluster {
 
 // build returns a function that makes a command for an example, as a terminal.
 func build(t *testing.T, c *localcluster.Cluster, example string) func(terminal string, args ...string) *exec.Cmd {
+	shorttest.Skip(t)
 	program := filepath.Join(t.TempDir(), example)
 	if out, err := exec.Command("go", "build", "-o", program, "./"+example).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
@@ -58,7 +60,7 @@ func TestMerchantChargesOncePerOrder(t *testing.T) {
 		{"order-2", "2000", "order-2 is not paid: declined"},
 	} {
 		out, _ := merchant("2.1", "-payer", "1", "-signer", "1.1", "-shop", "2", "-fees", "3",
-			"-order", step.order, "-amount", step.amount).CombinedOutput()
+			"-order", step.order, "-cents", step.amount).CombinedOutput()
 		if !strings.Contains(string(out), step.want) {
 			t.Fatalf("got %q, want %q", out, step.want)
 		}
@@ -76,7 +78,7 @@ func TestACustomerCannotPayWithTheShopsMoney(t *testing.T) {
 	c := start(t)
 	localtest.Open(t, c, client.AccountRun{First: 4, Count: 1, Owner: 2, Currency: "EUR", OpeningBalance: 10_000})
 	out, _ := build(t, c, "merchant")("2.1", "-payer", "4", "-signer", "2.1", "-shop", "2", "-fees", "3",
-		"-order", "order-1", "-amount", "500").CombinedOutput()
+		"-order", "order-1", "-cents", "500").CombinedOutput()
 	if !strings.Contains(string(out), "charged nothing") {
 		t.Fatalf("got %q", out)
 	}

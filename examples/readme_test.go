@@ -18,7 +18,10 @@ func charge(ctx context.Context, shop *client.Client, customer client.Terminal, 
 		{Account: 2, Amount: 9_90, Currency: "EUR"},                     // the shop
 		{Account: 3, Amount: 10, Currency: "EUR"},                       // the network's fee
 	}}
-	id := shop.NewID(terms) // store all of it first: one id is never charged twice
+	id, err := shop.FreshID(ctx, terms) // store all of it first: one id is never charged twice
+	if err != nil {
+		return // no server could be reached
+	}
 	payment, err := shop.Pay(ctx, id, terms)
 	if err == nil && payment.Committed() { // after client.ErrUnknown, ask again with the same id
 		handOverGoods()

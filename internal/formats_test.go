@@ -22,8 +22,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
-	"github.com/tollgate-clearing/tollgate/internal/node/store"
-	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
@@ -41,13 +40,41 @@ var unions = map[reflect.Type][]reflect.Type{
 }
 
 // roots lead, by their fields, to every type that has a Fields method and is in no union.
-var roots = []any{node.Node{}, history.Manifest{}, peer.Offer{}, peer.Header{}, lease.OwnerRow{}, lease.ValueRow{}, shard.ActNumber(0), shard.ForgottenVersion(0), ledger.FirstDelegates{}, ledger.ControlRow{}, ledger.SettledPeriod{}, ledger.SpanIndex{}, domain.Purpose{}}
+var roots = []any{node.Node{}, shipper.Piece{}, history.Manifest{}, peer.Offer{}, peer.Header{}, lease.OwnerRow{}, lease.ValueRow{}, shard.ActNumber(0), shard.ForgottenVersion(0), ledger.FirstDelegates{}, ledger.ControlRow{}, ledger.SettledPeriod{}, ledger.SpanIndex{}, domain.Purpose{}}
 
 // A Fields method both writes and reads, so one with two fields swapped still reads what it
 // wrote, and misreads only what other builds wrote. TestFormats pins the bytes instead.
-// For each row, entry and packet type, testdata/formats has the fields in the order
-// that they are written, and the encoding of a value that is made from their names.
+// For each row, entry and packet type, testdata/formats-N has the fields in the order that version N
+// writes them, and the encoding of a value that is made from their names.
+// A released version's file is never written again. Version 1's lacks the packets, which are no longer spoken,
+// and the log's own records, which the folders in lab/released pin.
 func TestFormats(t *testing.T) {
+	for v := version.First; v <= version.This.Newest; v++ {
+		path := fmt.Sprint("testdata/formats-", v)
+		lines := formats(t, v)
+		if *rewrite && v > version.Released {
+			must(t, os.WriteFile(path, []byte(strings.Join(lines, "")), 0o644))
+		}
+		golden, err := os.ReadFile(path)
+		must(t, err)
+		recorded := slices.Collect(strings.Lines(string(golden)))
+		gone, added := without(recorded, lines), without(lines, recorded)
+		remedy := "if that is meant, run: go test ./internal -run Formats -rewrite"
+		if v <= version.Released {
+			remedy = "it is released, so put the change behind a later version (CONTRIBUTING.md)"
+			added = slices.DeleteFunc(added, func(line string) bool { // types may have been added since
+				name, _, _ := strings.Cut(line, "{")
+				return !strings.Contains(strings.Join(gone, ""), name+"{")
+			})
+		}
+		if len(gone)+len(added) > 0 {
+			t.Errorf("version %v has changed; %s\nwas:\n%sis:\n%s", v, remedy, strings.Join(gone, ""), strings.Join(added, ""))
+		}
+	}
+}
+
+// formats has a line for each member of a union, and for each type that has a Fields method.
+func formats(t *testing.T, at version.Number) []string {
 	found, wanted, lines := map[string]reflect.Type{}, typesWithFields(t), []string{}
 	for _, root := range roots {
 		collect(reflect.TypeOf(root), found)
@@ -64,42 +91,17 @@ func TestFormats(t *testing.T) {
 		if found[name] == nil {
 			t.Fatalf("%s has a Fields method, and this test cannot reach it: add it to roots", name)
 		}
-		lines = append(lines, describe(found[name])+"\n")
+		lines = append(lines, describe(found[name], at)+"\n")
 	}
-
-	numbers := fmt.Sprintf("version %d, folder layout %d, backup layout %d\n", version.This.Newest, store.Layout, backup.Layout)
-	lines = slices.Insert(lines, 0, numbers)
-
-	const path = "testdata/formats"
-	golden, err := os.ReadFile(path)
-	must(t, err)
-	recorded := slices.Collect(strings.Lines(string(golden)))
-	if *rewrite {
-		changed := slices.DeleteFunc(without(recorded, lines), func(line string) bool { return strings.HasPrefix(line, "peer.") })
-		if len(changed) > 0 && slices.Contains(recorded, numbers) {
-			t.Fatalf("data with these would be taken for this build's: add a version, or raise store.Layout and backup.Layout. "+
-				"If no stored byte has changed, empty %s first.\n%s", path, strings.Join(changed, ""))
-		}
-		must(t, os.WriteFile(path, []byte(strings.Join(lines, "")), 0o644))
-		return
-	}
-	for _, line := range without(recorded, lines) {
-		t.Errorf("format was: %s", line)
-	}
-	for _, line := range without(lines, recorded) {
-		t.Errorf("format is:  %s", line)
-	}
-	if t.Failed() {
-		t.Log("if this is meant, see CONTRIBUTING.md on changing a format, and run: go test ./internal -run Formats -rewrite")
-	}
+	return lines
 }
 
 // describe finds where each field is written by changing it, and seeing which byte is the first to differ.
-func describe(of reflect.Type) string {
-	usual, offsets := new(sample), map[string]int{}
+func describe(of reflect.Type, at version.Number) string {
+	usual, offsets := &sample{at: at}, map[string]int{}
 	encoding := usual.encode(of)
 	for _, field := range usual.fields {
-		changed := (&sample{change: field}).encode(of)
+		changed := (&sample{at: at, change: field}).encode(of)
 		if !bytes.Equal(changed, encoding) {
 			offsets[field] = commonPrefix(changed, encoding)
 		}
@@ -110,6 +112,7 @@ func describe(of reflect.Type) string {
 
 // A sample fills in a value. What a field gets depends only on its name, so moving its declaration changes nothing.
 type sample struct {
+	at     version.Number
 	change string   // the field that gets another value, if any
 	fields []string // those filled in, but not the insides of one that has its own Fields method
 }
@@ -117,7 +120,7 @@ type sample struct {
 func (s *sample) encode(of reflect.Type) []byte {
 	v := reflect.New(of)
 	s.fill(v.Elem(), "", "", 0)
-	c := codec.Coder{Version: version.This.Newest}
+	c := codec.Coder{Version: s.at}
 	v.Interface().(codec.Value).Fields(&c)
 	return c.Buffer()
 }
@@ -134,6 +137,8 @@ func (s *sample) fill(v reflect.Value, path, field string, pointers int) {
 		n++
 	}
 	switch kind := v.Kind(); {
+	case v.Type() == reflect.TypeFor[version.Number]() && !changed: // an entry's version chooses the encoding of the rest
+		v.SetUint(uint64(s.at))
 	case kind == reflect.Bool:
 		v.SetBool(!changed)
 	case v.CanInt():

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
@@ -78,6 +79,7 @@ type reading struct {
 }
 
 func TestAgeing(t *testing.T) {
+	shorttest.Skip(t)
 	if !*runAgeing {
 		t.Skip("it is slow: give -ageing")
 	}

@@ -1,14 +1,20 @@
 package main
 
 import (
+	"flag"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cut"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
 func TestAuditBackupAndRestore(t *testing.T) {
@@ -21,11 +27,11 @@ func TestAuditBackupAndRestore(t *testing.T) {
 	next := filepath.Join(t.TempDir(), "new")
 	sh := newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "BACKUP="+backup, "NEW="+next)
 	sh.play(`
-$ tollgate account open 7 --owner 1 --currency EUR --balance 1000
+$ tollgate account open 7 --owner 1 --currency EUR --balance 10.00
 account 7 is open
 $ tollgate account open 8 --owner 2 --currency EUR
 account 8 is open
-$ tollgate pay --as 1.1 --from 7 --to 8 --amount 250 --currency EUR &>/dev/null
+$ tollgate pay --as 1.1 --from 7 --to 8 --amount 2.50 --currency EUR &>/dev/null
 $ tollgate budget set 7 --payments 100 >/dev/null; tollgate inviters set 2 --as 1.1 >/dev/null
 $ { tollgate account freeze 8; tollgate account close 8; tollgate member suspend 2; tollgate confinement set 1.2 --receive-only --as 1.1; } >/dev/null
 $ tollgate audit
@@ -126,4 +132,90 @@ $ tollgate lock --as 1.1 door -- printenv TOLLGATE_TOKEN 2>/dev/null
 $ tollgate acts | grep -o '0.1 .*generation=3' | head -1
 0.1 activate ...generation=3
 `)
+}
+
+func TestTheOldReleaseTakesNoBackupOfAnUpgradedCluster(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	c.Install(localcluster.Release{Binary: c.Binary, Flag: "--trial-release"}, 1)
+	noError(t, c.Restart(1))
+	noError(t, c.WaitReady(t.Context()))
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
+$ tollgate backup b >/dev/null 2>&1 && cp -r b earlier
+$ eventually 'tollgate upgrade finish'
+$ tollgate backup b
+...
+tollgate: no backup was taken, and any earlier one is kept, since shard 0 is at version trial, ...: install the release that the cluster was upgraded to
+[exit 1]
+$ diff -r earlier b
+$ tollgate backup verify b
+Backup ... is whole: ...
+`)
+}
+
+var (
+	cutAccounts = flag.Int("cut-accounts", 10_000, "accounts for BenchmarkAuditAndBackup")
+	cutPayments = flag.Int("cut-payments", 10_000, "payments for BenchmarkAuditAndBackup")
+)
+
+// BenchmarkAuditAndBackup reads one shard of three real servers, with all its payments in the live state.
+func BenchmarkAuditAndBackup(b *testing.B) {
+	limits := domain.DefaultLimits()
+	limits.Budget.KeptBytes = 1e9
+	limits.Budget.GatewayKeptBytes = 1e9
+	limits.Total.KeptBytes = 1e9
+	c := localtest.Start(b, localcluster.Options{Limits: &limits})
+	for first := 0; first < *cutAccounts; first += 50_000 {
+		count := min(50_000, *cutAccounts-first)
+		localtest.Open(b, c, client.AccountRun{First: uint64(first + 1), Count: uint64(count), Owner: 1, Currency: "EUR", OpeningBalance: 1e9})
+	}
+	must := func(err error) {
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	credentials, err := c.Authority.Issue(identity.Gateway(domain.Terminal(1, 1)))
+	must(err)
+	gateway, err := client.Dial(b.Context(), client.Config{Servers: c.Config.Doors(), TLS: credentials.ClientTLS(), Pace: time.Millisecond})
+	must(err)
+	defer gateway.Close()
+	var started atomic.Uint64
+	var group sync.WaitGroup
+	for range 2000 {
+		group.Go(func() {
+			for n := started.Add(1); n <= uint64(*cutPayments); n = started.Add(1) {
+				from := n * 7919 % uint64(*cutAccounts-1)
+				terms := client.Transfer(from+1, from+2, 1, "EUR")
+				if err := committed(gateway.Pay(b.Context(), gateway.NewID(terms), terms)); err != nil {
+					b.Error(err)
+					return
+				}
+			}
+		})
+	}
+	group.Wait()
+
+	dir := b.TempDir()
+	take := func() *cut.Cut {
+		taken, err := cut.Take(b.Context(), c.Config.Doors(), c.Operator.ClientTLS())
+		must(err)
+		b.Cleanup(taken.Close)
+		return taken
+	}
+	b.Run("audit", func(b *testing.B) {
+		for b.Loop() {
+			if report := take().Audit(b.Context()); !report.Passed() {
+				b.Fatal(report)
+			}
+		}
+	})
+	b.Run("backup", func(b *testing.B) {
+		for b.Loop() {
+			m, err := take().BackUp(b.Context(), dir)
+			if err != nil {
+				b.Fatal(err)
+			}
+			b.ReportMetric(float64(m.Bytes())/1e6, "MB")
+		}
+	})
 }

@@ -4,7 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -213,4 +217,61 @@ func TestWithoutAMajorityEveryRequestIsAnswered(t *testing.T) {
 		t.Fatal("the server never said leave")
 	}
 	ask(connect())
+}
+
+// Each case is too large for one call.
+func TestABadRunOfAccountsOpensNothing(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	operator := localtest.Operator(t, c)
+
+	var refused *client.Error
+	err := operator.OpenAccounts(t.Context(), client.AccountRun{First: math.MaxUint64 - 9, Count: 70_000, Owner: 1, Currency: "EUR"})
+	if !errors.As(err, &refused) || refused.Code != client.Malformed || refused.Unknown {
+		t.Errorf("a run past the last number gave error %v", err)
+	}
+	for _, line := range []string{"18446744073709551615,1,1,EUR,0", "100000,1,1,EUR,-1.00", "100000,1,1,EUR,2.00,1.00"} {
+		file := filepath.Join(t.TempDir(), "accounts.csv")
+		noError(t, os.WriteFile(file, []byte("1,65536,1,EUR,0\n"+line+"\n"), 0o600))
+		output, err := exec.Command(c.Binary, "account", "open", "--file", file, "--cluster", c.Dir).CombinedOutput()
+		if err == nil || !strings.Contains(string(output), "accounts.csv:2: ") {
+			t.Errorf("the line %s gave %v: %s", line, err, output)
+		}
+	}
+	for _, account := range []uint64{1, 65_530} {
+		if _, err := operator.Account(t.Context(), account); !errors.As(err, &refused) || refused.Unknown {
+			t.Errorf("reading account %d, which should not be open, gave error %v", account, err)
+		}
+	}
+}
+
+// Account numbers are often written to a fixed width. Arguments, --leg and files read
+// 00001000 as a thousand, so flags must not read it as octal.
+func TestLeadingZerosNameOneNumberEverywhere(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	localtest.Enrol(t, c, "1.1")
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
+$ tollgate account open 7 --owner 1 --currency EUR --balance 100.00
+account 7 is open
+$ tollgate account open 00001000 --owner 2 --currency EUR
+account 1000 is open
+$ tollgate account open 512 --owner 3 --currency EUR
+account 512 is open
+
+$ tollgate pay --as 1.1 --from 7 --to 00001000 --amount 5.00 --currency EUR
+paying with ...
+committed ...
+$ tollgate account show 00001000 512
+ACCOUNT OWNER CURRENCY BALANCE ...
+1000 2 EUR 5.00 ...
+512 3 EUR 0.00 ...
+
+# An owner can never be changed.
+$ tollgate account open 20 --owner 012 --currency EUR --balance 1000.00
+account 20 is open
+$ tollgate account show 20
+ACCOUNT OWNER CURRENCY BALANCE ...
+20 12 EUR 1000.00 ...
+`)
 }

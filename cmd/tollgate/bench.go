@@ -3,12 +3,12 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/exactjson"
 	"github.com/tollgate-clearing/tollgate/internal/lab/bench"
 	"github.com/tollgate-clearing/tollgate/internal/lab/load"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
@@ -29,6 +29,7 @@ file and the figures.`,
 	var options bench.Options
 	flags := cmd.Flags()
 	loadWorkload := workloadFlags(flags)
+	backups := backupFlags(flags)
 	asJSON := flags.Bool("json", false, "end with the figures as one line of JSON")
 	results := flags.String("results", "", "write the figures, and those of each second, to this JSON file")
 	openOnly := flags.Bool("open-only", false, "only open the workload's accounts on --cluster")
@@ -42,6 +43,7 @@ file and the figures.`,
 	flags.IntVar(&options.Parts, "parts", 0, "processes to share the terminals (default: as few as will do)")
 	flags.DurationVar(&options.Check.ClockError, "clock-error", 0, "the most that two load machines' clocks differ (default 50ms)")
 	flags.BoolVar(&options.Followers, "followers", false, "connect terminals only to servers that do not lead")
+	cmd.MarkFlagsMutuallyExclusive("cluster", "backups")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		options.Workload, err = loadWorkload(args[0])
@@ -50,6 +52,10 @@ file and the figures.`,
 		}
 		if *openOnly {
 			return openWorkloadAccounts(cmd, options.Cluster, options.Workload)
+		}
+		options.Fresh.Backups, err = backups(true)
+		if err != nil {
+			return err
 		}
 		options.Log = cmd.ErrOrStderr()
 		result, err := bench.Run(cmd.Context(), options)
@@ -62,7 +68,7 @@ file and the figures.`,
 			err = errors.Join(err, result.Save(*results))
 		}
 		if *asJSON {
-			err = errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(result.Figures))
+			err = errors.Join(err, exactjson.Encode(cmd.OutOrStdout(), result.Figures))
 		}
 		if result.Violations > 0 {
 			err = errors.Join(err, fmt.Errorf("promises were broken %d times: run with --keep to keep the history", result.Violations))

@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -12,6 +11,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/exactjson"
 	"github.com/tollgate-clearing/tollgate/internal/lab/check"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -47,7 +47,7 @@ every client and heal every fault before that.`,
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), report)
 			if asJSON {
-				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report.Figures())
+				err = exactjson.Encode(cmd.OutOrStdout(), report.Figures())
 			}
 			if report.Violations > 0 {
 				return fmt.Errorf("the history shows %d violations", report.Violations)
@@ -73,7 +73,7 @@ func readFinalState(ctx context.Context, dir string, servers []string, operator 
 	}
 	var doors []pb.ClearingClient
 	for _, address := range servers {
-		conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithAuthority(client.ServerName))
+		conn, err := grpc.NewClient(address, grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithAuthority(client.ServerName))
 		if err != nil {
 			return fmt.Errorf("reach %s: %w", address, err)
 		}

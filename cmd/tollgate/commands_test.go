@@ -10,6 +10,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // TestCommands plays each transcript in testdata against a cluster of its own.
@@ -90,51 +91,51 @@ account 7 is open
 `)
 }
 
-func TestAcceptingALossRepeatsTheFoldersRevocationsIfThereIsOneShard(t *testing.T) {
+func TestNoVouchLetsAShardGoOnWithoutMostOfItsDisks(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
 	noError(t, c.WaitReady(t.Context()))
 	noError(t, errors.Join(c.WipeDisk(2), c.WipeDisk(3), c.Restart(2, 3)))
 	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
-$ echo 7.2 >> "$TOLLGATE_CLUSTER/revoked.txt"
-$ eventually 'tollgate status | grep "^server 1: .*LOSE FOR GOOD"'
-$ eventually 'tollgate vouch 1 --accept-loss'
-$ eventually 'tollgate acts | grep "revoke.*7[.]2"'
-`)
-}
-
-// No shard is left that could tell the others.
-func TestAcceptingTheLastShardsLossRepeatsTheFoldersRevocations(t *testing.T) {
-	t.Parallel()
-	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 3})
-	noError(t, c.WaitReady(t.Context()))
-	noError(t, errors.Join(c.WipeDisk(2), c.WipeDisk(3), c.WipeDisk(5), c.WipeDisk(6), c.Restart(2, 3, 5, 6)))
-	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
-$ echo 7.2 >> "$TOLLGATE_CLUSTER/revoked.txt"
-$ eventually 'tollgate status | grep "^server 1: .*LOSE FOR GOOD"'
-$ eventually 'tollgate status | grep "^server 4: .*LOSE FOR GOOD"'
-$ eventually 'tollgate vouch 1 --accept-loss 2>&1 | grep "revocations have NOT been repeated"'
-$ eventually 'tollgate vouch 4 --accept-loss --json | grep "revocations_repeated.*true"'
-$ eventually 'tollgate acts | grep "revoke.*7[.]2"'
-`)
-}
-
-func TestAcceptingALossIsASeparateAct(t *testing.T) {
-	t.Parallel()
-	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
-	noError(t, c.WaitReady(t.Context()))
-	noError(t, errors.Join(c.WipeDisk(2), c.WipeDisk(3), c.Restart(2, 3)))
-	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
-$ eventually 'tollgate status | grep "^server 1: .*LOSE FOR GOOD.*tollgate vouch 1 --accept-loss"'
+$ eventually 'tollgate status | grep "^server 1: .*tollgate salvage"'
 $ tollgate vouch 1
 tollgate: ...cannot help: most of this shard's disks are empty or old...
 [exit ...]
-$ tollgate vouch 2 --accept-loss
-tollgate: ...disk is empty...
+$ tollgate vouch 1 --accept-loss
+tollgate: ...tollgate salvage...
 [exit ...]
-$ eventually 'tollgate vouch 1 --accept-loss'
-$ eventually 'tollgate acts | grep "vouch.*accept_loss=true"'
-$ tollgate account open 7 --owner 1 --currency EUR
-account 7 is open
+`)
+}
+
+func TestACallToAcceptALossIsNoVouch(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	noError(t, c.WaitReady(t.Context()))
+	state, err := c.Describe(t.Context(), 1)
+	noError(t, err)
+	_, err = c.Operate(1).Vouch(t.Context(), &pb.VouchRequest{StateVersion: state.StateVersion, AcceptLoss: true})
+	if err == nil || !strings.Contains(err.Error(), "tollgate salvage") {
+		t.Errorf("the answer is %v, and should name tollgate salvage", err)
+	}
+}
+
+func TestAnOperatorSeesWhereAPaymentWaited(t *testing.T) {
+	t.Parallel()
+	_, sh := twoShardsWithAccounts(t)
+	sh.play(`
+$ for to in 2 3 4 5 6 7 8; do tollgate pay --as 1.1 --from 1 --to $to --amount 0.01 --currency EUR &>/dev/null; done
+$ tollgate slow --for 0 | awk '$1 ~ /^(STAGE|queue|log|voters|leader)$/ { print $1, $2 }'
+STAGE COUNT
+queue 7
+log 7
+voters 0
+leader 7
+$ tollgate slow --for 0 | awk '$1 ~ /^(door|deliver|other_shard)$/ && $2 > 0 { print $1 }' | xargs
+door deliver other_shard
+$ tollgate slow --for 10ms --limit 1 --json
+{"slowest":[{"id":"1.1:1:...","server":...,"wait_us":...,"stages_us":{...}...}],"stages":[{"stage":"door","count":0,"mean_ms":0,"p50_ms":0,"p99_ms":0},...]}
+$ tollgate slow --as 1.1
+tollgate: refused (not_permitted): ...
+[exit 1]
 `)
 }

@@ -3,12 +3,12 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/exactjson"
 	"github.com/tollgate-clearing/tollgate/internal/lab/drill"
 )
 
@@ -46,7 +46,7 @@ The drills:`,
 			return err
 		}
 		if *asJSON {
-			err = json.NewEncoder(out).Encode(result)
+			err = exactjson.Encode(out, result)
 		} else {
 			_, err = fmt.Fprintf(out, "\n%s", result)
 		}

@@ -1,12 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cli"
 	"github.com/tollgate-clearing/tollgate/internal/ops/export"
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 	"github.com/tollgate-clearing/tollgate/internal/server/archive"
 )
 
@@ -23,9 +27,8 @@ Each segment is verified first. Those that TO has already are skipped, so run it
   tollgate export /var/lib/tollgate/4/history parquet --shard 1`,
 		Args: cobra.ExactArgs(2),
 	}
-	cluster := cmd.Flags().String("cluster-id", "", "whose history to export, if the archive has that of several clusters")
+	cluster := cmd.Flags().String("cluster-id", "", "whose history to export, if the archive has that of several clusters, or the cluster has been replaced")
 	shard := cmd.Flags().Uint16("shard", 0, "the shard whose history folder FROM is")
-	cmd.MarkFlagsMutuallyExclusive("cluster-id", "shard")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		from, err := archive.Open(args[0])
 		if err != nil {
@@ -39,7 +42,7 @@ Each segment is verified first. Those that TO has already are skipped, so run it
 		if cmd.Flags().Changed("shard") {
 			parts, err = export.InFolder(objects, domain.ShardID(*shard))
 			if err == nil {
-				err = export.CheckShard(from, domain.ShardID(*shard))
+				err = export.CheckShard(from, domain.ShardID(*shard), presentOr(*cluster))
 			}
 			if err == nil {
 				err = export.CheckNoGap(parts, args[1])
@@ -71,4 +74,21 @@ Each segment is verified first. Those that TO has already are skipped, so run it
 		return nil
 	}
 	return cmd
+}
+
+// presentOr refuses the data folder of a cluster that has been replaced, unless that is the one asked for. Its segments may have been given up.
+func presentOr(wanted string) func(id, dataFolder string) error {
+	return func(id, dataFolder string) error {
+		if id == wanted {
+			return nil
+		}
+		if wanted != "" {
+			return fmt.Errorf("it is the history of cluster %s, and not of %s", id, wanted)
+		}
+		around := filepath.Join(dataFolder, "..", "..", "..") // where a cluster on one machine has its folder
+		if err := cmp.Or(cli.CheckPresent(id), provision.CheckPresent(around, id)); err != nil {
+			return fmt.Errorf("it may have payments that a restore gave up, so give --cluster-id %s if you want those: %w", id, err)
+		}
+		return nil
+	}
 }

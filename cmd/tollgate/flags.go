@@ -76,6 +76,9 @@ func makeFlagsStrict(cmd *cobra.Command) {
 		if _, isList := flag.Value.(pflag.SliceValue); isList {
 			flag.Value = oneLine{flag.Value}
 		}
+		if check := pathCheck(flag.Usage); check != nil && strings.HasPrefix(flag.Value.Type(), "string") {
+			flag.Value = pathFlag{flag.Value, check}
+		}
 		switch kind := flag.Value.Type(); {
 		case strings.HasPrefix(kind, "int") || strings.HasPrefix(kind, "uint"):
 			flag.Value = decimal{flag.Value}
@@ -88,6 +91,7 @@ func makeFlagsStrict(cmd *cobra.Command) {
 			flag.DefValue = "" // or help would show it
 		}
 	})
+	checkPathArguments(cmd)
 	for _, below := range cmd.Commands() {
 		makeFlagsStrict(below)
 	}
@@ -100,6 +104,9 @@ func explainFlag(_ *cobra.Command, err error) error {
 		return err
 	}
 	flag := invalid.GetFlag()
+	if notLocal, ok := errors.AsType[errNotLocal](err); ok {
+		return fmt.Errorf("--%s: %w", flag.Name, notLocal)
+	}
 	switch {
 	case errors.Is(err, errEmpty):
 		return fmt.Errorf("--%s is empty: give it a value, or leave it out", flag.Name)

@@ -7,6 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 )
 
 func eachFlag(cmd *cobra.Command, visit func(name string, flag *pflag.Flag)) {
@@ -62,4 +65,23 @@ func TestNoTimeInAFlagIsNegative(t *testing.T) {
 			t.Errorf("%s may be negative", name)
 		}
 	})
+}
+
+func TestAURLIsNeverTakenForAFolder(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
+$ tollgate init --dir s3://ledger/c?secret
+tollgate: --dir: it begins with "s3:/", like a URL, where a path on this machine is meant: ...
+[exit 1]
+$ refused() { ! timeout 20 tollgate "$@" &>/dev/null && test -z "$(ls)" || echo "$@"; }
+$ for url in gs://ledger/b s3:/ledger/b S3:ledger/b db1:/backups me@db1:/backups; do \
+    refused backup $url; refused request $url; refused export $TOLLGATE_CLUSTER/archive $url; refused up --dir $url; \
+    refused init --data $url; refused init --sync-marker $url; refused format --bundle $TOLLGATE_CLUSTER/servers/1 --data $url; \
+    refused init --backups $url; tollgate salvage a $url --to b 2>&1 | grep -q "like a URL" || echo salvage; \
+    TOLLGATE_CONFIG=$url refused context save a --cluster $TOLLGATE_CLUSTER; done
+$ tollgate backup monday-09:00/b >/dev/null && tollgate request ./s3:/till >/dev/null && ls
+monday-09:00
+s3:
+`)
 }

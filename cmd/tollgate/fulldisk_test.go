@@ -3,11 +3,14 @@ package main
 import (
 	"os/exec"
 	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 )
 
 // A real disk of 8 MB, in a namespace of its own, has no room at all, and then
 // enough for Pebble to open but not for the running server's log.
 func TestAServerOnAFullDiskSaysSoAndRecovers(t *testing.T) {
+	shorttest.Skip(t)
 	t.Parallel()
 	if output, err := exec.Command("unshare", "-Urm", "mount", "-t", "tmpfs", "none", t.TempDir()).CombinedOutput(); err != nil {
 		t.Skipf("this machine cannot make a small disk: %v: %s", err, output)
@@ -19,7 +22,7 @@ func TestAServerOnAFullDiskSaysSoAndRecovers(t *testing.T) {
 		serve() { timeout 60 tollgate server --bundle disk/c/servers/1 --sync-marker markers --log-level error; }
 
 		up --dir disk/c --shards 1 --replicas 1 --port 0
-		tollgate account open 1 --owner 1 --currency EUR --balance 1000
+		tollgate account open 1 --owner 1 --currency EUR --balance 10.00
 		kill $!; wait
 
 		cat /dev/zero >disk/filler 2>/dev/null

@@ -17,6 +17,7 @@ import (
 	"github.com/creack/pty"
 	"github.com/prometheus/procfs"
 
+	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 )
@@ -122,7 +123,7 @@ func TestLockKillsAJobThatKeepsChangingItsProcess(t *testing.T) {
 	newShell(t, "TOLLGATE_CLUSTER="+c.Dir, `STEP=[ -e stop ] || { echo >>log; sh -c "$STEP" & }`).play(`
 # On a busy machine so short a lease may run out, even before the job begins. The lock may end for no other reason.
 $ hold() { tollgate lock --as 1.1 job --ttl 2s -- sh -c 'sh -c "$STEP"; sleep 300' >said 2>&1 & until test -s log || ! kill -0 $! 2>/dev/null; do sleep 0.05; done; }
-$ ranOut() { test $1 = 5 && grep -qE 'lease lost: it (ran out before it could be renewed|was about to run out); the command was stopped$' said || { echo "exit $1"; cat said; false; }; }
+$ ranOut() { test $1 = 5 && grep -qE 'lease lost: it ((ran out before it could be renewed|was about to run out); the command was stopped|ended before the command could start)$' said || { echo "exit $1"; cat said; false; }; }
 $ for try in {1..5}; do hold; test -s log && break; wait $!; ranOut $? || break; done; test -s log || cat said
 $ { kill -9 $!; wait $!; code=$?; } 2>/dev/null; test $code = 137 || ranOut $code
 $ tollgate lock --as 1.2 job --wait 30s -- sh -c 'cp log before; sleep 0.5; touch stop; cmp log before' 2>/dev/null
@@ -313,4 +314,163 @@ $ grep -c ') S' /proc/$(cat other)/stat && kill $(cat other)
 $ tollgate lock --as 1.1 last -- sh -c 'echo $PPID >parent; echo $$ >first; exec sleep 300' & disown
 $ eventually 'test -s first' && kill -STOP $! && kill -KILL $(cat parent) $! && eventually '! grep ") [^Z]" /proc/$(cat first)/stat'
 `)
+}
+
+func TestLockNeverWaitsForItself(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	localtest.Enrol(t, c, "1.1-2")
+	_, err := localtest.Operator(t, c).DeclarePool(t.Context(), client.Resource{Owner: 1, Name: "pair"}, 2)
+	noError(t, err)
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "lock=tollgate lock --ttl 1m --wait 1m").play(`
+$ $lock --as 1.1 job -- $lock job -- echo ran
+tollgate: refused (busy): this command already runs under a lock on job, ...
+...
+[exit 1]
+
+# Another spelling, another terminal and a lock in between change nothing.
+$ $lock --as 1.1 job -- $lock other -- $lock --as 1.2 1/job -- echo ran
+tollgate: refused (busy): this command already runs under a lock on 1/job, ...
+...
+[exit 1]
+
+# A pool can be taken as often as it has slots.
+$ $lock --as 1.1 pair -- $lock pair -- echo ran
+ran
+$ $lock --as 1.1 pair -- $lock pair -- $lock pair -- echo ran
+tollgate: refused (busy): this command already runs under a lock on pair, ...
+...
+[exit 1]
+
+# An environment that has outlived its lease stops nothing.
+$ TOLLGATE_ENCLOSING=$($lock --as 1.1 job -- printenv TOLLGATE_ENCLOSING) $lock --as 1.1 job -- echo ran
+ran
+`)
+}
+
+// The cluster drops a silent waiter by itself, so the message is what shows that the waiter left.
+func TestASignalledWaiterLeavesTheQueue(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	holder := localtest.Dial(t, c, "1.1", client.Config{})
+	for _, signal := range []string{"INT", "TERM", "HUP", "QUIT"} {
+		_, err := holder.Acquire(t.Context(), client.Resource{Name: signal}, client.LeaseOptions{TTL: time.Minute})
+		noError(t, err)
+		newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "SIGNAL="+signal).play(`
+$ tollgate lock --as 1.1 $SIGNAL -- true 2>said &
+$ eventually 'grep waiting said' && kill -$SIGNAL $!; wait $!; grep -c 'gave up waiting' said
+1
+$ eventually 'tollgate holders 1/$SIGNAL | grep "0 waiting"'
+`)
+	}
+}
+
+// The client's margin leaves nothing of so short a lease.
+func TestLockAsksAgainIfItsLeaseEndsBeforeItsCommandStarts(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	localtest.Enrol(t, c, "1.1")
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
+$ tollgate lock --as 1.1 job --ttl 5ms -- echo ran
+job: lease lost: it ended before the command could start; asking again
+job: lease lost: it ended before the command could start; asking again
+tollgate: job: lease lost: it ended before the command could start
+[exit 5]
+`)
+}
+
+func TestALockThatIsPausedPastItsLeaseReportsAFinishedJob(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	localtest.Enrol(t, c, "1.1-2")
+	for name, test := range map[string]struct {
+		pause
+		exit int
+	}{
+		"alone":               {exit: 7},
+		"with-its-supervisor": {pause: pause{supervisorToo: true}, exit: 5},
+		"past-a-renewal":      {pause: pause{late: true}, exit: 5},
+		"ended-meanwhile":     {pause: pause{late: true, ended: true}, exit: 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, ttl := range []time.Duration{3 * time.Second, 10 * time.Second, 30 * time.Second} {
+				exit, inTime := finishWhilePaused(newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "LOCK="+name), ttl, test.pause)
+				if inTime {
+					if exit != test.exit {
+						t.Errorf("exit code %d, want %d", exit, test.exit)
+					}
+					return
+				}
+			}
+			t.Skip("this machine is too busy to end a job well within its lease")
+		})
+	}
+}
+
+type pause struct {
+	supervisorToo bool
+	late          bool // the job ends after a renewal was due, which might have told the lock that its lease was ended
+	ended         bool // an operator does end it
+}
+
+// finishWhilePaused lets a job exit with 7 while its lock is stopped, and resumes the lock once the lease is over.
+// The exit code means something only if all went fast enough for the job to have ended well within the lease.
+func finishWhilePaused(sh *shell, ttl time.Duration, p pause) (exit int, inTime bool) {
+	t, began := sh.t, time.Now()
+	lock := exec.Command("bash", "-c", `exec tollgate lock --as 1.1 $LOCK --ttl $0 -- sh -c 'echo $$ $PPID $TOLLGATE_TOKEN; read line; exit 7'`, ttl.String())
+	lock.Env = sh.env
+	lock.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	in, err := lock.StdinPipe()
+	noError(t, err)
+	out, err := lock.StdoutPipe()
+	noError(t, err)
+	noError(t, lock.Start())
+	defer lock.Wait()
+	defer lock.Process.Kill()
+	var job, supervisor, token int
+	if _, err := fmt.Fscan(out, &job, &supervisor, &token); err != nil {
+		if time.Since(began) < ttl/3 {
+			t.Fatalf("the job did not start: %v", err)
+		}
+		return 0, false
+	}
+
+	paused, last := []int{lock.Process.Pid}, supervisor
+	if p.supervisorToo {
+		paused = append(paused, supervisor)
+		last = job
+	}
+	for _, pid := range paused {
+		syscall.Kill(pid, syscall.SIGSTOP)
+		awaitStateOrEnd(pid, "TZ")
+	}
+	if p.ended {
+		sh.play(fmt.Sprintf("$ tollgate end-lease 1/$LOCK %d >/dev/null 2>&1 || true", token)) // it may have run out
+	}
+	if p.late {
+		time.Sleep(ttl * 7 / 10)
+	}
+	in.Close()
+	awaitStateOrEnd(last, "Z")
+	inTime = p.late || time.Since(began) < ttl/3
+	sh.play("$ tollgate lock --as 1.2 $LOCK --ttl 1m -- true 2>/dev/null")
+	for _, pid := range paused {
+		syscall.Kill(pid, syscall.SIGCONT)
+	}
+	lock.Wait()
+	return lock.ProcessState.ExitCode(), inTime
+}
+
+// awaitStateOrEnd waits until every thread of a process is in one of some states, or it is gone.
+func awaitStateOrEnd(pid int, states string) {
+	for waiting := true; waiting; time.Sleep(5 * time.Millisecond) {
+		waiting = false
+		threads, _ := procfs.AllThreads(pid)
+		for _, thread := range threads {
+			if stat, err := thread.Stat(); err == nil && !strings.Contains(states, stat.State) {
+				waiting = true
+			}
+		}
+	}
 }

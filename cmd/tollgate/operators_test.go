@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -22,8 +24,8 @@ func TestActsShowWhoDidWhat(t *testing.T) {
 	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 3})
 	localtest.Enrol(t, c, "1.1")
 	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
-$ tollgate account open 7 --owner 1 --currency EUR --balance 1000000000000000 >/dev/null
-$ tollgate account open 7 --owner 1 --currency EUR --balance 1000000000000000 >/dev/null
+$ tollgate account open 7 --owner 1 --currency EUR --balance 10000000000000.00 >/dev/null
+$ tollgate account open 7 --owner 1 --currency EUR --balance 10000000000000.00 >/dev/null
 $ tollgate account delegates 7 2 >/dev/null
 $ for member in 3 4 5; do tollgate account delegates 7 $member --as 1.1 >/dev/null; done
 $ tollgate revoke 2.1 >/dev/null
@@ -206,4 +208,40 @@ func TestARevokedOperatorCannotReadACutFromAServerThatMissedIt(t *testing.T) {
 	if _, err := c.Operate(3).ReadCut(ctx, &pb.ReadCutRequest{Cut: cut.Number}); status.Code(err) != codes.Unavailable {
 		t.Errorf("got %v, want it refused as unavailable", err)
 	}
+}
+
+func TestAnActIsRecordedThoughItsServerLosesItsDiskFirst(t *testing.T) {
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
+	noError(t, c.WaitReady(t.Context()))
+	c.Kill(1, 2, 3)
+	noError(t, errors.Join(c.DropSyncMarker(2), c.Restart(2, 3)))
+	stateOf(t, c, 2, rejoining)
+	line := serverLine(t, c, 2, 1)
+	localtest.Eventually(t, func(ctx context.Context) error { return line.Drain(ctx, true) })
+	c.Kill(2)
+	noError(t, errors.Join(c.WipeDisk(2), c.Restart(1, 2), c.WaitReady(t.Context())))
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
+$ eventually 'tollgate acts | grep drain'
+`)
+}
+
+// A file in the place of the folder stands in for a full disk.
+func TestAnActNeedsRoomOnAnotherDiskButNotOnItsOwn(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
+	for _, id := range c.Servers() {
+		noError(t, os.WriteFile(filepath.Join(c.DataDir(id), "unrecorded"), nil, 0o600))
+	}
+	line := serverLine(t, c, 1, 1)
+	err := line.Drain(t.Context(), true)
+	if e, ok := errors.AsType[*client.Error](err); !ok || e.Code != client.Unavailable || e.Unknown || stateOf(t, c, 1, led).Metrics["draining"] != 0 {
+		t.Fatalf("a drain that nobody could keep gave %v", err)
+	}
+	noError(t, os.Remove(filepath.Join(c.DataDir(3), "unrecorded")))
+	localtest.Eventually(t, func(ctx context.Context) error { return line.Drain(ctx, true) })
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
+$ eventually 'tollgate acts | grep drain'
+$ tollgate acts | grep -c drain
+1
+`)
 }

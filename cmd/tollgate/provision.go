@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,7 +43,7 @@ func initCommand() *cobra.Command {
 Each shard's replicas are spread over different sites, then different hosts. A server takes three
 ports: its door, its peer port and its monitor. Copy each bundle to its host, and keep the rest:
 no server needs the authority's key.`,
-		Example: `  tollgate init --shards 16 --hosts db1=east,db2=west,db3=north --data /var/lib/tollgate`,
+		Example: `  tollgate init --shards 16 --hosts db1=east,db2=west,db3=north,db4=east,db5=west,db6=north --data /var/lib/tollgate`,
 		Args:    cobra.NoArgs,
 	}
 	var layout clusterfile.Layout
@@ -55,13 +54,18 @@ no server needs the authority's key.`,
 	cmd.Flags().IntVar(&layout.Port, "port", clusterfile.DefaultPort, "the first port on each host")
 	cmd.Flags().StringVar(&layout.Data, "data", "", "a folder under which each server keeps its data (default: in its bundle)")
 	cmd.Flags().StringVar(&layout.SyncMarker, "sync-marker", "", "a memory-backed folder on each host (default /dev/shm)")
+	backups := backupFlags(cmd.Flags())
 	var restore provision.Restore
 	restoreFlags(cmd, &restore)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		for _, host := range *hosts {
-			layout.Hosts = append(layout.Hosts, parseHost(host))
+			layout.Hosts = append(layout.Hosts, clusterfile.ParseHost(host))
 		}
 		config, err := clusterfile.New(layout)
+		if err != nil {
+			return err
+		}
+		config.Backups, err = backups(config.HasLocalArchive())
 		if err != nil {
 			return err
 		}
@@ -71,14 +75,14 @@ no server needs the authority's key.`,
 			folder, err = provision.Init(*dir, config)
 		} else {
 			first = "restore --bundle BUNDLE --from BACKUP"
-			folder, err = provision.InitFromBackup(*dir, config, restore)
+			folder, err = provision.InitFromBackup(cmd.Context(), *dir, config, restore)
 		}
 		if err != nil {
 			return err
 		}
 		out := cmd.OutOrStdout()
 		fmt.Fprintf(out, "Made cluster %s in %s.\n\n", config.ID, *dir)
-		sayGeneration(out, config)
+		sayGeneration(out, folder)
 		for _, s := range config.Servers {
 			fmt.Fprintf(out, "  %s  shard %d  %s  %s\n", folder.Bundle(s.ID), s.Shard, s.Door, s.Site)
 		}
@@ -91,6 +95,7 @@ An operator's credentials are in %s. Keep the authority folder secret, and backe
 		if config.Restore != nil {
 			fmt.Fprintf(out, "It grants no leases until every shard is up and you run: tollgate activate --dir %s\n", *dir)
 		}
+		sayBackups(out, config)
 		warnOfWeakSpot(cmd, config)
 		return nil
 	}
@@ -101,11 +106,9 @@ func warnOfWeakSpot(cmd *cobra.Command, config *clusterfile.Config) {
 	if spot := config.WeakSpot(); spot != "" {
 		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s.\nThat will do for a trial. For real money, spread each shard over at least three hosts, in three sites.\n", spot)
 	}
-}
-
-func parseHost(text string) clusterfile.Host {
-	name, site, _ := strings.Cut(text, "=")
-	return clusterfile.Host{Name: name, Site: site}
+	if lack := config.NoFourthParty(); lack != "" {
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s.\nTo rule that out, use two shards or more, and twice as many hosts as a shard has replicas.\n", lack)
+	}
 }
 
 func enrolCommand() *cobra.Command {
@@ -246,7 +249,7 @@ the server catches up from the rest of its shard.`,
 			return err
 		}
 		return change(func(folder *provision.Folder) error {
-			if err := folder.Move(id, parseHost(args[1]), *port); err != nil {
+			if err := folder.Move(id, clusterfile.ParseHost(args[1]), *port); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), `Server %d is now at %s. Next:

@@ -17,6 +17,7 @@ $ tollgate context save prod --cluster "$PROD"
 saved and using context prod
 $ tollgate account open 7 --count 2 --owner 1 --currency EUR --balance 10.00
 2 accounts are open
+opening balances: ...
 $ tollgate backup monday
 Backup ...
 $ tollgate up --dir rehearsal --shards 1 --replicas 1 --port 0 --restore monday >up.log 2>&1 & up=$!

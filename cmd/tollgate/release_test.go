@@ -6,10 +6,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 )
 
 // inRelease returns the lines that go list prints for a release build.
 func inRelease(t *testing.T, args ...string) []string {
+	shorttest.Skip(t)
 	out, err := exec.Command("go", append([]string{"list", "-tags", "release"}, args...)...).Output()
 	if err != nil {
 		t.Fatal(err)

@@ -10,14 +10,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tollgate-clearing/tollgate/internal/ops/cli"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 	"github.com/tollgate-clearing/tollgate/internal/server"
-	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
 // restoreFlags are those of the commands that make a cluster.
 func restoreFlags(cmd *cobra.Command, r *provision.Restore) {
-	cmd.Flags().StringVar(&r.Backup, "restore", "", "a backup's `folder` to start from")
+	cmd.Flags().StringVar(&r.Backup, "restore", "", "a backup's folder, or the `place` of a cluster's backups and logs, to start from")
+	cli.PointFlags(cmd, &r.Key, &r.Until, &r.Cluster)
+	cli.CopyHistoryFlag(cmd, &r.History)
 	cmd.Flags().StringVar(&r.Replaces, "replaces", "", "with --restore: the `folder` of the cluster that ran last, which must have stopped for good")
 	cmd.Flags().Uint32Var((*uint32)(&r.Generation), "generation", 0, "with --restore, if that folder is lost: a `number` above that of every cluster restored so far")
 	cmd.Flags().StringVar(&r.Authority, "authority", "", "with --generation: a copy of the old cluster's authority `folder`, so that terminals need not be enrolled again")
@@ -26,11 +28,11 @@ func restoreFlags(cmd *cobra.Command, r *provision.Restore) {
 	cmd.Flags().BoolVar(&r.NewAuthority, "new-authority", false, "with --replaces: shut out every old certificate, as after the theft of the authority's key")
 }
 
-func keyFlag(cmd *cobra.Command, path *string) {
-	cmd.Flags().StringVar(path, "key", "", "for an encrypted backup: a `file` with its secret key, as age-keygen writes it")
-}
-
-func sayGeneration(out io.Writer, config *clusterfile.Config) {
+func sayGeneration(out io.Writer, folder *provision.Folder) {
+	config := folder.Config
+	if config.Restore != nil {
+		defer fmt.Fprintln(out, folder.DescribeRestore())
+	}
 	switch r := config.Restore; {
 	case r == nil:
 	case r.Rehearsal:
@@ -52,18 +54,19 @@ func restoreCommand() *cobra.Command {
 	var o server.Options
 	var from, key string
 	cmd := &cobra.Command{
-		Use:   "restore --bundle DIR --from BACKUP",
+		Use:   "restore --bundle DIR",
 		Short: "Create a server's data folder from a backup, once, for a new cluster",
 		Long: `Restore takes the place of format in a cluster made by tollgate init --restore. Run it
-once on each server. It needs the backup's manifest and that server's shard's files.
+once on each server. Of a backup's folder it needs the manifest and that server's shard's files.
+From a place it applies the shard's logs, up to the point that init wrote in the cluster file.
 
-Whatever happened after the backup was taken is lost, and every lease ends. When
+Whatever happened after that point is lost, and every lease ends. When
 every shard is up, run tollgate activate: until then the cluster serves nothing.`,
 		Example: "  tollgate restore --bundle /etc/tollgate --from /backups/monday",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			o.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-			if err := server.Restore(o, from, key); err != nil {
+			if err := server.Restore(cmd.Context(), o, from, key); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Restored. Start it with: tollgate server --bundle %s\nWhen every shard is up, run once: tollgate activate\n", o.Bundle)
@@ -71,9 +74,8 @@ every shard is up, run tollgate activate: until then the cluster serves nothing.
 		},
 	}
 	bundleFlags(cmd, &o)
-	cmd.Flags().StringVar(&from, "from", "", "the backup's `folder`")
-	keyFlag(cmd, &key)
-	cobra.CheckErr(cmd.MarkFlagRequired("from"))
+	cmd.Flags().StringVar(&from, "from", "", "the backup's folder or `place`, if this machine finds it elsewhere than tollgate init did")
+	cli.KeyFlag(cmd, &key)
 	return cmd
 }
 
@@ -85,9 +87,10 @@ func activateCommand() *cobra.Command {
 from the cluster's folder, records that there, and then gives it to every shard. So no fencing
 token is issued twice, however often the servers are restored.
 
-It first revokes again everyone who is known to have been revoked. Each server lists them in
-revoked.txt in its data folder. Unless init found those files on this machine, name copies of all
-that survive with --revoked. Until you do, terminals that were enrolled before the restore are kept out.
+It first revokes again everyone who is known to have been revoked, from the register that the
+servers kept with the backups or the archive. Each server also lists them in revoked.txt in its data
+folder. Name copies of all that survive with --revoked, or an empty file. Until you do, terminals that
+were enrolled before the restore are kept out, unless init found both the register and those files.
 
 Leases are granted only once those from before the restore must have ended, which takes max_lease.
 

@@ -3,9 +3,13 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/exactjson"
 	"github.com/tollgate-clearing/tollgate/internal/server"
 	"github.com/tollgate-clearing/tollgate/internal/server/logqueue"
 )
@@ -41,17 +45,21 @@ func serverCommand() *cobra.Command {
 		Use:   "server --bundle DIR",
 		Short: "Run one server",
 		Long: `Server runs one replica of one shard, and a door for terminals. On SIGTERM or
-Ctrl-C it hands its leadership and its terminals to others before it stops.`,
+Ctrl-C it hands its leadership and its terminals to others before it stops.
+It reads its cluster file every two seconds, and on SIGHUP, which also logs whether all of it is in force.`,
 		Example: "  tollgate server --bundle /etc/tollgate --data /var/lib/tollgate",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			reload := make(chan os.Signal, 1)
+			signal.Notify(reload, syscall.SIGHUP)
+			o.Reload = reload
 			options := &slog.HandlerOptions{Level: level}
 			log := logqueue.New(cmd.ErrOrStderr())
 			log.Dropped = func(lines int) { o.Log.Warn("the log stalled, and lines were dropped", "lines", lines) }
 			cmd.Root().SetErr(log) // for the last words too, which main flushes
 			o.Log = slog.New(slog.NewTextHandler(log, options))
 			if asJSON {
-				o.Log = slog.New(slog.NewJSONHandler(log, options))
+				o.Log = slog.New(slog.NewJSONHandler(exactjson.Writer(log), options))
 			}
 			return server.Run(cmd.Context(), o)
 		},

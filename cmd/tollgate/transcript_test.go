@@ -132,6 +132,11 @@ func (sh *shell) run(s step) {
 
 func (sh *shell) compare(s step, got []string) {
 	sh.t.Helper()
+	for _, line := range got {
+		if number := roundedNumber(line); number != "" {
+			sh.t.Errorf("$ %s\nprinted %s as a number, which jq would round", s.command, number)
+		}
+	}
 	if !s.accepts(got) {
 		sh.t.Errorf("$ %s\ngot:\n%s\nwant:\n%s", s.command, strings.Join(got, "\n"), strings.Join(s.want, ""))
 	}

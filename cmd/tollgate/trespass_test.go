@@ -163,3 +163,30 @@ func askInJSON(t *testing.T, door string, credentials *tls.Config, request *pb.R
 	noError(t, protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(text, answer))
 	return client.Code(max(problem.Code, payment.Reason))
 }
+
+// A customer makes the shop a delegate of the customer's own second account, and pays that account instead of the shop's.
+func TestFindIsNotFooledByAnUnaskedDelegation(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 1})
+	localtest.Enrol(t, c, "1.1", "2.1")
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
+$ tollgate account open 6 --count 2 --owner 1 --currency EUR --balance 100.00
+2 accounts are open
+opening balances: ...
+$ tollgate account open 8 --owner 2 --currency EUR
+account 8 is open
+
+# The customer then empties that account, so the shop cannot take the money either.
+$ tollgate account delegates 6 2 --as 1.1 >/dev/null
+$ tollgate pay --as 1.1 --from 7 --to 6 --amount 20.00 --currency EUR --reference order-1042
+paying with ...
+committed ...
+$ tollgate pay --as 1.1 --from 6 --to 7 --amount 120.00 --currency EUR
+paying with ...
+committed ...
+
+$ tollgate payment find order-1042 --as 2.1
+tollgate: refused (not_found): ...
+[exit 1]
+`)
+}

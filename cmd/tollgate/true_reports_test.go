@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -85,24 +84,6 @@ $ grep -c "^1[.]" list
 `)
 }
 
-func TestARoleThatCannotRepeatRevocationsIsToldWhoCan(t *testing.T) {
-	t.Parallel()
-	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
-	noError(t, c.WaitReady(t.Context()))
-	noError(t, errors.Join(c.WipeDisk(2), c.WipeDisk(3), c.Restart(2, 3)))
-	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
-$ tollgate enrol 0.2 --role servers --dir "$TOLLGATE_CLUSTER" >/dev/null
-$ echo 7.2 >> "$TOLLGATE_CLUSTER/revoked.txt"
-$ eventually 'tollgate status | grep "^server 1: .*LOSE FOR GOOD"'
-$ eventually 'tollgate vouch 1 --accept-loss --as 0.2 2>out; grep "may not call Revoke" out'
-$ cat out
-tollgate: the loss is accepted, but your role may not repeat the folder's revocations, so keep terminals out until an operator with every power has run this command: ...
-$ eventually 'tollgate account open 7 --owner 1 --currency EUR'
-$ eventually 'tollgate vouch 1 --accept-loss'
-$ eventually 'tollgate acts | grep "revoke.*7[.]2"'
-`)
-}
-
 func TestADrainThatTookEffectIsNoRefusalThoughNobodyTakesOver(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
@@ -113,5 +94,46 @@ $ cat out; echo $code
 server 1 is drained, until --undo or a restart
 tollgate: it may still lead its shard: no other server has taken the lead ...
 4
+`)
+}
+
+func TestOpeningSeveralAccountsDoesNotCountAClosedOneAsOpen(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 1})
+	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
+$ open() { tollgate account open 7 --count "$@" --owner 1 --currency EUR --balance 0; }
+$ open 2
+2 accounts are open
+opening balances: 0.00 EUR in 2 accounts
+$ tollgate account close 7 >/dev/null
+$ eventually 'tollgate account show 7 | grep "is closed"'
+$ open 2
+1 account is open, and 1 account is closing or closed, such as 7. The totals are of both.
+opening balances: 0.00 EUR in 2 accounts
+# The counts of several shards and of several calls are added.
+$ open 70000 >/dev/null; for account in {8..15} 70001; do tollgate account close $account >/dev/null; done
+$ open 70005 --json
+{"closed":10,"open":69995,...}
+`)
+}
+
+func TestALongSearchIsNotTakenForAnOutage(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	localtest.Enrol(t, c, "1.1")
+	// A member's budget for reading history makes so many statements take twice the timeout.
+	localtest.Open(t, c, client.AccountRun{First: 1, Count: 2500, Owner: 1, Currency: "EUR", OpeningBalance: 100})
+	sh := newShell(t, "TOLLGATE_CLUSTER="+c.Dir)
+	sh.play(`
+$ tollgate pay --as 1.1 --from 1 --to 2500 --amount 1.00 --currency EUR --reference order-1 &>/dev/null
+$ tollgate payment find order-1 --as 1.1 --timeout 5s | grep -c 'EUR'
+2
+`)
+	c.Freeze(1)
+	defer c.Thaw(1)
+	sh.play(`
+$ tollgate payment find order-1 --as 1.1 --timeout 1s
+tollgate: outcome unknown (unavailable): ...
+[exit 4]
 `)
 }

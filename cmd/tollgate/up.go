@@ -34,17 +34,21 @@ or --generation too, the restored cluster is activated.`,
 	cmd.Flags().IntVar(&options.Shards, "shards", 4, "how many shards")
 	cmd.Flags().IntVar(&options.Replicas, "replicas", 3, "servers for each shard: 1, 3 or 5")
 	cmd.Flags().IntVar(&options.Port, "port", clusterfile.DefaultPort, "the first port, or 0 for any that are free")
+	backups := backupFlags(cmd.Flags())
 	restoreFlags(cmd, &options.Restore)
-	keyFlag(cmd, &options.BackupKey)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		options.Dir = *dir
-		for _, flag := range []string{"shards", "replicas", "port", "restore", "replaces", "generation", "authority", "new-authority"} {
+		for _, flag := range []string{"shards", "replicas", "port", "backups", "encrypt-to", "restore", "replaces", "generation", "authority", "new-authority", "until", "cluster-id", "copy-history"} {
 			if cmd.Flags().Changed(flag) && provision.Exists(*dir) && !localcluster.Unfinished(*dir) {
 				return fmt.Errorf("%s holds a cluster already: leave out --%s to restart it, or name another --dir", *dir, flag)
 			}
 		}
 		if provision.Exists(*dir) && localcluster.Unfinished(*dir) {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The first run in %s was cut short. This one finishes it, with the size and the generation that it chose.\n", *dir)
+		}
+		options.Backups, err = backups(true)
+		if err != nil {
+			return err
 		}
 		restore := &options.Restore
 		restore.Rehearsal = restore.Backup != "" && restore.Replaces == "" && restore.Generation == 0
@@ -55,7 +59,7 @@ or --generation too, the restored cluster is activated.`,
 		c.HangUp()
 		out := cmd.OutOrStdout()
 		fmt.Fprintf(out, "%d shards on %d servers are up, with their data and logs in %s.\n", c.Topology.Shards(), c.Topology.Servers(), c.Dir)
-		sayGeneration(out, c.Config)
+		sayGeneration(out, c.Folder)
 		context := "local"
 		if c.Config.Rehearsal() {
 			context = "" // it has the real cluster's accounts, so a command that reached it by mistake would look right

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
@@ -66,6 +67,7 @@ $ tollgate vote $id yes --as 2.1 --timeout 2s 2>&1 | grep -c 'payment status' ||
 
 // forward returns an address whose connections go on to whichever address is stored.
 func forward(t *testing.T, to *atomic.Value) string {
+	shorttest.Skip(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	noError(t, err)
 	t.Cleanup(func() { listener.Close() })

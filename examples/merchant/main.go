@@ -43,7 +43,7 @@ func main() {
 		shop        = decimal("shop", "the shop's account")
 		fees        = decimal("fees", "the account that takes the fee")
 		payer       = decimal("payer", "the customer's account")
-		amount      = decimal("amount", "the price in cents")
+		amount      = decimal("cents", "the price")
 		order       = flag.String("order", "", "the order's name, never used for another")
 		orders      = flag.String("orders", "", "the folder that keeps each order's payment id (default CREDENTIALS/orders)")
 		postgres    = flag.String("database", "", "PostgreSQL's connection string, to keep the orders there instead")
@@ -57,7 +57,7 @@ func main() {
 		log.Fatal("give either -order, or -reconcile and -database")
 	}
 	if *amount > math.MaxInt64 || *reconcile > math.MaxUint32 {
-		log.Fatal("-amount or -reconcile is too large")
+		log.Fatal("-cents or -reconcile is too large")
 	}
 
 	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
@@ -103,7 +103,10 @@ func main() {
 	if err := (client.Consent{}).Check(till.Self(), terms); err != nil {
 		log.Fatalf("this attempt charged nothing: %v", err)
 	}
-	id, err := book.idOf(ctx, *order, price-fee, till.NewID(terms))
+	id, err := till.FreshID(ctx, terms)
+	if err == nil {
+		id, err = book.idOf(ctx, *order, price-fee, id)
+	}
 	if err != nil {
 		log.Fatalf("this attempt charged nothing: %v", err)
 	}

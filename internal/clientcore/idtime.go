@@ -1,5 +1,10 @@
 package clientcore
 
+import "time"
+
+// FreshFor is how long a time that a server sent needs no confirming. It is the shortest window that a cluster can have.
+const FreshFor = time.Second
+
 // An idClock tells the time for payments' ids. It counts on from the last time that a server
 // sent, by the monotonic clock, so the terminal's wall clock plays no part. It takes the last
 // time and not the highest: otherwise one server's wrong guess would spoil every later id.
@@ -24,3 +29,6 @@ func (c *Client) IDTime(now Time) uint64 {
 	}
 	return c.idClock.heard + uint64((now - c.idClock.at).Milliseconds())
 }
+
+// IDTimeHeardAt returns when the time that IDTime counts on from was heard.
+func (c *Client) IDTimeHeardAt() Time { return c.idClock.at }

@@ -47,6 +47,10 @@ type CutView struct {
 	Sources  *history.Sources
 }
 
+func (n *Node) view() CutView {
+	return CutView{n.Replica.View(), n.History.Lender(), n.History.Sources()}
+}
+
 // cuts are kept and dropped only by the replica's side.
 type cuts struct {
 	mu   sync.Mutex
@@ -83,7 +87,7 @@ func (n *Node) keepCut(number uint64) {
 		spare := n.cuts.leastNeeded(n.Clock.Now())
 		n.cuts.drop(func(c *cut) bool { return c == spare })
 	}
-	c := &cut{number: number, view: CutView{n.Replica.View(), n.History.Lender(), n.History.Sources()}, usedAt: n.Clock.Now(), keepFor: keepCutFor}
+	c := &cut{number: number, view: n.view(), usedAt: n.Clock.Now(), keepFor: keepCutFor}
 	n.cuts.mu.Lock()
 	defer n.cuts.mu.Unlock()
 	if slices.Contains(n.cuts.released, number) {

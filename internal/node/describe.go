@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/metric"
@@ -16,6 +17,7 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 	if n.leader != nil {
 		status.HealthProblems = append(status.HealthProblems, n.leader.HealthProblems()...)
 		status.HealthProblems = append(status.HealthProblems, n.awaited()...)
+		status.HealthProblems = append(status.HealthProblems, n.shipper.HealthProblems(n.Shard)...)
 	}
 	stalled := n.stalledFor()
 	// Any other replica may only be behind, and its role says so.
@@ -24,8 +26,12 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 			"its shard's log has stood still for %v while work waits: read the leader's log, and hand over or restart it", stalled.Round(time.Second)))
 	}
 	lostData := int64(0)
-	if n.leader != nil && n.leader.LostData() {
+	if status.LostFloor || n.leader != nil && n.leader.LostData() {
 		lostData = 1
+	}
+	unwitnessed := int64(0)
+	if status.Unwitnessed {
+		unwitnessed = 1
 	}
 	diverged := int64(0)
 	if n.Shard.Diverged != 0 {
@@ -35,7 +41,7 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 	status.HealthProblems = append(status.HealthProblems, n.History.HealthProblems()...)
 	status.HealthProblems = append(status.HealthProblems, n.History.ArchiveProblems(&n.Shard.Catalogue, n.leader != nil)...)
 	leases, waiters := n.Shard.Leases.Count()
-	return status, append(n.History.Describe(n.Shard), []metric.Reading{
+	return status, slices.Concat(n.History.Describe(n.Shard), n.shipper.Describe(n.Shard), []metric.Reading{
 		{Name: "accounts", Value: int64(n.Shard.Ledger.Len()),
 			Help: "Accounts on this shard."},
 		{Name: "open_payments", Value: int64(n.Shard.Coordinator.Open() - n.Shard.Coordinator.Authorisations()),
@@ -57,7 +63,17 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 		{Name: "diverged", Value: diverged,
 			Help: "1 if this replica's checksum has differed from its leader's, so that one of them has applied the log wrongly."},
 		{Name: "lost_data", Value: lostData,
-			Help: "1 if this server leads, and a link has shown that its shard or the one at the other end has lost confirmed data."},
+			Help: "1 if this server leads, and a link has shown that its shard or the one at the other end has lost confirmed data, or its witnesses have."},
+		{Name: "witnesses_missing", Value: int64(len(status.MissingWitnesses)),
+			Help: "How many of its shard's witnesses have not lately answered this leader with a proven record."},
+		{Name: "unwitnessed", Value: unwitnessed,
+			Help: "1 if this server leads and most of its shard's witnesses are missing, so that a bare majority of its replicas could not go on."},
+		{Name: "awaited_marks_total", Value: status.WitnessWaits,
+			Help: "Marks that this server sent to witnesses, while it led, because a replica was down or late."},
+		{Name: "witness_syncs_total", Value: n.Witness.Syncs.Load(),
+			Help: "Syncs of the records that this server keeps as a witness of other shards."},
+		{Name: "restore_stage", Value: int64(n.Shard.Catalogue.Stage()),
+			Help: "What a restored shard awaits of an operator: 3 for its activation, 2 for the terminals to be let in, 1 for the gap to be closed, or 0."},
 		{Name: "disk_free_bytes", Value: n.store.FreeBytes(),
 			Help: "The room left on the data folder's disk, or -1 if it is not known."},
 		{Name: "committed_total", Value: n.tally.Committed,
@@ -78,7 +94,7 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 			Help: "New payments that this server refused while it led, because the disks of a shard that they involve were nearly full."},
 		{Name: "decide_overrun_max_ms", Value: n.tally.Overrun.Milliseconds(),
 			Help: "The longest time from a vote deadline until every shard had applied the abort, while this server led."},
-	}...)
+	})
 }
 
 // Rates returns what members and terminals have lately cost this server as a leader. It belongs to the replica's side.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
@@ -103,11 +104,19 @@ func (n machine) revoke(terminals []domain.TerminalID) {
 func (n machine) publishRecovery() {
 	k := &n.Shard.Catalogue
 	n.life.Store(uint32(k.Lives.Current()))
+	n.activated.Store(len(k.Lives) > 0 && !k.AwaitsActivation)
 	n.admitsAll.Store(len(k.Lives) > 0 && !k.KeepsOut)
 }
 
 func (n machine) Checkpoint(w rows.Writer) { n.Shard.Checkpoint(w) }
 func (n machine) Pending() int             { return n.Shard.Pending() }
+
+func (n machine) Activated() domain.Generation {
+	if k := &n.Shard.Catalogue; !k.AwaitsActivation {
+		return k.Lives.Current().BeforeLosses()
+	}
+	return 0
+}
 
 func (n machine) Lead(term uint64) {
 	n.leader = leader.New(leader.Config{Clock: n.Clock, Suspended: n.Suspended, OtherClocks: n.Replica.OtherClocks, OtherClocksAtMost: n.Replica.OtherClocksAtMost, Network: n.Mesh,
@@ -127,5 +136,6 @@ func (n machine) readHistoryToo(door domain.ServerID, m *peer.HistoryAsk) {
 func (n machine) Follow() {
 	n.leader = nil
 	n.batch = batch{}
+	n.shipper.Follow()
 	n.Mesh.Lead(0)
 }

@@ -4,10 +4,11 @@
 //
 // It has two sides. The door's side is safe for concurrent use and never touches
 // the disk, so callers are answered even if the disk stalls. The replica's side
-// belongs to whichever one goroutine calls Work.
+// belongs to whichever one goroutine calls Work. Beside them, another goroutine calls WorkAsWitness.
 package node
 
 import (
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -22,8 +23,10 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 	"github.com/tollgate-clearing/tollgate/internal/node/router"
+	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/node/trace"
+	"github.com/tollgate-clearing/tollgate/internal/node/witness"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
@@ -58,11 +61,15 @@ type Config struct {
 	// Archive is nil if there is none. Keep says what a replica keeps of what is there.
 	Archive history.Archive
 	Keep    history.Keep
+	// Backups is nil if the cluster has no place for them.
+	Backups Backups
 	// NoteRevoked, if set, is told on the replica's side whom the shard has revoked, before any caller is. It may hear of one twice.
 	// complete is false while the shard waits for the revocations that a restore lost.
 	NoteRevoked func(_ []domain.TerminalID, complete bool)
 	// Wake asks for Work to be called soon. It must not block.
 	Wake func()
+	// WakeWitness does the same for WorkAsWitness.
+	WakeWitness func()
 	// KeepEntries is how far behind a replica may fall and still catch up from the log.
 	KeepEntries uint64
 	// LogBytes bounds the log, even while a replica that is catching up holds it back.
@@ -88,18 +95,23 @@ type Node struct {
 	Router    *router.Router
 	revoked   sync.Map
 	life      atomic.Uint32
+	activated atomic.Bool
 	admitsAll atomic.Bool
 	inquiries sync.Map // of *Inquiry, by nonce
 	inbox     inbox
 	recalled  atomic.Pointer[loggedIDTime]
 	// While resting is set, Work is due soon anyway, and a leader's messages do not wake it.
-	resting atomic.Bool
-	cuts    cuts
+	resting     atomic.Bool
+	cuts        cuts
+	shortOfRoom atomic.Bool
+
+	Witness *witness.Witness
 
 	// The replica's side.
 	Replica  *replica.Replica
 	Shard    *shard.Shard
 	History  *history.History
+	shipper  *shipper.Shipper
 	store    *store.Store
 	leader   *leader.Leader // nil unless it leads
 	tally    leader.Tally
@@ -127,14 +139,19 @@ func Open(cfg Config) (*Node, error) {
 		n.store = s
 		n.History = history.New(history.Config{Shard: n.Topology.ShardOfServer(n.Self), Topology: n.Topology, Store: s, Clock: n.Clock, Network: n.Mesh, Log: n.Log,
 			Others: n.otherReplicas(), Wake: n.Wake, Archive: n.Archive, Keep: n.Keep})
+		n.shipper = n.newShipper()
 		machine{n}.Load(s.State)
 		n.Replica = replica.Start(replica.Config{Self: n.Self, Replicas: n.Topology.Replicas(n.Topology.ShardOfServer(n.Self)),
-			Store: s, SyncMarker: n.SyncMarker, Machine: machine{n}, History: n.History, Network: network{n},
-			Clock: n.Clock, Suspended: n.Suspended, Rand: n.Rand, Log: n.Log, KeepEntries: n.KeepEntries, LogBytes: n.LogBytes, EnoughPending: n.EnoughPending, Observe: n.Observe})
+			Witnesses: n.Topology.Witnesses(n.Topology.ShardOfServer(n.Self)),
+			Store:     s, SyncMarker: n.SyncMarker, Machine: machine{n}, History: n.History, Network: network{n},
+			Clock: n.Clock, Suspended: n.Suspended, Rand: n.Rand, Log: n.Log, KeepEntries: n.KeepEntries, LogBytes: n.LogBytes, Unshipped: n.unshipped, EnoughPending: n.EnoughPending, Observe: n.Observe})
 		n.recallLastIDTime()
 	})
 	if err != nil {
 		return nil, err
+	}
+	if err := n.openWitness(); err != nil {
+		return nil, errors.Join(err, n.Close())
 	}
 	n.Router = router.New(n.Topology, n.Clock, n.Mesh, n.Terminals, n.Rand.Uint64()>>16)
 	n.Router.Trace = n.Trace
@@ -149,6 +166,7 @@ func (n *Node) otherReplicas() []domain.ServerID {
 // Close closes the data folder. It belongs to the replica's side.
 func (n *Node) Close() error {
 	n.Replica.Stop()
+	n.shipper.Close()
 	n.History.Close()
 	return n.store.Close()
 }
@@ -165,6 +183,9 @@ func (n *Node) deliver(d peer.Delivery) {
 		}
 		return
 	}
+	if d.Resumed {
+		n.Router.AbandonCalls()
+	}
 	rest := d.Messages[:0]
 	for _, m := range d.Messages {
 		switch m := m.(type) {
@@ -173,7 +194,7 @@ func (n *Node) deliver(d peer.Delivery) {
 		case *peer.Revoked:
 			n.Bar(m.Terminal)
 		default:
-			if !n.Router.Receive(d.From, m) && !n.hear(d.From, m) {
+			if !n.Router.Receive(d.From, m) && !n.hear(d.From, m) && !n.Witness.Receive(d.From, m) {
 				rest = append(rest, m)
 			}
 		}
@@ -208,6 +229,7 @@ func (n *Node) AskToCheck(terminal domain.TerminalID, door domain.ServerID) {
 func (n *Node) NoteShortOfRoom(short bool) {
 	n.Mesh.SetShortOfRoom(short)
 	n.History.NoteShortOfRoom(short)
+	n.shortOfRoom.Store(short)
 }
 
 // Life returns the generation that names its shard's present life. Any goroutine may call it.
@@ -215,6 +237,9 @@ func (n *Node) Life() domain.Generation { return domain.Generation(n.life.Load()
 
 // KeepsOut reports whether this replica has yet to hear that the terminals of earlier clusters may come in. Any goroutine may call it.
 func (n *Node) KeepsOut() bool { return !n.admitsAll.Load() }
+
+// ActivatedAfterRestore reports whether this replica has heard that its restored shard is activated. Any goroutine may call it.
+func (n *Node) ActivatedAfterRestore() bool { return n.activated.Load() }
 
 // Bar shuts the door to a terminal that is known to have been revoked. Any goroutine may call it.
 func (n *Node) Bar(terminal domain.TerminalID) {
@@ -253,9 +278,11 @@ func (n *Node) work() time.Duration {
 	n.mustApply("the cluster", n.Mesh.Version())
 	n.propose()
 	wait := n.Replica.Work()
+	n.Witness.NoteHost(n.Replica.Life())
 	written := n.History.Work(n.Shard, n.Replica.NeedsNoSnapshot())
 	if n.leader != nil {
 		n.leader.Seal(written)
+		n.leader.Ship(n.shipper.Work(n.Shard, n.Replica.Applied().Index))
 		if !n.Shard.Catalogue.Dormant() { // its life has no name yet
 			n.leader.Archive(n.History.Upload(n.Shard))
 		}
@@ -305,10 +332,6 @@ func (n *Node) receive(from domain.ServerID, message peer.Message) {
 		if n.Replica.Sound() { // as in askHistory
 			n.History.ReportPostings(from, m, n.Shard)
 		}
-	case *peer.PiecesWanted:
-		n.History.SendPieces(from, m)
-	case *peer.Piece:
-		n.History.ReceivePiece(from, m)
 	case *peer.CopiesQuery:
 		n.History.LookForCopies(from, m)
 	case *peer.CopiesSeen:
@@ -316,7 +339,7 @@ func (n *Node) receive(from domain.ServerID, message peer.Message) {
 	case *peer.CopiesMended:
 		n.History.NoteCopiesMended(m)
 	default:
-		if !n.Replica.Receive(from, m) && n.leader != nil {
+		if !n.History.ReceiveCopy(from, m) && !n.Replica.Receive(from, m) && n.leader != nil {
 			n.leader.Receive(from, m)
 		}
 	}
@@ -349,6 +372,10 @@ func (n network) ApplyTime(id domain.ServerID) time.Duration { return n.Mesh.App
 func (n network) Applying() *peer.Stopwatch                  { return &n.Mesh.Applying }
 func (n network) RoundTrip(id domain.ServerID) time.Duration { return n.Mesh.RoundTrip(id) }
 func (n network) Reaches(from, to domain.ServerID) bool      { return n.Mesh.Reaches(from, to) }
+
+func (n network) WitnessSlowness(id domain.ServerID) (time.Duration, bool) {
+	return n.Mesh.WitnessSlowness(id)
+}
 
 func (n network) Flush() {
 	n.History.StartReads(n.Shard) // after a slow sync they would be too old to answer

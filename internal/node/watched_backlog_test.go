@@ -49,7 +49,7 @@ func newLaggard(t *testing.T) *laggard {
 	t.Cleanup(func() { marker.Close() })
 	l.Node, err = Open(Config{Self: 1, Release: version.This, Topology: topology, Limits: domain.DefaultLimits(),
 		Store:      store.Options{FS: vfs.NewMem(), Dir: "data", Label: store.LabelOf("test", topology, 1), Log: log, Simulated: true},
-		SyncMarker: replica.SyncMarker{File: marker}, Wire: l, Terminals: l, Clock: l, Rand: rand.New(rand.NewPCG(1, 1)), Log: log, Wake: func() {}})
+		SyncMarker: replica.SyncMarker{File: marker}, Wire: l, Terminals: l, Clock: l, Rand: rand.New(rand.NewPCG(1, 1)), Log: log, WakeWitness: func() {}, Wake: func() {}})
 	l.must(err)
 	t.Cleanup(func() { l.must(l.Close()) })
 	return l

@@ -39,6 +39,10 @@ func (s *server) KeepsOut(who domain.TerminalID, enrolledIn domain.Generation) e
 func (s *server) revokedLister() func([]domain.TerminalID, bool) {
 	list := &backup.RevokedWriter{Dir: s.Data, Cluster: s.keeper.Cluster()}
 	return func(terminals []domain.TerminalID, complete bool) {
+		s.listIsComplete.Store(complete)
+		for _, r := range s.registrars {
+			r.owe(terminals)
+		}
 		list.Complete = complete
 		if err := list.Add(terminals); err != nil {
 			s.Log.Error("could not list the revoked, so a restore must take them from other servers", "error", err)

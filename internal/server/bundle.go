@@ -2,26 +2,27 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
-	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
-	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/archive"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/server/replay"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
@@ -34,6 +35,8 @@ type Options struct {
 	// Release is version.This, unless a drill says otherwise.
 	Release version.Release
 	Log     *slog.Logger
+	// Reload makes a running server read its cluster file at once.
+	Reload <-chan os.Signal
 }
 
 // A bundle is a server's settings.
@@ -44,9 +47,8 @@ type bundle struct {
 	topology *domain.Topology
 	revoked  []domain.TerminalID // as the cluster's folder knew when the bundle was copied
 
-	mu     sync.Mutex
-	config *clusterfile.Config
-	readAt time.Time
+	config *clusterfile.Config // as the server started with it
+	read   atomic.Pointer[reading]
 }
 
 func openBundle(o Options) (*bundle, error) {
@@ -54,7 +56,7 @@ func openBundle(o Options) (*bundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	config, err := clusterfile.Load(filepath.Join(o.Bundle, clusterfile.FileName))
+	config, revoked, err := readBundle(o.Bundle)
 	if err != nil {
 		return nil, err
 	}
@@ -62,11 +64,8 @@ func openBundle(o Options) (*bundle, error) {
 		return nil, fmt.Errorf("the certificate in %s is for server %d of cluster %s, which is not in its cluster file: use one bundle as tollgate init made it",
 			o.Bundle, id, keeper.Cluster())
 	}
-	list, err := backup.ReadRevoked(filepath.Join(o.Bundle, backup.RevokedFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	b := &bundle{Options: o, keeper: keeper, config: config, self: config.Server(keeper.Server()), topology: config.Topology(), revoked: list.Terminals}
+	b := &bundle{Options: o, keeper: keeper, config: config, self: config.Server(keeper.Server()), topology: config.Topology(), revoked: revoked}
+	b.read.Store(&reading{config: config})
 	b.Release = cmp.Or(o.Release, version.This)
 	b.Data = cmp.Or(o.Data, b.self.Data)
 	b.SyncMarker = cmp.Or(o.SyncMarker, b.self.SyncMarker, "/dev/shm")
@@ -74,18 +73,17 @@ func openBundle(o Options) (*bundle, error) {
 	return b, nil
 }
 
-// current returns the cluster file as it is now, since servers may move.
-func (b *bundle) current() *clusterfile.Config {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if time.Since(b.readAt) > 2*time.Second {
-		b.readAt = time.Now()
-		config, err := clusterfile.Load(filepath.Join(b.Bundle, clusterfile.FileName))
-		if err == nil && config.ID == b.config.ID && len(config.Servers) == len(b.config.Servers) {
-			b.config = config
-		}
+// readBundle reads all of a bundle but its credentials.
+func readBundle(folder string) (_ *clusterfile.Config, revoked []domain.TerminalID, _ error) {
+	config, err := clusterfile.Load(filepath.Join(folder, clusterfile.FileName))
+	if err != nil {
+		return nil, nil, err
 	}
-	return b.config
+	list, err := backup.ReadRevoked(filepath.Join(folder, backup.RevokedFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, err
+	}
+	return config, list.Terminals, nil
 }
 
 func (b *bundle) storeOptions() store.Options {
@@ -132,31 +130,30 @@ func Format(o Options) error {
 	if restore := b.config.Restore; restore != nil {
 		return fmt.Errorf("cluster %s is to start from backup %s: use tollgate restore", b.config.ID, restore.Backup)
 	}
-	return b.format(0, nil)
+	return b.format(nil)
 }
 
-// Restore creates a server's replica of a new shard from the backup in a folder. An encrypted one needs a file of keys.
-func Restore(o Options, from, keyFile string) error {
+// Restore creates a server's replica of a new shard from a backup's folder, or from a place. An encrypted one needs a file of keys.
+func Restore(ctx context.Context, o Options, from, keyFile string) error {
 	b, err := openBundle(o)
 	if err != nil {
 		return err
+	}
+	if label, err := store.ReadLabel(b.Data); err == nil && label.Cluster != b.config.ID {
+		return fmt.Errorf("%s is a data folder of cluster %s: move it aside, keep it, and run this again", b.Data, label.Cluster)
 	}
 	keys, err := backup.ReadKeys(keyFile)
 	if err != nil {
 		return err
 	}
-	fill, err := backup.Filler(from, b.config, b.self.Shard, keys...)
+	fill, err := replay.Filler(ctx, from, b.config, b.self.Shard, keys, filepath.Join(b.Data, "replaying"))
 	if err != nil {
 		return err
 	}
 	files := &history.Files{FS: vfs.Default, Dir: filepath.Join(b.Data, history.Folder)}
-	// The cluster may have been restored before, and a disk of that time may come back.
-	return b.format(replica.TermAt(time.Now()), func(w rows.Writer) error { return fill(w, files) })
+	return b.format(func(w rows.Writer) error { return fill(w, files) })
 }
 
-func (b *bundle) format(firstTerm uint64, fill func(rows.Writer) error) error {
-	options := b.storeOptions()
-	options.FirstTerm = firstTerm
-	options.FormatTime = time.Now()
-	return store.Supervise(options, func(disk store.Options) error { return store.Format(disk, fill) })
+func (b *bundle) format(fill func(rows.Writer) error) error {
+	return store.Supervise(b.storeOptions(), func(disk store.Options) error { return store.Format(disk, fill) })
 }

@@ -69,7 +69,7 @@ func (s *server) part(view *pacedView) cutpart.Part {
 }
 
 // readCut runs read on the caller's goroutine, once this replica has the cut.
-func readCut[T any](ctx context.Context, s *server, number uint64, read func(*pacedView) (*T, error)) (_ *T, err error) {
+func readCut[T any](ctx context.Context, s *server, number uint64, read func(*pacedView) (*T, error)) (*T, error) {
 	view, err := s.node.Cut(number)
 	deadline := time.Now().Add(cutWithin)
 	for err != nil {
@@ -79,6 +79,10 @@ func readCut[T any](ctx context.Context, s *server, number uint64, read func(*pa
 		time.Sleep(10 * time.Millisecond)
 		view, err = s.node.Cut(number)
 	}
+	return readPaced(ctx, s, view, read)
+}
+
+func readPaced[T any](ctx context.Context, s *server, view node.CutView, read func(*pacedView) (*T, error)) (_ *T, err error) {
 	defer store.Recover(&err)
 	paced := &pacedView{CutView: view, ctx: ctx, turn: &s.readingCut}
 	paced.begin()

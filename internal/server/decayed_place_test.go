@@ -6,16 +6,20 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // One bit decays in one of the archive's two places. The other place is whole.
 func TestABackupGetsPastOneDecayedPlace(t *testing.T) {
+	shorttest.Skip(t)
 	t.Parallel()
 	east, north := clusterfile.Place{Name: "east", Address: t.TempDir()}, clusterfile.Place{Name: "north", Address: t.TempDir()}
 	a := startArchived(t, 30, east, north)
@@ -63,6 +67,7 @@ func TestABackupGetsPastOneDecayedPlace(t *testing.T) {
 
 // The new place has no room for a folder, so that nothing fills it before the audit comes.
 func TestAFullAuditFailsUntilANewPlaceIsFilled(t *testing.T) {
+	shorttest.Skip(t)
 	t.Parallel()
 	east, north := clusterfile.Place{Name: "east", Address: t.TempDir()}, clusterfile.Place{Name: "north", Address: t.TempDir()}
 	a := startArchived(t, 30, east, north)
@@ -105,4 +110,32 @@ func decayFirstSegment(t *testing.T, place clusterfile.Place) (objects []string)
 		check(t, os.WriteFile(object, content, 0o600))
 	}
 	return objects
+}
+
+// docs/history.md: "A place that has lost everything ... Copy its objects back from another place".
+func TestAPlaceThatIsRefilledFromAnotherIsUsedAgain(t *testing.T) {
+	t.Parallel()
+	east, north := clusterfile.Place{Name: "east", Address: filepath.Join(t.TempDir(), "east")}, clusterfile.Place{Name: "north", Address: t.TempDir()}
+	check(t, os.Mkdir(east.Address, 0o700))
+	a := startArchived(t, 30, east, north)
+	a.payUntil("a segment is dropped", hasDropped(1))
+
+	// First the wrong share is mounted. It has the same objects as a refilled place, and is no second place.
+	a.Kill(a.Servers()...)
+	check(t, os.RemoveAll(east.Address))
+	check(t, os.Symlink(north.Address, east.Address))
+	check(t, a.Restart(a.Servers()...))
+	check(t, a.WaitReady(t.Context()))
+	a.payUntil("a server says that the two places are one", func(*pb.ServerState) bool {
+		return slices.ContainsFunc(a.States(t.Context(), a.Servers()...), func(s *pb.ServerState) bool { return says(s, "are one and the same") })
+	})
+
+	a.Kill(a.Servers()...)
+	check(t, os.Remove(east.Address))
+	check(t, os.CopyFS(east.Address, os.DirFS(north.Address)))
+	check(t, a.Restart(a.Servers()...))
+	check(t, a.WaitReady(t.Context()))
+	sealed := a.States(t.Context(), 1)[0].GetMetrics()["segments_sealed"]
+	a.payUntil("a new segment is archived", func(s *pb.ServerState) bool { return s.GetMetrics()["segments_archived"] > sealed })
+	a.mustKnowTheOldest()
 }

@@ -22,6 +22,7 @@ func (s *server) Describe(ctx context.Context) (*pb.ServerState, error) {
 	state.SlowPayments = s.slowPayments()
 	state.Keys = s.describeKeys()
 	state.Shards = uint32(s.topology.Shards())
+	state.NoFourthParty = s.current().NoFourthParty()
 	state.Servers = s.current().Doors()
 	return state, view.Fill(state)
 }
@@ -37,7 +38,7 @@ func (s *server) Measure(ctx context.Context) (*pb.ServerState, metrics.View, er
 		status, readings := s.node.Describe()
 		state := &pb.ServerState{Server: uint32(s.self.ID), Shard: uint32(s.self.Shard), Role: status.Role, Term: status.Term,
 			Leader: uint32(status.Leader), LastIndex: status.LastIndex, AppliedIndex: status.AppliedIndex,
-			HealthProblems: slices.Concat(status.HealthProblems, s.disk.healthProblems(), s.keyProblems()), StateVersion: s.stateVersion(status),
+			HealthProblems: slices.Concat(status.HealthProblems, s.disk.healthProblems(), s.keyProblems(), s.registerProblems(), s.fileProblems()), StateVersion: s.stateVersion(status),
 			Versions: &pb.Versions{Release: s.Release.Name, Newest: uint32(s.Release.Newest),
 				Current: uint32(s.node.Shard.Version), OldestNeeded: uint32(s.node.OldestVersion())}}
 		return description{state, readings, s.node.Rates()}

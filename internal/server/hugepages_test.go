@@ -9,10 +9,13 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 )
 
 // The block lies on pages that have just been freed, as a server's does now and then.
 func TestAskingForHugePagesTouchesNone(t *testing.T) {
+	shorttest.Skip(t)
 	const child = "TOLLGATE_TEST_HUGE_PAGES"
 	if os.Getenv(child) == "" { // a process of its own has no other test's memory
 		cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")

@@ -23,9 +23,12 @@ func (s *server) describeKeys() *pb.Keys {
 	return keys
 }
 
-func (s *server) keyProblems() []string {
+func (s *server) keyProblems() (problems []string) {
 	if err := s.keeper.Refused(); err != nil {
-		return []string{fmt.Sprintf("it keeps its old credentials, and whom they trust: %v: copy ca.pem, cert.pem and key.pem to its bundle again", err)}
+		problems = append(problems, fmt.Sprintf("it keeps its old credentials, and whom they trust: %v: copy ca.pem, cert.pem and key.pem to its bundle again", err))
 	}
-	return nil
+	if s.wary() && !s.node.Replica.Rejoining() { // which would say itself whom it waits for
+		problems = append(problems, "its ca.pem may be an old copy, and too few servers have shown it theirs: it must reach the peer ports of most replicas of a shard")
+	}
+	return problems
 }

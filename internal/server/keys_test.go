@@ -2,12 +2,14 @@ package server_test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"regexp"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -227,4 +229,137 @@ func TestAServerWhoseFileIsFromBeforeARotationLearnsOfARevocation(t *testing.T) 
 	awaitThiefRefused(t, c, 2)
 	check(t, c.Restart(3))
 	awaitThiefRefused(t, c, 3)
+}
+
+// Server 3's ca.pem goes back with its disk, while the only other server that knows of the revocation is down.
+func TestAServerWithAnOldFileRefusesAThiefThoughNobodyCanTellIt(t *testing.T) {
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
+	folder, err := provision.Open(c.Dir)
+	check(t, err)
+	revoked, err := folder.Authority.Revoke(1)
+	check(t, err)
+	check(t, revoked.Trust().Save(c.Bundle(3)))
+	awaitThiefRefused(t, c, 3)
+	c.Kill(1, 2, 3) // so the thief too has only its old file to show
+	check(t, folder.Authority.Trust().Save(c.Bundle(3)))
+	check(t, c.Restart(1, 3))
+	time.Sleep(10 * time.Second)
+	if !refusedAThief(c, 3) {
+		t.Error("server 3 takes the thief for a peer")
+	}
+}
+
+// revokeServer gives some servers a ca.pem that revokes one, and waits until they refuse it.
+func revokeServer(t *testing.T, c *localcluster.Cluster, thief domain.ServerID, told ...domain.ServerID) {
+	t.Helper()
+	folder, err := provision.Open(c.Dir)
+	check(t, err)
+	revoked, err := folder.Authority.Revoke(thief)
+	check(t, err)
+	for _, id := range told {
+		check(t, revoked.Trust().Save(c.Bundle(id)))
+	}
+	for _, id := range told {
+		awaitThiefRefused(t, c, id)
+	}
+}
+
+func TestARevocationOutlastsAnOldBundleWithEitherARebootOrAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
+	revokeServer(t, c, 1, 2) // server 3 only learns of it
+	for _, fault := range []func(domain.ServerID) error{c.DropSyncMarker, c.WipeDisk} {
+		localtest.Eventually(t, func(context.Context) error {
+			_, err := os.Stat(c.DataDir(3) + "/newest-ca.pem")
+			return err
+		})
+		c.Kill(1, 2, 3)
+		check(t, errors.Join(c.WipeDisk(1), c.DropSyncMarker(1), fault(3), c.Restart(1, 3)))
+		awaitThiefRefused(t, c, 3)
+	}
+}
+
+// Server 3's whole machine goes back, and it meets only the thief, who knows the keys of the tickets from that time.
+func TestAMachineThatWasPutBackHonoursNoTicketOfAThiefs(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
+	settings, err := client.LoadCredentials(localtest.Enrol(t, c, "1.1"))
+	check(t, err)
+	settings.ClientSessionCache = new(firstTicket)
+	var resumed atomic.Bool
+	settings.VerifyConnection = func(state tls.ConnectionState) error {
+		resumed.Store(state.DidResume)
+		return nil
+	}
+	resumesAt := func(id domain.ServerID) bool {
+		localtest.Eventually(t, func(ctx context.Context) error {
+			conn, err := client.Connect(ctx, c.Config.Server(id).Door, client.Config{TLS: settings})
+			if err == nil {
+				conn.Close()
+			}
+			return err
+		})
+		return resumed.Load()
+	}
+	awaitThat(t, "server 3 honours server 1's ticket", func(context.Context) bool { return resumesAt(1) && resumesAt(3) })
+	c.Kill(3)
+	check(t, errors.Join(c.CopyDisk(3), c.Restart(3)))
+	revokeServer(t, c, 1, 2, 3)
+	c.Kill(2)
+	check(t, errors.Join(c.RollBackDisk(3), c.DropSyncMarker(3), c.Authority.Trust().Save(c.Bundle(3)), c.Restart(3)))
+	for range 10 {
+		if resumesAt(3) {
+			t.Fatal("server 3 honours a ticket that the thief made")
+		}
+		time.Sleep(300 * time.Millisecond)
+	}
+	check(t, c.Restart(2))
+	awaitThiefRefused(t, c, 3)
+}
+
+func TestServersThatRebootServeAgainThoughOneStaysDown(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 3})
+	localtest.Open(t, c, client.AccountRun{First: 1, Count: 10, Owner: 1, Currency: "EUR"})
+	c.Kill(1)
+	for i, rebooted := range [][]domain.ServerID{{}, {2}, {2, 3, 4, 5, 6}} {
+		c.Kill(rebooted...)
+		for _, id := range rebooted {
+			check(t, errors.Join(c.DropSyncMarker(id), c.Restart(id)))
+		}
+		localtest.Eventually(t, func(ctx context.Context) error {
+			operator, err := client.Dial(ctx, client.Config{Servers: []string{c.Config.Server(2).Door}, OnlyThese: true, TLS: c.Operator.ClientTLS()})
+			if err != nil {
+				return err
+			}
+			defer operator.Close()
+			return operator.OpenAccounts(ctx, client.AccountRun{First: 100 * uint64(i+1), Count: 10, Owner: 1, Currency: "EUR"})
+		})
+	}
+}
+
+func TestAClientWithAnOldFileLearnsOfARevocationFromADoor(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
+	dial := func(name string, grpc bool) *tls.Config {
+		settings, err := client.LoadCredentials(localtest.Enrol(t, c, name))
+		check(t, err)
+		user, err := client.Dial(t.Context(), client.Config{Servers: c.Config.Doors()[1:], OnlyThese: true, TLS: settings, GRPC: grpc})
+		check(t, err)
+		t.Cleanup(func() { user.Close() })
+		return settings
+	}
+	early := dial("1.1", false)
+	revokeServer(t, c, 1, 2)
+	awaitThiefRefused(t, c, 3)
+	c.Kill(2) // so they hear it from a server that has only learnt it
+	for _, settings := range []*tls.Config{early, dial("1.2", false), dial("1.3", true)} {
+		awaitThat(t, "the client refuses the thief", func(ctx context.Context) bool {
+			conn, err := client.Connect(ctx, c.Config.Doors()[0], client.Config{TLS: settings})
+			if err == nil {
+				conn.Close()
+			}
+			return err != nil && strings.Contains(err.Error(), "has been revoked")
+		})
+	}
 }

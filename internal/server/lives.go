@@ -4,17 +4,20 @@ import (
 	"context"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/archive"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
-// markLives tells the archive of each life that may have had another before it, under the same cluster's id.
+// markLives tells the archive of each life that may have had another before it, under the same cluster's id, or that has inherited some of its segments.
 func (s *server) markLives(ctx context.Context) {
 	segments, _ := s.node.Archive.(*archive.Segments)
 	marked := s.current().FirstGeneration()
 	if segments == nil {
 		return
+	}
+	inherited := s.current().LeftInArchive(s.self.Shard)
+	if inherited > 0 {
+		marked = 0
 	}
 	const usual, longest = 100 * time.Millisecond, 5 * time.Minute
 	for pause := usual; ; {
@@ -24,26 +27,19 @@ func (s *server) markLives(ctx context.Context) {
 		case <-time.After(pause):
 		}
 		life := s.node.Life()
-		if !life.LaterLife(marked) {
+		if !life.LaterLife(marked) || life.FollowsLoss() { // the first release marked its own accepted losses
 			continue
 		}
-		if err := s.markLife(ctx, segments, life); err != nil {
-			s.Log.Error("could not tell the archive of the restore or the accepted loss", "error", err)
+		last, err := onReplica(ctx, s, func() shard.Segment { return shard.SegmentOn(s.node.Replica.Store.State, inherited) })
+		if err == nil {
+			err = segments.MarkLife(ctx, life, last)
+		}
+		if err != nil {
+			s.Log.Error("could not tell the archive of the restore", "error", err)
 			pause = min(max(2*pause, time.Second), longest)
 			continue
 		}
 		marked = life
 		pause = usual
 	}
-}
-
-func (s *server) markLife(ctx context.Context, segments *archive.Segments, life domain.Generation) error {
-	if !life.FollowsLoss() {
-		return segments.MarkLife(ctx, life)
-	}
-	last, err := onReplica(ctx, s, func() shard.Segment { return s.node.Shard.Catalogue.Sealed })
-	if err != nil {
-		return err
-	}
-	return segments.MarkLoss(ctx, life, last)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
@@ -78,6 +79,7 @@ func TestEarlierTerminalsAreKeptOutUntilTheRevocationsAreRepeated(t *testing.T) 
 	list := filepath.Join(t.TempDir(), "list")
 	check(t, os.Rename(filepath.Join(old.DataDir(1), backup.RevokedFile), list))
 
+	check(t, os.RemoveAll(registerOf(old)))
 	c := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r})
 	if readsAccount(t.Context(), c, stolen) == nil {
 		t.Error("the revoked terminal was served")
@@ -265,6 +267,7 @@ func TestAMajorityOfListsIsNotTakenForWhole(t *testing.T) {
 	check(t, localtest.Operator(t, old).Revoke(t.Context(), client.Terminal{Member: 1, Number: 2}))
 	check(t, old.WipeDisk(1))
 	check(t, old.RollBackDisk(2))
+	check(t, os.RemoveAll(registerOf(old)))
 	if c := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r}); readsAccount(t.Context(), c, stolen) == nil {
 		t.Error("the revoked terminal was served")
 	}
@@ -288,6 +291,7 @@ func restoreWithoutLists(t *testing.T) (c *localcluster.Cluster, operator, stole
 	stolen = localtest.Enrol(t, old, "1.2")
 	check(t, localtest.Operator(t, old).Revoke(t.Context(), client.Terminal{Member: 1, Number: 2}))
 	check(t, old.WipeDisk(1))
+	check(t, os.RemoveAll(registerOf(old)))
 	return localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r}), old.OperatorDir(), stolen
 }
 
@@ -308,6 +312,7 @@ func TestAnOperatorWhoIsKeptOutGetsNoProfile(t *testing.T) {
 
 // A renewal is for the same key, which the thief has, and a certificate is no secret.
 func TestARenewalDoesNotLetInThoseWhoAreKeptOut(t *testing.T) {
+	shorttest.Skip(t)
 	c, _, stolen := restoreWithoutLists(t)
 	renewed := filepath.Join(c.Dir, "terminals", filepath.Base(stolen))
 	if output, err := exec.Command(c.Binary, "renew", "--terminals", "--dir", c.Dir).CombinedOutput(); err != nil {
@@ -337,6 +342,7 @@ func TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut(t *testing.T) {
 			enrol(old)
 			check(t, localtest.Operator(t, old).Revoke(t.Context(), client.Terminal{Member: 1, Number: 2}))
 			check(t, old.WipeDisk(1))
+			check(t, os.RemoveAll(registerOf(old)))
 			switch lost {
 			case "the terminal's folder":
 				check(t, os.RemoveAll(old.TerminalDir(domain.Terminal(1, 2))))

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -19,8 +21,6 @@ const (
 	// inquireWithin is how long the other servers have to say that an operator has been revoked.
 	inquireWithin = time.Second
 	askAgainAfter = 100 * time.Millisecond
-	// maxUnrecorded bounds the acts that wait for a shard to have a leader. Beyond it, acts are refused.
-	maxUnrecorded = 256
 )
 
 // thisBoot makes the versions of one process differ from those of any other.
@@ -58,6 +58,30 @@ func (s *server) Operate(ctx context.Context, operator domain.TerminalID, act ca
 	if err := s.ConfirmOperator(ctx, operator); err != nil {
 		return err
 	}
+	// A call that is late already never reaches a second, which might record it.
+	if problem, err := onReplica(ctx, s, func() *domain.Problem { return s.admit(act) }); err != nil {
+		return err
+	} else if problem != nil {
+		return problem
+	}
+	act.Where().Server = s.self.ID
+	act.Where().DoneAt = s.node.Clock.Wall()
+	u := &unrecordedAct{operator: operator, act: act}
+
+	// Whichever comes first says whether the act was done: the replica's side, or the end of this call.
+	var decided atomic.Bool
+	done := make(chan bool, 1)
+	defer func() {
+		if decided.CompareAndSwap(false, true) {
+			done <- false
+		}
+	}()
+	if s.needsSecond() {
+		if problem := s.findSecond(ctx, u.encode(), sync.OnceValue(func() bool { return <-done })); problem != nil {
+			return problem
+		}
+	}
+
 	type outcome struct {
 		problem *domain.Problem
 		handing bool
@@ -66,21 +90,10 @@ func (s *server) Operate(ctx context.Context, operator domain.TerminalID, act ca
 	// One call posted to the replica does it all. Otherwise this process could stand still after the
 	// check, or the caller could give up before the record.
 	o, err := onReplica(ctx, s, func() (o outcome) {
-		o.problem = s.admit(act)
-		if o.problem != nil {
-			return o
+		if decided.CompareAndSwap(false, true) {
+			o.handing, o.problem = s.perform(u, sync.OnceFunc(func() { close(tried) }))
+			done <- o.problem == nil
 		}
-		act.Where().Server = s.self.ID
-		act.Where().DoneAt = s.node.Clock.Wall()
-		s.keepUnrecorded(operator, act)
-		o.handing, o.problem = s.carryOut(act)
-		if o.problem != nil {
-			s.dropUnrecorded(act)
-			return o
-		}
-		s.acts++
-		s.unrecorded.Add(1)
-		go s.record(operator, act, tried)
 		return o
 	})
 	if err != nil {
@@ -99,6 +112,25 @@ func (s *server) Operate(ctx context.Context, operator domain.TerminalID, act ca
 	return err
 }
 
+// perform belongs to the replica's side. With a second, a full disk prevents no act: it is a reason to drain the server.
+func (s *server) perform(u *unrecordedAct, tried func()) (handing bool, problem *domain.Problem) {
+	if problem := s.admit(u.act); problem != nil {
+		return false, problem
+	}
+	if err := s.keepUnrecorded(u); err != nil && !s.needsSecond() {
+		problem = domain.Refuse(domain.Unavailable, "server %d did nothing, since it cannot keep the record of it: %v", s.self.ID, err)
+	} else {
+		handing, problem = s.carryOut(u.act)
+	}
+	if problem != nil {
+		s.dropUnrecorded(u)
+		return false, problem
+	}
+	s.acts++
+	s.recordOwn(u, tried)
+	return handing, nil
+}
+
 func (s *server) admit(act call.ServerAct) *domain.Problem {
 	switch {
 	case act.Where().Version != s.stateVersion(s.node.Replica.Status()):
@@ -113,10 +145,11 @@ func (s *server) admit(act call.ServerAct) *domain.Problem {
 func (s *server) carryOut(act call.ServerAct) (handing bool, _ *domain.Problem) {
 	switch act := act.(type) {
 	case *call.Vouch:
-		if act.AcceptLoss {
-			return false, s.node.Replica.AcceptLoss()
+		problem := s.node.Replica.Vouch()
+		if problem == nil { // the true disk has all the withdrawals that the server ever had
+			s.becomeSure()
 		}
-		return false, s.node.Replica.Vouch()
+		return false, problem
 	case *call.HandOver:
 		if act.Successor == s.self.ID {
 			return false, nil
@@ -127,29 +160,4 @@ func (s *server) carryOut(act call.ServerAct) (handing bool, _ *domain.Problem) 
 		return s.drainReplica(!act.Undo), nil
 	}
 	panic(fmt.Sprintf("server: a %T is no act that it knows", act))
-}
-
-// record offers an act to each shard in turn, this server's first, until one has
-// it. It closes tried after the first attempt.
-func (s *server) record(operator domain.TerminalID, act call.ServerAct, tried chan<- struct{}) {
-	defer s.unrecorded.Add(-1)
-	where := act.Where()
-	kind, details := call.Describe(act)
-	s.Log.Info("an operator has acted", "operator", operator, "act", kind, "details", details)
-
-	for attempt := 0; ; attempt++ {
-		where.To = domain.ShardID((int(s.self.Shard) + attempt) % s.topology.Shards())
-		answer := make(chan call.Answer, 1)
-		s.Submit(call.Call{Caller: operator, Request: act}, 0, func(a call.Answer, _ bool) { answer <- a })
-		s.Flush()
-		_, recorded := (<-answer).(*domain.Done)
-		if attempt == 0 {
-			close(tried)
-		}
-		if recorded {
-			s.dropUnrecorded(act)
-			return
-		}
-		time.Sleep(askAgainAfter)
-	}
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/door"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
@@ -54,15 +55,21 @@ type server struct {
 	registry  *metrics.Registry
 	// informed is closed once the other servers have been asked whom they no longer trust. Until then no peer or terminal is admitted.
 	informed chan struct{}
+	wariness wariness
+
+	registrars     []*registrar
+	listIsComplete atomic.Bool // the replica awaits no revocation that a restore lost
 
 	poller *netpoll.Poller // is the door's side
 	flush  *netpoll.Task
 
 	notifier *netpoll.Notifier // wakes the replica's side
 	posted   chan func()       // to run on the replica's side
+	asked    chan struct{}     // wakes the witness
 
 	acts       uint64       // that operators have done to this process; it belongs to the replica's side
 	unrecorded atomic.Int64 // of those
+	seconded   atomic.Int64 // acts on other servers that it is yet to see recorded
 
 	readingCut sync.Mutex
 	disk       diskGauge
@@ -86,7 +93,10 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 		return err
 	}
 	defer syncMarker.Close()
-	s := &server{bundle: b, registry: metrics.NewRegistry(), posted: make(chan func(), maxPosted), informed: make(chan struct{})}
+	if err := b.keeper.Recall(filepath.Join(b.Data, trustFile), syncMarker.Name()+"."+trustFile); err != nil {
+		return err
+	}
+	s := &server{bundle: b, registry: metrics.NewRegistry(), posted: make(chan func(), maxPosted), asked: make(chan struct{}, 1), informed: make(chan struct{})}
 	s.notifier, err = netpoll.NewNotifier()
 	if err != nil {
 		return err
@@ -98,19 +108,24 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 	if err := s.assemble(disk, syncMarker); err != nil {
 		return err
 	}
+	s.beginWary()
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	if err := s.serve(running); err != nil {
 		return errors.Join(err, s.node.Close())
 	}
-	s.resumeRecording()
-	stopped := make(chan error, 1)
+	stopped := make(chan error, 2)
 	go func() { stopped <- s.runReplica(running) }()
+	go func() { stopped <- s.runWitness(running) }()
 	go s.tickDoor(running)
 	go s.watchDisk(running)
+	go s.keepReloading(running)
 	go s.markLives(running)
-	go s.shareTickets(running)
+	go s.shareTrust(running)
+	for _, r := range s.registrars {
+		go r.keep(running, backup.KeeperEntry(s.current().ID, s.self.ID))
+	}
 	s.Log.Info("serving", "release", s.Release.Name, "door", s.self.Door, "data", s.Data, "took", time.Since(began).Round(time.Millisecond))
 
 	select {
@@ -119,7 +134,7 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 	case <-ctx.Done():
 		s.leave()
 		stop()
-		return errors.Join(<-stopped, s.node.Close())
+		return errors.Join(<-stopped, <-stopped, s.node.Close())
 	}
 }
 
@@ -129,19 +144,27 @@ func explainStop(err error) error {
 	if wrongRelease || store.IsFull(err) {
 		return err
 	}
+	if outOfFiles(err) {
+		return fmt.Errorf("the limit on open files was reached, and the disk is sound: %s: %w", raiseFileLimit, err)
+	}
 	return fmt.Errorf("this replica has stopped, and the others carry on; mend or empty its disk and start it again: %w", err)
 }
 
 func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
-	files := netpoll.MaxFiles()
-	s.gate = accept.NewGate(func() int { return files - s.door.Connections() }, s.Log)
+	files, err := shareFiles(netpoll.MaxFiles(), s.topology.Servers())
+	if err != nil {
+		return err
+	}
+	disk.OpenTables = files.tables
+	s.gate = accept.NewGate(func() int { return files.callers - s.door.Connections() }, s.Log)
 	s.gate.DeclareMetrics(s.registry)
-	s.tickets = s.keeper.OpenTickets(filepath.Join(s.Data, ticketsFile), func() bool { return s.current().NoTickets })
+	s.tickets = s.keeper.OpenTickets(filepath.Join(s.Data, ticketsFile), func() bool { return s.current().NoTickets || s.wary() })
 	s.transport = transport.New(transport.Config{
 		Self: s.self.ID, Servers: s.topology.Servers(), Log: s.Log, Poller: s.poller, Mates: s.topology.Replicas(s.self.Shard),
 		Address:   func(id domain.ServerID) string { return s.current().Server(id).Peer },
 		Moves:     s.self.Moves,
-		AcceptTLS: s.keeper.PeerTLS(), DialTLS: s.keeper.DialTLS, Gate: s.gate, Aside: s.swapTickets,
+		AcceptTLS: s.keeper.PeerTLS(), DialTLS: s.keeper.DialTLS, Gate: s.gate,
+		Asides: map[string]transport.Aside{trustProtocol: s.compareTrust, secondProtocol: s.second},
 		Identify: func(state tls.ConnectionState) (domain.ServerID, error) {
 			who, err := identity.Of(state)
 			if err != nil {
@@ -154,7 +177,7 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 	limits := s.current().Limits
 	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, Pace: s.current().Pace, Keys: s.tickets,
 		Addresses: func() []string { return s.current().Doors() }, Leaders: s.leaders, KnowsIDTime: s.knowsIDTime, Warranted: s.keeper.Warranted, KeepsOut: s.KeepsOut,
-		Standbys: s.current().Standbys(s.self.ID), Files: files, Gate: s.gate, Poller: s.poller, Backend: s, Log: s.Log, Registry: s.registry})
+		Standbys: func() []domain.ServerID { return s.current().Standbys(s.self.ID) }, Files: files.terminals, Gate: s.gate, Poller: s.poller, Backend: s, Log: s.Log, Registry: s.registry})
 	s.declareMetrics(s.registry)
 	s.flush = s.poller.Deferred(func() {
 		if s.node.Mesh.FlushPaced() {
@@ -166,6 +189,13 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 	if err != nil {
 		return err
 	}
+	backups, err := s.openBackups()
+	if err != nil {
+		return err
+	}
+	if err := s.openRegistrars(); err != nil {
+		return err
+	}
 	keep := history.Keep{Bytes: s.current().Archive.KeepBytes, For: s.current().Archive.KeepFor}
 	exit := disk.Failed
 	disk.Failed = func(err error) { exit(explainStop(err)) }
@@ -173,7 +203,7 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 		Pace: s.current().Pace, Threads: netpoll.Threads(), SharePackets: s.current().SharePackets,
 		Store: disk, SyncMarker: replica.SyncMarker{File: syncMarker, Boot: bootID()}, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()}, Suspended: watchSuspensions(),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, KeepEntries: keepEntries, LogBytes: s.current().LogBytes(),
-		NoteRevoked: s.revokedLister(), Archive: archive, Keep: keep, Trace: newRecorder(s.registry), Wake: s.notifier.Notify})
+		NoteRevoked: s.revokedLister(), Archive: archive, Keep: keep, Backups: backups, Trace: newRecorder(s.registry), Wake: s.notifier.Notify, WakeWitness: s.wakeWitness})
 	if err != nil {
 		return err
 	}
@@ -193,9 +223,11 @@ func (s *server) serve(ctx context.Context) error {
 		listeners[i] = l
 		context.AfterFunc(ctx, func() { l.Close() })
 	}
+	s.resumeRecording() // before a new act can have a file
 	go s.poller.Run(ctx, s.door.Hold, s.door.Release)
 	go s.transport.Run(ctx, listeners[0], s.node.Receive)
 	go func() {
+		s.barRegistered(ctx)
 		<-s.informed
 		_ = s.door.Serve(listeners[1]) // returns only when we close its listener
 	}()

@@ -46,7 +46,7 @@ func (a *acts) next(list call.ActList) uint64 { return a.count[list] + 1 }
 
 func isAct(c call.Call) bool {
 	switch c.Request.(type) {
-	case *call.SetDelegates, *call.SetConfinement:
+	case *call.SetDelegates, *call.SetGuard, *call.SetConfinement:
 		return true
 	}
 	return c.Caller.Operator()
@@ -138,4 +138,19 @@ func ScanActs(disk rows.Disk, list call.ActList, visit func(call.Act)) (count ui
 	var a acts
 	a.load(rows.NewDirtySet(disk))
 	return a.count[list]
+}
+
+// CountActs returns how many acts each list has.
+func (s *Shard) CountActs() [2]uint64 { return s.acts.count }
+
+// ActsSince returns those that have been recorded since CountActs gave a count. None of them may have been sealed.
+func (s *Shard) ActsSince(count [2]uint64) (since []call.Act) {
+	for list, after := range count {
+		for after < s.acts.count[list] {
+			page := s.acts.page(call.ActList(list), after)
+			since = append(since, page.Acts...)
+			after += uint64(len(page.Acts))
+		}
+	}
+	return since
 }

@@ -3,11 +3,15 @@ package shard_test
 import (
 	"reflect"
 	"testing"
+	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
 
 func TestOnlyEnoughCopiesOfTheNextSegmentCount(t *testing.T) {
@@ -66,6 +70,45 @@ func TestEditionsOfASegmentsCopiesCountInOrder(t *testing.T) {
 		last := s.LastArchival()
 		if got, _ := last.In("east"); got.Name != step.want {
 			t.Errorf("%s: the copy is %q", step.name, got.Name)
+		}
+	}
+}
+
+// "Querying history" in docs/history.md tells of this, since an export has only what is sealed.
+func TestAQuietShardSealsItsPaymentsAndKeepsItsNewestPostings(t *testing.T) {
+	const payments, postings, slack = 600, 1 + 2*600, 400
+	for _, accounts := range []uint64{2, 500, 2000} {
+		c, limits := shardtest.New(t, 1), domain.DefaultLimits().Shard
+		c.Open(1, shardtest.Euros(1, payments))
+		c.Call(call.Call{Caller: shardtest.Operator, Request: &call.OpenAccounts{Runs: []domain.AccountRun{{First: 2, Count: uint32(accounts - 1), AccountSettings: shardtest.Euros(2, 0)}}}})
+		var calls []call.Call
+		for n := range uint64(payments) {
+			calls = append(calls, shardtest.Transfer(domain.Terminal(1, 1), n, 1, 2, 1))
+		}
+		c.Apply(0, shard.Entry{Calls: calls})
+		for range 30 {
+			c.Advance(limits.Window)
+		}
+
+		disk := c.Rows()[0]
+		begun := shard.CatalogueOf(disk).Begun
+		if begun.Below <= shardtest.IDTime || ledger.PostingsOn(disk) != postings {
+			t.Fatalf("%d accounts: there are %d postings, and the segment is %+v", accounts, ledger.PostingsOn(disk), begun)
+		}
+		if kept := postings - begun.Postings; kept < min(accounts, postings) || kept > accounts+slack {
+			t.Errorf("a shard with %d accounts keeps %d of %d postings out of its segments", accounts, kept, postings)
+		}
+	}
+}
+
+func TestANewShardTakesNoIDFromBeforeItsFirstWindow(t *testing.T) {
+	limits, now := domain.DefaultLimits().Shard, domain.IDTime(1<<40)
+	s := shard.Load(0, domain.NewTopology([]domain.ShardID{0}), rows.Memory{})
+	s.Apply(&shard.Entry{Version: version.First, NewLeader: true, Limits: &limits, IDClock: now})
+	for age, old := range map[time.Duration]bool{limits.Window: false, limits.Window + time.Second: true} {
+		id := domain.PaymentID{Maker: domain.Terminal(1, 1), Anchor: 1, Time: now.Add(-age)}
+		if got := s.Coordinator.InHistory(id); got != old {
+			t.Errorf("an id that is %v old is below the floor: %v", age, got)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
@@ -122,6 +123,8 @@ func (s *Shard) carryOut(c call.Call) Result {
 
 	case *call.SetDelegates:
 		return answer(s.setDelegates(c.Caller, r))
+	case *call.SetGuard:
+		return answer(s.setGuard(c.Caller, r))
 	case *call.SetControls:
 		return answer(s.setControls(c.Caller, r))
 	case *call.SetConfinement:
@@ -190,17 +193,50 @@ func (s *Shard) setDelegates(caller domain.TerminalID, r *call.SetDelegates) (*d
 	if problem := s.mayRead(caller, r.Account); problem != nil {
 		return nil, problem
 	}
-	switch old := s.Ledger.Account(r.Account); {
-	case old.Owner != caller.Member() && !caller.Operator():
-		return nil, domain.Refuse(domain.NotPermitted, "delegates cannot name delegates: ask member %d, who owns account %d", old.Owner, r.Account)
-	case old.DelegatesVersion == r.Replaces.Next() && slices.Equal(old.Delegates, r.Delegates):
-		return old, nil // a retry
-	case old.DelegatesVersion != r.Replaces:
-		return nil, domain.Refuse(domain.VersionConflict, "account %d's delegates are at version %d, not %d: read the account, and name the version that you replace",
-			r.Account, old.DelegatesVersion, r.Replaces).At(uint64(old.DelegatesVersion))
+	old := s.Ledger.Account(r.Account)
+	change := ownersChange{setting: "list of delegates", present: old.DelegatesVersion, replaces: r.Replaces, same: slices.Equal(old.Delegates, r.Delegates)}
+	if news, problem := change.weigh(caller, old); !news {
+		return old, problem
 	}
 	s.Ledger.SetDelegates(r.Account, r.Delegates)
 	return s.Ledger.Account(r.Account), nil
+}
+
+func (s *Shard) setGuard(caller domain.TerminalID, r *call.SetGuard) (*domain.Account, *domain.Problem) {
+	if problem := s.mayRead(caller, r.Account); problem != nil {
+		return nil, problem
+	}
+	if s.Version < version.Second {
+		return nil, domain.Refuse(domain.NotPermitted, "version %v has no guards: ask an operator to run tollgate upgrade finish", s.Version)
+	}
+	old := s.Ledger.Account(r.Account)
+	change := ownersChange{setting: "guard", present: old.GuardVersion, replaces: r.Replaces, same: old.Guarded == r.Guarded}
+	if news, problem := change.weigh(caller, old); !news {
+		return old, problem
+	}
+	s.Ledger.SetGuard(r.Account, r.Guarded)
+	return s.Ledger.Account(r.Account), nil
+}
+
+// An ownersChange replaces a setting of an account that is only for its owner and operators.
+type ownersChange struct {
+	setting           string
+	present, replaces domain.Revision
+	same              bool // as the present value
+}
+
+// weigh reports whether the change is to be made. A retry is neither made nor refused.
+func (c ownersChange) weigh(caller domain.TerminalID, a *domain.Account) (news bool, _ *domain.Problem) {
+	switch {
+	case a.Owner != caller.Member() && !caller.Operator():
+		return false, domain.Refuse(domain.NotPermitted, "delegates cannot change the %s: ask member %d, who owns account %d", c.setting, a.Owner, a.ID)
+	case c.present == c.replaces.Next() && c.same:
+		return false, nil
+	case c.present != c.replaces:
+		return false, domain.Refuse(domain.VersionConflict, "account %d's %s is at version %d, not %d: read the account, and name the version that you replace",
+			a.ID, c.setting, c.present, c.replaces).At(uint64(c.present))
+	}
+	return true, nil
 }
 
 func (s *Shard) openAccounts(r *call.OpenAccounts) *domain.Problem {

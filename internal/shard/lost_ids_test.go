@@ -18,7 +18,7 @@ func suspendedTillTriesToKill(t *testing.T, restored bool) {
 	c.Call(call.Call{Caller: office, Request: &call.SetConfinement{Terminal: till, Restrictions: domain.Restrictions{Suspended: true}}})
 	if restored {
 		disks := c.Rows()
-		shard.RestoreHistory(disks[0], disks[0], 1, nil, false)
+		shard.RestoreHistory(disks[0], disks[0], shard.Restoration{First: 1})
 		c = shardtest.Load(t, disks)
 	}
 	c.Call(call.Call{Caller: till, Request: &call.Cancel{ID: shardtest.Transfer(till, 1, 1, 2, 5).Request.(*call.Pay).ID}})
@@ -60,7 +60,7 @@ func TestASuspendedMembersTerminalsCannotKillItsLostPayments(t *testing.T) {
 	c.Open(1, shardtest.Euros(1, 100))
 	c.Open(2, shardtest.Euros(2, 0))
 	disks := c.Rows()
-	shard.RestoreHistory(disks[0], disks[0], 1, nil, false)
+	shard.RestoreHistory(disks[0], disks[0], shard.Restoration{First: 1})
 	c = shardtest.Load(t, disks)
 	suspension := &call.SetConfinement{Terminal: domain.Terminal(1, 0), Restrictions: domain.Restrictions{Suspended: true}}
 	c.Call(call.Call{Caller: shardtest.Operator, Request: suspension})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
@@ -19,7 +20,7 @@ type lockedShard struct {
 }
 
 func newLockedShard(t *testing.T) *lockedShard {
-	s := &lockedShard{Cluster: shardtest.New(t, 1)}
+	s := &lockedShard{Cluster: shardtest.NewAt(t, 1, version.First)}
 	s.lock.Resource.Account = s.Account(0, 1)
 	s.Open(s.lock.Resource.Account, shardtest.Euros(1, 100))
 	return s

@@ -20,6 +20,8 @@ func (s *Shard) Read(c call.Call) Result {
 		return payment(s.Coordinator.Status(c.Caller, r.ID, r.Via))
 	case *call.GetAccount:
 		return answer(s.Ledger.Account(r.Account), s.mayRead(c.Caller, r.Account))
+	case *call.FindReadable:
+		return Result{Answer: s.findReadable(c.Caller, r)}
 	case *call.ListAccounts:
 		return Result{Answer: s.listAccounts(r)}
 	case *call.Statement:
@@ -35,7 +37,7 @@ func (s *Shard) Read(c call.Call) Result {
 		settlement.Through = domain.CursorAt(life, settlement.Through)
 		return Result{Answer: settlement}
 	case *call.OpenAccounts:
-		return answer(&domain.Done{}, s.openAccounts(r))
+		return answer(s.closures(r), s.openAccounts(r))
 
 	case *call.Await:
 		return answer(s.Leases.Standing(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket}, s.Now.Lease))
@@ -106,6 +108,15 @@ func (s *Shard) listAccounts(r *call.ListAccounts) *domain.Accounts {
 	return &domain.Accounts{Accounts: accounts, More: int(s.Self)+1 < s.Topology.Shards(), Shard: s.Self + 1}
 }
 
+func (s *Shard) findReadable(caller domain.TerminalID, r *call.FindReadable) *call.Readable {
+	for _, account := range r.Accounts {
+		if s.Ledger.Permits(account, caller.Member()) {
+			return &call.Readable{Account: account}
+		}
+	}
+	return &call.Readable{}
+}
+
 // mayRead refuses a caller that may not read an account. Only an operator is told that one does not exist.
 func (s *Shard) mayRead(caller domain.TerminalID, account domain.AccountID) *domain.Problem {
 	switch {
@@ -115,4 +126,14 @@ func (s *Shard) mayRead(caller domain.TerminalID, account domain.AccountID) *dom
 		return domain.Refuse(domain.UnknownAccount, "there is no account %d: check the number, or open it", account)
 	}
 	return nil
+}
+
+func (s *Shard) closures(r *call.OpenAccounts) *call.Closures {
+	found := new(call.Closures)
+	for id := range r.Accounts(s.Topology, s.Self) {
+		if s.Ledger.ClosingOrClosed(id) {
+			found.Add(call.Closures{Count: 1, Highest: id})
+		}
+	}
+	return found
 }

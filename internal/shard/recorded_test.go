@@ -3,9 +3,12 @@ package shard_test
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,80 +21,200 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/lab/sim"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
 
-var record = flag.Bool("record", false, "record the newest version's logs that are missing; it never overwrites one")
+var record = flag.Bool("record", false, "record the newest version's logs, and any log's behaviour, where missing; it overwrites nothing")
 
-// TestRecordedLogs applies the logs that were recorded for each version that this release has.
-// If it fails, Apply has changed, and a replica that restarts on this release could change an
-// outcome. Do not record them again: make the change under a new version (CONTRIBUTING.md).
+// TestRecordedLogs applies the logs that were recorded for each version that this release has, and compares two things.
+//
+// NAME.txt.zst has a log's behaviour: the answers, outcomes, messages, accounts and leases after each entry. If that differs,
+// a replica that restarts on this release could change an outcome. Make the change under a new version.
+//
+// The file layout has a hash of each table of rows, and of the checksums that replicas compare. Those may change,
+// if what the release before stored still opens. CONTRIBUTING.md has the steps for both.
 func TestRecordedLogs(t *testing.T) {
 	if *record {
-		saveRecording(t, "crowds", crowds())
+		saveLogs(t, "crowds", crowds)
 		for seed := uint64(1); seed <= 12; seed++ {
-			saveRecording(t, fmt.Sprint("seed-", seed), sim.Run(seed, nil).Logs)
+			saveLogs(t, fmt.Sprint("seed-", seed), func() [][][]byte { return sim.Run(seed, nil).Logs })
 		}
 	}
 	for _, v := range slices.Compact([]version.Number{version.This.Oldest, version.This.Newest}) {
-		paths, _ := filepath.Glob(recordingPath(v, "*"))
-		if len(paths) == 0 {
-			t.Errorf("version %v has no recorded logs: run go test ./internal/shard -record", v)
-		}
-		for _, path := range paths {
-			recorded := loadRecording(t, path)
-			for id, log := range recorded.logs {
-				hashes := replay(domain.ShardID(id), len(recorded.logs), log.entries)
-				if i := firstDifference(hashes, log.hashes); i >= 0 {
-					t.Errorf("%s: entry %d of shard %d no longer does what it did", path, i+1, id)
+		t.Run(v.String(), func(t *testing.T) {
+			t.Parallel()
+			paths, _ := filepath.Glob(recordedPath(v, "*"+logsSuffix))
+			if len(paths) == 0 {
+				t.Fatalf("version %v has no recorded logs: run go test ./internal/shard -run RecordedLogs -record -rewrite", v)
+			}
+			hashes := layout{}
+			for _, path := range paths {
+				var logs recordedLogs
+				if err := codec.Decode(readPacked(t, path), &logs); err != nil {
+					t.Fatal(err)
 				}
+				checkBehaviour(t, strings.TrimSuffix(path, logsSuffix)+".txt.zst", logs.replay(hashes))
+			}
+			checkLayout(t, recordedPath(v, "layout"), hashes)
+		})
+	}
+}
+
+func checkBehaviour(t *testing.T, path, behaviour string) {
+	if _, err := os.Stat(path); err != nil && *record {
+		writePacked(t, path, []byte(behaviour))
+	}
+	was := strings.Split(string(readPacked(t, path))+"the end", "\n")
+	is := strings.Split(behaviour+"the end", "\n")
+	var entry string
+	for i := range min(len(was), len(is)) {
+		if was[i] != is[i] {
+			t.Errorf("%s: the behaviour differs, first at %s\nwas: %s\nis:  %s", path, entry, was[i], is[i])
+			return
+		}
+		if !strings.HasPrefix(is[i], " ") {
+			entry = is[i]
+		}
+	}
+}
+
+func checkLayout(t *testing.T, path string, hashes layout) {
+	var lines, changed []string
+	recorded, _ := os.ReadFile(path)
+	for _, part := range slices.Sorted(maps.Keys(hashes)) {
+		line := fmt.Sprintf("%016x %s\n", hashes[part], part)
+		lines = append(lines, line)
+		if !strings.Contains(string(recorded), line) {
+			changed = append(changed, part)
+		}
+	}
+	switch text := strings.Join(lines, ""); {
+	case t.Failed(), text == string(recorded):
+	case flag.Lookup("rewrite").Value.String() != "true": // the stories' library declares it
+		t.Errorf("%s: the behaviour is the same, but these are stored differently: %s. If that is meant, run this again with -rewrite", path, strings.Join(changed, ", "))
+	default:
+		if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// recordedLogs has the entries of each shard of one cluster.
+type recordedLogs [][][]byte
+
+func (l *recordedLogs) Fields(c *codec.Coder) {
+	codec.Each(c, (*[][][]byte)(l), func(c *codec.Coder, log *[][]byte) { codec.Each(c, log, (*codec.Coder).Bytes) })
+}
+
+// replay returns the logs' behaviour, and adds their rows to hashes. It loads each shard again after every fifth entry.
+func (l recordedLogs) replay(hashes layout) string {
+	var behaviour strings.Builder
+	for id, entries := range l {
+		disk := &hashedRows{Memory: rows.Memory{}, tables: map[byte]uint64{}}
+		o := observer{out: &behaviour, sent: make([]uint64, len(l)), accounts: map[domain.AccountID]domain.Account{}}
+		for i, data := range entries {
+			if i%5 == 0 {
+				o.Shard = shard.Load(domain.ShardID(id), topologyOf(len(l)), disk)
+			}
+			fmt.Fprintf(&behaviour, "entry %d of shard %d\n", i+1, id)
+			var entry shard.Entry
+			if err := codec.Decode(data, &entry); err != nil {
+				o.note("does not decode:", err.Error())
+				break
+			}
+			o.apply(&entry)
+			o.Checkpoint(disk)
+			hashes.add("the checksums that replicas compare", o.Progress.Checksum)
+			for table, hash := range disk.tables {
+				hashes.add("table "+string(table), hash)
+			}
+		}
+	}
+	return behaviour.String()
+}
+
+// An observer writes down what a shard does that a caller or another shard could see.
+type observer struct {
+	*shard.Shard
+	out      *strings.Builder
+	sent     []uint64                            // the last message written down, by receiver
+	accounts map[domain.AccountID]domain.Account // as last written down
+}
+
+func (o *observer) apply(e *shard.Entry) {
+	for i, result := range o.Apply(e) {
+		what := fmt.Sprintf("%s by %v:", reflect.TypeOf(e.Calls[i].Request).Elem().Name(), e.Calls[i].Caller)
+		if problem, refused := result.Answer.(*domain.Problem); refused {
+			o.note(what, "refused as "+problem.Reason.String()) // a release may change the words
+		} else if result.Payment != nil {
+			o.note(what, result.Payment.View())
+		} else {
+			o.note(what, result.Answer)
+		}
+	}
+	for _, p := range slices.Concat(o.Coordinator.Authorised, o.Coordinator.Decided) {
+		o.note("outcome:", p.View())
+	}
+	for to, sent := range o.sent {
+		o.sent[to] = o.Ends.Last(domain.ShardID(to))
+		for _, body := range o.Ends.Unacknowledged(domain.ShardID(to), sent+1, o.sent[to]) {
+			var m commit.Message
+			commit.Messages.Fields(rows.Reader(body), &m)
+			o.note(fmt.Sprintf("%s to shard %d:", reflect.TypeOf(m).Elem().Name(), to), m)
+		}
+	}
+	for _, resource := range slices.Compact(slices.Clone(o.Leases.Changed)) {
+		o.note(fmt.Sprintf("leases on %v:", resource), o.Leases.Inspect(resource))
+	}
+	for passed := 0; passed < o.Ledger.Len(); {
+		var page []domain.Account
+		page, passed = o.Ledger.List(0, uint64(passed))
+		for _, account := range page {
+			if !reflect.DeepEqual(o.accounts[account.ID], account) {
+				o.accounts[account.ID] = account
+				o.note("account:", account)
 			}
 		}
 	}
 }
 
-func firstDifference(a, b []uint32) int {
-	for i := range b {
-		if i >= len(a) || a[i] != b[i] {
-			return i
+func (o *observer) note(what string, value any) {
+	fmt.Fprintf(o.out, "  %s", what)
+	o.spell("", reflect.ValueOf(value))
+	o.out.WriteByte('\n')
+}
+
+// spell leaves out zeros, so that a field which only a later version sets changes nothing.
+func (o *observer) spell(name string, v reflect.Value) {
+	switch kind := v.Kind(); {
+	case !v.IsValid(), v.IsZero():
+	case kind == reflect.Pointer, kind == reflect.Interface:
+		o.spell(name, v.Elem())
+	case v.Type() == reflect.TypeFor[domain.Sum](), v.Type() == reflect.TypeFor[domain.Currency]():
+		fmt.Fprintf(o.out, " %s%v", name, v)
+	case kind == reflect.Struct:
+		for field, value := range v.Fields() {
+			if field.IsExported() || field.Anonymous {
+				o.spell(field.Name+"=", value)
+			}
 		}
+	case (kind == reflect.Slice || kind == reflect.Array) && v.Type().Elem().Kind() != reflect.Uint8:
+		for i := range v.Len() {
+			o.spell(name, v.Index(i))
+		}
+	case kind == reflect.Slice, kind == reflect.Array:
+		if v.Len() > 0 {
+			fmt.Fprintf(o.out, " %s#%04x", name, uint16(xxhash.Sum64(fmt.Appendf(nil, "%d", v.Interface()))))
+		}
+	case v.CanInt(), v.CanUint():
+		fmt.Fprintf(o.out, " %s%d", name, v.Interface())
+	case kind == reflect.String:
+		fmt.Fprintf(o.out, " %s%q", name, v.String())
+	default:
+		fmt.Fprintf(o.out, " %s%v", name, v)
 	}
-	return -1
-}
-
-// A recording is each shard's log, with a hash of the results and the rows after each entry.
-type recording struct{ logs []recordedLog }
-
-type recordedLog struct {
-	entries [][]byte
-	hashes  []uint32
-}
-
-func (r *recording) Fields(c *codec.Coder) { codec.Slice(c, &r.logs) }
-
-func (l *recordedLog) Fields(c *codec.Coder) {
-	codec.Each(c, &l.entries, (*codec.Coder).Bytes)
-	codec.Uints(c, &l.hashes)
-}
-
-// replay stops at an entry that does not decode. The rows include the shard's checksum of its results.
-func replay(id domain.ShardID, shards int, entries [][]byte) (hashes []uint32) {
-	disk := &hashedRows{Memory: rows.Memory{}}
-	s := shard.Load(id, topologyOf(shards), disk)
-	for i, data := range entries {
-		if i%5 == 4 {
-			s = shard.Load(id, s.Topology, disk)
-		}
-		var entry shard.Entry
-		if codec.Decode(data, &entry) != nil {
-			break
-		}
-		s.Apply(&entry)
-		s.Checkpoint(disk)
-		hashes = append(hashes, uint32(disk.hash))
-	}
-	return hashes
 }
 
 func topologyOf(shards int) *domain.Topology {
@@ -102,60 +225,67 @@ func topologyOf(shards int) *domain.Topology {
 	return domain.NewTopology(ids)
 }
 
-// hashedRows keep a hash of their contents, whatever the order of writing.
+// A layout has a running hash for each part of what shards store.
+type layout map[string]uint64
+
+func (l layout) add(part string, hash uint64) { l[part] = l[part]*0x9e3779b97f4a7c15 + hash }
+
+// hashedRows keep a hash of each table, whatever the order of writing.
 type hashedRows struct {
 	rows.Memory
-	hash uint64
+	tables map[byte]uint64
 }
 
 func (r *hashedRows) Set(key, value []byte) {
 	r.Delete(key)
 	r.Memory.Set(key, value)
-	r.hash += xxhash.Sum64(slices.Concat(key, value))
+	r.tables[key[0]] += xxhash.Sum64(slices.Concat(key, value))
 }
 
 func (r *hashedRows) Delete(key []byte) {
 	if old := r.Get(key); old != nil {
-		r.hash -= xxhash.Sum64(slices.Concat(key, old))
+		r.tables[key[0]] -= xxhash.Sum64(slices.Concat(key, old))
 		r.Memory.Delete(key)
 	}
 }
 
-func recordingPath(v version.Number, name string) string {
-	return filepath.Join("recorded", v.String(), name+".zst")
+const logsSuffix = ".log.zst"
+
+func recordedPath(v version.Number, name string) string {
+	return filepath.Join("recorded", v.String(), name)
 }
 
-func saveRecording(t *testing.T, name string, logs [][][]byte) {
-	path := recordingPath(version.This.Newest, name)
+func saveLogs(t *testing.T, name string, run func() [][][]byte) {
+	path := recordedPath(version.This.Newest, name+logsSuffix)
 	if _, err := os.Stat(path); err == nil {
 		return
 	}
-	var r recording
-	for id, entries := range logs {
-		entries = slices.DeleteFunc(entries, func(e []byte) bool { return rows.Reader(e).Version == version.Trial })
-		r.logs = append(r.logs, recordedLog{entries, replay(domain.ShardID(id), len(logs), entries)})
+	var logs recordedLogs
+	for _, entries := range run() {
+		logs = append(logs, slices.DeleteFunc(entries, func(e []byte) bool { return rows.Reader(e).Version == version.Trial }))
 	}
+	writePacked(t, path, codec.Append(nil, &logs))
+}
+
+func writePacked(t *testing.T, path string, data []byte) {
 	packer, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression))
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		t.Fatal(err)
 	}
-	if err := os.WriteFile(path, packer.EncodeAll(codec.Append(nil, &r), nil), 0o644); err != nil {
+	if err := os.WriteFile(path, packer.EncodeAll(data, nil), 0o644); err != nil {
 		t.Fatal(err)
 	}
 }
 
-func loadRecording(t *testing.T, path string) (r recording) {
+func readPacked(t *testing.T, path string) []byte {
 	data, err := os.ReadFile(path)
 	if err == nil {
 		data, err = zstd.DecodeTo(nil, data)
 	}
-	if err == nil {
-		err = codec.Decode(data, &r)
-	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	return r
+	return data
 }
 
 // crowds is a log that runs into each of Apply's bounds, which the stories and the seeds are too small to reach.

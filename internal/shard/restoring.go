@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
@@ -41,6 +42,30 @@ type Recovery struct {
 // Dormant reports whether the shard serves nothing until it is activated.
 func (r *Recovery) Dormant() bool { return r.AwaitsActivation && !r.Rehearsal }
 
+// A Stage is the next thing that a restored shard needs of an operator. It falls as they are done.
+type Stage int
+
+// The stages.
+const (
+	Recovered Stage = iota
+	GapIsOpen
+	TerminalsKeptOut
+	NotActivated
+)
+
+// Stage returns the present one.
+func (r *Recovery) Stage() Stage {
+	switch {
+	case r.AwaitsActivation:
+		return NotActivated
+	case r.KeepsOut:
+		return TerminalsKeptOut
+	case r.FloorWaits:
+		return GapIsOpen
+	}
+	return Recovered
+}
+
 func (r *Recovery) Fields(c *codec.Coder) {
 	codec.Slice(c, (*[]domain.Gap)(&r.Gaps))
 	c.Bool(&r.AwaitsActivation)
@@ -54,30 +79,56 @@ func (r *Recovery) Fields(c *codec.Coder) {
 	c.Bool(&r.ActivationBegun)
 }
 
-// RestoreHistory gives w the changes that a backup's catalogue needs, in a cluster that starts at a
-// generation and knows of some gaps. It reads only the globals.
-func RestoreHistory(backup rows.Disk, w rows.Writer, first domain.Generation, known domain.Gaps, rehearsal bool) {
-	k, start := CatalogueOf(backup), domain.IDTimeAt(first, 0)
-	k.Gaps = k.Gaps.With(known...).With(domain.Gap{From: k.Floor, To: start})
+// A Restoration is what a new cluster's file tells a shard that is being restored.
+type Restoration struct {
+	First     domain.Generation
+	Gaps      domain.Gaps // which the backup may not know of
+	Rehearsal bool
+	// Archived is the segment through which the new cluster's archive has the copies that the backup names.
+	Archived uint64
+}
+
+// RestoreHistory gives w the changes that a backup's catalogue needs. It reads only the globals.
+func RestoreHistory(backup rows.Disk, w rows.Writer, r Restoration) {
+	k, start := CatalogueOf(backup), domain.IDTimeAt(r.First, 0)
+	k.Gaps = k.Gaps.With(r.Gaps...).With(domain.Gap{From: k.Floor, To: start})
 	k.AwaitsActivation = true
 	k.ActivationBegun = false
 	k.FloorWaits = true
-	k.First = first
-	k.Rehearsal = rehearsal
-	k.Lives = append(k.Lives, domain.Life{Generation: first, After: ledger.PostingsOn(backup)})
+	k.First = r.First
+	k.Rehearsal = r.Rehearsal
+	k.Lives = append(k.Lives, domain.Life{Generation: r.First, After: ledger.PostingsOn(backup)})
 	k.PastGap = nil
 	k.KeepsOut = true
 	k.marks = nil
+	k.Shipped = Shipment{}
 	k.Losses = Losses{}
 	// So no new id is in the gap, and no lost one is refused for being ahead, even before the activation.
 	k.IDClock = max(k.IDClock, start)
-	// The archive's copies are the old cluster's, and this one may not have its places. It makes its own.
-	for ; k.Archived > 0; k.Archived-- {
+	// The new cluster archives the later segments afresh.
+	for ; k.Archived > r.Archived; k.Archived-- {
 		w.Delete(rows.Archivals.Key(k.Archived))
 	}
 	dirty := rows.NewDirtySet(backup)
 	dirty.Version = VersionOf(backup)
 	dirty.Write(w, catalogueKey, k)
+	dirty.Write(w, restorerKey, &restorer{version.Second})
+}
+
+// A restorer says whose rules hold for the ids that a restore lost. A backup of version 1 runs at that version until an operator
+// finishes the upgrade, but its open payments time out at once. The first release wrote no such row, so its logs apply as they did.
+type restorer struct{ rules version.Number }
+
+var restorerKey = rows.Globals.Key('r')
+
+func (r *restorer) Fields(c *codec.Coder) { codec.Uint(c, &r.rules) }
+
+func (s *Shard) lostBefore() domain.IDTime {
+	gaps := s.Catalogue.Gaps
+	if len(gaps) == 0 || max(s.Version, s.restorer.rules) < version.Second {
+		return 0
+	}
+	return gaps[len(gaps)-1].To
 }
 
 // MaxLeaseOf returns the longest lease that the shard on a disk grants.

@@ -40,7 +40,7 @@ func TestStories(t *testing.T) {
 			return strings.TrimSpace(answer + "\n" + strings.Join(s.events, "\n"))
 		})
 		if *record {
-			saveRecording(t, "story-"+filepath.Base(path), s.Logs())
+			saveLogs(t, "story-"+filepath.Base(path), s.Logs)
 		}
 	})
 }
@@ -128,6 +128,8 @@ func (s *story) request(caller domain.TerminalID, subject string) call.Request {
 		return &call.GetAccount{OnAccount: account()}
 	case "delegate":
 		return &call.SetDelegates{OnAccount: account(), Delegates: s.members("to"), Replaces: number[domain.Revision](s, "replaces")}
+	case "guard":
+		return &call.SetGuard{OnAccount: account(), Guarded: !s.line.HasArg("off"), Replaces: number[domain.Revision](s, "replaces")}
 	case "control":
 		controls := domain.Controls{Frozen: s.line.HasArg("frozen"), Closing: s.line.HasArg("closing"), Floor: number[int64](s, "floor")}
 		return &call.SetControls{OnAccount: account(), Controls: controls, Replaces: number[domain.Revision](s, "replaces")}

@@ -108,6 +108,7 @@ type Catalogue struct {
 	Sealed, Begun Segment
 	// Archived is the number through which a replica may drop its files.
 	Archived uint64
+	Shipped  Shipment
 	Recovery
 	Losses
 
@@ -159,6 +160,9 @@ func (k *Catalogue) Fields(c *codec.Coder) {
 	codec.Uint(c, &k.madeAgain)
 	codec.Uints(c, &k.samples)
 	k.Losses.Fields(c)
+	if c.Version >= version.Second {
+		k.Shipped.Fields(c)
+	}
 }
 
 // CatalogueOf returns the catalogue of the shard that is on a disk.
@@ -251,6 +255,9 @@ func (s *Shard) advanceHistory(e *Entry) {
 		s.dirty.Put(rows.Segments.Key(k.Sealed.Number), &k.Sealed)
 	}
 	s.noteArchival(e.Archival)
+	if e.Shipped != nil {
+		k.Shipped = *e.Shipped
+	}
 	for len(k.marks) > 0 && e.Lease.Sub(k.marks[0].at) >= window {
 		k.passed = k.marks[0]
 		k.marks = k.marks[1:]
@@ -362,6 +369,7 @@ func (s *Shard) tellCoordinator() {
 	k := &s.Catalogue
 	s.IDClock, s.Floor = k.IDClock, k.Floor
 	s.Sealed = k.Begun.Below
+	s.LostBefore = s.lostBefore()
 }
 
 // noteHistory comes after an entry's calls.

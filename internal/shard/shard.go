@@ -50,6 +50,7 @@ type Entry struct {
 	IDClock  domain.IDTime
 	Seal     *Sealing
 	Archival *Archival
+	Shipped  *Shipment
 	// Cut is the highest cut that the leader has heard of. If it is a new one,
 	// the state just before this entry is this shard's part of that cut.
 	Cut     uint64
@@ -92,6 +93,9 @@ func (e *Entry) Fields(c *codec.Coder) {
 	c.Bool(&e.RecalledAll)
 	codec.Slice(c, &e.Unheard)
 	c.Bool(&e.CutOff)
+	if c.Version >= version.Second {
+		codec.Optional(c, &e.Shipped)
+	}
 }
 
 // A Shard is the state machine. Its leader may read the exported fields, and
@@ -119,6 +123,7 @@ type Shard struct {
 
 	dirty    *rows.DirtySet
 	acts     acts
+	restorer restorer
 	revoked  map[domain.TerminalID]bool
 	inviters map[domain.TerminalID]domain.Inviters // one at most for each terminal that an operator has enrolled
 	local    []commit.Message                      // to this shard itself
@@ -160,6 +165,7 @@ func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk)
 	s.dirty.Version = s.Version
 	s.remember()
 	s.dirty.Get(catalogueKey, &s.Catalogue)
+	s.dirty.Get(restorerKey, &s.restorer)
 	s.tellCoordinator()
 	s.acts.load(s.dirty)
 	s.loadSettings(disk)
@@ -250,7 +256,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 
 	for _, batch := range e.Batches {
 		for _, body := range s.Ends.Receive(batch) {
-			s.arrived = append(s.arrived, s.decode(body))
+			s.arrived = append(s.arrived, s.Decode(body))
 		}
 	}
 	s.warm(e.Calls)
@@ -346,7 +352,8 @@ func (s *Shard) warm(calls []call.Call) {
 	s.accounts = accounts
 }
 
-func (s *Shard) decode(body []byte) (m commit.Message) {
+// Decode reads a link's message.
+func (s *Shard) Decode(body []byte) (m commit.Message) {
 	s.reader.Reset(body)
 	s.reader.Begin(new(version.Number))
 	commit.Messages.Fields(s.reader, &m)

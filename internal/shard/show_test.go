@@ -45,7 +45,7 @@ func (s *story) show(answer call.Answer) string {
 		return s.showPayment(*a)
 	case *domain.Account:
 		return fmt.Sprintf("balance=%s", a.Balance) + field("held", a.Held) + field("incoming", a.Incoming) + list("delegates", a.Delegates, text) +
-			field("frozen", a.Frozen) + field("closing", a.Closing && !a.Closed) + field("closed", a.Closed)
+			field("frozen", a.Frozen) + field("closing", a.Closing && !a.Closed) + field("closed", a.Closed) + field("guarded", a.Guarded)
 	case *domain.Settlement:
 		position := func(p domain.NetPosition) string { return fmt.Sprintf("%d:%s", p.Member, p.Net) }
 		return fmt.Sprintf("open=%d settled=%d", a.Open, a.Settled) + list("positions", a.Positions, position)

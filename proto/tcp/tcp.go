@@ -1,4 +1,4 @@
-// Package tcp has the one socket setting that Tollgate's clients and servers share.
+// Package tcp has the dialling and the one socket setting that Tollgate's clients and servers share.
 package tcp
 
 import (

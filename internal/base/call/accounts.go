@@ -34,6 +34,12 @@ type (
 		Delegates []domain.MemberID
 		Replaces  domain.Revision
 	}
+	// SetGuard says whether strangers' authorisations are kept from crediting an account. It is answered with a *domain.Account.
+	SetGuard struct {
+		OnAccount
+		Guarded  bool
+		Replaces domain.Revision
+	}
 	// Statement is answered with *domain.Postings, newest first.
 	Statement struct {
 		OnAccount
@@ -52,6 +58,11 @@ type (
 		// Member owns them or is a delegate. An operator may name any, or none for all accounts.
 		Member domain.MemberID
 	}
+	// FindReadable is answered with a *Readable. Only a door makes it, to learn whether a caller has a payment on a statement.
+	FindReadable struct {
+		OnShard
+		Accounts []domain.AccountID // on any shards
+	}
 	// Feed is answered with *domain.Postings from one shard, oldest first.
 	Feed struct {
 		OnShard
@@ -59,6 +70,13 @@ type (
 		Limit  int
 	}
 )
+
+// Readable is the first of a FindReadable's accounts that is on the shard and that the caller may read, or zero.
+type Readable struct{ Account domain.AccountID }
+
+func (a *Readable) Fields(c *codec.Coder) { codec.Uint(c, &a.Account) }
+
+func (r *FindReadable) Check(domain.TerminalID) *domain.Problem { return nil }
 
 func (r *SetDelegates) Check(caller domain.TerminalID) *domain.Problem {
 	if p := r.OnAccount.Check(caller); p != nil {
@@ -100,6 +118,12 @@ func (r *SetDelegates) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.Replaces)
 }
 
+func (r *SetGuard) Fields(c *codec.Coder) {
+	codec.Uint(c, &r.Account)
+	c.Bool(&r.Guarded)
+	codec.Uint(c, &r.Replaces)
+}
+
 func (r *Statement) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.Account)
 	codec.Uint(c, &r.Cursor)
@@ -113,6 +137,11 @@ func (r *ListAccounts) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	codec.Uint(c, &r.After)
 	codec.Uint(c, &r.Member)
+}
+
+func (r *FindReadable) Fields(c *codec.Coder) {
+	codec.Uint(c, &r.To)
+	codec.Uints(c, &r.Accounts)
 }
 
 func (r *Feed) Fields(c *codec.Coder) {

@@ -94,7 +94,7 @@ type (
 		OnServer
 		Successor domain.ServerID // or 0 for the most up to date
 	}
-	// Vouch says that a server's disk is the true one or, with AcceptLoss, that its shard may go on without its lost disks.
+	// Vouch says that a server's disk is the true one. Only the first release set AcceptLoss, to let a shard go on without its lost disks.
 	Vouch struct {
 		OnServer
 		AcceptLoss bool

@@ -44,6 +44,7 @@ var Requests = codec.NewUnion[Request](
 	&SetControls{}, &GetConfinement{}, &SetConfinement{},
 	&ListAccounts{},
 	&ClosePeriod{}, &GetSettlement{},
+	&SetGuard{}, &FindReadable{},
 )
 
 // Answers codes any answer.
@@ -55,6 +56,8 @@ var Answers = codec.NewUnion[Answer](
 	&domain.Confinement{},
 	&domain.Accounts{},
 	&domain.Settlement{},
+	&Closures{},
+	&Readable{},
 )
 
 func (k *Call) Fields(c *codec.Coder) {
@@ -68,7 +71,7 @@ func Reads(r Request) bool {
 	switch r := r.(type) {
 	case *Status, *GetAccount, *ListAccounts, *Statement, *Feed, *Await, *Inspect, *Watch, *Get, *CheckToken, *Survey, *ListActs, *LastCut, *GetBudgets, *GetInviters:
 		return true
-	case *GetConfinement, *GetSettlement:
+	case *GetConfinement, *GetSettlement, *FindReadable:
 		return true
 	case *OpenAccounts:
 		return r.CheckOnly

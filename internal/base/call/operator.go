@@ -21,7 +21,7 @@ const (
 type (
 	// OpenAccounts opens those of the accounts that are this shard's, and is
 	// answered with a *domain.Done. A door sends it to every shard with
-	// CheckOnly first, so that a conflict on one shard changes none.
+	// CheckOnly first, so that a conflict on one shard changes none. That is answered with *Closures.
 	OpenAccounts struct {
 		OnShard
 		Runs      []domain.AccountRun
@@ -154,6 +154,24 @@ func (r *CloseGap) Check(caller domain.TerminalID) *domain.Problem { return oper
 func (r *Cut) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
 
 func (r *LastCut) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
+
+// Closures counts the accounts of an OpenAccounts that are closing or closed. Opening them again leaves them so.
+type Closures struct {
+	Count uint64
+	// Highest is the number of one of them, or zero.
+	Highest domain.AccountID
+}
+
+// Add counts more of them.
+func (k *Closures) Add(more Closures) {
+	k.Count += more.Count
+	k.Highest = max(k.Highest, more.Highest)
+}
+
+func (k *Closures) Fields(c *codec.Coder) {
+	codec.Uint(c, &k.Count)
+	codec.Uint(c, &k.Highest)
+}
 
 func (r *OpenAccounts) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.To)

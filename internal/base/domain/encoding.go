@@ -97,6 +97,9 @@ func (i *Invitation) Fields(c *codec.Coder) {
 	i.Terms.Fields(c)
 	c.Fixed(i.Digest[:])
 	codec.Int(c, &i.Remaining)
+	if c.Version >= version.Second {
+		codec.Uint(c, &i.AsOf)
+	}
 }
 
 func (e *Evidence) Fields(c *codec.Coder) {
@@ -133,6 +136,10 @@ func (a *Account) Fields(c *codec.Coder) {
 	c.Bool(&a.Closing)
 	c.Bool(&a.Closed)
 	codec.Uint(c, &a.ControlsVersion)
+	if c.Version >= version.Second {
+		c.Bool(&a.Guarded)
+		codec.Uint(c, &a.GuardVersion)
+	}
 }
 
 func (p *Posting) Fields(c *codec.Coder) {
@@ -236,4 +243,9 @@ func (l *ShardLimits) Fields(c *codec.Coder) {
 func (p *Position) Fields(c *codec.Coder) {
 	codec.Uint(c, &p.Term)
 	codec.Uint(c, &p.Index)
+}
+
+func (p *SummedPosition) Fields(c *codec.Coder) {
+	p.Position.Fields(c)
+	codec.Uint(c, &p.Sum)
 }

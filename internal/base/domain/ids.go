@@ -172,6 +172,15 @@ type Clock interface {
 // A Position is a place in a Raft log.
 type Position struct{ Term, Index uint64 }
 
+// A SummedPosition is a Position with the log's running checksum there.
+//
+// Invariant (durability): two logs that have the same SummedPosition are equal up to it, whatever
+// has been restored from a copy. Entries that the first release wrote have the sum 0.
+type SummedPosition struct {
+	Position
+	Sum uint64
+}
+
 // Behind reports whether a log that ends at p is less up to date than one that ends at q.
 func (p Position) Behind(q Position) bool {
 	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index

@@ -2,10 +2,29 @@ package domain
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 )
+
+// A LifeID names the log that a shard's replicas began together, after all were formatted or restored. The terms, indexes
+// and sums of two such logs say nothing about each other. Ids have no order, and 0 is none.
+type LifeID uint64
+
+// LifeOf returns the id of the log that begins on the disks with these format nonces.
+func LifeOf(nonces []uint64) LifeID {
+	var list []byte
+	for _, nonce := range nonces {
+		list = binary.BigEndian.AppendUint64(list, nonce)
+	}
+	sum := sha256.Sum256(list)
+	return LifeID(binary.BigEndian.Uint64(sum[:]) | 1)
+}
+
+// Differs reports whether two ids are of different lives. What has no life yet can join any.
+func (id LifeID) Differs(other LifeID) bool { return id != 0 && other != 0 && id != other }
 
 // A Life is a shard's history from one restore, or one accepted loss, to the next. The same servers may be restored from the same
 // backup twice, so only the generation of the activation that follows tells two lives apart. The first life's is 0.
@@ -33,9 +52,12 @@ func (g Generation) AfterLoss() (Generation, bool) { return g + lossStep, g/loss
 // FollowsLoss reports whether the life of this name began with an accepted loss.
 func (g Generation) FollowsLoss() bool { return g >= lossStep }
 
+// BeforeLosses returns the generation of the activation that led to the life of this name.
+func (g Generation) BeforeLosses() Generation { return g % lossStep }
+
 // LaterLife reports whether the life of this name began after another of the same shard.
 func (g Generation) LaterLife(than Generation) bool {
-	return cmp.Or(cmp.Compare(g%lossStep, than%lossStep), cmp.Compare(g, than)) > 0
+	return cmp.Or(cmp.Compare(g.BeforeLosses(), than.BeforeLosses()), cmp.Compare(g, than)) > 0
 }
 
 // Lives are those that led to a shard, oldest first, without the first.

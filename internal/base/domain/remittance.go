@@ -51,8 +51,8 @@ func CheckReference(reference string) *Problem {
 	switch {
 	case len(reference) > MaxReference:
 		return Refuse(TooLarge, "a reference of %d bytes: shorten it to %d", len(reference), MaxReference)
-	case !printable.Line(reference): // so references are safe in any message, log or screen
-		return Refuse(Malformed, "the reference %q has a character that cannot be printed: use letters, digits, marks, symbols and plain spaces", reference)
+	case !printable.Writing(reference): // so references are safe in any message, log or screen
+		return Refuse(Malformed, "the reference %q has a character that cannot be printed: use letters, digits, marks, symbols and spaces", reference)
 	}
 	return nil
 }

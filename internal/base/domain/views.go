@@ -33,6 +33,14 @@ type Outcome struct {
 	Captured int64
 }
 
+// Word names the state, for an export. A payment that ended as lost moved no money since the restore, but may have before.
+func (o Outcome) Word() string {
+	if o.Reason == Lost {
+		return Lost.String()
+	}
+	return o.State.String()
+}
+
 // A Payment is what a coordinator knows of one.
 type Payment struct {
 	ID PaymentID
@@ -62,6 +70,8 @@ type Invitation struct {
 	Terms     Terms
 	Digest    Digest
 	Remaining time.Duration
+	// AsOf is the time of the last entry that the inviting leader had applied. By then the vote had not been logged.
+	AsOf IDTime
 }
 
 // Evidence is kept against a terminal that contradicted itself.
@@ -98,6 +108,9 @@ type Account struct {
 	// Closed is for good. An account that is closed is closing too.
 	Frozen, Closing, Closed bool
 	ControlsVersion         Revision
+	// Guarded means that only its owner's and delegates' authorisations may credit it.
+	Guarded      bool
+	GuardVersion Revision
 }
 
 // Controls are what an operator can change about an account.

@@ -1,6 +1,7 @@
 // Package printable keeps text that a terminal wrote from steering the screen of
 // whoever reads it. A character is printable if strconv.IsPrint says so. That leaves out
 // control characters, direction overrides, characters of no width and every space but " ".
+// Many languages need a few of those, so Writing allows them.
 package printable
 
 import (
@@ -17,12 +18,12 @@ func Line(s string) bool {
 	return utf8.ValidString(s) && !strings.ContainsFunc(s, func(r rune) bool { return !strconv.IsPrint(r) })
 }
 
-// Text is like Line, but allows newlines and tabs. Such text passes a Writer unchanged.
+// Text is like Line, but allows newlines, tabs, and the spaces and joiners of all scripts. Such text passes a Writer unchanged.
 func Text(s string) bool {
 	return utf8.ValidString(s) && !strings.ContainsFunc(s, needsEscape)
 }
 
-func needsEscape(r rune) bool { return r != '\n' && r != '\t' && !strconv.IsPrint(r) }
+func needsEscape(r rune) bool { return r != '\n' && r != '\t' && !strconv.IsPrint(r) && !spells(r) }
 
 // Writer returns a writer that escapes whatever is not Text. Characters are
 // escaped as JSON does it, so JSON that passes through keeps its meaning. Bytes that

@@ -19,6 +19,10 @@ type Number uint8
 const (
 	// First is the version of the first release.
 	First Number = 1
+	// Second is the version of the release after that.
+	Second Number = 2
+	// Released is the newest version that has been released. A later one may still change.
+	Released = First
 	// Trial is a version that only tests and drills run, as a stand-in for the next.
 	// It has one other rule, in package commit, and one other encoding, in package domain.
 	Trial Number = 255
@@ -42,7 +46,7 @@ type Release struct {
 var name string
 
 // This is the running release.
-var This = Release{Name: buildName(), Oldest: First, Newest: First}
+var This = Release{Name: buildName(), Oldest: First, Newest: Second}
 
 // Next returns a stand-in for the release after r, whose newest version is Trial.
 func (r Release) Next() Release {

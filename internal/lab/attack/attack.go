@@ -134,7 +134,7 @@ func Reflection(ctx context.Context, door string, as *tls.Config) int {
 	request := &reflectionpb.ServerReflectionRequest{
 		MessageRequest: &reflectionpb.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: "tollgate.v1.Clearing"}}
 	return repeat(ctx, 4, func() (bytes int) {
-		conn := must(grpc.NewClient("passthrough:///"+door, grpc.WithTransportCredentials(credentials.NewTLS(as))))
+		conn := must(grpc.NewClient("passthrough:///"+door, grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(as))))
 		defer conn.Close()
 		stream, err := reflectionpb.NewServerReflectionClient(conn).ServerReflectionInfo(ctx)
 		if err != nil {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,12 +18,7 @@ import (
 
 // start starts one shard of three servers, each with two threads and a limit on open files.
 func start(t testing.TB, files int) *localcluster.Cluster {
-	limited := filepath.Join(t.TempDir(), "tollgate")
-	script := fmt.Sprintf("#!/bin/sh\nulimit -n %d\nexec '%s' \"$@\"\n", files, localtest.Binary(t))
-	if err := os.WriteFile(limited, []byte(script), 0o700); err != nil {
-		t.Fatal(err)
-	}
-	c, err := localcluster.Start(t.Context(), localcluster.Options{Binary: limited, Env: []string{"GOMAXPROCS=2"}})
+	c, err := localcluster.Start(t.Context(), localcluster.Options{Binary: localtest.BinaryWithFiles(t, files), Env: []string{"GOMAXPROCS=2"}})
 	if err != nil {
 		t.Fatal(err)
 	}

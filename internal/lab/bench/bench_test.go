@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/lab/bench"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
@@ -48,6 +49,7 @@ func requireSound(t *testing.T, r *bench.Result, err error) {
 }
 
 func TestTerminalsTellEveryLieWhenToldAndHurtNoCleanPayment(t *testing.T) {
+	shorttest.Skip(t)
 	o := options(t)
 	o.Parts = 2
 	o.Workload.Duration = time.Hour

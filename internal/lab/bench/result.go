@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/exactjson"
 	"github.com/tollgate-clearing/tollgate/internal/lab/check"
 )
 
@@ -30,7 +31,7 @@ func (r *Result) Save(file string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(file, append(text, '\n'), 0o644)
+	return os.WriteFile(file, append(exactjson.Quote(text), '\n'), 0o644)
 }
 
 // Figures sum up a run. docs/workloads.md defines each.

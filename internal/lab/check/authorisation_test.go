@@ -23,7 +23,11 @@ func (s *story) authorise() {
 }
 
 func (s *story) capture(amount int64) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Id: s.id, Yes: true, Amount: amount}}}
+	vote := &pb.VoteRequest{Id: s.id, Yes: true}
+	if amount != 0 {
+		vote.Amount = &amount
+	}
+	return &pb.Request{Body: &pb.Request_Vote{Vote: vote}}
 }
 
 func captured(amount int64) *pb.Response {

@@ -123,7 +123,8 @@ func (w *worker) file(ref recording.Ref) {
 		key := hash(id)
 		w.resources.put(w, key, entry{key, ref})
 	} else if e.Response.GetAccount() != nil {
-		key := cmp.Or(e.Request.GetGetAccount().GetAccount(), e.Request.GetSetDelegates().GetAccount(), e.Request.GetSetControls().GetAccount())
+		key := cmp.Or(e.Request.GetGetAccount().GetAccount(), e.Request.GetSetDelegates().GetAccount(), e.Request.GetSetControls().GetAccount(),
+			e.Request.GetSetGuard().GetAccount())
 		w.accountReads.put(w, key, entry{key, ref})
 	}
 }

@@ -55,7 +55,10 @@ func (c *cast) play(ctx context.Context) error {
 
 // pay pays, and fails unless the payment commits.
 func pay(ctx context.Context, by actor, terms client.Terms) (client.PaymentID, error) {
-	id := by.NewID(terms)
+	id, err := by.FreshID(ctx, terms)
+	if err != nil {
+		return id, err
+	}
 	payment, err := by.Pay(ctx, id, terms)
 	if err == nil && !payment.Committed() {
 		err = fmt.Errorf("%s aborted: %s", id, payment.Reason)
@@ -92,7 +95,10 @@ func (c *cast) threeParties(ctx context.Context) error {
 func (c *cast) liar(ctx context.Context) error {
 	terms := client.Transfer(c.eve.account, c.shop.account, 30_00, currency)
 	terms.Legs[0].Signer = c.eve.Self()
-	id := c.shop.NewID(terms)
+	id, err := c.shop.FreshID(ctx, terms)
+	if err != nil {
+		return err
+	}
 	if _, err := c.shop.Propose(ctx, id, terms); err != nil {
 		return err
 	}
@@ -151,7 +157,10 @@ func (c *cast) vanish(ctx context.Context) error {
 	terms := client.Transfer(c.alice.account, c.shop.account, 40_00, currency)
 	terms.VoteLater = true
 	terms.VoteTimeout = 3 * time.Second
-	c.abandoned = card.NewID(terms)
+	c.abandoned, err = card.FreshID(ctx, terms)
+	if err != nil {
+		return err
+	}
 	if _, err := card.Propose(ctx, c.abandoned, terms); err != nil {
 		return err
 	}
@@ -198,7 +207,11 @@ func (c *cast) pausedHolder(ctx context.Context) error {
 	}
 	c.say("   Its lease runs out. A second till gets token %d, and makes the refund.", fresh.Token)
 
-	payment, err := c.shop.Pay(ctx, c.shop.NewID(refund(stale)), refund(stale))
+	id, err := c.shop.FreshID(ctx, refund(stale))
+	if err != nil {
+		return err
+	}
+	payment, err := c.shop.Pay(ctx, id, refund(stale))
 	if err != nil {
 		return err
 	} else if payment.Reason != client.StaleToken {

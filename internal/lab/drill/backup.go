@@ -32,17 +32,13 @@ func backupRestore(r *run) {
 	limits.Shard.Window = sized(r, 3*time.Second, 10*time.Second)
 	limits.Shard.SegmentRows = sized(r, 300, 100_000)
 	r.start(r.workload(), localcluster.Options{Limits: &limits}, 5*time.Second)
-	dir, err := os.MkdirTemp(r.Dir, "backup-")
-	r.must(err)
-	if r.Dir == "" {
-		r.cleanups = append(r.cleanups, func() error { return os.RemoveAll(dir) })
-	}
+	dir := r.backupFolder()
 	p, pasts := r.prober(), make([]past, len(r.shards()))
 	for _, shard := range r.shards() {
 		pasts[shard].sealed = r.commitOn(shard)
 	}
 	r.sleep(limits.Shard.Window + sized(r, time.Second, 10*time.Second))
-	_, err = r.takeCut().BackUp(r.ctx, dir)
+	_, err := r.takeCut().BackUp(r.ctx, dir)
 	r.must(err)
 	r.sleep(sized(r, time.Second, 10*time.Second))
 	r.awaitFirstSeals()
@@ -88,6 +84,19 @@ func backupRestore(r *run) {
 	}
 	r.audit(r.takeCut(), "restored and used")
 	r.must(r.cluster.Crashes())
+}
+
+// backupFolder makes one, which is kept if the run's data is.
+func (r *run) backupFolder() string {
+	if r.Dir != "" {
+		r.must(os.MkdirAll(r.Dir, 0o700))
+	}
+	dir, err := os.MkdirTemp(r.Dir, "backup-")
+	r.must(err)
+	if r.Dir == "" {
+		r.cleanups = append(r.cleanups, func() error { return os.RemoveAll(dir) })
+	}
+	return dir
 }
 
 // awaitFirstSeals waits until every shard has sealed some history. Only on a slow machine has one yet to.

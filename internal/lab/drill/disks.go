@@ -20,7 +20,7 @@ func oldDisk(r *run) {
 	r.loseTheSecondCopy(shard, "an old disk", c.RollBackDisk)
 	r.loseTheSecondCopy(shard, "an old disk, after a reboot", r.rebooted(c.RollBackDisk))
 	r.restartOneOfTwo(shard)
-	r.rebootOneOfTwo(shard)
+	r.rebootWithASiteDown(shard)
 	r.finish()
 }
 
@@ -54,12 +54,14 @@ func (r *run) rebooted(fault diskFault) diskFault {
 	return func(id domain.ServerID) error { return errors.Join(fault(id), r.cluster.DropSyncMarker(id)) }
 }
 
-// copyDisk keeps a copy of a running server's disk, for RollBackDisk.
-func (r *run) copyDisk(id domain.ServerID) {
+// copyDisk keeps copies of running servers' disks, all of one moment, for RollBackDisk.
+func (r *run) copyDisk(ids ...domain.ServerID) {
 	// A freeze takes a moment to reach every thread, so a file may yet vanish under the first try.
-	r.cluster.Freeze(id)
-	r.must(localcluster.Poll(r.ctx, func() error { return r.cluster.CopyDisk(id) }))
-	r.cluster.Thaw(id)
+	r.cluster.Freeze(ids...)
+	for _, id := range ids {
+		r.must(localcluster.Poll(r.ctx, func() error { return r.cluster.CopyDisk(id) }))
+	}
+	r.cluster.Thaw(ids...)
 }
 
 // loseOneDisk strikes a leader. It must catch up, and then make a majority with one other replica.
@@ -117,14 +119,15 @@ func (r *run) restartOneOfTwo(shard domain.ShardID) {
 	r.ready()
 }
 
-// rebootOneOfTwo shows the price: after a reboot, only an operator knows that the disk is true.
-func (r *run) rebootOneOfTwo(shard domain.ShardID) {
+// rebootWithASiteDown shows the price. If a replica and a witness are down and the other replicas reboot, only an operator knows that their disks are true.
+func (r *run) rebootWithASiteDown(shard domain.ShardID) {
+	cluster := r.cluster
 	payment := r.commitOn(shard)
-	a, b, _ := r.replicas(shard)
-	r.cluster.Kill(a, b)
-	r.must(r.cluster.DropSyncMarker(b))
-	r.must(r.cluster.Restart(b))
-	r.inject("servers %d and %d were killed, and only %d is back, after a reboot", a, b, b)
+	a, b, c := r.replicas(shard)
+	witness := cluster.Topology.Witnesses(shard)[0]
+	cluster.Kill(a, b, c, witness)
+	r.must(errors.Join(cluster.DropSyncMarker(b), cluster.DropSyncMarker(c), cluster.Restart(b, c)))
+	r.inject("server %d and the witness on server %d are down, and servers %d and %d have rebooted", a, witness, b, c)
 	r.expectWaiting(b)
 	r.expectRefusal(shard, payment, r.refusalTime())
 
@@ -133,12 +136,12 @@ func (r *run) rebootOneOfTwo(shard domain.ShardID) {
 	r.commitOn(shard)
 	r.figure("resumed_when_vouched_s", time.Since(began).Seconds())
 	r.expectCommitted(payment)
-	r.must(r.cluster.Restart(a))
+	r.must(cluster.Restart(a, witness))
 	r.ready()
 }
 
-// loseTwoDisks wipes a majority. It must not start the shard afresh, nor go on
-// until an operator accepts that something may be lost.
+// loseTwoDisks wipes a majority. It must not start the shard afresh. It goes on once
+// the third replica is back, since the witnesses show that it lacks nothing.
 func (r *run) loseTwoDisks(shard domain.ShardID) {
 	cluster := r.cluster
 	payment := r.commitOn(shard)
@@ -152,10 +155,7 @@ func (r *run) loseTwoDisks(shard domain.ShardID) {
 	r.expectWaiting(b)
 	r.expectRefusal(shard, payment, r.refusalTime())
 
-	// Nor can A know that it has everything.
 	r.must(cluster.Restart(a))
-	r.expectRefusal(shard, payment, r.refusalTime())
-	r.vouch(a)
 	r.ready()
 	r.expectCommitted(payment)
 }

@@ -66,7 +66,7 @@ func (h *hostile) attack() (stop func() int) {
 
 // flood sends full batches as fast as the door will take them.
 func (h *hostile) flood(ctx context.Context, door string, read bool) {
-	conn, err := grpc.NewClient("passthrough:///"+door, grpc.WithTransportCredentials(credentials.NewTLS(h.tls)))
+	conn, err := grpc.NewClient("passthrough:///"+door, grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(h.tls)))
 	if err != nil {
 		return
 	}

@@ -174,7 +174,10 @@ func (f *fighter) pay(fences ...client.Fence) {
 
 // capture asks for any part of an authorisation, even one that would not cover its other credits.
 func (f *fighter) capture(id client.PaymentID, terms client.Terms) *pb.Payment {
-	vote := &pb.VoteRequest{Id: id.Proto(), Yes: true, Amount: rand.N(-terms.Legs[0].Amount)}
+	vote := &pb.VoteRequest{Id: id.Proto(), Yes: true}
+	if part := rand.N(-terms.Legs[0].Amount); part != 0 {
+		vote.Amount = &part
+	}
 	return f.send(&pb.Request{Body: &pb.Request_Vote{Vote: vote}}).GetPayment()
 }
 

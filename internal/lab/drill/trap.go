@@ -65,7 +65,7 @@ func (r *run) setTrap(call string, caller identity.Identity, server domain.Serve
 		}
 	}
 	t.server, err = grpc.NewClient("passthrough:///"+r.cluster.Config.Server(server).Door,
-		grpc.WithTransportCredentials(credentials.NewTLS(asCaller.ClientTLS())))
+		grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(asCaller.ClientTLS())))
 	r.must(err)
 	t.front = grpc.NewServer(grpc.Creds(credentials.NewTLS(asServer.Keeper().DoorTLS())), grpc.UnknownServiceHandler(t.pass))
 	go func() { _ = t.front.Serve(listener) }() // returns only when we close its listener

@@ -45,7 +45,7 @@ func OpenTarget(dir string) (t *Target, err error) {
 	eager := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, MaxDelay: 500 * time.Millisecond}
 	for _, door := range t.Config.Doors() {
 		conn, err := grpc.NewClient("passthrough:///"+door,
-			grpc.WithTransportCredentials(credentials.NewTLS(t.Operator.ClientTLS())),
+			grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(t.Operator.ClientTLS())),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: eager, MinConnectTimeout: 5 * time.Second}))
 		if err != nil {
 			return nil, errors.Join(err, t.Close())

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
@@ -28,6 +29,7 @@ func (r *slowRandom) Read(b []byte) (int, error) {
 
 // The server never answers.
 func TestACrowdComputesItsHandshakesInTurns(t *testing.T) {
+	shorttest.Skip(t)
 	const lines = 40
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()

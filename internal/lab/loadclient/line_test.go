@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -74,6 +75,7 @@ func dial(t *testing.T, config Config, scripts ...script) *Line {
 }
 
 func dialGreeted(t *testing.T, config Config, greetings chan<- greeting, scripts ...script) *Line {
+	shorttest.Skip(t)
 	authority := must(identity.NewAuthority("test"))
 	serverTLS := must(authority.Issue(identity.Server(1))).Keeper().DoorTLS()
 	config.Doors = make([]string, len(scripts))

@@ -5,9 +5,12 @@ import (
 	"testing"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 )
 
 func TestAProcessHasStoppedWhenFreezeReturns(t *testing.T) {
+	shorttest.Skip(t)
 	p, err := Spawn(exec.Command("sleep", "600"))
 	if err != nil {
 		t.Fatal(err)

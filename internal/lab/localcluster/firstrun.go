@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
 // A lasting folder has provision.FirstRunFile from before it is made until its servers have been filled and
@@ -23,10 +25,10 @@ func Unfinished(dir string) bool {
 }
 
 // createLasting is create for a folder that is to be kept.
-func (c *Cluster) createLasting() (err error) {
+func (c *Cluster) createLasting(ctx context.Context) (err error) {
 	backup := c.options.Restore.Backup
 	if backup != "" {
-		backup, err = filepath.Abs(backup)
+		backup, err = clusterfile.Absolute(backup)
 		if err != nil {
 			return err
 		}
@@ -43,7 +45,7 @@ func (c *Cluster) createLasting() (err error) {
 	if err := atomicfile.Write(filepath.Join(c.options.Dir, provision.FirstRunFile), []byte(backup), 0o600); err != nil {
 		return err
 	}
-	if err := c.create(); err != nil {
+	if err := c.create(ctx); err != nil {
 		return errors.Join(err, c.endFirstRun())
 	}
 	return nil

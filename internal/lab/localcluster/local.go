@@ -31,14 +31,18 @@ type Options struct {
 	Limits           *domain.Limits // nil for the defaults
 	// Archive, if set, replaces the default settings. Without places it keeps the default one, a folder in the cluster's.
 	Archive *clusterfile.Archive
+	// Backups, if it has an address, is where a new cluster keeps its backups and ships its logs. A folder must exist.
+	Backups clusterfile.Backups
 
 	// Dir is a lasting folder. If it holds a cluster already, that one restarts,
 	// whatever the size asked for. If empty, the folder is temporary.
 	Dir string
+	// Config, if set, is the new cluster's file, but for its ports, in place of one made from the options above.
+	Config *clusterfile.Config
+	// Fill, if set, makes a new cluster's data folders, in place of formatting them.
+	Fill func(*Cluster) error
 	// Restore, if set, has a new cluster start from a backup. Unless it is a rehearsal, it is activated too.
 	Restore provision.Restore
-	// BackupKey is the file that decrypts the backup, if it is encrypted.
-	BackupKey string
 	// Port is the first of the servers' ports; zero for any that are free.
 	Port int
 	// Binary is the tollgate program; empty for the one that is running.
@@ -90,9 +94,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	first := true
 	switch {
 	case c.options.Dir == "":
-		err = c.create()
+		err = c.create(ctx)
 	case !provision.Exists(c.options.Dir):
-		err = c.createLasting()
+		err = c.createLasting(ctx)
 	default:
 		first, err = c.resumeFirstRun()
 		err = errors.Join(err, c.reopen(ctx))
@@ -123,7 +127,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		}
 	}
 	if first {
-		if err := each(c.Servers(), c.format); err != nil {
+		if err := c.fill(); err != nil {
 			return err
 		}
 	}
@@ -192,7 +196,17 @@ func (c *Cluster) activateAs(ctx context.Context, operator identity.Identity) er
 	})
 }
 
-func (c *Cluster) create() error {
+func (c *Cluster) fill() error {
+	if c.options.Fill != nil {
+		return c.options.Fill(c)
+	}
+	return each(c.Servers(), c.format)
+}
+
+func (c *Cluster) newConfig() (*clusterfile.Config, error) {
+	if c.options.Config != nil {
+		return c.options.Config, nil
+	}
 	config, err := clusterfile.New(clusterfile.Layout{
 		Shards:   cmp.Or(c.options.Shards, 1),
 		Replicas: cmp.Or(c.options.Replicas, 3),
@@ -200,7 +214,7 @@ func (c *Cluster) create() error {
 		Port:     cmp.Or(c.options.Port, clusterfile.DefaultPort),
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for i := range config.Servers { // a site is one replica of every shard
 		config.Servers[i].Site = fmt.Sprint("site", i%cmp.Or(c.options.Replicas, 3)+1)
@@ -209,6 +223,7 @@ func (c *Cluster) create() error {
 	crowded := 5 * time.Millisecond * time.Duration(len(config.Servers)) / time.Duration(runtime.GOMAXPROCS(0))
 	config.Pace = cmp.Or(c.options.Pace, min(max(config.Pace, crowded), 8*time.Millisecond))
 	config.SharePackets = c.options.SharePackets
+	config.Backups = c.options.Backups
 	if c.options.Limits != nil {
 		config.Limits = *c.options.Limits
 	}
@@ -218,6 +233,14 @@ func (c *Cluster) create() error {
 		if len(config.Archive.Places) == 0 {
 			config.Archive.Places = places
 		}
+	}
+	return config, nil
+}
+
+func (c *Cluster) create(ctx context.Context) error {
+	config, err := c.newConfig()
+	if err != nil {
+		return err
 	}
 	if c.options.Port != 0 {
 		err = checkPorts(config)
@@ -241,7 +264,7 @@ func (c *Cluster) create() error {
 	if c.options.Restore == (provision.Restore{}) {
 		c.Folder, err = provision.Init(dir, config)
 	} else {
-		c.Folder, err = provision.InitFromBackup(dir, config, c.options.Restore)
+		c.Folder, err = provision.InitFromBackup(ctx, dir, config, c.options.Restore)
 	}
 	if err != nil && c.options.Dir == "" {
 		_ = os.RemoveAll(dir) // tidying up

@@ -7,6 +7,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 )
 
 func must[T any](v T, err error) T {
@@ -17,6 +19,7 @@ func must[T any](v T, err error) T {
 }
 
 func TestAOneWayPartitionIsSilentUntilHealed(t *testing.T) {
+	shorttest.Skip(t)
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	p := must(newProxy(listener.Addr().String()))

@@ -74,7 +74,7 @@ func (c *Cluster) format(id domain.ServerID) error {
 	}
 	args := []string{"format", "--bundle", c.Bundle(id)}
 	if c.options.Restore.Backup != "" {
-		args = []string{"restore", "--bundle", c.Bundle(id), "--from", c.options.Restore.Backup, "--key", c.options.BackupKey}
+		args = []string{"restore", "--bundle", c.Bundle(id), "--from", c.options.Restore.Backup, "--key", c.options.Restore.Key}
 	}
 	if output, err := exec.Command(c.Binary, args...).CombinedOutput(); err != nil {
 		return fmt.Errorf("format server %d: %w: %s", id, err, output)

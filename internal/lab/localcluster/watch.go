@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -25,7 +24,7 @@ const (
 
 func (c *Cluster) dial(address string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(credentials.NewTLS(c.Operator.ClientTLS())),
+		grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(c.Operator.ClientTLS())),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: pollInterval, Multiplier: 1.5, MaxDelay: 200 * time.Millisecond},
 			MinConnectTimeout: 10 * time.Second,
@@ -57,13 +56,11 @@ func (c *Cluster) Drain(ctx context.Context, id domain.ServerID, on bool) error 
 	return err
 }
 
-// Vouch runs the vouch that a server's status names, in one attempt. So it accepts
-// a loss if, and only if, the server has warned of one and named that as the last resort.
+// Vouch vouches for a server's disk, in one attempt.
 func (c *Cluster) Vouch(ctx context.Context, id domain.ServerID) error {
 	state, err := c.Describe(ctx, id)
 	if err == nil {
-		warned := strings.Contains(strings.Join(state.HealthProblems, "\n"), "--accept-loss")
-		_, err = c.Operate(id).Vouch(ctx, &pb.VouchRequest{StateVersion: state.StateVersion, AcceptLoss: warned})
+		_, err = c.Operate(id).Vouch(ctx, &pb.VouchRequest{StateVersion: state.StateVersion})
 	}
 	return err
 }

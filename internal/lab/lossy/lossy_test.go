@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
@@ -75,6 +76,7 @@ func must[T any](value T, err error) T {
 }
 
 func TestAFaultHoldsBothWaysOfItsOwnPathsOnly(t *testing.T) {
+	shorttest.Skip(t)
 	const caller, callee, third = 1, 2, 3
 	for _, c := range []struct {
 		from  End

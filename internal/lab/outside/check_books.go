@@ -370,7 +370,8 @@ func (c *checker) checkRestore() {
 		if id := idIn(e.Request); id != nil && e.Response != nil && !passing(e.code()) {
 			last[keyOf(id)] = e
 			if p := c.payments[keyOf(id)]; isPay(e) && p != nil && p.committed() {
-				c.expect(111, e.ok() && e.Response.GetPayment().Reason != pb.Code_CODE_EXPIRED, "it could not be made again: %v", e)
+				tried := e.code() == pb.Code_CODE_LOST && strings.Contains(e.Response.GetProblem().GetMessage(), "can no longer commit") // in place of an abort
+				c.expect(111, tried || e.ok() && e.Response.GetPayment().State != pb.State_STATE_ABORTED, "it could not be made again: %v", e)
 			}
 		}
 		if a := e.Response.GetAccount(); a != nil {
@@ -387,6 +388,7 @@ func (c *checker) checkRestore() {
 		if p.told < began && p.outcome.Reason != pb.Code_CODE_EXPIRED {
 			c.expect(108, sameOutcome(now, p.outcome), "%v was %v before the backup began at %s, but %v", p, p.outcome, seconds(began), e)
 		} else if p.terms != nil {
+			c.expect(111, !p.committed() || now.GetState() != pb.State_STATE_ABORTED, "%v had committed, but after the restore %v", p, e)
 			c.expect(111, now.GetReason() != pb.Code_CODE_EXPIRED && (now != nil || e.code() == pb.Code_CODE_LOST), "%v was %v, but after the restore %v", p, p.outcome, e)
 		}
 		again := payment{outcome: now, terms: now.GetDetail().GetTerms()}

@@ -374,7 +374,7 @@ func (c *checker) checkConsent(p *payment) {
 	}
 	payee := p.terms.Legs[slices.IndexFunc(p.terms.Legs, func(l *pb.Leg) bool { return !isDebit(l) })]
 	c.expect(67, c.mayUse(proposer.Member, payee.Account, Span{p.sent, p.bound()}), "%v was authorised, but account %d is not its payee's", p, payee.Account)
-	asked := func(e *Event) int64 { return cmp.Or(e.Request.GetVote().Amount, p.debit()) }
+	asked := func(e *Event) int64 { return cmp.Or(e.Request.GetVote().GetAmount(), p.debit()) }
 	if p.committed() {
 		took := p.outcome.Captured
 		c.expect(66, took <= p.debit() && took > p.debit()-payee.Amount, "%v was captured for %d: %v", p, took, p.terms)

@@ -149,7 +149,9 @@ func (c *cluster) create(name string, initFlags []string, disk ...string) {
 		must(os.MkdirAll(c.path("archive", place), 0o755))
 		places += fmt.Sprintf("    - {name: %s, address: %q}\n", place, c.path("archive", place))
 	}
-	file = bytes.Replace(file, []byte("\narchive:\n"), []byte(places), 1)
+	if !bytes.Contains(file, []byte(c.path("archive"))) { // a restored cluster may have inherited them
+		file = bytes.Replace(file, []byte("\narchive:\n"), []byte(places), 1)
+	}
 	must(os.WriteFile(filepath.Join(c.dir, "cluster.yaml"), file, 0o644))
 	for _, n := range c.servers() {
 		if !bytes.Contains(file, fmt.Appendf(nil, "id: %d\n    shard: %d\n    site: site%d\n    door: %s\n", n, shardOf(n), siteOf(n), door(n))) {

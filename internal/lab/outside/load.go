@@ -385,6 +385,7 @@ func (s story) trespass() {
 		s.forbidden(s.rng, 100, who, oneOf(s.rng, cancelRequest(id), payRequest(id, t, false)), no)
 	case 4, 5:
 		s.forbidden(s.rng, 100, who, oneOf(s.rng, accountRequest(a), statementRequest(&pb.StatementRequest{Account: a}),
+			&pb.Request{Body: &pb.Request_SetGuard{SetGuard: &pb.SetGuardRequest{Account: a, Guarded: true}}},
 			&pb.Request{Body: &pb.Request_SetDelegates{SetDelegates: &pb.SetDelegatesRequest{Account: a, Delegates: []uint32{stranger}}}},
 			&pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Resource: lock.Proto()}}}, suspend(term(1, 1))), no)
 	case 6:

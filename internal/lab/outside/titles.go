@@ -123,4 +123,13 @@ readiness
 no divergence
 a minority's fault stops nothing
 jumping clocks
-exit codes`, "\n")
+exit codes
+shipped logs
+backups mend themselves
+expiry
+amounts in the API
+amounts with two readings
+files of accounts
+exact JSON
+guards
+strangers during an outage`, "\n")

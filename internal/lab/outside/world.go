@@ -346,7 +346,11 @@ func payRequest(id client.PaymentID, terms client.Terms, wait bool) *pb.Request 
 }
 
 func voteRequest(id *pb.PaymentId, digest []byte, yes bool, amount int64) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Id: id, Digest: digest, Yes: yes, Amount: amount}}}
+	vote := &pb.VoteRequest{Id: id, Digest: digest, Yes: yes}
+	if amount != 0 {
+		vote.Amount = &amount
+	}
+	return &pb.Request{Body: &pb.Request_Vote{Vote: vote}}
 }
 
 func cancelRequest(id client.PaymentID) *pb.Request {

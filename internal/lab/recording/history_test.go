@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -82,6 +83,7 @@ func TestAttemptsMeetTheirAnswers(t *testing.T) {
 
 // The child prints a tag where a client would send it.
 func TestKilledWriterLeavesAllThatItSent(t *testing.T) {
+	shorttest.Skip(t)
 	if dir := os.Getenv("HISTORY_TEST_CHILD"); dir != "" {
 		w := create(t, dir)
 		for tag := uint64(1); ; tag++ {

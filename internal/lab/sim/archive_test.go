@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment/segmenttest"
@@ -55,6 +56,7 @@ func (s *saga) mustAnswerAsBefore(feed []domain.Posting) {
 }
 
 func TestSeedsWithAnArchive(t *testing.T) {
+	shorttest.Skip(t)
 	t.Parallel()
 	results := make([]Result, 8) // under the race detector too, since one seed may not reach the archive
 	var runs sync.WaitGroup

@@ -26,6 +26,8 @@ type stampKey struct {
 // A stamping is how things stood when an entry was stamped.
 type stamping struct {
 	at time.Duration
+	// behind is how much earlier than the world's time that is, for a resumed leader.
+	behind time.Duration
 	// wrong counts the replicas whose clocks had ever jumped.
 	wrong int
 }
@@ -50,8 +52,23 @@ type loggedIDClock struct {
 // A timing is when a payment's time began to run, and how much its shard had been excused by then.
 type timing struct{ from, excused time.Duration }
 
+// timingOf is for a payment whose time begins with a shard's last entry. If that was stamped before
+// a resumption and is applied after it, the forgotten time has been excused already, and lies within the payment's.
+func (o *oracle) timingOf(t *truth) timing {
+	c := &t.clocks
+	if past := o.world.resumed; past.ofShard(t.Self) && c.at <= past.at {
+		return timing{c.at, c.excused - past.forgotten}
+	}
+	return timing{c.at, c.excused - c.behind}
+}
+
 func (o *oracle) proposing(s *server, entry *shard.Entry) {
 	now := stamping{at: o.world.now}
+	// Until a resumed leader hears its followers' clocks again, it goes by what they read before the snapshot.
+	if past := o.world.resumed; past != nil && past.machine.process == s.process {
+		now.at = min(max(time.Duration(entry.Wall)-epoch, now.at-past.forgotten), now.at)
+		now.behind = o.world.now - now.at
+	}
 	for _, r := range o.world.replicasOf(s.shard) {
 		if r.clockJumped || r.skew != 0 {
 			now.wrong++
@@ -100,12 +117,12 @@ func (o *oracle) checkDeadlines(t *truth) {
 		}
 	}
 	for _, logged := range t.Coordinator.Proposed {
-		o.payments.payment(logged.ID).timing = timing{c.at, c.excused}
+		o.payments.payment(logged.ID).timing = o.timingOf(t)
 	}
 	for _, logged := range t.Coordinator.Authorised {
 		p := o.payments.payment(logged.ID)
 		goesOn(p, p.terms.VoteTimeout)
-		p.timing = timing{c.at, c.excused}
+		p.timing = o.timingOf(t)
 	}
 	for _, logged := range t.Coordinator.Decided {
 		p := o.payments.payment(logged.ID)

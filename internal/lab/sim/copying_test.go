@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -203,7 +202,12 @@ func TestACopyOfSegmentsGoesOnAfterAPowerLoss(t *testing.T) {
 		total += len(files[path])
 	}
 	sent := 0
-	overhear(s.story, func(m *peer.Piece) bool { sent += len(m.Bytes); return false })
+	overhear(s.story, func(m *peer.Piece) bool {
+		if m.Item.IsSegment() {
+			sent += len(m.Bytes)
+		}
+		return false
+	})
 	s.restartOn(wiped, nil)
 	s.within(5*time.Second, "it has one file and part of another", func() bool {
 		names, _ := wiped.disk.List(dataDir + "/history")
@@ -273,33 +277,5 @@ func TestAReplicaMendsItsOwnSegment(t *testing.T) {
 				t.Error("it still reports a problem")
 			}
 		})
-	}
-}
-
-// An export of a replica's folder goes by the files' names.
-func TestADiskThatComesBackKeepsNoSegmentOfALostHistory(t *testing.T) {
-	t.Parallel()
-	s := newSaga(t, 10)
-	back := s.servers[2]
-	var kept image
-	s.losing(0, func() {
-		for lost := s.collected(back) + 8; s.collected(back) < lost; {
-			s.payOnce(s.leaderOf(0))
-		}
-		kept = back.disk.image()
-	})
-	s.acceptLossAt(0)
-	s.within(20*time.Second, "every replica takes part", s.allTakePart)
-	s.bringBack(back, kept)
-	s.awaitReady(back)
-	s.runFor(5 * time.Second)
-	for path := range back.disk.image() {
-		var number uint64
-		if _, err := fmt.Sscanf(path, dataDir+"/"+history.Folder+"/%d-", &number); err != nil || !strings.HasSuffix(path, ".seg") {
-			continue
-		}
-		if path != segmentPath(shard.SegmentOn(back.node().Replica.Store.State, number)) {
-			t.Errorf("it has %s, which its chain does not name", path)
-		}
 	}
 }

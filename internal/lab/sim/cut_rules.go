@@ -20,18 +20,22 @@ type cutPart struct {
 // cursors are a shard's ends of its links, by other shard.
 type cursors struct{ applied, trimmed, last []uint64 }
 
+func (t *truth) cursors() (c cursors) {
+	for id := range domain.ShardID(t.Topology.Shards()) {
+		c.applied = append(c.applied, t.Ends.Applied(id))
+		c.trimmed = append(c.trimmed, t.Ends.Trimmed(id))
+		c.last = append(c.last, t.Ends.Last(id))
+	}
+	return c
+}
+
 // takeCut checks that no part of a cut has received, or seen acknowledged, what another has yet to send or apply.
 func (o *oracle) takeCut(t *truth, number uint64) {
-	mine := cutPart{rows: maps.Clone(t.rows.Memory), postings: len(o.payments.postings[t.Self]), payments: map[*payment]payment{}}
+	mine := cutPart{rows: maps.Clone(t.rows.Memory), cursors: t.cursors(), postings: len(o.payments.postings[t.Self]), payments: map[*payment]payment{}}
 	for _, p := range o.payments.all {
 		if o.ofAccount(p.id.Anchor) == t {
 			mine.payments[p] = *p
 		}
-	}
-	for id := range domain.ShardID(len(o.truths)) {
-		mine.applied = append(mine.applied, t.Ends.Applied(id))
-		mine.trimmed = append(mine.trimmed, t.Ends.Trimmed(id))
-		mine.last = append(mine.last, t.Ends.Last(id))
 	}
 	for _, other := range o.truths {
 		theirs, taken := other.cuts[number]

@@ -22,19 +22,16 @@ func (n *nemesis) crashInSnapshot(s *server) func() {
 	return n.network.isolate(s)
 }
 
-// loseDisk swaps a disk, unless that would leave its shard without a majority of sound ones.
+// loseDisk swaps a disk, unless that would leave its shard without a majority of sound ones, as replicas or as another's witnesses.
 func (n *nemesis) loseDisk(s *server, replacement func() image) func() {
-	sound := 0
-	for _, other := range except(n.replicasOf(s.shard), s) {
-		if !other.forgot && !other.corrupted {
-			sound++
-		}
+	sound := func(other *server) bool {
+		return !other.forgot && !other.corrupted && !other.forgotAsWitness
 	}
-	if sound <= n.replicas/2 {
+	if count(except(n.replicasOf(s.shard), s), sound) < n.majority() {
 		return nil
 	}
 	pick(n.world, s.kill, s.powerOff)()
-	s.swapDisk(replacement())
+	s.spoilDisk(replacement())
 	return s.start
 }
 

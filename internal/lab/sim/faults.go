@@ -33,7 +33,8 @@ var lasting = []fault{
 	{"slow disk", (*nemesis).slowDisk},
 }
 
-var faults = append([]fault{
+// outages are the faults that leave every disk with all that it has synced, and every clock and release as it is.
+var outages = append([]fault{
 	{"bad weather", (*nemesis).badWeather},
 	{"slow paths", (*nemesis).slowPaths},
 	{"partition", (*nemesis).partition},
@@ -44,20 +45,23 @@ var faults = append([]fault{
 	{"crash in a start", func(n *nemesis, s *server) func() { s.kill(); s.start(); return n.crashAt(s, "", 40) }},
 	{"crash in a snapshot", (*nemesis).crashInSnapshot},
 	{"crash in a flush", (*nemesis).crashInFlush},
+	{"stalled disk", (*nemesis).stalledDisk},
+	{"slow saves and flushes", (*nemesis).slowRows},
+	{"drain", (*nemesis).drain},
+	{"handover", (*nemesis).handOver},
+}, lasting...)
+
+var faults = append([]fault{
 	{"old disk", (*nemesis).oldDisk},
 	{"empty disk", func(n *nemesis, s *server) func() { return n.loseDisk(s, func() image { return nil }) }},
 	{"forgetful majority", (*nemesis).forgetfulMajority},
 	{"forgotten vote", (*nemesis).forgottenVote},
 	{"vouching", (*nemesis).vouching},
 	{"corrupt disk", (*nemesis).corruptDisk},
-	{"stalled disk", (*nemesis).stalledDisk},
-	{"slow saves and flushes", (*nemesis).slowRows},
 	{"clock jump", (*nemesis).clockJump},
-	{"drain", (*nemesis).drain},
 	{"upgrade", (*nemesis).upgrade},
 	{"downgrade", (*nemesis).downgrade},
-	{"handover", (*nemesis).handOver},
-}, lasting...)
+}, outages...)
 
 // A nemesis injects faults, several at a time.
 type nemesis struct {
@@ -69,10 +73,10 @@ type nemesis struct {
 }
 
 // newNemesis chooses the kinds of fault. A run that has only a few goes deeper into each.
-func newNemesis(w *world) *nemesis {
+func newNemesis(w *world, from []fault) *nemesis {
 	n, share := &nemesis{world: w, backups: map[*server][]backup{}}, pick(w, 0.1, 0.3, 1)
 	for len(n.faults) == 0 {
-		n.faults = slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return !w.chance(share) })
+		n.faults = slices.DeleteFunc(slices.Clone(from), func(fault) bool { return !w.chance(share) })
 	}
 	return n
 }

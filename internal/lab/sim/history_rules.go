@@ -82,6 +82,9 @@ func (w *world) follow(door *server, member domain.MemberID, from []uint64, then
 	p.whenAwake(func() {
 		cursors, pauses, ended := slices.Clone(from), p.pauses, false
 		end := func(more bool) {
+			if p.world != w {
+				return // as in submit
+			}
 			if ended {
 				w.fail("answers", "%v ended a wait for postings twice", door)
 			}

@@ -7,7 +7,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
-	"github.com/tollgate-clearing/tollgate/internal/node/replica"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
 )
 
 const stopped = "is stopped"
@@ -70,8 +70,9 @@ func TestALinkThatHasLostDataStopsAndSaysSo(t *testing.T) {
 		for _, server := range s.replicasOf(rolledBack) {
 			server.powerOff()
 			server.swapDisk(old[server])
-			server.start()
 		}
+		s.blankWitnessesOf(rolledBack)
+		s.startShard(rolledBack)
 		s.loseEntriesAfter(rolledBack, end)
 		s.runFor(5 * time.Second)
 		if !s.says(s.leaderOf(0), "the link to shard 1 "+stopped) {
@@ -116,24 +117,6 @@ func TestAShardThatALinkShowsToBeOldAnswersNoMember(t *testing.T) {
 	}
 }
 
-func TestAShardThatAcceptedALossAnswersThoughALinkShowsIt(t *testing.T) {
-	t.Parallel()
-	s := newStory(t, calm(2, 3))
-	stale, replicas := s.putBack(1), s.replicasOf(1)
-	replicas[0].start()
-	s.restartOn(replicas[1], nil)
-	s.restartOn(replicas[2], nil)
-	s.runFor(5 * time.Second)
-	if !s.obeys(replicas[0], (*replica.Replica).AcceptLoss) {
-		t.Fatalf("the loss was not accepted: %+v", replicas[0].status())
-	}
-	s.runFor(10 * time.Second)
-	if !s.says(s.leaderOf(1), stopped) {
-		t.Fatal("the link does not show the loss")
-	}
-	s.expect("done", s.once(s.alice, s.servers[0], stale))
-}
-
 // Two leaders cannot reach each other. Each reaches its followers, so no election will help.
 func TestAPartitionBetweenTwoLeadersLeavesNothingStuck(t *testing.T) {
 	t.Parallel()
@@ -151,19 +134,21 @@ func TestAPartitionBetweenTwoLeadersLeavesNothingStuck(t *testing.T) {
 	}
 }
 
-// acceptLossAt starts a shard that was put back with all its disks but the first emptied, and accepts the loss.
-func (s *story) acceptLossAt(shard domain.ShardID) {
-	s.t.Helper()
-	replicas := s.replicasOf(shard)
-	replicas[0].start()
-	for _, server := range replicas[1:] {
-		s.restartOn(server, nil)
+// blankWitnessesOf restarts a shard's witnesses without their records, so that only its links can show what it has lost.
+func (s *story) blankWitnessesOf(shard domain.ShardID) {
+	for _, id := range s.topology.Witnesses(shard) {
+		witness := s.servers[id-1]
+		witness.kill()
+		must(witness.disk.RemoveAll(dataDir + "/" + store.WitnessDir))
+		witness.start()
+		s.within(5*time.Second, "its own shard has a leader", func() bool { return witness.takesPart() && s.leaderOf(witness.shard) != nil })
 	}
-	s.runFor(5 * time.Second)
-	if !s.obeys(replicas[0], (*replica.Replica).AcceptLoss) {
-		s.t.Fatalf("the loss was not accepted: %+v", replicas[0].status())
+}
+
+func (s *story) startShard(shard domain.ShardID) {
+	for _, server := range s.replicasOf(shard) {
+		server.start()
 	}
-	s.within(5*time.Second, "it has a leader", func() bool { return s.leaderOf(shard) != nil })
 }
 
 // The shard gives its lost messages' numbers to more new ones before the other can tell it anything.
@@ -172,10 +157,9 @@ func TestALinkIsNotFooledByNumbersThatAreGivenAgain(t *testing.T) {
 	s := newStory(t, calm(2, 3))
 	s.putBack(0)
 	applied := s.leaderOf(1).node().Shard.Ends.Applied(0)
+	s.startShard(0)
+	s.within(time.Second, "all have heard their witnesses", s.allAreCandidates)
 	heal := s.network.isolate(s.replicasOf(0)...)
-	for _, server := range s.replicasOf(0) {
-		server.start()
-	}
 	s.runFor(5 * time.Second)
 	for range 10 {
 		s.alice.send(s.leaderOf(0), s.transfer(s.alice, s.account(0, 2), s.account(1, 1)), ignore)
@@ -183,7 +167,6 @@ func TestALinkIsNotFooledByNumbersThatAreGivenAgain(t *testing.T) {
 	s.within(time.Second, "the outbox has outgrown the cursor", func() bool { return s.leaderOf(0).node().Shard.Ends.Last(1) > applied })
 	heal()
 	s.runFor(5 * time.Second)
-	s.expect("done", s.once(s.operator, s.servers[0], &call.Vouch{OnServer: call.OnServer{Server: s.servers[0].id}, AcceptLoss: true}))
 
 	for range 2 { // nor is the next leader
 		s.runFor(5 * time.Second)
@@ -201,20 +184,18 @@ func TestALinkIsNotFooledByNumbersThatAreGivenAgain(t *testing.T) {
 	}
 }
 
-func TestNeitherEndOfAStoppedLinkTakesAPaymentThatNeedsIt(t *testing.T) {
+func TestTheSoundEndOfAStoppedLinkTakesNoPaymentThatNeedsIt(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, calm(2, 3))
 	s.putBack(0)
-	s.acceptLossAt(0)
+	s.startShard(0)
 	s.runFor(5 * time.Second)
-	for from := range 2 {
-		door := s.leaderOf(domain.ShardID(from))
-		s.expect("refused", s.once(s.alice, door, s.transfer(s.alice, s.account(from, 1), s.account(1-from, 1))))
-		s.expect("committed", s.once(s.alice, door, s.transfer(s.alice, s.account(from, 1), s.account(from, 2))))
-	}
+	door := s.leaderOf(1)
+	s.expect("refused", s.once(s.alice, door, s.transfer(s.alice, s.account(1, 1), s.account(0, 1))))
+	s.expect("committed", s.once(s.alice, door, s.transfer(s.alice, s.account(1, 1), s.account(1, 2))))
 }
 
-func TestAShardRemembersThatItIsOldUntilTheLossIsAccepted(t *testing.T) {
+func TestAShardRemembersThatItIsOld(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, calm(2, 3))
 	stale := s.putBack(0)
@@ -230,13 +211,6 @@ func TestAShardRemembersThatItIsOldUntilTheLossIsAccepted(t *testing.T) {
 	}
 	s.runFor(5 * time.Second)
 	s.expect("unknown", s.once(s.alice, s.servers[0], stale))
-
-	for _, server := range s.replicasOf(1) {
-		server.start()
-	}
-	s.expect("done", s.once(s.operator, s.servers[0], &call.Vouch{OnServer: call.OnServer{Server: s.servers[0].id}, AcceptLoss: true}))
-	s.runFor(5 * time.Second)
-	s.expect("done", s.once(s.alice, s.servers[0], stale))
 }
 
 // Neither could be confirmed, and until then the account, or any period, could not be read.
@@ -246,35 +220,57 @@ func TestNoClosingAndNoCloseOfAPeriodBeginsWhileALinkIsStopped(t *testing.T) {
 	s.expect("done", s.once(s.operator, s.servers[0], &call.ClosePeriod{Period: 1}))
 	s.runFor(time.Second)
 	s.putBack(0)
-	s.acceptLossAt(0)
+	s.startShard(0)
 	s.runFor(5 * time.Second)
-	for shard := range domain.ShardID(2) {
-		on, account := call.OnShard{To: shard}, call.OnAccount{Account: s.account(int(shard), 1)}
-		for _, request := range []call.Request{&call.SetControls{OnAccount: account, Controls: domain.Controls{Closing: true}}, &call.ClosePeriod{OnShard: on, Period: 2}} {
-			answer := s.once(s.operator, s.servers[0], request)
-			if problem, ok := answer.(*domain.Problem); !ok || problem.Reason != domain.Unavailable || problem.Unknown {
-				t.Errorf("shard %d answers a %T with %s", shard, request, describe(answer))
-			}
+	const shard = 1 // the other answers nothing
+	on, account := call.OnShard{To: shard}, call.OnAccount{Account: s.account(int(shard), 1)}
+	for _, request := range []call.Request{&call.SetControls{OnAccount: account, Controls: domain.Controls{Closing: true}}, &call.ClosePeriod{OnShard: on, Period: 2}} {
+		answer := s.once(s.operator, s.servers[0], request)
+		if problem, ok := answer.(*domain.Problem); !ok || problem.Reason != domain.Unavailable || problem.Unknown {
+			t.Errorf("shard %d answers a %T with %s", shard, request, describe(answer))
 		}
-		if l := s.leaderOf(shard).node().Shard.Ledger; l.OpenPeriod() != 2 || l.Account(account.Account).Closing {
-			t.Fatalf("shard %d has begun one", shard)
-		}
-		s.expect("done", s.once(s.operator, s.servers[0], &call.ClosePeriod{OnShard: on, Period: 1}))
-		s.expect("done", s.once(s.operator, s.servers[0], &call.SetControls{OnAccount: account, Controls: domain.Controls{Frozen: true}}))
 	}
+	if l := s.leaderOf(shard).node().Shard.Ledger; l.OpenPeriod() != 2 || l.Account(account.Account).Closing {
+		t.Fatalf("shard %d has begun one", shard)
+	}
+	s.expect("done", s.once(s.operator, s.servers[0], &call.ClosePeriod{OnShard: on, Period: 1}))
+	s.expect("done", s.once(s.operator, s.servers[0], &call.SetControls{OnAccount: account, Controls: domain.Controls{Frozen: true}}))
 }
 
-func TestACloseThatAShardHasForgottenIsRepeatedThoughItsLinkIsStopped(t *testing.T) {
+// losing has a shard lose, with most of its disks, whatever is done in between. It leaves the shard's servers off.
+func (s *story) losing(shard domain.ShardID, between func()) {
+	old, end := map[*server]image{}, s.leaderOf(shard).node().Replica.Store.Log.End().Index
+	for _, server := range s.replicasOf(shard) {
+		old[server] = server.disk.image()
+	}
+	between()
+	s.runFor(time.Second)
+	s.unchecked = true
+	for _, server := range s.replicasOf(shard) {
+		server.powerOff()
+		server.swapDisk(old[server])
+	}
+	s.loseEntriesAfter(shard, end)
+	s.blankWitnessesOf(shard)
+}
+
+// The true disks would undo what it confirmed.
+func TestAShardThatKnowsItIsOldConfirmsNoOperatorsAct(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, calm(2, 3))
-	s.losing(0, func() { s.expect("done", s.once(s.operator, s.servers[0], &call.ClosePeriod{Period: 1})) })
-	s.acceptLossAt(0)
-	s.runFor(5 * time.Second)
-	if !s.says(s.leaderOf(0), "is stopped") {
-		t.Fatal("the link has not stopped")
+	stale := s.putBack(0)
+	for _, server := range s.replicasOf(0) {
+		server.start()
 	}
-	s.once(s.operator, s.servers[0], &call.ClosePeriod{Period: 1})
-	if open := s.leaderOf(0).node().Shard.Ledger.OpenPeriod(); open != 2 {
-		t.Errorf("period %d is open on the shard that forgot, and 2 on the other, so no settlement can be read", open)
+	s.runFor(5 * time.Second)
+	for _, request := range []call.Request{
+		&call.Revoke{Terminal: s.bob.id},
+		&call.SetConfinement{Terminal: s.carol.id, Restrictions: domain.Restrictions{Suspended: true}},
+		stale,
+	} {
+		s.expect("unknown", s.once(s.operator, s.servers[0], request))
+	}
+	for _, request := range []call.Request{&call.Survey{}, &call.ListActs{}, &call.LastCut{}} {
+		s.expect("done", s.once(s.operator, s.servers[0], request))
 	}
 }

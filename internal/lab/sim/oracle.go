@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"hash/fnv"
-	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -28,6 +27,7 @@ type oracle struct {
 	late        lateRules
 	history     historyRules
 	controls    controlRules
+	guards      guardRules
 	periods     periodRules
 	revocations revocationRules
 	termination terminationRules
@@ -47,6 +47,7 @@ type truth struct {
 	// lastNews is the index of the last entry but those in which an idle leader logs only the time, as it does for ever.
 	lastNews uint64
 	clocks   clockTruth
+	timeline timeline
 }
 
 type logged struct {
@@ -62,6 +63,7 @@ func newOracle(w *world) *oracle {
 	o.leases = newLeaseRules(o)
 	o.late = newLateRules(o)
 	o.controls = newControlRules(o)
+	o.guards = newGuardRules(o)
 	o.periods = newPeriodRules(o)
 	o.revocations = revocationRules{o, map[domain.ShardID]bool{}}
 	o.history = newHistoryRules(o)
@@ -108,6 +110,9 @@ func (o *oracle) reported(s *server, status replica.Status) {
 	if other := leaders[status.Term]; other != 0 && other != status.Leader {
 		o.world.fail("one leader a term", "servers %d and %d both lead in term %d", other, status.Leader, status.Term)
 	}
+	if leaders[status.Term] == 0 {
+		o.checkElection(s.shard, status)
+	}
 	leaders[status.Term] = status.Leader
 	o.checkReadiness(s, status)
 }
@@ -115,11 +120,15 @@ func (o *oracle) reported(s *server, status replica.Status) {
 // checkReadiness fails if a replica that says it is ready lacks an entry that was applied elsewhere long ago.
 func (o *oracle) checkReadiness(s *server, status replica.Status) {
 	t := o.truths[s.shard]
+	// Readiness rests on a bare majority, and a resumed machine can make one with those that missed what it forgot.
+	if past := o.world.resumed; past.ofShard(s.shard) && status.Term <= past.term {
+		s.process.misledAt = o.world.now
+	}
 	if !s.takesPart() || status.AppliedIndex >= t.last() {
 		return
 	}
 	// No process can know of time during which its clock stood still.
-	since := max(t.at(status.AppliedIndex+1).when, s.process.clockResumedAt)
+	since := max(t.at(status.AppliedIndex+1).when, s.process.clockResumedAt, s.process.misledAt)
 	if behind := o.world.now - since; behind > readyWithin {
 		o.world.fail("readiness", "%v says that it is a %s, while %d entries and %v behind", s, status.Role, t.last()-status.AppliedIndex, behind)
 	}
@@ -132,9 +141,7 @@ func (o *oracle) applying(s *server, at domain.Position, data []byte) {
 	case at.Index > t.last()+1:
 		o.world.fail("durability", "%v applies entry %d, and nobody has applied %d", s, at.Index, t.last()+1)
 	case at.Index == t.last()+1:
-		if lacking := slices.DeleteFunc(slices.Clone(o.world.replicasOf(s.shard)), func(r *server) bool { return r.hasSynced(at) }); len(lacking) > o.world.replicas/2 {
-			o.world.fail("durability", "%v applies entry %d, which %v have not synced", s, at.Index, lacking)
-		}
+		o.checkQuorum(s, at)
 		before := t.lastNews
 		t.lastNews = at.Index
 		if len(data) > 0 {
@@ -162,10 +169,13 @@ func (o *oracle) apply(t *truth, data []byte) (idle bool) {
 	_, timing := t.NextDue()
 	idle = !timing && !entry.NewLeader && entry.Version == t.Version && entry.Cut == t.Cut && entry.Seal == nil && entry.Archival == nil &&
 		len(entry.Acks)+len(entry.Batches)+len(entry.Silent)+len(entry.Calls) == 0
+	o.beginTimelines()
 	results := t.Apply(&entry)
+	o.checkCauses(t, &entry, data)
 	o.history.checkpoint(t)
 	o.world.counts["entries"]++
 	o.payments.applied(t, &entry, results)
+	o.guards.applied(t, &entry, results)
 	if o.earlier == nil {
 		o.leases.applied(t, &entry, results)
 		o.late.applied(t, &entry, results)

@@ -168,6 +168,8 @@ func (r *paymentRules) told(said *domain.Payment) {
 	switch {
 	case p.lost && said.Outcome == commit.Expired(p.id).Outcome:
 		r.world.fail("durability", "%v committed before a restore, and was told as expired", p.id)
+	case said.State == domain.Aborted && r.earlier != nil && r.earlier.payments.payment(p.id).outcome.State == domain.Committed:
+		r.world.fail("durability", "%v committed before a restore, and was told as aborted", p.id)
 	case said.Outcome != p.outcome:
 		r.world.fail("atomicity", "%v was told as %+v, but its outcome is %+v", p.id, said.Outcome, p.outcome)
 	case said.State == domain.Committed && len(p.posted) < len(p.terms.Legs):

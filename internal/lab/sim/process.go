@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 const (
@@ -41,12 +43,14 @@ type process struct {
 	unflushed map[domain.ServerID][][]byte // packets
 
 	threads
+	witness       witnessThread
 	inDisk, woken bool // of the replica's side
 	metError      bool // from its disk
 
 	startedAt      time.Duration // by which its monotonic clock lags the world's
 	suspended      time.Duration // in all
 	clockResumedAt time.Duration // when it was last woken from a suspension
+	misledAt       time.Duration // when it last had a leader in a term that a resumed machine was in
 	paused         bool
 	pauses         int
 	missed         []func()
@@ -78,13 +82,13 @@ func (p *process) config() node.Config {
 	limits := domain.DefaultLimits()
 	limits.Shard = w.limits
 	return node.Config{Self: p.id, Release: p.release, Topology: w.topology, Limits: limits, Pace: w.pace, SharePackets: w.sharePackets, Store: disk, KeepEntries: w.keepEntries,
-		LogBytes: int64(w.keepEntries) * logBytesPerEntry, EnoughPending: w.enoughPending, SyncMarker: p.openSyncMarker(), Wire: p, Terminals: p, Clock: p, Wake: p.wake, Log: log,
-		Suspended: func() time.Duration { return p.suspended }, Archive: p.archive(), Keep: w.keep,
+		LogBytes: int64(w.keepEntries) * logBytesPerEntry, EnoughPending: w.enoughPending, SyncMarker: p.openSyncMarker(), Wire: p, Terminals: p, Clock: p, Wake: p.wake, WakeWitness: p.wakeWitness, Log: log,
+		Suspended: func() time.Duration { return p.suspended }, Archive: p.archive(), Keep: w.keep, Backups: p.backups(),
 		Rand:      rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
-		Proposing: func(entry *shard.Entry) { w.oracle.proposing(p.server, entry) },
+		Proposing: func(entry *shard.Entry) { p.world.oracle.proposing(p.server, entry) },
 		Observe: func(at domain.Position, entry []byte) {
 			if !p.dead {
-				w.oracle.applying(p.server, at, entry)
+				p.world.oracle.applying(p.server, at, entry)
 			}
 			if !p.dead && p.heavyEntry != nil {
 				p.inDisk = true // so that no message cuts it short
@@ -106,6 +110,7 @@ func (p *process) live(cfg node.Config) error {
 	}
 	p.noteSynced()
 	p.tickDoor()
+	p.startWitness()
 	if !p.abandoned {
 		p.posted = append(p.posted, p.world.oracle.checkRows)
 	}
@@ -125,7 +130,11 @@ func (p *process) live(cfg node.Config) error {
 			p.exit(err) // before Close, which a real server does not wait for
 			break
 		}
+		rejoining := p.status.Role == "rejoining"
 		p.status = n.Replica.Status()
+		if rejoining && p.status.Role != "rejoining" {
+			p.checkRecoveryPoint()
+		}
 		if n.Shard.Diverged != 0 {
 			p.world.fail("replicas agree", "%v's checksum differed from its leader's after %d entries", p.server, n.Shard.Diverged)
 		}
@@ -173,15 +182,24 @@ func (p *process) exit(err error) {
 		return
 	}
 	w.counts["replicas stopped by their disks"]++
-	if !p.metError && !p.corrupted {
+	if w.resumed.ofShard(p.shard) && errors.Is(err, rows.ErrCorrupt) {
+		w.counts["forks set aside"]++
+		p.forgot = true
+	} else if !p.metError && !p.corrupted {
 		w.fail("a sound disk stopped its replica", "%v: %v", p.server, err)
 	}
 	w.after(300*time.Millisecond, p.server.start)
 }
 
 func (p *process) die(leaving disk) {
-	if len(p.all) > 1 {
+	if slices.ContainsFunc(p.all, func(t *thread) bool { return t != p.main && t != p.witness.thread }) {
 		p.world.counts["crashes during a save or a flush"]++
+	}
+	// A replica drops a fork on purpose, and may have been in that write.
+	if p.world.resumed.ofShard(p.shard) && p.node != nil && p.node.Replica.Rejoining() {
+		if end := p.node.Replica.Store.Log.End(); end.Behind(p.logEnd) {
+			p.logEnd = end
+		}
 	}
 	p.dead = true
 	p.server.disk = leaving
@@ -235,7 +253,8 @@ func (p *process) useDisk(op errorfs.Op) error {
 func (p *process) noteSynced() {
 	if p.node != nil && !p.dead {
 		p.logEnd = p.node.Replica.Store.Log.End()
-		p.synced[p.logEnd.Term] = max(p.synced[p.logEnd.Term], p.logEnd.Index)
+		p.synced.add(p.logEnd)
+		p.term = max(p.term, p.node.Replica.Store.Log.Head.Term)
 	}
 }
 
@@ -246,7 +265,7 @@ func (p *process) tickDoor() {
 	})
 }
 
-func (p *process) after(d time.Duration, do func()) { p.world.after(d, func() { p.whenAwake(do) }) }
+func (p *process) after(d time.Duration, do func()) { p.world.plan(p, d, func() { p.whenAwake(do) }) }
 
 func (p *process) whenAwake(do func()) {
 	if p.paused {
@@ -327,10 +346,18 @@ func (f syncMarkerFile) ReadAt(into []byte, at int64) (int, error) {
 	return bytes.NewReader(f.syncMarker).ReadAt(into, at)
 }
 
-func (f syncMarkerFile) WriteAt(record []byte, _ int64) (int, error) {
-	if !f.dead {
-		f.syncMarker = slices.Clone(record)
+func (f syncMarkerFile) WriteAt(record []byte, at int64) (int, error) {
+	if f.dead {
+		return len(record), nil
+	}
+	contents := make([]byte, max(len(f.syncMarker), int(at)+len(record))) // backups share the old ones
+	copy(contents, f.syncMarker)
+	copy(contents[at:], record)
+	f.syncMarker = contents
+	if at == 0 { // the replica's record
 		f.noteSynced()
+	} else {
+		f.noteRecord()
 	}
 	return len(record), nil
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -58,10 +59,11 @@ func (l *load) awaitPayments() {
 // finish is awaitPayments, and then checks all that the cluster keeps.
 func (l *load) finish() {
 	l.awaitPayments()
-	l.oracle.payments.checkBooks(append(l.oracle.controls.finish(), l.accounts...))
+	l.oracle.payments.checkBooks(slices.Concat(l.oracle.controls.finish(), l.oracle.guards.accounts(), l.accounts))
 	l.oracle.periods.finish()
 	l.awaitFloors()
 	l.awaitCollection()
+	l.awaitBackups()
 	unchecked := len(l.servers)
 	for _, s := range l.servers {
 		s.post(l.oracle.checkRows)
@@ -74,17 +76,27 @@ func (l *load) finish() {
 // probe checks that every shard soon commits a payment to an account on the next shard.
 // If not, the failure begins with circumstances.
 func (l *load) probe(circumstances string) {
-	committed, end := 0, l.now+clearWithin
+	committed, stop := l.keepPaying(func(shard int) int { return (shard + 1) % l.shards })
+	defer stop()
+	if !l.runUntil(clearWithin, func() bool { return !slices.Contains(committed, false) }) {
+		l.fail("progress", "%s, and in %v shard %d has committed no payment", circumstances, clearWithin, slices.Index(committed, false))
+	}
+}
+
+// keepPaying proposes payments from each shard to its payee until one commits, or stop is called. committed is kept up to date, by shard.
+func (l *load) keepPaying(payee func(shard int) int) (committed []bool, stop func()) {
+	committed = make([]bool, l.shards)
+	stopped := false
 	var try func(shard int)
 	try = func(shard int) {
-		pay := l.transfer(l.prober, l.account(shard, accountsPerShard), l.account((shard+1)%l.shards, accountsPerShard+1))
+		pay := l.transfer(l.prober, l.account(shard, accountsPerShard), l.account(payee(shard), accountsPerShard+1))
 		l.prober.send(pick(l.world, l.servers...), pay, func(answer call.Answer) {
 			if p, ok := answer.(*domain.Payment); ok && p.State == domain.Committed {
-				committed |= 1 << shard
+				committed[shard] = true
 			}
 		})
 		l.after(200*time.Millisecond, func() {
-			if committed&(1<<shard) == 0 && l.now < end {
+			if !committed[shard] && !stopped {
 				try(shard)
 			}
 		})
@@ -92,9 +104,7 @@ func (l *load) probe(circumstances string) {
 	for shard := range l.shards {
 		try(shard)
 	}
-	if !l.runUntil(clearWithin, func() bool { return committed == 1<<l.shards-1 }) {
-		l.fail("progress", "%s, and in %v only shards %b (a bit each) have committed a payment", circumstances, clearWithin, committed)
-	}
+	return committed, func() { stopped = true }
 }
 
 func (l *load) awaitQuiet() {

@@ -218,14 +218,7 @@ func TestAMajorityThatForgotRefuses(t *testing.T) {
 func TestASyncMarkerFromAnotherBootIsNotBelieved(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, calm(1, 3))
-	a, followers := s.cast(0)
-	b, c := followers[0], followers[1]
-	old := b.backUp()
-	heal := s.network.isolate(c)
-	pay := s.transfer(s.alice, s.account(0, 0), s.account(0, 1))
-	s.expect("committed", s.once(s.alice, a, pay))
-	heal()
-	heal = s.network.isolate(a)
+	b, old, pay, heal := s.commitWithOneFollower()
 	b.powerOff()
 	b.syncMarker = old.syncMarker
 	s.restartOn(b, old.files)
@@ -391,7 +384,7 @@ func TestALateRequestForAChunkIsIgnored(t *testing.T) {
 	offers := overhear[*peer.Raft](s, func(m *peer.Raft) bool { return m.Message.GetType() == raftpb.MsgSnap })
 	s.within(2*time.Second, "a snapshot is offered", func() bool { return *offers > 0 })
 	const lateBy = 2800 * time.Millisecond
-	offeredAt, requests := s.now, overhear[*peer.ChunkWanted](s)
+	offeredAt, requests := s.now, overhear(s, func(m *peer.BurstWanted) bool { return !m.Item.IsSegment() })
 	s.network.path(behind, deposed).delay = lateBy
 	s.within(time.Second, "a chunk is asked for", func() bool { return *requests > 0 })
 	s.network.isolate(behind)

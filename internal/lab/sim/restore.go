@@ -79,6 +79,7 @@ func (l *load) carryOn(old *load) {
 		l.soon(2*restoredFor, func() { l.ask(l.operator, closeGap(shard), ignore) })
 	}
 	l.listen()
+	l.startGuards()
 	l.repeat(100*time.Millisecond, func() { l.pay(l.anyone(), nil) })
 	l.repeat(300*time.Millisecond, func() { l.acquire(l.anyone()) })
 	l.repeat(time.Second, l.operate)
@@ -89,7 +90,7 @@ func (l *load) carryOn(old *load) {
 		}
 	})
 
-	n := newNemesis(l.world)
+	n := newNemesis(l.world, faults)
 	n.start(pick(l.world, 400*time.Millisecond, 2*time.Second))
 	l.runFor(restoredFor)
 	n.stop()
@@ -98,7 +99,7 @@ func (l *load) carryOn(old *load) {
 		l.arrange(activate(shard))
 	}
 	l.awaitPayments()
-	l.oracle.payments.checkBooks(append(l.oracle.controlledAccounts(), l.accounts...))
+	l.oracle.payments.checkBooks(slices.Concat(l.oracle.controlledAccounts(), l.oracle.guards.accounts(), l.accounts))
 	for _, s := range l.servers {
 		s.post(l.oracle.checkRows)
 	}
@@ -115,19 +116,16 @@ func (o *oracle) controlledAccounts() (opened []domain.AccountID) {
 }
 
 // inherit makes the truth that of a restored cut. The rules of payments go on from there. Of the others only those of
-// replicas, cuts and revocations hold in the new life, with checkRestored.
+// replicas, cuts, guards and revocations hold in the new life, with checkRestored.
 func (o *oracle) inherit(old *oracle, cut uint64) {
 	o.earlier = old
+	o.guards.version = old.guards.atCut[cut]
 	for i, t := range o.truths {
 		part := old.truths[i].cuts[cut]
 		restored := maps.Clone(part.rows)
 		lease.Restore(part.rows, restored)
-		shard.RestoreHistory(part.rows, restored, restoredGeneration, nil, false)
-		t.rows = summedRows{Memory: rows.Memory{}}
-		shard.Unsealed(restored).Scan(nil, t.rows.Set)
-		t.rows.Memory = restored
-		t.Shard = shard.Load(t.Self, o.world.topology, &t.rows)
-		t.log[0].sum = t.rows.sum
+		shard.RestoreHistory(part.rows, restored, shard.Restoration{First: restoredGeneration})
+		t.beginWith(restored)
 		o.history.sealed[i] = t.Catalogue.Sealed
 		o.revocations.revoked[t.Self] = t.IsRevoked(thief)
 	}
@@ -154,6 +152,15 @@ func (o *oracle) inherit(old *oracle, cut uint64) {
 			}
 		}
 	}
+}
+
+// beginWith makes the truth that of some restored rows.
+func (t *truth) beginWith(restored rows.Memory) {
+	t.rows = summedRows{Memory: rows.Memory{}}
+	shard.Unsealed(restored).Scan(nil, t.rows.Set)
+	t.rows.Memory = restored
+	t.Shard = shard.Load(t.Self, t.Topology, &t.rows)
+	t.log[0].sum = t.rows.sum
 }
 
 // checkRestored follows each entry of the new life.

@@ -24,6 +24,9 @@ const (
 	decideWithin = 5 * time.Second
 )
 
+// Forgetting is the first seed, of those below Sealing, that only resumes machines and spoils disks. Such a run is short, and always has witnesses.
+const Forgetting = Sealing / 2
+
 // Sealing is the first seed whose window is so short that its shards seal their history.
 const Sealing = 1_000_000_000_000_000
 
@@ -44,27 +47,43 @@ type Result struct {
 
 // Run simulates the cluster, the load and the faults that a seed stands for. It tells the story to trace, unless that is nil.
 func Run(seed uint64, trace io.Writer) Result {
+	w := worldOf(seed, trace)
+	w.note("%+v", w.shape)
+	l := w.play()
+	logs := w.oracle.logs()
+	if w.failure == nil && !w.onlyForgets && w.chance(0.2) {
+		w = cmp.Or(l.restore(), w)
+	}
+	result := Result{w.failure, w.digest.Sum64(), w.counts, logs}
+	w.close()
+	return result
+}
+
+func worldOf(seed uint64, trace io.Writer) *world {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	shape := randomShape(rng)
 	shape.sharePackets = seed%3 == 0
+	if seed >= Forgetting && seed < Sealing {
+		shape.onlyForgets = true
+		shape.shards = 2
+		shape.replicas = [...]int{3, 3, 3, 5}[seed%4]
+	}
 	if seed >= Sealing {
 		shape.limits.Window = time.Duration(300+rng.IntN(3000)) * time.Millisecond
 		shape.limits.SegmentRows = 1 << rng.IntN(9)
 	}
 	if seed >= Archiving {
 		shape.archives = true
+		shape.ships = true
 		shape.keep = history.Keep{Bytes: int64(rng.IntN(2)) * 20_000, For: time.Hour}
 	}
 	w := newWorld(rng, shape, trace)
-	w.note("%+v", w.shape)
-	l := w.play()
-	logs := w.oracle.logs()
-	if w.failure == nil && w.chance(0.2) {
-		w = cmp.Or(l.restore(), w)
+	w.twinning.replay = func(prepare func(*world)) {
+		twin := worldOf(seed, nil)
+		prepare(twin)
+		twin.play()
 	}
-	result := Result{w.failure, w.digest.Sum64(), w.counts, logs}
-	w.close()
-	return result
+	return w
 }
 
 func randomShape(rng *rand.Rand) shape {
@@ -104,13 +123,26 @@ func (w *world) play() (l *load) {
 	w.oracle.termination.start(w.oracle)
 	l.lying = pick(w, 0, 0.1, 0.4)
 	l.start(pick(w, 20*time.Millisecond, 50*time.Millisecond, 150*time.Millisecond))
+	l.startGuards()
 	l.startControls(pick(w, 20*time.Millisecond, 200*time.Millisecond, time.Second))
 	l.startSettling()
 	if w.chance(0.3) {
 		l.revokeSoon()
 	}
+	if w.onlyForgets {
+		w.watchGrants()
+		l.forget(3)
+		l.awaitPayments()
+		return l
+	}
+	if w.hasWitnesses() {
+		l.forget(w.rand.IntN(3))
+	}
+	if w.failure != nil { // as in a twin that has given up its machine
+		return l
+	}
 
-	n := newNemesis(w)
+	n := newNemesis(w, faults)
 	n.start(pick(w, 150*time.Millisecond, 400*time.Millisecond, time.Second))
 	w.holding.chance = pick(w, 0, 0, 0.02, 0.2)
 	if w.archives {
@@ -146,4 +178,16 @@ func (w *world) play() (l *load) {
 	}
 	l.finish()
 	return l
+}
+
+// forget plays scenes in which a healthy cluster forgets more than the nemesis ever makes it.
+func (l *load) forget(scenes int) {
+	if scenes > 0 {
+		l.awaitHealth()
+	}
+	for range scenes {
+		if l.failure == nil {
+			pick(l.world, l.resumeAMachine, l.spoilDisks)()
+		}
+	}
 }

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 )
 
 var (
@@ -41,6 +43,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestSeeds(t *testing.T) {
+	shorttest.Skip(t)
 	if *oneSeed != 0 {
 		if err := Run(*oneSeed, os.Stdout).Err; err != nil {
 			t.Fatal(err)
@@ -63,8 +66,10 @@ func TestSeeds(t *testing.T) {
 				next++
 				mu.Unlock()
 				result := Run(seed, nil)
-				if result.Err == nil && seed%2 == 0 && seed < Sealing {
-					result, seed = withSealing(result, seed)
+				if result.Err == nil && seed%2 == 0 && seed < Forgetting {
+					result, seed = withTwin(result, seed+[...]uint64{Sealing, Archiving}[seed/2%2])
+				} else if result.Err == nil && seed%4 == 1 && seed < Forgetting {
+					result, seed = withTwin(result, Forgetting+seed/4)
 				}
 				mu.Lock()
 				for what, n := range result.Counts {
@@ -84,9 +89,8 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
-// withSealing runs an even seed's twin among those that seal, and adds the first run's counts to it. Every other twin has an archive.
-func withSealing(first Result, seed uint64) (Result, uint64) {
-	seed += [...]uint64{Sealing, Archiving}[seed/2%2]
+// withTwin runs a seed of another range, and adds the first run's counts to it.
+func withTwin(first Result, seed uint64) (Result, uint64) {
 	twin := Run(seed, nil)
 	for what, n := range first.Counts {
 		twin.Counts[what] += n
@@ -95,6 +99,7 @@ func withSealing(first Result, seed uint64) (Result, uint64) {
 }
 
 func TestASeedThatSealsReplaysExactly(t *testing.T) {
+	shorttest.Skip(t)
 	t.Parallel()
 	for seed := uint64(Sealing); seed < Sealing+*seedCount/12; seed++ {
 		if once, again := Run(seed, nil), Run(seed, nil); once.Digest != again.Digest {
@@ -104,6 +109,7 @@ func TestASeedThatSealsReplaysExactly(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	shorttest.Skip(t)
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/6; seed++ {
 		if once, again := Run(seed, nil), Run(seed, nil); once.Digest != again.Digest {

@@ -50,8 +50,12 @@ type server struct {
 	trip func(path string)
 
 	logEnd domain.Position // as of its last sync
-	// synced is the furthest index at which its log has ever ended on disk, by the term of that entry.
-	synced map[uint64]uint64
+	// synced is of its log's ends, and term is the highest that it has ever synced.
+	synced highWater
+	term   uint64
+	witnessTruth
+	// owed is the last entry that had been applied when its disk was swapped. Stories leave it unset.
+	owed domain.Position
 	// forgot is set from when it loses its disk until it has caught up.
 	forgot bool
 	// abandoned means that its next start is on rows of a history that the shard has given up. Only stories set it.
@@ -62,7 +66,7 @@ func (s *server) String() string { return fmt.Sprint("server ", s.id) }
 
 func (s *server) storeOptions(fs vfs.FS, log *slog.Logger) store.Options {
 	return store.Options{FS: fs, Dir: dataDir, Label: store.LabelOf("sim", s.world.topology, s.id), Log: log,
-		Simulated: true, SegmentSize: cmp.Or(s.world.logFileBytes, 8<<10), FormatTime: time.Unix(0, int64(epoch+s.world.now))}
+		Simulated: true, SegmentSize: cmp.Or(s.world.logFileBytes, 8<<10), Nonce: uint64(epoch+s.world.now) + uint64(s.id)}
 }
 
 func (s *server) format() {
@@ -98,10 +102,13 @@ func (s *server) kill() {
 func (s *server) powerOff() {
 	w := s.world
 	w.note("%v loses power", s)
-	part := w.rand.Float64()
+	part, cachedFloor := w.rand.Float64(), s.floor()
 	written := pick(w, [2]float64{0, 0}, [2]float64{0, 0}, [2]float64{0, part}, [2]float64{part, 1}, [2]float64{0, 1})
 	s.disk = s.unwritten.lose(s.disk.torn(written[0], written[1]))
 	s.boot++
+	if floor := s.floor(); !s.forgotAsWitness && !s.corrupted && floor.Behind(s.lastFloor) && floor.Behind(cachedFloor) {
+		w.fail("durability", "%v had synced the floor %+v, and is left with %+v", s, s.lastFloor, floor)
+	}
 	if p := s.process; p != nil {
 		if p.inDisk {
 			w.counts["power losses during a sync"]++
@@ -133,6 +140,15 @@ func (s *server) swapDisk(files image) {
 	s.disk = files.disk()
 	clear(s.unwritten)
 	s.forgot = true
+	s.forgotAsWitness = s.world.hasWitnesses()
+	s.lastFloor = s.floor()
+}
+
+// spoilDisk is swapDisk within what the promises allow for.
+func (s *server) spoilDisk(files image) {
+	s.swapDisk(files)
+	t := s.world.oracle.truths[s.shard]
+	s.owed = domain.Position{Term: t.at(t.last()).term, Index: t.last()}
 }
 
 // A backup is a copy of a whole machine.
@@ -161,16 +177,6 @@ func (s *server) status() replica.Status {
 
 func (s *server) takesPart() bool {
 	return s.status().Role == "leader" || s.status().Role == "follower"
-}
-
-// hasSynced reports whether its disk has ever held a log that reached an entry.
-func (s *server) hasSynced(at domain.Position) bool {
-	for term, index := range s.synced {
-		if term >= at.Term && index >= at.Index {
-			return true
-		}
-	}
-	return false
 }
 
 // post has f run on the replica's side, if the process lives that long.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 )
 
 func TestAClockThatIsALittleAheadShortensNoDeadline(t *testing.T) {
@@ -26,6 +27,7 @@ func TestAClockThatIsALittleAheadShortensNoDeadline(t *testing.T) {
 
 // The lead goes to and fro between two of five clocks, which are both a little wrong.
 func TestClocksThatAreALittleWrongNeitherShortenNorStretchADeadline(t *testing.T) {
+	shorttest.Skip(t)
 	t.Parallel()
 	const timeout, little = time.Minute, 240 * time.Millisecond
 	for _, skews := range [][2]time.Duration{{-little, little}, {little, -little}, {-little, 0}, {0, little}, {0, 0}} {

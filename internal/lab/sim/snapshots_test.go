@@ -33,8 +33,11 @@ func newSlowCopy(t *testing.T, keepEntries uint64) *slowCopy {
 	})
 	s.restartOn(s.wiped, nil)
 	s.network.path(s.wiped, s.donor).delay = 400 * time.Millisecond
-	bursts := overhear(s.story, func(m *peer.Chunk) bool {
-		s.views[m.View] = true
+	bursts := overhear(s.story, func(m *peer.Piece) bool {
+		if m.Item.IsSegment() || m.Size == 0 {
+			return false
+		}
+		s.views[m.Item.View] = true
 		return m.EndsBurst
 	})
 	s.within(5*time.Second, "two bursts have been sent", func() bool { return *bursts == 2 })

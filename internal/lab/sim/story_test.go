@@ -17,6 +17,8 @@ import (
 
 var tell = flag.Bool("tell", false, "tell the story of each scripted test")
 
+var stream = flag.Uint64("stream", 1, "the random stream of the stories, each of which should hold on any")
+
 // A story is a scripted run. Nothing happens in it but what the test does, and the oracle checks it all.
 type story struct {
 	*load
@@ -35,7 +37,7 @@ func emptyWorld(t *testing.T, s shape) *world {
 	if *tell {
 		trace = os.Stdout
 	}
-	w := newWorld(rand.New(rand.NewPCG(1, 1)), s, trace)
+	w := newWorld(rand.New(rand.NewPCG(*stream, 1)), s, trace)
 	t.Cleanup(func() {
 		if w.failure != nil {
 			t.Error(w.failure)

@@ -115,7 +115,8 @@ func (t *terminal) numbered(request call.Request) call.Request {
 
 func (p *process) submit(a *attempt, done func(call.Answer)) {
 	w := p.world
-	pauses := p.pauses
+	pauses, snapshots := p.pauses, w.twinning.taken
+	unreadAtSnapshot := w.twinning.lastOf == p.server && a.sentAt <= w.twinning.lastAt
 	answered := false
 	p.after(answerWithin, func() {
 		if !answered && p.pauses == pauses {
@@ -127,9 +128,18 @@ func (p *process) submit(a *attempt, done func(call.Answer)) {
 			w.fail("answers", "%v answered %s twice", p.server, describe(a.Request))
 		}
 		answered = true
+		if p.world != w {
+			return // it has been resumed, and this call was made in the twin
+		}
 		w.heard = heardTime{p.node.IDTime(), w.now}
 		if w.trace != nil {
 			w.note("%v answers %v's %T of %.6f: %s", p.server, a.Caller, a.Request, a.sentAt.Seconds(), describe(answer))
+		}
+		if id, ok := call.PaymentOf(a.Request); ok && !isAbout(answer, id) {
+			w.fail("answers", "%v answered %s with %s", p.server, describe(a.Request), describe(answer))
+		}
+		if problem, refused := answer.(*domain.Problem); refused && (unreadAtSnapshot || w.twinning.taken != snapshots) {
+			answer = new(*problem).InDoubt() // a snapshot may have the call, and no server remembers a refusal
 		}
 		a.judge(answer)
 		done(answer)
@@ -137,6 +147,13 @@ func (p *process) submit(a *attempt, done func(call.Answer)) {
 	if p.node.Mesh.FlushPaced() {
 		p.after(w.pace/2, p.node.Mesh.Flush)
 	}
+}
+
+// isAbout reports whether an answer could be to a call about a payment.
+func isAbout(answer call.Answer, id domain.PaymentID) bool {
+	_, refused := answer.(*domain.Problem)
+	payment, ok := answer.(*domain.Payment)
+	return refused || ok && payment.ID.Key == id.Key
 }
 
 // insist repeats a request, at any door, until it has a lasting answer or the tries are used up.

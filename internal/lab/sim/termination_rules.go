@@ -15,18 +15,21 @@ const (
 )
 
 // terminationRules hold payments to their 5 s while faults last. The time counts from a payment's
-// deadline, or from when some majority became sound and stayed so, whatever befalls the other replicas.
+// deadline, or from when some quorum became sound and stayed so, whatever befalls the other replicas.
 type terminationRules struct {
 	*oracle
 	open []*payment
 	// troubledAt is when a path, by its two ends, was last seen to be at fault. A server's own troubles are those of its path to itself.
 	troubledAt map[[2]*server]time.Duration
-	seen       map[*server]*process
+	// A witness answers whatever its server's replica is doing, so it has fewer troubles.
+	witnessTroubledAt map[*server]time.Duration
+	seen              map[*server]*process
 }
 
 func (r *terminationRules) start(o *oracle) {
 	r.oracle = o
 	r.troubledAt = map[[2]*server]time.Duration{}
+	r.witnessTroubledAt = map[*server]time.Duration{}
 	r.seen = map[*server]*process{}
 	r.look()
 }
@@ -37,6 +40,9 @@ func (r *terminationRules) look() {
 	for _, s := range w.servers {
 		if r.seen[s] != s.process || !s.sound() {
 			r.troubledAt[[2]*server{s, s}] = w.now
+		}
+		if r.seen[s] != s.process || !s.works() {
+			r.witnessTroubledAt[s] = w.now
 		}
 		r.seen[s] = s.process
 		for _, other := range except(w.replicasOf(s.shard), s) {
@@ -63,16 +69,23 @@ func (r *terminationRules) excuse(servers []*server) {
 	}
 }
 
+// works reports whether a server's process runs, and its disk answers in time.
+func (s *server) works() bool {
+	return s.node() != nil && !s.process.paused && s.diskError == nil && s.stalledTo <= s.world.now && s.writeTime() <= slowestSound
+}
+
 // sound reports whether a server can do its share for a majority.
 func (s *server) sound() bool {
-	return s.node() != nil && !s.process.paused && s.status().Role != "opening" && s.status().Role != "rejoining" && !s.forgot && !s.corrupted &&
-		s.diskError == nil && s.stalledTo <= s.world.now && s.writeTime() <= slowestSound && s.heavyEntry == nil && s.rowsLag == 0
+	return s.works() && s.status().Role != "opening" && s.status().Role != "rejoining" && !s.forgot && !s.corrupted && s.heavyEntry == nil && s.rowsLag == 0
 }
 
 // cannotElect reports whether a leaderless server has not caught up since it rejoined, and another lacks the entry that it waits for too.
-// The two are then no majority: that is the known issue reboot-while-another-is-down.
+// The two are then no majority, unless the other is sound and proven witnesses can show that the entry was never confirmed.
 func (s *server) cannotElect(other *server) bool {
 	if s.status().Role != "catching up" || s.status().Leader != 0 || s.node() == nil || other.node() == nil {
+		return false
+	}
+	if other.node().Replica.Sound() && count(s.world.witnessesOf(s.shard), (*server).proven) == s.world.replicas {
 		return false
 	}
 	return other.node().Replica.Store.Log.End().Behind(s.node().Replica.RecoveryPoint())
@@ -97,11 +110,10 @@ func (r *terminationRules) check(p *payment) {
 	if w.now <= due+decideWithin {
 		return
 	}
-	needed, lacks := []*truth{t}, "undecided"
+	sound, lacks := r.quorumSince(t.Self), "undecided"
 	if p.outcome.State == domain.Committed {
-		needed, lacks = r.truths, "not on every shard"
+		sound, lacks = r.soundSince(r.truths, nil), "not on every shard"
 	}
-	sound := r.soundSince(needed, nil)
 	from := max(due, sound)
 	if t.clocks.wrong > 0 { // Clocks that disagree may be unable to tell how long an outage was.
 		from = max(due, sound+allowed)
@@ -109,6 +121,31 @@ func (r *terminationRules) check(p *payment) {
 	if w.now > from+decideWithin {
 		w.fail("termination", "%v is %s %v after its deadline, and majorities have been sound for %v", p.id, lacks, w.now-due, w.now-sound)
 	}
+}
+
+// quorumSince is soundSince for what one shard needs: one replica more than a majority, or a majority that reaches most of its witnesses.
+func (r *terminationRules) quorumSince(shard domain.ShardID) time.Duration {
+	w := r.world
+	if !w.hasWitnesses() {
+		return r.soundSince([]*truth{r.truths[shard]}, nil)
+	}
+	earliest := w.now
+	for _, replicas := range subsets(w.replicasOf(shard), w.majority()+1) {
+		earliest = min(earliest, r.soundSince(nil, replicas))
+	}
+	for _, replicas := range subsets(w.replicasOf(shard), w.majority()) {
+		var reached []time.Duration
+		for _, witness := range w.witnessesOf(shard) {
+			since := r.witnessTroubledAt[witness]
+			for _, s := range replicas {
+				since = max(since, r.troubledAt[[2]*server{s, witness}], r.troubledAt[[2]*server{witness, s}])
+			}
+			reached = append(reached, since)
+		}
+		slices.Sort(reached)
+		earliest = min(earliest, max(r.soundSince(nil, replicas), reached[w.majority()-1]))
+	}
+	return earliest
 }
 
 // soundSince returns the earliest time since which a majority of each shard, and those already chosen, have been sound and have all reached each other.

@@ -45,7 +45,7 @@ func (p *process) spawn(delay time.Duration, work func()) *thread {
 		<-t.resume
 		defer close(t.yield)
 		defer p.retire(t)
-		defer p.world.survive()
+		defer func() { p.world.notePanic(recover()) }() // by then it may have been resumed in another world
 		work()
 	}()
 	p.setAlarm(t, delay)
@@ -72,7 +72,7 @@ func (p *process) setAlarm(t *thread, d time.Duration) {
 	p.after(d, func() {
 		switch {
 		case alarm != t.alarm:
-		case p.inManifest != nil && p.inManifest != t:
+		case p.inManifest != nil && p.inManifest != t && t != p.witness.thread: // which never uses Pebble
 			p.postponed = append(p.postponed, t)
 			if t == p.main && p.mainHeldUp != nil {
 				p.mainHeldUp()

@@ -50,15 +50,12 @@ func TestATrueVouchLosesNothing(t *testing.T) {
 	s.restartOn(b, nil)
 	c.start()
 	s.runFor(time.Second)
-	if s.obeys(c, (*replica.Replica).AcceptLoss) {
-		t.Fatal("a loss was accepted before all the replicas were heard")
-	}
 	if !s.obeys(c, (*replica.Replica).Vouch) {
 		t.Fatal("the vouch was refused")
 	}
 	s.restartOn(a, nil)
 	s.staysLeaderless(0)
-	if s.obeys(c, (*replica.Replica).Vouch) || !s.says(c, "LOSE FOR GOOD") {
+	if s.obeys(c, (*replica.Replica).Vouch) || !s.says(c, "tollgate salvage") {
 		t.Fatalf("C does not warn of the loss: %+v", c.status())
 	}
 
@@ -128,56 +125,4 @@ func (s *story) loseEntriesAfter(id domain.ShardID, index uint64) {
 	t.Checkpoint(&t.rows)
 	t.log = t.log[:index]
 	t.lastNews = min(t.lastNews, t.last())
-}
-
-// The survivor has every payment, but has missed elections that the other shard heard of.
-func TestOtherShardsFollowAShardThatAcceptedALoss(t *testing.T) {
-	t.Parallel()
-	s := newStory(t, calm(2, 3))
-	leader, followers := s.cast(1)
-	survivor, other := followers[0], followers[1]
-	s.expect("committed", s.clear(s.leaderOf(0)))
-	s.runFor(2 * time.Second)
-	survivor.kill()
-	for range 2 {
-		s.handTo(leader, other)
-		s.handTo(other, leader)
-	}
-	other.powerOff()
-	s.restartOn(leader, nil)
-	s.restartOn(other, nil)
-	survivor.start()
-	s.staysLeaderless(1)
-
-	s.loseEntriesAfter(1, survivor.logEnd.Index)
-	if !s.obeys(survivor, (*replica.Replica).AcceptLoss) {
-		t.Fatalf("the loss was not accepted: %+v", survivor.status())
-	}
-	s.within(5*time.Second, "every replica takes part", s.allTakePart)
-	s.expect("committed", s.clear(s.leaderOf(0)))
-}
-
-// An operator accepts the loss of three disks of five. A fourth goes before the others have heard of that.
-func TestAnAcceptedLossDoesNotCoverALaterOne(t *testing.T) {
-	t.Parallel()
-	s := newStory(t, calm(1, 5))
-	for _, server := range s.servers {
-		server.kill()
-	}
-	survivor, fourth := s.servers[0], s.servers[1]
-	survivor.start()
-	fourth.start()
-	for _, server := range s.servers[2:] {
-		s.restartOn(server, nil)
-	}
-	s.staysLeaderless(0)
-	heal := s.network.isolate(s.servers[2:]...)
-	s.runFor(100 * time.Millisecond)
-	if !s.obeys(survivor, (*replica.Replica).AcceptLoss) {
-		t.Fatalf("the loss was not accepted: %+v", survivor.status())
-	}
-	s.restartOn(fourth, nil)
-	s.runFor(time.Second)
-	heal()
-	s.staysLeaderless(0)
 }

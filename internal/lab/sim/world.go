@@ -33,7 +33,9 @@ type shape struct {
 	pace             time.Duration
 	sharePackets     bool
 	limits           domain.ShardLimits
+	onlyForgets      bool
 	archives         bool
+	ships            bool
 	keep             history.Keep
 }
 
@@ -53,6 +55,10 @@ type world struct {
 	oracle    *oracle
 	heard     heardTime
 	places    map[string]*place // the archive's
+	backups   []heldBackups     // by shard
+	twinning  twinning
+	// resumed is the snapshot that a machine has gone back to, until the cluster is healthy again.
+	resumed *snapshot
 
 	trace   io.Writer // or nil
 	digest  hash.Hash64
@@ -73,7 +79,7 @@ func newWorld(rng *rand.Rand, s shape, trace io.Writer) *world {
 	w.oracle = newOracle(w)
 	for i, shard := range shardOf {
 		w.servers = append(w.servers, &server{world: w, id: domain.ServerID(i + 1), shard: shard, release: version.This, disk: newDisk(),
-			synced: map[uint64]uint64{}, unwritten: unwritten{}})
+			synced: highWater{}, witnessTruth: witnessTruth{floors: highWater{}}, unwritten: unwritten{}})
 	}
 	return w
 }
@@ -102,9 +108,11 @@ func (w *world) leaderOf(shard domain.ShardID) (leader *server) {
 	return leader
 }
 
-func (w *world) after(delay time.Duration, do func()) {
+func (w *world) after(delay time.Duration, do func()) { w.plan(nil, delay, do) }
+
+func (w *world) plan(owner *process, delay time.Duration, do func()) {
 	w.planned++
-	heap.Push(&w.events, event{w.now + delay, w.planned, do})
+	heap.Push(&w.events, event{w.now + delay, w.planned, owner, do})
 }
 
 // runUntil runs until done says so, something fails, or limit has passed. It reports whether done said so.
@@ -128,8 +136,10 @@ func (w *world) runUntil(limit time.Duration, done func() bool) bool {
 func (w *world) runFor(d time.Duration) { w.runUntil(d, func() bool { return false }) }
 
 // survive, when deferred, turns a panic into the run's failure.
-func (w *world) survive() {
-	if r := recover(); r != nil {
+func (w *world) survive() { w.notePanic(recover()) }
+
+func (w *world) notePanic(r any) {
+	if r != nil {
 		w.fail("panic", "%v\n%s", r, debug.Stack())
 	}
 }
@@ -159,6 +169,7 @@ func pick[T any](w *world, from ...T) T { return from[w.rand.IntN(len(from))] }
 type event struct {
 	at    time.Duration
 	order uint64
+	owner *process // if it is one of a process's timers
 	do    func()
 }
 

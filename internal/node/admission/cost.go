@@ -48,7 +48,7 @@ func Cost(request call.Request) int {
 		return 8
 	case *call.GetConfinement, *call.SetConfinement:
 		return 4
-	case *call.Inspect, *call.SetDelegates: // which writes a whole page of accounts
+	case *call.Inspect, *call.SetDelegates, *call.SetGuard: // the last two write a whole page of accounts
 		return 32
 	case *call.GetSettlement, *call.ListActs: // which read a page from the disk
 		return 32

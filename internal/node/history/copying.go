@@ -7,103 +7,98 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/copier"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
-const (
-	// askAgainAfter repeats a request whose pieces were lost. After maxAsks in vain, another replica is asked.
-	askAgainAfter = 500 * time.Millisecond
-	maxAsks       = 3
-)
-
-// copying is a file that is arriving, a burst of pieces at a time. It goes on from whatever an earlier process
+// copying is a file that is arriving, a burst at a time. It goes on from whatever an earlier process
 // or another donor left. Those bytes may be torn, or another release's: then the whole fails to verify, and is begun again.
 type copying struct {
 	shard.Seal
-	written  int64
-	received []byte // follows what is written
-	// paused means that the burst has ended, and last that the file has.
-	paused, last bool
-
-	askAt  time.Duration
-	asks   int // of this donor, since a piece came
-	donors int // that have failed
+	written int64
+	donors  int // that have failed
 }
-
-func (c *copying) offset() int64 { return c.written + int64(len(c.received)) }
 
 func (h *History) beginCopy(g shard.Seal) {
 	m := &h.mender
 	m.lastCopied = g.Number
 	m.swept = false
 	m.copying = &copying{Seal: g, written: m.partial[g]}
-	h.continueCopy(h.Clock.Now())
+	h.turnToDonor(m.copying)
 }
 
-func (h *History) continueCopy(now time.Duration) {
-	c := h.mender.copying
-	switch {
-	case c.paused:
-		h.writeBurst(c)
-	case now < c.askAt:
-	case c.donors >= len(h.Others):
-		h.copyFromArchive(c)
-	case c.asks == maxAsks:
-		h.nextDonor(c)
-	default:
-		h.askForPieces(c)
+// turnToDonor asks the present donor for the rest of a file, unless all have failed.
+func (h *History) turnToDonor(c *copying) {
+	if m := &h.mender; c.donors < len(h.Others) {
+		m.receiver.Begin(h.Clock.Now(), h.Others[m.donor], peer.Item{Segment: c.Number, Hash: c.Hash}, placeAt(c.written))
+		h.askDonor()
 	}
 }
 
-func (h *History) askForPieces(c *copying) {
-	c.asks++
-	c.askAt = h.Clock.Now() + askAgainAfter
-	h.Network.Send(h.Others[h.mender.donor], &peer.PiecesWanted{Number: c.Number, Hash: c.Hash, Offset: c.offset()})
+func (h *History) askDonor() {
+	wanted := h.mender.receiver.Ask(h.Clock.Now())
+	if wanted != nil {
+		h.Network.Send(h.Others[h.mender.donor], wanted)
+	}
 }
 
 func (h *History) nextDonor(c *copying) {
 	h.mender.donor = (h.mender.donor + 1) % len(h.Others)
 	c.donors++
-	c.asks = 0
-	c.askAt = 0
+	h.turnToDonor(c)
 }
 
-// ReceivePiece takes only the very piece that comes next.
-func (h *History) ReceivePiece(from domain.ServerID, m *peer.Piece) {
-	c := h.mender.copying
-	if c == nil || c.donors >= len(h.Others) || c.paused || c.last || slices.Index(h.Others, from) != h.mender.donor || m.Hash != c.Hash || m.Offset != c.offset() {
+func (h *History) continueCopy(now time.Duration) {
+	c, receiver := h.mender.copying, &h.mender.receiver
+	if c.donors >= len(h.Others) {
+		h.copyFromArchive(c)
 		return
 	}
-	if m.Lacking {
+	burst, arrived := receiver.Take()
+	switch {
+	case arrived:
+		h.writeBurst(c, burst)
+	case receiver.Failed(now):
 		h.nextDonor(c)
-		return
+	default:
+		h.askDonor()
 	}
-	c.received = append(c.received, m.Bytes...)
-	c.last = m.Last
-	c.paused = m.Last || m.EndsBurst
-	c.asks = 0
-	c.askAt = h.Clock.Now() + askAgainAfter
+}
+
+// ReceiveCopy takes another replica's request for part of a segment, or its answer. It reports whether the message was either.
+func (h *History) ReceiveCopy(from domain.ServerID, message peer.Message) bool {
+	switch m := message.(type) {
+	case *peer.BurstWanted:
+		if m.Item.IsSegment() && slices.Contains(h.Others, from) {
+			h.donor.Answer(from, m, h.Files.source(m.Item))
+			return true
+		}
+	case *peer.Piece:
+		if m.Item.IsSegment() {
+			h.mender.receiver.Receive(h.Clock.Now(), from, m)
+			return true
+		}
+	}
+	return false
 }
 
 // writeBurst writes one burst while the next is on its way, be that of this file or of another. Otherwise: segments
 // are copied hardly faster than they are sealed; by the end, the log that follows the snapshot is gone; so all begins again.
-func (h *History) writeBurst(c *copying) {
+func (h *History) writeBurst(c *copying, burst copier.Burst) {
 	m := &h.mender
-	burst, at, last := c.received, c.written, c.last
-	c.written = c.offset()
-	c.received = nil
-	c.paused = false
+	at, last := c.written, burst.Last
+	c.written += int64(len(burst.Bytes))
 	donor := m.donor
 	if last {
 		h.beginCopyAfter(c.Seal)
 	} else {
-		h.askForPieces(c)
+		h.askDonor()
 	}
 	var err error
 	h.runJob(func() {
-		err = h.Files.extendPartial(c.Seal, burst, at)
+		err = h.Files.extendPartial(c.Seal, burst.Bytes, at)
 		if err == nil && last {
 			err = h.Files.adoptPartial(c.Seal)
 		}
@@ -159,28 +154,4 @@ func (h *History) endCopy(c *copying, err error) {
 	delete(m.partial, c.Seal)
 	m.note(c.Seal, sound)
 	m.copied++
-}
-
-// SendPieces answers another replica, on another goroutine. It ignores one that it is still answering.
-func (h *History) SendPieces(to domain.ServerID, m *peer.PiecesWanted) {
-	sending := h.sending[to]
-	if sending == nil || sending.Load() {
-		return
-	}
-	sending.Store(true)
-	h.start(func() {
-		size := h.Store.ChunkSize()
-		burst, last, err := h.Files.readBytes(shard.Seal{Number: m.Number, Hash: m.Hash}, m.Offset, peer.BurstChunks*size)
-		sending.Store(false)
-		for next, ended := *m, false; !ended; {
-			piece := &peer.Piece{PiecesWanted: next, Bytes: burst[:min(size, len(burst))], Lacking: err != nil}
-			burst = burst[len(piece.Bytes):]
-			next.Offset += int64(len(piece.Bytes))
-			ended = len(burst) == 0
-			piece.EndsBurst = ended
-			piece.Last = ended && last
-			h.Network.Send(to, piece)
-		}
-		h.Network.Hurry(to)
-	})
 }

@@ -18,8 +18,8 @@ import (
 const (
 	// Folder is where a data folder has its segments.
 	Folder = "history"
-	// maxOpen bounds the files that stay open between reads.
-	maxOpen = 128
+	// MaxOpen bounds the files that stay open between reads.
+	MaxOpen = 128
 )
 
 // Files is a folder of segments. A file is named by its number and hash, and is there only when it
@@ -163,7 +163,7 @@ func (f *Files) makeRoom() {
 	if f.open == nil {
 		f.open = map[segment.Hash]*openFile{}
 	}
-	if len(f.open) < maxOpen {
+	if len(f.open) < MaxOpen {
 		return
 	}
 	var idlest *openFile

@@ -10,16 +10,10 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/metric"
-	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/copier"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
-
-// Network is the mesh as history uses it, from any goroutine.
-type Network interface {
-	Send(to domain.ServerID, m peer.Message)
-	Hurry(to domain.ServerID)
-}
 
 // Config is what a History needs.
 type Config struct {
@@ -27,7 +21,7 @@ type Config struct {
 	Topology *domain.Topology
 	Store    *store.Store
 	Clock    domain.Clock
-	Network  Network
+	Network  copier.Network
 	Log      *slog.Logger
 	// Others are the shard's other replicas.
 	Others []domain.ServerID
@@ -50,7 +44,7 @@ type History struct {
 	archiver   archiver
 	mender     mender
 	inherited  inherited
-	sending    map[domain.ServerID]*atomic.Bool // whether a job is reading pieces for each other replica
+	donor      *copier.Donor
 
 	jobs    sync.WaitGroup
 	running atomic.Int32

@@ -4,11 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/copier"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
@@ -46,9 +45,10 @@ type mender struct {
 	// idle means that there is nothing to do but scrub, so Work need not look.
 	idle bool
 
-	job     chan func() // yields what is to be done about the job that runs, if any
-	copying *copying    // or nil
-	copyAt  time.Duration
+	job      chan func() // yields what is to be done about the job that runs, if any
+	copying  *copying    // or nil
+	receiver copier.Receiver
+	copyAt   time.Duration
 	// Copies and scrubs each go round, so that a segment which nobody has holds up no other.
 	lastCopied, lastScrubbed uint64
 	scrubAt                  time.Duration
@@ -66,10 +66,7 @@ func (h *History) prepareMending() {
 	h.mender.partial = map[shard.Seal]int64{}
 	h.mender.failed = map[shard.Seal]bool{}
 	h.mender.scrubAt = h.Clock.Now() + scrubEvery
-	h.sending = map[domain.ServerID]*atomic.Bool{}
-	for _, id := range h.Others {
-		h.sending[id] = new(atomic.Bool)
-	}
+	h.donor = &copier.Donor{Network: h.Network, Go: h.start, MaxPiece: h.Store.ChunkSize()}
 }
 
 // A Manifest lists the segments that go with a snapshot.

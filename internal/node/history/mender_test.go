@@ -39,10 +39,10 @@ func (r *copyRig) Yield(func() bool)                  {}
 
 func (r *copyRig) Send(_ domain.ServerID, message peer.Message) {
 	switch m := message.(type) {
-	case *peer.PiecesWanted:
-		r.donor.SendPieces(1, m)
+	case *peer.BurstWanted:
+		r.donor.ReceiveCopy(1, m)
 	case *peer.Piece:
-		r.wanter.ReceivePiece(2, m)
+		r.wanter.ReceiveCopy(2, m)
 	}
 }
 

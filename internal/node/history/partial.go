@@ -1,6 +1,7 @@
 package history
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -9,7 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tollgate-clearing/tollgate/internal/node/copier"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
@@ -27,6 +30,18 @@ func (f *Files) removePartials() {
 		if strings.HasSuffix(name, partialEnding) {
 			_ = f.FS.Remove(f.FS.PathJoin(f.Dir, name))
 		}
+	}
+}
+
+// placeAt returns an offset in a file as the copier names it.
+func placeAt(offset int64) []byte { return binary.AppendVarint(nil, offset) }
+
+// source reads a segment's file for another replica.
+func (f *Files) source(item peer.Item) copier.Source {
+	return func(at []byte, size int) (copier.Burst, error) {
+		offset, _ := binary.Varint(at)
+		part, last, err := f.readBytes(shard.Seal{Number: item.Segment, Hash: item.Hash}, offset, size)
+		return copier.Burst{Bytes: part, Next: placeAt(offset + int64(len(part))), Last: last}, err
 	}
 }
 

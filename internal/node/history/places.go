@@ -14,6 +14,9 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
+// askAgainAfter repeats a question to the other replicas.
+const askAgainAfter = 500 * time.Millisecond
+
 // How a replica knows that what it finds at a place's address is that place.
 //
 // Invariant (durability): a copy is logged only if its place had an earlier one that the log names, or another replica could open it.

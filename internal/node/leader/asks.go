@@ -50,10 +50,6 @@ func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
 		l.reply(a, problem)
 		return
 	}
-	if problem := l.checkRecalled(a.call); problem != nil {
-		l.reply(a, problem)
-		return
-	}
 	if problem := l.checkForgotten(a.call); problem != nil {
 		l.reply(a, problem)
 		return
@@ -155,6 +151,9 @@ func (l *Leader) forgetClaim(a *ask) {
 func (l *Leader) reply(a *ask, answer call.Answer) {
 	if _, vote := a.call.Request.(*call.Vote); vote {
 		l.Tally.Messages++
+	}
+	if p, ok := answer.(*domain.Payment); ok {
+		answer = commit.Told(p)
 	}
 	a.answered = true
 	l.held.Stop(a)

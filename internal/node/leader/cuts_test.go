@@ -26,3 +26,24 @@ func TestNewsFromAnotherShardBringsItsCut(t *testing.T) {
 		}
 	}
 }
+
+// deafNetwork has an id clock that no packet's header raises.
+type deafNetwork struct {
+	rigNetwork
+	time domain.IDTime
+}
+
+func (n *deafNetwork) IDTime() domain.IDTime        { return n.time }
+func (n *deafNetwork) RaiseIDTime(to domain.IDTime) { n.time = max(n.time, to) }
+
+func TestNewsFromAnotherShardBringsItsIDClock(t *testing.T) {
+	const theirs = 1 << 45
+	for _, news := range []peer.Message{&peer.Link{Clock: theirs, First: 1}, &peer.AccountFound{Clock: theirs}} {
+		s := shard.Load(0, domain.NewTopology([]domain.ShardID{0, 1}), rows.Memory{})
+		l := New(Config{Clock: stoppedClock{}, Network: new(deafNetwork), OtherClocks: noOtherClocks, Limits: domain.DefaultLimits(), Tally: new(Tally)}, s, 1)
+		l.Receive(2, news)
+		if entry := l.Propose(); entry.IDClock < theirs {
+			t.Errorf("after a %T, the next entry has the id clock %d", news, entry.IDClock)
+		}
+	}
+}

@@ -21,7 +21,7 @@ func TestARestoredShardUsesNoLinkUntilItIsActivated(t *testing.T) {
 	backup, restored := rows.Memory{}, rows.Memory{}
 	here.Checkpoint(backup)
 	backup.Scan(nil, restored.Set)
-	shard.RestoreHistory(backup, restored, 1, nil, false)
+	shard.RestoreHistory(backup, restored, shard.Restoration{First: 1})
 	here = shard.Load(0, topology, restored)
 	config := r.Config
 	config.Network = linkNetwork{rigNetwork{r}, &sent}

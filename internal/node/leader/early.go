@@ -55,7 +55,7 @@ func (l *Leader) needsNoStamp(a *ask) bool {
 	case *call.Status:
 		p := l.shard.Coordinator.Find(r.ID)
 		return p != nil && p.Final() && p.CheckStatus(a.call.Caller, r.ID, r.Via) == nil // or a stranger would learn that it exists
-	case *call.GetAccount, *call.ListAccounts, *call.Statement, *call.Feed:
+	case *call.GetAccount, *call.FindReadable, *call.ListAccounts, *call.Statement, *call.Feed:
 		return true
 	}
 	return false

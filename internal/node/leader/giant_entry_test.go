@@ -8,6 +8,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
@@ -18,6 +19,7 @@ import (
 // After an election every other shard sends its whole window again. Together that is more than
 // the largest packet that a follower takes, which is maxPacket in internal/server/transport.
 func TestFullLinksDoNotMakeAnEntryTooLargeToSend(t *testing.T) {
+	shorttest.Skip(t)
 	const shards, largestEntry = 16, 1 << 20
 	ids := make([]domain.ShardID, shards)
 	for i := range ids {

@@ -72,7 +72,7 @@ func blockOf(account domain.AccountID) domain.AccountID { return account - accou
 func (l *Leader) markCertain(r *call.Pay) {
 	r.Certain = 0
 	if r.Terms.VoteLater {
-		return // an authorisation may stay open for long, and its payees should see it as incoming
+		return // an authorisation may stay open for long: its payees should see it as incoming, and a guarded account may refuse it
 	}
 	for i, leg := range r.Terms.Legs {
 		if leg.Debit() {
@@ -98,7 +98,7 @@ func (l *Leader) answerLookup(from domain.ServerID, m *peer.AccountLookup) {
 	if l.checkCredit(m.Account, m.Currency) != domain.OK {
 		return
 	}
-	found := &peer.AccountFound{AccountLookup: *m, Block: l.hasBlock(m.Account, m.Currency), Cut: l.shard.Cut, Closings: l.shard.Closings(l.shard.Self)}
+	found := &peer.AccountFound{AccountLookup: *m, Block: l.hasBlock(m.Account, m.Currency), Cut: l.shard.Cut, Clock: l.shard.Catalogue.IDClock, Closings: l.shard.Closings(l.shard.Self)}
 	if found.Block {
 		found.Except = l.known.newer[fact{blockOf(m.Account), l.shard.Self, m.Currency, true}]
 	}
@@ -141,7 +141,7 @@ func (l *Leader) receiveAccountFound(from domain.ShardID, m *peer.AccountFound) 
 	}
 	// The account may have been opened after the sender's cut. If a commit that
 	// relied on it came before ours, a backup would owe a credit to no account.
-	l.next.entry.Cut = max(l.next.entry.Cut, m.Cut)
+	l.comeAfter(m.Cut, m.Clock)
 	if m.Block {
 		l.known.learn(fact{blockOf(m.Account), from, m.Currency, true}, m.Except)
 	} else {

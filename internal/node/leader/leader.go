@@ -126,7 +126,6 @@ type Leader struct {
 	loggingForgotten bool // an entry that says Forgotten has yet to be applied
 
 	links    []linkState // by shard
-	recalls  []recall    // likewise, after an accepted loss
 	presence presence
 	known    knowledge
 	tracer   tracer
@@ -230,10 +229,6 @@ func (l *Leader) Receive(from domain.ServerID, message peer.Message) {
 		l.answerLookup(from, m)
 	case *peer.AccountFound:
 		l.receiveAccountFound(l.shard.Topology.ShardOfServer(from), m)
-	case *peer.SettingsQuery:
-		l.tellSettings(from, m)
-	case *peer.SettingsReport:
-		l.receiveSettings(l.shard.Topology.ShardOfServer(from), m)
 	case *peer.LinkQuery:
 		l.answerQuery(from, m)
 	case *peer.LinkReport:
@@ -303,6 +298,14 @@ func (l *Leader) Archive(a *shard.Archival) {
 		l.urgent = true
 	case a.Edition > 0 && l.next.entry.Archival == nil:
 		l.next.entry.Archival = a
+		l.urgent = true
+	}
+}
+
+// Ship logs how much of the log has been shipped, unless that is nil.
+func (l *Leader) Ship(s *shard.Shipment) {
+	if s != nil {
+		l.next.entry.Shipped = s
 		l.urgent = true
 	}
 }
@@ -455,7 +458,6 @@ func (l *Leader) Applied(results []shard.Result) {
 func (l *Leader) Tend() {
 	now := l.now()
 	l.tendLinks(now)
-	l.tendRecalls(now)
 	for a, ok := l.held.First(); ok && a.Due <= now; a, ok = l.held.First() {
 		l.holdEnded(a)
 	}

@@ -80,14 +80,21 @@ func (l *Leader) acknowledged(shard domain.ShardID) uint64 { return l.links[shar
 // the other is restored again before the activation, and never gets it.
 func (l *Leader) linksRest() bool { return l.shard.Catalogue.Dormant() || l.forgotten() }
 
+// comeAfter is given the cut and the id clock that another shard had logged when it sent a message.
+// Whatever that message puts in the log comes after both there, so it must here too.
+//
+// Invariant (atomicity): no entry has a lower id clock than one that it depends on. A packet's header is not enough: it may lag.
+func (l *Leader) comeAfter(cut uint64, clock domain.IDTime) {
+	l.next.entry.Cut = max(l.next.entry.Cut, cut)
+	l.calendar.causes = max(l.calendar.causes, clock)
+}
+
 func (l *Leader) receiveLink(from domain.ShardID, m *peer.Link) {
 	k := &l.links[from]
 	if k.broken != "" || l.linksRest() {
 		return
 	}
-	// Whatever this packet puts in the log comes after the sender's cut, so it
-	// must come after ours too.
-	l.next.entry.Cut = max(l.next.entry.Cut, m.Cut)
+	l.comeAfter(m.Cut, m.Clock)
 
 	// A doubted packet's messages may answer ones that this shard has forgotten, so none is taken. If neither end has
 	// lost data, the packet was overtaken or this leader is deposed, and they come again with a cursor that passes.
@@ -101,8 +108,7 @@ func (l *Leader) receiveLink(from domain.ShardID, m *peer.Link) {
 
 	batch := link.Batch{From: from, First: m.First, Messages: m.Messages}
 	fresh := batch.After(k.logged)
-	// A shard that recalls takes none. Otherwise: it has forgotten a member's suspension; a delegate's debit comes by a link, and is made.
-	if len(fresh) > 0 && !doubted && !l.recalling() && m.Before.With(m.Messages[:len(m.Messages)-len(fresh)]...) == k.loggedSum {
+	if len(fresh) > 0 && !doubted && m.Before.With(m.Messages[:len(m.Messages)-len(fresh)]...) == k.loggedSum {
 		fresh, k.unpostable = l.shard.Postable(fresh)
 	} else {
 		fresh = nil
@@ -191,7 +197,7 @@ func (l *Leader) takeAcks() (acks []link.Ack) {
 // tendLinks sends each other shard's leader its new messages, and acknowledges those from it. It sends
 // the unacknowledged ones again when that leader changes, or after resendAfter without progress.
 func (l *Leader) tendLinks(now domain.LeaseTime) {
-	if l.linksRest() {
+	if l.shard.Catalogue.Dormant() {
 		return
 	}
 	for i := range l.links {
@@ -200,16 +206,13 @@ func (l *Leader) tendLinks(now domain.LeaseTime) {
 		if to == l.shard.Self || leader.Server == 0 {
 			continue
 		}
-		if k.broken != "" { // the other shard must find out too, and its true disks may come back
+		if k.broken != "" || l.forgotten() { // the other shard must find out too, and its true disks may come back
 			k.peer = leader
 			l.doubt(to)
 			continue
 		}
 		l.checkCursors(to)
 		if leader != k.peer {
-			if k.peer.Term != 0 && leader.Term > k.peer.Term+domain.TermLeap/2 { // it has accepted a loss, perhaps of accounts
-				l.known = knowledge{}
-			}
 			k.peer = leader
 			k.rewind()
 			k.retell = true
@@ -217,7 +220,7 @@ func (l *Leader) tendLinks(now domain.LeaseTime) {
 			k.rewind()
 		}
 
-		m := peer.Link{Cut: l.shard.Cut, Applied: l.shard.Ends.Applied(to), First: k.sent + 1}
+		m := peer.Link{Cut: l.shard.Cut, Clock: l.shard.Catalogue.IDClock, Applied: l.shard.Ends.Applied(to), First: k.sent + 1}
 		last := k.sent
 		for end := min(l.shard.Ends.Last(to), k.acked+window); last < end && k.sentBytes < windowBytes; {
 			last++
@@ -260,7 +263,7 @@ func (l *Leader) doubt(shard domain.ShardID) {
 		return
 	}
 	k.query = &query{nonce: l.term<<40 ^ uint64(now), trimmed: l.shard.Ends.Trimmed(shard), sentAt: now}
-	l.Network.Send(k.peer.Server, &peer.LinkQuery{Nonce: k.query.nonce, Trimmed: k.query.trimmed, Stopped: k.broken != "", Open: l.shard.Ledger.OpenPeriod()})
+	l.Network.Send(k.peer.Server, &peer.LinkQuery{Nonce: k.query.nonce, Trimmed: k.query.trimmed, Stopped: k.broken != "" || l.forgotten(), Open: l.shard.Ledger.OpenPeriod()})
 }
 
 // whenProved runs f once an entry stamped from now on has been applied.
@@ -365,10 +368,13 @@ func (l *Leader) noteForgotten(witness domain.ShardID) {
 	}
 }
 
-// forgotten reports whether the shard is known to have lost data, and no operator has accepted that.
-func (l *Leader) forgotten() bool { return l.loggingForgotten || l.shard.Catalogue.Forgotten }
+// forgotten reports whether the shard is known to have lost data. One that the first release left
+// halfway through accepting a loss counts too, since it may lack revocations.
+func (l *Leader) forgotten() bool {
+	return l.loggingForgotten || l.shard.Catalogue.Forgotten || l.shard.Recalls(l.term)
+}
 
-// checkForgotten leaves an operator only the calls that look into a loss, or accept it.
+// checkForgotten leaves an operator only the calls that look into a loss.
 // Otherwise: it confirms a revocation; its true disks come back, as it asks; the revoked terminal pays.
 func (l *Leader) checkForgotten(c call.Call) *domain.Problem {
 	if !l.forgotten() {
@@ -402,9 +408,6 @@ func (l *Leader) LostData() bool {
 func (l *Leader) HealthProblems() (problems []string) {
 	if l.forgotten() {
 		problems = append(problems, l.explainForgotten())
-	}
-	if l.recalling() {
-		problems = append(problems, "its shard has accepted a loss, and serves nobody until another has said who is revoked or confined: start the other shards")
 	}
 	for i := range l.links {
 		if credit := l.links[i].unpostable; credit != nil {

@@ -206,6 +206,9 @@ func (l *Leader) announce(p *commit.Payment) {
 		l.Network.Send(door, &peer.Outcome{Payment: *outcome})
 	}
 	delete(l.watched, p.ID)
+	if p.Reason == domain.Lost { // a notice could only say "aborted"
+		return
+	}
 	for i, party := range parties {
 		if told&(1<<i) != 0 {
 			continue

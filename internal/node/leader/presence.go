@@ -363,5 +363,7 @@ func (l *Leader) invite(p *commit.Payment, voter domain.TerminalID, door domain.
 		return
 	}
 	l.Tally.Messages++
-	l.Network.Send(door, &peer.Invite{To: voter, Invitation: l.shard.Coordinator.Invitation(p)})
+	invitation := l.shard.Coordinator.Invitation(p)
+	invitation.AsOf = l.shard.IDClock
+	l.Network.Send(door, &peer.Invite{To: voter, Invitation: invitation})
 }

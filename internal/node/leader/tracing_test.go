@@ -125,3 +125,38 @@ func TestAnAbortedPaymentLeavesNoTrace(t *testing.T) {
 		t.Errorf("after %d aborts, it keeps %v and %v", r.Tally.Aborted, r.tracer.open, slowest)
 	}
 }
+
+type countedWaits int
+
+func (c *countedWaits) Observe(float64) { *c++ }
+
+// Authorisations stay open for days. However many there are, ordinary payments must go on being timed.
+func TestOpenAuthorisationsDoNotStopPaymentsBeingTimed(t *testing.T) {
+	r := newRig()
+	r.shard.Ledger.Open(3, shardtest.Euros(1, 0), nil, 1, 0)
+	var timed, others countedWaits
+	r.Trace = trace.NewRecorder(func(stage string) trace.Observer {
+		if stage == "leader" {
+			return &timed
+		}
+		return &others
+	})
+	n := uint64(0)
+	pay := func(count int, captureWithin time.Duration) {
+		for range count {
+			n++
+			c := shardtest.Transfer(hostile, n, 1, 3, 1)
+			terms := &c.Request.(*call.Pay).Terms
+			terms.CaptureWithin, terms.VoteLater = captureWithin, captureWithin > 0
+			r.ask(c, time.Second)
+			r.pass(time.Millisecond)
+		}
+	}
+	pay(100, 0)
+	before := timed
+	pay(40_000, domain.MaxCaptureWithin)
+	pay(100, 0)
+	if timed == before {
+		t.Errorf("%d of 100 payments were timed, and with %d authorisations open none of 100 is", before, r.shard.Coordinator.Authorisations())
+	}
+}

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -135,5 +136,40 @@ func TestAWaiterIsNotBlamedInACutOnceItsDoorHasBeenAway(t *testing.T) {
 		if waits() {
 			t.Errorf("%s: the waiter is never dropped", name)
 		}
+	}
+}
+
+// A member with a low number queues for its own locks, within its budget, and never asks again.
+// Another member's dead waiters must still be dropped after the grace period, and not be granted a lease each.
+func TestOneMembersSilentWaitersDoNotKeepAnothers(t *testing.T) {
+	const gateways, eachMillisecond, dead = 10, 18, 100
+	r, tickets := newRig(), 0
+	acquire := func(who domain.TerminalID, resource domain.Resource, ttl time.Duration) domain.Ticket {
+		tickets++
+		r.ask(call.Call{Caller: who, Gateway: true, Request: &call.Acquire{OnResource: call.OnResource{Resource: resource},
+			Ticket: domain.Ticket(tickets), Serial: domain.Serial(tickets), TTL: ttl, WaitLimit: time.Hour}}, time.Second)
+		return domain.Ticket(tickets)
+	}
+	flood := func(d time.Duration) {
+		for range d / time.Millisecond {
+			for range eachMillisecond {
+				n := tickets % gateways
+				acquire(domain.Terminal(1, uint32(1+n)), domain.Resource{Owner: 1, Name: fmt.Sprint(n)}, time.Minute)
+			}
+			r.pass(time.Millisecond)
+			clear(r.answers)
+		}
+	}
+	flood(8 * time.Second)
+
+	account := domain.Resource{Account: 2}
+	for range 1 + dead {
+		acquire(honest, account, 10*time.Second)
+	}
+	flood(35 * time.Second)
+	if state := r.shard.Leases.Inspect(account); state.WaiterCount > 0 {
+		_, waiters := r.shard.Leases.Count()
+		t.Errorf("after 35 s of silence, %d of %d dead waiters are still queued, and the rest were each granted a lease; the shard has %d waiters",
+			state.WaiterCount, dead, waiters)
 	}
 }

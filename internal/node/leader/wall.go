@@ -22,6 +22,8 @@ type calendar struct {
 	at               domain.Stamp
 	suspended, doubt time.Duration
 	idClock          domain.IDTime
+	// causes is the highest id clock of other shards' entries on which the next may depend.
+	causes domain.IDTime
 
 	least, most [5]domain.WallTime // scratch space
 }
@@ -56,7 +58,7 @@ func (l *Leader) date(e *shard.Entry) {
 		// No server may have counted this time. If a jump has left the id clock ahead of the date, nothing else would make it up.
 		idTime = max(idTime, c.idClock.Add(min(max(time.Duration(estimate-c.at.Wall), 0), domain.LongestGap)))
 	}
-	l.Network.RaiseIDTime(idTime)
+	l.Network.RaiseIDTime(max(idTime, c.causes))
 	e.IDClock = l.Network.IDTime()
 	c.idClock = e.IDClock
 	c.at = domain.Stamp{Lease: e.Lease, Wall: estimate}

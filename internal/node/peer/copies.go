@@ -23,6 +23,7 @@ const (
 	maxCredit   = 8 << 20
 	packetCost  = 1 << 10
 	// A packet of this size is late because it is large, as when a replica is catching up. A copy would be no sooner.
+	// The same goes for a Piece of any size, since a burst is made to fill the link.
 	bulk = 64 << 10
 )
 
@@ -30,6 +31,8 @@ const (
 type kept struct {
 	packets []keptPacket // with consecutive numbers
 	bytes   bytes.Buffer // theirs, in order
+	// nextHasPiece is about the packet that is being filled.
+	nextHasPiece bool
 
 	// Invariant: the relay has been given the first copied packets, which take copiedBytes, and no
 	// others. So the receiver finds no gap, whichever way is faster.
@@ -45,10 +48,13 @@ type keptPacket struct {
 	at          time.Duration
 	size        int
 	hasMessages bool
+	isBulk      bool
 }
 
 func (k *kept) add(number uint64, head, body []byte, now time.Duration) {
-	k.packets = append(k.packets, keptPacket{number, now, len(head) + len(body), len(body) > 0})
+	size := len(head) + len(body)
+	k.packets = append(k.packets, keptPacket{number, now, size, len(body) > 0, size >= bulk || k.nextHasPiece})
+	k.nextHasPiece = false
 	k.bytes.Write(head)
 	k.bytes.Write(body)
 	if k.bytes.Len() > maxKept || now-k.packets[0].at > keptFor {
@@ -68,6 +74,25 @@ func (k *kept) forget(oldest int) {
 	if k.bytes.Len() == 0 && k.bytes.Cap() > idleKept {
 		k.bytes = bytes.Buffer{}
 	}
+}
+
+// skipForgotten reports whether the other end has had packets that this boot does not remember sending, and so has been resumed from a snapshot.
+// Its next packets would be dropped as repeats, so it skips those numbers, and one more for the other end to report a loss. The caller has locked the path.
+func (p *path) skipForgotten(h *Header, boot uint32) bool {
+	var had uint64
+	switch inStep := p.got != 0 && p.got <= p.sent; {
+	case h.Earlier.boot == boot:
+		had = h.Earlier.number
+	case inStep: // or else Got may be of the boot before
+		had = h.Got
+	}
+	if had <= p.sent {
+		return false
+	}
+	p.sent = had + 1
+	p.kept.forget(len(p.kept.packets))
+	p.waiting = false
+	return true
 }
 
 // acknowledged takes a header's word for what has arrived. The caller has locked the path.
@@ -117,7 +142,7 @@ func (m *Mesh) sendCopies(to domain.ServerID, now time.Duration) {
 	}
 	for ; k.relay != 0 && k.copied < len(k.packets); k.copied++ {
 		size := k.packets[k.copied].size
-		if !broken && size >= bulk {
+		if !broken && k.packets[k.copied].isBulk {
 			return
 		}
 		paid := broken || m.credit.spend(size)

@@ -32,6 +32,18 @@ func TestAPromptPathHasNoCopies(t *testing.T) {
 	}
 }
 
+func TestALatePieceOfABurstIsNotCopied(t *testing.T) {
+	n := newNetwork(t)
+	before := n.meshes[1].Copies.Load()
+	n.blocked[[2]domain.ServerID{1, 4}] = true
+	n.meshes[1].Send(4, &Piece{})
+	n.meshes[1].Flush()
+	n.run(leastPatience + 50*time.Millisecond)
+	if copies := n.meshes[1].Copies.Load() - before; copies != 0 {
+		t.Errorf("it sent %d copies", copies)
+	}
+}
+
 func TestAServerThatWasPausedFindsNothingLate(t *testing.T) {
 	n := newNetwork(t)
 	n.send(1)

@@ -48,8 +48,10 @@ type Header struct {
 	Number uint64
 	// Got is the number of the last packet that From has taken from To. The first
 	// that it had not acknowledged came HeldMicros ago.
-	Got          uint64
-	HeldMicros   uint32
+	Got        uint64
+	HeldMicros uint32
+	// Earlier is how far an earlier boot of To had come, if From has just dropped a packet of that boot.
+	Earlier      bootCursor
 	Leads        uint64        // the term in which the sender serves as leader, or 0
 	DarkReplicas uint32        // a bit for each replica of its shard that a leader finds dark
 	Echo         bool          // any copy of this is sent only because one has come from To
@@ -63,6 +65,8 @@ type Header struct {
 	Detours      uint32 // how many relays have handed this packet to another relay
 	BusyMillis   uint32 // the sender's longest recent round of work
 	ApplyMillis  uint32 // and its longest recent spell of applying entries
+	// WitnessMillis is the longest that it has lately taken to answer as a witness.
+	WitnessMillis uint32
 }
 
 func (h *Header) Fields(c *codec.Coder) {
@@ -74,6 +78,8 @@ func (h *Header) Fields(c *codec.Coder) {
 	codec.Uint(c, &h.Number)
 	codec.Uint(c, &h.Got)
 	codec.Uint(c, &h.HeldMicros)
+	codec.Uint(c, &h.Earlier.boot)
+	codec.Uint(c, &h.Earlier.number)
 	codec.Uint(c, &h.Leads)
 	codec.Uint(c, &h.DarkReplicas)
 	c.Bool(&h.Echo)
@@ -87,6 +93,7 @@ func (h *Header) Fields(c *codec.Coder) {
 	codec.Uint(c, &h.Detours)
 	codec.Uint(c, &h.BusyMillis)
 	codec.Uint(c, &h.ApplyMillis)
+	codec.Uint(c, &h.WitnessMillis)
 }
 
 // A Delivery is a packet's contents. Between two servers, messages arrive in
@@ -98,6 +105,8 @@ type Delivery struct {
 	Size     int           // of the packet, which its messages keep in memory
 	// Lost means that something sent before these, or by an earlier boot, may not have arrived.
 	Lost bool
+	// Resumed means that the sender has had packets that this machine does not remember sending.
+	Resumed bool
 	// NewLeader means that the sender has just become known as its shard's leader.
 	NewLeader bool
 	// Relayed means that the packet was for another server, and leaves with the next flush.
@@ -126,6 +135,8 @@ type Mesh struct {
 	Copies atomic.Int64
 	// Working times the replica's rounds of work, and Applying the part of each in which it applies entries.
 	Working, Applying Stopwatch
+	// Witnessing times the witness's rounds of work.
+	Witnessing Stopwatch
 
 	self     domain.ServerID
 	boot     uint32
@@ -138,6 +149,7 @@ type Mesh struct {
 	versions
 	idClock idClock
 	leads   atomic.Uint64
+	wary    atomic.Bool
 	paths   []path                   // by server - 1
 	leaders []atomic.Pointer[Leader] // by shard; Server is 0 once it has stepped down
 	claimed []atomic.Int64           // by shard: when that leader last said so
@@ -168,6 +180,7 @@ type path struct {
 	alsoHears    reach         // likewise
 	busyMillis   atomic.Uint32 // likewise
 	applyMillis  atomic.Uint32 // likewise
+	witnessing   atomic.Uint32 // likewise, in milliseconds
 	lateness     atomic.Int32
 
 	pacing  sync.Mutex
@@ -205,6 +218,7 @@ func NewMesh(self domain.ServerID, boot uint32, topology *domain.Topology, clock
 	}
 	m.Working.clock = clock
 	m.Applying.clock = clock
+	m.Witnessing.clock = clock
 	m.tickedAt = clock.Now()
 	for i := range m.paths {
 		m.paths[i].fitness.store(Fitness{RoundTrip: untried})
@@ -221,7 +235,7 @@ func (m *Mesh) header(to domain.ServerID, now time.Duration) []byte {
 	h := Header{Version: p.body.Version, Newest: m.Release.Newest, From: m.self, To: to, Boot: m.boot, Number: p.sent,
 		Leads: m.leads.Load(), DarkReplicas: own.darkReplicas.Load(), Hears: counts(&p.heard, now), Current: m.IDTimeIsCurrent(), Time: m.idClock.read(now),
 		ShortOfRoom: own.shortOfRoom.Load(), Fitness: m.Fitness(m.self), Reach: own.reach.load(), AlsoHears: own.alsoHears.load(),
-		BusyMillis: own.busyMillis.Load(), ApplyMillis: own.applyMillis.Load(),
+		BusyMillis: own.busyMillis.Load(), ApplyMillis: own.applyMillis.Load(), WitnessMillis: own.witnessing.Load(),
 		Echo: now < p.lateUntil && now >= p.foundLateUntil}
 	p.receipt.take(&h, now)
 	p.head.Reset(p.head.Buffer()[:0])
@@ -237,7 +251,15 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 	var h Header
 	c, now := codec.Reader(packet), m.clock.Now()
 	h.Fields(c)
-	m.Raise(h.Version)
+	wary := m.waryOf(via)
+	switch {
+	case !wary:
+		m.Raise(h.Version)
+	case h.From != via || h.To != m.self:
+		return nil
+	default:
+		h.dropClaims()
+	}
 	if h.Version > m.Release.Newest {
 		return m.Release.Check("the cluster", h.Version)
 	}
@@ -258,15 +280,17 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 	p.receiving.Lock()
 	defer p.receiving.Unlock()
 	overtaken := p.overtaking.note(&h, now)
-	if via == h.From && !overtaken {
+	if via == h.From && !p.overtaking.lags(overtaken, now) {
 		m.heardDirectly(p, h.Hears, now)
 	}
 	fresh, lost, reborn := p.admit(h)
 	if !fresh {
+		p.noteDropped(h.Boot)
 		return nil
 	}
 	p.sending.Lock()
 	p.receipt.note(h.Number, len(c.Buffer()) > 0 && h.From != m.self, now)
+	resumed := p.skipForgotten(&h, m.boot)
 	p.acknowledged(&h, now)
 	if reborn { // what was sent to its last life is of no use to it
 		p.kept.forget(len(p.kept.packets))
@@ -291,18 +315,22 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 		p.alsoHears.store(h.AlsoHears)
 		p.busyMillis.Store(h.BusyMillis)
 		p.applyMillis.Store(h.ApplyMillis)
+		p.witnessing.Store(h.WitnessMillis)
 	}
 	p.alive.Store(int64(now + silence))
 	if h.Hears {
 		p.hearsUs.Store(int64(now + silence))
 	}
-	d := Delivery{From: h.From, At: now, Size: len(packet), Lost: lost, NewLeader: m.noteLeader(h, now)}
+	d := Delivery{From: h.From, At: now, Size: len(packet), Lost: lost, Resumed: resumed, NewLeader: m.noteLeader(h, now)}
 	for len(c.Buffer()) > 0 {
 		d.Messages = append(d.Messages, nil)
 		Messages.Fields(c, &d.Messages[len(d.Messages)-1])
 	}
 	if c.Err() != nil {
 		return fmt.Errorf("a packet from server %d: %w", h.From, c.Err())
+	}
+	if wary {
+		d.dropWhatNeedsTrust()
 	}
 	deliver(d)
 	return nil
@@ -320,7 +348,7 @@ func (m *Mesh) heardDirectly(p *path, hearsUs bool, now time.Duration) {
 
 // admit reports whether a packet is newer than all before it, whether any were skipped, and whether its sender has started again.
 func (p *path) admit(h Header) (fresh, lost, reborn bool) {
-	i := slices.IndexFunc(p.boots, func(b bootCursor) bool { return b.boot == h.Boot })
+	i := p.cursorOf(h.Boot)
 	if i < 0 {
 		p.boots = append(p.boots[max(0, len(p.boots)-7):], bootCursor{h.Boot, h.Number})
 		return true, true, len(p.boots) > 1
@@ -328,6 +356,20 @@ func (p *path) admit(h Header) (fresh, lost, reborn bool) {
 	last := p.boots[i].number
 	p.boots[i].number = max(last, h.Number)
 	return h.Number > last, h.Number > last+1, false
+}
+
+// noteDropped has the next header tell an earlier boot how far it had come. Mostly its packet is merely late.
+// Otherwise: a machine restarts; it is resumed from a snapshot of the boot before; all that it sends is dropped, and Got does not say why.
+func (p *path) noteDropped(boot uint32) {
+	if i := p.cursorOf(boot); i < len(p.boots)-1 {
+		p.sending.Lock()
+		defer p.sending.Unlock()
+		p.receipt.earlier = p.boots[i]
+	}
+}
+
+func (p *path) cursorOf(boot uint32) int {
+	return slices.IndexFunc(p.boots, func(b bootCursor) bool { return b.boot == boot })
 }
 
 func (m *Mesh) noteLeader(h Header, now time.Duration) (isNew bool) {

@@ -137,6 +137,19 @@ func TestARestartIsALossAndOldPacketsStayOld(t *testing.T) {
 	n.expect("1 lost 2")
 }
 
+// A new mesh with an old boot's number is what a snapshot from the start of that boot has.
+func TestAnEarlierBootThatIsResumedIsHeardAgain(t *testing.T) {
+	n := newNetwork(t)
+	n.run(time.Minute)
+	for _, boot := range []uint32{2, 1} {
+		n.boot(1, boot)
+		n.run(time.Second)
+		n.send(7)
+		n.arrive(n.take()...)
+		n.expect("lost 7")
+	}
+}
+
 func TestAnotherReplicaRelaysRoundABrokenPath(t *testing.T) {
 	for name, blocked := range map[string][][2]domain.ServerID{
 		"both ways":           {{1, 4}, {4, 1}},
@@ -255,4 +268,45 @@ func TestLeadersThatAreCutOffAreReachedThroughTheirFollowers(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAWaryMeshBelievesNoPeerAndTellsNoneAnything(t *testing.T) {
+	n := newNetwork(t)
+	wary := n.meshes[4]
+	wary.SetWary(true)
+	n.meshes[1].Lead(7)
+	n.meshes[1].RaiseIDTime(1 << 40)
+	n.meshes[1].Raise(wary.Release.Newest)
+	n.send(1)
+	n.run(time.Second)
+	n.expect("lost")
+	if wary.IDTime() != 0 || wary.IDTimeIsCurrent() || wary.Version() != 0 {
+		t.Errorf("it took the time %v and the version %v", wary.IDTime(), wary.Version())
+	}
+
+	wary.SetWary(false)
+	n.send(2)
+	n.run(time.Second)
+	n.expect("leader 2")
+
+	n.meshes[1].SetWary(true)
+	n.send(3)
+	n.run(time.Second)
+	n.expect("")
+}
+
+func TestAWaryMeshRelaysNothing(t *testing.T) {
+	n := newNetwork(t)
+	n.blocked[[2]domain.ServerID{1, 4}] = true
+	n.run(2 * time.Second)
+	n.heard = nil
+	n.send(1)
+	n.run(time.Second)
+	n.expect("1")
+	for _, id := range []domain.ServerID{2, 3, 5, 6} {
+		n.meshes[id].SetWary(true)
+	}
+	n.send(2)
+	n.run(time.Second)
+	n.expect("")
 }

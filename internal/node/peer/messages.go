@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"crypto/sha256"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -10,7 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/node/rejoin"
 	"github.com/tollgate-clearing/tollgate/internal/shard/link"
 )
 
@@ -19,18 +18,17 @@ type Message interface{ codec.Value }
 
 // Messages codes any message.
 var Messages = codec.NewUnion[Message](
-	&Raft{}, &Rejoin{}, &RejoinAnswer{}, &ChunkWanted{}, &Chunk{},
+	&Raft{}, &Rejoin{}, &RejoinAnswer{}, &BurstWanted{}, &Piece{},
 	&Link{}, &LinkQuery{}, &LinkReport{},
 	&Ask{}, &Presence{}, &Reply{}, &Invite{}, &Notice{}, &Resync{},
 	&AccountLookup{}, &AccountFound{},
 	&RevocationQuery{}, &RevocationReport{},
 	&Watch{}, &Outcome{}, &HistoryAsk{}, &ReceiptWanted{}, &Receipt{},
 	&PostingsQuery{}, &PostingsReport{},
-	&PiecesWanted{}, &Piece{},
 	&Check{},
 	&CopiesQuery{}, &CopiesSeen{}, &CopiesMended{},
 	&Revoked{},
-	&SettingsQuery{}, &SettingsReport{},
+	&WitnessRequest{}, &WitnessAnswer{}, &WitnessRejoin{}, &WitnessRejoinAnswer{},
 )
 
 // Between the replicas of a shard.
@@ -42,10 +40,16 @@ type (
 		// the nonces: one that heard only the number would refuse the rejoiner's own request, and make it start again.
 		Known []Incarnation
 		// Life tells apart the times that a shard has been formatted or restored.
-		Life uint64
+		Life domain.LifeID
 		// Serial counts the sender's syncs, and Heard has the highest such count that it has heard of for each replica.
 		Serial uint64
 		Heard  []uint64
+		// End is where the sender's log ends. At is what an acknowledgement, a heartbeat's commit index or a snapshot
+		// stands for, unless the log no longer has that. Sums are an append's: that of the entry before it, and then its own entries'.
+		End, At domain.SummedPosition
+		Sums    []uint64
+		// Witness is the first of the servers that the sender takes for its shard's witnesses, or 0.
+		Witness domain.ServerID
 		// Willing says that the sender would take leadership if it were handed it.
 		Willing bool
 		Wall    domain.WallTime // the sender's clock
@@ -57,46 +61,8 @@ type (
 	Rejoin struct{ Incarnation }
 	// RejoinAnswer says what the sender of a Rejoin may have forgotten.
 	RejoinAnswer struct {
-		Incarnation  // that was asked for
-		Accepted     bool
-		Life         uint64   // as in Raft, or 0 if it has yet to join one
-		Format       uint64   // of its log, while that is as a format or a restore left it
-		Serial       uint64   // as in Raft, but as of when it began, if it is Rejoining
-		Heard        []uint64 // as in Raft
-		Rejoining    bool
-		Term         uint64
-		LogEnd       domain.Position
-		Replicated   domain.Position // is known to have been on a majority
-		Incarnations []uint64        // of each replica
-		Lost         bool            // the answerer knows that it has forgotten things itself
-		Sound        bool            // it has rejoined and caught up
-		New          bool            // its log is as a format or a restore left it, and is not known to be an old copy
-		LossAccepted bool            // an operator lets these incarnations go on from the best of their logs
-	}
-	// ChunkWanted asks for a burst of the rows of a snapshot that follow a key.
-	ChunkWanted struct {
-		Index, View uint64
-		After       []byte
-	}
-	// Chunk is one part of the answer.
-	Chunk struct {
-		ChunkWanted
-		Rows            []byte
-		Checksum        uint32
-		EndsBurst, Last bool
-	}
-	// PiecesWanted asks for a burst of a segment's file.
-	PiecesWanted struct {
-		Number uint64
-		Hash   [sha256.Size]byte
-		Offset int64
-	}
-	// Piece is one part of the answer. Only the whole file can be verified.
-	Piece struct {
-		PiecesWanted
-		Bytes           []byte
-		EndsBurst, Last bool
-		Lacking         bool // the sender cannot read the file
+		Incarnation // that was asked for
+		Report      rejoin.Report
 	}
 )
 
@@ -111,31 +77,26 @@ func (o *Offer) Fields(c *codec.Coder) {
 	c.Bytes(&o.Manifest)
 }
 
-// BurstChunks is how many chunks or pieces answer one request. A heartbeat may have to wait behind them.
-const BurstChunks = 8
-
-// ForReplica reports whether a message is one of those between the replicas of a shard.
+// ForReplica reports whether a message is for a replica, from another of its shard or from a witness.
 func ForReplica(m Message) bool {
 	switch m.(type) {
-	case *Raft, *Rejoin, *RejoinAnswer, *ChunkWanted, *Chunk, *PiecesWanted, *Piece, *CopiesQuery, *CopiesSeen, *CopiesMended:
+	case *Raft, *Rejoin, *RejoinAnswer, *BurstWanted, *Piece, *CopiesQuery, *CopiesSeen, *CopiesMended:
+		return true
+	case *WitnessAnswer, *WitnessRejoinAnswer:
 		return true
 	}
 	return false
 }
 
 // An Incarnation is one unbroken memory of a replica.
-type Incarnation struct {
-	Number uint64
-	// Nonce tells apart two lives that picked the same number, the second
-	// having forgotten the first.
-	Nonce uint64
-}
+type Incarnation = rejoin.Incarnation
 
 // Between the leaders of two shards.
 type (
 	// Link carries a link's messages one way, and the acknowledgement for the other.
 	Link struct {
-		Cut      uint64 // the sender's latest
+		Cut      uint64        // the sender's latest
+		Clock    domain.IDTime // of the sender's last entry
 		Applied  uint64
 		First    uint64
 		Messages [][]byte
@@ -155,17 +116,6 @@ type (
 		AppliedSum     link.Sum
 		Open           domain.Period // the sender's
 	}
-	// SettingsQuery asks, after an accepted loss, for the page that begins at a terminal. Term is the asker's.
-	SettingsQuery struct {
-		Term  uint64
-		First domain.TerminalID
-	}
-	// SettingsReport is the answer.
-	SettingsReport struct {
-		SettingsQuery
-		Page  shard.Settings
-		Whole bool // the sender's shard is not known to lack any
-	}
 	// AccountLookup asks whether an account exists in a currency. A no is not answered.
 	AccountLookup struct {
 		Account  domain.AccountID
@@ -174,8 +124,9 @@ type (
 	// AccountFound answers an AccountLookup for an account that exists.
 	AccountFound struct {
 		AccountLookup
-		Block bool   // all the sender's accounts in the same block exist too
-		Cut   uint64 // the sender's latest
+		Block bool          // all the sender's accounts in the same block exist too
+		Cut   uint64        // the sender's latest
+		Clock domain.IDTime // of the sender's last entry
 		// Except are those in the block that are closing or closed, in rising order.
 		Except []domain.AccountID
 		// Closings is how many the sender's shard had begun.
@@ -283,6 +234,10 @@ func (m *Raft) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Life)
 	codec.Uint(c, &m.Serial)
 	codec.Uints(c, &m.Heard)
+	m.End.Fields(c)
+	m.At.Fields(c)
+	codec.Uints(c, &m.Sums)
+	codec.Uint(c, &m.Witness)
 	c.Bool(&m.Willing)
 	codec.Int(c, &m.Wall)
 	codec.Int(c, &m.Uptime)
@@ -307,55 +262,9 @@ func (m *Reply) Fields(c *codec.Coder) {
 	call.Answers.Fields(c, &m.Answer)
 }
 
-func (i *Incarnation) Fields(c *codec.Coder) {
-	codec.Uint(c, &i.Number)
-	codec.Uint(c, &i.Nonce)
-}
-
 func (m *RejoinAnswer) Fields(c *codec.Coder) {
 	m.Incarnation.Fields(c)
-	c.Bool(&m.Accepted)
-	codec.Uint(c, &m.Life)
-	codec.Uint(c, &m.Format)
-	codec.Uint(c, &m.Serial)
-	codec.Uints(c, &m.Heard)
-	c.Bool(&m.Rejoining)
-	codec.Uint(c, &m.Term)
-	m.LogEnd.Fields(c)
-	m.Replicated.Fields(c)
-	codec.Uints(c, &m.Incarnations)
-	c.Bool(&m.Lost)
-	c.Bool(&m.Sound)
-	c.Bool(&m.New)
-	c.Bool(&m.LossAccepted)
-}
-
-func (m *ChunkWanted) Fields(c *codec.Coder) {
-	codec.Uint(c, &m.Index)
-	codec.Uint(c, &m.View)
-	c.Bytes(&m.After)
-}
-
-func (m *Chunk) Fields(c *codec.Coder) {
-	m.ChunkWanted.Fields(c)
-	c.Bytes(&m.Rows)
-	codec.Uint(c, &m.Checksum)
-	c.Bool(&m.EndsBurst)
-	c.Bool(&m.Last)
-}
-
-func (m *PiecesWanted) Fields(c *codec.Coder) {
-	codec.Uint(c, &m.Number)
-	c.Fixed(m.Hash[:])
-	codec.Int(c, &m.Offset)
-}
-
-func (m *Piece) Fields(c *codec.Coder) {
-	m.PiecesWanted.Fields(c)
-	c.Bytes(&m.Bytes)
-	c.Bool(&m.EndsBurst)
-	c.Bool(&m.Last)
-	c.Bool(&m.Lacking)
+	m.Report.Fields(c)
 }
 
 func (m *Link) Fields(c *codec.Coder) {
@@ -365,6 +274,7 @@ func (m *Link) Fields(c *codec.Coder) {
 	codec.Each(c, &m.Messages, (*codec.Coder).Bytes)
 	codec.Uint(c, &m.AppliedSum)
 	codec.Uint(c, &m.Before)
+	codec.Uint(c, &m.Clock)
 }
 
 func (m *LinkQuery) Fields(c *codec.Coder) {
@@ -379,17 +289,6 @@ func (m *LinkReport) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Applied)
 	codec.Uint(c, &m.AppliedSum)
 	codec.Uint(c, &m.Open)
-}
-
-func (m *SettingsQuery) Fields(c *codec.Coder) {
-	codec.Uint(c, &m.Term)
-	m.First.Fields(c)
-}
-
-func (m *SettingsReport) Fields(c *codec.Coder) {
-	m.SettingsQuery.Fields(c)
-	m.Page.Fields(c)
-	c.Bool(&m.Whole)
 }
 
 func (m *RevocationQuery) Fields(c *codec.Coder) {
@@ -458,6 +357,7 @@ func (m *AccountFound) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Cut)
 	codec.Uints(c, &m.Except)
 	codec.Uint(c, &m.Closings)
+	codec.Uint(c, &m.Clock)
 }
 
 func (m *Watch) Fields(c *codec.Coder) {

@@ -73,6 +73,8 @@ type overtaking struct {
 	boot         uint32
 	older, newer uint64 // the older came at least overtakenBy ago
 	newerAt      time.Duration
+	// The direct path has lagged since lagsSince, and counts as lagging until lagsUntil.
+	lagsSince, lagsUntil time.Duration
 }
 
 // overtakenBy is the lag at which a direct path counts as broken. Otherwise: it takes seconds; copies overtake it; so
@@ -90,6 +92,18 @@ func (o *overtaking) note(h *Header, now time.Duration) (overtaken bool) {
 		o.newerAt = now
 	}
 	return h.Number <= o.older
+}
+
+// lags takes what note said of a direct packet. A path that has lagged for a while must keep up for as long, within keptFor.
+// Otherwise: a few packets have no copies, or slow ones; so the path seems sound; so its ends offer it to others as a relay.
+func (o *overtaking) lags(overtaken bool, now time.Duration) bool {
+	if overtaken {
+		if now >= o.lagsUntil+silence {
+			o.lagsSince = now
+		}
+		o.lagsUntil = now + min(now-o.lagsSince, keptFor)
+	}
+	return overtaken || now < o.lagsUntil
 }
 
 // broken reports whether neither the direct path to a server nor a shared route works.

@@ -13,6 +13,9 @@ const burst = 4
 
 // Send queues a message until the next flush.
 func (m *Mesh) Send(to domain.ServerID, message Message) {
+	if m.waryOf(to) && needsTrust(message) {
+		return
+	}
 	p := m.path(to)
 	p.sending.Lock()
 	defer p.sending.Unlock()
@@ -24,6 +27,9 @@ func (m *Mesh) Send(to domain.ServerID, message Message) {
 		p.body.Version = v
 	}
 	Messages.Fields(&p.body, &message)
+	if _, isPiece := message.(*Piece); isPiece {
+		p.kept.nextHasPiece = true
+	}
 	if len(p.body.Buffer()) >= fullPacket {
 		now := m.clock.Now()
 		m.pack(to, m.route(to, now), now)
@@ -104,6 +110,7 @@ func (m *Mesh) Tick() {
 	m.measureReach(now)
 	m.path(m.self).busyMillis.Store(uint32(m.busy(now).Milliseconds()))
 	m.path(m.self).applyMillis.Store(uint32(m.Applying.read(now).Milliseconds()))
+	m.path(m.self).witnessing.Store(uint32(m.Witnessing.read(now).Milliseconds()))
 	m.delays = m.delays[:0]
 	for i := range m.paths {
 		m.tickPath(domain.ServerID(i+1), now)

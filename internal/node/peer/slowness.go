@@ -79,9 +79,19 @@ func (m *Mesh) Slowness(id domain.ServerID) (slowness time.Duration, alive bool)
 	if id == m.self {
 		return m.busy(now), true
 	}
+	return p.slowness(p.busyMillis.Load(), now)
+}
+
+// WitnessSlowness is Slowness for another server's witness.
+func (m *Mesh) WitnessSlowness(id domain.ServerID) (slowness time.Duration, alive bool) {
+	p := m.path(id)
+	return p.slowness(p.witnessing.Load(), m.clock.Now())
+}
+
+func (p *path) slowness(workMillis uint32, now time.Duration) (slowness time.Duration, alive bool) {
 	p.sending.Lock()
 	defer p.sending.Unlock()
-	return max(p.lastRoundTrip, p.waited(now, 0)) + time.Duration(p.busyMillis.Load())*time.Millisecond, now < p.answersUntil
+	return max(p.lastRoundTrip, p.waited(now, 0)) + time.Duration(workMillis)*time.Millisecond, now < p.answersUntil
 }
 
 // RoundTrip is Slowness without the round of work.

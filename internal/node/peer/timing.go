@@ -22,7 +22,8 @@ const (
 
 // A receipt is what this server has to acknowledge on a path.
 type receipt struct {
-	got uint64 // the number of the last packet that was taken in
+	got     uint64     // the number of the last packet that was taken in
+	earlier bootCursor // as in a Header
 	// Since the last packet left, some have come, the first of them at firstAt.
 	some    bool
 	firstAt time.Duration
@@ -43,6 +44,7 @@ func (r *receipt) note(number uint64, hasMessages bool, now time.Duration) {
 // take fills in a header's acknowledgement.
 func (r *receipt) take(h *Header, now time.Duration) {
 	h.Got = r.got
+	h.Earlier = r.earlier
 	if r.some {
 		h.HeldMicros = uint32((now - r.firstAt).Microseconds())
 	}

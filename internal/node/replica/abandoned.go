@@ -2,19 +2,15 @@ package replica
 
 import (
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // An operator can make a shard give up part of its history, by accepting a loss or by restoring it again. A disk that was
 // thought lost may still come back. Raft assumes that what a replica has applied is in every later leader's log, and acknowledges it unread.
-
-// TermAt returns a term above any that a shard has used before a time. So no disk of an abandoned history wins an election.
-// It counts milliseconds, so that it soon overtakes a termLeap.
-func TermAt(wall time.Time) uint64 { return uint64(max(0, wall.UnixMilli())) }
 
 // agrees reports whether a message fits what this replica has applied. If it does not, and an operator has
 // made the terms leap, then this disk's history is the abandoned one: the replica stops, and its next start sets the folder aside.
@@ -24,7 +20,7 @@ func (r *Replica) agrees(m *raftpb.Message) bool {
 	if !r.contradicted(m) || m.GetTerm() < r.raft.BasicStatus().GetTerm() { // a deposed leader may well differ
 		return true
 	}
-	if m.GetTerm() >= termLeap {
+	if m.GetTerm() >= domain.TermLeap {
 		setAside("this disk has applied entries that its shard has since gone on without")
 	}
 	return false

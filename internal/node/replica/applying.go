@@ -55,6 +55,9 @@ func (r *Replica) applySlice(status raft.BasicStatus) {
 	}
 }
 
+// Applied returns the position of the last entry that was applied.
+func (r *Replica) Applied() domain.Position { return r.applied }
+
 // LastUnapplied returns the log's last entry that has yet to be applied and is not empty, or nil. It may never be applied.
 func (r *Replica) LastUnapplied() []byte {
 	log := r.Store.Log

@@ -17,7 +17,7 @@ const (
 	tick           = 50 * time.Millisecond
 	heartbeatEvery = 2 * tick
 	// electionTimeout is how long a follower stands by a silent leader, and how often
-	// a leader checks that a majority still answers. While the majority is slow, it is longer: see neededTimeout.
+	// a leader checks that a quorum still answers. While the majority is slow, it is longer: see neededTimeout.
 	electionTimeout = 8 * tick
 	maxTimeout      = 15 * time.Second
 	// The timeout rises at once, and falls by this share at each tick. If it fell at once, all rivals would be due together.
@@ -53,7 +53,7 @@ type elections struct {
 	rivalIsBehind bool // so it cannot win, and there is no turn to wait for
 	attempts      int  // real elections since there was a leader
 	draining      bool
-	yieldsUntil   time.Duration // see yieldTo
+	yieldedAt     time.Duration // see yieldTo
 	distantFor    time.Duration // the ticks in a row at which leaderIsDistant
 }
 
@@ -63,17 +63,18 @@ func (r *Replica) startElections() {
 	r.elections.lastLeader = r.Replicas[(int(r.Store.Label.Shard)+n-1)%n]
 	r.elections.tickAt = r.Clock.Now()
 	r.elections.timeout = electionTimeout
+	r.elections.yieldedAt = -time.Hour
 	r.postponeCampaign()
 	if n == 1 {
 		r.elections.campaignAt = 0
 	}
 }
 
-// neededTimeout returns the election timeout that the quickest majority of the living replicas can keep. An answer
+// neededTimeout returns the election timeout that the quickest quorum of the living can keep. An answer
 // may wait for a round of the asker's work and two of the other's. One slow replica of three changes nothing, so a slow leader is still replaced soon.
 // Otherwise: most syncs take longer than the timeout; every leader and candidate gives up before its answers come; nothing is ever decided.
 func (r *Replica) neededTimeout() time.Duration {
-	return timeoutFor(r.quickestMajority(r.Network.Slowness))
+	return timeoutFor(r.quorumSlowness())
 }
 
 func timeoutFor(slowness time.Duration) time.Duration {
@@ -176,7 +177,6 @@ func (r *Replica) noteForElections(m *raftpb.Message) {
 			r.noteTerm(r.raft.BasicStatus().GetTerm())
 			r.elections.attempts = 0
 			r.elections.ledAt = r.Clock.Now()
-			r.elections.yieldsUntil = min(r.elections.yieldsUntil, r.elections.ledAt) // that election is over
 			r.postponeCampaign()
 		}
 	case raftpb.MsgAppResp:
@@ -203,7 +203,6 @@ func (r *Replica) tickElections(now time.Duration) {
 	missed := (now - e.tickAt) / tick
 	e.tickAt += (missed + 1) * tick
 	e.timeout = max(r.neededTimeout(), e.timeout-e.timeout/timeoutFall)
-	e.yieldsUntil = min(e.yieldsUntil, now+e.timeout) // the disks may have turned quick, and the rival have died
 	e.majorityRound = r.quickestMajority(r.Network.Round)
 	e.distantFor += tick
 	if !r.leaderIsDistant(status) {
@@ -214,7 +213,7 @@ func (r *Replica) tickElections(now time.Duration) {
 		e.unchecked += tick
 		if e.unchecked >= e.timeout {
 			e.unchecked = 0
-			r.runOutTimeout()
+			r.checkQuorum()
 		}
 		r.raft.Tick()
 		e.lastLeader = r.Self

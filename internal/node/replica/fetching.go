@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -10,13 +9,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
-)
-
-const (
-	// askAgainAfter repeats a request whose chunks were lost or damaged.
-	askAgainAfter = 500 * time.Millisecond
-	// maxAsks is how often a silent donor is asked, once another view is on offer.
-	maxAsks = 4
 )
 
 // An offer is Raft's snapshot message.
@@ -29,18 +21,16 @@ type offer struct {
 func (o *offer) term() uint64  { return o.envelope.Message.GetTerm() }
 func (o *offer) index() uint64 { return o.envelope.Message.GetSnapshot().GetMetadata().GetIndex() }
 
-// fetching is a snapshot that is arriving, a burst of chunks at a time.
+// fetching is a snapshot that is arriving, a burst at a time.
 type fetching struct {
 	// taken is the offer whose view is being copied. latest may be a later leader's, of another view.
 	taken, latest *offer
 	// Invariant (durability): Raft is not shown an offer until arrival is whole and the segments
 	// are gathered. Otherwise it would acknowledge an index whose rows this replica lacks.
-	arrival *store.Arrival // nil until the first chunk
+	arrival *store.Arrival // nil until the first burst
 	whole   bool
 
-	movedAt time.Duration // when a chunk last came
-	askAt   time.Duration // the first tick from then on asks
-	asks    int           // in vain, while another view was on offer
+	movedAt time.Duration // when the donor last answered
 }
 
 // fetchSnapshot takes an offer, unless Raft can answer without the rows: it is from an old term, or holds nothing new.
@@ -69,54 +59,47 @@ func (r *Replica) startFetching(o *offer) {
 		return
 	}
 	r.Log.Info("fetching a snapshot", "from", o.from, "index", o.index())
-	f := &fetching{taken: o, latest: o, movedAt: r.Clock.Now()}
-	r.snapshots.fetching = f
-	r.askForChunks(f)
+	now := r.Clock.Now()
+	r.snapshots.fetching = &fetching{taken: o, latest: o, movedAt: now}
+	r.snapshots.receiver.Begin(now, o.from, peer.Item{Index: o.index(), View: o.View}, nil)
+	r.askForRows(now)
 }
 
-func (r *Replica) askForChunks(f *fetching) {
+// askForRows sends a request if one is due. It goes to every replica, so that each keeps the log that follows the view.
+func (r *Replica) askForRows(now time.Duration) {
 	if !r.History.Gathered() {
 		return
 	}
-	wanted := &peer.ChunkWanted{Index: f.taken.index(), View: f.taken.View, After: f.after()}
+	wanted := r.snapshots.receiver.Ask(now)
 	for _, id := range r.Replicas {
-		if id != r.Self {
+		if wanted != nil && id != r.Self {
 			r.Network.Send(id, wanted)
+			r.Network.Hurry(id)
 		}
 	}
-	f.askAt = r.Clock.Now() + askAgainAfter
-	if f.latest.View != f.taken.View {
-		f.asks++
-	}
 }
 
-func (f *fetching) after() []byte {
-	if f.arrival == nil {
-		return nil
-	}
-	return f.arrival.After
-}
-
-// receiveChunk takes only the very chunk that comes next, and only if its checksum is right.
-func (r *Replica) receiveChunk(from domain.ServerID, m *peer.Chunk) {
-	f := r.snapshots.fetching
-	if f == nil || f.whole || f.taken.from != from || f.taken.View != m.View || !bytes.Equal(f.after(), m.After) {
+func (r *Replica) receiveRows(from domain.ServerID, m *peer.Piece) {
+	f, receiver, now := r.snapshots.fetching, &r.snapshots.receiver, r.Clock.Now()
+	wanted := receiver.Receive(now, from, m)
+	if f == nil || !wanted {
 		return
+	}
+	f.movedAt = now
+	burst, arrived := receiver.Take()
+	if !arrived {
+		return
+	}
+	if !burst.Last {
+		r.askForRows(now) // so that the donor reads the next burst while this one is written
 	}
 	if f.arrival == nil {
 		f.arrival = r.Store.Receive()
 	}
-	if !f.arrival.Add(m.Rows, m.Checksum) {
-		return
-	}
-	f.movedAt = r.Clock.Now()
-	f.askAt = f.movedAt + askAgainAfter
-	f.asks = 0
-	f.whole = m.Last
-	if m.Last {
+	f.arrival.Add(burst.Bytes)
+	f.whole = burst.Last
+	if f.whole {
 		r.finishFetching(f)
-	} else if m.EndsBurst {
-		r.askForChunks(f)
 	}
 }
 
@@ -127,7 +110,8 @@ func (r *Replica) finishFetching(f *fetching) {
 	if f.latest.term() < r.raft.BasicStatus().GetTerm() || !r.History.Gathered() {
 		return
 	}
-	if r.current(f.taken.from, f.taken.envelope) && r.current(f.latest.from, f.latest.envelope) { // any of them may have rejoined since
+	stands := r.current(f.taken.from, f.taken.envelope) && r.current(f.latest.from, f.latest.envelope) // any of them may have rejoined since
+	if stands && r.fitsLeader(f.latest.from, f.latest.envelope.Message, f.taken.envelope.At) {
 		m := proto.CloneOf(f.latest.envelope.Message)
 		m.Snapshot = f.taken.envelope.Message.GetSnapshot()
 		_ = r.raft.Step(m) // an error means that Raft ignored the offer
@@ -172,10 +156,9 @@ func (r *Replica) tickFetching(now time.Duration) {
 		r.stopFetching()
 	case f.whole:
 		r.finishFetching(f)
-	case now < f.askAt:
-	case f.asks >= maxAsks:
+	case f.latest.View != f.taken.View && r.snapshots.receiver.Failed(now):
 		r.startFetching(f.latest)
 	default:
-		r.askForChunks(f)
+		r.askForRows(now)
 	}
 }

@@ -20,13 +20,15 @@ type readiness struct {
 	askAt time.Duration
 	// life marks this process's questions, since another's were timed by another clock.
 	life uint64
+	// reads is the count in the last heartbeat that had one.
+	reads uint64
 	// next is the oldest answer that the replica has yet to catch up with, or has index 0.
 	next commitAnswer
 	// Invariant (readiness): the replica has applied all that was committed before readyUntil - readyFor.
 	readyUntil time.Duration
-	// confirmed waits for the answer to the last of the questions that ConfirmLeading has asked. It is nil unless the replica leads.
+	// confirmed waits for the answer to ConfirmLeading's last question, and for confirmAt to be applied. It is nil unless the replica leads.
 	confirmed func()
-	questions uint64
+	confirmAt uint64
 }
 
 // A commitAnswer says that nothing beyond index had been committed at askedAt.
@@ -40,26 +42,28 @@ func (r *Replica) askForCommit(now time.Duration) {
 		return
 	}
 	r.readiness.askAt = now + askCommitEvery
-	r.ask(now, 0)
+	r.ask(now)
 }
 
-func (r *Replica) ask(now time.Duration, number uint64) {
+func (r *Replica) ask(now time.Duration) {
 	question := binary.BigEndian.AppendUint64(nil, r.readiness.life)
-	question = binary.BigEndian.AppendUint64(question, uint64(now))
-	r.raft.ReadIndex(binary.BigEndian.AppendUint64(question, number))
+	r.raft.ReadIndex(binary.BigEndian.AppendUint64(question, uint64(now)))
 }
 
-// ConfirmLeading calls confirmed once a majority has stood by this leader, and it has applied all that is committed now. That may be
+// ConfirmLeading calls confirmed once a quorum has stood by this leader, and it has applied all that is in its log now. That may be
 // never, and is not after the next such call. CanPropose must have said yes.
+//
+// The commit index would not do. Otherwise: a snapshot is taken of the machine; an entry in its log is confirmed; it is resumed.
 func (r *Replica) ConfirmLeading(confirmed func()) {
-	r.readiness.questions++
 	r.readiness.confirmed = confirmed
-	r.ask(r.Clock.Now(), r.readiness.questions)
+	r.readiness.confirmAt = r.Store.Log.End().Index
+	r.gate.Question(r.Clock.Now())
+	r.ask(r.Clock.Now()) // which makes Raft send heartbeats at once
 }
 
-func (r *Replica) noteConfirmation(a raft.ReadState) {
+func (r *Replica) checkConfirmation() {
 	d := &r.readiness
-	if confirmed := d.confirmed; confirmed != nil && binary.BigEndian.Uint64(a.RequestCtx[16:]) == d.questions && a.Index <= r.applied.Index {
+	if confirmed := d.confirmed; confirmed != nil && d.confirmAt <= r.applied.Index && r.gate.Confirmed() {
 		d.confirmed = nil
 		confirmed()
 	}
@@ -70,7 +74,6 @@ func (r *Replica) noteCommits(answers []raft.ReadState) {
 		if binary.BigEndian.Uint64(a.RequestCtx) != r.readiness.life {
 			continue
 		}
-		r.noteConfirmation(a)
 		r.announced = max(r.announced, a.Index)
 		if r.readiness.next.index == 0 {
 			r.readiness.next = commitAnswer{a.Index, time.Duration(binary.BigEndian.Uint64(a.RequestCtx[8:]))}

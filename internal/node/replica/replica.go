@@ -17,7 +17,10 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/copier"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/quorum"
+	"github.com/tollgate-clearing/tollgate/internal/node/rejoin"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -30,6 +33,8 @@ type Machine interface {
 	// Checkpoint gives w the changes since the last one. Pending says roughly how many there are.
 	Checkpoint(w rows.Writer)
 	Pending() int
+	// Activated returns the generation that activated the machine since it was last restored, or 0.
+	Activated() domain.Generation
 	// Lead says that this replica leads and has applied all earlier terms. Until
 	// Follow, every entry applied is one that it proposed, in order.
 	Lead(term uint64)
@@ -55,6 +60,7 @@ type Network interface {
 	Lateness(domain.ServerID) int
 	Fitness(domain.ServerID) peer.Fitness
 	Slowness(domain.ServerID) (slowness time.Duration, alive bool)
+	WitnessSlowness(domain.ServerID) (slowness time.Duration, alive bool)
 	Round(domain.ServerID) (round time.Duration, alive bool)
 	RoundTrip(domain.ServerID) time.Duration
 	Reaches(from, to domain.ServerID) bool
@@ -67,6 +73,7 @@ type Network interface {
 type Config struct {
 	Self       domain.ServerID
 	Replicas   []domain.ServerID // with Self
+	Witnesses  []domain.ServerID // may be none
 	Store      *store.Store
 	SyncMarker SyncMarker
 	Machine    Machine
@@ -77,6 +84,8 @@ type Config struct {
 	Log        *slog.Logger
 	// KeepEntries is how far behind a replica may fall and still catch up from the log.
 	KeepEntries uint64
+	// Unshipped, if set, says after which index the log should be kept for the backups.
+	Unshipped func() (after uint64, kept bool)
 	// LogBytes bounds the log, even while a replica that is catching up holds it back.
 	LogBytes int64
 	// EnoughPending is how many changed rows call for an early checkpoint, if not the usual number.
@@ -94,12 +103,13 @@ type Replica struct {
 	applied   domain.Position
 	announced uint64 // the highest commit index that a leader has sent
 	leading   uint64 // the term that the machine was told to Lead, or 0
+	ledTerm   uint64 // the last term in which this process has made entries, or 0
 	tookPart  uint64 // for the sync marker
 	// commitAtSync is what the commit index was at the last sync.
 	commitAtSync uint64
 
 	unapplied unapplied
-	memory    memory
+	memory    rejoin.Memory
 	rejoining rejoining
 	elections elections
 	handovers handovers
@@ -108,6 +118,9 @@ type Replica struct {
 	snapshots snapshots
 	saving    saving
 	others    map[domain.ServerID]*other
+
+	gate       *quorum.Gate
+	witnessing witnessing
 }
 
 // other is soft state about another replica.
@@ -117,6 +130,8 @@ type other struct {
 	willing bool
 	// probed is set when it has answered a heartbeat, after which even an empty append matters.
 	probed bool
+	// probeAt is the uptime at which Raft was last let probe its log.
+	probeAt time.Duration
 	// copies is the index of the snapshot that it last asked anyone for, which counts until copiesUntil.
 	copies      uint64
 	copiesUntil time.Duration
@@ -131,7 +146,10 @@ func Start(cfg Config) *Replica {
 		}
 	}
 	r.snapshots.sending = map[domain.ServerID]*sending{}
+	r.snapshots.donor = &copier.Donor{Network: r.Network, Go: r.Store.Scheduler.Go, MaxPiece: r.Store.ChunkSize()}
 	r.readiness.life = r.Rand.Uint64()
+	r.gate = quorum.New(quorum.Config{Self: r.rank(r.Self), Replicas: len(r.Replicas), Witnesses: len(r.Witnesses), Log: r.Store.Log, FirstRound: r.readiness.life})
+	r.witnessing = witnessing{provenAt: map[domain.ServerID]time.Duration{}, foreign: map[domain.ServerID]bool{}}
 	proven := r.checkDisk()
 	if proven {
 		r.startRaft()
@@ -160,6 +178,7 @@ func (r *Replica) startRaft() {
 		panic(fmt.Sprintf("replica: %v", err))
 	}
 	r.commitAtSync = r.commitIndex()
+	r.alignGate(r.raft.BasicStatus(), nil)
 	r.startElections()
 	r.checkRecoveryPoint() // it may have reached it already, and with no leader nothing else would look
 }
@@ -185,8 +204,16 @@ func (r *Replica) voters() *raftpb.ConfState {
 	return voters
 }
 
-// Receive takes a message from another replica, and reports whether it was one for a replica.
+// Receive takes a message from another replica or a witness, and reports whether it was one for a replica.
 func (r *Replica) Receive(from domain.ServerID, message peer.Message) bool {
+	switch m := message.(type) {
+	case *peer.WitnessAnswer:
+		r.hearWitness(from, m)
+		return true
+	case *peer.WitnessRejoinAnswer:
+		r.receiveTestimony(from, m)
+		return true
+	}
 	if r.others[from] == nil {
 		return false
 	}
@@ -197,10 +224,10 @@ func (r *Replica) Receive(from domain.ServerID, message peer.Message) bool {
 		r.receiveRejoin(from, m)
 	case *peer.RejoinAnswer:
 		r.receiveAnswer(from, m)
-	case *peer.ChunkWanted:
-		r.sendChunks(from, m)
-	case *peer.Chunk:
-		r.receiveChunk(from, m)
+	case *peer.BurstWanted:
+		r.sendRows(from, m)
+	case *peer.Piece:
+		r.receiveRows(from, m)
 	default:
 		return false
 	}
@@ -209,7 +236,7 @@ func (r *Replica) Receive(from domain.ServerID, message peer.Message) bool {
 
 func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 	m := envelope.Message
-	if !r.sharesLife(envelope) || !r.current(from, envelope) || !r.unbroken(from, envelope) || !r.mayConsider(m) || !r.agrees(m) {
+	if !r.sharesWitnesses(from, envelope) || !r.sharesLife(envelope) || !r.current(from, envelope) || !r.sumsAgree(from, envelope) || !r.unbroken(from, envelope) || !r.mayConsider(m) || !r.agrees(m) {
 		return
 	}
 	o := r.others[from]
@@ -218,6 +245,10 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 	r.noteWilling(from, envelope.Willing)
 	switch m.GetType() {
 	case raftpb.MsgHeartbeatResp:
+		admitted := r.admitProbe(from, envelope)
+		if !admitted {
+			return
+		}
 		o.probed = true
 	case raftpb.MsgApp:
 		r.announced = max(r.announced, m.GetCommit())
@@ -232,8 +263,7 @@ func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
 			return
 		}
 	}
-	_ = r.raft.Step(m) // an error means that it ignored the message
-	r.noteForElections(m)
+	r.stepThroughGate(from, envelope)
 }
 
 // CanPropose reports whether Propose will append, and it is time to.
@@ -262,6 +292,7 @@ func (r *Replica) Work() time.Duration {
 	r.Store.Check()
 	now := r.Clock.Now()
 	r.keepRejoining(now)
+	r.askWitnesses() // before any sync, since an entry may wait for a mark
 	if r.raft == nil {
 		return tick
 	}
@@ -271,12 +302,16 @@ func (r *Replica) Work() time.Duration {
 		r.tickHandovers()
 		r.askForCommit(now)
 		r.saveWhatWasHeard(now)
+		r.noteActivation()
 		r.tickSnapshots(now)
 	}
 	if r.raft == nil { // the end of a snapshot can show that it must rejoin
 		return tick
 	}
 	r.replaceDarkLeader()
+	if r.gate.WantsEntry() && !r.raft.HasReady() {
+		_ = r.raft.Propose(nil) // Raft declines during a handover, and the next leader's first entry will do
+	}
 	if ticked || r.unapplied.overdue {
 		r.applySlice(r.raft.BasicStatus())
 	}
@@ -285,12 +320,14 @@ func (r *Replica) Work() time.Duration {
 	for r.raft.HasReady() && r.raft.BasicStatus().GetCommit() <= r.raft.BasicStatus().Applied+maxInOneGo {
 		r.step()
 	}
+	r.checkConfirmation()
 	r.checkReadiness()
+	askAt := r.askWitnesses()
 	r.save(now)
 	if r.raft.HasReady() || r.unapplied.overdue {
 		return 0
 	}
-	return r.elections.tickAt - r.Clock.Now()
+	return min(r.elections.tickAt, askAt) - r.Clock.Now()
 }
 
 // maxInOneGo is how many more replicated entries Work may take before it returns to its caller.
@@ -310,6 +347,8 @@ func (r *Replica) step() {
 	log.Head.Term = status.GetTerm()
 	log.Vote = status.GetVote()
 	mustSync := newVote || len(ready.Entries) > 0
+
+	r.noteOwnEntries(ready.Entries, status)
 
 	// A leader's messages promise nothing about its own disk, so its fsync can
 	// overlap its followers'. What they have acknowledged it synced in an earlier step.
@@ -332,8 +371,10 @@ func (r *Replica) step() {
 		r.Network.Flush()
 		r.apply(ready.CommittedEntries, status)
 	}
+	r.alignGate(status, ready.Messages)
 	r.noteCommits(ready.ReadStates)
 	r.raft.Advance(ready)
+	log.ExpectNothing()
 	r.checkRecoveryPoint()
 }
 
@@ -341,7 +382,7 @@ func (r *Replica) step() {
 // that depends on them is sent before both are done.
 func (r *Replica) sync(entries []*raftpb.Entry) {
 	began := r.Clock.Now()
-	r.Store.Log.Rejoin = r.memory.encode()
+	r.Store.Log.Rejoin = r.memory.Encode()
 	r.Store.Log.Append(entries)
 	r.writeSyncMarker()
 	r.commitAtSync = r.commitIndex()
@@ -361,13 +402,18 @@ func (r *Replica) send(messages []*raftpb.Message) {
 		switch {
 		case r.onlyAnnouncesCommit(m):
 			continue
+		case m.GetType() == raftpb.MsgHeartbeat:
+			r.addRound(m)
 		case m.GetType() == raftpb.MsgSnap:
 			m.Snapshot = r.offerSnapshot(to)
 		case m.GetType() == raftpb.MsgVoteResp && !m.GetReject():
 			r.postponeCampaign()
 		}
-		r.Network.Send(to, r.withClocks(r.others[to], &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to), Known: known,
-			Life: r.memory.Life, Serial: r.Store.Log.Serial, Heard: r.memory.Heard, Willing: r.willing(), Message: m}))
+		envelope := &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to), Known: known,
+			Life: r.memory.Life, Serial: r.Store.Log.Serial, Heard: r.memory.Heard, Witness: r.firstWitness(), Willing: r.willing(), Message: m}
+		if r.withSums(envelope) {
+			r.Network.Send(to, r.withClocks(r.others[to], envelope))
+		}
 	}
 	for _, o := range r.others {
 		o.probed = false

@@ -24,6 +24,8 @@ const (
 	flushEvery = 30 * time.Second
 	// While no replica is catching up, the log has at most LogBytes / tailShare. A start reads all of it.
 	tailShare = 16
+	// Up to LogBytes / unshippedShare wait for the place of the backups. Beyond that a new backup must make up for them.
+	unshippedShare = 4
 )
 
 type saving struct {
@@ -87,6 +89,11 @@ func (r *Replica) compactLog(durable uint64) {
 	bound := log.Tail(applied, r.LogBytes)
 	for _, id := range r.Replicas {
 		if index, known := r.needs(id); known && index >= bound {
+			through = min(through, index)
+		}
+	}
+	if r.Unshipped != nil {
+		if index, kept := r.Unshipped(); kept && index >= log.Tail(applied, r.LogBytes/unshippedShare) {
 			through = min(through, index)
 		}
 	}

@@ -18,18 +18,23 @@ const distantRoundTrip = time.Second
 
 // quickestMajority returns the most that measure gives within the quickest majority of the living replicas, or 0 if too few live.
 func (r *Replica) quickestMajority(measure func(domain.ServerID) (_ time.Duration, alive bool)) time.Duration {
+	most, _ := quickest(len(r.Replicas)/2+1, r.Replicas, measure)
+	return most
+}
+
+// quickest returns the most that measure gives within the quickest n of some servers, if so many live.
+func quickest(n int, servers []domain.ServerID, measure func(domain.ServerID) (_ time.Duration, alive bool)) (most time.Duration, enough bool) {
 	var living []time.Duration
-	for _, id := range r.Replicas {
+	for _, id := range servers {
 		if took, alive := measure(id); alive {
 			living = append(living, took)
 		}
 	}
-	last := len(r.Replicas) / 2
-	if len(living) <= last {
-		return 0
+	if len(living) < n {
+		return 0, false
 	}
 	slices.Sort(living)
-	return living[last]
+	return living[n-1], true
 }
 
 // MajorityIsSlow reports whether every majority has a replica whose rounds of work are slow, as of the last tick.
@@ -118,16 +123,29 @@ func (r *Replica) yieldTo(request *raftpb.Message) {
 	rival, end := domain.ServerID(request.GetFrom()), r.Store.Log.End()
 	rivalsEnd := domain.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}
 	switch {
-	case e.timeout == electionTimeout || now < e.yieldsUntil+e.timeout:
+	case now < r.yieldsUntil()+e.timeout:
 	case request.GetTerm() <= status.GetTerm() || rivalsEnd.Behind(end): // it has been refused
 	case status.RaftState == raft.StateLeader || status.Lead != raft.None && now-e.ledAt < e.timeout: // likewise
 	case status.RaftState == raft.StatePreCandidate && rivalsEnd == end && r.precedes(rival): // their requests have crossed, and the rival yields
 	default:
-		e.yieldsUntil = now + 2*r.quickestMajority(r.Network.Slowness)
+		e.yieldedAt = now
 	}
 }
 
-func (r *Replica) yielding() bool { return r.Clock.Now() < r.elections.yieldsUntil }
+// yieldsUntil goes by the present slowness. A shard that has just turned slow may learn that only from the first answer to its own request.
+func (r *Replica) yieldsUntil() time.Duration {
+	e := &r.elections
+	if e.ledAt >= e.yieldedAt { // that election is over
+		return e.yieldedAt
+	}
+	slowness := r.quorumSlowness()
+	if max(e.timeout, timeoutFor(slowness)) == electionTimeout {
+		return e.yieldedAt
+	}
+	return e.yieldedAt + min(2*slowness, maxTimeout)
+}
+
+func (r *Replica) yielding() bool { return r.Clock.Now() < r.yieldsUntil() }
 
 // precedes breaks a tie with a rival, which breaks it the same way.
 func (r *Replica) precedes(rival domain.ServerID) bool {

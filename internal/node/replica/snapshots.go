@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/copier"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
@@ -30,6 +32,8 @@ type snapshots struct {
 	sending  map[domain.ServerID]*sending
 	fetching *fetching // or nil
 	offers   uint64    // that this process has made
+	donor    *copier.Donor
+	receiver copier.Receiver
 }
 
 // sending is a view that is kept for a follower, whether or not this replica still leads.
@@ -41,7 +45,7 @@ type sending struct {
 
 	offeredAt, askedAt time.Duration
 	begun              bool
-	burst              chan error // yields once the last burst has been read, if there has been one
+	failure            atomic.Pointer[error] // of a read
 }
 
 // describeSnapshot is all that Raft knows of a snapshot: its position, and no rows.
@@ -71,54 +75,31 @@ func (r *Replica) stopSending(to domain.ServerID) {
 	}
 }
 
-// sendChunks takes a request, which every replica is sent. Each keeps the log that
+// sendRows takes a request, which every replica is sent. Each keeps the log that
 // follows the view, since it may be leading when the copy ends. Only the donor answers.
-func (r *Replica) sendChunks(to domain.ServerID, m *peer.ChunkWanted) {
+func (r *Replica) sendRows(to domain.ServerID, m *peer.BurstWanted) {
 	now := r.Clock.Now()
-	r.others[to].copies = m.Index
+	r.others[to].copies = m.Item.Index
 	r.others[to].copiesUntil = now + maxPause
 	s := r.snapshots.sending[to]
-	if s == nil || s.id != m.View {
+	if s == nil || s.id != m.Item.View {
 		return
 	}
 	s.askedAt = now
 	s.begun = true
-	if s.burst != nil && len(s.burst) == 0 {
-		return
-	}
-	if s.burst != nil {
-		if err := <-s.burst; err != nil {
-			panic(rows.Failure{Err: err})
-		}
-	}
-	read := make(chan error, 1)
-	s.burst = read
-	r.Store.Scheduler.Go(func() {
-		last, err := r.sendAllButLast(to, s.view, *m)
-		if errors.Is(err, store.ErrViewClosed) {
-			err = nil
-		}
-		read <- err // before the chunk that calls for the next request
-		if last != nil {
-			r.Network.Send(to, last)
-			r.Network.Hurry(to)
-		}
-	})
+	r.snapshots.donor.Answer(to, m, s.read)
 }
 
-// sendAllButLast reads a burst of chunks. It does not run on the replica's goroutine.
-func (r *Replica) sendAllButLast(to domain.ServerID, view *store.View, next peer.ChunkWanted) (last *peer.Chunk, err error) {
-	defer store.Recover(&err)
-	for count := 1; ; count++ {
-		chunk := &peer.Chunk{ChunkWanted: next, EndsBurst: count == peer.BurstChunks}
-		chunk.Rows, chunk.Checksum, chunk.Last = view.Chunk(next.After)
-		if chunk.Last || chunk.EndsBurst {
-			return chunk, nil
+// read is a copier.Source. It does not run on the replica's goroutine.
+func (s *sending) read(after []byte, size int) (burst copier.Burst, err error) {
+	defer func() {
+		if err != nil && !errors.Is(err, store.ErrViewClosed) {
+			s.failure.Store(new(err))
 		}
-		next.After = store.EachRow(chunk.Rows, func(_, _ []byte) {})
-		r.Network.Send(to, chunk)
-		r.Network.Hurry(to)
-	}
+	}()
+	defer store.Recover(&err)
+	burst.Bytes, burst.Next, burst.Last = s.view.After(after, size)
+	return burst, nil
 }
 
 // dropSnapshots ends every transfer, both ways.
@@ -135,6 +116,9 @@ func (r *Replica) tickSnapshots(now time.Duration) {
 		s := r.snapshots.sending[id]
 		if s == nil {
 			continue
+		}
+		if err := s.failure.Load(); err != nil {
+			panic(rows.Failure{Err: *err})
 		}
 		silent := now-max(s.offeredAt, s.askedAt) > offerAgainAfter
 		installed := r.leading != 0 && r.progress(id).Match >= s.view.Applied.Index

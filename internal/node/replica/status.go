@@ -18,6 +18,12 @@ type Status struct {
 	LastIndex, AppliedIndex uint64
 	Incarnation             uint64
 	HealthProblems          []string
+	// MissingWitnesses are those that have not lately answered a leader as proven. If they are most, its shard is Unwitnessed.
+	MissingWitnesses []domain.ServerID
+	Unwitnessed      bool
+	WitnessWaits     int64 // how many marks have been sent while an entry waited
+	// LostFloor means that a leader was elected without entries that most witnesses had recorded.
+	LostFloor bool
 }
 
 // Status returns the replica's account of itself.
@@ -27,6 +33,7 @@ func (r *Replica) Status() Status {
 	if problem := r.waitingFor(); problem != "" {
 		s.HealthProblems = append(s.HealthProblems, problem)
 	}
+	r.describeWitnesses(&s)
 	if r.raft == nil {
 		return s
 	}
@@ -45,9 +52,17 @@ func (r *Replica) Status() Status {
 		s.Role = "follower"
 	default:
 		s.Role = "candidate"
-		s.HealthProblems = append(s.HealthProblems, fmt.Sprintf("its shard has no leader: most of servers %v must be up and reach each other", r.Replicas))
+		s.HealthProblems = append(s.HealthProblems, r.explainNoLeader())
 	}
 	return s
+}
+
+func (r *Replica) explainNoLeader() string {
+	text := fmt.Sprintf("its shard has no leader: most of servers %v must be up and reach each other", r.Replicas)
+	if len(r.Witnesses) == 0 {
+		return text
+	}
+	return text + fmt.Sprintf(". Unless %d are, they must also reach most of their witnesses, servers %v", len(r.Replicas)/2+2, r.Witnesses)
 }
 
 // raftLogger passes on what the library says. Its ordinary news is debugging detail here.

@@ -51,7 +51,7 @@ type Router struct {
 
 	mu sync.Mutex
 	// The calls of the last answerWithin, in order; answered ones are nil. The
-	// door bounds how many there are. calls[i] has tag firstTag+i.
+	// door bounds how many there are. The low bits of calls[i]'s tag are those of firstTag+i.
 	calls    []*pending
 	firstTag uint64
 	hurried  []*pending // those of them that have less than answerWithin
@@ -159,7 +159,7 @@ func (r *Router) submit(c call.Call, waited time.Duration, done Done) *domain.Pr
 		return leaderless(shard) // votes, renewals and waiters must be back as soon as the shard is
 	}
 	p := &pending{call: c, done: done, shard: shard, submitted: now, deadline: now + timeLeft(waited), holdUntil: now + HoldFor(waited),
-		tag: r.firstTag + uint64(len(r.calls)), due: true}
+		tag: r.nextTag(now), due: true}
 	r.calls = append(r.calls, p)
 	if p.hurried() {
 		r.hurried = append(r.hurried, p)
@@ -235,11 +235,8 @@ func (r *Router) Receive(from domain.ServerID, message peer.Message) bool {
 }
 
 func (r *Router) reply(m *peer.Reply) {
-	var p *pending
 	r.mu.Lock()
-	if i := m.Tag - r.firstTag; i < uint64(len(r.calls)) {
-		p = r.calls[i]
-	}
+	p := r.find(m.Tag)
 	if p == nil {
 		r.mu.Unlock()
 		return
@@ -250,7 +247,7 @@ func (r *Router) reply(m *peer.Reply) {
 		r.mu.Unlock()
 		return
 	}
-	r.calls[m.Tag-r.firstTag] = nil
+	r.calls[r.place(m.Tag)] = nil
 	r.mu.Unlock()
 	if inHistory {
 		p.done(domain.Refuse(domain.Unavailable, "the history of shard %d is out of reach: ask again with the same id", p.shard).After(retryAfter).InDoubt(), p.marked)
@@ -296,8 +293,8 @@ func (r *Router) askPastSilentReplicas(now time.Duration) {
 	for len(r.historyAsks) > 0 && now-r.historyAsks[0].at >= askNextAfter {
 		a := r.historyAsks[0]
 		r.historyAsks = r.historyAsks[1:]
-		if i := a.tag - r.firstTag; i < uint64(len(r.calls)) && r.calls[i] != nil && r.calls[i].asked == a.asked {
-			r.askHistory(a.tag, r.calls[i], &a.InHistory)
+		if p := r.find(a.tag); p != nil && p.asked == a.asked {
+			r.askHistory(a.tag, p, &a.InHistory)
 		}
 	}
 }
@@ -318,6 +315,20 @@ func (r *Router) Resync(server domain.ServerID) {
 	}
 	r.mu.Unlock()
 	r.mesh.Flush()
+}
+
+// AbandonCalls is for a machine that has been resumed from a snapshot. It sends none of its
+// calls again, since it may have refused them in the time that it has forgotten.
+func (r *Router) AbandonCalls() {
+	r.mu.Lock()
+	abandoned := slices.Clone(r.calls)
+	clear(r.calls)
+	r.mu.Unlock()
+	for _, p := range abandoned {
+		if p != nil {
+			p.done(domain.Refuse(domain.Unavailable, "this server has been resumed from a snapshot: ask again with the same id").InDoubt(), false)
+		}
+	}
 }
 
 // Tick answers the calls that are out of time, and tells the leaders who has come and gone.
@@ -377,16 +388,32 @@ func (r *Router) takeHurried(now time.Duration) (overdue []*pending) {
 	for _, p := range r.hurried {
 		if p.deadline <= now {
 			overdue = append(overdue, p)
-			r.calls[p.tag-r.firstTag] = nil
+			r.calls[r.place(p.tag)] = nil
 		}
 	}
 	return overdue
 }
 
-func (r *Router) unanswered(p *pending) bool {
-	i := p.tag - r.firstTag
-	return i < uint64(len(r.calls)) && r.calls[i] != nil
+// placeBits of a tag say where its call is in calls.
+const placeBits = 24
+
+// nextTag puts the time of a call above its place. Otherwise: the machine is resumed from a snapshot of
+// its memory; it gives the same places to other calls; a reply to a call that it has forgotten answers one of those.
+func (r *Router) nextTag(now time.Duration) uint64 {
+	return r.firstTag + uint64(len(r.calls)) + uint64(uint32(now))<<placeBits
 }
+
+func (r *Router) place(tag uint64) int { return int((tag - r.firstTag) % (1 << placeBits)) }
+
+// find returns the call that has a tag, or nil if it has been answered.
+func (r *Router) find(tag uint64) *pending {
+	if i := r.place(tag); i < len(r.calls) && r.calls[i] != nil && r.calls[i].tag == tag {
+		return r.calls[i]
+	}
+	return nil
+}
+
+func (r *Router) unanswered(p *pending) bool { return r.find(p.tag) != nil }
 
 // SetPresent says whether a terminal listens at this door.
 func (r *Router) SetPresent(terminal domain.TerminalID, present bool) {

@@ -141,6 +141,20 @@ func TestEachCallIsAnsweredOnce(t *testing.T) {
 	r.expect(2, "refused overloaded, done")
 }
 
+func TestAResumedDoorGivesNobodyTheAnswerToACallThatItHasForgotten(t *testing.T) {
+	forgotten, resumed := newRig(t), newRig(t)
+	forgotten.elect(2, 5)
+	forgotten.submit(read())
+
+	resumed.elect(2, 5)
+	resumed.now += time.Nanosecond
+	resumed.submit(change())
+	resumed.Receive(2, &peer.Reply{Tag: forgotten.asks[0].Tag, Answer: &domain.Done{}})
+	resumed.expect(1, "")
+	resumed.answer(2, 0, overloaded)
+	resumed.expect(1, "refused overloaded")
+}
+
 func TestABadCallGoesNowhere(t *testing.T) {
 	r := newRig(t)
 	r.elect(2, 5)

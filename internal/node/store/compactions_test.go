@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -47,6 +48,7 @@ func createsTable(op errorfs.Op) bool {
 
 // Pebble's last write as it opens is of its options. If that fails it frees what a compaction uses, without waiting for one.
 func TestAStartThatFailsLeavesNoCompactionRunning(t *testing.T) {
+	shorttest.Skip(t)
 	files := withCompactionDue(t)
 	var compacted atomic.Bool
 	_, err := store.Open(compacting(files, func(op errorfs.Op) error {
@@ -66,6 +68,7 @@ func TestAStartThatFailsLeavesNoCompactionRunning(t *testing.T) {
 }
 
 func TestACompactionThatIsDueRunsAfterAStart(t *testing.T) {
+	shorttest.Skip(t)
 	var compacted atomic.Bool
 	s, err := store.Open(compacting(withCompactionDue(t), func(op errorfs.Op) error {
 		if createsTable(op) {

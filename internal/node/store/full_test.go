@@ -79,7 +79,7 @@ func TestAFullDiskLosesNothing(t *testing.T) {
 	logged, freshAt := domain.Position{Term: 1, Index: 2}, domain.Position{Term: 3, Index: 50}
 	leader := open(t, formatted(t, fresh))
 	leader.State.Save(freshAt, func(rows.Writer) {})
-	chunk, checksum, _ := leader.State.View().Chunk(nil)
+	chunk, _, _ := leader.State.View().After(nil, leader.ChunkSize())
 
 	start := formatted(t, old)
 	for room, filled := 0, true; filled; room++ {
@@ -98,7 +98,7 @@ func TestAFullDiskLosesNothing(t *testing.T) {
 			s.State.Flush()
 			s.Log.Compact(s.State.Durable())
 			arrival := s.Receive()
-			arrival.Add(chunk, checksum)
+			arrival.Add(chunk)
 			arrival.Install()
 			confirmed <- freshAt
 			return s.Close()

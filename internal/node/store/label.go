@@ -15,7 +15,10 @@ import (
 )
 
 // Layout is the version of the folder and its files. The entries and rows in them carry their own.
-const Layout = 7
+const Layout = 8
+
+// oldestLayout is the first that can be opened. Opening a folder raises its layout, and rewrites nothing else.
+const oldestLayout = 7
 
 // A Label says whose a data folder is.
 type Label struct {
@@ -25,16 +28,22 @@ type Label struct {
 	// Keys would belong to other shards, and majorities be others, if these changed.
 	Shards   int               `json:"shards"`
 	Replicas []domain.ServerID `json:"replicas"`
+	// Witnesses is nil if they are the default ones.
+	Witnesses []domain.ServerID `json:"witnesses,omitempty"`
 }
 
 // LabelOf returns the label of a server's folder.
 func LabelOf(cluster string, topology *domain.Topology, server domain.ServerID) Label {
 	shard := topology.ShardOfServer(server)
-	return Label{cluster, server, shard, topology.Shards(), topology.Replicas(shard)}
+	return Label{cluster, server, shard, topology.Shards(), topology.Replicas(shard), topology.ChosenWitnesses(shard)}
 }
 
 func (l Label) String() string {
-	return fmt.Sprintf("server %d of cluster %s (shard %d of %d, replicas %v)", l.Server, l.Cluster, l.Shard, l.Shards, l.Replicas)
+	witnesses := ""
+	if l.Witnesses != nil {
+		witnesses = fmt.Sprintf(", witnesses %v", l.Witnesses)
+	}
+	return fmt.Sprintf("server %d of cluster %s (shard %d of %d, replicas %v%s)", l.Server, l.Cluster, l.Shard, l.Shards, l.Replicas, witnesses)
 }
 
 type labelOnDisk struct {
@@ -45,13 +54,24 @@ type labelOnDisk struct {
 }
 
 // checksum is different in each layout, so that a changed digit of the version can be told from another release's work.
-func (l Label) checksum() uint32 {
+func (l Label) checksum(layout int) uint32 {
 	text, _ := json.Marshal(l)
-	return crc32.Update(Layout-2, castagnoli, text)
+	return crc32.Update(uint32(layout-2), castagnoli, text)
+}
+
+// damaged reports whether a label has been changed since it was written. One of an unknown layout is taken as it is.
+func (l labelOnDisk) damaged() bool {
+	for layout := oldestLayout; layout <= Layout; layout++ {
+		says, written := l.Version == layout, l.Checksum == l.checksum(layout)
+		if says != written && l.Version < 10 { // no flipped bit adds a digit
+			return true
+		}
+	}
+	return l.Version == 0
 }
 
 func (s *Store) writeLabel() {
-	text, _ := json.Marshal(labelOnDisk{Layout, s.Label, s.Label.checksum()})
+	text, _ := json.Marshal(labelOnDisk{Layout, s.Label, s.Label.checksum(Layout)})
 	draft := s.path(draftLabel)
 	f, err := s.FS.Create(draft, vfs.WriteCategoryUnspecified)
 	s.check("write the label", err)
@@ -69,34 +89,33 @@ func ReadLabel(dir string) (Label, error) {
 		return Label{}, err
 	}
 	var found labelOnDisk
-	if json.Unmarshal(text, &found) != nil || found.Version == 0 || found.Version == Layout && found.Checksum != found.checksum() {
+	if json.Unmarshal(text, &found) != nil || found.damaged() {
 		return Label{}, fmt.Errorf("%s is damaged", path)
 	}
 	return found.Label, nil
 }
 
-func (s *Store) checkLabel() error {
+// checkLabel returns the folder's layout, if this server may open it.
+func (s *Store) checkLabel() (layout int, _ error) {
 	f, err := s.FS.Open(s.path(labelFile))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer f.Close()
 	text, err := io.ReadAll(f)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	var found labelOnDisk
 	switch err := json.Unmarshal(text, &found); {
 	case err != nil:
-		return fmt.Errorf("%w: %s: %w", errDamaged, labelFile, err)
-	case found.Version == 0, found.Version == Layout && found.Checksum != found.checksum():
-		return fmt.Errorf("%w: %s has a bad checksum", errDamaged, labelFile)
-	case found.Version != Layout && found.Version < 10 && found.Checksum == found.checksum() && found.Label.String() == s.Label.String():
-		return fmt.Errorf("%w: %s was written in layout %d, and says %d", errDamaged, labelFile, Layout, found.Version)
-	case found.Version != Layout:
-		return fmt.Errorf("%s has folder layout %d and this release reads layout %d: run the release that wrote it", s.Dir, found.Version, Layout)
+		return 0, fmt.Errorf("%w: %s: %w", errDamaged, labelFile, err)
+	case found.damaged():
+		return 0, fmt.Errorf("%w: %s has a bad checksum", errDamaged, labelFile)
+	case found.Version < oldestLayout || found.Version > Layout:
+		return 0, fmt.Errorf("%s has folder layout %d and this release reads layouts %d to %d: run the release that wrote it", s.Dir, found.Version, oldestLayout, Layout)
 	case found.Label.String() != s.Label.String():
-		return fmt.Errorf("%s belongs to %s, not to %s: give this server its own folder and the cluster file that it was formatted with", s.Dir, found.Label, s.Label)
+		return 0, fmt.Errorf("%s belongs to %s, not to %s: give this server its own folder and the cluster file that it was formatted with", s.Dir, found.Label, s.Label)
 	}
-	return nil
+	return found.Version, nil
 }

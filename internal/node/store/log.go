@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 // The newest entries are kept in memory too, within both bounds.
@@ -24,7 +25,7 @@ type Head struct {
 	// Serial counts syncs. The sync marker compares it.
 	Serial     uint64
 	Term, Vote uint64
-	// Format is a number that Format gave this log, which rises with the time. It is 0 in a folder that began empty.
+	// Format is the random nonce that Format gave this log. It is 0 in a folder that began empty.
 	Format uint64
 	// Rejoin is the replica's own record of incarnations.
 	Rejoin []byte
@@ -39,23 +40,30 @@ type Log struct {
 	records uint64 // ever written, so that a missing file is noticed
 
 	// The entries are those after start, through end.
-	start, end domain.Position
+	start      domain.SummedPosition
+	end        domain.Position
 	nextStart  uint64          // an index that the next Append compacts through, if it is after start
 	places     []place         // of each
 	recent     []*raftpb.Entry // they run through end
 	recentSize int
 	coder      codec.Coder
+
+	// expected has the sums of entries that Raft has been given, and has yet to save.
+	expected map[domain.Position]uint64
 }
 
 // A place is where an entry's data is.
 type place struct {
-	term             uint64
+	term, sum        uint64
 	segment          *segment
 	offset           int64
 	length, checksum uint32
 	// before is the size of all earlier entries, counted from anywhere.
 	before int64
 }
+
+// recordMark and a version begin every record but those of layout 7. They begin with their number, which is never 0, and have no sums.
+const recordMark = 0
 
 func (l *Log) Fields(c *codec.Coder) {
 	codec.Uint(c, &l.records)
@@ -64,12 +72,19 @@ func (l *Log) Fields(c *codec.Coder) {
 	codec.Uint(c, &l.Vote)
 	codec.Uint(c, &l.Format)
 	c.Bytes(&l.Rejoin)
-	l.start.Fields(c)
+	l.start.Position.Fields(c)
 	l.end.Fields(c)
+	sumField(c, &l.start.Sum)
+}
+
+func sumField(c *codec.Coder, sum *uint64) {
+	if c.Version >= version.Second {
+		codec.Uint(c, sum)
+	}
 }
 
 func openLog(s *Store) *Log {
-	l := &Log{files: segments{store: s}}
+	l := &Log{files: segments{store: s}, expected: map[domain.Position]uint64{}}
 	s.Log = l // so that its files are closed if this fails
 	l.files.replay(l.replay)
 	if uint64(len(l.places)) != l.end.Index-l.start.Index {
@@ -86,6 +101,10 @@ func (l *Log) replay(in *segment, offset int64, body []byte) {
 	previous := l.records
 	oldEnd := l.end.Index
 	c := codec.Reader(body)
+	if body[0] == recordMark {
+		c.Reset(body[1:])
+		c.Begin(new(version.Number))
+	}
 	l.Fields(c)
 	l.Rejoin = slices.Clone(l.Rejoin)
 	if l.records != previous+1 {
@@ -93,18 +112,19 @@ func (l *Log) replay(in *segment, offset int64, body []byte) {
 	}
 	var added []place
 	for len(c.Buffer()) > 0 {
-		var term uint64
+		var term, sum uint64
 		var data []byte
 		codec.Uint(c, &term)
+		sumField(c, &sum)
 		c.Bytes(&data)
-		added = append(added, placeOf(term, data, in, offset+int64(len(body)-len(c.Buffer()))))
+		added = append(added, placeOf(term, sum, data, in, offset+int64(len(body)-len(c.Buffer()))))
 	}
 	l.files.store.check("read the log", c.Err())
 	l.index(oldEnd, added)
 }
 
-func placeOf(term uint64, data []byte, in *segment, end int64) place {
-	return place{term, in, end - int64(len(data)), uint32(len(data)), crc32.Checksum(data, castagnoli), 0}
+func placeOf(term, sum uint64, data []byte, in *segment, end int64) place {
+	return place{term, sum, in, end - int64(len(data)), uint32(len(data)), crc32.Checksum(data, castagnoli), 0}
 }
 
 // entryOverhead is about what an entry takes besides its data.
@@ -128,7 +148,7 @@ func (l *Log) index(oldEnd uint64, added []place) {
 }
 
 // Start returns the position that the first entry follows.
-func (l *Log) Start() domain.Position { return l.start }
+func (l *Log) Start() domain.Position { return l.start.Position }
 
 // Bytes returns the size of the entries that it has after one index and through another.
 func (l *Log) Bytes(after, through uint64) int64 {
@@ -153,17 +173,19 @@ func (l *Log) Append(entries []*raftpb.Entry) {
 	end := l.end
 	if len(entries) > 0 {
 		if entries[0].GetIndex() <= l.end.Index {
-			l.recent = nil
-			l.recentSize = 0
+			l.forgetRecent()
 		}
-		last := entries[len(entries)-1]
-		end = domain.Position{Term: last.GetTerm(), Index: last.GetIndex()}
+		end = PositionOf(entries[len(entries)-1])
+		l.ExpectOwn(entries)
+		defer l.ExpectNothing()
 	}
 	start := l.start
 	if l.nextStart > start.Index {
-		term, err := l.Term(l.nextStart)
-		l.files.store.check("compact the log", err)
-		start = domain.Position{Term: term, Index: l.nextStart}
+		var found bool
+		start, found = l.At(l.nextStart)
+		if !found {
+			l.files.store.check("compact the log", raft.ErrUnavailable)
+		}
 	}
 	compacts := start != l.start
 	needed := l.write(start, end, entries)
@@ -177,15 +199,20 @@ func (l *Log) Append(entries []*raftpb.Entry) {
 }
 
 // Reset empties the log, which goes on from a snapshot's position.
-func (l *Log) Reset(at domain.Position) {
+func (l *Log) Reset(at domain.SummedPosition) {
 	if l.Head.Term < at.Term {
 		l.Head.Term = at.Term
 		l.Vote = 0
 	}
-	l.recent = nil
-	l.recentSize = 0
+	l.forgetRecent()
 	l.nextStart = 0
-	l.write(at, at, nil)
+	l.write(at, at.Position, nil)
+}
+
+// Truncate drops the entries that follow one.
+func (l *Log) Truncate(end domain.Position) {
+	l.forgetRecent()
+	l.write(l.start, end, nil)
 }
 
 // Compact forgets the entries through index, whose effects must be durable.
@@ -199,27 +226,32 @@ func (l *Log) Compact(index uint64) {
 // CompactWithNext leaves that to the next Append, which saves a sync.
 func (l *Log) CompactWithNext(index uint64) { l.nextStart = index }
 
-func (l *Log) write(start, end domain.Position, entries []*raftpb.Entry) *segment {
+func (l *Log) write(start domain.SummedPosition, end domain.Position, entries []*raftpb.Entry) *segment {
 	oldEnd, c := l.end.Index, &l.coder
 	l.start = start
 	l.end = end
 	l.records++
 	l.Serial++
 	c.Reset(append(c.Buffer()[:0], make([]byte, frameSize)...))
+	c.Fixed([]byte{recordMark})
+	c.Begin(new(version.Second))
 	l.Fields(c)
 	added := make([]place, len(entries))
 	for i, e := range entries {
+		sum := l.expected[PositionOf(e)]
 		codec.Uint(c, e.Term)
+		sumField(c, &sum)
 		c.Bytes(&e.Data)
-		added[i] = placeOf(e.GetTerm(), e.Data, nil, int64(len(c.Buffer())))
+		added[i] = placeOf(e.GetTerm(), sum, e.Data, nil, int64(len(c.Buffer())))
 		l.remember(e)
 	}
+	l.index(oldEnd, added) // before the sync, during which a simulation may look at the log
+	added = l.places[len(l.places)-len(added):]
 	in, at := l.files.write(c.Buffer())
 	for i := range added {
 		added[i].segment = in
 		added[i].offset += at
 	}
-	l.index(oldEnd, added)
 	return in
 }
 
@@ -231,6 +263,11 @@ func (l *Log) remember(e *raftpb.Entry) {
 		l.recent[0] = nil
 		l.recent = l.recent[1:]
 	}
+}
+
+func (l *Log) forgetRecent() {
+	l.recent = nil
+	l.recentSize = 0
 }
 
 // The rest is most of raft.Storage.

@@ -29,6 +29,7 @@ func TestLogMatchesASliceAcrossCrashes(t *testing.T) {
 		l, _ := logOn(fs)
 		var start domain.Position
 		var want []*raftpb.Entry
+		sums := map[uint64]uint64{}
 		for term := uint64(1); term < 200; term++ {
 			switch n := random.IntN(len(want) + 1); random.IntN(12) {
 			case 0:
@@ -40,7 +41,8 @@ func TestLogMatchesASliceAcrossCrashes(t *testing.T) {
 			case 1:
 				start = domain.Position{Term: term, Index: start.Index + random.Uint64N(40)}
 				want = nil
-				l.Reset(start)
+				l.Reset(domain.SummedPosition{Position: start, Sum: term})
+				sums[start.Index] = term
 			case 2, 3:
 				var err error
 				fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
@@ -57,10 +59,23 @@ func TestLogMatchesASliceAcrossCrashes(t *testing.T) {
 					want = append(want, &raftpb.Entry{Term: new(term), Index: new(start.Index + uint64(len(want)) + 1),
 						Data: bytes.Repeat([]byte{byte(term)}, random.IntN(300))})
 				}
+				for _, e := range want[kept:] {
+					sums[e.GetIndex()] = NextSum(sums[e.GetIndex()-1], term, e.Data)
+					if random.IntN(4) == 0 { // it comes from another replica
+						sums[e.GetIndex()] = random.Uint64N(2)
+						l.Expect(domain.SummedPosition{Position: PositionOf(e), Sum: sums[e.GetIndex()]})
+					}
+				}
 				l.Append(want[kept:])
 			}
+			for index := start.Index; index <= l.End().Index; index++ {
+				at, _ := l.At(index)
+				if other := (domain.SummedPosition{Position: at.Position, Sum: at.Sum + 1}); at.Sum != sums[index] || !l.Has(at) || l.Has(other) {
+					t.Fatalf("seed %d, step %d: entry %d is %v, want the sum %d and no other", seed, term, index, at, sums[index])
+				}
+			}
 			got, err := l.Entries(start.Index+1, l.End().Index+1, math.MaxUint64)
-			if err != nil || l.start != start || !slices.EqualFunc(got, want, func(a, b *raftpb.Entry) bool {
+			if err != nil || l.Start() != start || !slices.EqualFunc(got, want, func(a, b *raftpb.Entry) bool {
 				return a.GetTerm() == b.GetTerm() && a.GetIndex() == b.GetIndex() && bytes.Equal(a.Data, b.Data)
 			}) {
 				t.Fatalf("seed %d, step %d: %d entries after %v (%v), want %d after %v", seed, term, len(got), l.start, err, len(want), start)
@@ -218,6 +233,44 @@ func TestNoGarbageAfterALastRecordsMarkerPassesForATear(t *testing.T) {
 		file.WriteAt(bytes.Repeat([]byte{0x7e}, end-4), 4)
 		if l, err := logOn(fs); err != nil || !l.Decayed() {
 			t.Fatalf("with bytes 4 to %d spoilt: error %v, or it was taken for a tear", end, err)
+		}
+	}
+}
+
+// The power fails before the next entry, or just after it. That entry may replace any that are not to be compacted.
+func TestAPowerCutLosesNoEntryWhileACompactionIsPutOff(t *testing.T) {
+	for seed := range uint64(50) {
+		random, fs := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
+		l, _ := logOn(fs)
+		var all []*raftpb.Entry // from index 1
+		add := func(term uint64) {
+			all = append(all, &raftpb.Entry{Term: new(term), Index: new(uint64(len(all) + 1)), Data: bytes.Repeat([]byte{byte(term)}, random.IntN(600))})
+			l.Append(all[len(all)-1:])
+		}
+		for term := uint64(1); term < 40; term += 2 {
+			for range 1 + random.IntN(10) {
+				add(term)
+			}
+			start := l.start.Index
+			through := start + 1 + random.Uint64N(uint64(len(all))-start)
+			l.CompactWithNext(through)
+			if random.IntN(2) == 0 {
+				all = all[:through+random.Uint64N(uint64(len(all))-through+1)]
+				add(term + 1)
+				start = through
+			}
+			fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+			var err error
+			l, err = logOn(fs)
+			if err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+			got, err := l.Entries(start+1, l.End().Index+1, math.MaxUint64)
+			if err != nil || l.start.Index != start || !slices.EqualFunc(got, all[start:], func(a, b *raftpb.Entry) bool {
+				return a.GetTerm() == b.GetTerm() && a.GetIndex() == b.GetIndex() && bytes.Equal(a.Data, b.Data)
+			}) {
+				t.Fatalf("seed %d, term %d: %d entries after %v (%v), want %d after %d", seed, term, len(got), l.start, err, len(all[start:]), start)
+			}
 		}
 	}
 }

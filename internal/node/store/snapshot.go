@@ -33,6 +33,7 @@ var ErrViewClosed = errors.New("the snapshot is no longer kept: take a new one")
 // A View is the rows as they were at one position. It is a rows.Disk. Any goroutine may use it.
 type View struct {
 	Applied domain.Position
+	Sum     uint64       // the log's, at Applied
 	Reads   atomic.Int64 // so that its owner can tell that it is in use
 	state   *State
 	// collected is a segment through which it shows no rows.
@@ -46,7 +47,8 @@ type View struct {
 func (s *State) View() *View {
 	s.settle()
 	v := s.Current()
-	v.Applied = s.applied
+	v.Applied = s.applied.Position
+	v.Sum = s.applied.Sum
 	return v
 }
 
@@ -89,8 +91,11 @@ func (v *View) reading(read func(*Store)) {
 var collectedKey = rows.Local.Key('c')
 
 // Collected returns the number of the last segment of history whose rows a disk no longer has.
-func Collected(disk rows.Disk) uint64 {
-	if value := disk.Get(collectedKey); len(value) == 8 {
+func Collected(disk rows.Disk) uint64 { return numberIn(disk, collectedKey) }
+
+// numberIn returns the number that a row holds, or 0 if there is no such row.
+func numberIn(disk rows.Disk, key []byte) uint64 {
+	if value := disk.Get(key); len(value) == 8 {
 		return binary.BigEndian.Uint64(value)
 	}
 	return 0
@@ -143,16 +148,25 @@ func (v *View) Range(r rows.Range) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// Chunk returns the rows that follow a key, with their checksum.
-func (v *View) Chunk(after []byte) (chunk []byte, checksum uint32, last bool) {
-	chunk, last = v.read(nil, successor(after), nil)
-	return chunk, crc32.Checksum(chunk, castagnoli), last
+// After returns the rows that follow a key, until they take at least size bytes, and the last of their keys.
+func (v *View) After(key []byte, size int) (encoded, lastKey []byte, last bool) {
+	encoded = make([]byte, 0, size+size/8) // with room for the row that runs over
+	for !last && len(encoded) < size {
+		had := len(encoded)
+		encoded, last = v.readUpTo(encoded, successor(key), nil, min(size, had+v.state.store.ChunkSize()))
+		key = EachRow(encoded[had:], func(_, _ []byte) {})
+	}
+	return encoded, key, last
 }
 
 func successor(key []byte) []byte { return append(slices.Clip(key), 0) }
 
 func (v *View) read(into, lower, upper []byte) (chunk []byte, last bool) {
-	c, full := codec.Writer(into), v.state.store.ChunkSize()
+	return v.readUpTo(into, lower, upper, v.state.store.ChunkSize())
+}
+
+func (v *View) readUpTo(into, lower, upper []byte, full int) (chunk []byte, last bool) {
+	c := codec.Writer(into)
 	v.reading(func(s *Store) {
 		s.scan(v.snapshot, lower, upper, func(key, value []byte) bool {
 			c.Bytes(&key)
@@ -178,8 +192,6 @@ func EachRow(chunk []byte, visit func(key, value []byte)) (lastKey []byte) {
 type Arrival struct {
 	store *Store
 	db    *pebble.DB
-	// After is the last key that has arrived.
-	After []byte
 	// position comes first, and is written last.
 	position []byte
 }
@@ -187,13 +199,10 @@ type Arrival struct {
 // Receive starts an arrival.
 func (s *Store) Receive() *Arrival { return &Arrival{store: s, db: s.openRows(arrivingDir)} }
 
-// Add writes the next chunk, unless its checksum is wrong.
-func (a *Arrival) Add(chunk []byte, checksum uint32) bool {
-	if crc32.Checksum(chunk, castagnoli) != checksum {
-		return false
-	}
-	var arrived changes
-	a.After = EachRow(chunk, func(key, value []byte) {
+// Add writes the next rows.
+func (a *Arrival) Add(chunk []byte) {
+	arrived := changes{bytes: make([]byte, 0, len(chunk))}
+	EachRow(chunk, func(key, value []byte) {
 		if bytes.Equal(key, appliedKey) {
 			a.position = bytes.Clone(value)
 		} else {
@@ -201,7 +210,6 @@ func (a *Arrival) Add(chunk []byte, checksum uint32) bool {
 		}
 	})
 	a.store.check("write a snapshot", arrived.commit(a.db))
-	return true
 }
 
 // Discard gives the arrival up.
@@ -221,7 +229,7 @@ func (a *Arrival) Install() {
 	s.State = nil
 	s.check("install a snapshot", old.close())
 	s.finishInstall()
-	s.Log.Reset(openState(s).Applied())
+	s.Log.Reset(openState(s).applied)
 }
 
 func (s *Store) finishInstall() {

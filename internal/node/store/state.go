@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -22,6 +23,9 @@ import (
 // a torn one, and goes back to an earlier flush. Otherwise that has part of the rows, and a position that claims them all.
 var appliedKey = []byte{'!'}
 
+// sumKey holds the log's sum at that position. Rows that were last saved in layout 7 have none, and the sum 0.
+var sumKey = rows.Local.Key('s')
+
 // A State is a shard's rows on disk. It is a rows.Disk.
 type State struct {
 	store *Store
@@ -37,7 +41,7 @@ type State struct {
 	spare     weak.Pointer[changes]
 	lastBytes int // that the last Save gathered
 
-	applied domain.Position
+	applied domain.SummedPosition
 	saving  chan error // of the last Save, until it is known to be done
 
 	// Invariant (durability): a crash would leave the rows at this index or a later
@@ -52,7 +56,8 @@ type State struct {
 func openState(s *Store) *State {
 	s.State = &State{store: s, db: s.openRows(stateDir), views: map[*View]bool{}}
 	if value := s.State.Get(appliedKey); value != nil {
-		rows.Decode(appliedKey, value, &s.State.applied)
+		rows.Decode(appliedKey, value, &s.State.applied.Position)
+		s.State.applied.Sum = numberIn(s.State, sumKey)
 	} else {
 		s.State.ScanWhile(nil, func(_, _ []byte) bool {
 			s.check("open", fmt.Errorf("%w: there are rows, and no position", errDamaged))
@@ -81,7 +86,7 @@ func (s *State) close() error {
 }
 
 // Applied returns the position of the last Save.
-func (s *State) Applied() domain.Position { return s.applied }
+func (s *State) Applied() domain.Position { return s.applied.Position }
 
 func (s *State) Get(key []byte) []byte { return s.store.get(s.db, key) }
 
@@ -164,9 +169,11 @@ func (s *State) Save(applied domain.Position, gather func(rows.Writer)) {
 	gathered.reset()
 	gather(gathered)
 	gathered.Set(appliedKey, rows.Encode(version.First, &applied))
+	sum, _ := s.store.Log.SumOf(applied) // only Origin is saved before the log has it, and its sum is 0
+	gathered.Set(sumKey, binary.BigEndian.AppendUint64(nil, sum))
 	s.lastBytes = len(gathered.bytes)
 	done := make(chan error, 1)
-	s.applied = applied
+	s.applied = domain.SummedPosition{Position: applied, Sum: sum}
 	s.saving = done
 	s.store.Scheduler.Go(func() {
 		var err error

@@ -10,15 +10,16 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -39,6 +40,8 @@ const (
 	arrivingDir = "state.arriving" // a snapshot that is not complete
 	arrivedDir  = "state.arrived"  // one that is, on its way to replacing stateDir
 	damagedDir  = "damaged"        // what was last set aside
+	// WitnessDir has the records of the shards that this server witnesses. It stays when the rest is set aside.
+	WitnessDir = "witness"
 )
 
 // cacheSize includes the memtables, which Pebble charges to its cache.
@@ -64,11 +67,14 @@ type Options struct {
 	Simulated bool
 	// SegmentSize is that of the log's files, if not the usual.
 	SegmentSize int64
-	// FirstTerm is the term that Format starts from, if not Origin's.
-	FirstTerm uint64
-	// FormatTime is when Format is called, which names the log.
-	FormatTime time.Time
+	// OpenTables is how many files Pebble may keep open, if fewer than MaxOpenTables.
+	OpenTables int
+	// Nonce, if set, stands in for the random number that Format gives the log.
+	Nonce uint64
 }
+
+// MaxOpenTables is low because most of a server's files are terminals' sockets.
+const MaxOpenTables = 500
 
 // A Store belongs to one goroutine, except for its Views.
 type Store struct {
@@ -93,6 +99,7 @@ func Format(o Options, fill func(rows.Writer) error) (err error) {
 		return fmt.Errorf("%s already holds a replica: format only a new cluster's folders. A lost replica needs no format; start it on an empty folder", o.Dir)
 	}
 	s.setAside()
+	s.check("remove the witness's records", s.FS.RemoveAll(s.path(WitnessDir)))
 	draft, err := s.FS.Create(s.path(draftLabel), vfs.WriteCategoryUnspecified)
 	s.check("begin the label", err)
 	s.check("begin the label", draft.Close())
@@ -105,9 +112,8 @@ func Format(o Options, fill func(rows.Writer) error) (err error) {
 	s.State.Save(Origin, func(rows.Writer) {})
 	s.State.settle()
 	s.check("flush the rows", s.State.db.Flush())
-	s.Log.Format = uint64(o.FormatTime.UnixNano()) | 1<<63 // never 0
-	s.Log.Head.Term = o.FirstTerm
-	s.Log.Reset(Origin)
+	s.Log.Format = cmp.Or(o.Nonce, rand.Uint64()|1)
+	s.Log.Reset(domain.SummedPosition{Position: Origin})
 	s.writeLabel()
 	return nil
 }
@@ -151,13 +157,17 @@ func lockStore(o Options) (*Store, error) {
 func (s *Store) open(load func(*Store)) (err error) {
 	defer Recover(&err)
 	labelled, damaged := s.exists(labelFile), s.exists(damagedFile)
+	layout := 0
 	if labelled {
-		if err := s.checkLabel(); err != nil && !(damaged && isDamage(err)) {
+		layout, err = s.checkLabel()
+		if err != nil && !(damaged && isDamage(err)) {
 			return err
 		}
 	}
 	if damaged || !labelled {
 		s.setAside()
+	}
+	if damaged || layout != Layout { // before the first new record, which an earlier release would take for damage
 		s.writeLabel()
 	}
 	s.check("remove half a snapshot", s.FS.RemoveAll(s.path(arrivingDir)))
@@ -165,11 +175,11 @@ func (s *Store) open(load func(*Store)) (err error) {
 	s.finishInstall()
 	s.openDatabases()
 
-	applied := s.State.Applied()
+	applied := s.State.applied
 	if applied.Index < s.Log.start.Index {
 		s.check("open", fmt.Errorf("%w: the rows end at %d and the log starts after %d", errDamaged, applied.Index, s.Log.start.Index))
 	}
-	if term, err := s.Log.Term(applied.Index); err != nil || term != applied.Term {
+	if !s.Log.Has(applied) {
 		s.Log.Reset(applied) // it stopped just after installing a snapshot
 	}
 	s.Options.Log.Info("read the log; loading the rows", "entries_to_apply", s.Log.End().Index-applied.Index)
@@ -242,7 +252,7 @@ func (s *Store) openRows(dir string) *pebble.DB {
 	o.Cache = s.cache
 	o.Logger = pebbleLogger{s}
 	o.FormatMajorVersion = pebble.FormatTableFormatV6
-	o.MaxOpenFiles = 500 // most of the process's files are terminals' sockets
+	o.MaxOpenFiles = cmp.Or(s.OpenTables, MaxOpenTables)
 	if s.Simulated {
 		o.DisableAutomaticCompactions = true
 		o.DisableTableStats = true
@@ -288,8 +298,13 @@ func (s *Store) exists(name string) bool {
 	return err == nil
 }
 
-func (s *Store) syncDir(path string) {
-	dir, err := s.FS.OpenDir(path)
-	s.check("sync a folder", err)
-	s.check("sync a folder", errors.Join(dir.Sync(), dir.Close()))
+func (s *Store) syncDir(path string) { s.check("sync a folder", SyncDir(s.FS, path)) }
+
+// SyncDir makes the names in a folder durable.
+func SyncDir(disk vfs.FS, path string) error {
+	dir, err := disk.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -9,13 +9,10 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -221,50 +218,39 @@ func TestAViewDoesNotChange(t *testing.T) {
 	}
 }
 
+func install(s *store.Store, view *store.View) {
+	arrival := s.Receive()
+	var chunk, key []byte
+	for last := false; !last; {
+		chunk, key, last = view.After(key, 3*s.ChunkSize())
+		arrival.Add(chunk)
+	}
+	arrival.Install()
+}
+
 // The power fails before each change to the disk in turn, with none, some or all
 // of what was not synced surviving.
 func TestInstallingASnapshotIsAtomic(t *testing.T) {
 	old, fresh := someRows("old"), someRows("new")
 	oldEnd, freshAt := domain.Position{Term: 1, Index: 2}, domain.Position{Term: 3, Index: 50}
 	leader := open(t, formatted(t, fresh))
+	summed := domain.SummedPosition{Position: freshAt, Sum: 12345}
+	leader.Log.Reset(summed)
 	leader.State.Save(freshAt, func(rows.Writer) {})
 	view := leader.State.View()
 
-	var mu sync.Mutex
-	var crashes []*vfs.MemFS
-	fs, random, armed := &crashFS{MemFS: formatted(t, old)}, rand.New(rand.NewPCG(1, 1)), false
-	s := open(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		mu.Lock()
-		defer mu.Unlock()
-		if armed && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			for _, percent := range []int{0, 50, 100} {
-				crashes = append(crashes, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
-			}
-		}
-		return nil
-	})))
-	arm := func(on bool) { mu.Lock(); armed = on; mu.Unlock() }
+	cuts := newPowerCuts(formatted(t, old))
+	s := open(t, cuts)
 	s.Log.Append([]*raftpb.Entry{{Term: &oldEnd.Term, Index: &oldEnd.Index, Data: []byte("entry")}})
 
-	arm(true)
-	arrival := s.Receive()
-	for last := false; !last; {
-		chunk, checksum, isLast := view.Chunk(arrival.After)
-		if arrival.Add(chunk, checksum+1) || !arrival.Add(chunk, checksum) {
-			t.Fatal("the checksum is not heeded")
-		}
-		last = isLast
-	}
-	arrival.Install()
-	arm(false)
-	crashes = append(crashes, fs.CrashClone(vfs.CrashCloneCfg{}))
+	crashes := cuts.during(func() { install(s, view) })
 
 	for i, crashed := range crashes {
 		o := on(crashed)
 		o.Log = slog.New(slog.NewTextHandler(t.Output(), nil))
 		found, applied, end, err := reopen(o)
 		before := same(found, old) && applied == store.Origin && end == oldEnd && i < len(crashes)-1
-		after := same(found, fresh) && applied == freshAt && end == freshAt && i > 0
+		after := same(found, fresh) && applied == freshAt && open(t, crashed).Log.SummedEnd() == summed && i > 0
 		if err != nil || !before && !after {
 			t.Errorf("crash %d of %d: found %d rows at %v, the log at %v, error %v", i, len(crashes), len(found), applied, end, err)
 		}

@@ -32,7 +32,9 @@ func showCommand() *cobra.Command {
 		}
 		accounts := make([]client.Account, len(numbers))
 		for i, number := range numbers {
-			accounts[i], err = r.Account(r.ctx, number)
+			ctx, cancel := r.step()
+			accounts[i], err = r.Account(ctx, number)
+			cancel()
 			if err != nil {
 				return err
 			}
@@ -49,7 +51,7 @@ func listCommand() *cobra.Command {
   tollgate account list --member 2`,
 		Args: cobra.NoArgs,
 	}, func(r *run) error {
-		accounts, err := collect(r.Accounts(r.ctx, member))
+		accounts, err := collect(r.Accounts(r.paged(), member))
 		if err != nil {
 			return err
 		}
@@ -101,7 +103,7 @@ func (r *run) printAccounts(accounts ...client.Account) error {
 			a.ID, a.Owner, a.Currency, money(a.Balance), money(a.Held), money(a.Available), money(a.Incoming), money(a.Floor), list(a.Delegates))
 	})
 	for _, a := range accounts {
-		if err == nil && !r.json && (a.Frozen || a.Closing) {
+		if err == nil && !r.json && (a.Frozen || a.Closing || a.Guarded) {
 			err = r.say(nil, "account %d is %s", a.ID, condition(a))
 		}
 	}
@@ -130,7 +132,7 @@ func statementCommand() *cobra.Command {
 		}
 		page := client.Page{Cursor: cursor, More: true}
 		for err == nil && page.More && len(page.Postings) == 0 {
-			page, err = r.StatementBetween(r.ctx, number, from, until, page.Cursor, limit)
+			page, err = r.StatementBetween(r.paged(), number, from, until, page.Cursor, limit)
 		}
 		if err != nil {
 			return err

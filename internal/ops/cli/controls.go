@@ -21,6 +21,11 @@ func controlCommands() []*cobra.Command {
 			`Stop new credits to an account, and make its floor zero. Credits that are on their way still
 arrive. It is closing until its money has been paid out, and then closed for good.`, (*client.Client).CloseAccount),
 		controlCommand("reopen", "Call off the closing of an account that has not closed yet (for operators)", "", (*client.Client).Reopen),
+		controlCommand("guard", "Keep other members' authorisations from crediting an account",
+			`Let a new authorisation credit an account only if its owner or a delegate proposes it, so that no
+stranger can keep it from closing for weeks. Anyone can still pay it outright. This is for the owner
+and operators. Do not guard an account that takes fees from other members' authorisations.`, (*client.Client).Guard),
+		controlCommand("unguard", "Let any member's authorisations credit an account again", "", (*client.Client).Unguard),
 		floorCommand(),
 	}
 }
@@ -42,6 +47,13 @@ func controlCommand(name, short, long string, change func(*client.Client, contex
 }
 
 func condition(a client.Account) string {
+	if a.Guarded && !a.Closed {
+		return controlsInWords(a) + ", and guarded"
+	}
+	return controlsInWords(a)
+}
+
+func controlsInWords(a client.Account) string {
 	switch {
 	case a.Closed:
 		return "closed"
@@ -56,7 +68,10 @@ func condition(a client.Account) string {
 }
 
 func floorCommand() *cobra.Command {
-	var text string
+	var (
+		text string
+		unit amount.Unit
+	)
 	cmd := connected(&cobra.Command{
 		Use: "floor ACCOUNT --to AMOUNT", Short: "Change the least that may be available in an account (for operators)",
 		Example: "  tollgate account floor 7 --to -500.00", Args: cobra.ExactArgs(1),
@@ -69,7 +84,7 @@ func floorCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		floor, err := amount.Parse(text, account.Currency)
+		floor, err := amount.Parse(text, account.Currency, unit)
 		if err != nil {
 			return err
 		}
@@ -80,6 +95,7 @@ func floorCommand() *cobra.Command {
 		return r.say(account, "account %d has a floor of %s %s", number, amount.Format(account.Floor, account.Currency), account.Currency)
 	})
 	cmd.Flags().StringVar(&text, "to", "", "the new floor: zero, or a negative `amount` to allow an overdraft")
+	addUnitFlag(cmd, &unit)
 	_ = cmd.MarkFlagRequired("to") // it fails only for a flag that does not exist
 	return cmd
 }
@@ -101,6 +117,7 @@ func confineCommand() *cobra.Command {
 		to       client.Restrictions
 		accounts []string
 		limit    string
+		unit     amount.Unit
 	)
 	cmd := connected(&cobra.Command{
 		Use:   "set TERMINAL",
@@ -114,7 +131,7 @@ the same member that is not confined. A confined terminal cannot change delegate
 	}, func(r *run) (err error) {
 		to.Accounts, err = parseAll(accounts, parseAccount)
 		if err == nil && limit != "" {
-			to.Limit, err = amount.Parse(limit, to.Currency)
+			to.Limit, err = amount.Parse(limit, to.Currency, unit)
 		}
 		if err != nil {
 			return err
@@ -128,6 +145,7 @@ the same member that is not confined. A confined terminal cannot change delegate
 	f.BoolVar(&to.ReceiveOnly, "receive-only", false, "it may sign no debit, and lease no account")
 	f.StringSliceVar(&accounts, "account", nil, "an `account` that it may debit and lease; it may use no others")
 	f.StringVar(&limit, "limit", "", "the largest `amount` that it may sign for in one payment")
+	addUnitFlag(cmd, &unit)
 	f.StringVar(&to.Currency, "currency", "", "of the limit; it may sign for no other")
 	f.BoolVar(&to.Suspended, "suspend", false, "it may only read, and end what it has begun")
 	cmd.MarkFlagsRequiredTogether("limit", "currency")

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -96,18 +97,24 @@ The exit code is 1 if anything differs, and 4 if nothing does but a server or a 
 func backupCommand() *cobra.Command {
 	var recipients []string
 	cmd := withCut(&cobra.Command{
-		Use:   "backup FOLDER",
-		Short: "Copy the whole cluster to a folder, while it runs",
-		Long: `Copy one consistent picture of the whole cluster to a folder, while payments go on.
+		Use:   "backup PLACE",
+		Short: "Copy the whole cluster to a folder or a bucket, while it runs",
+		Long: `Copy one consistent picture of the whole cluster to a folder or a bucket, while payments go on.
 It has every payment that was known to be committed when the command began.
 
 If the folder holds an earlier backup of the cluster, the new one takes its place, and only the
 live state and the new segments of history are copied. Until that is done, the earlier one stays whole.
 
+A bucket keeps its earlier backups too, and they share their history. A cluster whose file names a
+place for backups takes them by itself, and ships its logs there, so it does not need this command.
+
 To start a new cluster from it, use tollgate init --restore. To rehearse that, use tollgate up --restore.`,
-		Example: "  tollgate backup /backups/monday\n  tollgate backup verify /backups/monday",
+		Example: "  tollgate backup /backups/monday\n  tollgate backup 's3://ledger/backups?region=eu-west-1'\n  tollgate backup verify /backups/monday",
 		Args:    cobra.ExactArgs(1),
 	}, func(r *run, c *cut.Cut) error {
+		if backup.IsPlace(r.args[0]) {
+			return r.backUpToPlace(c, recipients)
+		}
 		m, err := c.BackUp(r.cmd.Context(), r.args[0], recipients...)
 		if err != nil {
 			return err
@@ -115,15 +122,27 @@ To start a new cluster from it, use tollgate init --restore. To rehearse that, u
 		if m.Generation > domain.LastSpareGeneration {
 			r.note("the cluster is at generation %d of %d, and each restore needs a later one", m.Generation, domain.MaxGeneration)
 		}
-		return r.say(m, "Backup %s is in %s, %s: %d shards, %.1f MB.", m.ID, r.args[0], secrecy(m), len(m.Shards), float64(m.Bytes())/1e6)
+		return r.say(m, "Backup %s is in %s, %s: %d shards, %.1f MB.", m.ID, r.args[0], secrecy(len(m.Recipients) > 0), len(m.Shards), float64(m.Bytes())/1e6)
 	})
 	cmd.Flags().StringSliceVar(&recipients, "encrypt-to", nil, "public `keys` of age, any of whose secret keys can then decrypt the backup")
 	cmd.AddCommand(verifyCommand())
 	return cmd
 }
 
-func secrecy(m *backup.Manifest) string {
-	if len(m.Recipients) == 0 {
+func (r *run) backUpToPlace(c *cut.Cut, recipients []string) error {
+	place, err := backup.OpenPlace(r.args[0])
+	if err != nil {
+		return err
+	}
+	s, err := c.BackUpTo(r.cmd.Context(), place, recipients...)
+	if err != nil {
+		return err
+	}
+	return r.say(s, "A backup of cluster %s is in %s, %s: %d shards, %.1f MB.", s.Cluster, place, secrecy(s.Encrypted), s.Shards, float64(s.Bytes)/1e6)
+}
+
+func secrecy(encrypted bool) string {
+	if !encrypted {
 		return "not encrypted"
 	}
 	return "encrypted"
@@ -131,21 +150,40 @@ func secrecy(m *backup.Manifest) string {
 
 func verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "verify FOLDER",
+		Use:     "verify PLACE",
 		Short:   "Check a backup against its checksums",
+		Long:    "Check a backup against its checksums. In a bucket, or a cluster's own place for backups, check all that each cluster's newest point needs.",
 		Example: "  tollgate backup verify /backups/monday",
 		Args:    cobra.ExactArgs(1),
 	}
 	p := addPrinter(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if backup.IsPlace(args[0]) {
+			err := verifyPlace(cmd.Context(), p, args[0])
+			p.printError(err)
+			return err
+		}
 		m, err := backup.Verify(args[0])
 		p.printError(err)
 		if err != nil {
 			return err
 		}
-		return p.say(m, "Backup %s is whole: %d shards of cluster %s, taken at %s. It is %s.", m.ID, len(m.Shards), m.Cluster, timestamp(m.Taken), secrecy(m))
+		return p.say(m, "Backup %s is whole: %d shards of cluster %s, taken at %s. It is %s.", m.ID, len(m.Shards), m.Cluster, timestamp(m.Taken), secrecy(len(m.Recipients) > 0))
 	}
 	return cmd
+}
+
+func verifyPlace(ctx context.Context, p *printer, address string) error {
+	place, err := backup.OpenPlace(address)
+	if err != nil {
+		return err
+	}
+	sound, err := place.Check(ctx)
+	for _, s := range sound {
+		err = errors.Join(err, p.say(s, "Cluster %s, of generation %d, can be restored to %s: %d shards, %.1f MB, %s.",
+			s.Cluster, s.Generation, timestamp(s.Time), s.Shards, float64(s.Bytes)/1e6, secrecy(s.Encrypted)))
+	}
+	return err
 }
 
 func closeGapCommand() *cobra.Command {

@@ -34,6 +34,7 @@ func lockCommand() *cobra.Command {
 
 The command finds TOLLGATE_TOKEN, TOLLGATE_SLOT and TOLLGATE_RESOURCE in its environment,
 and any tollgate commands in it act as the same terminal. Its exit code is passed on.
+A lock inside it on the same resource is refused, since it would wait for itself.
 
 Nothing that the command starts outlives the lease. It is all killed when the command ends,
 when the lease is lost (the exit code is then 5), and when this program is killed or stays
@@ -61,17 +62,10 @@ A frozen machine can kill nothing, so pass the token with every write that matte
 		if r.cmd.Flags().Changed("wait") && wait == 0 {
 			options.Try = true
 		}
-		lease, err := r.acquire(resource, options, wait)
-		if err != nil {
+		if err := r.refuseNesting(resource); err != nil {
 			return err
 		}
-		defer r.release(lease)
-		if r.json {
-			if err := r.write(object{"resource": resource, "token": lease.Token, "slot": lease.Slot}, nil); err != nil {
-				return err
-			}
-		}
-		return r.runUnder(lease, path)
+		return r.lock(resource, options, wait, path)
 	})
 	cmd.Flags().DurationVar(&options.TTL, "ttl", 10*time.Second, "how long the lease outlasts a holder that dies")
 	cmd.Flags().BoolVar(&options.Try, "try", false, "fail if the resource is taken")
@@ -80,16 +74,49 @@ A frozen machine can kill nothing, so pass the token with every write that matte
 	return cmd
 }
 
-// acquire allows --timeout for getting into the queue, and --wait for being granted.
-func (r *run) acquire(resource client.Resource, options client.LeaseOptions, wait time.Duration) (*client.Lease, error) {
-	ctx, cancel := context.WithCancelCause(r.cmd.Context())
-	defer cancel(nil)
-	stopTimeout := context.AfterFunc(r.ctx, func() { cancel(context.Cause(r.ctx)) })
+// maxGrants is how many leases may run out before the command has started. Then the --ttl is too short for this machine.
+const maxGrants = 3
+
+// lock runs the command under a lease. If a stall uses a lease up before the command has started, it asks for another.
+func (r *run) lock(resource client.Resource, options client.LeaseOptions, wait time.Duration, path string) error {
+	// The command's context already ends at SIGINT and SIGTERM.
+	interrupts := []os.Signal{syscall.SIGQUIT}
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		interrupts = append(interrupts, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(r.cmd.Context(), interrupts...)
+	defer stop()
+	waiting := ctx
 	if wait > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, wait, fmt.Errorf("waited %v", wait))
+		waiting, cancel = context.WithTimeoutCause(ctx, wait, fmt.Errorf("waited %v", wait))
 		defer cancel()
 	}
+	for grants := 1; ; grants++ {
+		lease, err := r.acquire(waiting, resource, options)
+		if err != nil {
+			return err
+		}
+		err = r.runUnder(ctx, lease, path)
+		r.release(lease)
+		if err != job.ErrNotStarted {
+			return err
+		}
+		lost := fmt.Errorf("%s: %w: %w", resource, client.ErrLeaseLost, err)
+		if grants == maxGrants || waiting.Err() != nil {
+			return r.leaseLost(lost)
+		}
+		r.note("%v; asking again", lost)
+	}
+}
+
+// acquire allows --timeout for getting into the queue, and then waits until ctx ends.
+func (r *run) acquire(ctx context.Context, resource client.Resource, options client.LeaseOptions) (*client.Lease, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	queueing, done := r.step()
+	defer done()
+	stopTimeout := context.AfterFunc(queueing, func() { cancel(context.Cause(queueing)) })
 	options.Queued = func(position int) {
 		if first := stopTimeout(); first {
 			r.note("waiting for %s, at place %d in its queue", resource, position)
@@ -111,7 +138,12 @@ func (r *run) release(lease *client.Lease) {
 	}
 }
 
-func (r *run) runUnder(lease *client.Lease, path string) error {
+func (r *run) runUnder(ctx context.Context, lease *client.Lease, path string) error {
+	if r.json {
+		if err := r.write(object{"resource": lease.Resource, "token": lease.Token, "slot": lease.Slot}, nil); err != nil {
+			return err
+		}
+	}
 	credentials, err := filepath.Abs(r.chosen.Credentials)
 	if err != nil {
 		return err
@@ -121,17 +153,13 @@ func (r *run) runUnder(lease *client.Lease, path string) error {
 		fmt.Sprint("TOLLGATE_TOKEN=", lease.Token),
 		fmt.Sprint("TOLLGATE_SLOT=", lease.Slot),
 		fmt.Sprint("TOLLGATE_RESOURCE=", lease.Resource),
+		enclosingVariable+"="+os.Getenv(enclosingVariable)+r.leaseEntry(lease.Resource, r.Self(), lease.Token),
 		"TOLLGATE_SERVERS="+strings.Join(r.chosen.Servers, ","),
 		"TOLLGATE_CREDENTIALS="+credentials)}
-
-	// The command's context already ends at SIGINT and SIGTERM.
-	interrupts := []os.Signal{syscall.SIGQUIT}
-	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
-		interrupts = append(interrupts, syscall.SIGHUP)
-	}
-	ctx, stop := signal.NotifyContext(r.cmd.Context(), interrupts...)
-	defer stop()
 	status, err := job.Run(ctx, lease, job.Command{Path: path, Args: r.args[1:], Env: child.Environ()})
+	if err == job.ErrNotStarted {
+		return err
+	}
 
 	lost := lease.Err()
 	if errors.Is(err, job.ErrMayHaveOutlasted) {

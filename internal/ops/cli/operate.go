@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -16,7 +14,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
-	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 )
 
 // onServer is like configured, for a command whose argument is a server's number or address.
@@ -29,13 +26,13 @@ func onServer(cmd *cobra.Command, do func(*run, *client.Server) error) *cobra.Co
 			if err != nil {
 				return err
 			}
-			n, err := parseNumber[uint32]("a server", address)
+			n, err := domain.ParseNumber[uint32]("a server", address)
 			if err != nil || n < 1 || int(n) > len(addresses) {
 				return fmt.Errorf("%q is not a server: give a number from 1 to %d, or an address", address, len(addresses))
 			}
 			address = addresses[n-1]
 		}
-		server, err := client.OpenServer(address, r.config)
+		server, err := r.openServer(address)
 		if err != nil {
 			return err
 		}
@@ -120,90 +117,24 @@ cannot tell its disk from an old copy. If one of them is gone, vouch for it.
 Vouch only if the disk has not been restored, copied or replaced since the server last
 took part in its shard. Otherwise payments that were confirmed can be lost.
 
-A true vouch loses nothing, so it does not restart a shard that has lost most of its
-disks. --accept-loss does, from the best log that is left. Confirmed payments that only
-the lost disks had are then gone for good, and the shard may disagree with the others.`,
+A true vouch loses nothing, so it does not restart a shard whose disks lack confirmed
+payments. For that, see tollgate salvage.`,
 		Example: "  tollgate vouch 4",
 	}, func(r *run, server *client.Server) error {
-		if acceptLoss {
-			if err := server.AcceptLoss(r.ctx); err != nil {
-				return err
-			}
-			repeated, err := r.repeatRevocations(server)
-			if errors.Is(err, client.NotPermitted) {
-				return fmt.Errorf("the loss is accepted, but your role may not repeat the folder's revocations, "+
-					"so keep terminals out until an operator with every power has run this command: %w", err)
-			}
-			if err != nil {
-				return fmt.Errorf("the loss is accepted, but the folder's revocations were not all repeated, so run this again: %w", err)
-			}
-			return r.say(object{"loss_accepted": true, "revocations_repeated": repeated}, "server %s's shard goes on with what is left: run tollgate audit", r.args[0])
-		}
 		if err := server.Vouch(r.ctx); err != nil {
 			return err
 		}
 		return r.say(object{"vouched": true}, "vouched for server %s", r.args[0])
 	})
-	// With this, a shard that has lost most of its disks serves again; there is nothing to measure. It is off because confirmed payments may
-	// go. Give it only when those disks are gone for good, and a backup would lose more. See journal/bugs/vouch-forgets.md.
-	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "let the shard go on without its lost disks, and lose whatever only they had")
+	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "")
+	cmd.Flags().Lookup("accept-loss").Hidden = true
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if acceptLoss {
+			return errors.New("--accept-loss has been removed, and nothing was done: keep every disk that is left, and see tollgate salvage --help")
+		}
+		return nil
+	}
 	return cmd
-}
-
-// repeatRevocations gives the cluster those in its folder, since every shard may have lost them: each has a replica in each site.
-// It reports false if there is no folder, or another shard has no leader, as one has whose loss is yet to be accepted.
-func (r *run) repeatRevocations(accepted *client.Server) (bool, error) {
-	if r.chosen.Cluster == "" {
-		r.note("revocations have NOT been repeated: if every shard has lost data, run this again with --cluster")
-		return false, nil
-	}
-	list, err := backup.ReadRevoked(filepath.Join(r.chosen.Cluster, backup.RevokedFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, err
-	}
-	if len(list.Terminals) == 0 {
-		return true, nil
-	}
-	leaderless, err := r.otherLeaderless(accepted)
-	if err != nil {
-		return false, err
-	}
-	if len(leaderless) > 0 {
-		r.note("the folder's revocations have NOT been repeated, since shards %v have no leader: keep terminals out, "+
-			"and accept those shards' losses too, or run this again once they serve", leaderless)
-		return false, nil
-	}
-	if err := r.connect(r.ctx); err != nil {
-		return false, err
-	}
-	for _, terminal := range list.Terminals {
-		ctx, cancel := r.step()
-		err := r.Revoke(ctx, client.Terminal{Member: uint32(terminal.Member()), Number: terminal.Number()})
-		cancel()
-		if err != nil {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
-// otherLeaderless returns the shards that have no leader, but for a server's own. It gives them time for an election.
-func (r *run) otherLeaderless(server *client.Server) ([]int, error) {
-	const electionTime = 3 * time.Second
-	own, err := server.Describe(r.ctx)
-	if err != nil {
-		return nil, err
-	}
-	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
-		status, err := r.clusterStatus()
-		if err != nil {
-			return nil, err
-		}
-		others := slices.DeleteFunc(status.Leaderless, func(shard int) bool { return shard == int(own.Shard) })
-		if len(others) == 0 || time.Since(began) > electionTime {
-			return others, nil
-		}
-	}
 }
 
 func revokeCommand() *cobra.Command {

@@ -1,16 +1,18 @@
 package cli
 
 import (
-	"fmt"
-	"strconv"
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/amount"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-func parseNumber[N uint32 | uint64](what, s string) (N, error) {
-	n, err := strconv.ParseUint(s, 10, 64)
-	if err != nil || uint64(N(n)) != n {
-		return 0, fmt.Errorf("%q is not %s", s, what)
-	}
-	return N(n), nil
+const amountHelp = `Write an amount with a point, as in 20.00. A bare 20 may be euros or cents, so it needs --unit.`
+
+func addUnitFlag(cmd *cobra.Command, unit *amount.Unit) {
+	cmd.Flags().Var(unit, "unit", "what every amount counts: 20 is 20.00 EUR in the major unit, and 0.20 EUR in the minor")
+	names := []string{string(amount.Major), string(amount.Minor)}
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("unit", cobra.FixedCompletions(names, cobra.ShellCompDirectiveNoFileComp)))
 }
 
 func parseAll[T any](texts []string, parse func(string) (T, error)) ([]T, error) {
@@ -25,8 +27,10 @@ func parseAll[T any](texts []string, parse func(string) (T, error)) ([]T, error)
 	return all, nil
 }
 
-func parseAccount(s string) (uint64, error) { return parseNumber[uint64]("an account's number", s) }
+func parseAccount(s string) (uint64, error) {
+	return domain.ParseNumber[uint64]("an account's number", s)
+}
 
-func parseMember(s string) (uint32, error) { return parseNumber[uint32]("a member's number", s) }
+func parseMember(s string) (uint32, error) { return domain.ParseNumber[uint32]("a member's number", s) }
 
-func parseToken(s string) (uint64, error) { return parseNumber[uint64]("a token", s) }
+func parseToken(s string) (uint64, error) { return domain.ParseNumber[uint64]("a token", s) }

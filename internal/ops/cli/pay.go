@@ -11,13 +11,12 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/amount"
 )
 
-const amountHelp = `Write an amount with a point and all its decimals (2.50), or in the smallest unit (250).`
-
 // termFlags describe a payment.
 type termFlags struct {
 	terms                client.Terms
 	from, to             uint64
 	amount               string
+	unit                 amount.Unit
 	currency, signer     string
 	refunds              string
 	legs, voters, fences []string
@@ -77,7 +76,8 @@ with "tollgate payment new-id", and store all of it.`,
 	f := cmd.Flags()
 	f.Uint64Var(&t.from, "from", 0, "the `account` that pays")
 	f.Uint64Var(&t.to, "to", 0, "the `account` that is paid")
-	f.StringVar(&t.amount, "amount", "", "the `amount`: 2.50, or 250 of the smallest unit")
+	f.StringVar(&t.amount, "amount", "", "the `amount`, such as 2.50")
+	addUnitFlag(cmd, &t.unit)
 	f.StringVar(&t.currency, "currency", "", "three capital letters")
 	f.StringVar(&t.signer, "signer", "", "the `terminal` that authorises --from, if not the caller")
 	f.StringArrayVar(&t.legs, "leg", nil, "a `leg`: ACCOUNT:AMOUNT[,currency=CODE][,signer=TERMINAL]; debits are negative")
@@ -104,8 +104,11 @@ func (r *run) paymentID(given string, terms client.Terms) (client.PaymentID, err
 	if r.cmd.Flags().Changed("id") { // an empty one is a script's mistake, and must not pay again
 		return client.ParsePaymentID(given)
 	}
-	id := r.NewID(terms)
-	_, err := fmt.Fprintf(r.cmd.ErrOrStderr(), "paying with --id %s\n", id)
+	id, err := r.FreshID(r.ctx, terms)
+	if err != nil {
+		return id, err
+	}
+	_, err = fmt.Fprintf(r.cmd.ErrOrStderr(), "paying with --id %s\n", id)
 	return id, err
 }
 
@@ -122,7 +125,7 @@ func (t *termFlags) parse() (terms client.Terms, err error) {
 		return terms, err
 	}
 	if len(t.legs) == 0 {
-		number, err := amount.Parse(t.amount, t.currency)
+		number, err := amount.Parse(t.amount, t.currency, t.unit)
 		if err != nil {
 			return terms, fmt.Errorf("--amount: %w", err)
 		}
@@ -173,7 +176,7 @@ func (t *termFlags) parseLeg(s string) (leg client.Leg, err error) {
 			return leg, bad
 		}
 	}
-	leg.Amount, err = amount.Parse(number, leg.Currency)
+	leg.Amount, err = amount.Parse(number, leg.Currency, t.unit)
 	if err != nil {
 		return leg, fmt.Errorf("%q is not a leg: %w", s, err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -85,7 +86,7 @@ func findCommand() *cobra.Command {
 		Long: `Find the postings of the committed payments that have a reference. This looks through the
 statements of all the accounts that your member owns, so name the account and the dates if there are many.
 An account of which it is only a delegate must be named. The exit code is 1 if there are none,
-and 4 if an outage kept it from looking.`,
+and 4 if an outage kept it from looking. It takes as long as it needs: --timeout is for each page.`,
 		Example: `  tollgate payment find order-1042
   tollgate payment find order-1042 --account 8 --from 2027-01-01`,
 		Args: cobra.ExactArgs(1),
@@ -99,7 +100,7 @@ and 4 if an outage kept it from looking.`,
 			return err
 		}
 		if len(numbers) == 0 {
-			all, err := collect(r.Accounts(r.ctx, 0))
+			all, err := collect(r.Accounts(r.paged(), 0))
 			if err != nil {
 				return err
 			}
@@ -111,12 +112,15 @@ and 4 if an outage kept it from looking.`,
 			}
 		}
 		var page client.Page
-		for _, number := range numbers {
-			found, err := collect(r.Find(r.ctx, number, r.args[0], from, until))
+		draw := progressBar(os.Stderr, uint64(len(numbers)))
+		for i, number := range numbers {
+			found, err := collect(r.Find(r.paged(), number, r.args[0], from, until))
 			if err != nil {
+				draw(uint64(len(numbers)))
 				return err
 			}
 			page.Postings = append(page.Postings, found...)
+			draw(uint64(i + 1))
 		}
 		if len(page.Postings) == 0 {
 			return &client.Error{Code: client.NotFound, Message: fmt.Sprintf("no posting has the reference %q: a payment has none until it commits", r.args[0])}
@@ -169,7 +173,11 @@ func newIDCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		id := client.PaymentID{Proposer: r.Self(), Anchor: anchor, Time: r.Time(), Key: client.NewKey()}
+		now, err := r.FreshTime(r.ctx)
+		if err != nil {
+			return err
+		}
+		id := client.PaymentID{Proposer: r.Self(), Anchor: anchor, Time: now, Key: client.NewKey()}
 		return r.say(object{"id": id}, "%s", id)
 	})
 }
@@ -211,7 +219,7 @@ func reason(p client.Payment) string {
 		return account + " has too little available: fund it, or pay less"
 	case client.NotPermitted:
 		return "the signer may not use " + account + ", or it does not exist: check its number, and name a terminal of its owner or a delegate as signer. " +
-			"An authorisation's first credit must be to an account of its proposer's"
+			"An authorisation's first credit must be to an account of its proposer's, and no other may be to another member's guarded account"
 	case client.AccountFrozen:
 		return account + " is frozen: ask an operator"
 	case client.AccountClosed:

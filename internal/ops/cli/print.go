@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/exactjson"
 )
 
 // A printer writes results, for people or as one JSON object a line.
@@ -40,7 +40,7 @@ func (p *printer) write(value any, text func(io.Writer)) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.json {
-		return json.NewEncoder(p.cmd.OutOrStdout()).Encode(value)
+		return exactjson.Encode(p.cmd.OutOrStdout(), value)
 	}
 	w := tabwriter.NewWriter(p.cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 	text(w)

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/exactjson"
 )
 
 // maxReceipt is far more than any receipt's size. A stranger may have supplied the file.
@@ -30,7 +31,7 @@ func receiptCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return unprinted(json.NewEncoder(r.cmd.OutOrStdout()).Encode(receipt))
+		return unprinted(exactjson.Encode(r.cmd.OutOrStdout(), receipt))
 	})
 	return family("receipt", "Prove a payment's outcome to someone else", get, verifyReceiptCommand())
 }

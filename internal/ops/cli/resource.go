@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
 // onResource is like connected, for a command whose first argument is a resource.
@@ -123,7 +124,7 @@ func poolCommand() *cobra.Command {
 		Example: "  tollgate pool card-network 8 --share 12,15",
 		Args:    cobra.ExactArgs(2),
 	}, func(r *run, resource client.Resource) error {
-		slots, err := parseNumber[uint32]("a number of slots", r.args[1])
+		slots, err := domain.ParseNumber[uint32]("a number of slots", r.args[1])
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/localpath"
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 )
 
@@ -86,6 +87,9 @@ func (f *contextFile) find(name string) (Context, error) {
 
 func contextsPath() (string, error) {
 	if path := os.Getenv("TOLLGATE_CONFIG"); path != "" {
+		if err := localpath.Check(path); err != nil {
+			return "", fmt.Errorf("TOLLGATE_CONFIG: %w", err)
+		}
 		return path, nil
 	}
 	folder, err := os.UserConfigDir()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/amount"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
 func settleCommand() *cobra.Command {
@@ -57,7 +58,7 @@ func settlementCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		postings, err := r.CheckSettlement(r.ctx, s)
+		postings, err := r.CheckSettlement(r.paged(), s)
 		if err != nil {
 			return err
 		}
@@ -69,7 +70,7 @@ func settlementCommand() *cobra.Command {
 // period returns the one that the command names, or else the usual one.
 func (r *run) period(usual func(client.Periods) uint32) (uint32, error) {
 	if len(r.args) > 0 {
-		return parseNumber[uint32]("a period's number", r.args[0])
+		return domain.ParseNumber[uint32]("a period's number", r.args[0])
 	}
 	periods, err := r.Periods(r.ctx)
 	return usual(periods), err

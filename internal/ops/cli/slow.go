@@ -104,7 +104,7 @@ func (r *run) watchWaits(watch time.Duration) (stages []stageSummary, slowest []
 
 // watchServer returns what a server has counted in a time, or since it started if that is zero.
 func (r *run) watchServer(address string, watch time.Duration) (client.Waits, error) {
-	server, err := client.OpenServer(address, r.config)
+	server, err := r.openServer(address)
 	if err != nil {
 		return client.Waits{}, err
 	}

@@ -31,13 +31,16 @@ type report struct {
 
 type clusterStatus struct {
 	// Serving means that every shard has a leader, a log that moves when there is work, and no stopped link.
-	Serving    bool     `json:"serving"`
-	Shards     int      `json:"shards"`
-	Up         int      `json:"up"`
-	Leaderless []int    `json:"leaderless,omitempty"`
-	Stalled    []int    `json:"stalled,omitempty"`
-	Stopped    []int    `json:"stopped,omitempty"`
-	Servers    []report `json:"servers"`
+	Serving    bool         `json:"serving"`
+	Shards     int          `json:"shards"`
+	Up         int          `json:"up"`
+	Leaderless []int        `json:"leaderless,omitempty"`
+	Stalled    []int        `json:"stalled,omitempty"`
+	Stopped    []int        `json:"stopped,omitempty"`
+	Backups    backupStatus `json:"backups"`
+	Servers    []report     `json:"servers"`
+	// NoFourthParty is a weakness of the layout, and no fault.
+	NoFourthParty string `json:"no_fourth_party,omitempty"`
 }
 
 func statusCommand() *cobra.Command {
@@ -72,7 +75,7 @@ func statusCommand() *cobra.Command {
 // servers at once, since a silent one would use up the time. If none takes a
 // stream, as when all are down, it makes do with the addresses that were given.
 func (r *run) addresses() ([]string, error) {
-	ctx, cancel := context.WithTimeout(r.ctx, min(2*describeTime, r.timeout/2))
+	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	type answer struct {
 		addresses []string
@@ -81,6 +84,9 @@ func (r *run) addresses() ([]string, error) {
 	answers := make(chan answer, len(r.config.Servers))
 	for _, address := range r.config.Servers {
 		go func() {
+			r.lookUp(address)
+			ctx, cancel := context.WithTimeout(ctx, min(2*describeTime, r.timeout/2))
+			defer cancel()
 			conn, err := client.Connect(ctx, address, r.config)
 			if err != nil {
 				answers <- answer{err: err}
@@ -154,7 +160,7 @@ func (r *run) describeAll(addresses []string) ([]report, []error) {
 }
 
 func (r *run) describe(address string) (client.ServerState, error) {
-	server, err := client.OpenServer(address, r.config)
+	server, err := r.openServer(address)
 	if err != nil {
 		return client.ServerState{}, err
 	}
@@ -173,6 +179,7 @@ func (s *clusterStatus) summarise(shards int) {
 			continue
 		}
 		s.Up++
+		s.NoFourthParty = server.NoFourthParty
 		s.Shards = max(s.Shards, int(server.Shards))
 		if server.Role == "leader" && server.Term >= leaders[server.Shard].Term {
 			leaders[server.Shard] = server
@@ -192,6 +199,7 @@ func (s *clusterStatus) summarise(shards int) {
 			s.Stalled = append(s.Stalled, shard)
 		}
 	}
+	s.Backups = s.backups()
 	s.Serving = s.Up > 0 && len(s.Leaderless) == 0 && len(s.Stalled) == 0 && len(s.Stopped) == 0
 }
 
@@ -207,7 +215,14 @@ func (s *clusterStatus) write(w io.Writer) {
 			server.Term, server.Lag, f["sessions"], f["open_payments"], f["leases"], f["waiters"], gigabytes(f["disk_free_bytes"]), forecast(f["disk_full_in_seconds"]),
 			server.Versions.Release, version.Number(server.Versions.Current))
 	}
-	fmt.Fprintf(w, "\n%d of %d servers are up, and %d of %d shards have a leader.\n", s.Up, len(s.Servers), s.Shards-len(s.Leaderless), s.Shards)
+	fmt.Fprintln(w)
+	if s.Up > 0 {
+		fmt.Fprintln(w, s.Backups)
+	}
+	fmt.Fprintf(w, "%d of %d servers are up, and %d of %d shards have a leader.\n", s.Up, len(s.Servers), s.Shards-len(s.Leaderless), s.Shards)
+	if s.NoFourthParty != "" {
+		fmt.Fprintf(w, "note: %s.\n", s.NoFourthParty)
+	}
 	if advice := s.upgradeAdvice(); advice != "" {
 		fmt.Fprintln(w, advice)
 	}

@@ -103,7 +103,7 @@ func (r *run) clusterCosts() (client.Costs, error) {
 }
 
 func (r *run) serverCosts(address string) (client.Costs, error) {
-	server, err := client.OpenServer(address, r.config)
+	server, err := r.openServer(address)
 	if err != nil {
 		return client.Costs{}, err
 	}

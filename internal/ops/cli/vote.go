@@ -102,6 +102,7 @@ func (r *run) voteYes(id client.PaymentID, detail *client.Detail, consent client
 // consentFlags name what a yes may give away.
 type consentFlags struct {
 	debits, fences []string
+	unit           amount.Unit
 	captureWithin  time.Duration
 }
 
@@ -109,26 +110,32 @@ const consentRemedy = "If you agree to that, name it with --debit ACCOUNT:AMOUNT
 
 func (c *consentFlags) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar(&c.debits, "debit", nil, "a `debit` that a yes may sign, up to its amount: ACCOUNT:AMOUNT:CURRENCY")
+	addUnitFlag(cmd, &c.unit)
 	cmd.Flags().StringArrayVar(&c.fences, "fence", nil, "a `lease` that a yes may lend: RESOURCE=TOKEN")
 	cmd.Flags().DurationVar(&c.captureWithin, "capture-within", 0, "the longest for which an authorisation may hold one of the debits")
 }
 
 func (c *consentFlags) parse() (client.Consent, error) {
-	debits, badDebit := parseAll(c.debits, parseDebit)
+	debits, badDebit := parseAll(c.debits, c.parseDebit)
 	fences, badFence := parseAll(c.fences, parseFence)
 	return client.Consent{Debits: debits, Fences: fences, CaptureWithin: c.captureWithin}, errors.Join(badDebit, badFence)
 }
 
-func parseDebit(s string) (client.Debit, error) {
+func (c *consentFlags) parseDebit(s string) (client.Debit, error) {
+	bad := fmt.Errorf("%q is not a debit: write ACCOUNT:AMOUNT:CURRENCY, with a positive amount, as in 7:2.50:EUR", s)
 	parts := strings.Split(s, ":")
-	if len(parts) == 3 {
-		account, badAccount := parseAccount(parts[0])
-		most, badAmount := amount.Parse(parts[1], parts[2])
-		if badAccount == nil && badAmount == nil && most > 0 {
-			return client.Debit{Account: account, AtMost: most, Currency: parts[2]}, nil
-		}
+	account, err := parseAccount(parts[0])
+	if err != nil || len(parts) != 3 {
+		return client.Debit{}, bad
 	}
-	return client.Debit{}, fmt.Errorf("%q is not a debit: write ACCOUNT:AMOUNT:CURRENCY, with a positive amount, as in 7:2.50:EUR", s)
+	most, err := amount.Parse(parts[1], parts[2], c.unit)
+	if err != nil {
+		return client.Debit{}, fmt.Errorf("%q is not a debit: %w", s, err)
+	}
+	if most <= 0 {
+		return client.Debit{}, bad
+	}
+	return client.Debit{Account: account, AtMost: most, Currency: parts[2]}, nil
 }
 
 func parseVote(s string) (bool, error) {
@@ -218,7 +225,10 @@ func (r *run) stayConnected(ctx context.Context) error {
 }
 
 func captureCommand() *cobra.Command {
-	var part string
+	var (
+		part string
+		unit amount.Unit
+	)
 	cmd := connected(&cobra.Command{
 		Use:   "capture ID",
 		Short: "Take all or part of what an authorisation holds",
@@ -234,7 +244,7 @@ in full. "tollgate void ID" takes nothing. The exit code is 3 if it has timed ou
 		}
 		var p client.Payment
 		if r.cmd.Flags().Changed("amount") {
-			p, err = r.capturePart(id, part)
+			p, err = r.capturePart(id, part, unit)
 		} else {
 			p, err = r.Capture(r.ctx, id)
 		}
@@ -243,17 +253,18 @@ in full. "tollgate void ID" takes nothing. The exit code is 3 if it has timed ou
 		}
 		return r.printWanting(p, client.Committed)
 	})
-	cmd.Flags().StringVar(&part, "amount", "", "what the payer is charged: 2.50, or 250 of the smallest unit (default: all)")
+	cmd.Flags().StringVar(&part, "amount", "", "the `amount` that the payer is charged, such as 2.50 (default: all)")
+	addUnitFlag(cmd, &unit)
 	return cmd
 }
 
 // capturePart reads the terms first, since an amount's decimals depend on its currency.
-func (r *run) capturePart(id client.PaymentID, text string) (client.Payment, error) {
+func (r *run) capturePart(id client.PaymentID, text string, unit amount.Unit) (client.Payment, error) {
 	p, err := r.Explain(r.ctx, id)
 	if err != nil || p.State == client.Aborted {
 		return p, err
 	}
-	number, err := amount.Parse(text, p.Detail.Terms.Legs[0].Currency)
+	number, err := amount.Parse(text, p.Detail.Terms.Legs[0].Currency, unit)
 	if err != nil {
 		return p, fmt.Errorf("--amount: %w", err)
 	}

@@ -70,7 +70,7 @@ func dial(addresses []string, config *tls.Config) (*cluster, error) {
 	c := new(cluster)
 	eager := grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: viewLife, Multiplier: 1, MaxDelay: viewLife}, MinConnectTimeout: findTimeout}
 	for _, address := range addresses {
-		conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(client.GRPCCredentials(config)), grpc.WithConnectParams(eager))
+		conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithNoProxy(), grpc.WithTransportCredentials(client.GRPCCredentials(config)), grpc.WithConnectParams(eager))
 		if err != nil {
 			c.close()
 			return nil, fmt.Errorf("reach %s: %w", address, err)

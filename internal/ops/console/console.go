@@ -8,7 +8,6 @@ import (
 	"crypto/subtle"
 	"crypto/tls"
 	"embed"
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"net"
@@ -18,6 +17,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/amount"
+	"github.com/tollgate-clearing/tollgate/internal/base/exactjson"
 )
 
 //go:embed page
@@ -150,5 +150,5 @@ func reply(w http.ResponseWriter, value any, err error) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(value) // fails only if the browser has gone
+	_ = exactjson.Encode(w, value) // fails only if the browser has gone
 }

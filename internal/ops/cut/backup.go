@@ -49,6 +49,29 @@ func (c *Cut) BackUp(ctx context.Context, dir string, recipients ...string) (*ba
 	return m, w.Finish()
 }
 
+// BackUpTo is BackUp for a place, which keeps its earlier backups. Only the segments that it lacks are copied.
+func (c *Cut) BackUpTo(ctx context.Context, place backup.Place, recipients ...string) (backup.Summary, error) {
+	w := place.BeginSet(backup.Base{Source: backup.Source{Cluster: c.Cluster}, Origin: c.Origin, Shards: c.Topology.Shards(), Recipients: recipients})
+	group, copying := errgroup.WithContext(ctx)
+	for shard := range domain.ShardID(len(w.Bases)) {
+		group.Go(func() error {
+			defer c.progress(shard, "done")
+			return w.Write(copying, shard, c.chunks(copying, shard), func(g *machine.Segment) ([]byte, error) {
+				c.progress(shard, "copying segment %d", g.Number)
+				return c.fetchSegment(copying, shard, g)
+			})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		w.Abandon(context.WithoutCancel(ctx))
+		return backup.Summary{}, err
+	}
+	if err := w.Finish(ctx); err != nil {
+		return backup.Summary{}, err
+	}
+	return w.Plan().Summary(), nil
+}
+
 func (c *Cut) save(ctx context.Context, w *backup.Writer, shard domain.ShardID) error {
 	sealed, err := w.WriteRows(shard, c.chunks(ctx, shard))
 	if err != nil {
@@ -82,7 +105,7 @@ func (c *Cut) save(ctx context.Context, w *backup.Writer, shard domain.ShardID) 
 
 // chunks reads the live rows from one replica. Replicas hold the same ones, so if
 // it fails the next goes on from the same key.
-func (c *Cut) chunks(ctx context.Context, shard domain.ShardID) func() ([]byte, bool, error) {
+func (c *Cut) chunks(ctx context.Context, shard domain.ShardID) backup.Chunks {
 	request, replicas := &pb.ReadCutRequest{Cut: c.Number}, c.Topology.Replicas(shard)
 	var failures []error
 	var copied int
@@ -127,17 +150,12 @@ func (c *Cut) fetchSegment(ctx context.Context, shard domain.ShardID, g *machine
 	}
 }
 
-// readSegment also returns the places that have a copy, if the server has said, even when it fails.
 func (c *Cut) readSegment(ctx context.Context, from domain.ServerID, place string, g *machine.Segment) (content []byte, places []string, _ error) {
-	for {
-		piece, err := c.Server(from).ReadSegment(ctx, &pb.ReadSegmentRequest{Cut: c.Number, Segment: g.Number, Offset: uint64(len(content)), Place: place})
+	return backup.GatherSegment(g, func(offset uint64) (*pb.SegmentPiece, error) {
+		piece, err := c.Server(from).ReadSegment(ctx, &pb.ReadSegmentRequest{Cut: c.Number, Segment: g.Number, Offset: offset, Place: place})
 		if err != nil {
-			return nil, places, plain(err)
+			return nil, plain(err)
 		}
-		content = append(content, piece.Content...)
-		places = piece.Places
-		if piece.Last {
-			return content, places, backup.CheckSegment(g, content)
-		}
-	}
+		return piece, nil
+	})
 }

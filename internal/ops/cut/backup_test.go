@@ -102,6 +102,35 @@ func activate(c *shardtest.Cluster, generation domain.Generation) (problem *doma
 	return problem
 }
 
+func TestAGuardOutlastsARestore(t *testing.T) {
+	lost := shardtest.New(t, 2)
+	payer, payee, guarded := lost.Account(0, 1), lost.Account(0, 2), lost.Account(1, 1)
+	lost.Open(payer, shardtest.Euros(1, 100))
+	lost.Open(payee, shardtest.Euros(1, 0))
+	settings := shardtest.Euros(2, 0)
+	settings.Floor = -5 // which the audit works out from the row that a guard shares
+	lost.Open(guarded, settings)
+	lost.Call(call.Call{Caller: domain.Terminal(2, 1), Request: &call.SetGuard{OnAccount: call.OnAccount{Account: guarded}, Guarded: true}})
+	dir := take(t, lost)
+	c := shardtest.Load(t, restore(t, dir, adopt(t, dir, 1)))
+	if problem := activate(c, 1); problem != nil {
+		t.Fatal(problem)
+	}
+	authorise := shardtest.Transfer(alice, 1, payer, payee, 2)
+	terms := &authorise.Request.(*call.Pay).Terms
+	terms.Legs[1].Amount = 1
+	terms.Legs = append(terms.Legs, domain.Leg{Account: guarded, Amount: 1, Currency: settings.Currency})
+	terms.CaptureWithin = domain.MaxCaptureWithin
+	c.Call(authorise)
+	c.Flow()
+	if p := c.Shard(0).Coordinator.Find(authorise.Request.(*call.Pay).ID); p.State != domain.Aborted || p.Account != guarded {
+		t.Errorf("a stranger's authorisation is %+v", p.Outcome)
+	}
+	if r := cuttest.Audit(c.Rows()); !r.Passed() {
+		t.Error(r)
+	}
+}
+
 func TestRestoredClusterFinishesWhatWasOpen(t *testing.T) {
 	dir := take(t, busy(t))
 	c := shardtest.Load(t, restore(t, dir, adopt(t, dir, 1)))
@@ -312,6 +341,7 @@ func TestABackupNamesTheVersionsThatItsRowsNeed(t *testing.T) {
 }
 
 func TestNoBackupIsTakenOfMessagesThatAreTooOld(t *testing.T) {
+	was := version.This.Newest
 	c := busy(t)
 	c.Version = version.Trial
 	c.Apply(0, shard.Entry{})
@@ -321,10 +351,11 @@ func TestNoBackupIsTakenOfMessagesThatAreTooOld(t *testing.T) {
 	version.This.Newest = version.Trial
 	taken, _ := cuttest.New(c.Rows(), 1)
 	_, err := taken.BackUp(t.Context(), t.TempDir())
-	refuses(t, err, "is at version 1")
+	refuses(t, err, "is at version "+was.String())
 }
 
 func TestABackupWithAShardThatIsTooOldIsRefused(t *testing.T) {
+	was := version.This.Newest
 	c := busy(t)
 	c.Version = version.Trial
 	c.Apply(0, shard.Entry{})
@@ -333,7 +364,7 @@ func TestABackupWithAShardThatIsTooOldIsRefused(t *testing.T) {
 	version.This.Oldest = version.Trial
 	version.This.Newest = version.Trial
 	_, err := backup.Verify(dir)
-	refuses(t, err, "is at version 1")
+	refuses(t, err, "is at version "+was.String())
 }
 
 func TestAnAuthorisationIsCapturedInPartAfterARestore(t *testing.T) {

@@ -117,7 +117,7 @@ func (c *Cut) hold() {
 // dial pings, since reading a cut has no deadline that would notice a frozen server.
 // It takes answers of any size, since a summary lists every account that a shard's open payments count on.
 func dial(address string, operator *tls.Config) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(credentials.NewTLS(operator)),
+	return grpc.NewClient("passthrough:///"+address, grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(operator)),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}))
 }

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -20,6 +21,7 @@ func (pileUp) SummariseCut(context.Context, *pb.SummariseCutRequest) (*pb.CutSum
 }
 
 func TestTheSummaryOfAPileUpCanBeRead(t *testing.T) {
+	shorttest.Skip(t)
 	service := grpc.NewServer()
 	pb.RegisterOperatorServer(service, pileUp{})
 	server := httptest.NewUnstartedServer(service)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/ops/cut/cuttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
@@ -13,10 +14,11 @@ import (
 
 // wentBack returns a folder whose backup has three payments within shard 0, and that cluster as it was before them.
 func wentBack(t *testing.T) (dir string, old *shardtest.Cluster) {
-	c := shardtest.New(t, 2)
+	c := shardtest.NewAt(t, 2, version.First)
 	c.Open(c.Account(0, 1), shardtest.Euros(1, 100))
 	c.Open(c.Account(0, 2), shardtest.Euros(1, 0))
 	old = shardtest.Load(t, c.Rows())
+	old.Version = version.First
 	payWithin(c, 0, 3)
 	return take(t, c), old
 }
@@ -63,6 +65,7 @@ func TestALossThatIsAcceptedInARehearsalBeginsALife(t *testing.T) {
 	config := adopt(t, dir, 1)
 	config.Restore.Rehearsal = true
 	c := shardtest.Load(t, restore(t, dir, config))
+	c.Version = version.First
 	feed := func(cursor uint64) call.Answer {
 		return operatorCalls(c, &call.Feed{Cursor: cursor, Limit: domain.MaxPage})
 	}
@@ -77,9 +80,39 @@ func TestALossThatIsAcceptedInARehearsalBeginsALife(t *testing.T) {
 	lost := feed(0).(*domain.Postings).Cursor
 
 	c = shardtest.Load(t, old)
+	c.Version = version.First
 	c.Apply(0, shard.Entry{Term: restored + domain.TermLeap, RecalledAll: true})
 	payWithin(c, 20, 2)
 	if before, after := refusalOf(feed(kept)), refusalOf(feed(lost)); before != domain.OK || after != domain.Lost {
 		t.Errorf("a cursor from before the lost payment got %v, and one from after it %v", before, after)
 	}
+}
+
+// Nothing has shown the loss, and the shard has made more postings since than it lost.
+func TestABackupAfterAnUnnoticedLossAndMorePaymentsLeavesTheEarlierOne(t *testing.T) {
+	dir, c := wentBack(t)
+	payWithin(c, 10, 5)
+	refuses(t, backUpAgain(t, c, dir), "name a new folder")
+}
+
+func TestTheEarlierBackupsLastPostingIsComparedOnceItIsSealed(t *testing.T) {
+	endingWith := func(cents int64) *agedScene {
+		s := newAgedScene(t)
+		s.Call(shardtest.Transfer(alice, 1<<20, s.from, s.Account(0, 2), cents))
+		return s
+	}
+	backUp := func(s *agedScene, dir string) error {
+		taken, _ := s.cut()
+		_, err := taken.BackUp(t.Context(), dir)
+		return err
+	}
+	kept, forked, dir := endingWith(1), endingWith(2), t.TempDir()
+	check(t, backUp(kept, dir))
+	forked.cuts++
+	forked.age()
+	refuses(t, backUp(forked, dir), "shard 0 has lost confirmed postings")
+	for range 3 {
+		kept.age()
+	}
+	check(t, backUp(kept, dir))
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -17,7 +18,8 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
-// These types are the columns. Amounts are in a currency's smallest unit, and times are in UTC, to the nanosecond.
+// These types are the columns. Amounts are in a currency's smallest unit, and times are in UTC,
+// to the microsecond, which is the finest unit that Spark has.
 // An optional column is null where the value is zero.
 
 type posting struct {
@@ -36,7 +38,7 @@ type posting struct {
 	Refunds   string `parquet:"refunds,optional"`
 
 	Balance  [16]byte `parquet:"balance,decimal(0:38)"` // after this posting
-	PostedAt int64    `parquet:"posted_at,timestamp(nanosecond)"`
+	PostedAt int64    `parquet:"posted_at,timestamp(microsecond)"`
 }
 
 type payment struct {
@@ -56,10 +58,10 @@ type payment struct {
 	Reference string `parquet:"reference,optional"`
 	Refunds   string `parquet:"refunds,optional"`
 
-	ProposedAt int64 `parquet:"proposed_at,optional,timestamp(nanosecond)"`
-	Deadline   int64 `parquet:"deadline,optional,timestamp(nanosecond)"`
-	DecidedAt  int64 `parquet:"decided_at,optional,timestamp(nanosecond)"`
-	SettledAt  int64 `parquet:"settled_at,optional,timestamp(nanosecond)"`
+	ProposedAt int64 `parquet:"proposed_at,optional,timestamp(microsecond)"`
+	Deadline   int64 `parquet:"deadline,optional,timestamp(microsecond)"`
+	DecidedAt  int64 `parquet:"decided_at,optional,timestamp(microsecond)"`
+	SettledAt  int64 `parquet:"settled_at,optional,timestamp(microsecond)"`
 }
 
 type leg struct {
@@ -79,7 +81,7 @@ type fence struct {
 func Postings(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
 	return write(w, s.PostingsAfter(0), func(p segment.Posting) (posting, error) {
 		row := posting{Shard: uint32(shard), Number: p.Number, Previous: p.Previous, Payment: unlessZero(p.Payment), Act: p.Act, Period: uint32(p.Period),
-			Account: uint64(p.Account), Owner: uint32(p.Owner), Amount: p.Amount, Currency: p.Currency.String(), PostedAt: int64(p.At)}
+			Account: uint64(p.Account), Owner: uint32(p.Owner), Amount: p.Amount, Currency: p.Currency.String(), PostedAt: micros(p.At)}
 		row.Reference, row.Refunds = purpose(p.Remittance)
 		high, low := p.Balance.Halves()
 		binary.BigEndian.PutUint64(row.Balance[:], uint64(high))
@@ -102,9 +104,9 @@ func Payments(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
 		if err := rows.Reader(p.Row).All(&r); err != nil {
 			return payment{}, fmt.Errorf("payment %x: %w", p.Key, err)
 		}
-		row := payment{Shard: uint32(shard), ID: r.ID.String(), State: r.State.String(), Reason: unlessZero(r.Reason),
+		row := payment{Shard: uint32(shard), ID: r.ID.String(), State: r.Outcome.Word(), Reason: unlessZero(r.Reason),
 			Culprit: unlessZero(r.Culprit), CulpritAccount: uint64(r.Account), Memo: r.Terms.Memo,
-			ProposedAt: int64(r.Proposed), Deadline: int64(r.Deadline), DecidedAt: int64(r.Decided), SettledAt: int64(r.Settled)}
+			ProposedAt: micros(r.Proposed), Deadline: micros(r.Deadline), DecidedAt: micros(r.Decided), SettledAt: micros(r.Settled)}
 		row.Proposer = r.Terms.Proposer.String()
 		row.Reference, row.Refunds = purpose(r.Terms.Remittance)
 		for _, l := range r.Posted() {
@@ -119,6 +121,8 @@ func Payments(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
 		return row, nil
 	})
 }
+
+func micros(t domain.WallTime) int64 { return time.Duration(t).Microseconds() }
 
 func purpose(r domain.Remittance) (reference, refunds string) {
 	p := r.Purpose()

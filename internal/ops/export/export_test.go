@@ -3,6 +3,7 @@ package export
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -40,6 +41,26 @@ func TestAnExportIsWholeOrIsNotAParquetFile(t *testing.T) {
 		if _, err := parquet.OpenFile(bytes.NewReader(out.Bytes()), int64(out.Len())); err == nil {
 			t.Errorf("%s: half an export can be opened", table)
 		}
+	}
+}
+
+func TestTimesAreInMicroseconds(t *testing.T) {
+	for _, row := range []any{posting{}, payment{}} {
+		schema := parquet.SchemaOf(row).String()
+		if times := strings.Count(schema, "TIMESTAMP"); times == 0 || times != strings.Count(schema, "MICROS") {
+			t.Errorf("not every time is in microseconds: %s", schema)
+		}
+	}
+	rows, out := segmenttest.Peak(1), new(bytes.Buffer)
+	if err := Postings(out, 3, open(t, rows.Bytes())); err != nil {
+		t.Fatal(err)
+	}
+	read, err := parquet.Read[posting](bytes.NewReader(out.Bytes()), int64(out.Len()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if want := int64(rows.Postings[0].At) / 1000; read[0].PostedAt != want {
+		t.Errorf("posted at %d, want %d", read[0].PostedAt, want)
 	}
 }
 

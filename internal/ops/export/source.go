@@ -111,7 +111,8 @@ func InFolder(objects []archive.Object, shard domain.ShardID) (parts []Part, _ e
 
 // CheckShard fails if a history folder lies in the data folder of another shard. A segment does not name its own,
 // so for a copy that lies elsewhere there is only Export's check, that it is not exported as two shards'.
-func CheckShard(from *archive.Place, shard domain.ShardID) error {
+// checkCluster is asked about the cluster that the data folder is of.
+func CheckShard(from *archive.Place, shard domain.ShardID, checkCluster func(id, dataFolder string) error) error {
 	folder := from.Folder()
 	if folder == "" {
 		return nil
@@ -127,6 +128,10 @@ func CheckShard(from *archive.Place, shard domain.ShardID) error {
 			return err
 		case label.Shard != shard:
 			return fmt.Errorf("it is the history of %s: give --shard %d", label, label.Shard)
+		default:
+			if err := checkCluster(label.Cluster, filepath.Join(path, "..")); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -3,9 +3,12 @@ package export
 import (
 	"bytes"
 	"encoding/hex"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -90,8 +93,11 @@ func TestAnExportFollowsTheLifeThatAnAcceptedLossBegan(t *testing.T) {
 	first := put(shard.Segment{}, 10)
 	put(put(first, 20), 30)
 	life, _ = life.AfterLoss()
-	if err := a.MarkLoss(t.Context(), life, first); err != nil {
-		t.Fatal(err)
+	for _, place := range a.ByName { // as the first release marked an accepted loss
+		name := fmt.Sprintf("%s/shard-%d/life-g%d-%08d-%x", a.Cluster, a.Shard, life, first.Number, first.Chain[:8])
+		if _, err := place.Put(t.Context(), archive.FreshName(name), strings.NewReader("lost"), 4); err != nil {
+			t.Fatal(err)
+		}
 	}
 	expect(first)
 	expect(first, put(first, 21))
@@ -121,4 +127,40 @@ func TestAFolderThatMayHaveLostSegmentsIsRefused(t *testing.T) {
 	if _, err := InFolder(append(objects, archive.Object{Name: history.UncheckedFile}), 0); err == nil {
 		t.Error("it was taken")
 	}
+}
+
+// A watchedFile calls a function before each read.
+type watchedFile struct {
+	io.ReaderAt
+	before func()
+}
+
+func (f watchedFile) ReadAt(b []byte, offset int64) (int, error) {
+	f.before()
+	return f.ReaderAt.ReadAt(b, offset)
+}
+
+func TestAnExportDuringAnUploadEndsBeforeItAndTheNextGoesOn(t *testing.T) {
+	place, dir := must(archive.Open(t.TempDir())), t.TempDir()
+	a := &archive.Segments{Cluster: "only", ByName: map[string]*archive.Place{"only": place}}
+	put := func(previous shard.Segment, payments int, during func()) shard.Segment {
+		file := segmenttest.Peak(payments).Bytes()
+		g := shard.Segment{Number: previous.Number + 1, Hash: open(t, file).Hash}
+		g.Chain = g.Link(previous.Chain)
+		must(a.Put(t.Context(), "only", g, previous, watchedFile{bytes.NewReader(file), during}, int64(len(file))))
+		return g
+	}
+	exportThrough := func(last shard.Segment) {
+		parts := must(InArchive(must(place.List(t.Context())), ""))
+		for _, part := range parts {
+			if _, err := part.Export(t.Context(), place, dir); err != nil {
+				t.Error(err)
+			}
+		}
+		if parts[len(parts)-1].Hash != hex.EncodeToString(last.Hash[:]) {
+			t.Errorf("it ends with %+v, and not with segment %d", parts[len(parts)-1], last.Number)
+		}
+	}
+	first := put(shard.Segment{}, 10, func() {})
+	exportThrough(put(first, 20, func() { exportThrough(first) }))
 }

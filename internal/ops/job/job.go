@@ -38,6 +38,9 @@ const SupervisorCommand = "supervise-job"
 // ErrOutOfTime means that the job was killed because its lease was about to end.
 var ErrOutOfTime = errors.New("it was about to run out")
 
+// ErrNotStarted means that the lease was lost before the job could start, so nothing ran.
+var ErrNotStarted = errors.New("it ended before the command could start")
+
 // ErrMayHaveOutlasted means that the job ended by itself, but so late that its lease may have been lost by then. Its status is good if the lease still holds.
 var ErrMayHaveOutlasted = errors.New("the command ended by itself, but perhaps only after that")
 
@@ -81,6 +84,7 @@ type (
 		Status      syscall.WaitStatus
 		Late        bool // the command was found to have ended only after DoubtAt
 		OutOfTime   bool
+		NotStarted  bool // the lease was lost first
 		CannotStart string
 	}
 )
@@ -120,6 +124,8 @@ func Run(ctx context.Context, lease Lease, command Command) (syscall.WaitStatus,
 		return 0, fmt.Errorf("the command's supervisor ended (%w), so the command was stopped", ended)
 	case r.CannotStart != "":
 		return 0, errors.New(r.CannotStart)
+	case r.NotStarted:
+		return 0, ErrNotStarted
 	case r.OutOfTime:
 		return 0, ErrOutOfTime
 	// The supervisor knows only of the expiry, so its word is no good for a lease that was lost ahead of that.

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 )
 
 // The tests on real processes are in cmd/tollgate, whose program is the supervisor.
@@ -91,6 +93,7 @@ const insideSupervisor = "TOLLGATE_TEST_SUPERVISOR"
 // supervise runs the test again as a supervisor, which has these orders, and fails unless its job ran to the end.
 func supervise(t *testing.T, orders ...order) {
 	t.Helper()
+	shorttest.Skip(t)
 	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
 	if err != nil {
 		t.Fatal(err)

@@ -64,7 +64,7 @@ func watch(command Command, orders <-chan order) (report, error) {
 	current := <-orders
 	for current.KillAt <= machineClock() {
 		if current.KillAt == 0 {
-			return report{OutOfTime: true}, nil
+			return report{NotStarted: true}, nil
 		}
 		current = <-orders
 	}

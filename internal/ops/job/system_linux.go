@@ -3,7 +3,10 @@ package job
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"os"
+	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"syscall"
@@ -51,6 +54,13 @@ func childLister() (func(parent int) []int, error) {
 	return func(parent int) []int { return children[parent] }, nil
 }
 
+// hasManyThreads reports whether a process's children are sooner found among the machine's processes than in its threads' lists.
+func hasManyThreads(pid int) bool {
+	const many = 256
+	var folder syscall.Stat_t // has a link for each thread
+	return syscall.Stat(fmt.Sprintf("/proc/%d/task", pid), &folder) == nil && folder.Nlink > many
+}
+
 // listedChildren ignores errors, which mean that a process or a thread has gone.
 func listedChildren(parent int) (children []int) {
 	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", parent))
@@ -60,8 +70,34 @@ func listedChildren(parent int) (children []int) {
 	return children
 }
 
-// firstChildren returns those of a process's first thread, which takes one read.
-func firstChildren(parent int) []int { return threadsChildren(parent, strconv.Itoa(parent)) }
+// firstChildren returns the children that are quick to find: those of a process's first thread, which takes
+// one read. If it has many threads, it adds those that share its session or lead their own, which is nearly always all.
+// It gives each as soon as it finds it, and begins with the ids that were given out after the parent's.
+func firstChildren(parent int) iter.Seq[int] {
+	first := threadsChildren(parent, strconv.Itoa(parent))
+	if !hasManyThreads(parent) {
+		return slices.Values(first)
+	}
+	return func(yield func(int) bool) {
+		for _, pid := range first {
+			if !yield(pid) {
+				return
+			}
+		}
+		parentsSession, _ := unix.Getsid(parent) // it may have gone
+		processes, _ := procfs.AllProcs()        // if this fails, the threads' lists still have them
+		younger := sort.Search(len(processes), func(i int) bool { return processes[i].PID > parent })
+		for _, process := range slices.Concat(processes[younger:], processes[:younger]) {
+			session, _ := unix.Getsid(process.PID) // it may have gone
+			if process.PID == parent || session != parentsSession && session != process.PID {
+				continue
+			}
+			if stat, err := process.Stat(); err == nil && stat.PPID == parent && !yield(process.PID) {
+				return
+			}
+		}
+	}
+}
 
 func threadsChildren(parent int, thread string) (children []int) {
 	list, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/children", parent, thread)) // it may have gone

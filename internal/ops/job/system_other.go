@@ -4,6 +4,7 @@ package job
 
 import (
 	"fmt"
+	"iter"
 	"os"
 	"os/exec"
 	"strings"
@@ -18,7 +19,9 @@ func adoptOrphans() error { return nil }
 func dieWithParent(*syscall.SysProcAttr) {}
 
 // firstChildren has nothing to add here, where childLister's lists cost nothing to consult.
-func firstChildren(int) []int { return nil }
+func firstChildren(int) iter.Seq[int] { return func(func(int) bool) {} }
+
+func hasManyThreads(int) bool { return false }
 
 func childLister() (func(parent int) []int, error) {
 	ps := exec.Command("ps", "-A", "-o", "pid=", "-o", "ppid=")

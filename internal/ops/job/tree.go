@@ -1,6 +1,7 @@
 package job
 
 import (
+	"iter"
 	"os"
 	"slices"
 	"syscall"
@@ -12,12 +13,12 @@ import (
 //
 // A full list of a process's children takes a read for each of its threads, and nothing that can be found without it
 // waits for it. So if a process ends at its visit, its other threads' children may be left for the next walk.
-func walk(firstChildrenOf, childrenOf func(parent int) []int, spared []int, visit func(pid int)) []int {
+func walk(firstChildrenOf func(parent int) iter.Seq[int], childrenOf func(parent int) []int, spared []int, visit func(pid int)) []int {
 	var found []int
 	seen := map[int]bool{}
-	var add func(pids []int)
-	add = func(pids []int) {
-		for _, pid := range pids {
+	var add func(pids iter.Seq[int])
+	add = func(pids iter.Seq[int]) {
+		for pid := range pids {
 			if seen[pid] || slices.Contains(spared, pid) {
 				continue
 			}
@@ -28,19 +29,36 @@ func walk(firstChildrenOf, childrenOf func(parent int) []int, spared []int, visi
 			add(first)
 		}
 	}
-	add(childrenOf(os.Getpid()))
+	add(slices.Values(childrenOf(os.Getpid())))
 	for i := 0; i < len(found); i++ {
-		add(childrenOf(found[i]))
+		add(slices.Values(childrenOf(found[i])))
 	}
 	return found
 }
 
+// walkDescendants visits a process with many threads only after all the others that are quick to find.
+// Killing it wakes every thread, and they keep the processors from this process until they have ended.
 func walkDescendants(spared []int, visit func(pid int)) ([]int, error) {
 	childrenOf, err := childLister()
 	if err != nil {
 		return nil, err
 	}
-	return walk(firstChildren, childrenOf, spared, visit), nil
+	var putOff []int
+	visitOrPutOff := func(pid int) {
+		if hasManyThreads(pid) {
+			putOff = append(putOff, pid)
+		} else {
+			visit(pid)
+		}
+	}
+	catchUpAndList := func(parent int) []int {
+		for _, pid := range putOff {
+			visit(pid)
+		}
+		putOff = nil
+		return childrenOf(parent)
+	}
+	return walk(firstChildren, catchUpAndList, spared, visitOrPutOff), nil
 }
 
 func descendants() ([]int, error) { return walkDescendants(nil, func(int) {}) }

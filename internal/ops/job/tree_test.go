@@ -1,6 +1,7 @@
 package job
 
 import (
+	"iter"
 	"os"
 	"slices"
 	"testing"
@@ -17,7 +18,7 @@ func TestAProcessIsKilledBeforeItsThreadsAreRead(t *testing.T) {
 		}
 		return all[parent]
 	}
-	walk(func(parent int) []int { return first[parent] }, childrenOf, nil, func(pid int) { visited = append(visited, pid) })
+	walk(func(parent int) iter.Seq[int] { return slices.Values(first[parent]) }, childrenOf, nil, func(pid int) { visited = append(visited, pid) })
 	if want := []int{-1, -3, -2, -4}; !slices.Equal(visited, want) {
 		t.Errorf("it killed %v, and not %v", visited, want)
 	}

@@ -35,12 +35,8 @@ func everywhere(generation domain.Generation) string {
 // Activate gives the cluster a new generation, in the name of an operator who is enrolled in the folder.
 // A restored cluster serves nothing until then. If it fails it may be run again, and takes another.
 func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (domain.Generation, error) {
-	revoked, err := f.revoked()
-	if err != nil {
+	if _, err := f.revokedBesides(operator); err != nil {
 		return 0, err
-	}
-	if slices.Contains(revoked, operator) {
-		return 0, fmt.Errorf("%s has been revoked: enrol another operator in %s, and name it with --as", operator, f.Dir)
 	}
 	credentials, err := client.LoadCredentials(f.TerminalDir(operator))
 	if err != nil {
@@ -53,6 +49,10 @@ func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (doma
 	defer c.Close()
 	// There are few generations, so none is spent on a cluster that is not up.
 	restored, err := f.awaitsActivation(ctx, c)
+	if err != nil {
+		return 0, err
+	}
+	revoked, err := f.revokedBesides(operator) // to which that may have added
 	if err != nil {
 		return 0, err
 	}
@@ -80,6 +80,11 @@ func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (doma
 	}
 	calls = append(calls, &call.Activate{Generation: generation, LongestLease: f.longestLease(generation > f.Config.FirstGeneration()), Admits: f.Admits()})
 	for _, r := range calls {
+		if !r.OnlyRevokes {
+			if err := f.mark(servedFile); err != nil {
+				return 0, err
+			}
+		}
 		warrant, err := f.Authority.Warrant(codec.Append(nil, r))
 		if err != nil {
 			return 0, err
@@ -93,13 +98,26 @@ func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (doma
 			return 0, err
 		}
 	}
+	if restored {
+		f.awaitRegisters(ctx)
+	}
 	if err := os.Rename(filepath.Join(f.Dir, admitsFile), filepath.Join(f.Dir, admittedFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
 	return generation, syncDir(f.Dir)
 }
 
+// revokedBesides returns the folder's list, and fails if an operator is on it.
+func (f *Folder) revokedBesides(operator domain.TerminalID) ([]domain.TerminalID, error) {
+	revoked, err := f.revoked()
+	if slices.Contains(revoked, operator) {
+		return nil, fmt.Errorf("%s has been revoked: enrol another operator in %s, and name it with --as", operator, f.Dir)
+	}
+	return revoked, err
+}
+
 // awaitsActivation reports whether any shard has been restored, and not activated since.
+// It also brings the folder's list of the revoked up to date.
 //
 // Invariant (atomicity): only the repeat of an activation that failed may find some shards that await it, and some that do not.
 // Otherwise: a cluster is restored again, but one shard starts on its earlier disks, and has payments that the others have lost.
@@ -128,7 +146,7 @@ func (f *Folder) awaitsActivation(ctx context.Context, c *client.Client) (bool, 
 		return false, fmt.Errorf("the other shards have been restored again, but shards %v still run on disks from before, and together they would split payments: "+
 			"stop all the servers, empty them, restore each, and activate again", serving)
 	}
-	return restored, nil
+	return restored, f.updateRevoked(ctx, restoredAgain && f.mayHaveServed())
 }
 
 // revokedPerCall keeps a call well within a door's limit on one message.
@@ -169,6 +187,12 @@ func (f *Folder) takeGeneration(note string) (domain.Generation, error) {
 		return 0, fmt.Errorf("record generation %d: %w", next, err)
 	}
 	return next, nil
+}
+
+// ActivationBegun reports whether a generation has ever been taken for the cluster.
+func (f *Folder) ActivationBegun() (bool, error) {
+	taken, err := f.lastTaken("")
+	return taken > 0, err
 }
 
 // lastTaken returns the highest generation that was taken for this cluster and whose file starts with a note, or 0.

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,6 +25,8 @@ const (
 	admitsFile = "ADMITS"
 	// admittedFile is what that activation renames it to.
 	admittedFile = "ADMITTED"
+	// registeredFile says that a register has shown the folder's list to have every revocation of the earlier clusters.
+	registeredFile = "REGISTERED"
 	// unlistedFile says that the authority has enrolled terminals that the folder does not have.
 	unlistedFile = "UNLISTED"
 )
@@ -52,17 +55,23 @@ func (f *Folder) CheckListed() error {
 		"copy their folders into %s or enrol them again, and then delete %s", filepath.Join(f.Dir, "terminals"), filepath.Join(f.Dir, unlistedFile))
 }
 
-// inherit takes over from a folder, which is nil if it is lost.
-func (f *Folder) inherit(old *Folder) error {
+// inherit takes over from a backup, and from a folder, which is nil if it is lost.
+func (f *Folder) inherit(ctx context.Context, old *Folder, m *backup.Manifest) error {
+	if m.Salvage != nil { // its logs and disks may know of revocations after its cut
+		if err := f.noteRevoked(m.Salvage.Revoked); err != nil {
+			return err
+		}
+	}
 	if f.keptAuthority() && (old == nil || old.has(unlistedFile)) {
 		if err := f.mark(unlistedFile); err != nil {
 			return err
 		}
 	}
-	if old == nil {
-		return nil
+	if old == nil { // then nothing says which clusters have run since the backup, so no register is known to be whole
+		_, err := f.copyRegisters(ctx, f)
+		return err
 	}
-	if err := f.inheritRevoked(old); err != nil || !f.keptAuthority() {
+	if err := f.inheritRevoked(ctx, old, m); err != nil || !f.keptAuthority() {
 		return err
 	}
 	if err := f.Authority.CopyRequest(old.AuthorityDir(), f.AuthorityDir()); err != nil {
@@ -104,10 +113,11 @@ func copyFiles(from, to string) error {
 	return nil
 }
 
-// inheritRevoked joins the old folder's list with those of the old servers whose data folders are on this machine.
-// Every shard has every revocation, so the result is taken for whole if all of some shard's are here, and complete.
-// A majority is not enough: disks have been lost or gone back, and the one server that they leave may have been down.
-func (f *Folder) inheritRevoked(old *Folder) error {
+// inheritRevoked joins the old folder's list with its registers, and with the lists of the old servers whose data folders are on this machine.
+// Only a register can show that the result is whole, since a disk that has gone back looks as it did before a revocation.
+// Even then the first activation lets terminals in only after a salvage that lost nothing, or if all of some shard's lists are here.
+// Otherwise the operator has lost acts to repeat first.
+func (f *Folder) inheritRevoked(ctx context.Context, old *Folder, m *backup.Manifest) error {
 	revoked, err := old.revoked()
 	if err != nil {
 		return err
@@ -116,7 +126,14 @@ func (f *Folder) inheritRevoked(old *Folder) error {
 	if err != nil {
 		return err
 	}
-	whole := taken == 0 && old.has(admitsFile) // it never served, and so revoked nobody
+	var doubt error
+	if old.Config.Restore == nil || taken > 0 { // or else it never served, and so revoked nobody
+		doubt, err = f.copyRegisters(ctx, old)
+		if err != nil {
+			return err
+		}
+	}
+	admits := taken == 0 && old.has(admitsFile)
 	lists := map[domain.ShardID]int{}
 	for _, s := range old.Config.Servers {
 		list, err := backup.ReadRevoked(filepath.Join(old.dataDir(s), backup.RevokedFile))
@@ -127,9 +144,20 @@ func (f *Folder) inheritRevoked(old *Folder) error {
 		if list.Complete {
 			lists[s.Shard]++
 		}
-		whole = whole || lists[s.Shard] == len(old.Config.Topology().Replicas(s.Shard))
+		admits = admits || lists[s.Shard] == len(old.Config.Topology().Replicas(s.Shard))
 	}
-	if err := f.noteRevoked(revoked); err != nil || !whole {
+	if found := m.Salvage; found != nil {
+		restored, err := old.lastTaken(endsGap)
+		if err != nil {
+			return err
+		}
+		proven := found.AllRevoked && m.Cluster == old.Config.ID && m.Generation >= restored
+		admits = (admits || proven) && found.LaterActs == 0 // one of those may be a suspension
+	}
+	if err := f.noteRevoked(revoked); err != nil || doubt != nil || !old.KnowsRevoked() {
+		return err
+	}
+	if err := f.mark(registeredFile); err != nil || !admits {
 		return err
 	}
 	return f.mark(admitsFile)
@@ -167,7 +195,7 @@ func (f *Folder) AddRevoked(paths ...string) error {
 		if list.CutShort != "" {
 			return fmt.Errorf("%s ends in %.40q with no newline, so that may be half a number: end the line, or delete it", path, list.CutShort)
 		}
-		ours := list.Cluster == "" || list.Cluster == f.Config.ID || f.Config.Restore != nil && slices.Contains(f.Config.Restore.Replaced, list.Cluster)
+		ours := list.Cluster == "" || f.Config.IsOrFollows(list.Cluster)
 		if !ours {
 			return fmt.Errorf("%s is of cluster %s, which this one is not known to follow: if it does, delete the file's first line", path, list.Cluster)
 		}
@@ -175,6 +203,7 @@ func (f *Folder) AddRevoked(paths ...string) error {
 			return err
 		}
 	}
+	f.revokedByWord = f.revokedByWord || len(paths) > 0
 	return f.mark(admitsFile)
 }
 

@@ -8,6 +8,7 @@
 //	terminals/M.N/   the credentials of whoever was enrolled, without the key if that was by a signing request
 //	generations/N    present once generation N has been taken, to activate the cluster; N.everywhere, once no shard awaits that
 //	revoked.txt      who is known to have been revoked, for the next restore
+//	losses.txt       what its restore from logs or disks may have lost, and later.jsonl what that did not keep
 //	ADMITS           present while that list is up to date, and no activation has used it
 //	UNLISTED         present while terminals/ lacks those of a lost folder
 //	FIRST-RUN        present until `tollgate up` has filled and activated the servers
@@ -30,6 +31,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/ops/salvage"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
@@ -42,6 +45,9 @@ type Folder struct {
 	Dir       string
 	Config    *clusterfile.Config
 	Authority *identity.Authority
+
+	// revokedByWord is set once this command has been given lists of the revoked.
+	revokedByWord bool
 }
 
 // FirstRunFile is for `tollgate up`, and may be in a folder before Init fills it.
@@ -110,7 +116,8 @@ func ClearForFirstRun(dir string) error {
 	left := []string{"." + FirstRunFile + "-*"}  // which is how a file is named while it is written
 	data, _ := fs.Glob(folder, "servers/*/data") // only a bad pattern fails
 	if _, err := fs.Stat(folder, FirstRunFile); err == nil && len(data) == 0 {
-		left = append(left, "authority", "operator", "servers", clusterfile.LocalArchive, pendingFile, unlistedFile, "."+unlistedFile+"-*", "."+clusterfile.FileName+"-*")
+		left = append(left, "authority", "operator", "servers", clusterfile.LocalArchive, salvage.LaterFile, salvage.ReportFile, backup.RevokedFile,
+			pendingFile, unlistedFile, "."+unlistedFile+"-*", "."+clusterfile.FileName+"-*")
 	}
 	for _, pattern := range left {
 		names, _ := fs.Glob(folder, pattern) // as above
@@ -271,6 +278,9 @@ func (f *Folder) issueServers(by *identity.Authority, ids []domain.ServerID) err
 // An empty site leaves it on the site where it was.
 func (f *Folder) Move(id domain.ServerID, to clusterfile.Host, port int) error {
 	if err := f.known(id); err != nil {
+		return err
+	}
+	if err := f.Config.CheckMove(id, to); err != nil {
 		return err
 	}
 	s := &f.Config.Servers[id-1]

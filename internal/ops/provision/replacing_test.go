@@ -17,7 +17,7 @@ func TestARestoreThatCannotWriteItsFolderLeavesTheOldOneUsable(t *testing.T) {
 	if err := os.Symlink(filepath.Join(t.TempDir(), "gone", "too"), unmounted); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := InitFromBackup(unmounted, tinyConfig(), r); err == nil {
+	if _, err := InitFromBackup(t.Context(), unmounted, tinyConfig(), r); err == nil {
 		t.Fatal("it wrote a folder through a link to nowhere")
 	}
 	if _, err := restoreTiny(t, r); err != nil {
@@ -28,7 +28,7 @@ func TestARestoreThatCannotWriteItsFolderLeavesTheOldOneUsable(t *testing.T) {
 func TestARestoreThatIsCutShortLeavesExactlyOneFolder(t *testing.T) {
 	for _, marked := range []bool{false, true} {
 		old := newTiny(t)
-		next := must(InitFromBackup(t.TempDir(), tinyConfig(), Restore{Backup: old.backUp(t), Replaces: old.Dir}))
+		next := must(InitFromBackup(t.Context(), t.TempDir(), tinyConfig(), Restore{Backup: old.backUp(t), Replaces: old.Dir}))
 		err := createOnce(filepath.Join(next.Dir, pendingFile), old.Dir)
 		if err == nil && !marked {
 			err = os.Remove(filepath.Join(old.Dir, replacedFile))
@@ -94,4 +94,20 @@ func TestAReplacedServerCanBeRevokedAlone(t *testing.T) {
 	if revoked := must(Open(third.Dir)).Authority.Trust().Revoked; len(revoked) != 1 || !strings.Contains(revoked[0], second.Config.ID) {
 		t.Errorf("it revoked %v", revoked)
 	}
+}
+
+// A rehearsal has its cluster's origin, and payments that nobody made in earnest.
+func TestARehearsalsBackupReplacesNoCluster(t *testing.T) {
+	running := newTiny(t)
+	earnest := running.backUp(t)
+	rehearsed := must(restoreTiny(t, Restore{Backup: earnest, Rehearsal: true})).backUp(t)
+	if _, err := restoreTiny(t, Restore{Backup: rehearsed, Replaces: running.Dir}); err == nil || !strings.Contains(err.Error(), "backup of a rehearsal") {
+		t.Fatalf("the restore gave error %v", err)
+	}
+	must(restoreTiny(t, Restore{Backup: rehearsed, Rehearsal: true}))
+	must(restoreTiny(t, Restore{Backup: earnest, Replaces: running.Dir}))
+
+	// A cluster that the operator has made of it all the same is no rehearsal.
+	promoted := must(restoreTiny(t, Restore{Backup: rehearsed, Generation: 5}))
+	must(restoreTiny(t, Restore{Backup: promoted.backUp(t), Replaces: promoted.Dir}))
 }

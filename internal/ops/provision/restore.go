@@ -1,12 +1,14 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -31,8 +33,12 @@ const pendingFile = "PENDING"
 // A Restore says how a new cluster starts from a backup. A backup cannot know what
 // has been restored since it was taken, so exactly one of Replaces, Generation and Rehearsal must be set.
 type Restore struct {
-	// Backup is the backup's folder.
-	Backup string
+	// Backup is the backup's folder, or the place of a cluster's backups and logs. Key is the file that decrypts it.
+	Backup, Key string
+	// Until and Cluster choose among a place's points, as in salvage.Options.
+	Until   time.Time
+	Cluster string
+	History History
 	// Replaces is the folder of the cluster that ran last. The new one begins at the next generation.
 	Replaces string
 	// Generation is the operator's word, for when that folder is lost.
@@ -47,20 +53,26 @@ type Restore struct {
 }
 
 // InitFromBackup is Init for a cluster that starts from a backup.
-func InitFromBackup(dir string, config *clusterfile.Config, r Restore) (*Folder, error) {
+func InitFromBackup(ctx context.Context, dir string, config *clusterfile.Config, r Restore) (*Folder, error) {
 	if r.Backup == "" {
 		return nil, errors.New("--replaces, --generation and the flags for the authority are for a restore: name the backup with --restore")
 	}
 	if err := checkEmpty(dir); err != nil {
 		return nil, err
 	}
-	m, err := backup.Verify(r.Backup)
+	work := filepath.Clean(dir) + ".replay-" + config.ID
+	defer func() { _ = os.RemoveAll(work) }() // tidying up
+	source, err := r.read(ctx, work)
 	if err != nil {
 		return nil, err
 	}
+	m := source.Manifest
+	if r.History == KeepOrCopy && m.Salvage == nil {
+		r.History = Copy
+	}
 	// Otherwise the new folder would lack what another command adds to the old one, after it is read and before it is marked.
 	if r.Replaces != "" && r.Generation == 0 {
-		turn, err := takeTurn(context.Background(), r.Replaces)
+		turn, err := takeTurn(ctx, r.Replaces)
 		if err != nil {
 			return nil, fmt.Errorf("--replaces: %w", err)
 		}
@@ -70,8 +82,19 @@ func InitFromBackup(dir string, config *clusterfile.Config, r Restore) (*Folder,
 	if err != nil {
 		return nil, err
 	}
-	config.Restore = &clusterfile.Restore{Backup: m.ID, Origin: m.Origin, FirstGeneration: generation, Rehearsal: r.Rehearsal}
-	if err := errors.Join(m.Fits(config), config.Check()); err != nil {
+	config.Restore = &clusterfile.Restore{Backup: m.ID, Origin: m.Origin, FirstGeneration: generation, Rehearsal: r.Rehearsal, Replay: source.replay}
+	config.Restore.From, err = clusterfile.Absolute(r.Backup)
+	if err != nil {
+		return nil, err
+	}
+	if old != nil {
+		config.Restore.Origin = old.Config.Origin()
+		err = errors.Join(r.checkNotGivenUp(old, source.replay), r.inheritSettings(config, old))
+	}
+	if err := errors.Join(err, m.Fits(config), config.Check()); err != nil {
+		return nil, err
+	}
+	if err := r.leaveHistory(ctx, config, source); err != nil {
 		return nil, err
 	}
 	config.Restore.Gaps, err = r.gaps(m, old, generation)
@@ -89,8 +112,11 @@ func InitFromBackup(dir string, config *clusterfile.Config, r Restore) (*Folder,
 	if err := claim(dir); err != nil {
 		return nil, err
 	}
+	if err := source.copyNotes(dir); err != nil {
+		return nil, err
+	}
 	if old == nil {
-		if err := folderOf(dir, config, authority).inherit(nil); err != nil {
+		if err := folderOf(dir, config, authority).inherit(ctx, nil, m); err != nil {
 			return nil, err
 		}
 		if r.Authority != "" {
@@ -98,9 +124,28 @@ func InitFromBackup(dir string, config *clusterfile.Config, r Restore) (*Folder,
 				return nil, err
 			}
 		}
-		return fill(dir, config, authority)
+		f, err := fill(dir, config, authority)
+		if err != nil {
+			return nil, err
+		}
+		return f, f.noteRevoked(nil) // which gives the bundles their copies
 	}
-	return replace(old, dir, config, authority)
+	return replace(ctx, old, dir, config, authority, m)
+}
+
+// checkNotGivenUp refuses an earlier cluster's point that the operator did not choose, unless the last cluster began there too.
+// Otherwise: a restore undoes a mistake; its cluster is lost before its first backup; the next restore brings the mistake back.
+func (r Restore) checkNotGivenUp(old *Folder, point *clusterfile.Replay) error {
+	began, chosen := old.Config.Restore, r.Cluster != "" || !r.Until.IsZero()
+	if chosen || point == nil || point.Cluster == old.Config.ID || began == nil || reflect.DeepEqual(point, began.Replay) {
+		return nil
+	}
+	if served, err := old.ActivationBegun(); !served || err != nil {
+		return err
+	}
+	return fmt.Errorf("%s has no point of cluster %s, which ran last, and that cluster did not begin at the newest point that is there. "+
+		"To begin where it did, restore %s again, with the same --until if it had one. To take the newest point all the same, give --cluster-id %s",
+		r.Backup, old.Config.ID, cmp.Or(began.From, "backup "+began.Backup), point.Cluster)
 }
 
 // predecessors returns the longest lease that the clusters before a new one can have granted, and their ids.
@@ -121,7 +166,7 @@ func predecessors(m *backup.Manifest, old *Folder, config *clusterfile.Config) (
 }
 
 // replace fills a new folder, and only then marks the old one. That mark is the one step at which the new takes over.
-func replace(old *Folder, dir string, config *clusterfile.Config, authority *identity.Authority) (*Folder, error) {
+func replace(ctx context.Context, old *Folder, dir string, config *clusterfile.Config, authority *identity.Authority, m *backup.Manifest) (*Folder, error) {
 	oldDir, err := filepath.Abs(old.Dir)
 	if err != nil {
 		return nil, err
@@ -131,7 +176,7 @@ func replace(old *Folder, dir string, config *clusterfile.Config, authority *ide
 	}
 	f, err := fill(dir, config, authority)
 	if err == nil {
-		err = f.inherit(old)
+		err = f.inherit(ctx, old, m)
 	}
 	if err == nil {
 		err = syncFolders(dir)
@@ -248,7 +293,7 @@ func (r Restore) generation(m *backup.Manifest) (domain.Generation, *Folder, err
 	switch config := old.Config; {
 	case config.Rehearsal():
 		wrong = "a rehearsal"
-	case config.Origin() != m.Origin:
+	case config.Origin() != m.Origin && !config.IsOrFollows(m.Cluster):
 		wrong = "a cluster that has nothing to do with this backup"
 	case last < m.Generation:
 		wrong = "a cluster that is older than the backup's"
@@ -289,4 +334,16 @@ func CheckNotReplaced(dir string) error {
 	}
 	return fmt.Errorf("the cluster in %s has been replaced by %s: use that folder. If it is lost, restore with %s",
 		dir, strings.TrimSpace(string(successor)), backup.GenerationAdvice)
+}
+
+// CheckPresent fails if a cluster's folder shows that the cluster with an id has been replaced.
+func CheckPresent(dir, id string) error {
+	config, err := clusterfile.LoadAsWritten(filepath.Join(dir, clusterfile.FileName))
+	switch {
+	case err != nil || !config.IsOrFollows(id):
+		return nil // it shows nothing
+	case config.ID == id:
+		return CheckNotReplaced(dir)
+	}
+	return fmt.Errorf("cluster %s has been replaced by the one in %s", id, dir)
 }

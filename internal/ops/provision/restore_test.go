@@ -1,6 +1,9 @@
 package provision
 
 import (
+	"bytes"
+	"crypto/x509"
+	"encoding/pem"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -34,7 +37,7 @@ func newTiny(t *testing.T) *tiny {
 }
 
 func restoreTiny(t *testing.T, r Restore) (*tiny, error) {
-	folder, err := InitFromBackup(t.TempDir(), tinyConfig(), r)
+	folder, err := InitFromBackup(t.Context(), t.TempDir(), tinyConfig(), r)
 	if err != nil {
 		return nil, err
 	}
@@ -222,7 +225,7 @@ func TestTheFloorWaitsForAnOperator(t *testing.T) {
 	first := newAging(t)
 	floor := first.age()
 	from := first.backUp(t)
-	c := &tiny{Folder: must(InitFromBackup(t.TempDir(), tinyConfig(), Restore{Backup: from, Replaces: first.Dir}))}
+	c := &tiny{Folder: must(InitFromBackup(t.Context(), t.TempDir(), tinyConfig(), Restore{Backup: from, Replaces: first.Dir}))}
 	c.fill(t, from)
 	if k := c.catalogue(); k.Gaps.Has(k.IDClock) || k.IDClock.Generation() != 1 {
 		t.Errorf("before it is activated, it would hand out the time %d, and has the gaps %v", k.IDClock, k.Gaps)
@@ -313,6 +316,50 @@ func TestNoPeriodClosesWhileLostPaymentsCanBeMadeAgain(t *testing.T) {
 		period := domain.Period(i + 1)
 		if !closes(c, period) || c.shard.Shard(0).Ledger.Settlement(period, 0, 0).Restored != want {
 			t.Errorf("period %d did not close, or its mark of a restore is not %v", period, want)
+		}
+	}
+}
+
+func requestedKey(f *Folder) []byte {
+	block, _ := pem.Decode(must(f.RequestAuthority()))
+	return must(x509.ParseCertificateRequest(block.Bytes)).RawSubjectPublicKeyInfo
+}
+
+func TestARestoreKeepsTheKeyOfAPendingRequestWithItsAuthority(t *testing.T) {
+	for name, test := range map[string]struct {
+		restore func(old *Folder) Restore
+		kept    bool
+	}{
+		"--replaces":      {func(old *Folder) Restore { return Restore{Replaces: old.Dir} }, true},
+		"--authority":     {func(old *Folder) Restore { return Restore{Generation: 1, Authority: old.AuthorityDir()} }, true},
+		"--new-authority": {func(old *Folder) Restore { return Restore{Replaces: old.Dir, NewAuthority: true} }, false},
+	} {
+		old := newTiny(t)
+		asked, r := requestedKey(old.Folder), test.restore(old.Folder)
+		r.Backup = old.backUp(t)
+		if kept := bytes.Equal(asked, requestedKey(must(restoreTiny(t, r)).Folder)); kept != test.kept {
+			t.Errorf("with %s, the key was kept: %v", name, kept)
+		}
+	}
+}
+
+func TestEachClosingOfAGapIsAnAct(t *testing.T) {
+	c := newAging(t)
+	for restores := 1; restores <= 2; restores++ {
+		c = must(restoreTiny(t, Restore{Backup: c.backUp(t), Replaces: c.Dir}))
+		waited := c.catalogue().FloorWaits
+		c.closeGap()
+		if !waited || c.catalogue().FloorWaits {
+			t.Fatal("close-gap changed nothing")
+		}
+		recorded := 0
+		for _, act := range c.shard.Call(call.Call{Caller: shardtest.Operator, Request: &call.ListActs{}}).(*call.Acts).Acts {
+			if _, closes := act.Request.(*call.CloseGap); closes {
+				recorded++
+			}
+		}
+		if recorded != restores {
+			t.Errorf("%d gaps have been closed, and the record of acts has %d of them", restores, recorded)
 		}
 	}
 }

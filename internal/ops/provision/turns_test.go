@@ -6,16 +6,18 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
 func TestARestoreWaitsForAChangeToTheFolderThatItReplaces(t *testing.T) {
+	shorttest.Skip(t)
 	old, dir, till := newTiny(t), t.TempDir(), domain.Terminal(1, 1)
 	r := Restore{Backup: old.backUp(t), Replaces: old.Dir}
 	restored := make(chan error, 1)
 	do(t, Change(t.Context(), old.Dir, func(f *Folder) error {
 		go func() {
-			_, err := InitFromBackup(dir, tinyConfig(), r)
+			_, err := InitFromBackup(t.Context(), dir, tinyConfig(), r)
 			restored <- err
 		}()
 		time.Sleep(500 * time.Millisecond) // for a restore that does not wait to show it. One that waits passes after any time.

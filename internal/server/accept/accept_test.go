@@ -12,6 +12,7 @@ import (
 
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
@@ -42,6 +43,7 @@ func fill(p *Port) (last *Stranger) {
 
 // connect returns both ends of a connection to the port.
 func connect(t *testing.T, p *Port) (*Stranger, net.Conn) {
+	shorttest.Skip(t)
 	l, accepted := must(net.Listen("tcp", "127.0.0.1:0")), make(chan *Stranger)
 	go p.Serve(t.Context(), l, func(s *Stranger) { accepted <- s })
 	caller := must(net.Dial("tcp", l.Addr().String()))
@@ -142,6 +144,7 @@ func TestRefusalsDoNotFillTheLog(t *testing.T) {
 }
 
 func TestACallerThatLeftWhileItWaitedForItsTurnCostsNoHandshake(t *testing.T) {
+	shorttest.Skip(t)
 	p := newPort(Door, ampleFiles)
 	p.turns = netpoll.NewTurns(1)
 	other := netpoll.Turn{Of: p.turns}

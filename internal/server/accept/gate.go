@@ -50,6 +50,8 @@ const (
 	// With fewer than ampleFiles to spare, Places and Patience shrink in proportion, down to scarceFiles.
 	ampleFiles  = 8192
 	scarceFiles = 128
+	// LeastFiles is how many the strangers of all ports may hold even when none is spare.
+	LeastFiles = scarceFiles / 2
 )
 
 // A Gate is what one process's ports share.
@@ -59,6 +61,7 @@ type Gate struct {
 	log        *slog.Logger
 	started    time.Time
 	failures   *prometheus.CounterVec // nil until DeclareMetrics
+	strangers  atomic.Int64           // at all ports
 }
 
 // NewGate returns a gate. spareFiles says how many of the process's files are not taken by admitted callers.
@@ -68,6 +71,9 @@ func NewGate(spareFiles func() int, log *slog.Logger) *Gate {
 
 // Threads returns how many strangers may compute at once.
 func Threads() int { return max(1, netpoll.Threads()/2) }
+
+// Strangers returns how many files strangers hold, at all ports.
+func (g *Gate) Strangers() int { return int(g.strangers.Load()) }
 
 func (g *Gate) now() time.Duration { return time.Since(g.started) }
 
@@ -142,17 +148,27 @@ func (p *Port) enter(s *Stranger, now time.Duration) bool {
 		next = next.Next()
 		if old.stalled(now, patience) {
 			old.Conn.Close()
-			p.strangers.Remove(old.place)
+			p.remove(old)
 		}
 	}
 	s.place = p.strangers.PushBack(s)
+	p.gate.strangers.Add(1)
 	return true
 }
 
 func (p *Port) leave(s *Stranger) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.strangers.Remove(s.place) // does nothing the second time
+	p.remove(s)
+}
+
+// remove does nothing the second time. The lock is held.
+func (p *Port) remove(s *Stranger) {
+	if s.place != nil {
+		p.strangers.Remove(s.place)
+		s.place = nil
+		p.gate.strangers.Add(-1)
+	}
 }
 
 func (p *Port) closeAll() {

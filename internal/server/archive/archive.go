@@ -14,9 +14,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"net/url"
 	"strings"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/localpath"
 )
 
 // These say what a place answered. Any other error means that it could not be used just now.
@@ -44,8 +47,7 @@ type Object struct {
 }
 
 // FreshName returns a name that begins with stem, and that nobody has used. Every attempt to upload
-// needs one. Otherwise, at a store that ignores the request not to replace an object,
-// a deposed leader's damaged upload could replace the copy that its successor has verified.
+// needs one. Otherwise, in a bucket, a deposed leader's damaged upload could replace the copy that its successor has verified.
 func FreshName(stem string) string { return stem + "." + strings.ToLower(rand.Text()) }
 
 // A Place is one folder or bucket. Any number of goroutines may use it at once.
@@ -61,7 +63,10 @@ type store interface {
 	put(ctx context.Context, o Object, md5 []byte, content io.Reader) error
 	// get copies part of an object, or less if the object ends there. A length of whole means all of it.
 	get(ctx context.Context, name string, offset, length int64, to io.Writer) error
-	list(ctx context.Context) ([]Object, error)
+	// list visits, in order, the objects below a folder whose names come after one, until visit returns false.
+	list(ctx context.Context, folder, after string, visit func(Object) bool) error
+	// remove succeeds if there is no such object.
+	remove(ctx context.Context, name string) error
 }
 
 const whole = -1
@@ -83,6 +88,8 @@ func Open(address string) (*Place, error) {
 		if err != nil || u.User != nil { // the address is left out, since it may hold a secret
 			return nil, errors.New("an archive's address must be a path, or a URL with no user or password")
 		}
+	} else if err := localpath.CheckPlace(address); err != nil {
+		return nil, err
 	}
 	p := &Place{address: address, timeout: defaultTimeout, calls: make(chan struct{}, maxCalls)}
 	if err := p.configure(u); err != nil {
@@ -160,9 +167,28 @@ func (p *Place) Fetch(ctx context.Context, o Object, to io.Writer) error {
 }
 
 // List returns every object's name and size. It is for commands, and ends only when ctx does or the place has answered.
-func (p *Place) List(ctx context.Context) ([]Object, error) {
-	objects, err := p.store.list(ctx)
-	return objects, p.failed("listing", "its objects", err)
+func (p *Place) List(ctx context.Context) (objects []Object, _ error) {
+	for o, err := range p.Each(ctx, ".", "") {
+		if err != nil {
+			return nil, err
+		}
+		objects = append(objects, o)
+	}
+	return objects, nil
+}
+
+// Each is List for the objects below a folder whose names come after one. An error is the last thing that it yields.
+func (p *Place) Each(ctx context.Context, folder, after string) iter.Seq2[Object, error] {
+	return func(yield func(Object, error) bool) {
+		if err := p.store.list(ctx, folder, after, func(o Object) bool { return yield(o, nil) }); err != nil {
+			yield(Object{}, p.failed("listing", "its objects", err))
+		}
+	}
+}
+
+// Remove deletes an object, if it is there.
+func (p *Place) Remove(ctx context.Context, name string) error {
+	return p.failed("removing", name, p.call(ctx, name, 0, io.Discard, func(ctx context.Context, _ io.Writer) error { return p.store.remove(ctx, name) }))
 }
 
 // Verify reads an object back, as Fetch does.

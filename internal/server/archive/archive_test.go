@@ -99,6 +99,9 @@ func TestEveryPlace(t *testing.T) {
 			is(t, "ranges", iotest.TestReader(io.NewSectionReader(place.ReaderAt(t.Context(), o), 0, o.Size), random(40)), nil)
 		})
 		t.Run(kind+" lets only one upload have a name", func(t *testing.T) {
+			if place.Folder() == "" {
+				t.Skip("a bucket is not asked to, and relies on fresh names")
+			}
 			name := archive.FreshName("contended")
 			var uploads sync.WaitGroup
 			var winner atomic.Pointer[archive.Object]
@@ -160,6 +163,7 @@ func TestAStoreThatFailsAndRecovers(t *testing.T) {
 		"a little slow":   {archivetest.Faults{Delay: 20 * time.Millisecond}, nil, nil, nil},
 		"full":            {archivetest.Faults{Full: true}, archive.ErrFull, nil, nil},
 		"corrupting":      {archivetest.Faults{CorruptReads: true}, nil, archive.ErrCorrupt, nil},
+		"no conditions":   {archivetest.Faults{NoConditions: true}, nil, nil, nil},
 		"ignoring ranges": {archivetest.Faults{IgnoreRanges: true}, nil, nil, archive.ErrCorrupt},
 	} {
 		server := startS3(t)

@@ -44,9 +44,9 @@ func openBucket(name, prefix, endpoint, region, credentialsFile string) (store, 
 	return &bucket{client, name, strings.Trim(prefix, "/")}, err
 }
 
+// put does not ask the store to refuse a name that is taken, since some refuse that request itself. FreshName makes it needless.
 func (b *bucket) put(ctx context.Context, o Object, md5 []byte, content io.Reader) error {
 	options := minio.PutObjectOptions{DisableContentSha256: true} // in chunks, that is: the whole has been hashed
-	options.SetMatchETagExcept("*")
 	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, o.Name), content, o.Size,
 		base64.StdEncoding.EncodeToString(md5), hex.EncodeToString(o.SHA256[:]), options)
 	return explain(err)
@@ -72,15 +72,25 @@ func (b *bucket) get(ctx context.Context, name string, offset, length int64, to 
 	return err
 }
 
-func (b *bucket) list(ctx context.Context) (objects []Object, _ error) {
-	prefix := strings.TrimPrefix(b.prefix+"/", "/")
-	for o := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
-		if o.Err != nil {
-			return nil, o.Err
-		}
-		objects = append(objects, Object{Name: strings.TrimPrefix(o.Key, prefix), Size: o.Size})
+func (b *bucket) list(ctx context.Context, folder, after string, visit func(Object) bool) error {
+	root := strings.TrimPrefix(b.prefix+"/", "/")
+	options := minio.ListObjectsOptions{Prefix: root + strings.TrimPrefix(folder+"/", "./"), Recursive: true}
+	if after != "" {
+		options.StartAfter = root + after
 	}
-	return objects, ctx.Err()
+	for o := range b.client.ListObjectsIter(ctx, b.name, options) {
+		if o.Err != nil {
+			return o.Err
+		}
+		if !visit(Object{Name: strings.TrimPrefix(o.Key, root), Size: o.Size}) {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+func (b *bucket) remove(ctx context.Context, name string) error {
+	return b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
 }
 
 // explain adds one of this package's errors to a store's, if one fits.

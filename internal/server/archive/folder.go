@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"regexp"
+	"strings"
 	"syscall"
 )
 
@@ -101,18 +103,55 @@ func (f folder) get(_ context.Context, name string, offset, length int64, to io.
 	return err
 }
 
-func (f folder) list(ctx context.Context) (objects []Object, _ error) {
-	err := fs.WalkDir(os.DirFS(string(f)), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
+// ours matches the folders of a cluster's segments, without which a listing would mislead.
+// One of the whole place passes over any other that it cannot read, such as a volume's lost+found.
+var ours = regexp.MustCompile(`^(\.|[0-9a-f]{16}(/shard-\d+)?)$`)
+
+func (f folder) list(ctx context.Context, folder, after string, visit func(Object) bool) error {
+	if _, err := os.Stat(string(f)); err != nil {
+		return err
+	}
+	return walk(ctx, os.DirFS(string(f)), folder, after, visit)
+}
+
+func walk(ctx context.Context, files fs.FS, folder, after string, visit func(Object) bool) error {
+	return fs.WalkDir(files, folder, func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil && folder == "." && !ours.MatchString(name):
+			return nil
+		case err != nil:
+			return unlessGone(err)
+		case entry.IsDir() && name != folder && name < after && !strings.HasPrefix(after, name+"/"):
+			return fs.SkipDir
+		case entry.IsDir() || name <= after:
+			return nil
 		}
 		info, err := entry.Info()
-		if err == nil {
-			objects = append(objects, Object{Name: name, Size: info.Size()})
-		} else if !errors.Is(err, fs.ErrNotExist) { // it may have been a draft
-			return err
+		if err != nil {
+			return unlessGone(err)
+		}
+		if !visit(Object{Name: name, Size: info.Size()}) {
+			return fs.SkipAll
 		}
 		return ctx.Err()
 	})
-	return objects, err
+}
+
+// unlessGone is for what may have been removed or renamed meanwhile, or never made.
+func unlessGone(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (f folder) remove(_ context.Context, name string) error {
+	root, err := os.OpenRoot(string(f))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	err = root.Remove(name)
+	_ = root.Remove(path.Dir(name)) // if it is empty
+	return unlessGone(err)
 }

@@ -17,10 +17,16 @@ import (
 // Contents keeps the few of a shard's rows that a manifest describes. Nothing but the rows can be
 // trusted for that: shards change version and generation one by one, and a cut may fall in between.
 type Contents struct {
+	count    int64
 	kept     rows.Memory
 	accounts []account
 	// countsOn has the accounts to which its open payments will send credits unasked.
 	countsOn []account
+	// archivals are in order, and lack their digests.
+	archivals []shard.Archival
+	seam      seam
+	// Revoked lists whom the shard has revoked.
+	Revoked []domain.TerminalID
 }
 
 // An account's number is not enough to know it by: once lost, it may be opened again in another currency.
@@ -33,6 +39,10 @@ func (a account) compare(b account) int { return cmp.Compare(a.id, b.id) }
 
 // Note is given each row of the shard.
 func (c *Contents) Note(key, value []byte) {
+	c.count++
+	if c.kept == nil {
+		c.kept = rows.Memory{}
+	}
 	switch rows.Table(key[0]) {
 	case rows.Accounts:
 		var page ledger.AccountPage
@@ -48,13 +58,37 @@ func (c *Contents) Note(key, value []byte) {
 				c.countsOn = append(c.countsOn, account{credit.Account, credit.Currency})
 			}
 		}
-	case rows.Globals, rows.Outboxes, rows.Segments:
-		if c.kept == nil {
-			c.kept = rows.Memory{}
+	case rows.Archivals:
+		var a shard.Archival
+		if rows.Reader(value).All(&a) == nil {
+			for i := range a.Copies {
+				a.Copies[i].Digests = ""
+			}
+			c.archivals = append(c.archivals, a)
 		}
+	case rows.Revoked:
+		var terminal domain.TerminalID
+		if rows.Reader(value).All(&terminal) == nil {
+			c.Revoked = append(c.Revoked, terminal)
+		}
+	case rows.Postings:
+		c.notePage(key, value)
+	case rows.Globals, rows.Outboxes, rows.Segments:
 		c.kept.Set(key, slices.Clone(value))
 	}
 }
+
+// Catalogue returns the shard's.
+func (c *Contents) Catalogue() *shard.Catalogue { return shard.CatalogueOf(c.kept) }
+
+// Point returns how far the shard has come.
+func (c *Contents) Point() shard.Point { return shard.PointOf(c.kept) }
+
+// Generation returns that of the shard's last activation.
+func (c *Contents) Generation() domain.Generation { return lease.GenerationOf(c.kept) }
+
+// Links returns its ends of the links among so many shards.
+func (c *Contents) Links(shards int) *link.Ends { return link.Load(rows.NewDirtySet(c.kept), shards) }
 
 func (c *Contents) segments() (sealed []shard.Segment) {
 	rows.Load(c.kept, rows.Segments, func(g *shard.Segment) { sealed = append(sealed, *g) })
@@ -67,16 +101,16 @@ func (c *Contents) has(a account) bool {
 	return found && c.accounts[i] == a
 }
 
-// checkAgreement fails if the rows show that a shard has lost data. It asks no leader, since a new one learns that late.
+// CheckAgreement fails if the rows show that a shard has lost data. It asks no leader, since a new one learns that late.
 // An audit makes the same checks, in package cut.
-func checkAgreement(shards []Contents) error {
+func CheckAgreement(shards []Contents) error {
 	var ends []*link.Ends
 	for id, c := range shards {
 		if shard.CatalogueOf(c.kept).Forgotten {
 			return fmt.Errorf("shard %d has lost confirmed data", id)
 		}
 		slices.SortFunc(c.accounts, account.compare)
-		ends = append(ends, link.Load(rows.NewDirtySet(c.kept), len(shards)))
+		ends = append(ends, c.Links(len(shards)))
 	}
 	for from := range domain.ShardID(len(ends)) {
 		for to := range domain.ShardID(len(ends)) {
@@ -91,11 +125,7 @@ func checkAgreement(shards []Contents) error {
 
 // checkCredits fails if a payment counts on an account that is missing. It needs the accounts sorted.
 func checkCredits(shards []Contents) error {
-	ids := make([]domain.ShardID, len(shards))
-	for i := range ids {
-		ids[i] = domain.ShardID(i)
-	}
-	topology := domain.NewTopology(ids)
+	topology := domain.Unreplicated(len(shards))
 	for from, c := range shards {
 		for _, a := range c.countsOn {
 			if to := topology.ShardOfAccount(a.id); !shards[to].has(a) {
@@ -106,39 +136,22 @@ func checkCredits(shards []Contents) error {
 	return nil
 }
 
-// end returns the shard's life and the number of its last posting.
-func (c *Contents) end() uint64 {
-	return domain.CursorAt(shard.CatalogueOf(c.kept).Lives.Current(), ledger.PostingsOn(c.kept))
-}
-
-// checkFollows fails if a shard may lack something that this backup has. No link need have had a part in that.
-func (m *Manifest) checkFollows(shards []Contents) error {
-	for id, earlier := range m.Ends {
-		switch end := shards[id].end(); {
-		case !domain.SameLife(end, earlier):
-			return fmt.Errorf("shard %d has been restored, or has accepted a loss", id)
-		case end < earlier:
-			return fmt.Errorf("shard %d has lost confirmed postings", id)
-		}
-	}
-	return nil
-}
-
-// describe sets the versions, the generation, the gaps and the ends, from every shard's contents.
-func (m *Manifest) describe(shards []Contents) {
+// Describe sets the versions, the generation, the gaps and the ends, from every shard's contents.
+func (m *Manifest) Describe(shards []Contents) {
 	for _, c := range shards {
-		m.Generation = max(m.Generation, lease.GenerationOf(c.kept))
+		m.Generation = max(m.Generation, c.Generation())
 		m.MaxLease = max(m.MaxLease, shard.MaxLeaseOf(c.kept))
 		k := shard.CatalogueOf(c.kept)
 		m.Rehearsal = m.Rehearsal || k.Rehearsal
 		m.Floors = append(m.Floors, k.Floor)
 		m.Gaps = append(m.Gaps, k.Gaps)
 		m.Ends = append(m.Ends, c.end())
+		m.EndHashes = append(m.EndHashes, c.hashAt(ledger.PostingsOn(c.kept)))
 		current := shard.VersionOf(c.kept)
 		if current == 0 {
 			continue // it has applied nothing, so any rules will do
 		}
-		oldest := link.Load(rows.NewDirtySet(c.kept), len(shards)).Oldest(current)
+		oldest := c.Links(len(shards)).Oldest(current)
 		m.OldestVersion = min(cmp.Or(m.OldestVersion, oldest), oldest)
 		m.Version = max(m.Version, current)
 	}

@@ -61,9 +61,22 @@ type Manifest struct {
 	Gaps   []domain.Gaps   `json:"gaps"`
 	// Ends has each shard's life and the number of its last posting, as a cursor.
 	Ends []uint64 `json:"ends,omitempty"`
+	// EndHashes tell those postings from others with their numbers. The first release wrote none.
+	EndHashes []string `json:"end_hashes,omitempty"`
+	// Salvage is nil unless the backup was made from logs or disks.
+	Salvage *Salvage `json:"salvage,omitempty"`
 
 	// ID is the checksum of all the above, and so of the whole backup.
 	ID string `json:"id"`
+}
+
+// A Salvage is what those logs and disks knew beyond the backup's rows.
+type Salvage struct {
+	Revoked []domain.TerminalID `json:"revoked"`
+	// AllRevoked says that the cluster is proven to have confirmed no other revocation.
+	AllRevoked bool `json:"all_revoked"`
+	// LaterActs counts those that an operator has to repeat.
+	LaterActs int `json:"later_acts"`
 }
 
 // A File is described as it is stored, so checking it needs no key. One of a shard's live state has
@@ -78,6 +91,8 @@ type File struct {
 type Segment struct {
 	Name string `json:"name"`
 	File
+	// Archived says that the backup has no such file, since the archive has the segment.
+	Archived bool `json:"archived,omitempty"`
 }
 
 // Bytes returns the size of the shards' files together.
@@ -116,9 +131,12 @@ func (m Manifest) checksum() string {
 	return fmt.Sprintf("%.16x", sha256.Sum256(text))
 }
 
+// SetID comes once all the rest is set.
+func (m *Manifest) SetID() { m.ID = m.checksum() }
+
 // write sets the ID and makes the backup durable. The shards' files must be synced already.
 func (m *Manifest) write(dir string) error {
-	m.ID = m.checksum()
+	m.SetID()
 	text, _ := json.MarshalIndent(m, "", "  ")
 	if err := atomicfile.Write(filepath.Join(dir, manifestFile), append(text, '\n'), 0o600); err != nil {
 		return err
@@ -134,7 +152,8 @@ func syncDir(dir string) error {
 	return errors.Join(folder.Sync(), folder.Close())
 }
 
-func readManifest(dir string) (*Manifest, error) {
+// ReadManifest reads none of the other files.
+func ReadManifest(dir string) (*Manifest, error) {
 	path := filepath.Join(dir, manifestFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -154,20 +173,32 @@ func readManifest(dir string) (*Manifest, error) {
 
 // Verify reads a whole backup and checks it against its checksums.
 func Verify(dir string) (*Manifest, error) {
-	m, err := readManifest(dir)
+	m, err := ReadManifest(dir)
 	if err != nil {
 		return nil, err
 	}
 	for shard := range domain.ShardID(len(m.Shards)) {
-		if err := m.verify(dir, shard); err != nil {
+		if err := m.VerifyShard(dir, shard, m.LeftInArchive(shard)); err != nil {
 			return nil, err
 		}
 	}
 	return m, nil
 }
 
-func (m *Manifest) verify(dir string, shard domain.ShardID) error {
+// LeftInArchive returns the segment through which the backup leaves a shard's history to the archive.
+func (m *Manifest) LeftInArchive(shard domain.ShardID) (n uint64) {
 	for _, g := range m.History[shard] {
+		if g.Archived {
+			n++
+		}
+	}
+	return n
+}
+
+// VerifyShard checks a shard's rows, and its segments after one.
+func (m *Manifest) VerifyShard(dir string, shard domain.ShardID, after uint64) error {
+	history := m.History[shard]
+	for _, g := range history[min(after, uint64(len(history))):] {
 		if err := g.verify(m.segmentPath(dir, shard, g.Name)); err != nil {
 			return err
 		}

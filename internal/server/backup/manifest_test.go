@@ -18,7 +18,7 @@ func TestABackupFromBeforeTheRowsChangedIsRefused(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(dir, manifestFile), text, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := readManifest(dir); err == nil || !strings.Contains(err.Error(), "run the release that wrote it") {
+	if _, err := ReadManifest(dir); err == nil || !strings.Contains(err.Error(), "run the release that wrote it") {
 		t.Errorf("reading it gave error %v", err)
 	}
 }
@@ -29,7 +29,7 @@ func TestABackupFromBeforeTheLinksChangedIsRefused(t *testing.T) {
 	if err := m.write(dir); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := readManifest(dir); err == nil || !strings.Contains(err.Error(), "run the release that wrote it") {
+	if _, err := ReadManifest(dir); err == nil || !strings.Contains(err.Error(), "run the release that wrote it") {
 		t.Errorf("reading it gave error %v", err)
 	}
 }

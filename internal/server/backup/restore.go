@@ -53,7 +53,7 @@ func ReadKeys(path string) ([]age.Identity, error) {
 // Filler verifies one shard of a backup, and returns what gives a new replica its
 // rows and its segments. Every replica gets exactly the same.
 func Filler(dir string, config *clusterfile.Config, id domain.ShardID, keys ...age.Identity) (func(rows.Writer, *history.Files) error, error) {
-	m, err := readManifest(dir)
+	m, err := ReadManifest(dir)
 	switch {
 	case err != nil:
 		return nil, err
@@ -61,52 +61,44 @@ func Filler(dir string, config *clusterfile.Config, id domain.ShardID, keys ...a
 		return nil, fmt.Errorf("cluster %s was not made for a restore: make a new one with tollgate init --restore %s", config.ID, dir)
 	case config.Restore.Backup != m.ID:
 		return nil, fmt.Errorf("%s is backup %s, and cluster %s is to start from backup %s: give every server that one", dir, m.ID, config.ID, config.Restore.Backup)
-	case len(m.Recipients) > 0 && len(keys) == 0:
-		return nil, fmt.Errorf("the backup in %s is encrypted: name a file with its secret key in --key", dir)
 	}
 	if err := m.Fits(config); err != nil {
 		return nil, err
 	}
-	if err := m.verify(dir, id); err != nil {
+	if err := m.VerifyShard(dir, id, config.LeftInArchive(id)); err != nil {
 		return nil, err
 	}
-	r := restorer{m, config, dir, id, keys}
-	if err := r.read(m.rowsPath(dir, id), func(io.Reader) error { return nil }); err != nil {
+	part := folderPart{m, dir, id, keys}
+	if err := part.read(m.rowsPath(dir, id), func(io.Reader) error { return nil }); err != nil {
 		return nil, err
 	}
-	return r.fill, nil
+	return func(w rows.Writer, files *history.Files) error { return Fill(config, id, part, w, files) }, nil
 }
 
-type restorer struct {
-	*Manifest
-	config *clusterfile.Config
-	dir    string
-	shard  domain.ShardID
-	keys   []age.Identity
-}
-
-func (r restorer) fill(w rows.Writer, files *history.Files) error {
+// Fill gives a new replica of a restored cluster a part's rows, and those of its segments that do not stay in the archive.
+func Fill(config *clusterfile.Config, id domain.ShardID, part Part, w rows.Writer, files *history.Files) error {
 	var contents Contents
 	leases := rows.Memory{}
-	err := r.read(r.rowsPath(r.dir, r.shard), func(in io.Reader) error {
-		return scan(in, func(key, value []byte) {
-			if table := rows.Table(key[0]); table == rows.Claims || table == rows.Globals {
-				leases.Set(key, value)
-			}
-			contents.Note(key, value)
-			w.Set(key, value) // the old log position is among them, and Format leaves it out
-		})
+	err := part.Rows(func(key, value []byte) {
+		if table := rows.Table(key[0]); table == rows.Claims || table == rows.Globals {
+			leases.Set(key, value)
+		}
+		contents.Note(key, value)
+		w.Set(key, value) // the old log position is among them, and Format leaves it out
 	})
 	if err != nil {
 		return err
 	}
 	sealed := contents.segments()
-	for _, g := range sealed {
-		_, err := files.Create(g.Number, func(to io.Writer) (segment.Hash, error) {
-			return g.Hash, r.read(r.segmentPath(r.dir, r.shard, history.Name(g.Number, g.Hash)), func(in io.Reader) error {
-				_, err := io.Copy(to, in)
-				return err
-			})
+	archived := min(config.LeftInArchive(id), contents.Catalogue().Archived)
+	for _, g := range sealed[archived:] {
+		content, err := part.Segment(&g)
+		if err != nil {
+			return err
+		}
+		_, err = files.Create(g.Number, func(to io.Writer) (segment.Hash, error) {
+			_, err := to.Write(content)
+			return g.Hash, err
 		})
 		if err != nil {
 			return err
@@ -114,27 +106,7 @@ func (r restorer) fill(w rows.Writer, files *history.Files) error {
 	}
 	store.SetCollected(w, uint64(len(sealed)))
 	lease.Restore(leases, w)
-	shard.RestoreHistory(contents.kept, w, r.config.FirstGeneration(), r.config.Gaps(r.shard), r.config.Rehearsal())
-	return nil
-}
-
-// read lends one of the backup's files, decrypted if need be.
-func (r restorer) read(path string, read func(io.Reader) error) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	var in io.Reader = f
-	if len(r.Recipients) > 0 {
-		in, err = age.Decrypt(f, r.keys...)
-		if err != nil {
-			return fmt.Errorf("decrypt %s: %w", path, err)
-		}
-	}
-	if err := read(in); err != nil {
-		return fmt.Errorf("restore %s: %w", path, err)
-	}
+	shard.RestoreHistory(contents.kept, w, shard.Restoration{First: config.FirstGeneration(), Gaps: config.Gaps(id), Rehearsal: config.Rehearsal(), Archived: archived})
 	return nil
 }
 

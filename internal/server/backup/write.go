@@ -3,7 +3,6 @@ package backup
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -11,20 +10,16 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
 
-	"filippo.io/age"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
-	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
@@ -40,7 +35,7 @@ type Writer struct {
 	earlier    *Manifest // nil if the folder had none
 	earlierAt  time.Time // when that was written, by the folder's clock
 	dir        string
-	recipients []age.Recipient
+	recipients Recipients
 	contents   []Contents
 	lock       io.Closer
 	wasEmpty   bool // otherwise the lock's file may be all that marks the folder as a backup's
@@ -54,11 +49,9 @@ type Writer struct {
 func Begin(dir string, m *Manifest) (_ *Writer, err error) {
 	w := &Writer{manifest: m, dir: dir, contents: make([]Contents, len(m.Shards))}
 	m.History = make([][]Segment, len(m.Shards))
-	if len(m.Recipients) > 0 {
-		w.recipients, err = age.ParseRecipients(strings.NewReader(strings.Join(m.Recipients, "\n")))
-		if err != nil {
-			return nil, fmt.Errorf("%w: give public keys as age-keygen prints them", err)
-		}
+	w.recipients, err = ParseRecipients(m.Recipients)
+	if err != nil {
+		return nil, err
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
@@ -108,7 +101,7 @@ func (w *Writer) readEarlier() error {
 		return err
 	}
 	w.earlierAt = info.ModTime()
-	w.earlier, err = readManifest(w.dir)
+	w.earlier, err = ReadManifest(w.dir)
 	switch m, earlier := w.manifest, w.earlier; {
 	case err != nil:
 		return err
@@ -123,39 +116,19 @@ func (w *Writer) readEarlier() error {
 }
 
 // WriteRows takes a shard's live rows from next, a chunk at a time. It returns the segments that they name.
-func (w *Writer) WriteRows(id domain.ShardID, next func() (chunk []byte, last bool, err error)) (sealed []shard.Segment, err error) {
-	contents, count := &w.contents[id], int64(0)
-	file, err := w.create(w.manifest.rowsPath(w.dir, id), func(to io.Writer) (err error) {
-		out, err := zstd.NewWriter(to, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2))
-		if err != nil {
-			return err
-		}
-		defer func() { err = errors.Join(err, out.Close()) }()
-		for {
-			chunk, last, err := next()
-			if err != nil {
-				return err
-			}
-			store.EachRow(chunk, func(key, value []byte) {
-				count++
-				contents.Note(key, value)
-			})
-			length := binary.BigEndian.AppendUint32(nil, uint32(len(chunk)))
-			if _, err := out.Write(slices.Concat(length, chunk)); err != nil || last {
-				return err
-			}
-		}
-	})
-	file.Rows = count
+func (w *Writer) WriteRows(id domain.ShardID, next Chunks) ([]shard.Segment, error) {
+	contents := &w.contents[id]
+	if w.earlier != nil && int(id) < len(w.earlier.EndHashes) && w.earlier.EndHashes[id] != "" {
+		_, contents.seam.number = domain.SplitCursor(w.earlier.Ends[id])
+	}
+	file, err := w.create(w.manifest.rowsPath(w.dir, id), func(to io.Writer) error { return contents.copyRows(to, next) })
+	if err != nil {
+		return nil, err
+	}
+	file.Rows = contents.count
 	w.manifest.Shards[id] = file
-	// Before any row is relied on. Otherwise a backup that this release cannot read would replace one that it can.
-	if err := version.This.Check(fmt.Sprintf("shard %d", id), shard.VersionOf(contents.kept)); err != nil {
-		return nil, fmt.Errorf("no backup was taken, and any earlier one is kept, since %w", err)
-	}
-	sealed = contents.segments()
-	if len(sealed) > 0 && sealed[len(sealed)-1].Number != uint64(len(sealed)) {
-		return nil, fmt.Errorf("shard %d lists only %d of its %d segments: run tollgate audit", id, len(sealed), sealed[len(sealed)-1].Number)
-	}
+	sealed, err := contents.checkedSegments(id)
+	contents.seam.findSegment(sealed)
 	w.manifest.History[id] = make([]Segment, len(sealed))
 	return sealed, err
 }
@@ -199,12 +172,15 @@ func (w *Writer) WriteSegment(id domain.ShardID, g *shard.Segment, content []byt
 	if kept, err := w.keep(id, g); kept || err != nil {
 		return err
 	}
+	if err := w.contents[id].noteSegment(g, content); err != nil {
+		return err
+	}
 	name := history.Name(g.Number, g.Hash)
 	file, err := w.create(w.manifest.segmentPath(w.dir, id, name), func(to io.Writer) error {
 		_, err := to.Write(content)
 		return err
 	})
-	w.manifest.History[id][g.Number-1] = Segment{name, file}
+	w.manifest.History[id][g.Number-1] = Segment{Name: name, File: file}
 	return err
 }
 
@@ -235,7 +211,7 @@ func (w *Writer) create(path string, write func(io.Writer) error) (file File, er
 	w.mu.Unlock()
 
 	hash := sha256.New()
-	if err := w.encrypt(io.MultiWriter(f, hash), write); err != nil {
+	if err := w.recipients.encrypt(io.MultiWriter(f, hash), write); err != nil {
 		return file, err
 	}
 	file.SHA256 = fmt.Sprintf("%x", hash.Sum(nil))
@@ -243,20 +219,9 @@ func (w *Writer) create(path string, write func(io.Writer) error) (file File, er
 	return file, errors.Join(err, f.Sync(), syncDir(filepath.Dir(path)))
 }
 
-func (w *Writer) encrypt(to io.Writer, write func(io.Writer) error) error {
-	if w.recipients == nil {
-		return write(to)
-	}
-	plain, err := age.Encrypt(to, w.recipients...)
-	if err != nil {
-		return err
-	}
-	return errors.Join(write(plain), plain.Close())
-}
-
 // Finish puts the backup in the place of the earlier one, or abandons it if its shards do not belong together, or do not follow from that one.
 func (w *Writer) Finish() (err error) {
-	if err := checkAgreement(w.contents); err != nil {
+	if err := CheckAgreement(w.contents); err != nil {
 		w.Abandon()
 		return fmt.Errorf("%w, so no backup was taken, and any earlier one is kept: see tollgate status", err)
 	}
@@ -266,7 +231,7 @@ func (w *Writer) Finish() (err error) {
 			return fmt.Errorf("since the backup in %s was taken, %w. That backup is kept, and no other was taken: name a new folder", w.dir, err)
 		}
 	}
-	w.manifest.describe(w.contents)
+	w.manifest.Describe(w.contents)
 	if err := version.This.Check("a message between shards", w.manifest.OldestVersion); err != nil {
 		w.Abandon()
 		return fmt.Errorf("no backup was taken, and any earlier one is kept, since %w", err)

@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/localpath"
 )
 
 // LocalArchive is the folder, in a local cluster's, that is its archive.
@@ -65,6 +68,9 @@ func (c *Config) checkArchive() error {
 		if !validID.MatchString(p.Name) || p.Address == "" {
 			return fmt.Errorf("the archive's place %q needs an address, and a name of small letters, digits and hyphens", p.Name)
 		}
+		if err := localpath.CheckPlace(p.Address); err != nil {
+			return fmt.Errorf("the archive's place %s: %w", p.Name, err)
+		}
 		if names[p.Name] || addresses[address] {
 			return fmt.Errorf("the archive's place %s has the name or the address of another: give each its own", p.Name)
 		}
@@ -72,4 +78,21 @@ func (c *Config) checkArchive() error {
 		addresses[address] = true
 	}
 	return nil
+}
+
+// Lasting returns the places that, as the file is written, do not depend on where a bundle is.
+func (a Archive) Lasting() []Place { return slices.DeleteFunc(slices.Clone(a.Places), Place.relative) }
+
+// From returns the place's address as it is seen from anywhere, given the folder of the file that names it.
+func (p Place) From(folder string) string {
+	if !p.relative() {
+		return p.Address
+	}
+	return filepath.Join(folder, p.Address)
+}
+
+// Absolute returns a folder's or a bucket's address as it is seen from any working directory.
+func Absolute(address string) (string, error) {
+	here, err := os.Getwd()
+	return Place{Address: address}.From(here), err
 }

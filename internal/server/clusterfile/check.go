@@ -1,6 +1,7 @@
 package clusterfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/localpath"
 )
 
 // An id is the host of the URIs in certificates.
@@ -24,7 +26,7 @@ func (c *Config) Check() error {
 	if len(c.Servers) == 0 {
 		return errors.New("it lists no servers: make one with `tollgate init`")
 	}
-	for _, check := range []func() error{c.checkShards, c.checkAddresses, c.checkFolders, c.checkArchive} {
+	for _, check := range []func() error{c.checkShards, c.checkWitnesses, c.checkAddresses, c.checkFolders, c.checkArchive, c.checkBackups} {
 		if err := check(); err != nil {
 			return err
 		}
@@ -89,7 +91,7 @@ func (c *Config) checkAddresses() error {
 
 func reachable(address string) bool {
 	host, port, err := net.SplitHostPort(address)
-	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
+	if err != nil || !dialable(host) {
 		return false
 	}
 	n, err := strconv.ParseUint(port, 10, 16)
@@ -102,6 +104,9 @@ func (c *Config) checkFolders() error {
 	for _, s := range c.Servers {
 		if s.Data == "" {
 			return fmt.Errorf("server %d has no data folder: add one, as in `data: /var/lib/tollgate`", s.ID)
+		}
+		if err := cmp.Or(localpath.Check(s.Data), localpath.Check(s.SyncMarker)); err != nil {
+			return fmt.Errorf("a folder of server %d: %w", s.ID, err)
 		}
 		if s.SyncMarker != "" {
 			if within, err := filepath.Rel(s.Data, s.SyncMarker); err == nil && filepath.IsLocal(within) {

@@ -5,6 +5,7 @@ package clusterfile
 import (
 	"cmp"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -41,14 +42,19 @@ type Config struct {
 	ReserveMegabytes int64         `yaml:"reserve_megabytes,omitempty"`
 	Limits           domain.Limits `yaml:"limits"`
 	Archive          Archive       `yaml:"archive"`
+	Backups          Backups       `yaml:"backups,omitempty"`
 	Restore          *Restore      `yaml:"restore,omitempty"`
 	Servers          []Server      `yaml:"servers"`
+	// Witnesses gives, for a shard, the one whose servers witness it, if that is not the next. It must never change.
+	Witnesses map[domain.ShardID]domain.ShardID `yaml:"witnesses,flow,omitempty"`
 }
 
 // A Restore says that a cluster starts from a backup. It is in the cluster file
 // because replicas that started from different rows would differ in silence.
 type Restore struct {
 	Backup string `yaml:"backup"`
+	// From is where tollgate init found it.
+	From string `yaml:"from,omitempty"`
 	// Origin is the id of the cluster of generation 0 from which this one descends.
 	Origin string `yaml:"origin"`
 	// FirstGeneration is the one that its first activation gives it.
@@ -63,6 +69,32 @@ type Restore struct {
 	Replaced []string `yaml:"replaced,flow,omitempty"`
 	// Gaps are, by shard, those of this restore and of all before it. A backup cannot know of them all.
 	Gaps []domain.Gaps `yaml:"gaps,flow,omitempty"`
+	// Archived is, by shard, the segment through which history stays in the archive, and is not copied to the servers.
+	Archived []uint64 `yaml:"archived,flow,omitempty"`
+	// Replay is set if the backup is no folder, but a point in the place of a cluster's backups and logs.
+	Replay *Replay `yaml:"replay,omitempty"`
+}
+
+// A Replay names the last entry that each shard is to apply. So every server gets the same point, even if the place goes on growing.
+type Replay struct {
+	Cluster string `yaml:"cluster"`
+	Stops   []Stop `yaml:"stops,flow"`
+}
+
+// A Stop is a shard.Point, and the life that came to it.
+type Stop struct {
+	Life    domain.Generation `yaml:"life"`
+	Entries uint64            `yaml:"entries"`
+	Clock   domain.IDTime     `yaml:"clock"`
+	Wall    domain.WallTime   `yaml:"wall"`
+}
+
+// LeftInArchive returns the last of a shard's segments that its restore left in the archive, or 0.
+func (c *Config) LeftInArchive(shard domain.ShardID) uint64 {
+	if c.Restore == nil || int(shard) >= len(c.Restore.Archived) {
+		return 0
+	}
+	return c.Restore.Archived[shard]
 }
 
 // AuthorityID returns the id of the cluster for which its authority was made.
@@ -90,6 +122,11 @@ func (c *Config) Origin() string {
 		return c.ID
 	}
 	return c.Restore.Origin
+}
+
+// IsOrFollows reports whether an id is the cluster's own, or that of one that it is known to have replaced.
+func (c *Config) IsOrFollows(id string) bool {
+	return id == c.ID || c.Restore != nil && slices.Contains(c.Restore.Replaced, id)
 }
 
 // DiskReserve returns the bytes that are reserved on a disk of a size: by default a tenth, and at most 1 GiB.
@@ -127,13 +164,19 @@ type Server struct {
 // Server returns the server with the given id, which must exist.
 func (c *Config) Server(id domain.ServerID) Server { return c.Servers[id-1] }
 
-// Topology returns who replicates what.
+// Topology returns who replicates and witnesses what.
 func (c *Config) Topology() *domain.Topology {
 	shardOf := make([]domain.ShardID, len(c.Servers))
 	for i, s := range c.Servers {
 		shardOf[i] = s.Shard
 	}
-	return domain.NewTopology(shardOf)
+	topology := domain.NewTopology(shardOf)
+	for shard := range domain.ShardID(topology.Shards()) {
+		if by, chosen := c.Witnesses[shard]; chosen {
+			topology.SetWitnesses(shard, by)
+		}
+	}
+	return topology
 }
 
 // Doors returns every server's address for terminals.

@@ -103,3 +103,22 @@ func TestStandbysAreInOtherSitesIfThereAreAny(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheMovedServerNeedsARestart(t *testing.T) {
+	started, err := New(Layout{Shards: 2, Replicas: 1, Port: DefaultPort, Hosts: []Host{{Name: "db1"}, {Name: "db2"}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	now := *started
+	now.Servers = []Server{started.Servers[0], started.Servers[1]}
+	now.Servers[1].SetAddresses("db9", DefaultPort)
+	for self, want := range map[domain.ServerID]string{1: "[]", 2: "[its own door its own peer its own monitor]"} {
+		if waiting, err := now.ChangesSince(started, self); err != nil || fmt.Sprint(waiting) != want {
+			t.Errorf("server %d waits with %q, and error %v", self, waiting, err)
+		}
+	}
+	now.Servers[0].Shard, now.Servers[1].Shard = now.Servers[1].Shard, now.Servers[0].Shard
+	if _, err := now.ChangesSince(started, 1); err == nil {
+		t.Error("two servers may swap their shards")
+	}
+}

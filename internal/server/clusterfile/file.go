@@ -35,9 +35,10 @@ func Load(path string) (*Config, error) {
 		}
 	}
 	for i, place := range c.Archive.Places {
-		if place.relative() {
-			c.Archive.Places[i].Address = filepath.Join(base, place.Address)
-		}
+		c.Archive.Places[i].Address = place.From(base)
+	}
+	if address := c.Backups.Address; address != "" && (Place{Address: address}).relative() {
+		c.Backups.Address = filepath.Join(base, address)
 	}
 	return c, nil
 }
@@ -62,6 +63,10 @@ func parse(text []byte) (*Config, error) {
 	if err := decoder.Decode(c); err != nil && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%w\ncorrect that line, or copy the file from another server", err)
 	}
+	var rest any
+	if err := decoder.Decode(&rest); rest != nil || err != nil && !errors.Is(err, io.EOF) {
+		return nil, errors.New("it goes on after a line of ---, and that part would be ignored: remove the line")
+	}
 	return c, c.Check()
 }
 
@@ -70,7 +75,7 @@ func (c *Config) Save(path string) error {
 	if err := c.Check(); err != nil {
 		return err
 	}
-	text := bytes.NewBufferString("# A Tollgate cluster. Addresses, folders and limits may change; ids and shards may not.\n")
+	text := bytes.NewBufferString("# A Tollgate cluster. Addresses, folders and limits may change; ids, shards and witnesses may not.\n")
 	encoder := yaml.NewEncoder(text)
 	encoder.SetIndent(2)
 	if err := errors.Join(encoder.Encode(c), encoder.Close()); err != nil {

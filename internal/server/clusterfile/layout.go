@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
@@ -23,6 +24,12 @@ const (
 // A Host is a machine. Hosts with the same site can fail together; a host with
 // no site is a site of its own.
 type Host struct{ Name, Site string }
+
+// ParseHost reads HOST or HOST=SITE.
+func ParseHost(text string) Host {
+	name, site, _ := strings.Cut(text, "=")
+	return Host{Name: name, Site: site}
+}
 
 // A Layout is what a new cluster should look like.
 type Layout struct {
@@ -44,6 +51,9 @@ func New(layout Layout) (*Config, error) {
 	case len(layout.Hosts) == 0:
 		return nil, errors.New("no hosts: name at least one")
 	}
+	if err := checkHosts(layout.Hosts); err != nil {
+		return nil, err
+	}
 	id := make([]byte, 8)
 	rand.Read(id)
 	c := &Config{ID: hex.EncodeToString(id), Pace: DefaultPace, Limits: domain.DefaultLimits(), Archive: defaultArchive()}
@@ -52,10 +62,46 @@ func New(layout Layout) (*Config, error) {
 			c.Servers = append(c.Servers, c.place(layout, shard))
 		}
 	}
+	c.chooseWitnesses()
 	if !slices.ContainsFunc(layout.Hosts, Host.remote) {
 		c.Archive.Places = []Place{localPlace}
 	}
 	return c, c.Check()
+}
+
+// Successor returns the file of a new cluster with this one's shards and settings. Its servers are where these
+// are, unless the layout has hosts. They keep their data where these do, unless it has a folder for that.
+func (c *Config) Successor(layout Layout) (*Config, error) {
+	topology, moves := c.Topology(), len(layout.Hosts) > 0
+	layout.Shards = topology.Shards()
+	layout.Replicas = len(topology.Replicas(0))
+	if !moves {
+		layout.Hosts = []Host{{Name: "localhost"}}
+	}
+	fresh, err := New(layout)
+	if err != nil {
+		return nil, err
+	}
+	next := *c
+	next.ID = fresh.ID
+	next.Restore = nil
+	next.Servers = slices.Clone(c.Servers)
+	if moves {
+		next.Servers = fresh.Servers
+	}
+	for i := range min(len(next.Servers), len(c.Servers)) {
+		s := &next.Servers[i]
+		s.SyncMarker = c.Servers[i].SyncMarker
+		s.Data = layout.dataOf(s.ID, c.Servers[i].Data)
+	}
+	return &next, next.Check()
+}
+
+func (l Layout) dataOf(id domain.ServerID, otherwise string) string {
+	if l.Data == "" {
+		return otherwise
+	}
+	return filepath.Join(l.Data, strconv.Itoa(int(id)))
 }
 
 func (h Host) remote() bool { return h.Name != "localhost" && !net.ParseIP(h.Name).IsLoopback() }
@@ -81,11 +127,9 @@ func (c *Config) place(layout Layout, shard domain.ShardID) Server {
 	}
 	h := slices.MinFunc(layout.Hosts, func(a, b Host) int { return slices.Compare(crowding(a), crowding(b)) })
 
-	s := Server{ID: domain.ServerID(len(c.Servers) + 1), Shard: shard, Site: h.Site, Data: "data", SyncMarker: layout.SyncMarker}
+	s := Server{ID: domain.ServerID(len(c.Servers) + 1), Shard: shard, Site: h.Site, SyncMarker: layout.SyncMarker}
 	s.SetAddresses(h.Name, layout.Port+PortsPerServer*running[h.Name])
-	if layout.Data != "" {
-		s.Data = filepath.Join(layout.Data, strconv.Itoa(int(s.ID)))
-	}
+	s.Data = layout.dataOf(s.ID, "data")
 	return s
 }
 

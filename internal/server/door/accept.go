@@ -45,6 +45,10 @@ func (d *Door) greet(stranger *accept.Stranger) {
 		stranger.Refuse(&identity.Refusal{Reason: identity.Foreign, Err: err})
 		return
 	}
+	if !d.takeFile(who.Terminal) {
+		d.turnAway(stranger, secure)
+		return
+	}
 	if state.DidResume {
 		d.counts.resumed.Add(1)
 	}

@@ -3,6 +3,9 @@ package door
 import (
 	"hash/maphash"
 	"strings"
+
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 var addressSeed = maphash.MakeSeed()
@@ -14,18 +17,19 @@ func hashAddresses(addresses []string) uint64 {
 
 // tellAddresses sends another welcome on each stream whose last had other addresses. Otherwise: every
 // server is moved in turn; a terminal stays at the last until that stops; it knows only dead addresses.
+// It also sends one to each terminal that has yet to hear of a withdrawal.
 func (d *Door) tellAddresses() {
-	current := hashAddresses(d.Addresses())
+	current, trust := hashAddresses(d.Addresses()), d.Keys.Trust()
 	for _, c := range d.allCallers() {
 		for _, s := range c.allSessions() {
-			if s.addressesTold.Load() != current {
-				s.welcomeAgain()
+			if s.addressesTold.Load() != current || s.withdrawalsKnown.Load() < trust.Withdrawals() {
+				s.welcomeAgain(trust)
 			}
 		}
 	}
 }
 
-func (s *session) welcomeAgain() {
+func (s *session) welcomeAgain(trust *identity.Trust) {
 	w := s.door.welcome(s.conn.caller().id)
 	s.out.post(func(m *mail) {
 		if m.welcome == nil {
@@ -33,5 +37,14 @@ func (s *session) welcomeAgain() {
 		}
 		m.welcome.Servers = w.Servers // a first welcome that is still unsent keeps the rest
 		s.addressesTold.Store(hashAddresses(w.Servers))
+		s.addWithdrawals(m.welcome, trust)
 	})
+}
+
+func (s *session) addWithdrawals(w *pb.Welcome, trust *identity.Trust) {
+	if s.withdrawalsKnown.Load() < trust.Withdrawals() {
+		s.withdrawalsKnown.Store(trust.Withdrawals())
+		text, signatures := trust.Proof()
+		w.Withdrawals = &pb.Withdrawals{Text: text, Signatures: signatures}
+	}
 }

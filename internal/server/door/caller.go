@@ -190,7 +190,6 @@ func (c *caller) restrict(conn *conn, expires time.Duration) {
 
 // connect files a connection under its caller, and returns how many others that has.
 func (d *Door) connect(who identity.Identity, newest *conn) (others int) {
-	d.counts.connections.Add(1)
 	d.mu.Lock()
 	c := d.callers[who.Terminal]
 	if c == nil {
@@ -232,7 +231,7 @@ func (c *caller) surplus(now time.Duration, spared int) []*conn {
 // noteClaim is told of each request that comes on a connection.
 func (c *conn) noteClaim(r call.Request) {
 	switch r.(type) {
-	case *call.Await, *call.Renew:
+	case *call.Acquire, *call.Await, *call.Renew:
 		c.claimsUntil.Store(int64(c.under.door.now() + claimsFor))
 	}
 }

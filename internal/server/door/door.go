@@ -35,9 +35,9 @@ type Config struct {
 	KnowsIDTime func() bool
 	// Date is the wall clock. It is time.Now if nil.
 	Date func() time.Time
-	// Standbys are the servers at which this door's listeners may keep a standby.
-	Standbys []domain.ServerID
-	// Files is how many the process may open, or zero for any number.
+	// Standbys, if set, returns the servers at which this door's listeners may keep a standby.
+	Standbys func() []domain.ServerID
+	// Files is how many connections may be open before terminals are turned away, or zero for any number.
 	Files  int
 	Limits domain.Limits
 	Pace   time.Duration // between two batches to a busy session

@@ -70,3 +70,27 @@ func TestMembersThatInviteOneAfterAnotherLeaveRoomForTheNext(t *testing.T) {
 		t.Errorf("in one second the terminal got %d invitations, more than it may answer", total)
 	}
 }
+
+func TestAFullDoorTurnsTerminalsAwayAndAdmitsOperators(t *testing.T) {
+	const files = 4
+	r := newRig(t, func(c *Config) { c.Files = files })
+	r.frames = true
+	var last stream
+	for n := range uint32(files) {
+		last = r.connect(identity.Terminal(domain.Terminal(3, n+1)), false)
+	}
+	wantRefusal(t, problemIn(r.open(bob).end()), pb.Code_CODE_OVERLOADED)
+	last.ping()
+
+	last.CloseSend()
+	r.eventually("a file is free", func() bool { return r.metric("connections") == files-1 })
+	r.connect(bob, false)
+
+	for range OperatorFiles {
+		r.connect(identity.Operator(1), false)
+	}
+	wantRefusal(t, problemIn(r.open(identity.Operator(1)).end()), pb.Code_CODE_OVERLOADED)
+	if n := r.metric("connections_turned_away_total"); n != 2 {
+		t.Errorf("%d connections were counted as turned away, want 2", n)
+	}
+}

@@ -261,7 +261,11 @@ func (f *frames) catchUp() {
 // refuse says why the stream ends, and gives the terminal a moment to hang up.
 // Closing with its bytes unread would reset the connection, and might lose the reason.
 func (f *frames) refuse(p *domain.Problem) {
-	message, _ := proto.Marshal(wire.ProblemOut(p))                // wire.ProblemOut makes only valid messages
-	_, _ = f.conn.Write(frame.Append(nil, frame.Problem, message)) // a courtesy, before closing
+	sayProblem(f.conn, p)
 	time.AfterFunc(linger, func() { f.conn.Close() })
+}
+
+func sayProblem(to io.Writer, p *domain.Problem) {
+	message, _ := proto.Marshal(wire.ProblemOut(p))            // wire.ProblemOut makes only valid messages
+	_, _ = to.Write(frame.Append(nil, frame.Problem, message)) // a courtesy, before closing
 }

@@ -118,15 +118,17 @@ func (d *Door) serveJSON(ctx context.Context, from *conn, m method, w http.Respo
 		return nil, domain.Refuse(domain.TooLarge, "the body is over 1 MiB: split the request")
 	}
 	in := m.input.New().Interface()
-	p := from.decodeInTurn(body, func(body []byte) *domain.Problem {
+	p := from.decodeInTurn(body, func(body []byte) (p *domain.Problem) {
 		if began := d.now(); err == nil && len(body) > 0 {
-			err = readJSON(body, in)
+			if err = readJSON(body, in); err == nil {
+				p = m.amounts.Check(body)
+			}
 			from.caller().chargeDecoding(len(body), 1, began, d.now())
 		}
 		if err != nil {
 			return domain.Refuse(domain.Malformed, "the body is not a %s (%.200v): write it as protobuf's JSON", m.Input().Name(), err)
 		}
-		return nil
+		return p
 	})
 	if p != nil {
 		return nil, p

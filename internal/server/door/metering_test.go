@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 	"github.com/tollgate-clearing/tollgate/proto/frame"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -34,6 +35,7 @@ func (c *trailing) Write(b []byte) (int, error) {
 // TLS looks ahead if an alert seems to follow a record. So one step can both
 // meet the debt for bytes and return a batch, which brings a longer debt of its own.
 func TestABatchThatComesWithAPauseEndsItsSessionOnce(t *testing.T) {
+	shorttest.Skip(t)
 	const short, long = 100 * time.Millisecond, 400 * time.Millisecond
 	r := newRig(t, func(c *Config) { c.Limits.Terminal.RequestsPerSecond = int(refusalCost * time.Second / long) })
 	config := must(r.authority.Issue(alice)).ClientTLS()

@@ -13,7 +13,7 @@ type counts struct {
 	requests, parked, shed, overQuota, unavailable atomic.Int64
 	invitations, dropped, connectionsDropped       atomic.Int64
 	standbys, takeOvers, checks, resumed           atomic.Int64
-	outOfCredit                                    atomic.Int64
+	outOfCredit, turnedAway                        atomic.Int64
 	waits                                          prometheus.Observer
 }
 
@@ -36,6 +36,7 @@ func (d *Door) declareMetrics(r *metrics.Registry) {
 	r.Func("invitations_total", "Invitations to vote that were queued for terminals that listen here.", c.invitations.Load)
 	r.Func("notices_dropped_total", "Invitations and outcomes that were dropped because too many were waiting for their terminal to read.", c.dropped.Load)
 	r.Func("connections_dropped_total", "Connections that this door closed: they made no progress, held too much memory, their certificate was no longer good, or there were too many.", c.connectionsDropped.Load)
+	r.Func("connections_turned_away_total", "Connections that this door refused, to leave storage and peers their share of the limit on open files.", c.turnedAway.Load)
 	r.Func("handshakes_failed_total", "Connections to this door that were refused before they were admitted as a terminal's or an operator's.", d.port.Refused)
 	r.Func("handshakes_resumed_total", "Connections to this door that came with a good session ticket, and so were spared most of a handshake.", c.resumed.Load)
 	r.Func("parked_total", "Requests that had to wait at this door, because their terminal sent more than its window.", c.parked.Load)

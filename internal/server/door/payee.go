@@ -11,10 +11,28 @@ import (
 // viaAccountWithin is when, after its arrival, a Status that needs further calls is given up. It is to be answered in 2 s.
 const viaAccountWithin = 1800 * time.Millisecond
 
-// readViaAccount answers a Status whose caller is no party to the payment. It may still be a payee, and only
-// the accounts' shards know whose they are. So this reads each account in the caller's name, and at its expense.
-func (r *request) readViaAccount(notFound *domain.Problem, wasMarked bool) {
-	d, c := r.door, r.caller
+// mayBePayee reports whether a request is a Status whose caller may have a right to the payment without being a party.
+func (r *request) mayBePayee() bool {
+	status, ok := r.call.(*call.Status)
+	return ok && !r.caller.id.Operator() && status.ID.Member() != r.caller.id.Member()
+}
+
+// coordinatorAnswered takes the first answer to such a Status.
+func (r *request) coordinatorAnswered(answer call.Answer, marked bool) {
+	if problem, refused := answer.(*domain.Problem); refused && problem.Reason == domain.NotFound {
+		go func() { r.answered(r.readViaAccount(problem, marked)) }()
+		return
+	}
+	r.answered(answer, marked)
+}
+
+// readViaAccount goes on with a Status that found no payment to which its caller is a party. It may still be a payee, and
+// only the accounts' shards know whose they are. So this asks in the caller's name, and at its expense.
+//
+// Invariant: every shard is asked once, whether or not there is a payment, and wherever its accounts are.
+// Otherwise: a shard is down; a stranger is told "unavailable" of one id and "not found" of another; it knows that the first exists.
+func (r *request) readViaAccount(notFound *domain.Problem, wasMarked bool) (call.Answer, bool) {
+	d, c, status := r.door, r.caller, *r.call.(*call.Status)
 	var marked atomic.Bool
 	marked.Store(wasMarked)
 	late := make(chan struct{})
@@ -29,26 +47,25 @@ func (r *request) readViaAccount(notFound *domain.Problem, wasMarked bool) {
 		}
 	}
 
-	reads := make(chan call.Answer, len(notFound.Unless))
-	for _, account := range notFound.Unless {
-		reply := d.askNoting(c, &call.GetAccount{OnAccount: call.OnAccount{Account: account}}, &marked)
-		go func() { reads <- <-reply }()
+	shards := domain.ShardID(d.Topology.Shards())
+	answers := make(chan call.Answer, shards)
+	for shard := range shards {
+		reply := d.askNoting(c, &call.FindReadable{OnShard: call.OnShard{To: shard}, Accounts: notFound.Unless}, &marked)
+		go func() { answers <- <-reply }()
 	}
 	refusal := &domain.Problem{Reason: notFound.Reason, Message: notFound.Message}
-	for range notFound.Unless {
-		switch answer := await(reads).(type) {
-		case *domain.Account:
-			again := *r.call.(*call.Status)
-			again.Via = answer.ID
-			status := await(d.askNoting(c, &again, &marked))
-			r.answered(status, marked.Load())
-			return
-		case *domain.Problem:
-			if answer.Reason != domain.NotPermitted { // it may be the caller's. The message would show which account that is.
-				refusal = domain.Refuse(answer.Reason, "payment %s could not be looked up: ask again", r.call.(*call.Status).ID).After(answer.RetryAfter)
-				refusal.FromShard = answer.FromShard
+	for range shards {
+		switch answer := await(answers).(type) {
+		case *call.Readable:
+			if answer.Account != 0 {
+				status.Via = answer.Account
+				payment := await(d.askNoting(c, &status, &marked))
+				return payment, marked.Load()
 			}
+		case *domain.Problem:
+			refusal = domain.Refuse(answer.Reason, "payment %s could not be looked up, since one that you are no party to needs every shard: ask again", status.ID).After(answer.RetryAfter)
+			refusal.FromShard = answer.FromShard
 		}
 	}
-	r.answered(refusal, marked.Load())
+	return refusal, marked.Load()
 }

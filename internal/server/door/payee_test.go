@@ -15,30 +15,38 @@ import (
 
 func TestACallerThatIsNoPartyIsAnsweredByWhatTheAccountsShardsSay(t *testing.T) {
 	const payer, payee = 7777, 8888
-	notIts, down := domain.NotYourAccount(payee, 2), domain.Refuse(domain.Unavailable, "the shard of account %d is down", payee)
+	notIts, down := &call.Readable{}, domain.Refuse(domain.Unavailable, "the shard of account %d is down", payee)
+	committed := []domain.AccountID{payer, payee}
 	for name, test := range map[string]struct {
-		payer, payee call.Answer // nil for none
-		want         codes.Code
+		accounts       []domain.AccountID // the payment's
+		others, payees call.Answer        // what those shards say; nil for nothing
+		want           codes.Code
 	}{
-		"a payee":                     {notIts, &domain.Account{ID: payee}, codes.OK},
-		"the payer's shard is silent": {nil, &domain.Account{ID: payee}, codes.OK},
-		"a stranger":                  {notIts, notIts, codes.NotFound},
-		"the payee's shard is down":   {notIts, down, codes.Unavailable},
-		"the payee's shard is silent": {notIts, nil, codes.Unavailable},
+		"a payee":                         {committed, notIts, &call.Readable{Account: payee}, codes.OK},
+		"the payer's shard is silent":     {committed, nil, &call.Readable{Account: payee}, codes.OK},
+		"a stranger":                      {committed, notIts, notIts, codes.NotFound},
+		"the payee's shard is down":       {committed, notIts, down, codes.Unavailable},
+		"the payee's shard is silent":     {committed, notIts, nil, codes.Unavailable},
+		"no payment":                      {nil, notIts, notIts, codes.NotFound},
+		"no payment, and a shard is down": {nil, notIts, down, codes.Unavailable},
+		"no payment, and one is silent":   {nil, notIts, nil, codes.Unavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t)
 			r.backend.answerWith(func(c call.Call) call.Answer {
-				if read, ok := c.Request.(*call.GetAccount); ok {
-					return map[domain.AccountID]call.Answer{payer: test.payer, payee: test.payee}[read.Account]
+				if find, ok := c.Request.(*call.FindReadable); ok && find.To == 1 {
+					return test.payees
+				} else if ok {
+					return test.others
 				}
 				if asked := c.Request.(*call.Status); asked.Via == payee {
 					return payment(asked.ID, domain.Committed)
 				}
-				return &domain.Problem{Reason: domain.NotFound, Unless: []domain.AccountID{payer, payee}}
+				return &domain.Problem{Reason: domain.NotFound, Unless: test.accounts}
 			})
 			client, request := r.clearing(bob), wiretest.Parse(new(pb.StatusRequest), wiretest.GoodID)
+			request.Id.Proposer = &pb.Terminal{Member: 99, Number: 1} // not bob's member
 			_, err := client.Status(t.Context(), request)
 			for tries := 1; tries < 5 && status.Code(err) == codes.Unavailable && test.want != codes.Unavailable; tries++ { // a busy machine may have run out of time
 				_, err = client.Status(t.Context(), request)

@@ -35,7 +35,8 @@ var (
 
 type method struct {
 	protoreflect.MethodDescriptor
-	input protoreflect.MessageType
+	input   protoreflect.MessageType
+	amounts wire.JSONAmounts
 }
 
 func methodsOf(service protoreflect.ServiceDescriptor) iter.Seq[method] {
@@ -46,7 +47,7 @@ func methodsOf(service protoreflect.ServiceDescriptor) iter.Seq[method] {
 			if err != nil {
 				panic(err)
 			}
-			if !yield(method{m, input}) {
+			if !yield(method{m, input, wire.AmountsIn(m.Input())}) {
 				return
 			}
 		}

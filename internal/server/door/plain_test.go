@@ -211,6 +211,9 @@ func TestJSON(t *testing.T) {
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: must(r.authority.Issue(alice)).ClientTLS(), ForceAttemptHTTP2: true}}
 	defer client.CloseIdleConnections()
 	good := protojson.Format(pay(1))
+	vote := func(proposer, rest string) string {
+		return `{"id": "` + proposer + `:7:1234:00010203040506070809aabbccddeeff", "digest": "` + strings.Repeat("Q", 43) + `", ` + rest + `}`
+	}
 	for _, c := range []struct {
 		path, body, origin string
 		status             int
@@ -219,6 +222,23 @@ func TestJSON(t *testing.T) {
 		{"Clearing/Pay", good, "", 200, "STATE_COMMITTED"},
 		{"Clearing/Pay", good, "https://example.com", 403, "CODE_NOT_PERMITTED"},
 		{"Clearing/Pay", strings.Replace(good, "-5", "-6", 1), "", 400, "CODE_UNBALANCED"},
+		{"Clearing/Pay", strings.Replace(good, `"-5"`, `"-5.00"`, 1), "", 400, "amount is -5.00"},
+		{"Clearing/Pay", strings.Replace(good, `"5"`, `5.0`, 1), "", 400, "CODE_BAD_AMOUNT"},
+		{"Clearing/Pay", strings.Replace(good, `"5"`, `500e-2`, 1), "", 400, "CODE_BAD_AMOUNT"},
+		{"Clearing/Pay", strings.Replace(good, `"legs"`, `"memo": "amount", "reference": "5.00", "legs"`, 1), "", 200, "STATE_COMMITTED"},
+		{"Clearing/SetConfinement", `{"restrictions": {"limit": 20.00}}`, "", 400, "limit is 20.00"},
+		{"Clearing/SetControls", `{"floor": "-20.00"}`, "", 400, "floor is -20.00"},
+		{"Operator/OpenAccounts", `{"runs": [{"openingBalance": 20.00}]}`, "", 400, "openingBalance is 20.00"},
+		{"Clearing/Vote", vote("1.2", `"yes": true, "amount": 25.00`), "", 400, "amount is 25.00"},
+		{"Clearing/Vote", vote("1.2", `"yes": true, "amount": 0`), "", 400, "an amount of 0"},
+		{"Clearing/Vote", vote("1.2", `"yes": true, "amount": null`), "", 400, "amount is null"},
+		{"Clearing/SetConfinement", `{"restrictions": {"limit": null}}`, "", 400, "limit is null"},
+		{"Clearing/SetControls", `{"floor": null}`, "", 400, "floor is null"},
+		{"Operator/OpenAccounts", `{"runs": [{"opening_balance": null}]}`, "", 400, "opening_balance is null"},
+		{"Clearing/Statement", `{"limit": null}`, "", 400, "no account is named"}, // a page's limit is no amount
+		{"Clearing/Vote", vote("1.2", `"yes": true`), "", 200, "STATE_COMMITTED"},
+		{"Clearing/Vote", vote("1.2", `"yes": false, "amount": 0`), "", 200, "STATE_"},
+		{"Clearing/Vote", vote("2.1", `"yes": true, "amount": 0`), "", 200, "STATE_COMMITTED"},
 		{"Clearing/Pay", `{"misspelt": 1}`, "", 400, "CODE_MALFORMED"},
 		{"Clearing/Pay", strings.Repeat(" ", maxMessage+1), "", 400, "CODE_TOO_LARGE"},
 		{"Clearing/Vote", `{"id": "12.3:7:1234:00010203040506070809aabbccddeeff", "digest": "` + strings.Repeat("Q", 43) + `"}`, "", 200, "AAECAwQFBgcICaq7zN3u/w=="},

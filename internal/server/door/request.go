@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/node/router"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
 // A request is one call on its way through the door, whether it came on a
@@ -129,7 +130,11 @@ func (r *request) send() {
 	case *call.SetConfinement:
 		go func() { r.answered(r.door.setConfinement(r.caller, *asked)) }()
 	default:
-		r.door.Backend.Submit(r.caller.makes(r.call), r.unread+r.door.now()-r.arrived, r.done)
+		done := r.done
+		if r.mayBePayee() {
+			done = r.coordinatorAnswered
+		}
+		r.door.Backend.Submit(r.caller.makes(r.call), r.unread+r.door.now()-r.arrived, done)
 	}
 }
 
@@ -142,10 +147,6 @@ func (r *request) refuse(code domain.Code, message string) {
 func (r *request) answered(answer call.Answer, marked bool) {
 	d, c, now := r.door, r.caller, r.door.now()
 	problem, refused := answer.(*domain.Problem)
-	if refused && len(problem.Unless) > 0 {
-		go r.readViaAccount(problem, marked)
-		return
-	}
 	if p, ok := answer.(*domain.Payment); ok && wantsReceipt(r.call) {
 		go func() { r.answered(r.sign(p), marked) }()
 		return
@@ -223,7 +224,7 @@ func (s *session) watch(tag uint64, pending *domain.Payment) {
 		}
 		if s := alive.Value(); s != nil {
 			s.out.expect(1)
-			s.out.respond(response{tag: tag, weight: 1, answer: outcome})
+			s.out.respond(response{tag: tag, weight: 1, answer: commit.Told(outcome)})
 		}
 	})
 	d.Backend.Flush()

@@ -2,6 +2,7 @@ package door
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -42,7 +43,9 @@ type session struct {
 	invitedAt  atomic.Int64    // when it was first sent an invitation since it last spoke, or zero
 
 	addressesTold atomic.Uint64 // the hash of those in its last welcome
-	mayTakeOverAt time.Duration // under the standbys' lock
+	// withdrawalsKnown counts those that its terminal has or was told. It is the most there can be if that did not ask.
+	withdrawalsKnown atomic.Uint32
+	mayTakeOverAt    time.Duration // under the standbys' lock
 }
 
 func (d *Door) newSession(conn *conn, carrier carrier) *session {
@@ -116,6 +119,11 @@ func (s *session) begin(hello *pb.Hello) {
 	// Nobody else has the outbox yet. Its first batch is sent only once the session has joined.
 	s.out.welcome = d.welcome(s.conn.caller().id)
 	s.addressesTold.Store(hashAddresses(s.out.welcome.Servers))
+	s.withdrawalsKnown.Store(math.MaxUint32)
+	if hello.KnownWithdrawals != nil {
+		s.withdrawalsKnown.Store(*hello.KnownWithdrawals)
+	}
+	s.addWithdrawals(s.out.welcome, d.Keys.Trust())
 	s.out.leave = d.Leaving()
 	if s.deafened.Load() { // another door may know that the wait is over, and an idle voter would never try one
 		s.out.welcome.Draining = d.stopping.Err() == nil
@@ -142,8 +150,10 @@ func (d *Door) welcome(id domain.TerminalID) *pb.Welcome {
 	if d.Leaders != nil {
 		w.Leaders = d.Leaders()
 	}
-	for _, server := range d.Standbys {
-		w.Standbys = append(w.Standbys, uint32(server))
+	if d.Standbys != nil {
+		for _, server := range d.Standbys() {
+			w.Standbys = append(w.Standbys, uint32(server))
+		}
 	}
 	return w
 }

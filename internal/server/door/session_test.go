@@ -3,13 +3,16 @@ package door
 import (
 	"context"
 	"io"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -107,6 +110,7 @@ func TestStopAnswersWhatItTook(t *testing.T) {
 }
 
 func TestStopHangsUpByItselfButOnlyOnceAllIsAnswered(t *testing.T) {
+	shorttest.Skip(t)
 	overBoth(t, func(t *testing.T, r *rig) {
 		r.backend.answerWith(hold)
 		s := r.connect(alice, false)
@@ -153,4 +157,73 @@ func BenchmarkStream(b *testing.B) {
 			}
 		})
 	}
+}
+
+type settableTime struct {
+	Backend
+	time, looks atomic.Uint64
+}
+
+func (b *settableTime) IDTime() domain.IDTime {
+	defer b.looks.Add(1)
+	return domain.IDTime(b.time.Load())
+}
+
+func TestAnIdleStreamIsToldWhenTheIDClockLeaps(t *testing.T) {
+	shorttest.Skip(t)
+	backend := new(settableTime)
+	backend.time.Store(1000)
+	var knows atomic.Bool
+	r := newRig(t, func(c *Config) {
+		backend.Backend = c.Backend
+		c.Backend = backend
+		c.KnowsIDTime = knows.Load
+	})
+	for backend.looks.Load() < 2 {
+		time.Sleep(time.Millisecond)
+	}
+	streams := []stream{r.standBy(alice, 0), r.standBy(bob, 2)}
+	for _, step := range []struct {
+		to    uint64
+		guess bool
+	}{{100_000_000, true}, {2000, true}, {2000, false}} {
+		backend.time.Store(step.to)
+		knows.Store(!step.guess)
+		for _, s := range streams {
+			giveUp := time.AfterFunc(time.Minute, func() { _ = s.CloseSend() })
+			if batch, err := s.Recv(); batch.GetTime() != step.to || batch.GetTimeIsGuess() != step.guess {
+				t.Fatalf("the id clock went to %+v, and a stream got %v, with error %v", step, batch, err)
+			}
+			giveUp.Stop()
+		}
+	}
+}
+
+// BenchmarkIdleConnection measures what the door keeps for a terminal that is
+// silent. Only the other ends' sockets are counted with it. Run it with -benchtime 5000x.
+func BenchmarkIdleConnection(b *testing.B) {
+	b.Run("standby", func(b *testing.B) { idleConnections(b, &pb.Hello{StandbyFor: 2}) })
+	b.Run("listener", func(b *testing.B) { idleConnections(b, &pb.Hello{Listen: true}, payRequest(1)) })
+}
+
+func idleConnections(b *testing.B, hello *pb.Hello, requests ...*pb.Request) {
+	r := newRig(b)
+	inUse := func() (m runtime.MemStats) {
+		for range 3 { // each collection halves a stack at most
+			runtime.GC()
+		}
+		runtime.ReadMemStats(&m)
+		return m
+	}
+	before := inUse()
+	for n := range uint32(b.N) {
+		s := stream{batches: r.dialFrames(identity.Terminal(domain.Terminal(1, n+1)))}
+		s.Send(&pb.ClientBatch{Hello: hello})
+		must(s.Recv())
+		s.send(requests...)
+		s.responses(len(requests))
+	}
+	after := inUse()
+	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/float64(b.N), "heap-B/conn")
+	b.ReportMetric(float64(after.StackInuse-before.StackInuse)/float64(b.N), "stack-B/conn")
 }

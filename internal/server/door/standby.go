@@ -16,7 +16,7 @@ import (
 // the other dark; their terminals swap, and repeat every open call, at each tick; so the doors are overloaded.
 const takeOverEvery = time.Second
 
-// Standbys give way when files run short. These are shares of the process's limit.
+// Standbys give way when files run short. These are shares of Config.Files.
 const (
 	refuseStandbysAt = 0.85
 	dropStandbysAt   = 0.9

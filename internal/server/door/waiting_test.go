@@ -1,6 +1,7 @@
 package door
 
 import (
+	"encoding/base64"
 	"slices"
 	"testing"
 	"time"
@@ -69,4 +70,40 @@ func TestATerminalsWaitersDoNotEvictEachOther(t *testing.T) {
 		c.Limits.Terminal.Connections = connections
 		c.Limits.Shard.ClaimsPerTerminal = claims
 	})
+}
+
+// Otherwise a new holder would need another handshake before its first renewal, and a short lease could run out.
+func TestAConnectionIsSparedFromWhenItAsksForALease(t *testing.T) {
+	r := newRig(t)
+	r.connectAlice().do(&pb.Request{Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{Resource: &pb.Resource{Account: 1}, Ticket: 1}}})
+	if r.connsOfAlice()[0].claimsUntil.Load() == 0 {
+		t.Error("its terminal's later connections would evict it")
+	}
+}
+
+// A follower asks again at once, so it would spin if an empty page came at once.
+func TestAFollowerAtTheEndOfAPeriodIsKeptWaiting(t *testing.T) {
+	r := newRig(t)
+	// Period 1, with every shard's place and end at zero.
+	shards := r.door.Topology.Shards()
+	cursor := make([]byte, 2*shards+3)
+	cursor[0] = 2
+	cursor[shards+2] = 1
+
+	began := time.Now()
+	page := must(r.clearing(alice).Feed(t.Context(), &pb.FeedRequest{Cursor: base64.RawURLEncoding.EncodeToString(cursor), Wait: true}))
+	if took := time.Since(began); took < time.Second || page.More || len(page.Postings) > 0 {
+		t.Errorf("after %v, the page is %v", took, page)
+	}
+}
+
+func TestOneMembersPaymentsLeaveWatchesForAnothers(t *testing.T) {
+	const stranger, own = 1, 2
+	c, taken := new(caller), 0
+	for c.addWatch(stranger) {
+		taken++
+	}
+	if taken != c.backlog() || !c.addWatch(own) {
+		t.Errorf("a stranger's payments took %d watches, and must leave some beyond %d", taken, c.backlog())
+	}
 }

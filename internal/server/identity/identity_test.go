@@ -2,6 +2,7 @@ package identity
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"os"
 	"path/filepath"
@@ -174,6 +175,28 @@ func TestClustersWithOneAuthorityAreToldApart(t *testing.T) {
 	} {
 		if _, err := handshake(test.listen, test.dial); (err == nil) != test.admitted {
 			t.Errorf("%s: got error %v", name, err)
+		}
+	}
+}
+
+// A terminal whose date is fast sees what it would see of a thief with an expired key, so it must refuse both.
+func TestAServerIsTrustedFromAYearBeforeItsCertificateUntilItsEnd(t *testing.T) {
+	authority, err := NewAuthority("c")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server, err := authority.Issue(Server(1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	leaf, _ := x509.ParseCertificate(server.pair.Certificate[0])
+	for date, trusted := range map[time.Time]bool{
+		time.Now().AddDate(-1, 0, 0):   true,
+		leaf.NotAfter:                  true,
+		leaf.NotAfter.Add(time.Second): false,
+	} {
+		if _, err := leaf.Verify(x509.VerifyOptions{Roots: authority.trust.pool, CurrentTime: date}); (err == nil) != trusted {
+			t.Errorf("at %v the error is %v, want trust to be %v", date, err, trusted)
 		}
 	}
 }

@@ -24,6 +24,7 @@ type Keeper struct {
 	// informed is current with the withdrawals that other servers have shown, or nil if its file has them all.
 	informed *Credentials
 	learnt   *Trust // what informed was made from
+	inMemory string // the file that Recall was given, if any
 	checked  time.Time
 	files    [3]string // as they were last read
 	refused  error     // why those were not taken up, if they were not
@@ -110,6 +111,7 @@ func (k *Keeper) reload() {
 	if learnt != nil {
 		k.overlay(learnt)
 	}
+	k.noteInMemory()
 	slog.Info("took up new credentials", "expires", c.Expires, "authority", c.Issuer(), "trust_version", c.trust.Version())
 }
 

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 )
@@ -46,8 +47,10 @@ type Trust struct {
 
 	// signatures are made if there are withdrawals: by the newest authority, and by the one before while its key is kept.
 	signatures [][]byte
+	from       *Trust // the signed one whose withdrawals this has, if it was learnt from another server
 	cluster    string // for which the authorities were made
 	pool       *x509.CertPool
+	signedText func() []byte
 }
 
 func newTrust(authorities, retired []*x509.Certificate, revoked []string) (*Trust, error) {
@@ -55,6 +58,7 @@ func newTrust(authorities, retired []*x509.Certificate, revoked []string) (*Trus
 		return nil, errors.New("it holds no certificate: copy it again")
 	}
 	t := &Trust{Authorities: authorities, Retired: retired, Revoked: revoked, pool: x509.NewCertPool()}
+	t.signedText = sync.OnceValue(func() []byte { return t.signedPart().text() })
 	t.cluster, _ = parseAuthorityName(authorities[0].Subject.CommonName)
 	last := 0
 	for _, authority := range authorities {

@@ -35,6 +35,15 @@ func (t *Trust) digest() []byte {
 	return digest[:]
 }
 
+// Withdrawals counts the revoked servers and the retired authorities.
+func (t *Trust) Withdrawals() uint32 { return uint32(t.withdrawals()) }
+
+// Proof returns a text that lists those, and the authorities' signatures of it. Every caller gets the same bytes.
+func (t *Trust) Proof() (text []byte, signatures [][]byte) {
+	signed := cmp.Or(t.from, t)
+	return signed.signedText(), signed.signatures
+}
+
 // sign adds a signature, if there is a key and anything to withdraw.
 func (t *Trust) sign(key *ecdsa.PrivateKey) error {
 	if key == nil || t.withdrawals() == 0 {
@@ -102,6 +111,7 @@ func (k *Keeper) learn(theirs *Trust) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.overlay(theirs) {
+		k.noteInMemory()
 		slog.Warn("another server has a newer ca.pem, whose withdrawals now hold here: copy it to this bundle", "trust_version", theirs.Version())
 	}
 }
@@ -116,6 +126,7 @@ func (k *Keeper) overlay(theirs *Trust) bool {
 	if err != nil {
 		return false
 	}
+	trust.from = theirs
 	informed := *k.current
 	informed.trust = trust
 	k.informed = &informed

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
@@ -60,6 +61,7 @@ type public struct{ net.Listener }
 func (public) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv4zero} }
 
 func serve(t *testing.T, state *pb.ServerState, isPublic bool) string {
+	shorttest.Skip(t)
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	address := l.Addr().String()
 	if isPublic {
@@ -122,6 +124,7 @@ func TestReadiness(t *testing.T) {
 }
 
 func TestAServerWhoseCertificateHasExpiredIsNotReady(t *testing.T) {
+	shorttest.Skip(t)
 	l, expired := must(net.Listen("tcp", "127.0.0.1:0")), must(identity.NewAuthority("test"))
 	expired.Validity = -time.Second
 	gate := accept.NewGate(netpoll.MaxFiles, slog.New(slog.DiscardHandler))

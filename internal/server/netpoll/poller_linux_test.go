@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 )
 
 type writerFunc func([]byte)
@@ -16,6 +18,7 @@ type writerFunc func([]byte)
 func (f writerFunc) Write(b []byte) (int, error) { f(b); return len(b), nil }
 
 func TestACrowdOfSlowReadsDoesNotKeepATrustedOneWaiting(t *testing.T) {
+	shorttest.Skip(t)
 	p, _ := runPoller(t, time.Millisecond)
 	const crowd = 40
 	var served atomic.Int64
@@ -41,6 +44,7 @@ func TestACrowdOfSlowReadsDoesNotKeepATrustedOneWaiting(t *testing.T) {
 }
 
 func TestABusyPollerKeepsToItsInterval(t *testing.T) {
+	shorttest.Skip(t)
 	const interval = 10 * time.Millisecond
 	p, _ := runPoller(t, interval)
 	var passes atomic.Int64
@@ -56,6 +60,7 @@ func TestABusyPollerKeepsToItsInterval(t *testing.T) {
 }
 
 func TestOneOwnersCrowdDoesNotKeepAnothersConnectionWaiting(t *testing.T) {
+	shorttest.Skip(t)
 	p, _ := runPoller(t, time.Millisecond)
 	const crowd = 40
 	var served atomic.Int64
@@ -84,6 +89,7 @@ func TestOneOwnersCrowdDoesNotKeepAnothersConnectionWaiting(t *testing.T) {
 }
 
 func TestAPauseOfThePollerIsNotChargedToTheOwnerThatItWasReading(t *testing.T) {
+	shorttest.Skip(t)
 	p := &Poller{behind: true}
 	unlucky, other := new(Share), new(Share)
 	var order []*Share
@@ -113,6 +119,7 @@ func TestAPauseOfThePollerIsNotChargedToTheOwnerThatItWasReading(t *testing.T) {
 }
 
 func TestUnreadCountsFromWhenTheBytesCame(t *testing.T) {
+	shorttest.Skip(t)
 	p := must(NewPoller(time.Millisecond))
 	defer p.close()
 	events := make([]unix.EpollEvent, 2) // fewer than there are connections
@@ -156,6 +163,7 @@ func (s *sink) awaitBytes() {
 }
 
 func TestWhatHasLongLainUnreadGoesFirstForHalfOfTheTime(t *testing.T) {
+	shorttest.Skip(t)
 	p := &Poller{behind: true, collected: time.Now()}
 	heavy, light := &Share{used: time.Hour}, new(Share)
 	var order string

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 )
 
 func runPoller(t *testing.T, interval time.Duration) (p *Poller, stop func()) {
@@ -35,6 +37,7 @@ type sink struct {
 }
 
 func connect(t *testing.T) *sink {
+	shorttest.Skip(t)
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer l.Close()
 	s := &sink{far: must(net.Dial("tcp", l.Addr().String())), ended: make(chan error, 1)}

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 )
 
 func must[T any](v T, err error) T {
@@ -16,6 +18,7 @@ func must[T any](v T, err error) T {
 
 // fill writes 32 MiB with nobody reading.
 func fill(t *testing.T) (q *Queue, peer net.Conn, written []byte) {
+	shorttest.Skip(t)
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	q = NewQueue(Wrap(must(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn)))

@@ -29,6 +29,8 @@ type Backend interface {
 	ConfirmOperator(context.Context, domain.TerminalID) error
 	// Operate confirms the operator, does the act to this server if the version is current, and has it recorded.
 	Operate(context.Context, domain.TerminalID, call.ServerAct) error
+	// RegisterRevoked returns nil once no restore can forget a revocation.
+	RegisterRevoked(context.Context, domain.TerminalID) error
 	Cuts
 }
 
@@ -56,11 +58,14 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 	done := new(pb.Done)
 	switch in := in.(type) {
 	case *pb.OpenAccountsRequest:
-		return done, openAccounts(c, wire.RunsIn(in.Runs))
+		return openAccounts(c, wire.RunsIn(in.Runs))
 	case *pb.RevokeRequest:
 		target := wire.TerminalIn(in.Terminal)
 		o.Log.Info("revoking", "operator", c.ID(), "terminal", target)
-		return done, changeAll(c, func(s call.OnShard) call.Request { return &call.Revoke{OnShard: s, Terminal: target} })
+		if p := changeAll(c, func(s call.OnShard) call.Request { return &call.Revoke{OnShard: s, Terminal: target} }); p != nil {
+			return done, p
+		}
+		return done, problemOf(o.Backend.RegisterRevoked(ctx, target))
 	case *pb.EndLeaseRequest:
 		o.Log.Info("ending a lease", "operator", c.ID(), "resource", wire.ResourceIn(c.ID(), in.Resource), "token", in.Token)
 	case *pb.UpgradeRequest:
@@ -93,7 +98,10 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 	case *pb.DescribeRequest:
 		return o.describe(ctx, c)
 	case *pb.VouchRequest:
-		return done, problemOf(o.Backend.Operate(ctx, c.ID(), &call.Vouch{OnServer: call.OnServer{Version: in.StateVersion}, AcceptLoss: in.AcceptLoss}))
+		if in.AcceptLoss {
+			return nil, domain.Refuse(domain.Malformed, "accept_loss has been removed, and nothing was done: keep every disk that is left, and see tollgate salvage --help")
+		}
+		return done, problemOf(o.Backend.Operate(ctx, c.ID(), &call.Vouch{OnServer: call.OnServer{Version: in.StateVersion}}))
 	case *pb.HandOverRequest:
 		if in.To > uint32(o.Topology.Servers()) {
 			return nil, domain.Refuse(domain.Malformed, "there is no server %d: they are numbered from 1 to %d", in.To, o.Topology.Servers())
@@ -168,16 +176,23 @@ func RemoveNames(state *pb.ServerState) {
 }
 
 // openAccounts asks every shard first, so that a conflict on one changes none.
-func openAccounts(c Caller, runs []domain.AccountRun) *domain.Problem {
-	_, p := c.AskAll(func(s call.OnShard) call.Request {
+func openAccounts(c Caller, runs []domain.AccountRun) (proto.Message, *domain.Problem) {
+	answers, p := c.AskAll(func(s call.OnShard) call.Request {
 		return &call.OpenAccounts{OnShard: s, Runs: runs, CheckOnly: true}
 	})
 	if p != nil {
 		refusal := *p
 		refusal.Unknown = false
-		return &refusal
+		return nil, &refusal
 	}
-	return changeAll(c, func(s call.OnShard) call.Request { return &call.OpenAccounts{OnShard: s, Runs: runs} })
+	var all call.Closures
+	for _, answer := range answers {
+		if closures, ok := answer.(*call.Closures); ok {
+			all.Add(*closures)
+		}
+	}
+	out := &pb.OpenAccountsResponse{Closed: all.Count, HighestClosed: uint64(all.Highest)}
+	return out, changeAll(c, func(s call.OnShard) call.Request { return &call.OpenAccounts{OnShard: s, Runs: runs} })
 }
 
 // changeAll makes a change on every shard. It is refused only if every shard refused it.

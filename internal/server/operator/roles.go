@@ -31,7 +31,7 @@ var Roles = map[string][]identity.Role{
 	"Vouch": servers, "HandOver": servers, "Drain": servers,
 	"Upgrade": servers, "Activate": servers, "CloseGap": servers, "SetBudget": servers,
 
-	"OpenAccounts": accounts, "SetDelegates": accounts, "SetControls": accounts,
+	"OpenAccounts": accounts, "SetDelegates": accounts, "SetGuard": accounts, "SetControls": accounts,
 	"SetConfinement": accounts, "Revoke": accounts, "ClosePeriod": accounts,
 	"DeclarePool": accounts, "DeletePool": accounts,
 

@@ -3,31 +3,34 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/proto/tcp"
 )
 
-// asideProtocol names, in the handshake, a short connection that carries no packets.
-// It is for secrets, which packets would take through other servers and into the node.
-const asideProtocol = "tollgate-aside/1"
+// An Aside is one end of a short connection that carries no packets. It is for secrets, which
+// packets would take through other servers, and for whatever else is no business of the node's.
+type Aside func(*tls.Conn) error
 
-// CallAside runs Config.Aside here and at another server, at the two ends of a
-// connection of their own. It fails if that server cannot be reached, or if Aside does.
-func (t *Transport) CallAside(ctx context.Context, id domain.ServerID) error {
-	ctx, cancel := context.WithTimeout(ctx, deadAfter)
-	defer cancel()
-	dialer := tls.Dialer{Config: t.DialTLS(id).Clone()}
-	dialer.Config.NextProtos = []string{asideProtocol}
-	conn, err := dialer.DialContext(ctx, "tcp", t.Address(id))
+// CallAside runs talk here, and at another server the one of its Config.Asides that a protocol
+// names. It fails if that server cannot be reached, or if talk does.
+func (t *Transport) CallAside(ctx context.Context, id domain.ServerID, protocol string, talk Aside) error {
+	conn, err := tcp.Dial(ctx, &net.Dialer{Timeout: deadAfter}, t.Address(id))
 	if err != nil {
 		return err
 	}
-	return t.serveAside(conn.(*tls.Conn))
+	settings := t.DialTLS(id).Clone()
+	settings.NextProtos = []string{protocol}
+	return talk.run(tls.Client(conn, settings))
 }
 
-func (t *Transport) serveAside(conn *tls.Conn) error {
+func (talk Aside) run(conn *tls.Conn) error {
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(deadAfter)) // if it fails, so does the first read
-	return t.Aside(conn)
+	if err := conn.Handshake(); err != nil {
+		return err
+	}
+	return talk(conn)
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
@@ -31,6 +32,7 @@ func TestAnOldMachineDoesNotDisplaceAMovedServer(t *testing.T) {
 }
 
 func TestAServerThatIsMovedWhileItsOldMachineRunsIsDialledAtTheNewOne(t *testing.T) {
+	shorttest.Skip(t)
 	p := newPair(t)
 	one, old := p.run(1), p.run(2)
 	talk := func() {

@@ -4,11 +4,13 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"os"
 	"slices"
@@ -19,6 +21,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
+	"github.com/tollgate-clearing/tollgate/proto/tcp"
 )
 
 const (
@@ -35,7 +38,7 @@ const (
 
 // framing is the version of the connections between servers, below the packets, which carry
 // their own. Servers that differ in it refuse each other, so it cannot change in a rolling upgrade.
-const framing = 5
+const framing = 6
 
 // Config is what a Transport needs.
 type Config struct {
@@ -54,8 +57,8 @@ type Config struct {
 	Poller *netpoll.Poller
 	Mates  []domain.ServerID
 	Log    *slog.Logger
-	// Aside is run at both ends of each CallAside.
-	Aside func(*tls.Conn) error
+	// Asides answer CallAside, by protocol.
+	Asides map[string]Aside
 }
 
 // A Transport is a peer.Wire of framed TLS connections. Two servers share one
@@ -75,7 +78,7 @@ type Transport struct {
 func New(cfg Config) *Transport {
 	t := &Transport{Config: cfg, conns: make([]atomic.Pointer[conn], cfg.Servers), own: make(chan []byte, 4096)}
 	t.AcceptTLS = cfg.AcceptTLS.Clone()
-	t.AcceptTLS.NextProtos = []string{asideProtocol}
+	t.AcceptTLS.NextProtos = slices.Collect(maps.Keys(cfg.Asides))
 	t.readOwn = t.Poller.Deferred(func() {
 		for range len(t.own) {
 			t.report(context.Background(), "itself", t.receive(t.Self, <-t.own))
@@ -107,6 +110,15 @@ func (t *Transport) Flush(to domain.ServerID) {
 	}
 }
 
+// Drop closes at once the connections whose certificates are unwanted.
+func (t *Transport) Drop(unwanted func(*x509.Certificate) bool) {
+	for i := range t.conns {
+		if c := t.conns[i].Load(); c != nil && unwanted(c.secure.ConnectionState().PeerCertificates[0]) {
+			c.Close()
+		}
+	}
+}
+
 // Run keeps connections to all servers and passes their packets to receive, until ctx ends.
 func (t *Transport) Run(ctx context.Context, listener net.Listener, receive func(domain.ServerID, []byte) error) {
 	t.receive = receive
@@ -126,8 +138,8 @@ func (t *Transport) answer(ctx context.Context, s *accept.Stranger) {
 	secure, err := s.Handshake(t.AcceptTLS, queue)
 	switch {
 	case err != nil:
-	case secure.ConnectionState().NegotiatedProtocol == asideProtocol:
-		_ = t.serveAside(secure) // the caller tries again
+	case secure.ConnectionState().NegotiatedProtocol != "":
+		_ = t.Asides[secure.ConnectionState().NegotiatedProtocol].run(secure) // the caller tries again
 	default:
 		t.report(ctx, s.RemoteAddr().String(), t.serve(ctx, &conn{Queue: queue, secure: secure}))
 	}
@@ -138,9 +150,9 @@ func (t *Transport) keepDialling(ctx context.Context, id domain.ServerID) {
 	var last string
 	for ; ctx.Err() == nil; sleep(ctx, redialIn) {
 		address := t.Address(id)
-		raw, err := dialer.DialContext(ctx, "tcp", address)
+		raw, err := tcp.Dial(ctx, &dialer, address)
 		if err == nil {
-			queue := netpoll.NewQueue(netpoll.Wrap(raw.(*net.TCPConn)))
+			queue := netpoll.NewQueue(netpoll.Wrap(raw))
 			err = t.serve(ctx, &conn{Queue: queue, secure: tls.Client(queue, t.DialTLS(id)), dialled: address})
 		}
 		var passing *net.OpError // whose text names a new port each time
@@ -182,6 +194,9 @@ func (t *Transport) serve(ctx context.Context, c *conn) error {
 		return err
 	}
 	defer t.conns[id-1].CompareAndSwap(c, nil)
+	if _, err := t.Identify(c.secure.ConnectionState()); err != nil { // again, since a Drop during the greeting has missed it
+		return err
+	}
 	return t.keepReading(id, c)
 }
 
@@ -226,7 +241,6 @@ func (t *Transport) greet(c *conn) (domain.ServerID, error) {
 
 // keepReading has the poller read a connection, and returns when that fails or falls silent.
 func (t *Transport) keepReading(from domain.ServerID, c *conn) error {
-	var heard atomic.Bool
 	handshake := c.secure.ConnectionState()
 	in := packets{from: c.secure}
 	failed := make(chan error, 1)
@@ -238,7 +252,6 @@ func (t *Transport) keepReading(from domain.ServerID, c *conn) error {
 		for {
 			packet, err := in.next()
 			if err == nil {
-				heard.Store(true)
 				err = t.receive(from, packet)
 			}
 			if err == netpoll.ErrWouldBlock {
@@ -258,7 +271,7 @@ func (t *Transport) keepReading(from domain.ServerID, c *conn) error {
 				err = errors.New("it has been moved")
 			}
 			quiet++
-			wasHeard := heard.Swap(false)
+			wasHeard := in.heard.Swap(false)
 			if wasHeard {
 				quiet = 0
 			} else if quiet == 3 {
@@ -275,6 +288,8 @@ type packets struct {
 	length [4]byte
 	packet []byte // nil until the length is whole
 	got    int    // bytes of the one or the other
+	// heard is set when any bytes come. On a slow link, one large packet may take longer than deadAfter.
+	heard atomic.Bool
 }
 
 func (p *packets) next() (packet []byte, _ error) {
@@ -299,6 +314,9 @@ func (p *packets) next() (packet []byte, _ error) {
 func (p *packets) fill(b []byte) error {
 	n, err := io.ReadFull(p.from, b[p.got:])
 	p.got += n
+	if n > 0 {
+		p.heard.Store(true)
+	}
 	if err == nil {
 		p.got = 0
 	}

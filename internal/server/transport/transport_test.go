@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
@@ -27,6 +28,7 @@ type pair struct {
 }
 
 func newPair(t *testing.T) *pair {
+	shorttest.Skip(t)
 	p := &pair{t: t, packets: make(chan string, 100), logged: make(chan string, 100)}
 	authority := must(identity.NewAuthority("test"))
 	for i := range p.keepers {
@@ -112,6 +114,23 @@ func TestTransportCarriesPacketsBothWays(t *testing.T) {
 	p.await(p.packets, "1 says hello", func() { one.Write(2, []byte("hel"), []byte("lo")); one.Flush(2) })
 	p.await(p.packets, "2 says "+long, func() { two.Write(1, nil, []byte(long)); two.Flush(1) })
 	p.await(p.packets, "2 says self", func() { two.Write(2, nil, []byte("self")); two.Flush(2) })
+}
+
+func TestAPacketMayTakeLongToArrive(t *testing.T) {
+	t.Parallel()
+	p := newPair(t)
+	p.run(2)
+	conn := must(tls.Dial("tcp", p.listeners[1].Addr().String(), p.keepers[0].DialTLS(2)))
+	defer conn.Close()
+	const size = 100
+	must(conn.Write([]byte{framing, 0, 0, 0, 0, 0, 0, 0, size}))
+	for range size {
+		time.Sleep(deadAfter * 3 / 2 / size)
+		if _, err := conn.Write([]byte("x")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	p.await(p.packets, "1 says "+strings.Repeat("x", size), func() {})
 }
 
 func TestAnotherProtocolVersionIsRefused(t *testing.T) {

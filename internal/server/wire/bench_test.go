@@ -50,7 +50,7 @@ func sampleBatch(size int) (requests []byte, r reply) {
 		var answer call.Answer = committed
 		switch kind := n % 16; {
 		case kind < 8:
-			request.Body = &pb.Request_Pay{Pay: &pb.PayRequest{Id: IDOut(&id), Terms: termsOut(&terms), Wait: true}}
+			request.Body = &pb.Request_Pay{Pay: &pb.PayRequest{Id: IDOut(&id), Terms: TermsOut(&terms), Wait: true}}
 		case kind < 14:
 			request.Body = &pb.Request_Vote{Vote: &pb.VoteRequest{Id: IDOut(&id), Digest: digest[:], Yes: true}}
 			r.invitations = append(r.invitations, &domain.Invitation{ID: id, Terms: terms, Digest: digest, Remaining: 9 * time.Second})

@@ -105,6 +105,7 @@ func (e *Encoder) invitation(field byte, i *domain.Invitation) {
 	e.terms(2, &i.Terms)
 	appendBytes(e, 3, i.Digest[:])
 	e.uint(4, uint64(millisOut(i.Remaining)))
+	e.uint(5, uint64(i.AsOf))
 }
 
 func (e *Encoder) terms(field byte, t *domain.Terms) {

@@ -67,6 +67,8 @@ func BodyOf(r *pb.Request) proto.Message {
 		return b.GetInviters
 	case *pb.Request_SetInviters:
 		return b.SetInviters
+	case *pb.Request_SetGuard:
+		return b.SetGuard
 	case *pb.Request_SetControls:
 		return b.SetControls
 	case *pb.Request_GetConfinement:
@@ -88,7 +90,11 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 		return &call.Pay{ID: id, Terms: TermsIn(caller, m.Terms), Wait: m.Wait}, p
 	case *pb.VoteRequest:
 		id, p := idIn(caller, m.Id)
-		vote := &call.Vote{ID: id, Yes: m.Yes, Wait: m.Wait, Amount: m.Amount}
+		vote := &call.Vote{ID: id, Yes: m.Yes, Wait: m.Wait, Amount: m.GetAmount()}
+		// Behind the door, zero stands for all that is held. Only the proposer's member captures, so from any other it means nothing.
+		if p == nil && m.Amount != nil && vote.Amount == 0 && vote.Yes && id.Maker.Member() == caller.Member() {
+			p = domain.Refuse(domain.BadAmount, "an amount of 0 could mean nothing or everything: cancel the payment to take nothing, or leave the amount out to take all")
+		}
 		if n := len(m.Digest); p == nil && n != 0 && n != len(vote.Digest) {
 			p = domain.Refuse(domain.Malformed, "a digest of %d bytes: send the invitation's %d unchanged", n, len(vote.Digest))
 		}
@@ -119,6 +125,8 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 		return &call.GetAccount{OnAccount: account(m.Account), ToChange: m.ToChange}, nil
 	case *pb.SetDelegatesRequest:
 		return &call.SetDelegates{OnAccount: account(m.Account), Delegates: numbers[domain.MemberID](m.Delegates), Replaces: domain.Revision(m.Replaces)}, nil
+	case *pb.SetGuardRequest:
+		return &call.SetGuard{OnAccount: account(m.Account), Guarded: m.Guarded, Replaces: domain.Revision(m.Replaces)}, nil
 	case *pb.SetControlsRequest:
 		return &call.SetControls{OnAccount: account(m.Account), Controls: domain.Controls{Frozen: m.Frozen, Closing: m.Closing, Floor: m.Floor},
 			Replaces: domain.Revision(m.Replaces)}, nil

@@ -133,7 +133,7 @@ func paymentOut(p *domain.Payment) *pb.Payment {
 			DecidedAtUs: microsOut(d.Decided), SettledAtUs: microsOut(d.Settled),
 		}
 		if len(d.Terms.Legs) > 0 {
-			out.Detail.Terms = termsOut(&d.Terms)
+			out.Detail.Terms = TermsOut(&d.Terms)
 			out.Detail.Digest = d.Digest[:]
 		}
 	}
@@ -141,7 +141,7 @@ func paymentOut(p *domain.Payment) *pb.Payment {
 }
 
 func invitationOut(i *domain.Invitation) *pb.Invitation {
-	return &pb.Invitation{Id: IDOut(&i.ID), Terms: termsOut(&i.Terms), Digest: i.Digest[:], RemainingMs: millisOut(i.Remaining)}
+	return &pb.Invitation{Id: IDOut(&i.ID), Terms: TermsOut(&i.Terms), Digest: i.Digest[:], RemainingMs: millisOut(i.Remaining), AsOf: uint64(i.AsOf)}
 }
 
 // IDOut returns a message that shares the id's key.
@@ -149,7 +149,8 @@ func IDOut(id *domain.PaymentID) *pb.PaymentId {
 	return &pb.PaymentId{Proposer: TerminalOut(id.Maker), Anchor: uint64(id.Anchor), Key: id.Key[:], Time: uint64(id.Time)}
 }
 
-func termsOut(t *domain.Terms) *pb.Terms {
+// TermsOut returns terms as the API has them.
+func TermsOut(t *domain.Terms) *pb.Terms {
 	reference, refunds := purposeOut(t.Remittance)
 	return &pb.Terms{
 		Legs: each(t.Legs, legOut),
@@ -178,6 +179,7 @@ func accountOut(a *domain.Account) *pb.Account {
 		Id: uint64(a.ID), Owner: uint32(a.Owner), Delegates: numbers[uint32](a.Delegates), Currency: a.Currency.String(), Floor: a.Floor,
 		Balance: a.Balance.String(), Held: a.Held.String(), Available: a.Available().String(), Incoming: a.Incoming.String(),
 		DelegatesVersion: uint32(a.DelegatesVersion), Frozen: a.Frozen, Closing: a.Closing, Closed: a.Closed, ControlsVersion: uint32(a.ControlsVersion),
+		Guarded: a.Guarded, GuardVersion: uint32(a.GuardVersion),
 	}
 }
 

@@ -29,7 +29,7 @@ func must[T any](value T, err error) T {
 func TestTermsComeBackUnchanged(t *testing.T) {
 	in := wiretest.Parse(new(pb.Terms), wiretest.FullTerms)
 	terms := TermsIn(alice, in)
-	if out := termsOut(&terms); !proto.Equal(in, out) {
+	if out := TermsOut(&terms); !proto.Equal(in, out) {
 		t.Errorf("got {%v}", out)
 	}
 }
@@ -103,7 +103,7 @@ func TestEncodingMatchesTheGeneratedCode(t *testing.T) {
 		want.Outcomes = append(want.Outcomes, paymentOut(p))
 	}
 	for _, text := range []string{wiretest.UnfencedTerms, wiretest.FullTerms} {
-		i := &domain.Invitation{ID: id, Terms: TermsIn(alice, wiretest.Parse(new(pb.Terms), text)), Digest: domain.Digest{1}, Remaining: time.Second}
+		i := &domain.Invitation{ID: id, Terms: TermsIn(alice, wiretest.Parse(new(pb.Terms), text)), Digest: domain.Digest{1}, Remaining: time.Second, AsOf: 1 << 50}
 		e.Invitation(i)
 		want.Invitations = append(want.Invitations, invitationOut(i))
 	}

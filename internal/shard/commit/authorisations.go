@@ -67,6 +67,23 @@ func (c *Coordinator) AuthorisedBy(terminal domain.TerminalID, limit int) []*Pay
 	return found[:min(limit, len(found))]
 }
 
+// forbiddenCredit returns an account that an authorisation's proposer may not credit, or 0. Two kinds need the owner or a delegate:
+// the payee's, since a partial capture comes out of that credit, and a guarded one, which no stranger may keep from closing.
+//
+// Invariant: every credit of an authorisation is prepared. So unlike a closing, a guard needs no word to other shards.
+func (s *Participant) forbiddenCredit(m *Prepare) domain.AccountID {
+	if m.Payee == 0 {
+		return 0
+	}
+	for _, leg := range m.Legs {
+		restricted := leg.Account == m.Payee || !leg.Debit() && s.ledger.Guarded(leg.Account)
+		if restricted && !s.ledger.Permits(leg.Account, m.ID.Member()) {
+			return leg.Account
+		}
+	}
+	return 0
+}
+
 // authorise binds everyone but the payee, and starts the time that it has to capture.
 func (c *Coordinator) authorise(p *Payment) {
 	p.State = domain.Authorised

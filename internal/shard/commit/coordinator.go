@@ -122,7 +122,7 @@ func (c *Coordinator) Find(id domain.PaymentID) *Payment {
 func (c *Coordinator) FindFor(caller domain.TerminalID, id domain.PaymentID) (*Payment, *domain.Problem) {
 	p := c.Find(id)
 	if p == nil || !p.readable(caller) {
-		return nil, notFound(id)
+		return nil, c.absent(id)
 	}
 	return p, nil
 }
@@ -131,9 +131,13 @@ func (c *Coordinator) FindFor(caller domain.TerminalID, id domain.PaymentID) (*P
 func (c *Coordinator) Status(caller domain.TerminalID, id domain.PaymentID, via domain.AccountID) (*Payment, *domain.Problem) {
 	p := c.Find(id)
 	if p == nil {
-		return nil, notFound(id)
+		return nil, c.absent(id)
 	}
-	return p, p.CheckStatus(caller, id, via)
+	problem := p.CheckStatus(caller, id, via)
+	if problem != nil {
+		problem.Message = c.absent(id).Message
+	}
+	return p, problem
 }
 
 func notFound(id domain.PaymentID) *domain.Problem {
@@ -290,6 +294,9 @@ func (c *Coordinator) Cancel(caller domain.TerminalID, id domain.PaymentID) (*Pa
 		if problem := c.checkTime(id); problem != nil {
 			return nil, problem
 		}
+		if c.mayHaveBeenLost(id) {
+			return nil, cannotCancel(id)
+		}
 		p = (&Payment{Record: Record{ID: id, Terms: domain.Terms{Proposer: caller}, Outcome: cancelled}}).derive(c.Topology)
 		p.Decided, p.Settled = c.Now.Wall, c.Now.Wall
 		c.Started++
@@ -371,6 +378,9 @@ func (c *Coordinator) advance(p *Payment) {
 
 func (c *Coordinator) abort(p *Payment, why domain.Outcome) {
 	why.State = domain.Aborted
+	if c.mayHaveBeenLost(p.ID) {
+		why.Reason = domain.Lost
+	}
 	c.decide(p, why)
 }
 

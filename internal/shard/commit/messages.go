@@ -34,6 +34,8 @@ type Env struct {
 	// IDClock bounds the times of new ids from above, and Floor from below.
 	// Invariant (atomicity): neither ever falls, and an id below the floor never starts a payment.
 	IDClock, Floor domain.IDTime
+	// LostBefore is the time below which an id is from before a restore. It is zero if there has been none.
+	LostBefore domain.IDTime
 	// Sealed is the time below which settled payments are in segments, or on their way
 	// there. Invariant: Sealed is at most Floor.
 	Sealed domain.IDTime

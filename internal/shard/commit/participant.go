@@ -116,9 +116,8 @@ func (s *Participant) Prepare(m *Prepare) {
 		s.reject(m.ID, domain.Revoked, m.Legs[i].Account)
 		return
 	}
-	// A partial capture comes out of the payee's credit, so the proposer must not be able to name the fee's as that.
-	if slices.ContainsFunc(m.Legs, func(l domain.Leg) bool { return l.Account == m.Payee }) && !s.ledger.Permits(m.Payee, m.ID.Member()) {
-		s.reject(m.ID, domain.NotPermitted, m.Payee)
+	if account := s.forbiddenCredit(m); account != 0 {
+		s.reject(m.ID, domain.NotPermitted, account)
 		return
 	}
 	s.arrivals++

@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
@@ -19,20 +20,26 @@ const (
 	// repeated says that the last closing came into force, and that only its repeat after an accepted loss is awaited.
 	// Otherwise: a link has stopped, so no answer comes; the account takes credits again, and cannot be read.
 	repeated
+	guarded // no stranger's authorisation may credit it
 )
 
-// A ControlRow is written when an account's controls are first set, so most accounts have none.
+// A ControlRow is written when an account's controls or guard are first set, so most accounts have none.
 type ControlRow struct {
 	Version    domain.Revision
 	FirstFloor int64 // that the account was opened with
 	// Awaited counts the other shards that have yet to say that they send the account no more credits unprepared.
 	Awaited uint32
+	// GuardVersion is apart from Version. Otherwise an owner could make an operator's freeze conflict, again and again.
+	GuardVersion domain.Revision
 }
 
 func (r *ControlRow) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.Version)
 	codec.Int(c, &r.FirstFloor)
 	codec.Uint(c, &r.Awaited)
+	if c.Version >= version.Second {
+		codec.Uint(c, &r.GuardVersion)
+	}
 }
 
 func (l *Ledger) controlRow(a *account) ControlRow {
@@ -76,7 +83,7 @@ func (l *Ledger) SetControls(id domain.AccountID, controls domain.Controls, awai
 	row.Awaited += uint32(await)
 	l.dirty.Put(rows.Controls.Key(uint64(id)), &row)
 	a.Floor = controls.Floor
-	a.marks = a.marks&repeated | controlled
+	a.marks = a.marks&(repeated|guarded) | controlled
 	if await > 0 {
 		a.marks &^= repeated
 	}
@@ -87,6 +94,25 @@ func (l *Ledger) SetControls(id domain.AccountID, controls domain.Controls, awai
 		a.marks |= closing
 	}
 	l.noteChanged(l.placeOf(id))
+}
+
+// SetGuard guards an existing account, or ends that. The version rises even if nothing else changes.
+func (l *Ledger) SetGuard(id domain.AccountID, on bool) {
+	a := l.find(id)
+	row := l.controlRow(a)
+	row.GuardVersion = row.GuardVersion.Next()
+	l.dirty.Put(rows.Controls.Key(uint64(id)), &row)
+	a.marks = a.marks&^guarded | controlled
+	if on {
+		a.marks |= guarded
+	}
+	l.noteChanged(l.placeOf(id))
+}
+
+// Guarded is false for an account that does not exist.
+func (l *Ledger) Guarded(id domain.AccountID) bool {
+	a := l.find(id)
+	return a != nil && a.marks&guarded != 0
 }
 
 // RepeatClosings has each account that is closing, and not closed, await more Cleared calls before it can be closed. It returns those accounts.
@@ -124,3 +150,9 @@ func (l *Ledger) Awaited(id domain.AccountID) int { return l.awaited(l.find(id))
 
 // Owner returns an existing account's.
 func (l *Ledger) Owner(id domain.AccountID) domain.MemberID { return l.find(id).Owner }
+
+// ClosingOrClosed is false for an account that does not exist.
+func (l *Ledger) ClosingOrClosed(id domain.AccountID) bool {
+	a := l.find(id)
+	return a != nil && a.marks&closing != 0
+}

@@ -95,7 +95,8 @@ func (l *Ledger) Account(id domain.AccountID) *domain.Account {
 	row := l.controlRow(a)
 	return &domain.Account{ID: id, AccountSettings: a.settings(), Delegates: l.delegates.members(a.delegates),
 		DelegatesVersion: a.delegatesVersion, Balance: a.balance, Held: a.held, Incoming: a.incoming,
-		Frozen: a.marks&frozen != 0, Closing: a.marks&closing != 0, Closed: a.closed(row), ControlsVersion: row.Version}
+		Frozen: a.marks&frozen != 0, Closing: a.marks&closing != 0, Closed: a.closed(row), ControlsVersion: row.Version,
+		Guarded: a.marks&guarded != 0, GuardVersion: row.GuardVersion}
 }
 
 // maxListed bounds the accounts that one page of a list looks through, since no payment is applied meanwhile.

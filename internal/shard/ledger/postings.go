@@ -80,6 +80,23 @@ func PostingsOn(disk rows.Disk) uint64 {
 	return p.count
 }
 
+// PostingOn returns the posting with a number, if the rows on a disk have it.
+func PostingOn(disk rows.Disk, number uint64) (_ domain.Posting, found bool) {
+	var p postings
+	dirty := rows.NewDirtySet(disk)
+	dirty.Get(postingsKey, &p)
+	var page Page
+	if (number-1)/pageSize == p.count/pageSize {
+		page = p.tail
+	} else {
+		dirty.Get(PageKey(number), &page)
+	}
+	if i := (number - 1) % pageSize; i < uint64(len(page)) {
+		return page[i], true
+	}
+	return domain.Posting{}, false
+}
+
 func (p *postings) load(dirty *rows.DirtySet) {
 	p.dirty = dirty
 	dirty.Get(postingsKey, p)

@@ -73,7 +73,11 @@ func (r *Reader) Answer(c call.Call, h *call.InHistory) (call.Answer, error) {
 		return nil, err
 	}
 	if record != nil {
-		return answerFrom(record.Payment(r.Topology), c, id), nil
+		answer := answerFrom(record.Payment(r.Topology), c, id)
+		if problem, ok := answer.(*domain.Problem); ok && problem.Reason == domain.NotFound && id.Time >= r.catalogue.Floor {
+			return nil, ErrBehind // as for an absent id, or a stranger would learn that this one exists
+		}
+		return answer, nil
 	}
 	absent := commit.Expired(id).Payment(r.Topology)
 	if r.catalogue.Gaps.Has(id.Time) && absent.CheckReader(c.Caller, id) == nil {
@@ -137,7 +141,7 @@ func answerFrom(p *commit.Payment, c call.Call, asked domain.PaymentID) call.Ans
 	if problem != nil {
 		return problem
 	}
-	return answer
+	return commit.Told(answer)
 }
 
 // record returns a payment's record, or nil if there is none and never will be.

@@ -212,3 +212,24 @@ func TestASegmentMayBeNewerThanTheRecentPostings(t *testing.T) {
 		t.Errorf("got %+v, %v", answer, err)
 	}
 }
+
+func TestAStrangerWaitsForTheFloorWhetherOrNotAnIDExists(t *testing.T) {
+	l := newLongLife(t)
+	pay, id := l.authorisation(1)
+	_, absent := l.authorisation(2)
+	l.second(pay, capture(id))
+	ask := func(id domain.PaymentID) error {
+		reader := past.Reader{Topology: l.shard.Topology, Rows: shard.Unsealed(l.disk.Memory), Sealed: l.sealed, Segments: l}
+		_, err := reader.Answer(call.Call{Caller: domain.Terminal(9, 1), Request: &call.Status{ID: id}}, &call.InHistory{})
+		return err
+	}
+	for range 5 {
+		if ask(id) != ask(absent) {
+			t.Errorf("after %v it gets %v for the payment, and %v for an absent id", l.now, ask(id), ask(absent))
+		}
+		l.second()
+	}
+	if err := ask(id); err != nil {
+		t.Errorf("it is never answered: %v", err)
+	}
+}

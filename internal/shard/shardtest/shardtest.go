@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 	"github.com/tollgate-clearing/tollgate/internal/shard/link"
 	"github.com/tollgate-clearing/tollgate/internal/shard/past"
@@ -59,12 +60,16 @@ type replicas struct {
 }
 
 // New returns a cluster of empty shards with the default limits.
-func New(t T, shards int) *Cluster {
+func New(t T, shards int) *Cluster { return NewAt(t, shards, version.This.Newest) }
+
+// NewAt is New at any version.
+func NewAt(t T, shards int, v version.Number) *Cluster {
 	disks := make([]rows.Memory, shards)
 	for i := range disks {
 		disks[i] = rows.Memory{}
 	}
 	c := Load(t, disks)
+	c.Version = v
 	c.SetLimits(domain.DefaultLimits().Shard)
 	return c
 }
@@ -232,7 +237,7 @@ func answerOf(s *shard.Shard, result shard.Result) call.Answer {
 	if p := result.Payment; p != nil {
 		view := p.View()
 		view.Detail = p.Detail(s.Ends.Trimmed)
-		return view
+		return commit.Told(view)
 	}
 	return result.Answer
 }

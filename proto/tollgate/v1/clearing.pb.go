@@ -136,8 +136,8 @@ type VoteRequest struct {
 	Yes    bool   `protobuf:"varint,3,opt,name=yes,proto3" json:"yes,omitempty"`
 	Wait   bool   `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
 	// The payee's yes captures an authorisation, and this is what the payer is then
-	// charged. Zero means all that is held. The rest is released.
-	Amount        int64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	// charged. The rest is released. Leave it out to take all that is held: zero is refused.
+	Amount        *int64 `protobuf:"varint,5,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,8 +201,8 @@ func (x *VoteRequest) GetWait() bool {
 }
 
 func (x *VoteRequest) GetAmount() int64 {
-	if x != nil {
-		return x.Amount
+	if x != nil && x.Amount != nil {
+		return *x.Amount
 	}
 	return 0
 }
@@ -1146,6 +1146,69 @@ func (x *SetDelegatesRequest) GetReplaces() uint32 {
 	return 0
 }
 
+type SetGuardRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	// As in Account.
+	Guarded bool `protobuf:"varint,2,opt,name=guarded,proto3" json:"guarded,omitempty"`
+	// The guard_version that GetAccount gave. If it has changed since, the
+	// request is refused, so an abandoned attempt can never undo a later one.
+	Replaces      uint32 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetGuardRequest) Reset() {
+	*x = SetGuardRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetGuardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetGuardRequest) ProtoMessage() {}
+
+func (x *SetGuardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetGuardRequest.ProtoReflect.Descriptor instead.
+func (*SetGuardRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SetGuardRequest) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *SetGuardRequest) GetGuarded() bool {
+	if x != nil {
+		return x.Guarded
+	}
+	return false
+}
+
+func (x *SetGuardRequest) GetReplaces() uint32 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
 // All three controls are replaced, so repeat those that are to stay.
 type SetControlsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1164,7 +1227,7 @@ type SetControlsRequest struct {
 
 func (x *SetControlsRequest) Reset() {
 	*x = SetControlsRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1239,7 @@ func (x *SetControlsRequest) String() string {
 func (*SetControlsRequest) ProtoMessage() {}
 
 func (x *SetControlsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1252,7 @@ func (x *SetControlsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetControlsRequest.ProtoReflect.Descriptor instead.
 func (*SetControlsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetControlsRequest) GetAccount() uint64 {
@@ -1248,7 +1311,7 @@ type StatementRequest struct {
 
 func (x *StatementRequest) Reset() {
 	*x = StatementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1323,7 @@ func (x *StatementRequest) String() string {
 func (*StatementRequest) ProtoMessage() {}
 
 func (x *StatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1336,7 @@ func (x *StatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRequest.ProtoReflect.Descriptor instead.
 func (*StatementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StatementRequest) GetAccount() uint64 {
@@ -1332,7 +1395,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1407,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1420,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FeedRequest) GetCursor() string {
@@ -1393,7 +1456,7 @@ type PostingPage struct {
 
 func (x *PostingPage) Reset() {
 	*x = PostingPage{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1468,7 @@ func (x *PostingPage) String() string {
 func (*PostingPage) ProtoMessage() {}
 
 func (x *PostingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1481,7 @@ func (x *PostingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostingPage.ProtoReflect.Descriptor instead.
 func (*PostingPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PostingPage) GetPostings() []*Posting {
@@ -1456,7 +1519,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1531,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1544,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetSettlementRequest) GetPeriod() uint32 {
@@ -1528,7 +1591,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1603,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1616,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Settlement) GetPeriod() uint32 {
@@ -1625,7 +1688,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1700,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1713,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Position) GetMember() uint32 {
@@ -1696,7 +1759,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1771,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1784,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AcquireRequest) GetResource() *Resource {
@@ -1771,7 +1834,7 @@ type AwaitRequest struct {
 
 func (x *AwaitRequest) Reset() {
 	*x = AwaitRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1846,7 @@ func (x *AwaitRequest) String() string {
 func (*AwaitRequest) ProtoMessage() {}
 
 func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1859,7 @@ func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AwaitRequest) GetResource() *Resource {
@@ -1833,7 +1896,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1908,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1921,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Standing) GetLease() *Lease {
@@ -1886,7 +1949,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1961,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1974,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RenewRequest) GetResource() *Resource {
@@ -1951,7 +2014,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2026,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2039,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReleaseRequest) GetResource() *Resource {
@@ -2017,7 +2080,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2092,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2105,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Released) GetEnded() bool {
@@ -2061,7 +2124,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2136,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2149,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *InspectRequest) GetResource() *Resource {
@@ -2111,7 +2174,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2186,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2199,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WatchRequest) GetResource() *Resource {
@@ -2194,7 +2257,7 @@ type ResourceState struct {
 
 func (x *ResourceState) Reset() {
 	*x = ResourceState{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2269,7 @@ func (x *ResourceState) String() string {
 func (*ResourceState) ProtoMessage() {}
 
 func (x *ResourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2282,7 @@ func (x *ResourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceState.ProtoReflect.Descriptor instead.
 func (*ResourceState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ResourceState) GetResource() *Resource {
@@ -2325,7 +2388,7 @@ type DeclarePoolRequest struct {
 
 func (x *DeclarePoolRequest) Reset() {
 	*x = DeclarePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2400,7 @@ func (x *DeclarePoolRequest) String() string {
 func (*DeclarePoolRequest) ProtoMessage() {}
 
 func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2413,7 @@ func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeclarePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{35}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DeclarePoolRequest) GetResource() *Resource {
@@ -2399,7 +2462,7 @@ type DeletePoolRequest struct {
 
 func (x *DeletePoolRequest) Reset() {
 	*x = DeletePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2474,7 @@ func (x *DeletePoolRequest) String() string {
 func (*DeletePoolRequest) ProtoMessage() {}
 
 func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2487,7 @@ func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeletePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{36}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DeletePoolRequest) GetResource() *Resource {
@@ -2460,7 +2523,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2535,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2548,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{37}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PutRequest) GetResource() *Resource {
@@ -2541,7 +2604,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2616,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2629,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{38}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetRequest) GetResource() *Resource {
@@ -2599,7 +2662,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2674,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2687,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{39}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Value) GetVersion() uint64 {
@@ -2667,7 +2730,7 @@ type CheckTokenRequest struct {
 
 func (x *CheckTokenRequest) Reset() {
 	*x = CheckTokenRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2742,7 @@ func (x *CheckTokenRequest) String() string {
 func (*CheckTokenRequest) ProtoMessage() {}
 
 func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2755,7 @@ func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTokenRequest.ProtoReflect.Descriptor instead.
 func (*CheckTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{40}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CheckTokenRequest) GetResource() *Resource {
@@ -2728,7 +2791,7 @@ type ClientBatch struct {
 
 func (x *ClientBatch) Reset() {
 	*x = ClientBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2803,7 @@ func (x *ClientBatch) String() string {
 func (*ClientBatch) ProtoMessage() {}
 
 func (x *ClientBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2816,7 @@ func (x *ClientBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientBatch.ProtoReflect.Descriptor instead.
 func (*ClientBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{41}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ClientBatch) GetHello() *Hello {
@@ -2781,14 +2844,17 @@ type Hello struct {
 	StandbyFor uint32 `protobuf:"varint,2,opt,name=standby_for,json=standbyFor,proto3" json:"standby_for,omitempty"`
 	// With listen: the server that has this terminal's standby. If the terminal then
 	// sends nothing for 200 ms after an invitation, that server sends it a check.
-	StandbyAt     uint32 `protobuf:"varint,3,opt,name=standby_at,json=standbyAt,proto3" json:"standby_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StandbyAt uint32 `protobuf:"varint,3,opt,name=standby_at,json=standbyAt,proto3" json:"standby_at,omitempty"`
+	// How many revoked servers and retired authorities the terminal knows of. If the
+	// first hello has this, the server tells it of more, in Welcome.withdrawals.
+	KnownWithdrawals *uint32 `protobuf:"varint,4,opt,name=known_withdrawals,json=knownWithdrawals,proto3,oneof" json:"known_withdrawals,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2866,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2879,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{42}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Hello) GetListen() bool {
@@ -2833,6 +2899,13 @@ func (x *Hello) GetStandbyFor() uint32 {
 func (x *Hello) GetStandbyAt() uint32 {
 	if x != nil {
 		return x.StandbyAt
+	}
+	return 0
+}
+
+func (x *Hello) GetKnownWithdrawals() uint32 {
+	if x != nil && x.KnownWithdrawals != nil {
+		return *x.KnownWithdrawals
 	}
 	return 0
 }
@@ -2870,6 +2943,7 @@ type Request struct {
 	//	*Request_SetControls
 	//	*Request_GetConfinement
 	//	*Request_SetConfinement
+	//	*Request_SetGuard
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2877,7 +2951,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2963,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +2976,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{43}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -3162,6 +3236,15 @@ func (x *Request) GetSetConfinement() *SetConfinementRequest {
 	return nil
 }
 
+func (x *Request) GetSetGuard() *SetGuardRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_SetGuard); ok {
+			return x.SetGuard
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -3274,6 +3357,10 @@ type Request_SetConfinement struct {
 	SetConfinement *SetConfinementRequest `protobuf:"bytes,32,opt,name=set_confinement,json=setConfinement,proto3,oneof"`
 }
 
+type Request_SetGuard struct {
+	SetGuard *SetGuardRequest `protobuf:"bytes,33,opt,name=set_guard,json=setGuard,proto3,oneof"`
+}
+
 func (*Request_Pay) isRequest_Body() {}
 
 func (*Request_Vote) isRequest_Body() {}
@@ -3328,9 +3415,12 @@ func (*Request_GetConfinement) isRequest_Body() {}
 
 func (*Request_SetConfinement) isRequest_Body() {}
 
+func (*Request_SetGuard) isRequest_Body() {}
+
 type ServerBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the first batch. Another follows when a server has moved: take only its servers.
+	// In the first batch. Another follows when a server has moved or been revoked: take
+	// only its servers and withdrawals.
 	Welcome   *Welcome    `protobuf:"bytes,1,opt,name=welcome,proto3" json:"welcome,omitempty"`
 	Responses []*Response `protobuf:"bytes,2,rep,name=responses,proto3" json:"responses,omitempty"`
 	// An invitation may come more than once, and comes again after a
@@ -3363,7 +3453,7 @@ type ServerBatch struct {
 
 func (x *ServerBatch) Reset() {
 	*x = ServerBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3465,7 @@ func (x *ServerBatch) String() string {
 func (*ServerBatch) ProtoMessage() {}
 
 func (x *ServerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3478,7 @@ func (x *ServerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerBatch.ProtoReflect.Descriptor instead.
 func (*ServerBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{44}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ServerBatch) GetWelcome() *Welcome {
@@ -3475,14 +3565,16 @@ type Welcome struct {
 	Standbys []uint32 `protobuf:"varint,5,rep,packed,name=standbys,proto3" json:"standbys,omitempty"`
 	// The server is drained, and is not stopping. This batch says leave, but a
 	// terminal that finds no other server may stay, and is served.
-	Draining      bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	// Set if the server knows of more than Hello.known_withdrawals.
+	Withdrawals   *Withdrawals `protobuf:"bytes,7,opt,name=withdrawals,proto3" json:"withdrawals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +3586,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +3599,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{45}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Welcome) GetYou() *Terminal {
@@ -3552,6 +3644,69 @@ func (x *Welcome) GetDraining() bool {
 	return false
 }
 
+func (x *Welcome) GetWithdrawals() *Withdrawals {
+	if x != nil {
+		return x.Withdrawals
+	}
+	return nil
+}
+
+// Withdrawals tell a terminal whose ca.pem is old which servers to refuse.
+type Withdrawals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A newer ca.pem. Take its revoked servers and retired authorities, and nothing else.
+	Text []byte `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	// ECDSA with SHA-256, in ASN.1, of "Tollgate trust 1", a zero byte and the text.
+	// Believe the text only if one is by the last certificate in your own ca.pem.
+	Signatures    [][]byte `protobuf:"bytes,2,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Withdrawals) Reset() {
+	*x = Withdrawals{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withdrawals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withdrawals) ProtoMessage() {}
+
+func (x *Withdrawals) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withdrawals.ProtoReflect.Descriptor instead.
+func (*Withdrawals) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Withdrawals) GetText() []byte {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
+func (x *Withdrawals) GetSignatures() [][]byte {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -3582,7 +3737,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3594,7 +3749,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3607,7 +3762,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{46}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -3852,14 +4007,17 @@ type Invitation struct {
 	Terms  *Terms                 `protobuf:"bytes,2,opt,name=terms,proto3" json:"terms,omitempty"`
 	Digest []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Roughly how long is left to vote.
-	RemainingMs   uint32 `protobuf:"varint,4,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	RemainingMs uint32 `protobuf:"varint,4,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	// The cluster's time, as in ServerBatch, at which the vote was still awaited. So if
+	// this is later than the answer to your vote, it is no repeat of that invitation.
+	AsOf          uint64 `protobuf:"varint,5,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3871,7 +4029,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3884,7 +4042,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{47}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Invitation) GetId() *PaymentId {
@@ -3915,6 +4073,13 @@ func (x *Invitation) GetRemainingMs() uint32 {
 	return 0
 }
 
+func (x *Invitation) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
 var File_tollgate_v1_clearing_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_clearing_proto_rawDesc = "" +
@@ -3926,13 +4091,14 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"PayRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05terms\x18\x02 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x12\n" +
-	"\x04wait\x18\x03 \x01(\bR\x04wait\"\x8b\x01\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04wait\"\x9b\x01\n" +
 	"\vVoteRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x10\n" +
 	"\x03yes\x18\x03 \x01(\bR\x03yes\x12\x12\n" +
-	"\x04wait\x18\x04 \x01(\bR\x04wait\x12\x16\n" +
-	"\x06amount\x18\x05 \x01(\x03R\x06amount\"7\n" +
+	"\x04wait\x18\x04 \x01(\bR\x04wait\x12\x1b\n" +
+	"\x06amount\x18\x05 \x01(\x03H\x00R\x06amount\x88\x01\x01B\t\n" +
+	"\a_amount\"7\n" +
 	"\rCancelRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\"c\n" +
 	"\rStatusRequest\x12&\n" +
@@ -3989,6 +4155,10 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x13SetDelegatesRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1c\n" +
 	"\tdelegates\x18\x02 \x03(\rR\tdelegates\x12\x1a\n" +
+	"\breplaces\x18\x03 \x01(\rR\breplaces\"a\n" +
+	"\x0fSetGuardRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x18\n" +
+	"\aguarded\x18\x02 \x01(\bR\aguarded\x12\x1a\n" +
 	"\breplaces\x18\x03 \x01(\rR\breplaces\"\x92\x01\n" +
 	"\x12SetControlsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
@@ -4115,13 +4285,15 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x06holder\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\"i\n" +
 	"\vClientBatch\x12(\n" +
 	"\x05hello\x18\x01 \x01(\v2\x12.tollgate.v1.HelloR\x05hello\x120\n" +
-	"\brequests\x18\x02 \x03(\v2\x14.tollgate.v1.RequestR\brequests\"_\n" +
+	"\brequests\x18\x02 \x03(\v2\x14.tollgate.v1.RequestR\brequests\"\xa7\x01\n" +
 	"\x05Hello\x12\x16\n" +
 	"\x06listen\x18\x01 \x01(\bR\x06listen\x12\x1f\n" +
 	"\vstandby_for\x18\x02 \x01(\rR\n" +
 	"standbyFor\x12\x1d\n" +
 	"\n" +
-	"standby_at\x18\x03 \x01(\rR\tstandbyAt\"\x99\r\n" +
+	"standby_at\x18\x03 \x01(\rR\tstandbyAt\x120\n" +
+	"\x11known_withdrawals\x18\x04 \x01(\rH\x00R\x10knownWithdrawals\x88\x01\x01B\x14\n" +
+	"\x12_known_withdrawals\"\xd6\r\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x03pay\x18\x02 \x01(\v2\x17.tollgate.v1.PayRequestH\x00R\x03pay\x12.\n" +
@@ -4155,7 +4327,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"deletePool\x12D\n" +
 	"\fset_controls\x18\x1e \x01(\v2\x1f.tollgate.v1.SetControlsRequestH\x00R\vsetControls\x12M\n" +
 	"\x0fget_confinement\x18\x1f \x01(\v2\".tollgate.v1.GetConfinementRequestH\x00R\x0egetConfinement\x12M\n" +
-	"\x0fset_confinement\x18  \x01(\v2\".tollgate.v1.SetConfinementRequestH\x00R\x0esetConfinementB\x06\n" +
+	"\x0fset_confinement\x18  \x01(\v2\".tollgate.v1.SetConfinementRequestH\x00R\x0esetConfinement\x12;\n" +
+	"\tset_guard\x18! \x01(\v2\x1c.tollgate.v1.SetGuardRequestH\x00R\bsetGuardB\x06\n" +
 	"\x04body\"\xf8\x02\n" +
 	"\vServerBatch\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.tollgate.v1.WelcomeR\awelcome\x123\n" +
@@ -4168,14 +4341,20 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x04time\x18\b \x01(\x04R\x04time\x12\x14\n" +
 	"\x05check\x18\t \x01(\bR\x05check\x12\"\n" +
 	"\rtime_is_guess\x18\n" +
-	" \x01(\bR\vtimeIsGuess\"\xb6\x01\n" +
+	" \x01(\bR\vtimeIsGuess\"\xf2\x01\n" +
 	"\aWelcome\x12'\n" +
 	"\x03you\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\x03you\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +
 	"\aservers\x18\x03 \x03(\tR\aservers\x12\x18\n" +
 	"\aleaders\x18\x04 \x03(\rR\aleaders\x12\x1a\n" +
 	"\bstandbys\x18\x05 \x03(\rR\bstandbys\x12\x1a\n" +
-	"\bdraining\x18\x06 \x01(\bR\bdraining\"\x9a\x06\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\x12:\n" +
+	"\vwithdrawals\x18\a \x01(\v2\x18.tollgate.v1.WithdrawalsR\vwithdrawals\"A\n" +
+	"\vWithdrawals\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\fR\x04text\x12\x1e\n" +
+	"\n" +
+	"signatures\x18\x02 \x03(\fR\n" +
+	"signatures\"\x9a\x06\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\aproblem\x18\x02 \x01(\v2\x14.tollgate.v1.ProblemH\x00R\aproblem\x120\n" +
@@ -4196,13 +4375,14 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"settlement\x120\n" +
 	"\areceipt\x18\x0e \x01(\v2\x14.tollgate.v1.ReceiptH\x00R\areceipt\x12\x12\n" +
 	"\x04more\x18\x0f \x01(\bR\x04moreB\x06\n" +
-	"\x04body\"\x99\x01\n" +
+	"\x04body\"\xae\x01\n" +
 	"\n" +
 	"Invitation\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05terms\x18\x02 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12!\n" +
-	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs2\x83\x0f\n" +
+	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\x12\x13\n" +
+	"\x05as_of\x18\x05 \x01(\x04R\x04asOf2\xc3\x0f\n" +
 	"\bClearing\x12A\n" +
 	"\aConnect\x12\x18.tollgate.v1.ClientBatch\x1a\x18.tollgate.v1.ServerBatch(\x010\x01\x12:\n" +
 	"\x05NewId\x12\x19.tollgate.v1.NewIdRequest\x1a\x16.tollgate.v1.PaymentId\x124\n" +
@@ -4219,7 +4399,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\n" +
 	"GetAccount\x12\x1e.tollgate.v1.GetAccountRequest\x1a\x14.tollgate.v1.Account\x12J\n" +
 	"\fListAccounts\x12 .tollgate.v1.ListAccountsRequest\x1a\x18.tollgate.v1.AccountPage\x12F\n" +
-	"\fSetDelegates\x12 .tollgate.v1.SetDelegatesRequest\x1a\x14.tollgate.v1.Account\x12D\n" +
+	"\fSetDelegates\x12 .tollgate.v1.SetDelegatesRequest\x1a\x14.tollgate.v1.Account\x12>\n" +
+	"\bSetGuard\x12\x1c.tollgate.v1.SetGuardRequest\x1a\x14.tollgate.v1.Account\x12D\n" +
 	"\vSetControls\x12\x1f.tollgate.v1.SetControlsRequest\x1a\x14.tollgate.v1.Account\x12D\n" +
 	"\tStatement\x12\x1d.tollgate.v1.StatementRequest\x1a\x18.tollgate.v1.PostingPage\x12:\n" +
 	"\x04Feed\x12\x18.tollgate.v1.FeedRequest\x1a\x18.tollgate.v1.PostingPage\x12K\n" +
@@ -4250,7 +4431,7 @@ func file_tollgate_v1_clearing_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_clearing_proto_rawDescData
 }
 
-var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*NewIdRequest)(nil),          // 0: tollgate.v1.NewIdRequest
 	(*PayRequest)(nil),            // 1: tollgate.v1.PayRequest
@@ -4271,192 +4452,198 @@ var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*ListAccountsRequest)(nil),   // 16: tollgate.v1.ListAccountsRequest
 	(*AccountPage)(nil),           // 17: tollgate.v1.AccountPage
 	(*SetDelegatesRequest)(nil),   // 18: tollgate.v1.SetDelegatesRequest
-	(*SetControlsRequest)(nil),    // 19: tollgate.v1.SetControlsRequest
-	(*StatementRequest)(nil),      // 20: tollgate.v1.StatementRequest
-	(*FeedRequest)(nil),           // 21: tollgate.v1.FeedRequest
-	(*PostingPage)(nil),           // 22: tollgate.v1.PostingPage
-	(*GetSettlementRequest)(nil),  // 23: tollgate.v1.GetSettlementRequest
-	(*Settlement)(nil),            // 24: tollgate.v1.Settlement
-	(*Position)(nil),              // 25: tollgate.v1.Position
-	(*AcquireRequest)(nil),        // 26: tollgate.v1.AcquireRequest
-	(*AwaitRequest)(nil),          // 27: tollgate.v1.AwaitRequest
-	(*Standing)(nil),              // 28: tollgate.v1.Standing
-	(*RenewRequest)(nil),          // 29: tollgate.v1.RenewRequest
-	(*ReleaseRequest)(nil),        // 30: tollgate.v1.ReleaseRequest
-	(*Released)(nil),              // 31: tollgate.v1.Released
-	(*InspectRequest)(nil),        // 32: tollgate.v1.InspectRequest
-	(*WatchRequest)(nil),          // 33: tollgate.v1.WatchRequest
-	(*ResourceState)(nil),         // 34: tollgate.v1.ResourceState
-	(*DeclarePoolRequest)(nil),    // 35: tollgate.v1.DeclarePoolRequest
-	(*DeletePoolRequest)(nil),     // 36: tollgate.v1.DeletePoolRequest
-	(*PutRequest)(nil),            // 37: tollgate.v1.PutRequest
-	(*GetRequest)(nil),            // 38: tollgate.v1.GetRequest
-	(*Value)(nil),                 // 39: tollgate.v1.Value
-	(*CheckTokenRequest)(nil),     // 40: tollgate.v1.CheckTokenRequest
-	(*ClientBatch)(nil),           // 41: tollgate.v1.ClientBatch
-	(*Hello)(nil),                 // 42: tollgate.v1.Hello
-	(*Request)(nil),               // 43: tollgate.v1.Request
-	(*ServerBatch)(nil),           // 44: tollgate.v1.ServerBatch
-	(*Welcome)(nil),               // 45: tollgate.v1.Welcome
-	(*Response)(nil),              // 46: tollgate.v1.Response
-	(*Invitation)(nil),            // 47: tollgate.v1.Invitation
-	(*PaymentId)(nil),             // 48: tollgate.v1.PaymentId
-	(*Terms)(nil),                 // 49: tollgate.v1.Terms
-	(*Payment)(nil),               // 50: tollgate.v1.Payment
-	(*Leg)(nil),                   // 51: tollgate.v1.Leg
-	(*Terminal)(nil),              // 52: tollgate.v1.Terminal
-	(*Account)(nil),               // 53: tollgate.v1.Account
-	(*Posting)(nil),               // 54: tollgate.v1.Posting
-	(*Resource)(nil),              // 55: tollgate.v1.Resource
-	(*Lease)(nil),                 // 56: tollgate.v1.Lease
-	(*Problem)(nil),               // 57: tollgate.v1.Problem
+	(*SetGuardRequest)(nil),       // 19: tollgate.v1.SetGuardRequest
+	(*SetControlsRequest)(nil),    // 20: tollgate.v1.SetControlsRequest
+	(*StatementRequest)(nil),      // 21: tollgate.v1.StatementRequest
+	(*FeedRequest)(nil),           // 22: tollgate.v1.FeedRequest
+	(*PostingPage)(nil),           // 23: tollgate.v1.PostingPage
+	(*GetSettlementRequest)(nil),  // 24: tollgate.v1.GetSettlementRequest
+	(*Settlement)(nil),            // 25: tollgate.v1.Settlement
+	(*Position)(nil),              // 26: tollgate.v1.Position
+	(*AcquireRequest)(nil),        // 27: tollgate.v1.AcquireRequest
+	(*AwaitRequest)(nil),          // 28: tollgate.v1.AwaitRequest
+	(*Standing)(nil),              // 29: tollgate.v1.Standing
+	(*RenewRequest)(nil),          // 30: tollgate.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 31: tollgate.v1.ReleaseRequest
+	(*Released)(nil),              // 32: tollgate.v1.Released
+	(*InspectRequest)(nil),        // 33: tollgate.v1.InspectRequest
+	(*WatchRequest)(nil),          // 34: tollgate.v1.WatchRequest
+	(*ResourceState)(nil),         // 35: tollgate.v1.ResourceState
+	(*DeclarePoolRequest)(nil),    // 36: tollgate.v1.DeclarePoolRequest
+	(*DeletePoolRequest)(nil),     // 37: tollgate.v1.DeletePoolRequest
+	(*PutRequest)(nil),            // 38: tollgate.v1.PutRequest
+	(*GetRequest)(nil),            // 39: tollgate.v1.GetRequest
+	(*Value)(nil),                 // 40: tollgate.v1.Value
+	(*CheckTokenRequest)(nil),     // 41: tollgate.v1.CheckTokenRequest
+	(*ClientBatch)(nil),           // 42: tollgate.v1.ClientBatch
+	(*Hello)(nil),                 // 43: tollgate.v1.Hello
+	(*Request)(nil),               // 44: tollgate.v1.Request
+	(*ServerBatch)(nil),           // 45: tollgate.v1.ServerBatch
+	(*Welcome)(nil),               // 46: tollgate.v1.Welcome
+	(*Withdrawals)(nil),           // 47: tollgate.v1.Withdrawals
+	(*Response)(nil),              // 48: tollgate.v1.Response
+	(*Invitation)(nil),            // 49: tollgate.v1.Invitation
+	(*PaymentId)(nil),             // 50: tollgate.v1.PaymentId
+	(*Terms)(nil),                 // 51: tollgate.v1.Terms
+	(*Payment)(nil),               // 52: tollgate.v1.Payment
+	(*Leg)(nil),                   // 53: tollgate.v1.Leg
+	(*Terminal)(nil),              // 54: tollgate.v1.Terminal
+	(*Account)(nil),               // 55: tollgate.v1.Account
+	(*Posting)(nil),               // 56: tollgate.v1.Posting
+	(*Resource)(nil),              // 57: tollgate.v1.Resource
+	(*Lease)(nil),                 // 58: tollgate.v1.Lease
+	(*Problem)(nil),               // 59: tollgate.v1.Problem
 }
 var file_tollgate_v1_clearing_proto_depIdxs = []int32{
-	48,  // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
-	49,  // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
-	48,  // 2: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
-	48,  // 3: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
-	48,  // 4: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
-	48,  // 5: tollgate.v1.GetReceiptRequest.id:type_name -> tollgate.v1.PaymentId
-	50,  // 6: tollgate.v1.ReceiptStatement.payment:type_name -> tollgate.v1.Payment
-	51,  // 7: tollgate.v1.ReceiptStatement.posted:type_name -> tollgate.v1.Leg
-	52,  // 8: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
-	52,  // 9: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	50,  // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
+	51,  // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
+	50,  // 2: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
+	50,  // 3: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
+	50,  // 4: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
+	50,  // 5: tollgate.v1.GetReceiptRequest.id:type_name -> tollgate.v1.PaymentId
+	52,  // 6: tollgate.v1.ReceiptStatement.payment:type_name -> tollgate.v1.Payment
+	53,  // 7: tollgate.v1.ReceiptStatement.posted:type_name -> tollgate.v1.Leg
+	54,  // 8: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	54,  // 9: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
 	13,  // 10: tollgate.v1.SetConfinementRequest.restrictions:type_name -> tollgate.v1.Restrictions
-	52,  // 11: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
+	54,  // 11: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
 	13,  // 12: tollgate.v1.Confinement.restrictions:type_name -> tollgate.v1.Restrictions
-	53,  // 13: tollgate.v1.AccountPage.accounts:type_name -> tollgate.v1.Account
-	54,  // 14: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
-	25,  // 15: tollgate.v1.Settlement.positions:type_name -> tollgate.v1.Position
-	55,  // 16: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
-	55,  // 17: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
-	56,  // 18: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
-	55,  // 19: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
-	55,  // 20: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
-	55,  // 21: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
-	55,  // 22: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
-	55,  // 23: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
-	56,  // 24: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
-	52,  // 25: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
-	55,  // 26: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
-	55,  // 27: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
-	55,  // 28: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
-	55,  // 29: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
-	55,  // 30: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
-	52,  // 31: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
-	42,  // 32: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
-	43,  // 33: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
+	55,  // 13: tollgate.v1.AccountPage.accounts:type_name -> tollgate.v1.Account
+	56,  // 14: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
+	26,  // 15: tollgate.v1.Settlement.positions:type_name -> tollgate.v1.Position
+	57,  // 16: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
+	57,  // 17: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
+	58,  // 18: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
+	57,  // 19: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
+	57,  // 20: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
+	57,  // 21: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
+	57,  // 22: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
+	57,  // 23: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
+	58,  // 24: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
+	54,  // 25: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
+	57,  // 26: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
+	57,  // 27: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
+	57,  // 28: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
+	57,  // 29: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
+	57,  // 30: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
+	54,  // 31: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
+	43,  // 32: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
+	44,  // 33: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
 	1,   // 34: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
 	2,   // 35: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
 	3,   // 36: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
 	4,   // 37: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
 	15,  // 38: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
 	18,  // 39: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
-	20,  // 40: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
-	21,  // 41: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
-	26,  // 42: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
-	27,  // 43: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
-	29,  // 44: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
-	30,  // 45: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
-	32,  // 46: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
-	35,  // 47: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
-	37,  // 48: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
-	38,  // 49: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
-	40,  // 50: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
+	21,  // 40: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
+	22,  // 41: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
+	27,  // 42: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
+	28,  // 43: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
+	30,  // 44: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
+	31,  // 45: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
+	33,  // 46: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
+	36,  // 47: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
+	38,  // 48: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
+	39,  // 49: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
+	41,  // 50: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
 	8,   // 51: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
 	9,   // 52: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
 	16,  // 53: tollgate.v1.Request.list_accounts:type_name -> tollgate.v1.ListAccountsRequest
-	23,  // 54: tollgate.v1.Request.get_settlement:type_name -> tollgate.v1.GetSettlementRequest
+	24,  // 54: tollgate.v1.Request.get_settlement:type_name -> tollgate.v1.GetSettlementRequest
 	5,   // 55: tollgate.v1.Request.get_receipt:type_name -> tollgate.v1.GetReceiptRequest
-	33,  // 56: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
-	36,  // 57: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
-	19,  // 58: tollgate.v1.Request.set_controls:type_name -> tollgate.v1.SetControlsRequest
+	34,  // 56: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
+	37,  // 57: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
+	20,  // 58: tollgate.v1.Request.set_controls:type_name -> tollgate.v1.SetControlsRequest
 	11,  // 59: tollgate.v1.Request.get_confinement:type_name -> tollgate.v1.GetConfinementRequest
 	12,  // 60: tollgate.v1.Request.set_confinement:type_name -> tollgate.v1.SetConfinementRequest
-	45,  // 61: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
-	46,  // 62: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
-	47,  // 63: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
-	50,  // 64: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
-	52,  // 65: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
-	57,  // 66: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
-	50,  // 67: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
-	53,  // 68: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
-	22,  // 69: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
-	28,  // 70: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
-	56,  // 71: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
-	31,  // 72: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
-	34,  // 73: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
-	39,  // 74: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
-	10,  // 75: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
-	14,  // 76: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
-	17,  // 77: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
-	24,  // 78: tollgate.v1.Response.settlement:type_name -> tollgate.v1.Settlement
-	6,   // 79: tollgate.v1.Response.receipt:type_name -> tollgate.v1.Receipt
-	48,  // 80: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
-	49,  // 81: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
-	41,  // 82: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
-	0,   // 83: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
-	1,   // 84: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
-	2,   // 85: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
-	3,   // 86: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
-	4,   // 87: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
-	5,   // 88: tollgate.v1.Clearing.GetReceipt:input_type -> tollgate.v1.GetReceiptRequest
-	8,   // 89: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
-	9,   // 90: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
-	11,  // 91: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
-	12,  // 92: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
-	15,  // 93: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
-	16,  // 94: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
-	18,  // 95: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
-	19,  // 96: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
-	20,  // 97: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
-	21,  // 98: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
-	23,  // 99: tollgate.v1.Clearing.GetSettlement:input_type -> tollgate.v1.GetSettlementRequest
-	26,  // 100: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
-	27,  // 101: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
-	29,  // 102: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
-	30,  // 103: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
-	32,  // 104: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
-	33,  // 105: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
-	35,  // 106: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
-	36,  // 107: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
-	37,  // 108: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
-	38,  // 109: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
-	40,  // 110: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
-	44,  // 111: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
-	48,  // 112: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
-	50,  // 113: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
-	50,  // 114: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
-	50,  // 115: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
-	50,  // 116: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
-	6,   // 117: tollgate.v1.Clearing.GetReceipt:output_type -> tollgate.v1.Receipt
-	10,  // 118: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
-	10,  // 119: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
-	14,  // 120: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
-	14,  // 121: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
-	53,  // 122: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
-	17,  // 123: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
-	53,  // 124: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
-	53,  // 125: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
-	22,  // 126: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
-	22,  // 127: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
-	24,  // 128: tollgate.v1.Clearing.GetSettlement:output_type -> tollgate.v1.Settlement
-	28,  // 129: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
-	28,  // 130: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
-	56,  // 131: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
-	31,  // 132: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
-	34,  // 133: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
-	34,  // 134: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
-	34,  // 135: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
-	34,  // 136: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
-	39,  // 137: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
-	39,  // 138: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
-	56,  // 139: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
-	111, // [111:140] is the sub-list for method output_type
-	82,  // [82:111] is the sub-list for method input_type
-	82,  // [82:82] is the sub-list for extension type_name
-	82,  // [82:82] is the sub-list for extension extendee
-	0,   // [0:82] is the sub-list for field type_name
+	19,  // 61: tollgate.v1.Request.set_guard:type_name -> tollgate.v1.SetGuardRequest
+	46,  // 62: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
+	48,  // 63: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
+	49,  // 64: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
+	52,  // 65: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
+	54,  // 66: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
+	47,  // 67: tollgate.v1.Welcome.withdrawals:type_name -> tollgate.v1.Withdrawals
+	59,  // 68: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
+	52,  // 69: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
+	55,  // 70: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
+	23,  // 71: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
+	29,  // 72: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
+	58,  // 73: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
+	32,  // 74: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
+	35,  // 75: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
+	40,  // 76: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
+	10,  // 77: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
+	14,  // 78: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
+	17,  // 79: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
+	25,  // 80: tollgate.v1.Response.settlement:type_name -> tollgate.v1.Settlement
+	6,   // 81: tollgate.v1.Response.receipt:type_name -> tollgate.v1.Receipt
+	50,  // 82: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
+	51,  // 83: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
+	42,  // 84: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
+	0,   // 85: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
+	1,   // 86: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
+	2,   // 87: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
+	3,   // 88: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
+	4,   // 89: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
+	5,   // 90: tollgate.v1.Clearing.GetReceipt:input_type -> tollgate.v1.GetReceiptRequest
+	8,   // 91: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
+	9,   // 92: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
+	11,  // 93: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
+	12,  // 94: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
+	15,  // 95: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
+	16,  // 96: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
+	18,  // 97: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
+	19,  // 98: tollgate.v1.Clearing.SetGuard:input_type -> tollgate.v1.SetGuardRequest
+	20,  // 99: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
+	21,  // 100: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
+	22,  // 101: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
+	24,  // 102: tollgate.v1.Clearing.GetSettlement:input_type -> tollgate.v1.GetSettlementRequest
+	27,  // 103: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
+	28,  // 104: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
+	30,  // 105: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
+	31,  // 106: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
+	33,  // 107: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
+	34,  // 108: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
+	36,  // 109: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
+	37,  // 110: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
+	38,  // 111: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
+	39,  // 112: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
+	41,  // 113: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
+	45,  // 114: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
+	50,  // 115: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
+	52,  // 116: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
+	52,  // 117: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
+	52,  // 118: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
+	52,  // 119: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
+	6,   // 120: tollgate.v1.Clearing.GetReceipt:output_type -> tollgate.v1.Receipt
+	10,  // 121: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
+	10,  // 122: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
+	14,  // 123: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
+	14,  // 124: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
+	55,  // 125: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
+	17,  // 126: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
+	55,  // 127: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
+	55,  // 128: tollgate.v1.Clearing.SetGuard:output_type -> tollgate.v1.Account
+	55,  // 129: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
+	23,  // 130: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
+	23,  // 131: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
+	25,  // 132: tollgate.v1.Clearing.GetSettlement:output_type -> tollgate.v1.Settlement
+	29,  // 133: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
+	29,  // 134: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
+	58,  // 135: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
+	32,  // 136: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
+	35,  // 137: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
+	35,  // 138: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
+	35,  // 139: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
+	35,  // 140: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
+	40,  // 141: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
+	40,  // 142: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
+	58,  // 143: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
+	114, // [114:144] is the sub-list for method output_type
+	84,  // [84:114] is the sub-list for method input_type
+	84,  // [84:84] is the sub-list for extension type_name
+	84,  // [84:84] is the sub-list for extension extendee
+	0,   // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_clearing_proto_init() }
@@ -4465,9 +4652,11 @@ func file_tollgate_v1_clearing_proto_init() {
 		return
 	}
 	file_tollgate_v1_types_proto_init()
-	file_tollgate_v1_clearing_proto_msgTypes[37].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[2].OneofWrappers = []any{}
 	file_tollgate_v1_clearing_proto_msgTypes[38].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[43].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[39].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[43].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[44].OneofWrappers = []any{
 		(*Request_Pay)(nil),
 		(*Request_Vote)(nil),
 		(*Request_Cancel)(nil),
@@ -4495,8 +4684,9 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Request_SetControls)(nil),
 		(*Request_GetConfinement)(nil),
 		(*Request_SetConfinement)(nil),
+		(*Request_SetGuard)(nil),
 	}
-	file_tollgate_v1_clearing_proto_msgTypes[46].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[48].OneofWrappers = []any{
 		(*Response_Problem)(nil),
 		(*Response_Payment)(nil),
 		(*Response_Account)(nil),
@@ -4518,7 +4708,7 @@ func file_tollgate_v1_clearing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_clearing_proto_rawDesc), len(file_tollgate_v1_clearing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   48,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

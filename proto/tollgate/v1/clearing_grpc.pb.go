@@ -33,6 +33,7 @@ const (
 	Clearing_GetAccount_FullMethodName     = "/tollgate.v1.Clearing/GetAccount"
 	Clearing_ListAccounts_FullMethodName   = "/tollgate.v1.Clearing/ListAccounts"
 	Clearing_SetDelegates_FullMethodName   = "/tollgate.v1.Clearing/SetDelegates"
+	Clearing_SetGuard_FullMethodName       = "/tollgate.v1.Clearing/SetGuard"
 	Clearing_SetControls_FullMethodName    = "/tollgate.v1.Clearing/SetControls"
 	Clearing_Statement_FullMethodName      = "/tollgate.v1.Clearing/Statement"
 	Clearing_Feed_FullMethodName           = "/tollgate.v1.Clearing/Feed"
@@ -96,6 +97,8 @@ type ClearingClient interface {
 	ListAccounts(ctx context.Context, in *ListAccountsRequest, opts ...grpc.CallOption) (*AccountPage, error)
 	// SetDelegates is for the account's owner and operators.
 	SetDelegates(ctx context.Context, in *SetDelegatesRequest, opts ...grpc.CallOption) (*Account, error)
+	// SetGuard says whether other members' authorisations may credit an account. It is for the owner and operators.
+	SetGuard(ctx context.Context, in *SetGuardRequest, opts ...grpc.CallOption) (*Account, error)
 	// SetControls freezes or closes an account, or changes its floor. It is for operators.
 	SetControls(ctx context.Context, in *SetControlsRequest, opts ...grpc.CallOption) (*Account, error)
 	// Statement pages through one account's postings, newest first.
@@ -277,6 +280,16 @@ func (c *clearingClient) SetDelegates(ctx context.Context, in *SetDelegatesReque
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Account)
 	err := c.cc.Invoke(ctx, Clearing_SetDelegates_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clearingClient) SetGuard(ctx context.Context, in *SetGuardRequest, opts ...grpc.CallOption) (*Account, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Account)
+	err := c.cc.Invoke(ctx, Clearing_SetGuard_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -479,6 +492,8 @@ type ClearingServer interface {
 	ListAccounts(context.Context, *ListAccountsRequest) (*AccountPage, error)
 	// SetDelegates is for the account's owner and operators.
 	SetDelegates(context.Context, *SetDelegatesRequest) (*Account, error)
+	// SetGuard says whether other members' authorisations may credit an account. It is for the owner and operators.
+	SetGuard(context.Context, *SetGuardRequest) (*Account, error)
 	// SetControls freezes or closes an account, or changes its floor. It is for operators.
 	SetControls(context.Context, *SetControlsRequest) (*Account, error)
 	// Statement pages through one account's postings, newest first.
@@ -564,6 +579,9 @@ func (UnimplementedClearingServer) ListAccounts(context.Context, *ListAccountsRe
 }
 func (UnimplementedClearingServer) SetDelegates(context.Context, *SetDelegatesRequest) (*Account, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetDelegates not implemented")
+}
+func (UnimplementedClearingServer) SetGuard(context.Context, *SetGuardRequest) (*Account, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetGuard not implemented")
 }
 func (UnimplementedClearingServer) SetControls(context.Context, *SetControlsRequest) (*Account, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetControls not implemented")
@@ -868,6 +886,24 @@ func _Clearing_SetDelegates_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClearingServer).SetDelegates(ctx, req.(*SetDelegatesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Clearing_SetGuard_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetGuardRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).SetGuard(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_SetGuard_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).SetGuard(ctx, req.(*SetGuardRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1200,6 +1236,10 @@ var Clearing_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetDelegates",
 			Handler:    _Clearing_SetDelegates_Handler,
+		},
+		{
+			MethodName: "SetGuard",
+			Handler:    _Clearing_SetGuard_Handler,
 		},
 		{
 			MethodName: "SetControls",

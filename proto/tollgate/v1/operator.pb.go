@@ -195,6 +195,60 @@ func (x *OpenAccountsRequest) GetRuns() []*AccountRun {
 	return nil
 }
 
+type OpenAccountsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many of the accounts had been opened before, and are closing or closed. They stay so.
+	Closed uint64 `protobuf:"varint,1,opt,name=closed,proto3" json:"closed,omitempty"`
+	// The highest number among those.
+	HighestClosed uint64 `protobuf:"varint,2,opt,name=highest_closed,json=highestClosed,proto3" json:"highest_closed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenAccountsResponse) Reset() {
+	*x = OpenAccountsResponse{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenAccountsResponse) ProtoMessage() {}
+
+func (x *OpenAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenAccountsResponse.ProtoReflect.Descriptor instead.
+func (*OpenAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OpenAccountsResponse) GetClosed() uint64 {
+	if x != nil {
+		return x.Closed
+	}
+	return 0
+}
+
+func (x *OpenAccountsResponse) GetHighestClosed() uint64 {
+	if x != nil {
+		return x.HighestClosed
+	}
+	return 0
+}
+
 type CloseGapRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -203,7 +257,7 @@ type CloseGapRequest struct {
 
 func (x *CloseGapRequest) Reset() {
 	*x = CloseGapRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[3]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +269,7 @@ func (x *CloseGapRequest) String() string {
 func (*CloseGapRequest) ProtoMessage() {}
 
 func (x *CloseGapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[3]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +282,7 @@ func (x *CloseGapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseGapRequest.ProtoReflect.Descriptor instead.
 func (*CloseGapRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{4}
 }
 
 type ClosePeriodRequest struct {
@@ -240,7 +294,7 @@ type ClosePeriodRequest struct {
 
 func (x *ClosePeriodRequest) Reset() {
 	*x = ClosePeriodRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[4]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +306,7 @@ func (x *ClosePeriodRequest) String() string {
 func (*ClosePeriodRequest) ProtoMessage() {}
 
 func (x *ClosePeriodRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[4]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +319,7 @@ func (x *ClosePeriodRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosePeriodRequest.ProtoReflect.Descriptor instead.
 func (*ClosePeriodRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClosePeriodRequest) GetPeriod() uint32 {
@@ -284,7 +338,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[5]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +350,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[5]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +363,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RevokeRequest) GetTerminal() *Terminal {
@@ -329,7 +383,7 @@ type EndLeaseRequest struct {
 
 func (x *EndLeaseRequest) Reset() {
 	*x = EndLeaseRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[6]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +395,7 @@ func (x *EndLeaseRequest) String() string {
 func (*EndLeaseRequest) ProtoMessage() {}
 
 func (x *EndLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[6]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +408,7 @@ func (x *EndLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLeaseRequest.ProtoReflect.Descriptor instead.
 func (*EndLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EndLeaseRequest) GetResource() *Resource {
@@ -385,7 +439,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[7]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +451,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[7]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +464,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SurveyRequest) GetShard() uint32 {
@@ -453,7 +507,7 @@ type ShardSurvey struct {
 
 func (x *ShardSurvey) Reset() {
 	*x = ShardSurvey{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[8]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +519,7 @@ func (x *ShardSurvey) String() string {
 func (*ShardSurvey) ProtoMessage() {}
 
 func (x *ShardSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[8]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +532,7 @@ func (x *ShardSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSurvey.ProtoReflect.Descriptor instead.
 func (*ShardSurvey) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardSurvey) GetShard() uint32 {
@@ -539,7 +593,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[9]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +605,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[9]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +618,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Evidence) GetTerminal() *Terminal {
@@ -615,7 +669,7 @@ type ListActsRequest struct {
 
 func (x *ListActsRequest) Reset() {
 	*x = ListActsRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[10]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +681,7 @@ func (x *ListActsRequest) String() string {
 func (*ListActsRequest) ProtoMessage() {}
 
 func (x *ListActsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[10]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +694,7 @@ func (x *ListActsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListActsRequest.ProtoReflect.Descriptor instead.
 func (*ListActsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListActsRequest) GetShard() uint32 {
@@ -679,7 +733,7 @@ type ActPage struct {
 
 func (x *ActPage) Reset() {
 	*x = ActPage{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +745,7 @@ func (x *ActPage) String() string {
 func (*ActPage) ProtoMessage() {}
 
 func (x *ActPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[11]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +758,7 @@ func (x *ActPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActPage.ProtoReflect.Descriptor instead.
 func (*ActPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ActPage) GetActs() []*Act {
@@ -746,7 +800,7 @@ type Act struct {
 
 func (x *Act) Reset() {
 	*x = Act{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +812,7 @@ func (x *Act) String() string {
 func (*Act) ProtoMessage() {}
 
 func (x *Act) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[12]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +825,7 @@ func (x *Act) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Act.ProtoReflect.Descriptor instead.
 func (*Act) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Act) GetNumber() uint64 {
@@ -818,7 +872,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +884,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[13]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +897,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UpgradeRequest) GetVersion() uint32 {
@@ -868,7 +922,7 @@ type Budget struct {
 
 func (x *Budget) Reset() {
 	*x = Budget{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +934,7 @@ func (x *Budget) String() string {
 func (*Budget) ProtoMessage() {}
 
 func (x *Budget) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[14]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +947,7 @@ func (x *Budget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Budget.ProtoReflect.Descriptor instead.
 func (*Budget) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Budget) GetPayments() uint64 {
@@ -939,7 +993,7 @@ type GetBudgetsRequest struct {
 
 func (x *GetBudgetsRequest) Reset() {
 	*x = GetBudgetsRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1005,7 @@ func (x *GetBudgetsRequest) String() string {
 func (*GetBudgetsRequest) ProtoMessage() {}
 
 func (x *GetBudgetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[15]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1018,7 @@ func (x *GetBudgetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBudgetsRequest.ProtoReflect.Descriptor instead.
 func (*GetBudgetsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 type Budgets struct {
@@ -979,7 +1033,7 @@ type Budgets struct {
 
 func (x *Budgets) Reset() {
 	*x = Budgets{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1045,7 @@ func (x *Budgets) String() string {
 func (*Budgets) ProtoMessage() {}
 
 func (x *Budgets) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[16]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1058,7 @@ func (x *Budgets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Budgets.ProtoReflect.Descriptor instead.
 func (*Budgets) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Budgets) GetBudgets() []*ScopedBudget {
@@ -1039,7 +1093,7 @@ type ScopedBudget struct {
 
 func (x *ScopedBudget) Reset() {
 	*x = ScopedBudget{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1105,7 @@ func (x *ScopedBudget) String() string {
 func (*ScopedBudget) ProtoMessage() {}
 
 func (x *ScopedBudget) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[17]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1118,7 @@ func (x *ScopedBudget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopedBudget.ProtoReflect.Descriptor instead.
 func (*ScopedBudget) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScopedBudget) GetScope() string {
@@ -1116,7 +1170,7 @@ type SetBudgetRequest struct {
 
 func (x *SetBudgetRequest) Reset() {
 	*x = SetBudgetRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[18]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1182,7 @@ func (x *SetBudgetRequest) String() string {
 func (*SetBudgetRequest) ProtoMessage() {}
 
 func (x *SetBudgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[18]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1195,7 @@ func (x *SetBudgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBudgetRequest.ProtoReflect.Descriptor instead.
 func (*SetBudgetRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetBudgetRequest) GetScope() string {
@@ -1175,7 +1229,7 @@ type TopRequest struct {
 
 func (x *TopRequest) Reset() {
 	*x = TopRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[19]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1241,7 @@ func (x *TopRequest) String() string {
 func (*TopRequest) ProtoMessage() {}
 
 func (x *TopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[19]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1254,7 @@ func (x *TopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopRequest.ProtoReflect.Descriptor instead.
 func (*TopRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TopRequest) GetLimit() uint32 {
@@ -1221,7 +1275,7 @@ type Costs struct {
 
 func (x *Costs) Reset() {
 	*x = Costs{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[20]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1287,7 @@ func (x *Costs) String() string {
 func (*Costs) ProtoMessage() {}
 
 func (x *Costs) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[20]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1300,7 @@ func (x *Costs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Costs.ProtoReflect.Descriptor instead.
 func (*Costs) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Costs) GetMembers() []*Cost {
@@ -1284,7 +1338,7 @@ type Cost struct {
 
 func (x *Cost) Reset() {
 	*x = Cost{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[21]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1350,7 @@ func (x *Cost) String() string {
 func (*Cost) ProtoMessage() {}
 
 func (x *Cost) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[21]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1363,7 @@ func (x *Cost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cost.ProtoReflect.Descriptor instead.
 func (*Cost) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Cost) GetMember() uint32 {
@@ -1366,7 +1420,7 @@ type ActivateRequest struct {
 
 func (x *ActivateRequest) Reset() {
 	*x = ActivateRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[22]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1432,7 @@ func (x *ActivateRequest) String() string {
 func (*ActivateRequest) ProtoMessage() {}
 
 func (x *ActivateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[22]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1445,7 @@ func (x *ActivateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateRequest.ProtoReflect.Descriptor instead.
 func (*ActivateRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ActivateRequest) GetGeneration() uint32 {
@@ -1416,7 +1470,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[23]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1482,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[23]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1495,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{24}
 }
 
 // Versions number the rules and the formats. docs/deployment.md explains upgrades.
@@ -1461,7 +1515,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[24]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1527,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[24]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1540,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Versions) GetRelease() string {
@@ -1547,14 +1601,16 @@ type ServerState struct {
 	// How many shards the cluster has, whether or not they are up.
 	Shards uint32 `protobuf:"varint,15,opt,name=shards,proto3" json:"shards,omitempty"`
 	// Every server's address for terminals, in order.
-	Servers       []string `protobuf:"bytes,16,rep,name=servers,proto3" json:"servers,omitempty"`
+	Servers []string `protobuf:"bytes,16,rep,name=servers,proto3" json:"servers,omitempty"`
+	// Why some shard has no witnesses on other machines than its replicas'. Empty if all have.
+	NoFourthParty string `protobuf:"bytes,17,opt,name=no_fourth_party,json=noFourthParty,proto3" json:"no_fourth_party,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerState) Reset() {
 	*x = ServerState{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1622,7 @@ func (x *ServerState) String() string {
 func (*ServerState) ProtoMessage() {}
 
 func (x *ServerState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[25]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1635,7 @@ func (x *ServerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerState.ProtoReflect.Descriptor instead.
 func (*ServerState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ServerState) GetServer() uint32 {
@@ -1694,6 +1750,13 @@ func (x *ServerState) GetServers() []string {
 	return nil
 }
 
+func (x *ServerState) GetNoFourthParty() string {
+	if x != nil {
+		return x.NoFourthParty
+	}
+	return ""
+}
+
 // Keys say where a server stands in a rotation of the authority. Authorities are numbered from 1.
 type Keys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1714,7 +1777,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1789,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[26]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1802,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Keys) GetTrustVersion() uint32 {
@@ -1802,7 +1865,7 @@ type SlowPayment struct {
 
 func (x *SlowPayment) Reset() {
 	*x = SlowPayment{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1877,7 @@ func (x *SlowPayment) String() string {
 func (*SlowPayment) ProtoMessage() {}
 
 func (x *SlowPayment) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1890,7 @@ func (x *SlowPayment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowPayment.ProtoReflect.Descriptor instead.
 func (*SlowPayment) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SlowPayment) GetId() *PaymentId {
@@ -1884,7 +1947,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1959,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +1972,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Histogram) GetBuckets() []*Bucket {
@@ -1944,7 +2007,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[29]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2019,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[29]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2032,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Bucket) GetUpperBound() float64 {
@@ -1989,8 +2052,7 @@ func (x *Bucket) GetCount() uint64 {
 type VouchRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	StateVersion uint64                 `protobuf:"varint,1,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
-	// Instead, let a shard that has lost most of its disks go on from the best log
-	// that is left. Confirmed payments that only those disks had are lost for good.
+	// A call that sets this is refused. tollgate salvage has replaced it.
 	AcceptLoss    bool `protobuf:"varint,2,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1998,7 +2060,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[30]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2072,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[30]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2085,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *VouchRequest) GetStateVersion() uint64 {
@@ -2051,7 +2113,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[31]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2125,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[31]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2138,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HandOverRequest) GetTo() uint32 {
@@ -2103,7 +2165,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[32]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2177,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[32]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2190,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{32}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DrainRequest) GetUndo() bool {
@@ -2161,7 +2223,10 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\x05floor\x18\x06 \x01(\x12R\x05floor\x12'\n" +
 	"\x0fopening_balance\x18\a \x01(\x12R\x0eopeningBalance\"B\n" +
 	"\x13OpenAccountsRequest\x12+\n" +
-	"\x04runs\x18\x01 \x03(\v2\x17.tollgate.v1.AccountRunR\x04runs\"\x11\n" +
+	"\x04runs\x18\x01 \x03(\v2\x17.tollgate.v1.AccountRunR\x04runs\"U\n" +
+	"\x14OpenAccountsResponse\x12\x16\n" +
+	"\x06closed\x18\x01 \x01(\x04R\x06closed\x12%\n" +
+	"\x0ehighest_closed\x18\x02 \x01(\x04R\rhighestClosed\"\x11\n" +
 	"\x0fCloseGapRequest\",\n" +
 	"\x12ClosePeriodRequest\x12\x16\n" +
 	"\x06period\x18\x01 \x01(\rR\x06period\"B\n" +
@@ -2254,7 +2319,7 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\rR\x06newest\x12\x18\n" +
 	"\acurrent\x18\x03 \x01(\rR\acurrent\x12#\n" +
-	"\roldest_needed\x18\x04 \x01(\rR\foldestNeeded\"\xf6\x05\n" +
+	"\roldest_needed\x18\x04 \x01(\rR\foldestNeeded\"\x9e\x06\n" +
 	"\vServerState\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
@@ -2275,7 +2340,8 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\rslow_payments\x18\r \x03(\v2\x18.tollgate.v1.SlowPaymentR\fslowPayments\x12%\n" +
 	"\x04keys\x18\x0e \x01(\v2\x11.tollgate.v1.KeysR\x04keys\x12\x16\n" +
 	"\x06shards\x18\x0f \x01(\rR\x06shards\x12\x18\n" +
-	"\aservers\x18\x10 \x03(\tR\aservers\x1a:\n" +
+	"\aservers\x18\x10 \x03(\tR\aservers\x12&\n" +
+	"\x0fno_fourth_party\x18\x11 \x01(\tR\rnoFourthParty\x1a:\n" +
 	"\fMetricsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aU\n" +
@@ -2318,9 +2384,9 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\"G\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04undo\x18\x01 \x01(\bR\x04undo\x12#\n" +
-	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\x8b\f\n" +
-	"\bOperator\x12C\n" +
-	"\fOpenAccounts\x12 .tollgate.v1.OpenAccountsRequest\x1a\x11.tollgate.v1.Done\x127\n" +
+	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\x9b\f\n" +
+	"\bOperator\x12S\n" +
+	"\fOpenAccounts\x12 .tollgate.v1.OpenAccountsRequest\x1a!.tollgate.v1.OpenAccountsResponse\x127\n" +
 	"\x06Revoke\x12\x1a.tollgate.v1.RevokeRequest\x1a\x11.tollgate.v1.Done\x12?\n" +
 	"\bEndLease\x12\x1c.tollgate.v1.EndLeaseRequest\x1a\x15.tollgate.v1.Released\x12>\n" +
 	"\x06Survey\x12\x1a.tollgate.v1.SurveyRequest\x1a\x18.tollgate.v1.ShardSurvey\x12>\n" +
@@ -2359,144 +2425,145 @@ func file_tollgate_v1_operator_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_operator_proto_rawDescData
 }
 
-var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_tollgate_v1_operator_proto_goTypes = []any{
-	(*Done)(nil),                // 0: tollgate.v1.Done
-	(*AccountRun)(nil),          // 1: tollgate.v1.AccountRun
-	(*OpenAccountsRequest)(nil), // 2: tollgate.v1.OpenAccountsRequest
-	(*CloseGapRequest)(nil),     // 3: tollgate.v1.CloseGapRequest
-	(*ClosePeriodRequest)(nil),  // 4: tollgate.v1.ClosePeriodRequest
-	(*RevokeRequest)(nil),       // 5: tollgate.v1.RevokeRequest
-	(*EndLeaseRequest)(nil),     // 6: tollgate.v1.EndLeaseRequest
-	(*SurveyRequest)(nil),       // 7: tollgate.v1.SurveyRequest
-	(*ShardSurvey)(nil),         // 8: tollgate.v1.ShardSurvey
-	(*Evidence)(nil),            // 9: tollgate.v1.Evidence
-	(*ListActsRequest)(nil),     // 10: tollgate.v1.ListActsRequest
-	(*ActPage)(nil),             // 11: tollgate.v1.ActPage
-	(*Act)(nil),                 // 12: tollgate.v1.Act
-	(*UpgradeRequest)(nil),      // 13: tollgate.v1.UpgradeRequest
-	(*Budget)(nil),              // 14: tollgate.v1.Budget
-	(*GetBudgetsRequest)(nil),   // 15: tollgate.v1.GetBudgetsRequest
-	(*Budgets)(nil),             // 16: tollgate.v1.Budgets
-	(*ScopedBudget)(nil),        // 17: tollgate.v1.ScopedBudget
-	(*SetBudgetRequest)(nil),    // 18: tollgate.v1.SetBudgetRequest
-	(*TopRequest)(nil),          // 19: tollgate.v1.TopRequest
-	(*Costs)(nil),               // 20: tollgate.v1.Costs
-	(*Cost)(nil),                // 21: tollgate.v1.Cost
-	(*ActivateRequest)(nil),     // 22: tollgate.v1.ActivateRequest
-	(*DescribeRequest)(nil),     // 23: tollgate.v1.DescribeRequest
-	(*Versions)(nil),            // 24: tollgate.v1.Versions
-	(*ServerState)(nil),         // 25: tollgate.v1.ServerState
-	(*Keys)(nil),                // 26: tollgate.v1.Keys
-	(*SlowPayment)(nil),         // 27: tollgate.v1.SlowPayment
-	(*Histogram)(nil),           // 28: tollgate.v1.Histogram
-	(*Bucket)(nil),              // 29: tollgate.v1.Bucket
-	(*VouchRequest)(nil),        // 30: tollgate.v1.VouchRequest
-	(*HandOverRequest)(nil),     // 31: tollgate.v1.HandOverRequest
-	(*DrainRequest)(nil),        // 32: tollgate.v1.DrainRequest
-	nil,                         // 33: tollgate.v1.Act.DetailsEntry
-	nil,                         // 34: tollgate.v1.ServerState.MetricsEntry
-	nil,                         // 35: tollgate.v1.ServerState.HistogramsEntry
-	nil,                         // 36: tollgate.v1.SlowPayment.StagesUsEntry
-	(*Terminal)(nil),            // 37: tollgate.v1.Terminal
-	(*Resource)(nil),            // 38: tollgate.v1.Resource
-	(*Payment)(nil),             // 39: tollgate.v1.Payment
-	(*ResourceState)(nil),       // 40: tollgate.v1.ResourceState
-	(*PaymentId)(nil),           // 41: tollgate.v1.PaymentId
-	(*TakeCutRequest)(nil),      // 42: tollgate.v1.TakeCutRequest
-	(*ReadCutRequest)(nil),      // 43: tollgate.v1.ReadCutRequest
-	(*SummariseCutRequest)(nil), // 44: tollgate.v1.SummariseCutRequest
-	(*SumCutRequest)(nil),       // 45: tollgate.v1.SumCutRequest
-	(*ChecksumCutRequest)(nil),  // 46: tollgate.v1.ChecksumCutRequest
-	(*CheckSegmentRequest)(nil), // 47: tollgate.v1.CheckSegmentRequest
-	(*ReadSegmentRequest)(nil),  // 48: tollgate.v1.ReadSegmentRequest
-	(*ReleaseCutRequest)(nil),   // 49: tollgate.v1.ReleaseCutRequest
-	(*Released)(nil),            // 50: tollgate.v1.Released
-	(*Cut)(nil),                 // 51: tollgate.v1.Cut
-	(*CutChunk)(nil),            // 52: tollgate.v1.CutChunk
-	(*CutSummary)(nil),          // 53: tollgate.v1.CutSummary
-	(*CutSums)(nil),             // 54: tollgate.v1.CutSums
-	(*CutChecksums)(nil),        // 55: tollgate.v1.CutChecksums
-	(*SegmentCheck)(nil),        // 56: tollgate.v1.SegmentCheck
-	(*SegmentPiece)(nil),        // 57: tollgate.v1.SegmentPiece
+	(*Done)(nil),                 // 0: tollgate.v1.Done
+	(*AccountRun)(nil),           // 1: tollgate.v1.AccountRun
+	(*OpenAccountsRequest)(nil),  // 2: tollgate.v1.OpenAccountsRequest
+	(*OpenAccountsResponse)(nil), // 3: tollgate.v1.OpenAccountsResponse
+	(*CloseGapRequest)(nil),      // 4: tollgate.v1.CloseGapRequest
+	(*ClosePeriodRequest)(nil),   // 5: tollgate.v1.ClosePeriodRequest
+	(*RevokeRequest)(nil),        // 6: tollgate.v1.RevokeRequest
+	(*EndLeaseRequest)(nil),      // 7: tollgate.v1.EndLeaseRequest
+	(*SurveyRequest)(nil),        // 8: tollgate.v1.SurveyRequest
+	(*ShardSurvey)(nil),          // 9: tollgate.v1.ShardSurvey
+	(*Evidence)(nil),             // 10: tollgate.v1.Evidence
+	(*ListActsRequest)(nil),      // 11: tollgate.v1.ListActsRequest
+	(*ActPage)(nil),              // 12: tollgate.v1.ActPage
+	(*Act)(nil),                  // 13: tollgate.v1.Act
+	(*UpgradeRequest)(nil),       // 14: tollgate.v1.UpgradeRequest
+	(*Budget)(nil),               // 15: tollgate.v1.Budget
+	(*GetBudgetsRequest)(nil),    // 16: tollgate.v1.GetBudgetsRequest
+	(*Budgets)(nil),              // 17: tollgate.v1.Budgets
+	(*ScopedBudget)(nil),         // 18: tollgate.v1.ScopedBudget
+	(*SetBudgetRequest)(nil),     // 19: tollgate.v1.SetBudgetRequest
+	(*TopRequest)(nil),           // 20: tollgate.v1.TopRequest
+	(*Costs)(nil),                // 21: tollgate.v1.Costs
+	(*Cost)(nil),                 // 22: tollgate.v1.Cost
+	(*ActivateRequest)(nil),      // 23: tollgate.v1.ActivateRequest
+	(*DescribeRequest)(nil),      // 24: tollgate.v1.DescribeRequest
+	(*Versions)(nil),             // 25: tollgate.v1.Versions
+	(*ServerState)(nil),          // 26: tollgate.v1.ServerState
+	(*Keys)(nil),                 // 27: tollgate.v1.Keys
+	(*SlowPayment)(nil),          // 28: tollgate.v1.SlowPayment
+	(*Histogram)(nil),            // 29: tollgate.v1.Histogram
+	(*Bucket)(nil),               // 30: tollgate.v1.Bucket
+	(*VouchRequest)(nil),         // 31: tollgate.v1.VouchRequest
+	(*HandOverRequest)(nil),      // 32: tollgate.v1.HandOverRequest
+	(*DrainRequest)(nil),         // 33: tollgate.v1.DrainRequest
+	nil,                          // 34: tollgate.v1.Act.DetailsEntry
+	nil,                          // 35: tollgate.v1.ServerState.MetricsEntry
+	nil,                          // 36: tollgate.v1.ServerState.HistogramsEntry
+	nil,                          // 37: tollgate.v1.SlowPayment.StagesUsEntry
+	(*Terminal)(nil),             // 38: tollgate.v1.Terminal
+	(*Resource)(nil),             // 39: tollgate.v1.Resource
+	(*Payment)(nil),              // 40: tollgate.v1.Payment
+	(*ResourceState)(nil),        // 41: tollgate.v1.ResourceState
+	(*PaymentId)(nil),            // 42: tollgate.v1.PaymentId
+	(*TakeCutRequest)(nil),       // 43: tollgate.v1.TakeCutRequest
+	(*ReadCutRequest)(nil),       // 44: tollgate.v1.ReadCutRequest
+	(*SummariseCutRequest)(nil),  // 45: tollgate.v1.SummariseCutRequest
+	(*SumCutRequest)(nil),        // 46: tollgate.v1.SumCutRequest
+	(*ChecksumCutRequest)(nil),   // 47: tollgate.v1.ChecksumCutRequest
+	(*CheckSegmentRequest)(nil),  // 48: tollgate.v1.CheckSegmentRequest
+	(*ReadSegmentRequest)(nil),   // 49: tollgate.v1.ReadSegmentRequest
+	(*ReleaseCutRequest)(nil),    // 50: tollgate.v1.ReleaseCutRequest
+	(*Released)(nil),             // 51: tollgate.v1.Released
+	(*Cut)(nil),                  // 52: tollgate.v1.Cut
+	(*CutChunk)(nil),             // 53: tollgate.v1.CutChunk
+	(*CutSummary)(nil),           // 54: tollgate.v1.CutSummary
+	(*CutSums)(nil),              // 55: tollgate.v1.CutSums
+	(*CutChecksums)(nil),         // 56: tollgate.v1.CutChecksums
+	(*SegmentCheck)(nil),         // 57: tollgate.v1.SegmentCheck
+	(*SegmentPiece)(nil),         // 58: tollgate.v1.SegmentPiece
 }
 var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.OpenAccountsRequest.runs:type_name -> tollgate.v1.AccountRun
-	37, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
-	38, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
-	37, // 3: tollgate.v1.SurveyRequest.authorised_by:type_name -> tollgate.v1.Terminal
-	39, // 4: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
-	40, // 5: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
-	9,  // 6: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
-	37, // 7: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
-	41, // 8: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
-	12, // 9: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
-	37, // 10: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
-	33, // 11: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
-	17, // 12: tollgate.v1.Budgets.budgets:type_name -> tollgate.v1.ScopedBudget
-	14, // 13: tollgate.v1.ScopedBudget.set:type_name -> tollgate.v1.Budget
-	14, // 14: tollgate.v1.ScopedBudget.in_effect:type_name -> tollgate.v1.Budget
-	14, // 15: tollgate.v1.SetBudgetRequest.budget:type_name -> tollgate.v1.Budget
-	21, // 16: tollgate.v1.Costs.members:type_name -> tollgate.v1.Cost
-	21, // 17: tollgate.v1.Costs.terminals:type_name -> tollgate.v1.Cost
-	34, // 18: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
-	24, // 19: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
-	35, // 20: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
-	27, // 21: tollgate.v1.ServerState.slow_payments:type_name -> tollgate.v1.SlowPayment
-	26, // 22: tollgate.v1.ServerState.keys:type_name -> tollgate.v1.Keys
-	37, // 23: tollgate.v1.Keys.behind:type_name -> tollgate.v1.Terminal
-	41, // 24: tollgate.v1.SlowPayment.id:type_name -> tollgate.v1.PaymentId
-	36, // 25: tollgate.v1.SlowPayment.stages_us:type_name -> tollgate.v1.SlowPayment.StagesUsEntry
-	37, // 26: tollgate.v1.SlowPayment.last_voter:type_name -> tollgate.v1.Terminal
-	29, // 27: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
-	28, // 28: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
+	38, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
+	39, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
+	38, // 3: tollgate.v1.SurveyRequest.authorised_by:type_name -> tollgate.v1.Terminal
+	40, // 4: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
+	41, // 5: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
+	10, // 6: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
+	38, // 7: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
+	42, // 8: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
+	13, // 9: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
+	38, // 10: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
+	34, // 11: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
+	18, // 12: tollgate.v1.Budgets.budgets:type_name -> tollgate.v1.ScopedBudget
+	15, // 13: tollgate.v1.ScopedBudget.set:type_name -> tollgate.v1.Budget
+	15, // 14: tollgate.v1.ScopedBudget.in_effect:type_name -> tollgate.v1.Budget
+	15, // 15: tollgate.v1.SetBudgetRequest.budget:type_name -> tollgate.v1.Budget
+	22, // 16: tollgate.v1.Costs.members:type_name -> tollgate.v1.Cost
+	22, // 17: tollgate.v1.Costs.terminals:type_name -> tollgate.v1.Cost
+	35, // 18: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
+	25, // 19: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
+	36, // 20: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
+	28, // 21: tollgate.v1.ServerState.slow_payments:type_name -> tollgate.v1.SlowPayment
+	27, // 22: tollgate.v1.ServerState.keys:type_name -> tollgate.v1.Keys
+	38, // 23: tollgate.v1.Keys.behind:type_name -> tollgate.v1.Terminal
+	42, // 24: tollgate.v1.SlowPayment.id:type_name -> tollgate.v1.PaymentId
+	37, // 25: tollgate.v1.SlowPayment.stages_us:type_name -> tollgate.v1.SlowPayment.StagesUsEntry
+	38, // 26: tollgate.v1.SlowPayment.last_voter:type_name -> tollgate.v1.Terminal
+	30, // 27: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
+	29, // 28: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
 	2,  // 29: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
-	5,  // 30: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
-	6,  // 31: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
-	7,  // 32: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
-	10, // 33: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
-	42, // 34: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
-	13, // 35: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
-	22, // 36: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
-	3,  // 37: tollgate.v1.Operator.CloseGap:input_type -> tollgate.v1.CloseGapRequest
-	4,  // 38: tollgate.v1.Operator.ClosePeriod:input_type -> tollgate.v1.ClosePeriodRequest
-	15, // 39: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
-	18, // 40: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
-	23, // 41: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
-	19, // 42: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
-	30, // 43: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
-	31, // 44: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
-	32, // 45: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
-	43, // 46: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
-	44, // 47: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
-	45, // 48: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
-	46, // 49: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
-	47, // 50: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
-	48, // 51: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
-	49, // 52: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
-	0,  // 53: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.Done
+	6,  // 30: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
+	7,  // 31: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
+	8,  // 32: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
+	11, // 33: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
+	43, // 34: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
+	14, // 35: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
+	23, // 36: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
+	4,  // 37: tollgate.v1.Operator.CloseGap:input_type -> tollgate.v1.CloseGapRequest
+	5,  // 38: tollgate.v1.Operator.ClosePeriod:input_type -> tollgate.v1.ClosePeriodRequest
+	16, // 39: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
+	19, // 40: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
+	24, // 41: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
+	20, // 42: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
+	31, // 43: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
+	32, // 44: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
+	33, // 45: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
+	44, // 46: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
+	45, // 47: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
+	46, // 48: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
+	47, // 49: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
+	48, // 50: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
+	49, // 51: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
+	50, // 52: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
+	3,  // 53: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.OpenAccountsResponse
 	0,  // 54: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
-	50, // 55: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
-	8,  // 56: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
-	11, // 57: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
-	51, // 58: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
+	51, // 55: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
+	9,  // 56: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
+	12, // 57: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
+	52, // 58: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
 	0,  // 59: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
 	0,  // 60: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
 	0,  // 61: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
 	0,  // 62: tollgate.v1.Operator.ClosePeriod:output_type -> tollgate.v1.Done
-	16, // 63: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
+	17, // 63: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
 	0,  // 64: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
-	25, // 65: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
-	20, // 66: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
+	26, // 65: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
+	21, // 66: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
 	0,  // 67: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
 	0,  // 68: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
 	0,  // 69: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
-	52, // 70: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
-	53, // 71: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
-	54, // 72: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
-	55, // 73: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
-	56, // 74: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
-	57, // 75: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
+	53, // 70: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
+	54, // 71: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
+	55, // 72: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
+	56, // 73: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
+	57, // 74: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
+	58, // 75: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
 	0,  // 76: tollgate.v1.Operator.ReleaseCut:output_type -> tollgate.v1.Done
 	53, // [53:77] is the sub-list for method output_type
 	29, // [29:53] is the sub-list for method input_type
@@ -2519,7 +2586,7 @@ func file_tollgate_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_operator_proto_rawDesc), len(file_tollgate_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

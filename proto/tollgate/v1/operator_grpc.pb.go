@@ -55,7 +55,7 @@ const (
 type OperatorClient interface {
 	// OpenAccounts opens up to 65,536 accounts in up to 4,096 runs. An account
 	// that was opened with the same settings and delegates is left alone.
-	OpenAccounts(ctx context.Context, in *OpenAccountsRequest, opts ...grpc.CallOption) (*Done, error)
+	OpenAccounts(ctx context.Context, in *OpenAccountsRequest, opts ...grpc.CallOption) (*OpenAccountsResponse, error)
 	// Revoke bars a terminal or an operator for ever, and closes its streams.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*Done, error)
 	// EndLease ends a lease by force. Its token is rejected from then on.
@@ -121,9 +121,9 @@ func NewOperatorClient(cc grpc.ClientConnInterface) OperatorClient {
 	return &operatorClient{cc}
 }
 
-func (c *operatorClient) OpenAccounts(ctx context.Context, in *OpenAccountsRequest, opts ...grpc.CallOption) (*Done, error) {
+func (c *operatorClient) OpenAccounts(ctx context.Context, in *OpenAccountsRequest, opts ...grpc.CallOption) (*OpenAccountsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Done)
+	out := new(OpenAccountsResponse)
 	err := c.cc.Invoke(ctx, Operator_OpenAccounts_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -371,7 +371,7 @@ func (c *operatorClient) ReleaseCut(ctx context.Context, in *ReleaseCutRequest, 
 type OperatorServer interface {
 	// OpenAccounts opens up to 65,536 accounts in up to 4,096 runs. An account
 	// that was opened with the same settings and delegates is left alone.
-	OpenAccounts(context.Context, *OpenAccountsRequest) (*Done, error)
+	OpenAccounts(context.Context, *OpenAccountsRequest) (*OpenAccountsResponse, error)
 	// Revoke bars a terminal or an operator for ever, and closes its streams.
 	Revoke(context.Context, *RevokeRequest) (*Done, error)
 	// EndLease ends a lease by force. Its token is rejected from then on.
@@ -437,7 +437,7 @@ type OperatorServer interface {
 // pointer dereference when methods are called.
 type UnimplementedOperatorServer struct{}
 
-func (UnimplementedOperatorServer) OpenAccounts(context.Context, *OpenAccountsRequest) (*Done, error) {
+func (UnimplementedOperatorServer) OpenAccounts(context.Context, *OpenAccountsRequest) (*OpenAccountsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method OpenAccounts not implemented")
 }
 func (UnimplementedOperatorServer) Revoke(context.Context, *RevokeRequest) (*Done, error) {

@@ -996,8 +996,13 @@ type Account struct {
 	Closed bool `protobuf:"varint,13,opt,name=closed,proto3" json:"closed,omitempty"`
 	// Counts the times that frozen, closing and floor have been set.
 	ControlsVersion uint32 `protobuf:"varint,14,opt,name=controls_version,json=controlsVersion,proto3" json:"controls_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A new authorisation may credit it only if its owner or a delegate proposes that.
+	// Any other aborts as NOT_PERMITTED. Anyone can still pay it outright.
+	Guarded bool `protobuf:"varint,15,opt,name=guarded,proto3" json:"guarded,omitempty"`
+	// Counts the times that guarded has been set.
+	GuardVersion  uint32 `protobuf:"varint,16,opt,name=guard_version,json=guardVersion,proto3" json:"guard_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -1124,6 +1129,20 @@ func (x *Account) GetClosed() bool {
 func (x *Account) GetControlsVersion() uint32 {
 	if x != nil {
 		return x.ControlsVersion
+	}
+	return 0
+}
+
+func (x *Account) GetGuarded() bool {
+	if x != nil {
+		return x.Guarded
+	}
+	return false
+}
+
+func (x *Account) GetGuardVersion() uint32 {
+	if x != nil {
+		return x.GuardVersion
 	}
 	return 0
 }
@@ -1497,7 +1516,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\vdeadline_us\x18\x06 \x01(\x03R\n" +
 	"deadlineUs\x12\"\n" +
 	"\rdecided_at_us\x18\a \x01(\x03R\vdecidedAtUs\x12\"\n" +
-	"\rsettled_at_us\x18\b \x01(\x03R\vsettledAtUs\"\x89\x03\n" +
+	"\rsettled_at_us\x18\b \x01(\x03R\vsettledAtUs\"\xc8\x03\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\x12\x1c\n" +
@@ -1513,7 +1532,9 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x06frozen\x18\v \x01(\bR\x06frozen\x12\x18\n" +
 	"\aclosing\x18\f \x01(\bR\aclosing\x12\x16\n" +
 	"\x06closed\x18\r \x01(\bR\x06closed\x12)\n" +
-	"\x10controls_version\x18\x0e \x01(\rR\x0fcontrolsVersion\"\xed\x02\n" +
+	"\x10controls_version\x18\x0e \x01(\rR\x0fcontrolsVersion\x12\x18\n" +
+	"\aguarded\x18\x0f \x01(\bR\aguarded\x12#\n" +
+	"\rguard_version\x18\x10 \x01(\rR\fguardVersion\"\xed\x02\n" +
 	"\aPosting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x120\n" +

@@ -13,6 +13,7 @@ import {
   type PaymentId,
   PaymentIdSchema,
   type Posting,
+  State,
   type Terminal,
   TermsSchema,
 } from "./gen/tollgate/v1/types_pb.js";
@@ -84,9 +85,11 @@ export interface PoolSettings {
   maxHoldMs?: number;
 }
 
+const connectWithinMs = 20_000;
+
 const noMaxHold = 2 ** 32 - 1;
 
-// A finished vote is remembered this long, so that a delayed invitation is recognised as a repeat.
+// A finished vote is remembered this long. A repeat that is delayed for longer is recognised by its date.
 const voteMemoryMs = 10_000;
 
 /**
@@ -96,14 +99,16 @@ const voteMemoryMs = 10_000;
 export class Client {
   readonly #session: Session;
   readonly #votes = new Map<string, boolean | undefined>(); // undefined while the application thinks
+  // Invariant: no invitation to a forgotten vote is dated after this, which is in the cluster's time.
+  #forgottenTo = 0n;
 
   private constructor(private readonly config: Config) {
     const invited = (invitation: Invitation) => void this.#participate(invitation);
     this.#session = new Session(config.servers, config.credentials, config.vote && invited);
   }
 
-  /** Tries the servers until one answers, the credentials are rejected or the signal aborts. */
-  static async connect(config: Config, signal?: AbortSignal): Promise<Client> {
+  /** Tries the servers until one answers, the credentials are rejected or the signal aborts. With no signal, it tries for 20 s. */
+  static async connect(config: Config, signal: AbortSignal = AbortSignal.timeout(connectWithinMs)): Promise<Client> {
     if (config.servers.length === 0) throw new TollgateError(Code.MALFORMED, false, "no address to connect to: give servers");
     config.servers.forEach(splitAddress); // throws if one is malformed
     const client = new Client(config);
@@ -131,15 +136,29 @@ export class Client {
     return this.#session.welcome.server;
   }
 
-  /** The cluster's time, for a new payment's id. It counts on from what a server last said, and never depends on this machine's date. */
+  /** The cluster's time, for a new payment's id. Unless a server has given it in the last second, this asks one. */
+  freshTime(signal?: AbortSignal): Promise<bigint> {
+    return this.#session.freshTime(signal);
+  }
+
+  /** Is like freshTime, but never waits: it counts on from what a server last said. See newId for its limit. */
   get time(): bigint {
     return this.#session.idTime;
   }
 
   /**
-   * A fresh id, anchored at the first payer that another terminal signs for, or else at the first payer.
+   * A new id, anchored at the first payer that another terminal signs for, or else at the first payer.
    * Store all of it before paying, as formatId writes it, and use it on every retry. A key alone prevents
-   * no duplicate, since the same key with another time is another payment.
+   * no duplicate, since the same key with another time is another payment. It may wait for a server, as freshTime does.
+   */
+  async freshId(terms: TermsInit, signal?: AbortSignal): Promise<PaymentId> {
+    await this.freshTime(signal);
+    return this.newId(terms);
+  }
+
+  /**
+   * Is like freshId, but never waits, and so may use a time that is out of date. If the client has been cut off
+   * since before a restore, the id may be answered LOST. If its machine has been suspended, the id may have expired.
    */
   newId({ legs = [] }: TermsInit): PaymentId {
     const debits = legs.filter((leg) => (leg.amount ?? 0n) < 0n);
@@ -327,14 +346,37 @@ export class Client {
   async setControls(account: bigint, change: Controls, signal?: AbortSignal): Promise<Account> {
     const stray = strayName(change, ["frozen", "closing", "floor"]);
     if (stray !== undefined) throw new TollgateError(Code.MALFORMED, false, `an account has no control called ${stray}`);
+    return this.#changeAccount(account, signal, (present) => {
+      const closing = change.closing ?? present.closing;
+      const floor = change.floor ?? (closing ? 0n : present.floor);
+      return { case: "setControls", value: { account, frozen: change.frozen ?? present.frozen, closing, floor, replaces: present.controlsVersion } };
+    });
+  }
+
+  /**
+   * Makes a new authorisation that credits an account abort as NOT_PERMITTED, unless the account's owner or a delegate proposes it.
+   * So no stranger can keep it from closing for weeks. Anyone can still pay it outright. This is for the owner and operators.
+   */
+  guard(account: bigint, signal?: AbortSignal): Promise<Account> {
+    return this.#setGuard(account, true, signal);
+  }
+
+  /** Undoes guard. */
+  unguard(account: bigint, signal?: AbortSignal): Promise<Account> {
+    return this.#setGuard(account, false, signal);
+  }
+
+  #setGuard(account: bigint, guarded: boolean, signal?: AbortSignal): Promise<Account> {
+    return this.#changeAccount(account, signal, ({ guardVersion }) => ({ case: "setGuard", value: { account, guarded, replaces: guardVersion } }));
+  }
+
+  /** Reads an account and sends a change that names its version, again if another change came between. */
+  async #changeAccount(account: bigint, signal: AbortSignal | undefined, change: (present: Account) => RequestBody): Promise<Account> {
     for (;;) {
       let present: Account | undefined;
       try {
         present = await this.call<Account>({ case: "getAccount", value: { account, toChange: true } }, signal);
-        const closing = change.closing ?? present.closing;
-        const floor = change.floor ?? (closing ? 0n : present.floor);
-        const value = { account, frozen: change.frozen ?? present.frozen, closing, floor, replaces: present.controlsVersion };
-        return await this.call<Account>({ case: "setControls", value }, signal);
+        return await this.call<Account>(change(present), signal);
       } catch (error) {
         if (!(error instanceof TollgateError)) throw error;
         if (present === undefined) throw error.withFate(false); // only a read was sent
@@ -430,15 +472,34 @@ export class Client {
     if (this.#votes.has(voteKey)) return;
     this.#votes.set(voteKey, undefined);
     try {
+      const mayHaveForgotten = invitation.asOf !== 0n && invitation.asOf <= this.#forgottenTo;
+      if (mayHaveForgotten && !(await this.#stillAwaited(id, digest))) return;
       yes = await this.#chooseVote(invitation);
       this.#votes.set(voteKey, yes);
       const payment = await this.#session.decide({ case: "vote", value: { id, digest, yes, wait: true } });
       await this.config.outcome?.(invitation, payment);
     } catch (error) {
       if (!this.#session.closed.aborted) (this.config.error ?? warn)(error);
+    } finally {
+      if (yes === undefined) this.#votes.delete(voteKey);
+      else this.#finishVote(voteKey);
     }
-    if (yes === undefined) this.#votes.delete(voteKey);
-    else afterVoteMemory(() => this.#votes.delete(voteKey));
+  }
+
+  /** Forgets a vote in time. Its invitations are all dated before its answer, but for the little by which servers' clocks differ. */
+  #finishVote(voteKey: string): void {
+    const datedBy = this.time + BigInt(voteMemoryMs / 2);
+    setTimeout(() => {
+      this.#votes.delete(voteKey);
+      if (datedBy > this.#forgottenTo) this.#forgottenTo = datedBy;
+    }, voteMemoryMs).unref();
+  }
+
+  /** Asks the cluster whether a payment still waits for this terminal's vote. */
+  async #stillAwaited(id: PaymentId, digest: Buffer): Promise<boolean> {
+    const { state, detail } = await this.status(id);
+    if (state !== State.PENDING || !detail || !digest.equals(detail.digest)) return false;
+    return detail.awaitedVoters.some(({ member, number }) => member === this.self.member && number === this.self.number);
   }
 
   /** Asks the application, and turns a yes that would give away too much into a no. */
@@ -451,14 +512,6 @@ export class Client {
     if (refusal) (this.config.error ?? warn)(refusal);
     return !refusal;
   }
-}
-
-/**
- * Waits for two timers, one after the other, so that a pause of the process can use up only one. Otherwise: a repeat
- * waits in the socket through the pause, the vote is forgotten on waking, and the handler is asked again.
- */
-function afterVoteMemory(forget: () => void): void {
-  setTimeout(() => setTimeout(forget, voteMemoryMs / 2).unref(), voteMemoryMs / 2).unref();
 }
 
 /** Throws if a slip would leave a terminal free, since the API takes what is missing, empty or zero for no restriction. */

@@ -1,3 +1,4 @@
+import { isIP } from "node:net";
 import { checkServerIdentity, connect, type TLSSocket } from "node:tls";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
@@ -6,6 +7,7 @@ import { type Credentials, revokedAmong, withdrawalsIn } from "./credentials.js"
 import { TollgateError } from "./errors.js";
 import { ClientBatchSchema, RequestSchema, type ServerBatch, ServerBatchSchema } from "./gen/tollgate/v1/clearing_pb.js";
 import { Code, type Problem, ProblemSchema } from "./gen/tollgate/v1/types_pb.js";
+import { lookup } from "./names.js";
 import { checkShape } from "./shape.js";
 
 // The server's bounds on a batch. One request must leave room for its tag, its serial and its length.
@@ -15,7 +17,7 @@ const maxRequestBytes = maxBatchBytes - 32;
 
 const headerBytes = 4; // a frame's kind, and then its length in three bytes
 const keepAliveMs = 5000;
-// For TCP to connect. The kernel's pauses double, so in a long attempt a client would sleep through its server's return.
+// For TCP to connect, once the host has been looked up. The kernel's pauses double, so in a long attempt a client would sleep through its server's return.
 const dialLimitMs = 3000;
 
 /** Encodes a request by itself, so that a bad one fails its own caller, and not the stream that others share. */
@@ -83,14 +85,17 @@ export class Connection {
     const checkServerIdentity = checkServer(met, credentials, (found) => (generation = found));
     // Without allowPartialTrustChain, Node would refuse an authority that a company has signed, unless it trusted all that the company signs.
     const trust = { ca: credentials.ca, cert: credentials.cert, key: credentials.key, allowPartialTrustChain: true };
-    this.#socket = connect({ host, port, ...trust, servername: "tollgate", minVersion: "TLSv1.3", ALPNProtocols: ["tollgate/1"], checkServerIdentity, session: met.session });
+    this.#socket = connect({ host, port, lookup, ...trust, servername: "tollgate", minVersion: "TLSv1.3", ALPNProtocols: ["tollgate/1"], checkServerIdentity, session: met.session });
     this.#socket.on("session", (session) => {
       // A server that resumes shows no certificate, so a ticket must not be under a key that a revoked server may have.
       const safe = withdrawalsBefore(this.#socket.getTLSTicket()) >= withdrawalsIn(credentials);
       if (safe && generation === met.generation && credentials === met.credentials) met.session = session;
     });
     this.#socket.setNoDelay();
-    const dialLimit = setTimeout(() => this.#end(this.#explain("no answer")), dialLimitMs).unref();
+    let dialLimit: NodeJS.Timeout | undefined;
+    const limitDial = () => (dialLimit ??= setTimeout(() => this.#end(this.#explain("no answer")), dialLimitMs).unref());
+    if (isIP(host)) limitDial();
+    else this.#socket.once("lookup", limitDial);
     this.#socket.on("connect", () => {
       clearTimeout(dialLimit);
       this.keepAlive(1);
@@ -100,7 +105,7 @@ export class Connection {
     this.#socket.on("close", () => this.#end(this.#explain("the server closed the connection")));
   }
 
-  hello(hello: { listen: boolean; standbyFor?: number; standbyAt?: number }): void {
+  hello(hello: { listen: boolean; standbyFor?: number; standbyAt?: number; knownWithdrawals?: number }): void {
     this.#postAlone(toBinary(ClientBatchSchema, create(ClientBatchSchema, { hello })));
   }
 

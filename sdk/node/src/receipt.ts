@@ -75,7 +75,8 @@ export function verifyReceipt(receipt: Receipt, ca: string | Buffer): Proof {
   return { payment, posted, signed: new Date(Number(signedAtUs / 1000n)), cluster, server: Number(server), retiredAuthority };
 }
 
-function parseTrust(text: string) {
+/** Reads the text of a ca.pem. */
+export function parseTrust(text: string) {
   const lines = text.split("\n").map((line) => line.trim());
   const following = (start: string) => lines.filter((line) => line.startsWith(start)).map((line) => line.slice(start.length));
   const blocks = text.match(/-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----/g);

@@ -4,12 +4,15 @@ import { Connection, encodeRequest, type Met } from "./connection.js";
 import { Call, noServer, type RequestBody, unanswered } from "./core/call.js";
 import { Core, type Effects } from "./core/core.js";
 import type { Stream } from "./core/stream.js";
-import type { Credentials } from "./credentials.js";
+import { type Credentials, withdrawalsIn } from "./credentials.js";
 import { TollgateError } from "./errors.js";
-import type { Invitation, Response, ServerBatch, Welcome } from "./gen/tollgate/v1/clearing_pb.js";
+import type { Invitation, Response, ServerBatch, Welcome, Withdrawals } from "./gen/tollgate/v1/clearing_pb.js";
+import { withWithdrawals } from "./withdrawals.js";
 import { Code, type Payment, type Problem, ProblemSchema, State } from "./gen/tollgate/v1/types_pb.js";
 
 const renewalCheckMs = 2000;
+// A time that a server sent needs no confirming for this long, which is the shortest window that a cluster can have.
+const freshForMs = 1000;
 
 /** A result, with the serial of its attempt and when that was sent, by performance.now() and by Date.now(). */
 export interface Answer {
@@ -26,6 +29,7 @@ class Job extends Call {
   sentWall = 0; // of the latest attempt
   digest: Uint8Array = new Uint8Array(); // of the payment in the answer to the request itself, and not to a later question about its id
   finish!: () => void;
+  asksTime = false; // it has no request, and waits for a server to give the time
 
   constructor(readonly request?: RequestBody) {
     super(request);
@@ -48,9 +52,13 @@ export class Session {
 
   readonly #core: Core;
   readonly #met: Met;
-  readonly #renewals?: NodeJS.Timeout;
+  readonly #renewals: NodeJS.Timeout;
+  #given: Credentials; // the newest, without what doors have added
+  #learnt?: Withdrawals;
   readonly #connections = new Map<Stream, Connection>();
   readonly #openingLimits = new Map<Stream, NodeJS.Timeout>();
+  readonly #askingTime = new WeakMap<Stream, number[]>(); // the tags of jobs that wait for a stream's next batch
+  #timeHeardWall = 0;
   #timer?: NodeJS.Timeout;
   #failure?: string; // why the last server could not be reached
 
@@ -61,7 +69,8 @@ export class Session {
   ) {
     setMaxListeners(0, this.closed);
     this.#met = { generation: 0, credentials };
-    if (credentials.renewed) this.#renewals = setInterval(() => this.#followRenewal(), renewalCheckMs).unref();
+    this.#given = credentials;
+    this.#renewals = setInterval(() => this.#followRenewal(), renewalCheckMs).unref();
     const epoch = BigInt(Math.round(Date.now() - performance.now())) * 1000n;
     const effects: Effects = {
       connect: (s, limit) => this.#connect(s, limit),
@@ -83,6 +92,24 @@ export class Session {
 
   get idTime(): bigint {
     return this.#core.idTime(performance.now());
+  }
+
+  /** Is like idTime, but first asks a server unless one has just given the time. */
+  async freshTime(signal?: AbortSignal): Promise<bigint> {
+    if (!this.#timeIsFresh) {
+      const job = new Job();
+      job.asksTime = true;
+      await this.#run(job, signal).catch((error: TollgateError) => {
+        throw error.withFate(false); // only pings were sent
+      });
+    }
+    return this.idTime;
+  }
+
+  /** Goes by the wall clock too, because the monotonic one stands still while a machine is suspended. */
+  get #timeIsFresh(): boolean {
+    const heardAt = this.#core.idTimeHeardAt ?? -Infinity;
+    return Math.max(performance.now() - heardAt, Math.abs(Date.now() - this.#timeHeardWall)) < freshForMs;
   }
 
   close(): void {
@@ -144,11 +171,24 @@ export class Session {
 
   #currentCredentials(): Credentials {
     const renewed = this.credentials.renewed?.();
-    if (renewed && renewed !== this.#met.credentials) {
-      this.#met.credentials = renewed;
-      this.#met.session = undefined;
+    if (renewed && renewed !== this.#given) {
+      this.#given = renewed;
+      this.#use(withWithdrawals(renewed, this.#learnt));
     }
     return this.#met.credentials;
+  }
+
+  #use(credentials: Credentials): void {
+    this.#met.credentials = credentials;
+    this.#met.session = undefined;
+  }
+
+  /** Then leaves even the door that told it, since a thief could show its own revocation. */
+  #learn(told: Withdrawals): void {
+    const informed = withWithdrawals(this.#met.credentials, told);
+    if (informed === this.#met.credentials) return;
+    this.#learnt = told;
+    this.#use(informed);
   }
 
   /** Leaves each stream that has earlier credentials, as if its server had asked that: it answers what it has taken. */
@@ -166,7 +206,7 @@ export class Session {
     const received = (batch: ServerBatch) => this.#receive(s, batch);
     const ended = (why: Problem) => (s.welcome ? this.#core.broken(performance.now(), s) : this.#failed(s, why));
     const connection = new Connection(s.address, this.#currentCredentials(), this.#met, received, ended);
-    connection.hello(s.hello(!!this.invited));
+    connection.hello({ ...s.hello(!!this.invited), knownWithdrawals: withdrawalsIn(connection.credentials) });
     this.#connections.set(s, connection);
     this.#openingLimits.set(s, setTimeout(() => this.#failed(s, unavailable(`${s.address} did not answer in time`), true), limit));
   }
@@ -190,11 +230,32 @@ export class Session {
   #send(s: Stream, tag: number, job: Job): void {
     job.sentWall = Date.now();
     if (job.request) this.#connections.get(s)!.send(tag, job.message);
+    else if (job.asksTime) this.#askTime(s, tag);
     else queueMicrotask(() => this.#core.answered(performance.now(), s, tag, { offStream: true }));
+  }
+
+  /** Pings, since every batch from a server has the time. */
+  #askTime(s: Stream, tag: number): void {
+    if (!this.#askingTime.has(s)) {
+      this.#askingTime.set(s, []);
+      this.#connections.get(s)!.ping();
+    }
+    this.#askingTime.get(s)!.push(tag);
+  }
+
+  /** Follows each batch, once the core has heard it. */
+  #noteTime(now: number, s: Stream): void {
+    if (this.#core.idTimeHeardAt === now) this.#timeHeardWall = Date.now();
+    const tags = this.#askingTime.get(s);
+    if (!tags) return;
+    this.#askingTime.delete(s);
+    const problem = this.#timeIsFresh ? undefined : unavailable(`${s.address} could not give the cluster's time`);
+    for (const tag of tags) this.#core.answered(now, s, tag, { problem, offStream: true });
   }
 
   #receive(s: Stream, batch: ServerBatch): void {
     const now = performance.now();
+    if (batch.welcome?.withdrawals) this.#learn(batch.welcome.withdrawals);
     if (s.welcome) this.#core.heard(now, s, { ...batch, invited: batch.invitations.length > 0, servers: batch.welcome?.servers });
     else if (!batch.welcome) return this.#failed(s, unavailable(`${s.address} sent no welcome`));
     else {
@@ -202,6 +263,7 @@ export class Session {
       this.#failure = batch.leave ? `${s.address} is stopping or draining` : undefined;
       this.#core.opened(now, s, batch.welcome, batch);
     }
+    this.#noteTime(now, s);
     for (const { tag, body, more } of batch.responses) {
       const job = s.call(Number(tag)) as Job | undefined;
       const problem = body.case === "problem" ? body.value : undefined;

@@ -35,6 +35,16 @@ function valueOf(field: DescField, init: Fields): unknown {
 function checkItem(field: DescField, item: unknown): void {
   if (field.message) return checkShape(field.message, item);
   if (!fits(field.scalar, item)) throw new TypeError(`${field.localName} has the wrong type`);
+  if (typeof item !== "number") return;
+  if (Math.abs(item) > Number.MAX_SAFE_INTEGER) throw new TypeError(`${field.localName} is too large for a number, and may have been rounded: give a bigint`);
+  if (item !== 0 && isAmount(field)) {
+    throw new TypeError(`${field.localName} is the number ${item}, which may count euros or cents: give a bigint of the smallest unit, such as 2500n for 25.00 EUR`);
+  }
+}
+
+/** The API's signed 64-bit fields are amounts, apart from its times. */
+function isAmount({ scalar, name }: DescField): boolean {
+  return (scalar === ScalarType.INT64 || scalar === ScalarType.SINT64) && !name.endsWith("_us");
 }
 
 function fits(type: ScalarType | undefined, item: unknown): boolean {

@@ -8,12 +8,14 @@ import { request } from "node:https";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { json } from "node:stream/consumers";
-import { test, type TestContext } from "node:test";
+import { mock, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { TLSSocket } from "node:tls";
 import { promisify } from "node:util";
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
 import { Connection, type Met } from "../src/connection.js";
+import type { Withdrawals } from "../src/gen/tollgate/v1/clearing_pb.js";
+import { withWithdrawals } from "../src/withdrawals.js";
 import { Client, Code, type Config, type Consent, formatId, loadCredentials, parseId, type Payment, RequestSchema, sameId, State, type TermsInit, transfer } from "../src/index.js";
 import { formatReceipt, parseReceipt, type Receipt, ReceiptStatementSchema, verifyReceipt } from "../src/index.js";
 
@@ -324,6 +326,22 @@ test("an authorisation needs consent to its time, and any till captures part of 
   await assert.rejects(desk.capture(id!), { code: Code.ID_REUSED });
 });
 
+test("a guarded account takes no credit from a stranger's authorisation", async (t) => {
+  await connect(t, "1.1", { vote: () => true, consent: () => ({ ...upTo(2n), captureWithinMs: 60_000 }), error() {} });
+  const [stranger, account] = [await connect(t, "2.1"), 77n];
+  const operator = await connect(t, "1.1", { credentials: loadCredentials(join(cluster.dir, "operator")) });
+  const legs = [{ account: 1n, amount: -2n, signer: customer }, { account: 2n, amount: 1n }, { account, amount: 1n }];
+  const terms = { legs: legs.map((leg) => ({ ...leg, currency: "EUR" })), captureWithinMs: 60_000 };
+  await assert.rejects(stranger.guard(account), { code: Code.NOT_PERMITTED, unknown: false });
+  assert.ok((await operator.guard(account)).guarded);
+  const { reason, culpritAccount } = await stranger.pay(stranger.newId(terms), terms);
+  assert.deepEqual([reason, culpritAccount], [Code.NOT_PERMITTED, account]);
+  assert.ok(!(await operator.unguard(account)).guarded);
+  const { id, state } = await stranger.pay(stranger.newId(terms), terms);
+  assert.equal(state, State.AUTHORISED);
+  await stranger.cancel(id!);
+});
+
 test("vote later, then say yes", async (t) => {
   const client = await connect(t, "1.1");
   const id = client.newId(ownPayment);
@@ -560,6 +578,27 @@ test("a server that ca.pem lists as revoked is not used", async (t) => {
   for (let i = 0; i < 4; i++) assert.equal((await connect(t, "1.2", { credentials })).server, 6);
 });
 
+/** Takes credentials from before server 1 was revoked. */
+async function checkLearning(old: Met["credentials"]): Promise<void> {
+  let connection!: Connection;
+  const told = await new Promise<Withdrawals>((welcomed, ended) => {
+    connection = new Connection(cluster.servers[1], old, { generation: 0, credentials: old }, (batch) => welcomed(batch.welcome?.withdrawals!), ended);
+    connection.hello({ listen: false, knownWithdrawals: 0 });
+  });
+  connection.close();
+  assert.match(String(withWithdrawals(old, told).ca), /^# revoked server: .*server\/0\/1$/m);
+  const text = Buffer.from(String(Buffer.from(told.text)).replace("server/0/1", "server/0/2"));
+  assert.equal(withWithdrawals(old, { ...told, text }), old);
+
+  // A client names what it has learnt when it next connects, which it does by itself.
+  const hello = mock.method(Connection.prototype, "hello");
+  const client = await Client.connect({ servers: cluster.servers, credentials: old });
+  const informed = () => hello.mock.calls.some((call) => (call.this as Connection).credentials.key === old.key && call.arguments[0].knownWithdrawals === 1);
+  while (!informed()) await sleep(100);
+  hello.mock.restore();
+  client.close();
+}
+
 // This comes last, since it changes every certificate.
 test("no call is lost while a server is revoked and a company's authority takes over", async (t) => {
   const scratch = mkdtempSync(join(tmpdir(), "tollgate-"));
@@ -578,8 +617,10 @@ test("no call is lost while a server is revoked and a company's authority takes 
   })();
   t.after(() => void (stop = true));
 
+  const { ca, cert, key } = loadCredentials(join(cluster.dir, "terminals", "1.2"));
   await change("authority revoke-server 1");
   await until("copied");
+  await checkLearning({ ca, cert, key });
 
   const sale = await client.pay(client.newId(ownPayment), ownPayment);
   const receipt = await client.receipt(sale.id!);

@@ -1,14 +1,17 @@
 // These tests need no cluster. Where there is a server, the test plays it.
 import assert from "node:assert/strict";
+import dns from "node:dns";
 import { test, type TestContext } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
 import { TLSSocket } from "node:tls";
+import { promisify } from "node:util";
 import { runInNewContext } from "node:vm";
 import { create, fromBinary, type MessageInitShape } from "@bufbuild/protobuf";
 import { Connection, encodeRequest } from "../src/connection.js";
 import { RestrictionsSchema, type ServerBatch, ServerBatchSchema } from "../src/gen/tollgate/v1/clearing_pb.js";
 import { Fate } from "../src/gen/tollgate/v1/types_pb.js";
 import { checkConsent, Client, Code, type Config, RequestSchema, State, transfer } from "../src/index.js";
+import { lookup } from "../src/names.js";
 
 const self = { member: 2, number: 1 };
 
@@ -254,20 +257,92 @@ test("what is missing or empty is not taken for the lifting of a restriction", {
   }
 });
 
-test("a vote is not forgotten while the client is paused", { timeout: 30_000 }, async (t) => {
+test("the handler is not asked again, however late a repeat comes", { timeout: 30_000 }, async (t) => {
   let asked = 0;
   const { say, next } = await play(t, { vote: () => ++asked === 1 });
   const timers: (() => void)[] = [];
   t.mock.method(globalThis, "setTimeout", (fire: () => void, ms: number) => {
-    if (ms >= 5_000 && Number.isInteger(ms / 5_000)) timers.push(fire);
+    if (ms === 10_000) timers.push(fire);
     return { unref() {} };
   });
   const pause = () => timers.splice(0).forEach((fire) => fire()); // on waking, timers run before sockets are read
   const id = { proposer: { member: 1, number: 1 }, key: new Uint8Array(16) };
-  for (const wantAsked of [1, 1, 2]) {
-    await say({ invitations: [{ id, terms: {}, digest: Uint8Array.of(1), remainingMs: 10_000 }] });
-    await say({ responses: [{ tag: (await next()).tag, body: { case: "payment", value: { id, state: State.COMMITTED } } }] });
+  const other = { member: 9, number: 9 };
+  for (const { digest, asOf, awaited, requests, wantAsked } of [
+    { digest: 1, asOf: 1000n, awaited: self, requests: ["vote"], wantAsked: 1 },
+    { digest: 1, asOf: 1000n, awaited: other, requests: ["status"], wantAsked: 1 },
+    { digest: 1, asOf: 1000n, awaited: undefined, requests: ["status"], wantAsked: 1 },
+    { digest: 2, asOf: 1000n, awaited: self, requests: ["status", "vote"], wantAsked: 2 }, // it is late, but no repeat
+    { digest: 3, asOf: 100_000n, awaited: self, requests: ["vote"], wantAsked: 3 },
+  ]) {
+    await say({ time: asOf, invitations: [{ id, terms: {}, digest: Uint8Array.of(digest), remainingMs: 10_000, asOf }] });
+    for (const request of requests) {
+      const { tag, body } = await next();
+      assert.equal(body.case, request);
+      const state = request === "status" && awaited ? State.PENDING : State.COMMITTED;
+      const detail = { digest: Uint8Array.of(digest), awaitedVoters: awaited ? [awaited] : [] };
+      await say({ responses: [{ tag, body: { case: "payment", value: { id, state, detail } } }] });
+    }
     assert.equal(asked, wantAsked);
     pause();
   }
+});
+
+test("connect gives up by itself, and says why", async (t) => {
+  const deadline = new AbortController();
+  const timeouts = t.mock.method(AbortSignal, "timeout", () => deadline.signal).mock;
+  const hellos = t.mock.method(Connection.prototype, "hello", function (this: Connection) {
+    this.close();
+  }).mock;
+  const connecting = Client.connect({ servers: ["127.0.0.1:1"], credentials: {} as Config["credentials"] });
+  (hellos.calls[0].this as { received(batch: ServerBatch): void }).received(create(ServerBatchSchema, {}));
+  assert.deepEqual(timeouts.calls[0].arguments, [20_000]);
+  deadline.abort();
+  await assert.rejects(connecting, { code: Code.UNAVAILABLE, message: /127.0.0.1:1 sent no welcome/ });
+});
+
+test("an amount or an account that may not be what was meant is not sent", async (t) => {
+  const { client } = await play(t);
+  const id = client.newId(transfer(4n, 2n, 1n, "EUR"));
+  const refused = { code: Code.MALFORMED, unknown: false };
+  for (const amount of JSON.parse('[25.00, "25.00", "25e2", 9007199254740993]')) {
+    await assert.rejects(async () => client.pay(id, transfer(4n, 2n, amount, "EUR"), AbortSignal.abort()), refused);
+    await assert.rejects(async () => client.call({ case: "vote", value: { id, yes: true, amount } }, AbortSignal.abort()), refused);
+  }
+  await assert.rejects(async () => client.pay(id, transfer(4n, JSON.parse("9007199254740993"), 1n, "EUR"), AbortSignal.abort()), refused);
+});
+
+test("freshId asks for the time after a suspension, and takes no guess for it", { timeout: 30_000 }, async (t) => {
+  const { client, say } = await play(t);
+  const terms = transfer(2n, 1n, 5n, "EUR");
+  await say({ time: 1000n });
+  const woken = Date.now() + 3_600_000;
+  t.mock.method(Date, "now", () => woken);
+  await assert.rejects(client.freshId(terms, AbortSignal.timeout(10)), { code: Code.UNAVAILABLE, unknown: false });
+
+  const leapt = 1n << 50n;
+  const made = client.freshId(terms, t.signal);
+  t.mock.method(Connection.prototype, "ping", () => setImmediate(say, { time: leapt }));
+  await say({ time: 5n, timeIsGuess: true });
+  assert.ok((await made).time >= leapt);
+});
+
+test("short attempts get the answers of slow look-ups", { timeout: 30_000 }, async (t) => {
+  let answer!: (address?: string) => void;
+  const resolver = t.mock.method(dns.promises, "lookup", () => new Promise((resolve, reject) => {
+    answer = (address) => (address ? resolve([{ address, family: 4 }]) : reject(new Error("the name server has failed")));
+  })).mock;
+  const attempt = () => promisify(lookup)("db1.test", {});
+  const answered = (address?: string) => {
+    const found = attempt();
+    answer(address);
+    return found;
+  };
+  await assert.rejects(answered(), /has failed/);
+  void attempt(); // which is given up
+  assert.equal(await answered("192.0.2.1"), "192.0.2.1");
+  assert.equal(resolver.callCount(), 2);
+  assert.equal(await answered(), "192.0.2.1");
+  assert.equal(await answered("192.0.2.2"), "192.0.2.2");
+  assert.equal(await attempt(), "192.0.2.2"); // although its own look-up never ends
 });

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 )
 
@@ -61,11 +62,21 @@ func dependOnSources(root string) (err error) {
 // Binary returns the path of the tollgate program, built from this tree.
 func Binary(t testing.TB) string {
 	t.Helper()
+	shorttest.Skip(t)
 	path, err := build()
 	if err != nil {
 		t.Fatal("build tollgate:", err)
 	}
 	return path
+}
+
+// BinaryWithFiles returns the path of a script that runs that program with a limit on open files.
+func BinaryWithFiles(t testing.TB, files int) string {
+	t.Helper()
+	limited := filepath.Join(t.TempDir(), "tollgate")
+	script := fmt.Sprintf("#!/bin/sh\nulimit -n %d\nexec '%s' \"$@\"\n", files, Binary(t))
+	check(t, os.WriteFile(limited, []byte(script), 0o700))
+	return limited
 }
 
 // Start starts a cluster that ends with the test. The test fails if a server crashes.

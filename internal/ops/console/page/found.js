@@ -70,7 +70,8 @@ const suspension = member => member.restrictions.suspended ? ', suspended' : '';
 function account({account: a, statement, member}) {
   const money = digits => amount(digits, a.currency);
   return [
-    html('h3', {}, `Account ${a.id} `, a.frozen ? pill('bad', 'frozen') : '', a.closing ? pill('warn', a.closed ? 'closed' : 'closing') : ''),
+    html('h3', {}, `Account ${a.id} `, a.frozen ? pill('bad', 'frozen') : '', a.closing ? pill('warn', a.closed ? 'closed' : 'closing') : '',
+      a.guarded ? pill('warn', 'guarded') : ''),
     facts([
       ['Owner', `member ${a.owner}${suspension(member)}`],
       ['Delegates', a.delegates.join(', ')],

@@ -30,6 +30,7 @@ type Faults struct {
 	CorruptUploads bool // a bit of each upload is flipped, for good, after the store has checked it
 	StallReads     bool // each answer stops half way
 	IgnoreRanges   bool // the whole object is sent, whatever part was asked for
+	NoConditions   bool // an upload with If-None-Match is refused, as not implemented
 }
 
 // A Server has one bucket.
@@ -86,6 +87,10 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	upload := r.Method == http.MethodPut
 	if upload && faults.Full {
 		http.Error(w, "<Error><Code>InsufficientStorage</Code><Message>The disks are full.</Message></Error>", http.StatusInsufficientStorage)
+		return
+	}
+	if upload && faults.NoConditions && r.Header.Get("If-None-Match") != "" {
+		http.Error(w, "<Error><Code>NotImplemented</Code></Error>", http.StatusNotImplemented)
 		return
 	}
 	if upload && faults.CorruptUploads {

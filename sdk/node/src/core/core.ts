@@ -231,6 +231,11 @@ export class Core {
     return this.#idClock ? this.#idClock.time + BigInt(Math.floor(now - this.#idClock.at)) : 0n;
   }
 
+  /** When the time that idTime counts on from was heard, or undefined while there is no server to say if it leaps. */
+  get idTimeHeardAt(): number | undefined {
+    return this.#main && this.#idClock?.at;
+  }
+
   /** A server that has restarted guesses from its own date, until it hears from a leader. Counting on is better than that. */
   #hearTime(now: number, time?: bigint, guess = false): void {
     if (time && !(guess && this.#idClock?.sure)) this.#idClock = { time, at: now, sure: !guess };

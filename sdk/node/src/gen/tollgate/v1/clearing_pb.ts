@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tollgate/v1/clearing.proto.
  */
 export const file_tollgate_v1_clearing: GenFile = /*@__PURE__*/
-  fileDesc("Chp0b2xsZ2F0ZS92MS9jbGVhcmluZy5wcm90bxILdG9sbGdhdGUudjEiHgoMTmV3SWRSZXF1ZXN0Eg4KBmFuY2hvchgBIAEoBCJhCgpQYXlSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDAoEd2FpdBgDIAEoCCJsCgtWb3RlUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIOCgZkaWdlc3QYAiABKAwSCwoDeWVzGAMgASgIEgwKBHdhaXQYBCABKAgSDgoGYW1vdW50GAUgASgDIjMKDUNhbmNlbFJlcXVlc3QSIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQiUQoNU3RhdHVzUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIMCgR3YWl0GAIgASgIEg4KBmRldGFpbBgDIAEoCCI3ChFHZXRSZWNlaXB0UmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZCJECgdSZWNlaXB0EhEKCXN0YXRlbWVudBgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwSEwoLY2VydGlmaWNhdGUYAyABKAwicQoQUmVjZWlwdFN0YXRlbWVudBIlCgdwYXltZW50GAEgASgLMhQudG9sbGdhdGUudjEuUGF5bWVudBIgCgZwb3N0ZWQYAiADKAsyEC50b2xsZ2F0ZS52MS5MZWcSFAoMc2lnbmVkX2F0X3VzGAMgASgDIhQKEkdldEludml0ZXJzUmVxdWVzdCI3ChJTZXRJbnZpdGVyc1JlcXVlc3QSDwoHbWVtYmVycxgBIAMoDRIQCghyZXBsYWNlcxgCIAEoDSI9CghJbnZpdGVycxIPCgdtZW1iZXJzGAEgAygNEg8KB3ZlcnNpb24YAiABKA0SDwoHcGFydGlhbBgDIAEoCCJAChVHZXRDb25maW5lbWVudFJlcXVlc3QSJwoIdGVybWluYWwYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbCKDAQoVU2V0Q29uZmluZW1lbnRSZXF1ZXN0EicKCHRlcm1pbmFsGAEgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwSLwoMcmVzdHJpY3Rpb25zGAIgASgLMhkudG9sbGdhdGUudjEuUmVzdHJpY3Rpb25zEhAKCHJlcGxhY2VzGAMgASgEImoKDFJlc3RyaWN0aW9ucxIRCglzdXNwZW5kZWQYASABKAgSFAoMcmVjZWl2ZV9vbmx5GAIgASgIEhAKCGFjY291bnRzGAMgAygEEg0KBWxpbWl0GAQgASgSEhAKCGN1cnJlbmN5GAUgASgJIqABCgtDb25maW5lbWVudBInCgh0ZXJtaW5hbBgBIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEi8KDHJlc3RyaWN0aW9ucxgCIAEoCzIZLnRvbGxnYXRlLnYxLlJlc3RyaWN0aW9ucxIPCgd2ZXJzaW9uGAMgASgEEg8KB3BhcnRpYWwYBCABKAgSFQoNc2lsZW50X3NoYXJkcxgFIAMoDSI3ChFHZXRBY2NvdW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEhEKCXRvX2NoYW5nZRgCIAEoCCI1ChNMaXN0QWNjb3VudHNSZXF1ZXN0Eg4KBmN1cnNvchgBIAEoCRIOCgZtZW1iZXIYAiABKA0iUwoLQWNjb3VudFBhZ2USJgoIYWNjb3VudHMYASADKAsyFC50b2xsZ2F0ZS52MS5BY2NvdW50Eg4KBmN1cnNvchgCIAEoCRIMCgRtb3JlGAMgASgIIksKE1NldERlbGVnYXRlc1JlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIRCglkZWxlZ2F0ZXMYAiADKA0SEAoIcmVwbGFjZXMYAyABKA0iZwoSU2V0Q29udHJvbHNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSDgoGZnJvemVuGAIgASgIEg8KB2Nsb3NpbmcYAyABKAgSDQoFZmxvb3IYBCABKBISEAoIcmVwbGFjZXMYBSABKA0ieAoQU3RhdGVtZW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEg4KBmN1cnNvchgCIAEoCRINCgVsaW1pdBgDIAEoDRIPCgdmcm9tX3VzGAQgASgDEhAKCHVudGlsX3VzGAUgASgDEhEKCXJlZmVyZW5jZRgGIAEoCSI6CgtGZWVkUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSDQoFbGltaXQYAiABKA0SDAoEd2FpdBgDIAEoCCJTCgtQb3N0aW5nUGFnZRImCghwb3N0aW5ncxgBIAMoCzIULnRvbGxnYXRlLnYxLlBvc3RpbmcSDgoGY3Vyc29yGAIgASgJEgwKBG1vcmUYAyABKAgiSwoUR2V0U2V0dGxlbWVudFJlcXVlc3QSDgoGcGVyaW9kGAEgASgNEg4KBm1lbWJlchgCIAEoDRITCgtmcm9tX21lbWJlchgDIAEoDSLDAQoKU2V0dGxlbWVudBIOCgZwZXJpb2QYASABKA0SFAoMY2xvc2VkX2F0X3VzGAIgASgDEigKCXBvc2l0aW9ucxgDIAMoCzIVLnRvbGxnYXRlLnYxLlBvc2l0aW9uEhMKC25leHRfbWVtYmVyGAQgASgNEhMKC2ZlZWRfY3Vyc29yGAUgASgJEhAKCHJlc3RvcmVkGAYgASgIEhMKC29wZW5fcGVyaW9kGAcgASgNEhQKDGxhc3Rfc2V0dGxlZBgIIAEoDSI5CghQb3NpdGlvbhIOCgZtZW1iZXIYASABKA0SEAoIY3VycmVuY3kYAiABKAkSCwoDbmV0GAMgASgJIoABCg5BY3F1aXJlUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg4KBnRpY2tldBgCIAEoBBIOCgZ0dGxfbXMYAyABKA0SFQoNd2FpdF9saW1pdF9tcxgEIAEoDRIOCgZzZXJpYWwYBSABKAQiVQoMQXdhaXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDgoGdGlja2V0GAIgASgEEgwKBHdhaXQYAyABKAgiPwoIU3RhbmRpbmcSIQoFbGVhc2UYASABKAsyEi50b2xsZ2F0ZS52MS5MZWFzZRIQCghwb3NpdGlvbhgCIAEoDSJWCgxSZW5ld1JlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIOCgZ0dGxfbXMYAyABKA0iaAoOUmVsZWFzZVJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIOCgZ0aWNrZXQYAyABKAQSDgoGc2VyaWFsGAQgASgEIhkKCFJlbGVhc2VkEg0KBWVuZGVkGAEgASgIIjkKDkluc3BlY3RSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2UicQoMV2F0Y2hSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USFAoMbmV3ZXN0X3Rva2VuGAIgASgEEhQKDGhvbGRlcl9jb3VudBgDIAEoDRIMCgR3YWl0GAQgASgIIrsCCg1SZXNvdXJjZVN0YXRlEicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFc2xvdHMYAiABKA0SEwoLc2hhcmVkX3dpdGgYAyADKA0SIwoHaG9sZGVycxgEIAMoCzISLnRvbGxnYXRlLnYxLkxlYXNlEiYKB3dhaXRlcnMYBSADKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIUCgxob2xkZXJfY291bnQYBiABKA0SFAoMd2FpdGVyX2NvdW50GAcgASgNEhAKCGRyYWluaW5nGAggASgNEhYKDmJsb2NrZWRfZGViaXRzGAkgASgNEg8KB3ZlcnNpb24YCiABKA0SEwoLbWF4X2hvbGRfbXMYCyABKA0SFAoMbmV3ZXN0X3Rva2VuGAwgASgEIogBChJEZWNsYXJlUG9vbFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgVzbG90cxgCIAEoDRITCgtzaGFyZWRfd2l0aBgDIAMoDRIQCghyZXBsYWNlcxgEIAEoDRITCgttYXhfaG9sZF9tcxgFIAEoDSJOChFEZWxldGVQb29sUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEhAKCHJlcGxhY2VzGAIgASgNIo8BCgpQdXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDwoHdmVyc2lvbhgDIAEoBBIMCgRkYXRhGAQgASgMEhEKBHNsb3QYBSABKA1IAIgBARIOCgZkZWxldGUYBiABKAhCBwoFX3Nsb3QiUQoKR2V0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEhEKBHNsb3QYAiABKA1IAIgBAUIHCgVfc2xvdCJGCgVWYWx1ZRIPCgd2ZXJzaW9uGAEgASgEEg0KBXRva2VuGAIgASgEEgwKBGRhdGEYAyABKAwSDwoHZGVsZXRlZBgEIAEoCCJyChFDaGVja1Rva2VuUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEiUKBmhvbGRlchgDIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsIlgKC0NsaWVudEJhdGNoEiEKBWhlbGxvGAEgASgLMhIudG9sbGdhdGUudjEuSGVsbG8SJgoIcmVxdWVzdHMYAiADKAsyFC50b2xsZ2F0ZS52MS5SZXF1ZXN0IkAKBUhlbGxvEg4KBmxpc3RlbhgBIAEoCBITCgtzdGFuZGJ5X2ZvchgCIAEoDRISCgpzdGFuZGJ5X2F0GAMgASgNIv8KCgdSZXF1ZXN0EgsKA3RhZxgBIAEoBBImCgNwYXkYAiABKAsyFy50b2xsZ2F0ZS52MS5QYXlSZXF1ZXN0SAASKAoEdm90ZRgDIAEoCzIYLnRvbGxnYXRlLnYxLlZvdGVSZXF1ZXN0SAASLAoGY2FuY2VsGAQgASgLMhoudG9sbGdhdGUudjEuQ2FuY2VsUmVxdWVzdEgAEiwKBnN0YXR1cxgFIAEoCzIaLnRvbGxnYXRlLnYxLlN0YXR1c1JlcXVlc3RIABI1CgtnZXRfYWNjb3VudBgGIAEoCzIeLnRvbGxnYXRlLnYxLkdldEFjY291bnRSZXF1ZXN0SAASOQoNc2V0X2RlbGVnYXRlcxgHIAEoCzIgLnRvbGxnYXRlLnYxLlNldERlbGVnYXRlc1JlcXVlc3RIABIyCglzdGF0ZW1lbnQYCCABKAsyHS50b2xsZ2F0ZS52MS5TdGF0ZW1lbnRSZXF1ZXN0SAASKAoEZmVlZBgJIAEoCzIYLnRvbGxnYXRlLnYxLkZlZWRSZXF1ZXN0SAASLgoHYWNxdWlyZRgKIAEoCzIbLnRvbGxnYXRlLnYxLkFjcXVpcmVSZXF1ZXN0SAASKgoFYXdhaXQYCyABKAsyGS50b2xsZ2F0ZS52MS5Bd2FpdFJlcXVlc3RIABIqCgVyZW5ldxgMIAEoCzIZLnRvbGxnYXRlLnYxLlJlbmV3UmVxdWVzdEgAEi4KB3JlbGVhc2UYDSABKAsyGy50b2xsZ2F0ZS52MS5SZWxlYXNlUmVxdWVzdEgAEi4KB2luc3BlY3QYDiABKAsyGy50b2xsZ2F0ZS52MS5JbnNwZWN0UmVxdWVzdEgAEjcKDGRlY2xhcmVfcG9vbBgPIAEoCzIfLnRvbGxnYXRlLnYxLkRlY2xhcmVQb29sUmVxdWVzdEgAEiYKA3B1dBgQIAEoCzIXLnRvbGxnYXRlLnYxLlB1dFJlcXVlc3RIABImCgNnZXQYESABKAsyFy50b2xsZ2F0ZS52MS5HZXRSZXF1ZXN0SAASNQoLY2hlY2tfdG9rZW4YEiABKAsyHi50b2xsZ2F0ZS52MS5DaGVja1Rva2VuUmVxdWVzdEgAEjcKDGdldF9pbnZpdGVycxgTIAEoCzIfLnRvbGxnYXRlLnYxLkdldEludml0ZXJzUmVxdWVzdEgAEjcKDHNldF9pbnZpdGVycxgUIAEoCzIfLnRvbGxnYXRlLnYxLlNldEludml0ZXJzUmVxdWVzdEgAEjkKDWxpc3RfYWNjb3VudHMYFSABKAsyIC50b2xsZ2F0ZS52MS5MaXN0QWNjb3VudHNSZXF1ZXN0SAASOwoOZ2V0X3NldHRsZW1lbnQYFiABKAsyIS50b2xsZ2F0ZS52MS5HZXRTZXR0bGVtZW50UmVxdWVzdEgAEjUKC2dldF9yZWNlaXB0GBcgASgLMh4udG9sbGdhdGUudjEuR2V0UmVjZWlwdFJlcXVlc3RIABIqCgV3YXRjaBgoIAEoCzIZLnRvbGxnYXRlLnYxLldhdGNoUmVxdWVzdEgAEjUKC2RlbGV0ZV9wb29sGCkgASgLMh4udG9sbGdhdGUudjEuRGVsZXRlUG9vbFJlcXVlc3RIABI3CgxzZXRfY29udHJvbHMYHiABKAsyHy50b2xsZ2F0ZS52MS5TZXRDb250cm9sc1JlcXVlc3RIABI9Cg9nZXRfY29uZmluZW1lbnQYHyABKAsyIi50b2xsZ2F0ZS52MS5HZXRDb25maW5lbWVudFJlcXVlc3RIABI9Cg9zZXRfY29uZmluZW1lbnQYICABKAsyIi50b2xsZ2F0ZS52MS5TZXRDb25maW5lbWVudFJlcXVlc3RIAEIGCgRib2R5IpoCCgtTZXJ2ZXJCYXRjaBIlCgd3ZWxjb21lGAEgASgLMhQudG9sbGdhdGUudjEuV2VsY29tZRIoCglyZXNwb25zZXMYAiADKAsyFS50b2xsZ2F0ZS52MS5SZXNwb25zZRIsCgtpbnZpdGF0aW9ucxgDIAMoCzIXLnRvbGxnYXRlLnYxLkludml0YXRpb24SJgoIb3V0Y29tZXMYBCADKAsyFC50b2xsZ2F0ZS52MS5QYXltZW50Eg0KBWxlYXZlGAUgASgIEhEKCXRha2Vfb3ZlchgGIAEoCBIOCgZ3aW5kb3cYByABKA0SDAoEdGltZRgIIAEoBBINCgVjaGVjaxgJIAEoCBIVCg10aW1lX2lzX2d1ZXNzGAogASgIIoMBCgdXZWxjb21lEiIKA3lvdRgBIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEg4KBnNlcnZlchgCIAEoDRIPCgdzZXJ2ZXJzGAMgAygJEg8KB2xlYWRlcnMYBCADKA0SEAoIc3RhbmRieXMYBSADKA0SEAoIZHJhaW5pbmcYBiABKAgiiAUKCFJlc3BvbnNlEgsKA3RhZxgBIAEoBBInCgdwcm9ibGVtGAIgASgLMhQudG9sbGdhdGUudjEuUHJvYmxlbUgAEicKB3BheW1lbnQYAyABKAsyFC50b2xsZ2F0ZS52MS5QYXltZW50SAASJwoHYWNjb3VudBgEIAEoCzIULnRvbGxnYXRlLnYxLkFjY291bnRIABIsCghwb3N0aW5ncxgFIAEoCzIYLnRvbGxnYXRlLnYxLlBvc3RpbmdQYWdlSAASKQoIc3RhbmRpbmcYBiABKAsyFS50b2xsZ2F0ZS52MS5TdGFuZGluZ0gAEiMKBWxlYXNlGAcgASgLMhIudG9sbGdhdGUudjEuTGVhc2VIABIpCghyZWxlYXNlZBgIIAEoCzIVLnRvbGxnYXRlLnYxLlJlbGVhc2VkSAASLgoIcmVzb3VyY2UYCSABKAsyGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlSAASIwoFdmFsdWUYCiABKAsyEi50b2xsZ2F0ZS52MS5WYWx1ZUgAEikKCGludml0ZXJzGAsgASgLMhUudG9sbGdhdGUudjEuSW52aXRlcnNIABIvCgtjb25maW5lbWVudBgeIAEoCzIYLnRvbGxnYXRlLnYxLkNvbmZpbmVtZW50SAASLAoIYWNjb3VudHMYDCABKAsyGC50b2xsZ2F0ZS52MS5BY2NvdW50UGFnZUgAEi0KCnNldHRsZW1lbnQYDSABKAsyFy50b2xsZ2F0ZS52MS5TZXR0bGVtZW50SAASJwoHcmVjZWlwdBgOIAEoCzIULnRvbGxnYXRlLnYxLlJlY2VpcHRIABIMCgRtb3JlGA8gASgIQgYKBGJvZHkieQoKSW52aXRhdGlvbhIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIhCgV0ZXJtcxgCIAEoCzISLnRvbGxnYXRlLnYxLlRlcm1zEg4KBmRpZ2VzdBgDIAEoDBIUCgxyZW1haW5pbmdfbXMYBCABKA0ygw8KCENsZWFyaW5nEkEKB0Nvbm5lY3QSGC50b2xsZ2F0ZS52MS5DbGllbnRCYXRjaBoYLnRvbGxnYXRlLnYxLlNlcnZlckJhdGNoKAEwARI6CgVOZXdJZBIZLnRvbGxnYXRlLnYxLk5ld0lkUmVxdWVzdBoWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBI0CgNQYXkSFy50b2xsZ2F0ZS52MS5QYXlSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBI2CgRWb3RlEhgudG9sbGdhdGUudjEuVm90ZVJlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EjoKBkNhbmNlbBIaLnRvbGxnYXRlLnYxLkNhbmNlbFJlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EjoKBlN0YXR1cxIaLnRvbGxnYXRlLnYxLlN0YXR1c1JlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EkIKCkdldFJlY2VpcHQSHi50b2xsZ2F0ZS52MS5HZXRSZWNlaXB0UmVxdWVzdBoULnRvbGxnYXRlLnYxLlJlY2VpcHQSRQoLR2V0SW52aXRlcnMSHy50b2xsZ2F0ZS52MS5HZXRJbnZpdGVyc1JlcXVlc3QaFS50b2xsZ2F0ZS52MS5JbnZpdGVycxJFCgtTZXRJbnZpdGVycxIfLnRvbGxnYXRlLnYxLlNldEludml0ZXJzUmVxdWVzdBoVLnRvbGxnYXRlLnYxLkludml0ZXJzEk4KDkdldENvbmZpbmVtZW50EiIudG9sbGdhdGUudjEuR2V0Q29uZmluZW1lbnRSZXF1ZXN0GhgudG9sbGdhdGUudjEuQ29uZmluZW1lbnQSTgoOU2V0Q29uZmluZW1lbnQSIi50b2xsZ2F0ZS52MS5TZXRDb25maW5lbWVudFJlcXVlc3QaGC50b2xsZ2F0ZS52MS5Db25maW5lbWVudBJCCgpHZXRBY2NvdW50Eh4udG9sbGdhdGUudjEuR2V0QWNjb3VudFJlcXVlc3QaFC50b2xsZ2F0ZS52MS5BY2NvdW50EkoKDExpc3RBY2NvdW50cxIgLnRvbGxnYXRlLnYxLkxpc3RBY2NvdW50c1JlcXVlc3QaGC50b2xsZ2F0ZS52MS5BY2NvdW50UGFnZRJGCgxTZXREZWxlZ2F0ZXMSIC50b2xsZ2F0ZS52MS5TZXREZWxlZ2F0ZXNSZXF1ZXN0GhQudG9sbGdhdGUudjEuQWNjb3VudBJECgtTZXRDb250cm9scxIfLnRvbGxnYXRlLnYxLlNldENvbnRyb2xzUmVxdWVzdBoULnRvbGxnYXRlLnYxLkFjY291bnQSRAoJU3RhdGVtZW50Eh0udG9sbGdhdGUudjEuU3RhdGVtZW50UmVxdWVzdBoYLnRvbGxnYXRlLnYxLlBvc3RpbmdQYWdlEjoKBEZlZWQSGC50b2xsZ2F0ZS52MS5GZWVkUmVxdWVzdBoYLnRvbGxnYXRlLnYxLlBvc3RpbmdQYWdlEksKDUdldFNldHRsZW1lbnQSIS50b2xsZ2F0ZS52MS5HZXRTZXR0bGVtZW50UmVxdWVzdBoXLnRvbGxnYXRlLnYxLlNldHRsZW1lbnQSPQoHQWNxdWlyZRIbLnRvbGxnYXRlLnYxLkFjcXVpcmVSZXF1ZXN0GhUudG9sbGdhdGUudjEuU3RhbmRpbmcSOQoFQXdhaXQSGS50b2xsZ2F0ZS52MS5Bd2FpdFJlcXVlc3QaFS50b2xsZ2F0ZS52MS5TdGFuZGluZxI2CgVSZW5ldxIZLnRvbGxnYXRlLnYxLlJlbmV3UmVxdWVzdBoSLnRvbGxnYXRlLnYxLkxlYXNlEj0KB1JlbGVhc2USGy50b2xsZ2F0ZS52MS5SZWxlYXNlUmVxdWVzdBoVLnRvbGxnYXRlLnYxLlJlbGVhc2VkEkIKB0luc3BlY3QSGy50b2xsZ2F0ZS52MS5JbnNwZWN0UmVxdWVzdBoaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGUSPgoFV2F0Y2gSGS50b2xsZ2F0ZS52MS5XYXRjaFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEkoKC0RlY2xhcmVQb29sEh8udG9sbGdhdGUudjEuRGVjbGFyZVBvb2xSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRJICgpEZWxldGVQb29sEh4udG9sbGdhdGUudjEuRGVsZXRlUG9vbFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEjIKA1B1dBIXLnRvbGxnYXRlLnYxLlB1dFJlcXVlc3QaEi50b2xsZ2F0ZS52MS5WYWx1ZRIyCgNHZXQSFy50b2xsZ2F0ZS52MS5HZXRSZXF1ZXN0GhIudG9sbGdhdGUudjEuVmFsdWUSQAoKQ2hlY2tUb2tlbhIeLnRvbGxnYXRlLnYxLkNoZWNrVG9rZW5SZXF1ZXN0GhIudG9sbGdhdGUudjEuTGVhc2VCRFpCZ2l0aHViLmNvbS90b2xsZ2F0ZS1jbGVhcmluZy90b2xsZ2F0ZS9wcm90by90b2xsZ2F0ZS92MTt0b2xsZ2F0ZXYxYgZwcm90bzM", [file_tollgate_v1_types]);
+  fileDesc("Chp0b2xsZ2F0ZS92MS9jbGVhcmluZy5wcm90bxILdG9sbGdhdGUudjEiHgoMTmV3SWRSZXF1ZXN0Eg4KBmFuY2hvchgBIAEoBCJhCgpQYXlSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDAoEd2FpdBgDIAEoCCJ8CgtWb3RlUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIOCgZkaWdlc3QYAiABKAwSCwoDeWVzGAMgASgIEgwKBHdhaXQYBCABKAgSEwoGYW1vdW50GAUgASgDSACIAQFCCQoHX2Ftb3VudCIzCg1DYW5jZWxSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkIlEKDVN0YXR1c1JlcXVlc3QSIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQSDAoEd2FpdBgCIAEoCBIOCgZkZXRhaWwYAyABKAgiNwoRR2V0UmVjZWlwdFJlcXVlc3QSIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQiRAoHUmVjZWlwdBIRCglzdGF0ZW1lbnQYASABKAwSEQoJc2lnbmF0dXJlGAIgASgMEhMKC2NlcnRpZmljYXRlGAMgASgMInEKEFJlY2VpcHRTdGF0ZW1lbnQSJQoHcGF5bWVudBgBIAEoCzIULnRvbGxnYXRlLnYxLlBheW1lbnQSIAoGcG9zdGVkGAIgAygLMhAudG9sbGdhdGUudjEuTGVnEhQKDHNpZ25lZF9hdF91cxgDIAEoAyIUChJHZXRJbnZpdGVyc1JlcXVlc3QiNwoSU2V0SW52aXRlcnNSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0SEAoIcmVwbGFjZXMYAiABKA0iPQoISW52aXRlcnMSDwoHbWVtYmVycxgBIAMoDRIPCgd2ZXJzaW9uGAIgASgNEg8KB3BhcnRpYWwYAyABKAgiQAoVR2V0Q29uZmluZW1lbnRSZXF1ZXN0EicKCHRlcm1pbmFsGAEgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwigwEKFVNldENvbmZpbmVtZW50UmVxdWVzdBInCgh0ZXJtaW5hbBgBIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEi8KDHJlc3RyaWN0aW9ucxgCIAEoCzIZLnRvbGxnYXRlLnYxLlJlc3RyaWN0aW9ucxIQCghyZXBsYWNlcxgDIAEoBCJqCgxSZXN0cmljdGlvbnMSEQoJc3VzcGVuZGVkGAEgASgIEhQKDHJlY2VpdmVfb25seRgCIAEoCBIQCghhY2NvdW50cxgDIAMoBBINCgVsaW1pdBgEIAEoEhIQCghjdXJyZW5jeRgFIAEoCSKgAQoLQ29uZmluZW1lbnQSJwoIdGVybWluYWwYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIvCgxyZXN0cmljdGlvbnMYAiABKAsyGS50b2xsZ2F0ZS52MS5SZXN0cmljdGlvbnMSDwoHdmVyc2lvbhgDIAEoBBIPCgdwYXJ0aWFsGAQgASgIEhUKDXNpbGVudF9zaGFyZHMYBSADKA0iNwoRR2V0QWNjb3VudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIRCgl0b19jaGFuZ2UYAiABKAgiNQoTTGlzdEFjY291bnRzUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSDgoGbWVtYmVyGAIgASgNIlMKC0FjY291bnRQYWdlEiYKCGFjY291bnRzGAEgAygLMhQudG9sbGdhdGUudjEuQWNjb3VudBIOCgZjdXJzb3IYAiABKAkSDAoEbW9yZRgDIAEoCCJLChNTZXREZWxlZ2F0ZXNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSEQoJZGVsZWdhdGVzGAIgAygNEhAKCHJlcGxhY2VzGAMgASgNIkUKD1NldEd1YXJkUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEg8KB2d1YXJkZWQYAiABKAgSEAoIcmVwbGFjZXMYAyABKA0iZwoSU2V0Q29udHJvbHNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSDgoGZnJvemVuGAIgASgIEg8KB2Nsb3NpbmcYAyABKAgSDQoFZmxvb3IYBCABKBISEAoIcmVwbGFjZXMYBSABKA0ieAoQU3RhdGVtZW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEg4KBmN1cnNvchgCIAEoCRINCgVsaW1pdBgDIAEoDRIPCgdmcm9tX3VzGAQgASgDEhAKCHVudGlsX3VzGAUgASgDEhEKCXJlZmVyZW5jZRgGIAEoCSI6CgtGZWVkUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSDQoFbGltaXQYAiABKA0SDAoEd2FpdBgDIAEoCCJTCgtQb3N0aW5nUGFnZRImCghwb3N0aW5ncxgBIAMoCzIULnRvbGxnYXRlLnYxLlBvc3RpbmcSDgoGY3Vyc29yGAIgASgJEgwKBG1vcmUYAyABKAgiSwoUR2V0U2V0dGxlbWVudFJlcXVlc3QSDgoGcGVyaW9kGAEgASgNEg4KBm1lbWJlchgCIAEoDRITCgtmcm9tX21lbWJlchgDIAEoDSLDAQoKU2V0dGxlbWVudBIOCgZwZXJpb2QYASABKA0SFAoMY2xvc2VkX2F0X3VzGAIgASgDEigKCXBvc2l0aW9ucxgDIAMoCzIVLnRvbGxnYXRlLnYxLlBvc2l0aW9uEhMKC25leHRfbWVtYmVyGAQgASgNEhMKC2ZlZWRfY3Vyc29yGAUgASgJEhAKCHJlc3RvcmVkGAYgASgIEhMKC29wZW5fcGVyaW9kGAcgASgNEhQKDGxhc3Rfc2V0dGxlZBgIIAEoDSI5CghQb3NpdGlvbhIOCgZtZW1iZXIYASABKA0SEAoIY3VycmVuY3kYAiABKAkSCwoDbmV0GAMgASgJIoABCg5BY3F1aXJlUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg4KBnRpY2tldBgCIAEoBBIOCgZ0dGxfbXMYAyABKA0SFQoNd2FpdF9saW1pdF9tcxgEIAEoDRIOCgZzZXJpYWwYBSABKAQiVQoMQXdhaXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDgoGdGlja2V0GAIgASgEEgwKBHdhaXQYAyABKAgiPwoIU3RhbmRpbmcSIQoFbGVhc2UYASABKAsyEi50b2xsZ2F0ZS52MS5MZWFzZRIQCghwb3NpdGlvbhgCIAEoDSJWCgxSZW5ld1JlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIOCgZ0dGxfbXMYAyABKA0iaAoOUmVsZWFzZVJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIOCgZ0aWNrZXQYAyABKAQSDgoGc2VyaWFsGAQgASgEIhkKCFJlbGVhc2VkEg0KBWVuZGVkGAEgASgIIjkKDkluc3BlY3RSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2UicQoMV2F0Y2hSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USFAoMbmV3ZXN0X3Rva2VuGAIgASgEEhQKDGhvbGRlcl9jb3VudBgDIAEoDRIMCgR3YWl0GAQgASgIIrsCCg1SZXNvdXJjZVN0YXRlEicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFc2xvdHMYAiABKA0SEwoLc2hhcmVkX3dpdGgYAyADKA0SIwoHaG9sZGVycxgEIAMoCzISLnRvbGxnYXRlLnYxLkxlYXNlEiYKB3dhaXRlcnMYBSADKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIUCgxob2xkZXJfY291bnQYBiABKA0SFAoMd2FpdGVyX2NvdW50GAcgASgNEhAKCGRyYWluaW5nGAggASgNEhYKDmJsb2NrZWRfZGViaXRzGAkgASgNEg8KB3ZlcnNpb24YCiABKA0SEwoLbWF4X2hvbGRfbXMYCyABKA0SFAoMbmV3ZXN0X3Rva2VuGAwgASgEIogBChJEZWNsYXJlUG9vbFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgVzbG90cxgCIAEoDRITCgtzaGFyZWRfd2l0aBgDIAMoDRIQCghyZXBsYWNlcxgEIAEoDRITCgttYXhfaG9sZF9tcxgFIAEoDSJOChFEZWxldGVQb29sUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEhAKCHJlcGxhY2VzGAIgASgNIo8BCgpQdXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDwoHdmVyc2lvbhgDIAEoBBIMCgRkYXRhGAQgASgMEhEKBHNsb3QYBSABKA1IAIgBARIOCgZkZWxldGUYBiABKAhCBwoFX3Nsb3QiUQoKR2V0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEhEKBHNsb3QYAiABKA1IAIgBAUIHCgVfc2xvdCJGCgVWYWx1ZRIPCgd2ZXJzaW9uGAEgASgEEg0KBXRva2VuGAIgASgEEgwKBGRhdGEYAyABKAwSDwoHZGVsZXRlZBgEIAEoCCJyChFDaGVja1Rva2VuUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEiUKBmhvbGRlchgDIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsIlgKC0NsaWVudEJhdGNoEiEKBWhlbGxvGAEgASgLMhIudG9sbGdhdGUudjEuSGVsbG8SJgoIcmVxdWVzdHMYAiADKAsyFC50b2xsZ2F0ZS52MS5SZXF1ZXN0InYKBUhlbGxvEg4KBmxpc3RlbhgBIAEoCBITCgtzdGFuZGJ5X2ZvchgCIAEoDRISCgpzdGFuZGJ5X2F0GAMgASgNEh4KEWtub3duX3dpdGhkcmF3YWxzGAQgASgNSACIAQFCFAoSX2tub3duX3dpdGhkcmF3YWxzIrILCgdSZXF1ZXN0EgsKA3RhZxgBIAEoBBImCgNwYXkYAiABKAsyFy50b2xsZ2F0ZS52MS5QYXlSZXF1ZXN0SAASKAoEdm90ZRgDIAEoCzIYLnRvbGxnYXRlLnYxLlZvdGVSZXF1ZXN0SAASLAoGY2FuY2VsGAQgASgLMhoudG9sbGdhdGUudjEuQ2FuY2VsUmVxdWVzdEgAEiwKBnN0YXR1cxgFIAEoCzIaLnRvbGxnYXRlLnYxLlN0YXR1c1JlcXVlc3RIABI1CgtnZXRfYWNjb3VudBgGIAEoCzIeLnRvbGxnYXRlLnYxLkdldEFjY291bnRSZXF1ZXN0SAASOQoNc2V0X2RlbGVnYXRlcxgHIAEoCzIgLnRvbGxnYXRlLnYxLlNldERlbGVnYXRlc1JlcXVlc3RIABIyCglzdGF0ZW1lbnQYCCABKAsyHS50b2xsZ2F0ZS52MS5TdGF0ZW1lbnRSZXF1ZXN0SAASKAoEZmVlZBgJIAEoCzIYLnRvbGxnYXRlLnYxLkZlZWRSZXF1ZXN0SAASLgoHYWNxdWlyZRgKIAEoCzIbLnRvbGxnYXRlLnYxLkFjcXVpcmVSZXF1ZXN0SAASKgoFYXdhaXQYCyABKAsyGS50b2xsZ2F0ZS52MS5Bd2FpdFJlcXVlc3RIABIqCgVyZW5ldxgMIAEoCzIZLnRvbGxnYXRlLnYxLlJlbmV3UmVxdWVzdEgAEi4KB3JlbGVhc2UYDSABKAsyGy50b2xsZ2F0ZS52MS5SZWxlYXNlUmVxdWVzdEgAEi4KB2luc3BlY3QYDiABKAsyGy50b2xsZ2F0ZS52MS5JbnNwZWN0UmVxdWVzdEgAEjcKDGRlY2xhcmVfcG9vbBgPIAEoCzIfLnRvbGxnYXRlLnYxLkRlY2xhcmVQb29sUmVxdWVzdEgAEiYKA3B1dBgQIAEoCzIXLnRvbGxnYXRlLnYxLlB1dFJlcXVlc3RIABImCgNnZXQYESABKAsyFy50b2xsZ2F0ZS52MS5HZXRSZXF1ZXN0SAASNQoLY2hlY2tfdG9rZW4YEiABKAsyHi50b2xsZ2F0ZS52MS5DaGVja1Rva2VuUmVxdWVzdEgAEjcKDGdldF9pbnZpdGVycxgTIAEoCzIfLnRvbGxnYXRlLnYxLkdldEludml0ZXJzUmVxdWVzdEgAEjcKDHNldF9pbnZpdGVycxgUIAEoCzIfLnRvbGxnYXRlLnYxLlNldEludml0ZXJzUmVxdWVzdEgAEjkKDWxpc3RfYWNjb3VudHMYFSABKAsyIC50b2xsZ2F0ZS52MS5MaXN0QWNjb3VudHNSZXF1ZXN0SAASOwoOZ2V0X3NldHRsZW1lbnQYFiABKAsyIS50b2xsZ2F0ZS52MS5HZXRTZXR0bGVtZW50UmVxdWVzdEgAEjUKC2dldF9yZWNlaXB0GBcgASgLMh4udG9sbGdhdGUudjEuR2V0UmVjZWlwdFJlcXVlc3RIABIqCgV3YXRjaBgoIAEoCzIZLnRvbGxnYXRlLnYxLldhdGNoUmVxdWVzdEgAEjUKC2RlbGV0ZV9wb29sGCkgASgLMh4udG9sbGdhdGUudjEuRGVsZXRlUG9vbFJlcXVlc3RIABI3CgxzZXRfY29udHJvbHMYHiABKAsyHy50b2xsZ2F0ZS52MS5TZXRDb250cm9sc1JlcXVlc3RIABI9Cg9nZXRfY29uZmluZW1lbnQYHyABKAsyIi50b2xsZ2F0ZS52MS5HZXRDb25maW5lbWVudFJlcXVlc3RIABI9Cg9zZXRfY29uZmluZW1lbnQYICABKAsyIi50b2xsZ2F0ZS52MS5TZXRDb25maW5lbWVudFJlcXVlc3RIABIxCglzZXRfZ3VhcmQYISABKAsyHC50b2xsZ2F0ZS52MS5TZXRHdWFyZFJlcXVlc3RIAEIGCgRib2R5IpoCCgtTZXJ2ZXJCYXRjaBIlCgd3ZWxjb21lGAEgASgLMhQudG9sbGdhdGUudjEuV2VsY29tZRIoCglyZXNwb25zZXMYAiADKAsyFS50b2xsZ2F0ZS52MS5SZXNwb25zZRIsCgtpbnZpdGF0aW9ucxgDIAMoCzIXLnRvbGxnYXRlLnYxLkludml0YXRpb24SJgoIb3V0Y29tZXMYBCADKAsyFC50b2xsZ2F0ZS52MS5QYXltZW50Eg0KBWxlYXZlGAUgASgIEhEKCXRha2Vfb3ZlchgGIAEoCBIOCgZ3aW5kb3cYByABKA0SDAoEdGltZRgIIAEoBBINCgVjaGVjaxgJIAEoCBIVCg10aW1lX2lzX2d1ZXNzGAogASgIIrIBCgdXZWxjb21lEiIKA3lvdRgBIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEg4KBnNlcnZlchgCIAEoDRIPCgdzZXJ2ZXJzGAMgAygJEg8KB2xlYWRlcnMYBCADKA0SEAoIc3RhbmRieXMYBSADKA0SEAoIZHJhaW5pbmcYBiABKAgSLQoLd2l0aGRyYXdhbHMYByABKAsyGC50b2xsZ2F0ZS52MS5XaXRoZHJhd2FscyIvCgtXaXRoZHJhd2FscxIMCgR0ZXh0GAEgASgMEhIKCnNpZ25hdHVyZXMYAiADKAwiiAUKCFJlc3BvbnNlEgsKA3RhZxgBIAEoBBInCgdwcm9ibGVtGAIgASgLMhQudG9sbGdhdGUudjEuUHJvYmxlbUgAEicKB3BheW1lbnQYAyABKAsyFC50b2xsZ2F0ZS52MS5QYXltZW50SAASJwoHYWNjb3VudBgEIAEoCzIULnRvbGxnYXRlLnYxLkFjY291bnRIABIsCghwb3N0aW5ncxgFIAEoCzIYLnRvbGxnYXRlLnYxLlBvc3RpbmdQYWdlSAASKQoIc3RhbmRpbmcYBiABKAsyFS50b2xsZ2F0ZS52MS5TdGFuZGluZ0gAEiMKBWxlYXNlGAcgASgLMhIudG9sbGdhdGUudjEuTGVhc2VIABIpCghyZWxlYXNlZBgIIAEoCzIVLnRvbGxnYXRlLnYxLlJlbGVhc2VkSAASLgoIcmVzb3VyY2UYCSABKAsyGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlSAASIwoFdmFsdWUYCiABKAsyEi50b2xsZ2F0ZS52MS5WYWx1ZUgAEikKCGludml0ZXJzGAsgASgLMhUudG9sbGdhdGUudjEuSW52aXRlcnNIABIvCgtjb25maW5lbWVudBgeIAEoCzIYLnRvbGxnYXRlLnYxLkNvbmZpbmVtZW50SAASLAoIYWNjb3VudHMYDCABKAsyGC50b2xsZ2F0ZS52MS5BY2NvdW50UGFnZUgAEi0KCnNldHRsZW1lbnQYDSABKAsyFy50b2xsZ2F0ZS52MS5TZXR0bGVtZW50SAASJwoHcmVjZWlwdBgOIAEoCzIULnRvbGxnYXRlLnYxLlJlY2VpcHRIABIMCgRtb3JlGA8gASgIQgYKBGJvZHkiiAEKCkludml0YXRpb24SIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQSIQoFdGVybXMYAiABKAsyEi50b2xsZ2F0ZS52MS5UZXJtcxIOCgZkaWdlc3QYAyABKAwSFAoMcmVtYWluaW5nX21zGAQgASgNEg0KBWFzX29mGAUgASgEMsMPCghDbGVhcmluZxJBCgdDb25uZWN0EhgudG9sbGdhdGUudjEuQ2xpZW50QmF0Y2gaGC50b2xsZ2F0ZS52MS5TZXJ2ZXJCYXRjaCgBMAESOgoFTmV3SWQSGS50b2xsZ2F0ZS52MS5OZXdJZFJlcXVlc3QaFi50b2xsZ2F0ZS52MS5QYXltZW50SWQSNAoDUGF5EhcudG9sbGdhdGUudjEuUGF5UmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSNgoEVm90ZRIYLnRvbGxnYXRlLnYxLlZvdGVSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBI6CgZDYW5jZWwSGi50b2xsZ2F0ZS52MS5DYW5jZWxSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBI6CgZTdGF0dXMSGi50b2xsZ2F0ZS52MS5TdGF0dXNSZXF1ZXN0GhQudG9sbGdhdGUudjEuUGF5bWVudBJCCgpHZXRSZWNlaXB0Eh4udG9sbGdhdGUudjEuR2V0UmVjZWlwdFJlcXVlc3QaFC50b2xsZ2F0ZS52MS5SZWNlaXB0EkUKC0dldEludml0ZXJzEh8udG9sbGdhdGUudjEuR2V0SW52aXRlcnNSZXF1ZXN0GhUudG9sbGdhdGUudjEuSW52aXRlcnMSRQoLU2V0SW52aXRlcnMSHy50b2xsZ2F0ZS52MS5TZXRJbnZpdGVyc1JlcXVlc3QaFS50b2xsZ2F0ZS52MS5JbnZpdGVycxJOCg5HZXRDb25maW5lbWVudBIiLnRvbGxnYXRlLnYxLkdldENvbmZpbmVtZW50UmVxdWVzdBoYLnRvbGxnYXRlLnYxLkNvbmZpbmVtZW50Ek4KDlNldENvbmZpbmVtZW50EiIudG9sbGdhdGUudjEuU2V0Q29uZmluZW1lbnRSZXF1ZXN0GhgudG9sbGdhdGUudjEuQ29uZmluZW1lbnQSQgoKR2V0QWNjb3VudBIeLnRvbGxnYXRlLnYxLkdldEFjY291bnRSZXF1ZXN0GhQudG9sbGdhdGUudjEuQWNjb3VudBJKCgxMaXN0QWNjb3VudHMSIC50b2xsZ2F0ZS52MS5MaXN0QWNjb3VudHNSZXF1ZXN0GhgudG9sbGdhdGUudjEuQWNjb3VudFBhZ2USRgoMU2V0RGVsZWdhdGVzEiAudG9sbGdhdGUudjEuU2V0RGVsZWdhdGVzUmVxdWVzdBoULnRvbGxnYXRlLnYxLkFjY291bnQSPgoIU2V0R3VhcmQSHC50b2xsZ2F0ZS52MS5TZXRHdWFyZFJlcXVlc3QaFC50b2xsZ2F0ZS52MS5BY2NvdW50EkQKC1NldENvbnRyb2xzEh8udG9sbGdhdGUudjEuU2V0Q29udHJvbHNSZXF1ZXN0GhQudG9sbGdhdGUudjEuQWNjb3VudBJECglTdGF0ZW1lbnQSHS50b2xsZ2F0ZS52MS5TdGF0ZW1lbnRSZXF1ZXN0GhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2USOgoERmVlZBIYLnRvbGxnYXRlLnYxLkZlZWRSZXF1ZXN0GhgudG9sbGdhdGUudjEuUG9zdGluZ1BhZ2USSwoNR2V0U2V0dGxlbWVudBIhLnRvbGxnYXRlLnYxLkdldFNldHRsZW1lbnRSZXF1ZXN0GhcudG9sbGdhdGUudjEuU2V0dGxlbWVudBI9CgdBY3F1aXJlEhsudG9sbGdhdGUudjEuQWNxdWlyZVJlcXVlc3QaFS50b2xsZ2F0ZS52MS5TdGFuZGluZxI5CgVBd2FpdBIZLnRvbGxnYXRlLnYxLkF3YWl0UmVxdWVzdBoVLnRvbGxnYXRlLnYxLlN0YW5kaW5nEjYKBVJlbmV3EhkudG9sbGdhdGUudjEuUmVuZXdSZXF1ZXN0GhIudG9sbGdhdGUudjEuTGVhc2USPQoHUmVsZWFzZRIbLnRvbGxnYXRlLnYxLlJlbGVhc2VSZXF1ZXN0GhUudG9sbGdhdGUudjEuUmVsZWFzZWQSQgoHSW5zcGVjdBIbLnRvbGxnYXRlLnYxLkluc3BlY3RSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRI+CgVXYXRjaBIZLnRvbGxnYXRlLnYxLldhdGNoUmVxdWVzdBoaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGUSSgoLRGVjbGFyZVBvb2wSHy50b2xsZ2F0ZS52MS5EZWNsYXJlUG9vbFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEkgKCkRlbGV0ZVBvb2wSHi50b2xsZ2F0ZS52MS5EZWxldGVQb29sUmVxdWVzdBoaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGUSMgoDUHV0EhcudG9sbGdhdGUudjEuUHV0UmVxdWVzdBoSLnRvbGxnYXRlLnYxLlZhbHVlEjIKA0dldBIXLnRvbGxnYXRlLnYxLkdldFJlcXVlc3QaEi50b2xsZ2F0ZS52MS5WYWx1ZRJACgpDaGVja1Rva2VuEh4udG9sbGdhdGUudjEuQ2hlY2tUb2tlblJlcXVlc3QaEi50b2xsZ2F0ZS52MS5MZWFzZUJEWkJnaXRodWIuY29tL3RvbGxnYXRlLWNsZWFyaW5nL3RvbGxnYXRlL3Byb3RvL3RvbGxnYXRlL3YxO3RvbGxnYXRldjFiBnByb3RvMw", [file_tollgate_v1_types]);
 
 /**
  * @generated from message tollgate.v1.NewIdRequest
@@ -91,11 +91,11 @@ export type VoteRequest = Message<"tollgate.v1.VoteRequest"> & {
 
   /**
    * The payee's yes captures an authorisation, and this is what the payer is then
-   * charged. Zero means all that is held. The rest is released.
+   * charged. The rest is released. Leave it out to take all that is held: zero is refused.
    *
-   * @generated from field: int64 amount = 5;
+   * @generated from field: optional int64 amount = 5;
    */
-  amount: bigint;
+  amount?: bigint | undefined;
 };
 
 /**
@@ -575,6 +575,38 @@ export const SetDelegatesRequestSchema: GenMessage<SetDelegatesRequest> = /*@__P
   messageDesc(file_tollgate_v1_clearing, 18);
 
 /**
+ * @generated from message tollgate.v1.SetGuardRequest
+ */
+export type SetGuardRequest = Message<"tollgate.v1.SetGuardRequest"> & {
+  /**
+   * @generated from field: uint64 account = 1;
+   */
+  account: bigint;
+
+  /**
+   * As in Account.
+   *
+   * @generated from field: bool guarded = 2;
+   */
+  guarded: boolean;
+
+  /**
+   * The guard_version that GetAccount gave. If it has changed since, the
+   * request is refused, so an abandoned attempt can never undo a later one.
+   *
+   * @generated from field: uint32 replaces = 3;
+   */
+  replaces: number;
+};
+
+/**
+ * Describes the message tollgate.v1.SetGuardRequest.
+ * Use `create(SetGuardRequestSchema)` to create a new message.
+ */
+export const SetGuardRequestSchema: GenMessage<SetGuardRequest> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 19);
+
+/**
  * All three controls are replaced, so repeat those that are to stay.
  *
  * @generated from message tollgate.v1.SetControlsRequest
@@ -618,7 +650,7 @@ export type SetControlsRequest = Message<"tollgate.v1.SetControlsRequest"> & {
  * Use `create(SetControlsRequestSchema)` to create a new message.
  */
 export const SetControlsRequestSchema: GenMessage<SetControlsRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 19);
+  messageDesc(file_tollgate_v1_clearing, 20);
 
 /**
  * @generated from message tollgate.v1.StatementRequest
@@ -671,7 +703,7 @@ export type StatementRequest = Message<"tollgate.v1.StatementRequest"> & {
  * Use `create(StatementRequestSchema)` to create a new message.
  */
 export const StatementRequestSchema: GenMessage<StatementRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 20);
+  messageDesc(file_tollgate_v1_clearing, 21);
 
 /**
  * @generated from message tollgate.v1.FeedRequest
@@ -703,7 +735,7 @@ export type FeedRequest = Message<"tollgate.v1.FeedRequest"> & {
  * Use `create(FeedRequestSchema)` to create a new message.
  */
 export const FeedRequestSchema: GenMessage<FeedRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 21);
+  messageDesc(file_tollgate_v1_clearing, 22);
 
 /**
  * @generated from message tollgate.v1.PostingPage
@@ -732,7 +764,7 @@ export type PostingPage = Message<"tollgate.v1.PostingPage"> & {
  * Use `create(PostingPageSchema)` to create a new message.
  */
 export const PostingPageSchema: GenMessage<PostingPage> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 22);
+  messageDesc(file_tollgate_v1_clearing, 23);
 
 /**
  * @generated from message tollgate.v1.GetSettlementRequest
@@ -765,7 +797,7 @@ export type GetSettlementRequest = Message<"tollgate.v1.GetSettlementRequest"> &
  * Use `create(GetSettlementRequestSchema)` to create a new message.
  */
 export const GetSettlementRequestSchema: GenMessage<GetSettlementRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 23);
+  messageDesc(file_tollgate_v1_clearing, 24);
 
 /**
  * A Settlement is a page of a period's positions. Over all members, they sum to zero in each currency.
@@ -830,7 +862,7 @@ export type Settlement = Message<"tollgate.v1.Settlement"> & {
  * Use `create(SettlementSchema)` to create a new message.
  */
 export const SettlementSchema: GenMessage<Settlement> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 24);
+  messageDesc(file_tollgate_v1_clearing, 25);
 
 /**
  * A Position is what the accounts that a member owns gained by a period's payments.
@@ -861,7 +893,7 @@ export type Position = Message<"tollgate.v1.Position"> & {
  * Use `create(PositionSchema)` to create a new message.
  */
 export const PositionSchema: GenMessage<Position> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 25);
+  messageDesc(file_tollgate_v1_clearing, 26);
 
 /**
  * @generated from message tollgate.v1.AcquireRequest
@@ -911,7 +943,7 @@ export type AcquireRequest = Message<"tollgate.v1.AcquireRequest"> & {
  * Use `create(AcquireRequestSchema)` to create a new message.
  */
 export const AcquireRequestSchema: GenMessage<AcquireRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 26);
+  messageDesc(file_tollgate_v1_clearing, 27);
 
 /**
  * @generated from message tollgate.v1.AwaitRequest
@@ -940,7 +972,7 @@ export type AwaitRequest = Message<"tollgate.v1.AwaitRequest"> & {
  * Use `create(AwaitRequestSchema)` to create a new message.
  */
 export const AwaitRequestSchema: GenMessage<AwaitRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 27);
+  messageDesc(file_tollgate_v1_clearing, 28);
 
 /**
  * A Standing says that a ticket holds a lease, or is durably in the queue.
@@ -968,7 +1000,7 @@ export type Standing = Message<"tollgate.v1.Standing"> & {
  * Use `create(StandingSchema)` to create a new message.
  */
 export const StandingSchema: GenMessage<Standing> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 28);
+  messageDesc(file_tollgate_v1_clearing, 29);
 
 /**
  * @generated from message tollgate.v1.RenewRequest
@@ -995,7 +1027,7 @@ export type RenewRequest = Message<"tollgate.v1.RenewRequest"> & {
  * Use `create(RenewRequestSchema)` to create a new message.
  */
 export const RenewRequestSchema: GenMessage<RenewRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 29);
+  messageDesc(file_tollgate_v1_clearing, 30);
 
 /**
  * Set token, or ticket. A ticket cancels a wait, and releases its lease if the
@@ -1033,7 +1065,7 @@ export type ReleaseRequest = Message<"tollgate.v1.ReleaseRequest"> & {
  * Use `create(ReleaseRequestSchema)` to create a new message.
  */
 export const ReleaseRequestSchema: GenMessage<ReleaseRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 30);
+  messageDesc(file_tollgate_v1_clearing, 31);
 
 /**
  * @generated from message tollgate.v1.Released
@@ -1052,7 +1084,7 @@ export type Released = Message<"tollgate.v1.Released"> & {
  * Use `create(ReleasedSchema)` to create a new message.
  */
 export const ReleasedSchema: GenMessage<Released> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 31);
+  messageDesc(file_tollgate_v1_clearing, 32);
 
 /**
  * @generated from message tollgate.v1.InspectRequest
@@ -1069,7 +1101,7 @@ export type InspectRequest = Message<"tollgate.v1.InspectRequest"> & {
  * Use `create(InspectRequestSchema)` to create a new message.
  */
 export const InspectRequestSchema: GenMessage<InspectRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 32);
+  messageDesc(file_tollgate_v1_clearing, 33);
 
 /**
  * @generated from message tollgate.v1.WatchRequest
@@ -1106,7 +1138,7 @@ export type WatchRequest = Message<"tollgate.v1.WatchRequest"> & {
  * Use `create(WatchRequestSchema)` to create a new message.
  */
 export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 33);
+  messageDesc(file_tollgate_v1_clearing, 34);
 
 /**
  * @generated from message tollgate.v1.ResourceState
@@ -1191,7 +1223,7 @@ export type ResourceState = Message<"tollgate.v1.ResourceState"> & {
  * Use `create(ResourceStateSchema)` to create a new message.
  */
 export const ResourceStateSchema: GenMessage<ResourceState> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 34);
+  messageDesc(file_tollgate_v1_clearing, 35);
 
 /**
  * @generated from message tollgate.v1.DeclarePoolRequest
@@ -1238,7 +1270,7 @@ export type DeclarePoolRequest = Message<"tollgate.v1.DeclarePoolRequest"> & {
  * Use `create(DeclarePoolRequestSchema)` to create a new message.
  */
 export const DeclarePoolRequestSchema: GenMessage<DeclarePoolRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 35);
+  messageDesc(file_tollgate_v1_clearing, 36);
 
 /**
  * @generated from message tollgate.v1.DeletePoolRequest
@@ -1262,7 +1294,7 @@ export type DeletePoolRequest = Message<"tollgate.v1.DeletePoolRequest"> & {
  * Use `create(DeletePoolRequestSchema)` to create a new message.
  */
 export const DeletePoolRequestSchema: GenMessage<DeletePoolRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 36);
+  messageDesc(file_tollgate_v1_clearing, 37);
 
 /**
  * @generated from message tollgate.v1.PutRequest
@@ -1313,7 +1345,7 @@ export type PutRequest = Message<"tollgate.v1.PutRequest"> & {
  * Use `create(PutRequestSchema)` to create a new message.
  */
 export const PutRequestSchema: GenMessage<PutRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 37);
+  messageDesc(file_tollgate_v1_clearing, 38);
 
 /**
  * @generated from message tollgate.v1.GetRequest
@@ -1337,7 +1369,7 @@ export type GetRequest = Message<"tollgate.v1.GetRequest"> & {
  * Use `create(GetRequestSchema)` to create a new message.
  */
 export const GetRequestSchema: GenMessage<GetRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 38);
+  messageDesc(file_tollgate_v1_clearing, 39);
 
 /**
  * @generated from message tollgate.v1.Value
@@ -1376,7 +1408,7 @@ export type Value = Message<"tollgate.v1.Value"> & {
  * Use `create(ValueSchema)` to create a new message.
  */
 export const ValueSchema: GenMessage<Value> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 39);
+  messageDesc(file_tollgate_v1_clearing, 40);
 
 /**
  * @generated from message tollgate.v1.CheckTokenRequest
@@ -1405,7 +1437,7 @@ export type CheckTokenRequest = Message<"tollgate.v1.CheckTokenRequest"> & {
  * Use `create(CheckTokenRequestSchema)` to create a new message.
  */
 export const CheckTokenRequestSchema: GenMessage<CheckTokenRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 40);
+  messageDesc(file_tollgate_v1_clearing, 41);
 
 /**
  * The first batch on a stream carries hello. A batch holds at most 1,024
@@ -1430,7 +1462,7 @@ export type ClientBatch = Message<"tollgate.v1.ClientBatch"> & {
  * Use `create(ClientBatchSchema)` to create a new message.
  */
 export const ClientBatchSchema: GenMessage<ClientBatch> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 41);
+  messageDesc(file_tollgate_v1_clearing, 42);
 
 /**
  * @generated from message tollgate.v1.Hello
@@ -1460,6 +1492,14 @@ export type Hello = Message<"tollgate.v1.Hello"> & {
    * @generated from field: uint32 standby_at = 3;
    */
   standbyAt: number;
+
+  /**
+   * How many revoked servers and retired authorities the terminal knows of. If the
+   * first hello has this, the server tells it of more, in Welcome.withdrawals.
+   *
+   * @generated from field: optional uint32 known_withdrawals = 4;
+   */
+  knownWithdrawals?: number | undefined;
 };
 
 /**
@@ -1467,7 +1507,7 @@ export type Hello = Message<"tollgate.v1.Hello"> & {
  * Use `create(HelloSchema)` to create a new message.
  */
 export const HelloSchema: GenMessage<Hello> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 42);
+  messageDesc(file_tollgate_v1_clearing, 43);
 
 /**
  * @generated from message tollgate.v1.Request
@@ -1645,6 +1685,12 @@ export type Request = Message<"tollgate.v1.Request"> & {
      */
     value: SetConfinementRequest;
     case: "setConfinement";
+  } | {
+    /**
+     * @generated from field: tollgate.v1.SetGuardRequest set_guard = 33;
+     */
+    value: SetGuardRequest;
+    case: "setGuard";
   } | { case: undefined; value?: undefined };
 };
 
@@ -1653,14 +1699,15 @@ export type Request = Message<"tollgate.v1.Request"> & {
  * Use `create(RequestSchema)` to create a new message.
  */
 export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 43);
+  messageDesc(file_tollgate_v1_clearing, 44);
 
 /**
  * @generated from message tollgate.v1.ServerBatch
  */
 export type ServerBatch = Message<"tollgate.v1.ServerBatch"> & {
   /**
-   * In the first batch. Another follows when a server has moved: take only its servers.
+   * In the first batch. Another follows when a server has moved or been revoked: take
+   * only its servers and withdrawals.
    *
    * @generated from field: tollgate.v1.Welcome welcome = 1;
    */
@@ -1741,7 +1788,7 @@ export type ServerBatch = Message<"tollgate.v1.ServerBatch"> & {
  * Use `create(ServerBatchSchema)` to create a new message.
  */
 export const ServerBatchSchema: GenMessage<ServerBatch> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 44);
+  messageDesc(file_tollgate_v1_clearing, 45);
 
 /**
  * @generated from message tollgate.v1.Welcome
@@ -1787,6 +1834,13 @@ export type Welcome = Message<"tollgate.v1.Welcome"> & {
    * @generated from field: bool draining = 6;
    */
   draining: boolean;
+
+  /**
+   * Set if the server knows of more than Hello.known_withdrawals.
+   *
+   * @generated from field: tollgate.v1.Withdrawals withdrawals = 7;
+   */
+  withdrawals?: Withdrawals | undefined;
 };
 
 /**
@@ -1794,7 +1848,36 @@ export type Welcome = Message<"tollgate.v1.Welcome"> & {
  * Use `create(WelcomeSchema)` to create a new message.
  */
 export const WelcomeSchema: GenMessage<Welcome> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 45);
+  messageDesc(file_tollgate_v1_clearing, 46);
+
+/**
+ * Withdrawals tell a terminal whose ca.pem is old which servers to refuse.
+ *
+ * @generated from message tollgate.v1.Withdrawals
+ */
+export type Withdrawals = Message<"tollgate.v1.Withdrawals"> & {
+  /**
+   * A newer ca.pem. Take its revoked servers and retired authorities, and nothing else.
+   *
+   * @generated from field: bytes text = 1;
+   */
+  text: Uint8Array;
+
+  /**
+   * ECDSA with SHA-256, in ASN.1, of "Tollgate trust 1", a zero byte and the text.
+   * Believe the text only if one is by the last certificate in your own ca.pem.
+   *
+   * @generated from field: repeated bytes signatures = 2;
+   */
+  signatures: Uint8Array[];
+};
+
+/**
+ * Describes the message tollgate.v1.Withdrawals.
+ * Use `create(WithdrawalsSchema)` to create a new message.
+ */
+export const WithdrawalsSchema: GenMessage<Withdrawals> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 47);
 
 /**
  * @generated from message tollgate.v1.Response
@@ -1909,7 +1992,7 @@ export type Response = Message<"tollgate.v1.Response"> & {
  * Use `create(ResponseSchema)` to create a new message.
  */
 export const ResponseSchema: GenMessage<Response> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 46);
+  messageDesc(file_tollgate_v1_clearing, 48);
 
 /**
  * An Invitation asks a terminal to vote. Its terms have every default filled in.
@@ -1938,6 +2021,14 @@ export type Invitation = Message<"tollgate.v1.Invitation"> & {
    * @generated from field: uint32 remaining_ms = 4;
    */
   remainingMs: number;
+
+  /**
+   * The cluster's time, as in ServerBatch, at which the vote was still awaited. So if
+   * this is later than the answer to your vote, it is no repeat of that invitation.
+   *
+   * @generated from field: uint64 as_of = 5;
+   */
+  asOf: bigint;
 };
 
 /**
@@ -1945,7 +2036,7 @@ export type Invitation = Message<"tollgate.v1.Invitation"> & {
  * Use `create(InvitationSchema)` to create a new message.
  */
 export const InvitationSchema: GenMessage<Invitation> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 47);
+  messageDesc(file_tollgate_v1_clearing, 49);
 
 /**
  * Clearing is what terminals call. Any server takes any request; the caller is
@@ -2101,6 +2192,16 @@ export const Clearing: GenService<{
   setDelegates: {
     methodKind: "unary";
     input: typeof SetDelegatesRequestSchema;
+    output: typeof AccountSchema;
+  },
+  /**
+   * SetGuard says whether other members' authorisations may credit an account. It is for the owner and operators.
+   *
+   * @generated from rpc tollgate.v1.Clearing.SetGuard
+   */
+  setGuard: {
+    methodKind: "unary";
+    input: typeof SetGuardRequestSchema;
     output: typeof AccountSchema;
   },
   /**

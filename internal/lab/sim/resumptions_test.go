@@ -1,0 +1,38 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+)
+
+// The call waits at a door that reaches no leader, and is refused there. The leader hears from that door again before it is resumed.
+func TestAResumedDoorDoesNotRepeatACallThatItRefused(t *testing.T) {
+	t.Parallel()
+	var pay *call.Pay
+	var answer call.Answer
+	untilTheCallWaits := func() (s *story, door *server, heal func()) {
+		s = newStory(t, calm(2, 3))
+		_, followers := s.cast(1)
+		heal = s.network.isolate(followers[0])
+		s.runFor(time.Second)
+		pay = s.transfer(s.alice, s.account(0, 0), s.account(0, 1))
+		s.alice.send(followers[0], pay, func(a call.Answer) { answer = a })
+		s.runFor(10 * time.Millisecond)
+		return s, followers[0], heal
+	}
+	_, twin, _ := untilTheCallWaits()
+	s, door, heal := untilTheCallWaits()
+	s.runFor(answerWithin)
+	s.expect("refused", answer)
+	heal()
+	s.runFor(time.Second)
+
+	door.resume(twin.takeOut())
+	s.runFor(5 * time.Second)
+	if s.oracle.payments.payment(pay.ID).proposed {
+		t.Error("the payment was logged")
+	}
+	s.expect("committed", s.clear(door))
+}

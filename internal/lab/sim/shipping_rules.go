@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+)
+
+// A timeline is how a shard stood before its first entry in this world, and after each.
+type timeline struct {
+	moments []moment
+	// opened has the id clock of the entry that opened each account.
+	opened map[domain.AccountID]domain.IDTime
+}
+
+type moment struct {
+	shard.Point
+	cursors
+	entry []byte // that led to it
+}
+
+// through returns how the shard stands in the cut that has the entries up to a time.
+func (l *timeline) through(clock domain.IDTime) moment {
+	return l.moments[sort.Search(len(l.moments)-1, func(i int) bool { return l.moments[i+1].Clock > clock })]
+}
+
+// at returns the zero moment if the shard has not had so many entries.
+func (l *timeline) at(entries uint64) moment {
+	if i := entries - l.moments[0].Entries; i < uint64(len(l.moments)) {
+		return l.moments[i]
+	}
+	return moment{}
+}
+
+// beginTimelines comes before the first entry of any shard.
+func (o *oracle) beginTimelines() {
+	for _, t := range o.truths {
+		if t.timeline.moments == nil {
+			t.timeline = timeline{[]moment{{t.Point(), t.cursors(), nil}}, map[domain.AccountID]domain.IDTime{}}
+		}
+	}
+}
+
+// checkCauses follows each entry. The earliest id-clock cut that has it must have all that it depends on.
+// Cursors only rise, and accounts stay, so then every later cut has too: every id-clock cut is consistent.
+func (o *oracle) checkCauses(t *truth, e *shard.Entry, data []byte) {
+	line, now := &t.timeline, moment{t.Point(), t.cursors(), data}
+	if before := line.moments[len(line.moments)-1]; e.IDClock < before.Clock {
+		o.world.fail("id-clock cuts", "shard %d's id clock fell from %d to %d", t.Self, before.Clock, e.IDClock)
+	}
+	line.moments = append(line.moments, now)
+	o.world.counts["id-clock cuts checked"]++
+	for _, other := range o.truths {
+		then := other.timeline.through(now.Clock)
+		if now.applied[other.Self] > then.last[t.Self] || now.trimmed[other.Self] > then.applied[t.Self] {
+			o.world.fail("id-clock cuts", "at %d, shard %d has %+v and shard %d has %+v", now.Clock, t.Self, now.cursors, other.Self, then.cursors)
+		}
+	}
+	for _, c := range e.Calls {
+		if open, ok := c.Request.(*call.OpenAccounts); ok {
+			t.noteOpened(open.Runs)
+		}
+	}
+	for _, p := range t.Coordinator.Proposed {
+		for _, credit := range p.CountsOn() {
+			if opened := o.ofAccount(credit.Account).timeline.opened[credit.Account]; opened > now.Clock {
+				o.world.fail("id-clock cuts", "at %d, payment %v counts on account %d, which was opened at %d", now.Clock, p.ID, credit.Account, opened)
+			}
+		}
+	}
+	if e.Shipped != nil {
+		o.checkShipment(t, e.Shipped)
+	}
+}
+
+func (t *truth) noteOpened(runs []domain.AccountRun) {
+	for _, run := range runs {
+		for id := run.First; id < run.First+domain.AccountID(run.Count); id++ {
+			if t.timeline.opened[id] == 0 && t.Ledger.Account(id) != nil {
+				t.timeline.opened[id] = t.IDClock
+			}
+		}
+	}
+}
+
+// checkPiece fails unless a piece is exactly the stretch of the log that its span says.
+func (o *oracle) checkPiece(t *truth, p *shipper.Piece) {
+	o.world.counts["pieces shipped"]++
+	line := &t.timeline
+	if line.at(p.From.Entries).Point != p.From || line.at(p.From.Entries+uint64(len(p.Entries))).Point != p.To {
+		o.world.fail("shipping", "shard %d ships %d entries as %+v, which is no span of its log", t.Self, len(p.Entries), p.Span)
+	}
+	for i, entry := range p.Entries {
+		if n := p.From.Entries + uint64(i) + 1; !bytes.Equal(entry, line.at(n).entry) {
+			o.world.fail("shipping", "shard %d ships another entry %d than it applied", t.Self, n)
+		}
+	}
+}
+
+// checkShipment fails if a leader says that its shard can be restored to a time which no base and logs reach.
+func (o *oracle) checkShipment(t *truth, s *shard.Shipment) {
+	held := o.world.backupsOf(t.Self)
+	reaches := func(b base) bool { return b.At.Clock <= s.Restorable && s.Restorable <= held.endOfRun(b).Clock }
+	if s.Restorable != 0 && !slices.ContainsFunc(held.bases, reaches) {
+		o.world.fail("shipping", "shard %d logs %+v, and the place cannot restore that", t.Self, *s)
+	}
+}

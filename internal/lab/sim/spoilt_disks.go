@@ -1,0 +1,230 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// The nemesis spoils only a minority of a shard's disks. This file spoils more, all at one moment, in a healthy cluster under load.
+// The oracle allows no loss. A shard must go on where the rules for rejoining say so, and may refuse otherwise.
+
+// A fate is what befalls one machine.
+type fate string
+
+const (
+	spared    fate = "spared"
+	rebooted  fate = "rebooted"
+	keptDown  fate = "kept down"
+	emptied   fate = "emptied"
+	sentBack  fate = "sent back" // to an old copy of its disk
+	shortened fate = "shortened" // the end of its log turns to zeros
+)
+
+// A mishap gives every machine a fate.
+type mishap struct {
+	*load
+	fates map[*server]fate
+	// copies are the old disks, and copiedEnds where their logs end.
+	copies     map[*server]backup
+	copiedEnds map[*server]domain.Position
+	trueDisks  map[*server]image
+}
+
+func (l *load) spoilDisks() {
+	m := &mishap{load: l, copies: map[*server]backup{}, copiedEnds: map[*server]domain.Position{}, trueDisks: map[*server]image{}}
+	shard := pick(l.world, l.servers...).shard
+	laggards, aware := l.divide(l.replicasOf(shard), l.replicas/2)
+	laggingWitnesses, awareWitnesses := l.divide(l.witnessesOf(shard), l.replicas/2)
+	draw, lag := func() { m.drawAny(shard) }, 0.5
+	if l.chance(0.5) {
+		draw = func() { m.drawWorst(slices.Concat(laggards, laggingWitnesses), aware, awareWitnesses) }
+		lag = 1
+	}
+	heal := all([]func(){l.mayIsolate(lag, laggards), l.mayIsolate(lag, laggingWitnesses)})
+	l.runFor(l.aWhile() / 3)
+	for _, s := range l.servers {
+		m.copies[s] = s.backUp()
+		m.copiedEnds[s] = s.logEnd
+	}
+	l.runFor(max(l.aWhile(), l.aWhile()/3))
+
+	m.drawFates(draw)
+	for _, s := range l.servers {
+		m.befall(s)
+	}
+	heal()
+	m.judge()
+	for _, s := range l.servers {
+		if m.fates[s] == keptDown {
+			m.fates[s] = rebooted
+			s.start()
+		}
+	}
+	for _, refusing := range m.judge() {
+		m.bringTrueDisksBack(refusing)
+	}
+	l.awaitHealth()
+}
+
+// drawFates draws until the fates leave every shard within its promises.
+func (m *mishap) drawFates(draw func()) {
+	for m.fates == nil || slices.ContainsFunc(m.oracle.truths, func(t *truth) bool { return !m.losesNothing(t.Self) }) {
+		m.fates = map[*server]fate{}
+		m.deal(m.servers, spared)
+		draw()
+	}
+}
+
+func (m *mishap) deal(servers []*server, from ...fate) {
+	for _, s := range servers {
+		m.fates[s] = pick(m.world, from...)
+	}
+}
+
+// drawAny harms a shard's replicas, and perhaps its witnesses.
+func (m *mishap) drawAny(shard domain.ShardID) {
+	victims := pick(m.world, m.replicasOf(shard), slices.Concat(m.replicasOf(shard), m.witnessesOf(shard)))
+	usual := pick(m.world, spared, spared, rebooted, emptied, sentBack)
+	m.deal(victims, usual, usual, spared, rebooted, keptDown, emptied, sentBack, shortened)
+}
+
+// drawWorst harms just those who know of the last entries.
+func (m *mishap) drawWorst(unaware, aware, awareWitnesses []*server) {
+	harm := pick(m.world, emptied, sentBack)
+	m.deal(unaware, spared, spared, spared, rebooted)
+	m.deal(aware[:1], harm)
+	m.deal(aware[1:], harm, keptDown)
+	m.deal(awareWitnesses, harm, harm, keptDown, keptDown, spared)
+}
+
+func (m *mishap) count(servers []*server, fates ...fate) int {
+	return count(servers, func(s *server) bool { return slices.Contains(fates, m.fates[s]) })
+}
+
+// losesNothing reports whether the design promises that a shard goes on with all that it has confirmed, or refuses.
+func (m *mishap) losesNothing(shard domain.ShardID) bool {
+	replicas, witnesses := m.replicasOf(shard), m.witnessesOf(shard)
+	bad, badWitnesses := m.count(replicas, emptied, sentBack, shortened), m.count(witnesses, emptied, sentBack)
+	unheard := m.count(replicas, keptDown)
+	if m.count(replicas, emptied) == 0 { // so the others need not wait for the last to answer
+		unheard = max(unheard, 1)
+	}
+	switch {
+	case bad == 0, bad < m.majority() && badWitnesses < m.majority():
+		return true
+	case bad+badWitnesses == m.count(replicas, emptied)+m.count(witnesses, emptied):
+		return true // every loss is known
+	case badWitnesses > 0:
+		return false
+	case bad+unheard <= m.majority():
+		return true // what no witness was told is on a true disk that answers
+	}
+	unnoticed := func(s *server) bool {
+		return m.fates[s] == shortened || m.fates[s] == sentBack &&
+			slices.ContainsFunc(witnesses, func(w *server) bool { return !m.copiedEnds[s].Behind(w.floor()) })
+	}
+	return !slices.ContainsFunc(replicas, unnoticed)
+}
+
+func (m *mishap) befall(s *server) {
+	fate, boot := m.fates[s], s.boot
+	if fate == spared {
+		return
+	}
+	m.note("MISHAP: %v is %s", s, fate)
+	m.counts["mishap: machines "+string(fate)]++
+	if fate == rebooted || m.chance(0.7) {
+		s.powerOff()
+	}
+	s.kill()
+	switch fate {
+	case emptied:
+		m.replaceDisk(s, nil)
+	case sentBack:
+		m.replaceDisk(s, m.copies[s].files)
+		if s.boot != boot {
+			s.syncMarker = m.copies[s].syncMarker
+		}
+	case shortened:
+		files := s.disk.image()
+		logs := files.matching("log/*")
+		last := used(files[logs[len(logs)-1]])
+		clear(last[max(0, len(last)-16-m.rand.IntN(500)):])
+		m.replaceDisk(s, files)
+	case keptDown:
+		return
+	}
+	m.soon(300*time.Millisecond, s.start)
+}
+
+func (m *mishap) replaceDisk(s *server, files image) {
+	m.trueDisks[s] = s.disk.image()
+	s.spoilDisk(files)
+}
+
+// mustGoOn is the table for rejoining, and then the quorum. It counts every bad disk as one that is known to be lost.
+func (m *mishap) mustGoOn(shard domain.ShardID) bool {
+	replicas, witnesses, majority := m.replicasOf(shard), m.witnessesOf(shard), m.majority()
+	sound, lost, silent := m.count(replicas, spared), m.count(replicas, emptied, sentBack, shortened), m.count(replicas, keptDown)
+	proven, notBlank, heard := m.count(witnesses, spared), m.count(witnesses, spared, rebooted), len(witnesses)-m.count(witnesses, keptDown)
+	heardEnough := sound >= majority-1 && proven >= majority ||
+		silent == 0 && lost < majority && heard >= majority ||
+		silent == 0 && lost == majority && notBlank >= majority ||
+		silent == 1 && lost == 0 && heard == len(witnesses) && notBlank >= majority
+	taking := sound
+	if sound >= majority || heardEnough && m.aSurvivorReachesTheFloors(shard) {
+		taking = len(replicas) - silent
+	}
+	return taking > majority || taking == majority && heard >= majority
+}
+
+func (m *mishap) aSurvivorReachesTheFloors(shard domain.ShardID) bool {
+	return slices.ContainsFunc(m.replicasOf(shard), func(s *server) bool {
+		above := func(w *server) bool { return m.fates[w] != keptDown && s.logEnd.Behind(w.floor()) }
+		return m.count(only(s), spared, rebooted) == 1 && !slices.ContainsFunc(m.witnessesOf(shard), above)
+	})
+}
+
+// judge wants a payment from each shard that must go on, and returns those that commit none.
+func (m *mishap) judge() (refusing []domain.ShardID) {
+	committed, stop := m.keepPaying(func(shard int) int { return shard })
+	defer stop()
+	owes := func(t *truth) bool { return !committed[t.Self] && m.mustGoOn(t.Self) }
+	if !m.poll(recoverWithin, func() bool { return !slices.ContainsFunc(m.oracle.truths, owes) }) {
+		m.failToGoOn(m.oracle.truths[slices.IndexFunc(m.oracle.truths, owes)].Self)
+	}
+	m.poll(3*time.Second, func() bool { return !slices.Contains(committed, false) }) // time enough for the others to go wrong
+	for shard := range domain.ShardID(m.shards) {
+		outcome := "went on"
+		if !committed[shard] && m.leaderOf(shard) == nil {
+			outcome = "refused"
+			refusing = append(refusing, shard)
+		}
+		if m.count(m.replicasOf(shard), emptied, sentBack, shortened) >= m.majority() {
+			m.counts["mishap: shards with mostly bad disks that "+outcome]++
+		}
+	}
+	return refusing
+}
+
+func (m *mishap) failToGoOn(shard domain.ShardID) {
+	var fates []fate
+	for _, s := range slices.Concat(m.replicasOf(shard), m.witnessesOf(shard)) {
+		m.note("%v: %+v", s, s.status())
+		fates = append(fates, m.fates[s])
+	}
+	m.fail("progress", "shard %d does not go on, with replicas %q and witnesses %q", shard, fates[:m.replicas], fates[m.replicas:])
+}
+
+func (m *mishap) bringTrueDisksBack(shard domain.ShardID) {
+	for _, s := range m.replicasOf(shard) {
+		if files := m.trueDisks[s]; files != nil {
+			m.note("%v gets its true disk back", s)
+			pick(m.world, s.kill, s.powerOff)()
+			s.spoilDisk(files)
+			s.start()
+		}
+	}
+}

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"context"
+
+	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
+)
+
+// Backups is the place where a shard's backups and log go.
+type Backups interface {
+	shipper.Place
+	// PutBase stores the rows of a view, and those of its segments that the place lacks.
+	PutBase(context.Context, CutView) error
+}
+
+func (n *Node) newShipper() *shipper.Shipper {
+	return shipper.New(shipper.Config{Place: n.Backups, BeginBase: n.beginBase, Store: n.store, Clock: n.Clock, IDTime: n.IDTime, Log: n.Log, Wake: n.Wake})
+}
+
+func (n *Node) beginBase() func(context.Context) error {
+	view := n.view()
+	return func(ctx context.Context) error {
+		defer view.Close()
+		return n.Backups.PutBase(ctx, view)
+	}
+}
+
+// unshipped has the log wait for the shipper, but not on a disk that is nearly full: payments would be refused for it.
+func (n *Node) unshipped() (after uint64, kept bool) {
+	after, needed := n.shipper.Needs(n.Shard)
+	return after, needed && !n.shortOfRoom.Load()
+}

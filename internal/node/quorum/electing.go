@@ -1,0 +1,43 @@
+package quorum
+
+import "github.com/tollgate-clearing/tollgate/internal/base/domain"
+
+// Vote takes a replica's vote in the present trial or campaign. If the voter's log forks from this one, fork is its end.
+func (g *Gate) Vote(rank int, fork domain.Position) {
+	g.replicas[rank] = replica{backs: true, fork: fork}
+}
+
+// Won reports whether a quorum has voted in the present trial or campaign.
+func (g *Gate) Won() bool {
+	return (g.role == Trying || g.role == Campaigning) && !g.BelowFloor() && g.isQuorum(g.voteCounts, func(w *witness) bool { return w.backs })
+}
+
+// Voters returns the other replicas whose votes count.
+func (g *Gate) Voters() (ranks []int) {
+	for rank := range g.replicas {
+		if g.voteCounts(&g.replicas[rank]) {
+			ranks = append(ranks, rank)
+		}
+	}
+	return ranks
+}
+
+// voteCounts leaves out a voter whose log forks from this one, since its side may be the one that was confirmed.
+// That is not so if most witnesses' floors are on this side, and as far on as that log's end.
+func (g *Gate) voteCounts(r *replica) bool {
+	outweighs := func(w *witness) bool { return w.backs && g.Log.Has(w.said.Floor) && !w.said.Floor.Behind(r.fork) }
+	return r.backs && (r.fork == domain.Position{} || g.mostWitnesses(outweighs))
+}
+
+// BelowFloor reports whether most witnesses have shown floors that the log does not cover. Then even the votes
+// of all the replicas do not elect it, since all their disks may be old.
+func (g *Gate) BelowFloor() bool {
+	return g.mostWitnesses(func(w *witness) bool { return !g.covers(w.said.Floor) })
+}
+
+// LostFork reports whether the log has other entries than those at most witnesses' floors, in their term. It can then never
+// win. Its replica must give those entries up, or it would refuse its vote to a shorter log that can.
+func (g *Gate) LostFork() bool {
+	end := g.Log.SummedEnd()
+	return g.mostWitnesses(func(w *witness) bool { return !g.covers(w.said.Floor) && !end.Behind(w.said.Floor.Position) })
+}

@@ -1,0 +1,178 @@
+package quorum
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+)
+
+// Grace is how long a leader waits for one replica more than a majority before it turns to the witnesses too.
+const Grace = 2 * time.Millisecond
+
+// leadership is how far a leader's log has got. Each index begins just before its first entry.
+type leadership struct {
+	// Invariant (durability): each of the leader's own entries through settled has been synced by more than a
+	// majority of the replicas, or by a majority and then been at or below the floors of most witnesses.
+	settled uint64
+	// A majority has synced the log through majority, which last rose at majorityAt, and one more has through full.
+	majority, full uint64
+	majorityAt     time.Duration
+	// markAt is when the Grace ends, while the majority is ahead of what is settled.
+	markAt time.Duration
+}
+
+func (l *leadership) unsettled() bool { return l.majority > l.settled }
+
+// Acknowledge takes a follower's word that it has synced the leader's log through an index. The Gate must be Leading.
+func (g *Gate) Acknowledge(rank int, index uint64, now time.Duration) {
+	r := &g.replicas[rank]
+	r.recent = true
+	r.acked = max(r.acked, index)
+	g.settle(now)
+}
+
+// Pass returns as much of a follower's acknowledgements as Raft may be shown, and whether that is more than last time. Raft's commit
+// index then means settled. Entries of earlier terms pass at once, since Raft commits them only with one of the leader's own.
+func (g *Gate) Pass(rank int) (index uint64, more bool) {
+	r := &g.replicas[rank]
+	index = r.acked
+	if g.Witnesses > 0 {
+		index = min(index, g.lead.settled)
+	}
+	more = index > r.passed
+	r.passed = index
+	return index, more
+}
+
+// Forget drops all that a replica has said, since it has begun a new incarnation.
+func (g *Gate) Forget(rank int, now time.Duration) {
+	g.replicas[rank] = replica{recent: true}
+	if g.role == Leading {
+		g.settle(now)
+	}
+	for i := range g.witnesses {
+		g.witnesses[i].askAt = 0 // the last request may have been refused for naming the old one
+	}
+}
+
+func (g *Gate) settle(now time.Duration) {
+	if g.Witnesses == 0 {
+		return
+	}
+	acked := make([]uint64, 0, 8)
+	synced := g.Log.SummedEnd().Index
+	for i, r := range g.replicas {
+		if i != g.Self {
+			acked = append(acked, min(r.acked, synced))
+		}
+	}
+	marked := make([]uint64, 0, 8)
+	for i := range g.witnesses {
+		marked = append(marked, g.witnesses[i].marked)
+	}
+
+	l, before := &g.lead, g.lead
+	l.majority = reachedBy(g.Replicas/2, acked)
+	l.full = reachedBy(g.Replicas/2+1, acked)
+	l.settled = max(l.settled, l.full, reachedBy(g.Witnesses/2+1, marked))
+	if l.majority > before.majority {
+		l.majorityAt = now
+	}
+	switch {
+	case l.full < l.settled: // the further replica lost the last race, and has still not caught up
+		l.markAt = now
+	case l.settled > before.settled || !before.unsettled():
+		l.markAt = l.majorityAt + Grace
+	}
+}
+
+// reachedBy returns the highest number that n of the indexes reach. It sorts them.
+func reachedBy(n int, indexes []uint64) uint64 {
+	slices.Sort(indexes)
+	return indexes[len(indexes)-n]
+}
+
+// mark returns what a leader has to ask of a witness. That is urgent if an entry waits for it, and no other request is in flight.
+//
+// Invariant (termination): a mark names only what a majority has synced. Otherwise: the leader
+// dies; the floor is on no other disk; the rest cannot elect.
+func (g *Gate) mark(w *witness, now time.Duration) (_ peer.WitnessRequest, urgent bool) {
+	index := g.lead.settled
+	racing := g.lead.unsettled() && now >= g.lead.markAt
+	if racing {
+		index = g.lead.majority
+	}
+	at, _ := g.Log.At(index)
+	if w.said == nil || at.Term != g.term || !w.said.Floor.Behind(at.Position) || !g.covers(w.said.Floor) ||
+		w.said.Standing != peer.Proven && index < w.provesFrom {
+		return peer.WitnessRequest{Purpose: peer.Read}, false
+	}
+	mark := peer.WitnessRequest{Purpose: peer.Mark, Term: g.term, At: at, Replaces: w.said.Floor}
+	if index >= w.provesFrom {
+		mark.Nonce = w.nonce
+	}
+	repeats := mark.At == w.asked.At && mark.Replaces == w.asked.Replaces
+	return mark, racing && !w.awaited && !repeats
+}
+
+// hearAsLeader notes a witness's nonce and floor.
+//
+// Invariant (durability): a mark names a nonce only if its entry was made after the nonce was heard. So a majority
+// has stood by this leader since the witness started, and the mark covers all that the witness may have forgotten.
+func (g *Gate) hearAsLeader(w *witness, now time.Duration) {
+	if w.nonce != w.said.Nonce {
+		w.nonce = w.said.Nonce
+		w.provesFrom = g.Log.SummedEnd().Index + 1
+	}
+	floor, proven := w.said.Floor, w.said.Standing == peer.Proven
+	switch has := g.Log.Has(floor); {
+	case floor.Term < g.term:
+		w.lacked = !has
+	case has && proven:
+		w.marked = max(w.marked, floor.Index)
+	}
+	// One that stays unproven while an entry waits is of no use: Raft may have no room to send the entry that would prove it.
+	w.recent = w.recent || proven || !g.lead.unsettled()
+	g.settle(now)
+}
+
+// WantsEntry reports whether the leader should append an entry, even an empty one, so as to prove a witness.
+func (g *Gate) WantsEntry() bool {
+	return g.role == Leading && slices.ContainsFunc(g.witnesses, func(w witness) bool {
+		return w.said != nil && w.said.Standing != peer.Proven && w.provesFrom > g.Log.SummedEnd().Index
+	})
+}
+
+// CheckQuorum reports whether a quorum has answered the leader since the last call.
+func (g *Gate) CheckQuorum() bool {
+	heard := g.isQuorum(func(r *replica) bool { return r.recent }, func(w *witness) bool { return w.recent })
+	for i := range g.replicas {
+		g.replicas[i].recent = false
+	}
+	for i := range g.witnesses {
+		g.witnesses[i].recent = false
+	}
+	return heard
+}
+
+// Question begins to ask whether this replica still leads, in place of any earlier question.
+func (g *Gate) Question(now time.Duration) { g.beginRound(now) }
+
+// Round returns the number that a leader's heartbeats must carry, and their answers bring back.
+func (g *Gate) Round() uint64 { return g.round }
+
+// StandsBy takes a follower's answer to a heartbeat. The Gate must be Leading.
+func (g *Gate) StandsBy(rank int, round uint64) {
+	r := &g.replicas[rank]
+	r.recent = true
+	r.backs = r.backs || round == g.round
+}
+
+// Confirmed reports whether a quorum has stood by the leader since its last Question.
+func (g *Gate) Confirmed() bool {
+	return g.role == Leading && g.isQuorum(func(r *replica) bool { return r.backs }, func(w *witness) bool { return w.backs })
+}
+
+// LostFloor reports whether this leader was elected without entries that most witnesses had as their floors.
+func (g *Gate) LostFloor() bool { return g.mostWitnesses(func(w *witness) bool { return w.lacked }) }

@@ -1,0 +1,140 @@
+package shipper
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+)
+
+// A Place holds one shard's backups. Its methods run on goroutines of their own, and end when ctx does.
+type Place interface {
+	// PutLog stores a piece under a name that has never been used.
+	PutLog(context.Context, *Piece) error
+	// Survey says what the place has of a shard that stands as given.
+	Survey(context.Context, Standing) (Holdings, error)
+	// Expire removes what is too old, unless the newest point that can be restored needs it.
+	Expire(context.Context, Standing) error
+}
+
+// Config is what a Shipper needs.
+type Config struct {
+	// Place is nil if the cluster has none.
+	Place Place
+	// BeginBase fixes the shard's rows as they are now. It returns what copies them to the place, and then lets them go.
+	BeginBase func() func(context.Context) error
+	Store     *store.Store
+	Clock     domain.Clock
+	IDTime    func() domain.IDTime
+	Log       *slog.Logger
+	// Wake asks for Work to be called soon. It must not block.
+	Wake func()
+}
+
+// A Shipper belongs to the replica's goroutine, which none of its methods holds up, except Close.
+type Shipper struct {
+	Config
+	term *term // nil unless the replica leads
+
+	// The jobs outlast a term, so that elections cannot pile them up while the place hangs.
+	uploading, basing job
+	unexpired         error // why the last Expire failed
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	stopped sync.WaitGroup
+}
+
+// A term is what one leader knows.
+type term struct {
+	shipped shard.Shipment
+	offered shard.Shipment // the last that was given to the leader to log
+	logs    logs
+	bases   bases
+}
+
+// New returns a Shipper that has nothing to do until its replica leads.
+func New(cfg Config) *Shipper {
+	s := &Shipper{Config: cfg}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	return s
+}
+
+// ships reports whether a shard's history belongs in the place. A restored one's has no name until it is
+// activated, which a rehearsal never is. One that has lost data must not displace the backups that have it.
+func (s *Shipper) ships(state *shard.Shard) bool {
+	return s.Place != nil && state.Version >= version.Second && !state.Catalogue.AwaitsActivation && !state.Catalogue.Forgotten
+}
+
+// Work is for a leader that has applied the log through an index. It returns what the leader is to log, if anything.
+func (s *Shipper) Work(state *shard.Shard, applied uint64) *shard.Shipment {
+	if !s.ships(state) {
+		return nil
+	}
+	if s.term == nil {
+		logged := state.Catalogue.Shipped
+		s.term = &term{shipped: logged, offered: logged, logs: logs{read: logged.Index}}
+	}
+	t := s.term
+	s.uploading.collect()
+	s.basing.collect()
+	s.gather(t, state, applied)
+	s.upload(t, state)
+	s.tendBases(t, state)
+	if t.offered == t.shipped {
+		return nil
+	}
+	// That makes an entry, which the next piece carries. So an idle shard's id clock goes on reaching the place.
+	t.offered = t.shipped
+	return new(t.shipped)
+}
+
+// Follow says that the replica no longer leads.
+func (s *Shipper) Follow() { s.term = nil }
+
+// Needs returns the index after which any replica should keep its log, in case it comes to lead.
+func (s *Shipper) Needs(state *shard.Shard) (index uint64, needed bool) {
+	index = state.Catalogue.Shipped.Index
+	return index, s.ships(state) && index != 0
+}
+
+// A job is work on another goroutine, one run at a time.
+type job struct {
+	running bool
+	ended   atomic.Pointer[func()]
+}
+
+// start runs work. The function that this returns is run by collect, on the replica's goroutine.
+func (s *Shipper) start(j *job, work func() (then func())) {
+	j.running = true
+	s.stopped.Add(1)
+	s.Store.Scheduler.Go(func() {
+		defer s.stopped.Done()
+		then := func() {}
+		defer s.Wake()
+		defer j.ended.Store(&then)
+		then = work()
+	})
+}
+
+func (j *job) collect() {
+	if then := j.ended.Load(); then != nil {
+		j.ended.Store(nil)
+		j.running = false
+		(*then)()
+	}
+}
+
+func (j *job) resting() bool { return !j.running || j.ended.Load() != nil }
+
+// Close stops the jobs, and waits for them.
+func (s *Shipper) Close() {
+	s.stop()
+	s.Store.Scheduler.Yield(func() bool { return s.uploading.resting() && s.basing.resting() })
+	s.stopped.Wait()
+}

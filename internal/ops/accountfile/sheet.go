@@ -1,0 +1,141 @@
+package accountfile
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+	"golang.org/x/text/width"
+)
+
+// A sheet is a file's rows, without the empty ones.
+type sheet struct {
+	separator      rune
+	rows, comments []row
+}
+
+type row struct {
+	line  int
+	cells []string
+}
+
+var (
+	lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+	// failedFormula is what a spreadsheet writes for a cell that it cannot compute. It would pass for a comment.
+	failedFormula = regexp.MustCompile(`(?m)^"?(#N/A|#NV|#[A-Z/0]+[!?])"?[,;\t]`)
+	// numberedRows begins a row of headings whose first is #. If that passed for a comment, the rows' numbers would pass for accounts.
+	numberedRows = regexp.MustCompile(`(?m)^#([,;\t])`)
+	title        = regexp.MustCompile(`^\pL`)
+	digits       = regexp.MustCompile(`^\d+([.,]0+)?$`)
+)
+
+// readSheet splits a file at the first separator that gives it a heading or an account.
+func readSheet(data []byte) (sheet, error) {
+	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return sheet{}, err
+	}
+	text := lineEnds.Replace(string(data))
+	if strings.ContainsRune(text, 0) {
+		return sheet{}, errors.New("it is not text: save it as CSV")
+	}
+	if at := failedFormula.FindStringSubmatchIndex(text); at != nil {
+		return sheet{}, lineError{1 + strings.Count(text[:at[0]], "\n"), fmt.Errorf("%s is a formula that failed: mend it in the spreadsheet", text[at[2]:at[3]])}
+	}
+	text = numberedRows.ReplaceAllString(text, `"#"$1`)
+	for _, separator := range ",;\t" {
+		s, err := split(text, separator)
+		if slices.ContainsFunc(s.rows, func(r row) bool { return r.isAccount() && r.count(hasSeparator) == 0 || r.isHeading() }) {
+			s.addPlainComments(text)
+			return s, err
+		}
+	}
+	return split(text, ',')
+}
+
+// addPlainComments adds the lines that split has skipped. It reads each alone, since a comment may have a stray quote.
+func (s *sheet) addPlainComments(text string) {
+	number := 0
+	for line := range strings.Lines(text) {
+		number++
+		rest, isComment := strings.CutPrefix(line, "#")
+		if !isComment {
+			continue
+		}
+		if alone, err := split(rest, s.separator); err == nil && len(alone.rows) > 0 {
+			cells := alone.rows[0].cells
+			cells[0] = "#" + cells[0]
+			s.comments = append(s.comments, row{number, cells})
+		}
+	}
+}
+
+// split returns the rows before a mistake too.
+func split(text string, separator rune) (sheet, error) {
+	s := sheet{separator: separator}
+	lines := csv.NewReader(strings.NewReader(text))
+	lines.Comma = separator
+	lines.Comment = '#'
+	lines.FieldsPerRecord = -1
+	lines.TrimLeadingSpace = separator != '\t' // or it would drop empty cells
+	for {
+		cells, err := lines.Read()
+		if err == io.EOF {
+			return s, nil
+		}
+		if err != nil {
+			return s, err
+		}
+		for i := range cells {
+			cells[i] = strings.TrimSpace(width.Fold.String(cells[i]))
+		}
+		line, _ := lines.FieldPos(0)
+		if r := (row{line, cells}); r.isComment() {
+			s.comments = append(s.comments, r)
+		} else if r.count(isFilled) > 0 {
+			s.rows = append(s.rows, r)
+		}
+	}
+}
+
+func (r row) count(matches func(cell string) bool) (n int) {
+	for _, cell := range r.cells {
+		if matches(cell) {
+			n++
+		}
+	}
+	return n
+}
+
+func isFilled(cell string) bool { return cell != "" }
+
+// hasSeparator is true of a cell that was cut at decimal commas.
+func hasSeparator(cell string) bool { return strings.ContainsAny(cell, ";\t") }
+
+// isAccount tells an account, even one with a mistake in it, from a title.
+func (r row) isAccount() bool {
+	return r.count(isFilled) >= len(required) && r.count(digits.MatchString) >= 2
+}
+
+func (r row) isHeading() bool {
+	return r.count(func(cell string) bool { return columnOf(cell).field != ignored }) >= 2
+}
+
+// isComment finds those that have quotes round them, as a spreadsheet may save them.
+func (r row) isComment() bool {
+	if r.cells[0] == "#" {
+		return !r.isHeading()
+	}
+	return strings.HasPrefix(r.cells[0], "#")
+}
+
+// isTitle is for a file with no headings, where any fuller row may be an account with a mistake in it.
+func (r row) isTitle() bool {
+	return r.count(isFilled) == 1 && title.MatchString(strings.Join(r.cells, ""))
+}

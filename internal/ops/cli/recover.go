@@ -1,0 +1,344 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cut"
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
+	"github.com/tollgate-clearing/tollgate/internal/ops/salvage"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+)
+
+// recoveryStep bounds each step that asks the new cluster something, apart from the audit.
+const recoveryStep = time.Minute
+
+// noBackup is the value of --from that leaves only the disks.
+const noBackup = "none"
+
+// A recovery keeps no record of its own. Each run looks at the new folder and the new cluster, and so knows what is left to do.
+type recovery struct {
+	cmd     *cobra.Command
+	dir, as string
+	restore provision.Restore
+	disks   []string
+	hosts   []string
+	layout  clusterfile.Layout
+	revoked []string
+	admit   bool
+}
+
+// RecoverCommand returns tollgate recover.
+func RecoverCommand() *cobra.Command {
+	r := &recovery{restore: provision.Restore{History: provision.Keep}}
+	r.cmd = &cobra.Command{
+		Use:   "recover --replaces DIR --dir DIR",
+		Short: "Replace a lost cluster, step by step",
+		Long: `Replace a cluster that has lost data. Each run does all that it can, and says what you must do next.
+Then run it again, with just --dir. It can be interrupted, and run as often as you like.
+
+  1. It checks that the old servers have stopped, finds the newest point that can be restored, and makes the new cluster's folder.
+  2. You restore and start each server.
+  3. It activates the cluster, and audits it.
+  4. You repeat the operators' lost acts, and have it let the terminals in.
+  5. The members repeat their lost payments, and you close the gap.
+
+The new cluster has the old one's hosts, settings, archive and authority, unless flags say otherwise.
+The exit code is 0 once all is done, and 4 while it waits for you.`,
+		Example: `  tollgate recover --replaces prod --dir prod2
+  tollgate recover --replaces prod --dir prod2 --disk /mnt/4 --disk /mnt/5 --hosts db7=east,db8=west,db9=north
+  tollgate recover --dir prod2`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return r.run() },
+	}
+	f := r.cmd.Flags()
+	f.StringVar(&r.dir, "dir", "", "the new cluster's `folder`")
+	f.StringVar(&r.restore.Replaces, "replaces", "", "the `folder` of the cluster that ran last")
+	f.StringVar(&r.restore.Backup, "from", "", "a backup's folder, or the `place` of the backups and logs, or none (default: the one in the old cluster file)")
+	f.StringArrayVar(&r.disks, "disk", nil, "a data `folder` that survives, as for tollgate salvage; may be repeated")
+	PointFlags(r.cmd, &r.restore.Key, &r.restore.Until, &r.restore.Cluster)
+	CopyHistoryFlag(r.cmd, &r.restore.History)
+	f.StringSliceVar(&r.hosts, "hosts", nil, "other machines than before, each as HOST or HOST=SITE")
+	f.IntVar(&r.layout.Port, "port", clusterfile.DefaultPort, "with --hosts: the first port on each")
+	f.StringVar(&r.layout.Data, "data", "", "a `folder` under which each server keeps its data (default: where it did before)")
+	f.StringVar(&r.as, "as", "0.1", "an `operator` enrolled in the new folder")
+	f.BoolVar(&r.admit, "admit", false, "at step 4: let the terminals in")
+	f.StringArrayVar(&r.revoked, "revoked", nil, "with --admit: a `file` that lists who else had been revoked, one to a line; may be repeated")
+	cobra.CheckErr(r.cmd.MarkFlagRequired("dir"))
+	return r.cmd
+}
+
+func (r *recovery) say(format string, args ...any) {
+	fmt.Fprintf(r.cmd.OutOrStdout(), format+"\n", args...)
+}
+
+// waitFor ends the run at a step that is the operator's.
+func (r *recovery) waitFor(step int, flags string) error {
+	return exit{exitUnknown, fmt.Errorf("step %d of 5 waits for you. Then run: tollgate recover --dir %s%s", step, quoted(r.dir), flags)}
+}
+
+// quoted makes a word safe to paste into a shell.
+func quoted(word string) string {
+	if !strings.ContainsAny(word, " ?&*;|<>()$`\\\"'#") {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+}
+
+func (r *recovery) run() error {
+	operator, err := client.ParseTerminal(r.as)
+	if err != nil {
+		return err
+	}
+	if len(r.revoked) > 0 && !r.admit {
+		return errors.New("--revoked goes with --admit")
+	}
+	if !provision.Exists(r.dir) {
+		if err := r.makeCluster(); err != nil {
+			return err
+		}
+	} else if len(r.disks) > 0 || !r.restore.Until.IsZero() || r.restore.Backup != "" {
+		r.say("%s has its point already, so --from, --disk and --until change nothing. For another, recover with --replaces %[1]s and a new --dir.", r.dir)
+	}
+	return provision.Change(r.cmd.Context(), r.dir, func(f *provision.Folder) error {
+		return r.carryOn(f, domain.Terminal(domain.MemberID(operator.Member), operator.Number))
+	})
+}
+
+func (r *recovery) makeCluster() error {
+	if r.restore.Replaces == "" {
+		return fmt.Errorf("%s holds no cluster yet: name the folder of the one that ran last with --replaces or, if that is lost, use tollgate init --restore --generation", r.dir)
+	}
+	old, err := provision.Open(r.restore.Replaces)
+	if err != nil {
+		return fmt.Errorf("--replaces: %w", err)
+	}
+	running, _, err := r.callRoll(old, old.OperatorDir())
+	if err != nil {
+		return err
+	}
+	if len(running) > 0 {
+		return fmt.Errorf("%d of the old servers still run, such as server %d at %s: stop them all, for good, and run this again", len(running), running[0].ID, running[0].Door)
+	}
+	for _, host := range r.hosts {
+		r.layout.Hosts = append(r.layout.Hosts, clusterfile.ParseHost(host))
+	}
+	config, err := old.Config.Successor(r.layout)
+	if err != nil {
+		return err
+	}
+	if old.Config.Backups.Address != "" && !r.cmd.Flags().Changed("from") {
+		r.restore.Backup = old.BackupsAddress()
+	} else if r.restore.Backup == noBackup {
+		r.restore.Backup = ""
+	}
+	if len(r.disks) > 0 {
+		if err := r.salvage(old); err != nil {
+			return err
+		}
+	}
+	if r.restore.Backup == "" {
+		return errors.New("no backup or place for backups is named: give --from a backup, or --disk each data folder that survives")
+	}
+	r.say("Reading %s.", r.restore.Backup)
+	_, err = provision.InitFromBackup(r.cmd.Context(), r.dir, config, r.restore)
+	return err
+}
+
+// salvage puts a backup that has the disks' logs in the place of the one that was named.
+func (r *recovery) salvage(old *provision.Folder) error {
+	// Otherwise a folder that the last recovery moved aside would choose its own cluster's backups, and lose all that followed.
+	if served, err := old.ActivationBegun(); err != nil {
+		return err
+	} else if served {
+		r.restore.Cluster = cmp.Or(r.restore.Cluster, old.Config.ID)
+	}
+	r.say("Salvaging %d data folders.", len(r.disks))
+	from, draft := &r.restore, filepath.Clean(r.dir)+".salvage-draft"
+	if err := os.RemoveAll(draft); err != nil {
+		return err
+	}
+	report, err := runSalvage(r.cmd, salvage.Options{From: from.Backup, Disks: r.disks, Until: from.Until, Cluster: from.Cluster, To: draft}, from.Replaces, from.Key)
+	if _, unread := errors.AsType[salvage.UnreadBackup](err); unread {
+		return fmt.Errorf("%w. If it is lost, give --from %s, to use only the data folders", err, noBackup)
+	}
+	if err != nil {
+		return err
+	}
+	from.Backup = fmt.Sprintf("%s-salvaged-%.8s", filepath.Clean(r.dir), report.Manifest.ID)
+	from.Until = time.Time{}
+	from.Cluster = ""
+	return os.Rename(draft, from.Backup)
+}
+
+// callRoll divides a cluster's servers into those that show its certificate at their doors, and the rest.
+func (r *recovery) callRoll(f *provision.Folder, credentials string) (up, down []clusterfile.Server, _ error) {
+	config, err := client.LoadCredentials(credentials)
+	if err != nil {
+		return nil, nil, err
+	}
+	answers := make([]bool, len(f.Config.Servers))
+	var calls sync.WaitGroup
+	for i, s := range f.Config.Servers {
+		calls.Go(func() {
+			dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: 5 * time.Second}, Config: config}
+			if conn, err := dialer.DialContext(r.cmd.Context(), "tcp", s.Door); err == nil {
+				answers[i] = true
+				conn.Close()
+			}
+		})
+	}
+	calls.Wait()
+	for i, s := range f.Config.Servers {
+		if answers[i] {
+			up = append(up, s)
+		} else {
+			down = append(down, s)
+		}
+	}
+	return up, down, r.cmd.Context().Err()
+}
+
+func (r *recovery) carryOn(f *provision.Folder, operator domain.TerminalID) error {
+	if f.Config.Restore == nil {
+		return fmt.Errorf("the cluster in %s was not restored: give it to --replaces, and name a new folder with --dir", r.dir)
+	}
+	r.say("1. Done: cluster %s is made, in %s.\n%s", f.Config.ID, r.dir, f.DescribeRestore())
+
+	if err := r.awaitServers(f, operator); err != nil {
+		return err
+	}
+	r.say("2. Done: every server is up.")
+
+	credentials, err := client.LoadCredentials(f.TerminalDir(operator))
+	if err != nil {
+		return err
+	}
+	stage, err := r.stage(f, credentials)
+	if err == nil && stage == shard.NotActivated {
+		err = r.activate(f, operator)
+	}
+	if err == nil {
+		err = r.audit(f, credentials)
+	}
+	if err != nil {
+		return err
+	}
+	r.say("3. Done: the cluster is activated, and passes its audit. Back %s up again.", r.dir)
+	return r.reopen(f, operator, credentials)
+}
+
+// awaitServers says nothing once the cluster may have served. Restoring a server again would then lose what it has.
+func (r *recovery) awaitServers(f *provision.Folder, operator domain.TerminalID) error {
+	if begun, err := f.ActivationBegun(); begun || err != nil {
+		return err
+	}
+	_, down, err := r.callRoll(f, f.TerminalDir(operator))
+	if err != nil {
+		return err
+	}
+	if len(down) > 0 {
+		r.say("2. Copy each of these bundles to its host:")
+		for _, s := range down {
+			r.say("     %s  %s", f.Bundle(s.ID), s.Door)
+		}
+		r.say(`   There, move the old data folder aside, and run these. The host must be able to read the backup, and needs --key if that is encrypted.
+     tollgate restore --bundle BUNDLE --from %s
+     tollgate server --bundle BUNDLE`, quoted(cmp.Or(f.Config.Restore.From, "BACKUP")))
+		return r.waitFor(2, "")
+	}
+	return nil
+}
+
+// stage returns that of the shard which has most left to do. It asks the leaders, since a follower may lag.
+func (r *recovery) stage(f *provision.Folder, credentials *tls.Config) (shard.Stage, error) {
+	ctx, cancel := context.WithTimeout(r.cmd.Context(), recoveryStep)
+	defer cancel()
+	asker := &run{ctx: ctx, config: client.Config{TLS: credentials}}
+	stages := map[uint32]shard.Stage{}
+	for ctx.Err() == nil {
+		for _, door := range f.Config.Doors() {
+			if state, err := asker.describe(door); err == nil && state.Role == "leader" {
+				stages[state.Shard] = shard.Stage(state.Metrics["restore_stage"])
+			}
+		}
+		if len(stages) == f.Config.Topology().Shards() {
+			return slices.Max(slices.Collect(maps.Values(stages))), nil
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+	return 0, fmt.Errorf("only %d shards have a leader, as happens if servers were started without tollgate restore: see tollgate status --cluster %s, and run this again", len(stages), quoted(r.dir))
+}
+
+func (r *recovery) activate(f *provision.Folder, operator domain.TerminalID) error {
+	ctx, cancel := context.WithTimeout(r.cmd.Context(), recoveryStep)
+	defer cancel()
+	_, err := f.Activate(ctx, operator)
+	return err
+}
+
+func (r *recovery) audit(f *provision.Folder, credentials *tls.Config) error {
+	ctx, cancel := context.WithTimeout(r.cmd.Context(), recoveryStep)
+	defer cancel()
+	c, err := cut.Take(ctx, f.Config.Doors(), credentials)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if report := c.Audit(r.cmd.Context()); !report.Passed() {
+		return fmt.Errorf("the new cluster does not pass its audit, so see tollgate status, and run this again:\n%s", report)
+	}
+	return nil
+}
+
+// reopen is the last two steps.
+func (r *recovery) reopen(f *provision.Folder, operator domain.TerminalID, credentials *tls.Config) error {
+	stage, err := r.stage(f, credentials)
+	if err != nil {
+		return err
+	}
+	if stage >= shard.TerminalsKeptOut {
+		unknown := !f.KnowsRevoked() && len(r.revoked) == 0
+		if !r.admit || unknown {
+			r.say(`4. The terminals are kept out. Repeat the lost acts that opened an account or allowed a payment, and every suspension.
+   Close no account and raise no floor yet. Give each command --cluster %s.`, quoted(r.dir))
+			if unknown {
+				r.say(`   No register shows who was revoked in the time that is lost. List them in a file, which is empty if nobody was.
+   Each old data folder's revoked.txt is such a list, as far as it goes.`)
+				return r.waitFor(4, " --admit --revoked FILE")
+			}
+			return r.waitFor(4, " --admit")
+		}
+		if err := f.AddRevoked(r.revoked...); err != nil {
+			return err
+		}
+		if err := r.activate(f, operator); err != nil {
+			return err
+		}
+	}
+	r.say("4. Done: the terminals are let in.")
+	if stage >= shard.GapIsOpen {
+		r.say(`5. Have the members repeat their lost captures and voids, and then send their lost payments again, with the same ids and in order.
+   Then repeat the lost acts that forbade something, and run:
+     tollgate close-gap --cluster %s`, quoted(r.dir))
+		return r.waitFor(5, "")
+	}
+	r.say("5. Done: the gap is closed. The cluster has recovered. To check all of its history too, run tollgate audit --full.")
+	return nil
+}

@@ -1,0 +1,175 @@
+package provision
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+
+	"filippo.io/age"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/ops/salvage"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+)
+
+// This is what a restored cluster starts from: its backup, and the settings and the archive of the cluster before it.
+
+// History says what a restore does with the history that the last cluster had archived.
+type History int
+
+const (
+	// KeepOrCopy leaves it in the archive if that can be listed, and otherwise copies it to the servers. It always copies from a plain
+	// backup's folder, since whoever restores one by hand expects to name an archive afterwards, and may delete the old one.
+	KeepOrCopy History = iota
+	// Keep fails if the archive cannot be listed.
+	Keep
+	// Copy needs nothing of the archive.
+	Copy
+)
+
+// A source is a backup that has been read.
+type source struct {
+	*backup.Manifest
+	replay *clusterfile.Replay
+	// contents is nil if the backup is encrypted, and no key was given.
+	contents []backup.Contents
+	// notes is a folder that may have a salvage's report, and what it exported.
+	notes string
+}
+
+// Inform tells a salvage what a cluster's folder knows, if one is named.
+func Inform(o *salvage.Options, dir string) error {
+	if dir == "" {
+		return nil
+	}
+	f, err := Open(dir)
+	if err != nil {
+		return err
+	}
+	o.Last = salvage.Last{Origin: f.Config.Origin(), Archive: f.Config.Archive, Bundle: f.Bundle(1)}
+	o.Last.Restored, err = f.lastTaken(endsGap)
+	return err
+}
+
+// read replays a place once, to check it and to fix the point for every server. It works in a folder that it may fill.
+func (r Restore) read(ctx context.Context, work string) (s source, _ error) {
+	keys, err := backup.ReadKeys(r.Key)
+	if err != nil {
+		return s, err
+	}
+	if !backup.IsPlace(r.Backup) {
+		return r.readFolder(keys)
+	}
+	o := salvage.Options{From: r.Backup, Keys: keys, Until: r.Until, Cluster: r.Cluster, Scratch: filepath.Join(work, "scratch"), To: work, OnlyCheck: true}
+	if err := Inform(&o, r.Replaces); err != nil {
+		return s, fmt.Errorf("--replaces: %w", err)
+	}
+	report, err := salvage.Run(ctx, o)
+	if err != nil {
+		return s, err
+	}
+	return source{report.Manifest, report.Replay, report.Contents, work}, nil
+}
+
+func (r Restore) readFolder(keys []age.Identity) (s source, err error) {
+	if !r.Until.IsZero() || r.Cluster != "" {
+		return s, fmt.Errorf("%s is one backup, with no logs: leave out --until and --cluster-id, or name the place of the cluster's backups", r.Backup)
+	}
+	s.notes = r.Backup
+	s.Manifest, err = backup.ReadManifest(r.Backup)
+	if err != nil || len(s.Recipients) > 0 && len(keys) == 0 {
+		return s, err
+	}
+	for id := range domain.ShardID(len(s.Shards)) {
+		if err := s.VerifyShard(r.Backup, id, uint64(len(s.History[id]))); err != nil {
+			return s, err
+		}
+		contents, err := backup.ContentsOf(s.Part(r.Backup, id, keys))
+		if err != nil {
+			return s, err
+		}
+		s.contents = append(s.contents, contents)
+	}
+	return s, nil
+}
+
+// inheritSettings fills in those that a new cluster's file leaves at their defaults.
+func (r Restore) inheritSettings(config *clusterfile.Config, old *Folder) (err error) {
+	was := old.Config
+	if reflect.DeepEqual(config.Limits, domain.DefaultLimits()) {
+		config.Limits = was.Limits
+	}
+	if address := was.Backups.Address; address != "" && cmp.Or(config.Backups.Address, address) == address {
+		config.Backups = was.Backups
+		config.Backups.Address, err = clusterfile.Absolute(old.BackupsAddress())
+	}
+	if len(config.Archive.Lasting()) == 0 && len(was.Archive.Places) > 0 && len(was.Archive.Lasting()) == len(was.Archive.Places) && r.History != Copy {
+		config.Archive = was.Archive
+	}
+	return err
+}
+
+// BackupsAddress returns that of the place of the cluster's backups, as a server would find it from its bundle here. There must be one.
+func (f *Folder) BackupsAddress() string {
+	return clusterfile.Place{Address: f.Config.Backups.Address}.From(f.Bundle(1))
+}
+
+// leaveHistory decides how much of each shard's history stays in the archive, and checks that a folder's backup has the rest.
+func (r Restore) leaveHistory(ctx context.Context, config *clusterfile.Config, s source) error {
+	var listing backup.Listing
+	if r.History != Copy {
+		var err error
+		listing, err = backup.ListArchive(ctx, config.Archive)
+		if err != nil && r.History == Keep {
+			return fmt.Errorf("%w: make the archive reachable from here or, if it is lost, give --copy-history", err)
+		}
+	}
+	archived := make([]uint64, len(s.Shards))
+	for id := range domain.ShardID(len(s.Shards)) {
+		if s.contents != nil {
+			archived[id] = s.contents[id].ArchivedIn(listing)
+		}
+		if s.replay != nil {
+			continue
+		}
+		if left := s.LeftInArchive(id); left > archived[id] {
+			return fmt.Errorf("%s leaves %d segments of shard %d to the archive, where only %d are found: "+
+				"give --replaces, and --key if it is encrypted, or salvage again without --dir", r.Backup, left, id, archived[id])
+		}
+		if err := s.VerifyShard(r.Backup, id, archived[id]); err != nil {
+			return err
+		}
+	}
+	if slices.Max(archived) > 0 {
+		config.Restore.Archived = archived
+	}
+	return nil
+}
+
+// copyNotes gives a new folder what a salvage or a replay found beside the backup.
+func (s source) copyNotes(dir string) (err error) {
+	for _, name := range []string{salvage.LaterFile, salvage.ReportFile} {
+		if copied := vfs.Copy(vfs.Default, filepath.Join(s.notes, name), filepath.Join(dir, name)); !errors.Is(copied, fs.ErrNotExist) {
+			err = errors.Join(err, copied, os.Chmod(filepath.Join(dir, name), 0o600))
+		}
+	}
+	return err
+}
+
+// DescribeRestore says what a restored cluster may have lost, and where its history is.
+func (f *Folder) DescribeRestore() string {
+	losses, _ := os.ReadFile(filepath.Join(f.Dir, salvage.ReportFile)) // a plain backup has no such file
+	history := "Each server gets all of its shard's history.\n"
+	if f.Config.Restore.Archived != nil {
+		history = "Archived history stays where it is: never delete the old cluster's objects from the archive.\n"
+	}
+	return cmp.Or(string(losses), "Everything after the backup is lost.\n") + history
+}

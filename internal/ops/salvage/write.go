@@ -1,0 +1,166 @@
+package salvage
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
+	"github.com/tollgate-clearing/tollgate/internal/server/archive"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+)
+
+// chunkSize is roughly how much of a shard's rows is written at a time.
+const chunkSize = 1 << 20
+
+// describe fills in what the cut's rows cannot tell the manifest.
+func (s *salvage) describe(report *Report, ends cut) {
+	found := &backup.Salvage{LaterActs: report.LaterActs}
+	for _, end := range ends {
+		found.Revoked = append(found.Revoked, end.Revoked...)
+		found.AllRevoked = found.AllRevoked || report.NothingLost && !end.Catalogue().KeepsOut
+	}
+	for _, dir := range s.Disks {
+		list, _ := backup.ReadRevoked(filepath.Join(dir, backup.RevokedFile)) // whatever can be read of it, even if the rest is damaged
+		if list.Cluster == s.Cluster {
+			found.Revoked = append(found.Revoked, list.Terminals...)
+		}
+	}
+	slices.Sort(found.Revoked)
+	found.Revoked = slices.Compact(found.Revoked)
+	m := &s.manifest
+	m.Layout = backup.Layout
+	m.Cluster = s.Cluster
+	m.Origin = cmp.Or(m.Origin, s.Cluster) // a disk knows only its own cluster
+	m.Taken = time.Now().UTC().Truncate(time.Second)
+	m.Shards = make([]backup.File, len(ends))
+	m.Salvage = found
+}
+
+// write finishes the manifest, and writes the cut as a backup if one is wanted.
+func (s *salvage) write(c cut) error {
+	if s.OnlyCheck {
+		s.manifest.Describe(c.contents())
+		s.manifest.SetID()
+		return nil
+	}
+	archived, err := backup.ListArchive(s.ctx, s.Last.Archive)
+	if err != nil {
+		s.note("All of history is copied, since the archive cannot be listed: %v.", err)
+	}
+	w, err := backup.Begin(s.To, &s.manifest)
+	if err != nil {
+		return err
+	}
+	if err := s.eachShard(func(r *remains) error { return s.writeShard(w, r, &c[r.id], archived) }); err != nil {
+		w.Abandon()
+		return err
+	}
+	return w.Finish()
+}
+
+func (s *salvage) writeShard(w *backup.Writer, r *remains, at *state, archived backup.Listing) error {
+	next, stop := iter.Pull2(chunks(at.part))
+	defer stop()
+	sealed, err := w.WriteRows(r.id, func() ([]byte, bool, error) {
+		chunk, err, more := next()
+		return chunk, !more, err
+	})
+	if err != nil {
+		return err
+	}
+	stays := at.ArchivedIn(archived)
+	for _, g := range sealed {
+		if g.Number <= stays {
+			w.LeaveInArchive(r.id, &g)
+			continue
+		}
+		content, err := firstSound(&g, at.part.Segment, s.segmentsOf(r))
+		if err == nil {
+			err = errors.Join(w.WriteSegment(r.id, &g, content), s.ctx.Err())
+		}
+		if err != nil {
+			return fmt.Errorf("shard %d: %w", r.id, err)
+		}
+	}
+	return nil
+}
+
+// chunks yields a part's rows as a server would send them.
+func chunks(part backup.Part) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		c, wanted := codec.Writer(nil), true
+		err := part.Rows(func(key, value []byte) {
+			c.Bytes(&key)
+			c.Bytes(&value)
+			if len(c.Buffer()) >= chunkSize {
+				wanted = wanted && yield(c.Buffer(), nil)
+				c.Reset(c.Buffer()[:0])
+			}
+		})
+		if wanted {
+			yield(c.Buffer(), err)
+		}
+	}
+}
+
+type segmentSource = func(*shard.Segment) ([]byte, error)
+
+// segmentsOf looks on each of a shard's disks, in its backups, and in the archive.
+func (s *salvage) segmentsOf(r *remains) segmentSource {
+	var sources []segmentSource
+	for _, d := range r.disks {
+		sources = append(sources, func(g *shard.Segment) ([]byte, error) {
+			return os.ReadFile(filepath.Join(d.dir, history.Folder, history.Name(g.Number, g.Hash)))
+		})
+	}
+	for _, c := range r.courses {
+		if c.source == s.From {
+			sources = append(sources, c.part.Segment)
+		}
+	}
+	for _, d := range r.disks {
+		for _, p := range s.Last.Archive.Places {
+			sources = append(sources, func(g *shard.Segment) ([]byte, error) {
+				logged := shard.ArchivalOn(d.rows, g.Number)
+				c, _ := logged.In(p.Name) // with no name, the read fails
+				place, err := archive.Open(p.From(s.Last.Bundle))
+				if err != nil {
+					return nil, err
+				}
+				var content bytes.Buffer
+				err = place.Fetch(s.ctx, archive.Object{Name: c.Name, Size: c.Size, SHA256: c.SHA256}, &content)
+				return content.Bytes(), err
+			})
+		}
+	}
+	return func(g *shard.Segment) ([]byte, error) {
+		content, err := firstSound(g, sources...)
+		if err != nil {
+			return nil, fmt.Errorf("nothing has a sound copy of segment %d, so name a backup, or the cluster's folder for its archive: %w", g.Number, err)
+		}
+		return content, nil
+	}
+}
+
+// firstSound returns the last source's error if none will do.
+func firstSound(g *shard.Segment, sources ...segmentSource) (content []byte, err error) {
+	for _, source := range sources {
+		content, err = source(g)
+		if err == nil {
+			err = backup.CheckSegment(g, content)
+		}
+		if err == nil {
+			break
+		}
+	}
+	return content, err
+}

@@ -1,0 +1,154 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+)
+
+// A Keeper is the place as one shard's leader uses it: a shipper.Place.
+type Keeper struct {
+	place      Place
+	like       Base // what all its bases have in common
+	settings   clusterfile.Backups
+	recipients Recipients
+
+	// Both belong to PutLog.
+	compressor *zstd.Encoder
+	encoded    []byte
+}
+
+// NewKeeper does not contact the place.
+func NewKeeper(config *clusterfile.Config, id domain.ShardID) (_ *Keeper, err error) {
+	k := &Keeper{settings: config.Backups,
+		like: Base{Source: Source{config.ID, id}, Shards: config.Topology().Shards(), Origin: config.Origin(), Recipients: config.Backups.Recipients}}
+	k.place, k.recipients, err = open(config.Backups)
+	if err != nil {
+		return nil, err
+	}
+	k.compressor, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	return k, err
+}
+
+// CheckSettings fails where NewKeeper would, unless there is no place.
+func CheckSettings(settings clusterfile.Backups) (err error) {
+	if settings.Address != "" {
+		_, _, err = open(settings)
+	}
+	return err
+}
+
+func open(settings clusterfile.Backups) (Place, Recipients, error) {
+	place, err := OpenPlace(settings.Address)
+	if err != nil {
+		return place, nil, fmt.Errorf("the place for backups: %w", err)
+	}
+	recipients, err := ParseRecipients(settings.Recipients)
+	return place, recipients, err
+}
+
+// PutLog is for one goroutine at a time.
+func (k *Keeper) PutLog(ctx context.Context, piece *shipper.Piece) error {
+	k.encoded = codec.Append(k.encoded[:0], piece)
+	content, err := k.recipients.seal(k.compressor.EncodeAll(k.encoded, nil))
+	if err == nil {
+		_, err = k.place.put(ctx, k.like.logStem(piece.Span, k.like.Sealed()), content)
+	}
+	return err
+}
+
+// PutBase stores the shard's rows, and asks for those of its segments that the place lacks.
+func (k *Keeper) PutBase(ctx context.Context, rows Chunks, segments Segments) error {
+	b := new(k.like)
+	if err := k.place.fill(ctx, b, new(Contents), rows, segments); err != nil {
+		k.place.abandon(ctx, b)
+		return err
+	}
+	return k.place.publish(ctx, b)
+}
+
+// Survey goes by the objects' names and sizes. A base is due at once if it has an earlier version, or other keys.
+func (k *Keeper) Survey(ctx context.Context, now shipper.Standing) (found shipper.Holdings, _ error) {
+	others, lacking, err := k.othersBegin(ctx)
+	if err != nil {
+		return found, err
+	}
+	found.Lacking = lacking
+	b, err := k.newestBase(ctx, now)
+	if b == nil {
+		return found, err
+	}
+	run, err := k.place.runOf(ctx, b, endOfTime)
+	if err != nil {
+		return found, err
+	}
+	found.From = max(b.At.Clock, others)
+	found.End = run.End()
+	if b.Version >= now.Version && keysName(b.Recipients) == keysName(k.like.Recipients) {
+		found.BaseDueIn = k.settings.Interval() - now.Lease.Sub(b.Lease)
+	}
+	return found, nil
+}
+
+// othersBegin returns the time by which each other shard has a base, and the shards that have none.
+func (k *Keeper) othersBegin(ctx context.Context) (all domain.IDTime, lacking []domain.ShardID, _ error) {
+	folder, seen := path.Join("bases", k.like.Cluster), map[domain.ShardID]bool{k.like.Shard: true}
+	for o, err := range k.place.objects(ctx, folder, "") {
+		if err != nil {
+			return 0, nil, err
+		}
+		var id domain.ShardID
+		var clock domain.IDTime
+		if _, err := fmt.Sscanf(o.stem(), folder+"/shard-%d/%x", &id, &clock); err == nil && !seen[id] {
+			seen[id] = true
+			all = max(all, clock)
+		}
+	}
+	for id := range domain.ShardID(k.like.Shards) {
+		if !seen[id] {
+			lacking = append(lacking, id)
+		}
+	}
+	return all, lacking, nil
+}
+
+// newestBase returns nil if the life has none, or if that lacks any of its objects.
+func (k *Keeper) newestBase(ctx context.Context, now shipper.Standing) (*Base, error) {
+	bases, err := k.place.basesIn(ctx, k.like.folder("bases"))
+	bases = slices.DeleteFunc(bases, func(b *Base) bool { return b.Life != now.Life || b.At.Clock > now.At.Clock })
+	if len(bases) == 0 {
+		return nil, err
+	}
+	b := bases[len(bases)-1]
+	if whole, err := k.place.hasAllOf(ctx, b); !whole {
+		return nil, err
+	}
+	return b, nil
+}
+
+func (p Place) hasAllOf(ctx context.Context, b *Base) (bool, error) {
+	listed, present := map[string]bool{}, map[Object]bool{}
+	for _, wanted := range slices.Concat(b.Rows, b.History) {
+		if folder := path.Dir(wanted.Name); !listed[folder] {
+			listed[folder] = true
+			for o, err := range p.objects(ctx, folder, "") {
+				if err != nil {
+					return false, err
+				}
+				present[o] = true
+			}
+		}
+		if !present[wanted] {
+			return false, nil
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,83 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"path"
+	"strings"
+	"time"
+
+	"filippo.io/age"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
+)
+
+// A Log is the object of a shipper.Piece, which is compressed by Zstandard, and then encrypted if it is sealed.
+type Log struct {
+	Object
+	shipper.Span
+	Sealed bool
+}
+
+// spanFormat sorts a shard's logs by where they end.
+const spanFormat = "%016x-%016x-%d_from-%x-%x-%d_g%d"
+
+// logsFrom returns what comes just before the names of the logs that end at a time or later.
+func (s Source) logsFrom(t domain.IDTime) string {
+	return fmt.Sprintf("%s/%011x/%016x", s.folder("logs"), uint64(t)/uint64(time.Hour.Milliseconds()), uint64(t))
+}
+
+func (s Source) logStem(span shipper.Span, sealed bool) string {
+	from, to := span.From, span.To
+	stem := path.Join(path.Dir(s.logsFrom(to.Clock)), fmt.Sprintf(spanFormat, to.Clock, to.Entries, to.Wall, from.Clock, from.Entries, from.Wall, span.Life))
+	if sealed {
+		stem += ".age"
+	}
+	return stem
+}
+
+func parseLog(o Object) (l Log, ok bool) {
+	name, sealed := strings.CutSuffix(path.Base(o.stem()), ".age")
+	l = Log{Object: o, Sealed: sealed}
+	from, to := &l.From, &l.To
+	_, err := fmt.Sscanf(name, spanFormat, &to.Clock, &to.Entries, &to.Wall, &from.Clock, &from.Entries, &from.Wall, &l.Life)
+	return l, err == nil
+}
+
+// Logs yields a shard's logs that end at a time or later, in the order of their ends. They may be of several lives.
+func (p Place) Logs(ctx context.Context, of Source, from domain.IDTime) iter.Seq2[Log, error] {
+	return func(yield func(Log, error) bool) {
+		for o, err := range p.objects(ctx, of.folder("logs"), of.logsFrom(from)) {
+			if l, ok := parseLog(o); (ok || err != nil) && !yield(l, err) {
+				return
+			}
+		}
+	}
+}
+
+// ReadLog returns a log's entries.
+func (p Place) ReadLog(ctx context.Context, l Log, keys []age.Identity) (*shipper.Piece, error) {
+	compressed, err := p.Read(ctx, []Object{l.Object}, l.Sealed, keys)
+	if err != nil {
+		return nil, err
+	}
+	in, err := zstd.NewReader(compressed, zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return nil, err
+	}
+	defer in.Close()
+	encoded, err := io.ReadAll(in)
+	if err != nil {
+		return nil, err
+	}
+	piece := new(shipper.Piece)
+	if err := codec.Decode(encoded, piece); err != nil || piece.Span != l.Span || uint64(len(piece.Entries)) != l.To.Entries-l.From.Entries {
+		return nil, fmt.Errorf("%s in %s does not hold what its name says", l.Name, p)
+	}
+	return piece, nil
+}

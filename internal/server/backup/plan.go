@@ -1,0 +1,176 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+)
+
+const endOfTime = ^domain.IDTime(0)
+
+// A Run is a base, and logs that follow it with no hole. The first may begin before the base, and each before the last has ended.
+type Run struct {
+	*Base
+	Logs []Log
+}
+
+// End returns the point to which the run leads.
+func (r Run) End() shard.Point {
+	if len(r.Logs) == 0 {
+		return r.At
+	}
+	return r.Logs[len(r.Logs)-1].To
+}
+
+// covers reports whether the run can give exactly the entries below a time. Those that follow its end may have the same clock.
+func (r Run) covers(t domain.IDTime) bool { return r.At.Clock < t && t <= r.End().Clock }
+
+// runOf follows the logs from a base, as far as a limit needs.
+func (p Place) runOf(ctx context.Context, b *Base, limit domain.IDTime) (Run, error) {
+	r := Run{Base: b}
+	for l, err := range p.Logs(ctx, b.Source, b.At.Clock) {
+		if err != nil {
+			return Run{}, err
+		}
+		if l.Continues(b.Life, r.End()) {
+			r.Logs = append(r.Logs, l)
+		}
+		if r.End().Clock >= limit {
+			break
+		}
+	}
+	return r, nil
+}
+
+// A Plan is a way to a consistent cut: load each shard's base, and apply its entries until the first whose id clock is Below or more.
+// A run's logs may go on beyond that. If Below is 0, the bases are a cut themselves, and no entry is to be applied.
+type Plan struct {
+	Shards []Run
+	Below  domain.IDTime
+	// Time is the date of the cut.
+	Time time.Time
+}
+
+// ErrNoPlan means that a place has no consistent cut of a cluster, or none that is early enough.
+var ErrNoPlan = errors.New("there is no point that can be restored")
+
+// Plan finds a cluster's newest cut that is no later than a time. The zero time sets no limit.
+func (p Place) Plan(ctx context.Context, cluster string, until time.Time) (Plan, error) {
+	bases, err := p.Bases(ctx, cluster)
+	if err != nil {
+		return Plan{}, err
+	}
+	return p.PlanFrom(ctx, bases, until)
+}
+
+// PlanFrom is Plan with only some of a cluster's bases, in the order that Bases gave. So one that has proved damaged can be left out.
+func (p Place) PlanFrom(ctx context.Context, bases []*Base, until time.Time) (Plan, error) {
+	if until.IsZero() {
+		return p.planBelow(ctx, bases, setsOf(bases), endOfTime)
+	}
+	limit, err := p.clockAt(ctx, bases, until)
+	if err != nil {
+		return Plan{}, err
+	}
+	return p.planBelow(ctx, bases, slices.DeleteFunc(setsOf(bases), func(set Plan) bool { return set.Time.After(until) }), limit)
+}
+
+// planBelow returns the newest of some sets, and of the cuts that the logs give up to a limit.
+func (p Place) planBelow(ctx context.Context, bases []*Base, sets []Plan, limit domain.IDTime) (Plan, error) {
+	if len(bases) == 0 {
+		return Plan{}, ErrNoPlan
+	}
+	// Days of logs take long to list, so each shard's older bases are looked at only if a cut needs them.
+	searches := make([]search, bases[0].Shards)
+	for _, b := range bases {
+		searches[b.Shard].bases = append(searches[b.Shard].bases, b)
+	}
+	byLogs, err := p.newestByLogs(ctx, searches, limit)
+	if err != nil {
+		return Plan{}, err
+	}
+	best := slices.MaxFunc(append(sets, byLogs), func(a, b Plan) int { return cmp.Compare(a.clock(), b.clock()) })
+	if best.Shards == nil {
+		return best, ErrNoPlan
+	}
+	return best, nil
+}
+
+// clock orders plans.
+func (p Plan) clock() domain.IDTime {
+	t := p.Below
+	for _, r := range p.Shards {
+		t = max(t, r.At.Clock+1)
+	}
+	return t
+}
+
+// setsOf returns a plan for each set that is complete.
+func setsOf(bases []*Base) (plans []Plan) {
+	sets := map[string]Plan{}
+	for _, b := range bases {
+		plan := sets[b.Set]
+		plan.Shards = append(plan.Shards, Run{Base: b})
+		if date := dateOf(b.At); date.After(plan.Time) {
+			plan.Time = date
+		}
+		sets[b.Set] = plan
+		if b.Set != "" && len(plan.Shards) == b.Shards {
+			slices.SortFunc(plan.Shards, func(a, b Run) int { return cmp.Compare(a.Shard, b.Shard) })
+			plans = append(plans, plan)
+		}
+	}
+	return plans
+}
+
+// A search goes back through one shard's runs.
+type search struct {
+	bases []*Base // that are yet to be tried, oldest first
+	run   Run
+}
+
+// back moves to the run of the newest base below a time, which has no base if there is none.
+// An earlier base's run goes no further than that one, since it would have to pass through it.
+func (s *search) back(ctx context.Context, p Place, below domain.IDTime) (err error) {
+	if s.run.Base != nil && s.run.At.Clock < below {
+		return nil
+	}
+	s.bases = slices.DeleteFunc(s.bases, func(b *Base) bool { return b.At.Clock >= below })
+	s.run = Run{}
+	if len(s.bases) == 0 {
+		return nil
+	}
+	s.run, err = p.runOf(ctx, s.bases[len(s.bases)-1], below)
+	return err
+}
+
+// newestByLogs returns the zero plan if the shards' runs have no time in common.
+func (p Place) newestByLogs(ctx context.Context, searches []search, below domain.IDTime) (Plan, error) {
+	for {
+		group, ctx := errgroup.WithContext(ctx)
+		for i := range searches {
+			group.Go(func() error { return searches[i].back(ctx, p, below) })
+		}
+		if err := group.Wait(); err != nil {
+			return Plan{}, err
+		}
+		var runs []Run
+		for _, s := range searches {
+			if s.run.Base == nil {
+				return Plan{}, nil
+			}
+			runs = append(runs, s.run)
+			below = min(below, s.run.End().Clock)
+		}
+		if !slices.ContainsFunc(runs, func(r Run) bool { return !r.covers(below) }) {
+			return Plan{runs, below, dateAt(runs, below)}, nil
+		}
+	}
+}

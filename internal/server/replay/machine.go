@@ -1,0 +1,128 @@
+// Package replay applies a shard's log to its backup, with no cluster and no Raft.
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// maxPending bounds the changed rows that a Machine has in memory.
+const maxPending = 64 << 10
+
+// A Scratch is a temporary folder for stores.
+type Scratch struct {
+	Dir string
+	// Failed ends the work, from any goroutine.
+	Failed func(error)
+}
+
+// InScratch lends work a Scratch in a folder that is of no other use, and removes that afterwards.
+// As with store.Supervise, the process should exit after an error.
+func InScratch(dir string, work func(Scratch) error) (err error) {
+	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil { // an attempt that was killed leaves one
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+	return store.Supervise(store.Options{}, func(o store.Options) (err error) {
+		defer store.Recover(&err)
+		return work(Scratch{dir, o.Failed})
+	})
+}
+
+// NewStore makes an empty folder, and returns the options for a store there.
+func (s Scratch) NewStore(label store.Label) (store.Options, error) {
+	dir, err := os.MkdirTemp(s.Dir, "store-")
+	return store.Options{FS: vfs.Default, Dir: dir, Label: label, Log: slog.New(slog.DiscardHandler), Failed: s.Failed}, err
+}
+
+// Entries are consecutive entries of a shard's log, as it encodes them. An error is the last thing that they yield.
+type Entries = iter.Seq2[[]byte, error]
+
+// A Machine is a shard whose rows are in a Scratch. Like a replica's, its methods panic with a rows.Failure if the disk fails.
+type Machine struct {
+	*shard.Shard
+	store *store.Store
+	start backup.Part
+}
+
+// Load copies a part's rows.
+func (s Scratch) Load(id domain.ShardID, shards int, start backup.Part) (*Machine, error) {
+	options, err := s.NewStore(store.Label{Shard: id, Shards: shards})
+	if err != nil {
+		return nil, err
+	}
+	if err := store.Format(options, func(w rows.Writer) error { return start.Rows(w.Set) }); err != nil {
+		return nil, err
+	}
+	m := &Machine{start: start}
+	m.store, err = store.Open(options, func(*store.Store) {})
+	if err != nil {
+		return nil, err
+	}
+	if err := version.This.Check(fmt.Sprint("shard ", id), shard.VersionOf(m.store.State)); err != nil {
+		return nil, errors.Join(err, m.Close())
+	}
+	m.Shard = shard.Load(id, domain.Unreplicated(shards), m.store.State)
+	m.store.State.Save(store.Origin, func(w rows.Writer) { store.SetCollected(w, m.Catalogue.Sealed.Number) })
+	return m, nil
+}
+
+// Close ends its snapshots too.
+func (m *Machine) Close() error { return m.store.Close() }
+
+// Decode reads an entry that this release can apply.
+func Decode(data []byte) (*shard.Entry, error) {
+	e := new(shard.Entry)
+	err := codec.Decode(data, e)
+	if tooNew := version.This.Check("the log", e.Version); tooNew != nil {
+		return nil, tooNew
+	}
+	return e, err
+}
+
+// Follow hands step each entry in turn, for it to apply. It ends early once step returns false.
+// Each entry has its leader's checksum of all that went before, so it fails unless this machine has done what the cluster did.
+func (m *Machine) Follow(ctx context.Context, entries Entries, step func(*shard.Entry) (more bool)) error {
+	for data, err := range entries {
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		e, err := Decode(data)
+		if err != nil {
+			return err
+		}
+		more := step(e)
+		if m.Diverged != 0 {
+			return fmt.Errorf("after %d entries, shard %d's checksum is not the one that its leader logged", m.Diverged, m.Self)
+		}
+		if !more {
+			break
+		}
+		if m.Pending() >= maxPending {
+			m.save()
+		}
+	}
+	return nil
+}
+
+func (m *Machine) save() { m.store.State.Save(store.Origin, m.Checkpoint) }
+
+// Snapshot returns the shard as it is now, which later entries do not change.
+func (m *Machine) Snapshot() *Snapshot {
+	m.save()
+	return &Snapshot{m.store.State.View(), m.start.Segment}
+}

@@ -1,0 +1,124 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"filippo.io/age"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
+	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// readAhead is how many of a shard's logs are fetched at once. A bucket takes longer to give one than a shard does to apply it.
+const readAhead = 16
+
+// Shipped returns the entries that take a run from its base to its end.
+func Shipped(ctx context.Context, place backup.Place, run backup.Run, keys []age.Identity) Entries {
+	return func(yield func([]byte, error) bool) {
+		at := run.At.Entries
+		for logs := range slices.Chunk(run.Logs, readAhead) {
+			pieces, errs := make([]*shipper.Piece, len(logs)), make([]error, len(logs))
+			var fetches sync.WaitGroup
+			for i, l := range logs {
+				fetches.Go(func() { pieces[i], errs[i] = place.ReadLog(ctx, l, keys) })
+			}
+			fetches.Wait()
+			for i, l := range logs {
+				if errs[i] != nil {
+					yield(nil, fmt.Errorf("%w: try again or, if that object is damaged, remove it to restore what comes before", errs[i]))
+					return
+				}
+				for _, data := range pieces[i].Entries[at-l.From.Entries:] {
+					if !yield(data, nil) {
+						return
+					}
+				}
+				at = l.To.Entries
+			}
+		}
+	}
+}
+
+// StopAt names a point for a cluster file.
+func StopAt(life domain.Generation, p shard.Point) clusterfile.Stop {
+	return clusterfile.Stop{Life: life, Entries: p.Entries, Clock: p.Clock, Wall: p.Wall}
+}
+
+// Filler is backup.Filler for a place too. It makes and removes a scratch folder.
+func Filler(ctx context.Context, from string, config *clusterfile.Config, id domain.ShardID, keys []age.Identity, scratch string) (func(rows.Writer, *history.Files) error, error) {
+	r := config.Restore
+	if r != nil {
+		from = cmp.Or(from, r.From)
+	}
+	switch {
+	case from == "":
+		return nil, errors.New("the cluster file names no backup: make the cluster with tollgate init --restore, or give --from")
+	case (r == nil || r.Replay == nil) && !backup.IsPlace(from):
+		return backup.Filler(from, config, id, keys...)
+	case r == nil || r.Replay == nil || len(r.Replay.Stops) != config.Topology().Shards():
+		return nil, fmt.Errorf("the file of cluster %s names no point in %s: give the backup that tollgate init --restore was given", config.ID, from)
+	}
+	return func(w rows.Writer, files *history.Files) error {
+		return InScratch(scratch, func(s Scratch) error {
+			return s.lend(ctx, from, keys, r.Replay, id, func(part backup.Part) error { return backup.Fill(config, id, part, w, files) })
+		})
+	}, nil
+}
+
+// lend brings a shard to the point that a cluster file names, and lends it.
+func (s Scratch) lend(ctx context.Context, address string, keys []age.Identity, to *clusterfile.Replay, id domain.ShardID, use func(backup.Part) error) error {
+	place, err := backup.OpenPlace(address)
+	if err != nil {
+		return err
+	}
+	stop := to.Stops[id]
+	m, run, err := s.loadBefore(ctx, place, keys, backup.Source{Cluster: to.Cluster, Shard: id}, stop)
+	if err != nil {
+		return err
+	}
+	err = m.Follow(ctx, Shipped(ctx, place, run, keys), func(e *shard.Entry) bool {
+		m.Apply(e)
+		return m.Progress.Entries < stop.Entries
+	})
+	if err == nil && StopAt(run.Life, m.Point()) != stop {
+		err = fmt.Errorf("the logs in %s do not lead shard %d to the point in the cluster file: give every server the place that tollgate init was given", place, id)
+	}
+	if err == nil {
+		err = use(m.Snapshot())
+	}
+	return errors.Join(err, m.Close())
+}
+
+// loadBefore loads the newest sound base that is not past a stop, and returns it with the logs that are needed from there.
+func (s Scratch) loadBefore(ctx context.Context, place backup.Place, keys []age.Identity, of backup.Source, stop clusterfile.Stop) (*Machine, backup.Run, error) {
+	bases, err := place.Bases(ctx, of.Cluster)
+	if err != nil {
+		return nil, backup.Run{}, err
+	}
+	for _, b := range slices.Backward(bases) {
+		if b.Source != of || b.Life != stop.Life || b.At.Entries > stop.Entries {
+			continue
+		}
+		run, err := place.RunOf(ctx, b)
+		if err != nil {
+			return nil, run, err
+		}
+		run.Logs = slices.DeleteFunc(run.Logs, func(l backup.Log) bool { return max(l.From.Entries, b.At.Entries) >= stop.Entries })
+		m, err := s.Load(of.Shard, b.Shards, place.Part(ctx, b, keys))
+		if _, damaged := errors.AsType[backup.DamagedBase](err); !damaged {
+			return m, run, err
+		}
+	}
+	return nil, backup.Run{}, fmt.Errorf("%s has no sound backup that leads shard %d of cluster %s to the point in the cluster file: give every server the place that tollgate init was given",
+		place, of.Shard, of.Cluster)
+}
