@@ -19,13 +19,19 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Confining a terminal](confinement.md) | A setting on every shard, and a check of each yes | Limits in certificates, on accounts or at the door |
 | [Leases and payments](leases-and-payments.md) | Credits pass, and debits wait for the next handover | Blocking, refusing or queueing them |
 | [A lock's command](lock-supervisor.md) | A supervisor that adopts orphans and knows the lease's end | Process groups; signal handlers; cgroups |
-| [Rejoining](rejoining.md) | A sync marker in memory, or else ask every other replica | Believing the disk |
+| [Files and names](files-and-names.md) | Shares of the limit on files; look-ups that outlast their attempts | Closing idle connections; longer time limits |
+| [Sums in the log](sums.md) | A running hash in every position, sent beside each append | Counting syncs; a random number in each entry |
+| [Witnesses](witnesses.md) | Quorums of a majority and one more, which may be another shard's servers | More replicas; telling the witnesses only afterwards |
+| [Rejoining](rejoining.md) | A sync marker in memory, or else ask the other replicas and the witnesses | Believing the disk |
+| [Lives](lives.md) | A hash of format nonces, ordered by activation | Clocks; signed certificates |
 | [Handovers and readiness](handovers-and-readiness.md) | Asking first, and resting between attempts; ReadIndex for readiness | Trusting peers; the commit index in heartbeats |
 | [The record of acts](acts.md) | Keeping the calls themselves; asking a majority about an operator | An event for each kind; trusting the local replica |
 | [What a yes signs](consent.md) | Only the debits and leases that the application names | Trusting it to read the terms; a check in the server |
 | [Forgetting](history.md) | A time in each id, from a clock of its own, and a floor | Sequence numbers; filters; wall clocks |
 | [Consistent cuts](consistent-cuts.md) | A number on every link packet | Pausing the cluster |
+| [Shipping logs](shipping.md) | Each leader ships its own log and base, and the id clock gives the cuts | One backup of the whole cluster; ages by the date |
 | [Auditing history](audit-tallies.md) | A tally in each segment's row; a restore keeps the authority | Sums kept by the auditor, or logged after each audit |
+| [The way back from a disaster](salvage.md) | Replay backup, logs and disks to one cut, as a new cluster | One shard accepts a loss; kept cuts; writing the cut back to the store |
 | [Tokens after a restore](token-generations.md) | A generation from the operator's folder, given by activating | The clock; a counter in the backup; a generation in the cluster file |
 
 **Speed**
@@ -45,7 +51,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Storage](storage.md) | Segment files for the log; accounts in pages | Pebble for the log; a row for each account |
 | [Segments and the archive](segments.md) | Sorted tables, with Parquet as an export; minio-go | Parquet as the format; gocloud.dev |
 | [Using the archive](archive.md) | Every segment in every place; ranged reads on their own workers; a full disk as a bit in each packet | Any two places; fetching whole segments; logging that a shard is full |
-| [Copying to a replica](snapshots.md) | Segments first, listed in each offer; the old leader keeps serving | Listing once; beginning again with each leader; reconciling by checksums |
+| [Copying to a replica](snapshots.md) | Segments first, listed in each offer; the old leader keeps serving; bursts sized to the link | Listing once; beginning again with each leader; reconciling by checksums; asking again after a timeout |
 | [The terminals' transport](terminal-transport.md) | Plain frames beside gRPC | gRPC alone |
 | [Protobuf by hand](protobuf.md) | Hand-written code for the common messages | vtprotobuf, which took twice as long |
 | [The servers' transport](peer-transport.md) | Plain frames | gRPC, at twice the processor time |
@@ -90,8 +96,10 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Receipts](receipts.md) | A door signs the answer to a status, with its server's own key | Signing every outcome; a key for the cluster; a proof from the chain of segments |
 | [Following a feed](following.md) | Followers wait at the door, which asks whose postings are new | Pushing postings; holding calls at a replica |
 | [Reading history](reading.md) | Followers read after the leader checks; two levels of owners; each posting says how far its date is set back | An index row for each posting; dates that never fall |
+| [Guarding an account](guards.md) | An owner opts out of strangers' authorisations | Opting in; refusing all strangers' credits; a list of members |
+| [Amounts](amounts.md) | Refusing whatever has two readings; strings only for integers that would be rounded | Changing what `20` means; warnings; strings for every 64-bit field |
 
 **Evidence and tools**
 
 [The simulator](simulator.md) and [its saves and flushes](simulated-storage.md), [the history checker](history-checker.md), [the drills](drills.md), [changing the rig under a drill](drill-changes.md),
-[a network that loses packets](lossy-network.md), [tracing a payment](tracing.md), [the load generator](load-generator.md) and [how it reconnects](connecting-the-load.md).
+[a network that loses packets](lossy-network.md), [tests that fail by chance](steady-ci.md), [tracing a payment](tracing.md), [the load generator](load-generator.md) and [how it reconnects](connecting-the-load.md).

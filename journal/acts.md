@@ -38,7 +38,7 @@ That is 13 bytes an account on disk, paid once. Accounts that are opened empty h
 Asking only what replicas had *applied* would not do. After a restart with no leader, the revocation may be in the end of a log that cannot be applied yet, so replicas read that too.
 
 The act is recorded after it is done, as soon as any shard has a leader. Recording it first would have listed acts that the server then refused, and would still have needed the other way
-for outages. Until a shard takes the record, it [waits in the server's data folder](bugs/act-unrecorded-after-a-stop.md).
+for outages. Until a shard takes the record, it [waits on two machines](bugs/act-unrecorded-after-a-stop.md).
 
 A late copy of such a call is refused by a version that covers the process, the acts so far, the term, the leader and the replica's incarnation. A counter of acts alone would let
 an abandoned hand-over depose the server when it next leads, and a late vouch speak for a disk that had been swapped since.

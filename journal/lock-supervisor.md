@@ -43,3 +43,12 @@ The obvious cleanup, killing all of the holder's children, is wrong. A shell tha
 for its errors. They are listed at the start and spared.
 
 If both processes are killed together, only the command's first process dies. [docs/leases.md](../docs/leases.md) lists the other cases that only the fencing token covers.
+
+## A job that never started
+
+`TestLockLeavesNothingRunningUnderTheNextHolder` failed by chance on crowded cores, because a lease of 3 s ran out before its job began. The test runs twenty locks as one terminal, which may have eight connections.
+A door spared a connection that had sent an `Await` or a `Renew`, but not one that had only sent an `Acquire`. So the locks closed each other's connections, and spent their leases on handshakes.
+An `Acquire` now spares its connection too. And if a lease ends before the command has started, nothing has run, so `tollgate lock` asks for another.
+
+With five copies of the test at once on one core of a busy machine, 21 of 400 cases failed before, and doors closed 337 connections. With both changes, 1 failed, and they closed 16. The two were not measured apart.
+The one that is left lost its lease after its job had begun, as any holder may that is starved for long enough.

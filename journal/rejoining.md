@@ -8,7 +8,12 @@ library panics if that happens under the same leader, and says nothing under a n
 | Give a wiped replica a new id, by a membership change | Does nothing for an *old* disk, which looks true; needs a leader and an operator |
 | Treat every start as forgetful | Killing two processes of three and starting one would need the third |
 | Ask a majority what was forgotten | The one not asked may be a candidate that holds the forgotten vote (`spec/`). With five replicas [it is now done](bugs/five-replicas-reboot.md), since every message names all the incarnations |
-| **A sync marker in memory for the same boot; otherwise ask all the others** | Chosen. A reboot while another replica is down waits, and says so |
+| A sync marker in memory for the same boot; otherwise ask all the others | The first release. [A reboot while another is down waited](bugs/reboot-while-another-is-down.md), [an old disk and then a lost one forgot](bugs/old-disk-then-lost-disk.md), and two lost disks needed an operator |
+| Ask the witnesses too, and count one that has rebooted only if all answer | One dead witness would stop a whole shard after a blackout |
+| **The sync marker; otherwise ask the others and the witnesses, by [a table of five cases](../docs/protocol.md#rejoining)** | Chosen |
+
+A confirmed entry is on more than a majority, or is at or below the floor of most witnesses. So one replica fewer need answer, or one more disk may be lost.
+The rules are in [node/rejoin](../internal/node/rejoin), which has no clock, disk or network, so each case is a script of a few lines.
 
 **Changes from the first design.**
 
@@ -27,5 +32,13 @@ library panics if that happens under the same leader, and says nothing under a n
 - That a replica need only be told what a peer had heard *of it*: [two-old-disks-outrun-their-proof](bugs/two-old-disks-outrun-their-proof.md).
 - That terms can order the disks of two restores: [disk-of-a-lost-life-wins](bugs/disk-of-a-lost-life-wins.md).
 
-**What is left.** A virtual machine restored with its memory, sync marker and all, is detected [only by a peer that has heard from it since](bugs/machine-restored-with-its-memory.md).
-Of three replicas, [one that reboots while another is down waits](bugs/reboot-while-another-is-down.md). [An old disk that nobody can tell, and then a lost one](bugs/old-disk-then-lost-disk.md), make a shard forget. The model shows that none of these can be mended.
+**What witnesses changed, besides the table.**
+
+- Two sound replicas need no witness, but a floor that has been heard still binds them, and silent witnesses get 300 ms to answer. Otherwise an untrue vouch and then an empty disk
+  make three votes, which need no witness either. A vouch is also refused below a floor, and raises the recovery point to it.
+- A vouch needs most witnesses, or every replica, to have accepted the incarnation. A later rejoin no longer asks everybody, and could otherwise use the same number again.
+- An answer whose maker has since begun again counts in no case. At first it counted towards "all have answered", and the model lost an entry.
+- Each witness's first proven answer is kept, since a busy shard's floors could stay ahead of the replicas' answers.
+- A replica that has rejoined forgets an answer that is not repeated. Otherwise it waits for ever for a leader that answered once, and died.
+
+**What is left.** With one site down and another rebooted, only one witness is proven, so the shard waits for a vouch. A shard with no witnesses has the first release's limits.

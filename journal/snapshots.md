@@ -39,13 +39,46 @@ then, because each takes memory however small it is.
 
 ## Speed
 
-A request is now answered with eight chunks, which the donor reads off its replica's goroutine, and the limit of 50 MB a second is gone. `BenchmarkReplace` in
+A request is now answered with a burst of up to 2 MB, which the donor reads off its replica's goroutine, and the limit of 50 MB a second is gone. `BenchmarkReplace` in
 [internal/server](../internal/server/replace_test.go) empties a follower of a shard with 1.25 million accounts and 3 million unsealed payments, while 2,500 payments a second go on.
 Each figure is the mean of three replacements, on one busy machine over loopback.
 
 | | From an empty disk to ready, in two runs | The longest that a payment waited |
 |---|---|---|
 | One chunk to a round trip | 19.0 s and 19.1 s | 46 ms and 77 ms |
-| Eight | 6.1 s and 7.3 s | 25 ms and 62 ms |
+| Eight chunks, or 2 MB | 6.1 s and 7.3 s | 25 ms and 62 ms |
 
 Between distant sites the round trip is the limit again: 2 MB in 30 ms is at most 70 MB a second. That has not been measured.
+
+## Flow control
+
+Rows and segments each had a copier, and both [collapsed on a slow link](bugs/slow-link-copy-collapses.md). A timeout cannot tell a burst that is lost from one that is queued.
+
+| Option | Result |
+|---|---|
+| A longer timeout, or one that backs off | Not built. Some link is always slower, a real loss costs longer, and a heartbeat still waits behind 2 MB: over 5 s at 3 Mbit/s. |
+| A connection of its own, so that TCP does it | Not built. It would have no relay around a broken path, and the simulator would not run it. |
+| A sliding window | Not built. It would fill the link, but the donor would have to keep state for each copy. |
+| One burst at a time, and a request for nothing when it is late | The empty answer queues behind the burst, so it arrives first only if the burst is lost. **Chosen.** |
+
+A burst is sized to take 150 ms, by the time between its first piece and its last. That leaves out the round trip and the donor's disk.
+On a model of a link with a round trip of 30 ms, a copy uses 69 to 82% of any speed from 64 kbit/s to 100 Mbit/s.
+
+These are real servers, with the path to an emptied replica limited by `tc`, and one run each after the change. Before it, the cases above 3 Mbit/s collapsed in only some runs.
+
+| Link | Before, when it collapsed | The new copier | And with no second copies |
+|---|---|---|---|
+| 1 Mbit/s, one pause | Not run | 84 s, and 10 MB carried | 28 s, 3 MB |
+| 3 Mbit/s | Not in 335 s, 125 MB | 39 s, 14 MB | 30 s, 11 MB |
+| 20 Mbit/s, one pause | Not in 126 s, 313 MB | 29 s, 68 MB | 27 s, 63 MB |
+| Four replicas share 40 Mbit/s | Not in 122 s, 606 MB | 22 s, 80 MB | 16 s, 62 MB |
+| Segments at 10 Mbit/s, one pause | Not in 94 s, 116 MB | 28 s, 32 MB | 25 s, 29 MB |
+
+Three guesses were wrong.
+
+- Small pieces passed for ordinary late packets, so the mesh sent [second copies](second-paths.md) of them across the same link. The last column is without those.
+- Dropping a burst that had a gap, and halving the next, did not move 300 KB in two minutes when a fifth of the packets were lost. The receiver now keeps what came in order, and asks for the rest.
+- Buffers that grew by appending seemed harmless. `BenchmarkReplace` took 13.2 and 14.3 s with them, and 7.8 and 9.8 s with the old copiers, though on a machine whose load varied. Each is now allocated once.
+  Side by side, with a million payments, it took 6.8 and 7.8 s, and the old copiers 7.2 and 8.6 s.
+
+Raft's own appends are not paced like this. A follower that catches up from the log may have 8 MB of them queued, with heartbeats behind them, but none is sent twice.

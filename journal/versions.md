@@ -24,3 +24,14 @@ catches the fault above, where every replica changed together.
 
 **Testing it before there is a version 2.** A build patched by the drill would need the source and a compiler wherever the drill runs. So the program has a *trial* version, with one other rule and one other encoding, which
 the simulator and `drill upgrade` treat as the next release. Recorded logs from the stories, twelve seeds and a set of crowds pin version 1.
+
+**Recorded logs** first had one hash of all the rows after each entry. A change of page size then failed them with no clue, though no caller could have told. Each log now has a transcript of its
+answers, outcomes, messages, leases and accounts, and the rows have a hash for each table. I had meant to keep hashes for each kind of thing, to save room. The transcripts compress to about 0.8 MB for a version,
+and only they can print the line as it was. They leave zeros out, so a field that a later version adds changes nothing. With pages of 16 postings, or of 32 accounts, the behaviour is the same, and the test names the tables.
+It also names the checksum that replicas compare, which covers the bytes of history: a new layout must stop comparing that across the upgrade.
+
+**Version 1's data** is kept as two whole clusters that ceb0ca6 wrote, in `internal/lab/released`. They have no keys, since certificates would expire: the test issues new ones under the same cluster id.
+Holds and waiters run out by the date, so they are checked by replaying the folders with no server.
+
+**Accepted losses.** The rules for an accepted loss stay for version 1, in `shard/acceptedloss.go`, only so that its logs can be applied again. A shard that ceb0ca6 left between
+accepting a loss and hearing the other shards' revocations cannot finish that now. It stops, as one that has lost data does, and `salvage` takes it.

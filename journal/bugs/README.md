@@ -40,11 +40,10 @@ The first run of `43b0987` waited 66 core-seconds for its host. That of `07d7c75
 - While a shard is down, [a closing account](credit-after-a-read-showed-closing.md) cannot be read, nor [the settlements](open-period-read-too-soon.md) if a period was just being closed.
 - While most of a shard's disks are slow, [its leader is replaced later](slow-syncs-endless-elections.md), and has [one batch in flight](slow-shard-never-answers-a-repeat.md).
 - A waiter's lease takes [one more call and one more round of the log](dead-waiter-costs-a-lease.md). That was not measured.
-- After an accepted loss a shard [needs another](accepted-loss-readmits-the-revoked.md) before it serves. With a stopped link there is [no backup](backup-of-a-lost-shard-replaces-the-sound-one.md).
+- With a stopped link there is [no backup](backup-of-a-lost-shard-replaces-the-sound-one.md).
 - If a shard dies just as an account begins to close, [credits go on arriving](abort-shows-a-closing-early.md) until it is back.
 - A queue [waits longer for a waiter whose door is out of reach](turn-runs-out-during-a-cut.md), and a busy client [keeps one more connection](detour-leaves-the-sound-shards.md) while a shard is down.
 - A new disk [cannot be vouched for alone](late-replica-vouched-still-splits.md). After an accepted loss, backups [need a new folder](backup-after-a-loss-that-no-link-shows.md).
-- After an accepted loss, a shard [grants no lease](lease-granted-twice-across-a-loss.md) for `max_lease`, and a replica's folder [cannot be exported](copier-keeps-lost-segments.md) until it has caught up.
 - While a shard keeps pausing, [a dead waiter can keep its turn](turn-runs-out-during-a-pause.md) for up to 36 s.
 - For 10 s after a sign of slowness, a client [is slower to leave a server](slow-door-reconnect-storm.md), and holds new work back.
 
@@ -55,8 +54,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 
 | Bug | State | A test |
 |---|---|---|
-| [abandoned-disk-returns](abandoned-disk-returns.md) | fixed | `TestADiskThatComesBackAfterAnAcceptedLossIsSetAside` |
-| [all-disks-old-serves-stale](all-disks-old-serves-stale.md) | **partly fixed** | `TestAShardThatALinkShowsToBeOldAnswersNoMember` |
+| [abandoned-disk-returns](abandoned-disk-returns.md) | fixed | TestADiskThatComesBackAfterAnAcceptedLossIsSetAside (removed with `--accept-loss`) |
+| [all-disks-old-serves-stale](all-disks-old-serves-stale.md) | fixed | `TestAShardOfOldDisksRefusesUntilTheTrueOnesAreBack` |
 | [backup-after-a-loss-that-no-link-shows](backup-after-a-loss-that-no-link-shows.md) | fixed | `TestABackupAfterALossThatNoLinkShowsLeavesTheEarlierOne` |
 | [backup-at-a-held-link-other-currency](backup-at-a-held-link-other-currency.md) | fixed | `TestAuditsAndBackupsSeeALostAccountThatAPaymentCountsOn` |
 | [backup-at-a-held-link-replaces-the-sound-one](backup-at-a-held-link-replaces-the-sound-one.md) | fixed | `TestABackupThatOwesACreditToALostAccountFails` |
@@ -64,34 +63,39 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [backup-harms-the-earlier-one](backup-harms-the-earlier-one.md) | fixed | `TestAPassingErrorCostsTheEarlierBackupNothing` |
 | [backup-of-a-lost-shard-replaces-the-sound-one](backup-of-a-lost-shard-replaces-the-sound-one.md) | fixed | `TestABackupOfShardsThatDisagreeFailsAndLeavesTheEarlierOne` |
 | [backup-saves-the-wrong-shard](backup-saves-the-wrong-shard.md) | fixed | `TestNoServerIsTakenForTheOneThatHadItsAddress` |
-| [disk-of-a-lost-life-wins](disk-of-a-lost-life-wins.md) | **partly fixed** | `TestADiskOfAnEarlierLife…` |
+| [backup-sorts-before-an-abandoned-life](backup-sorts-before-an-abandoned-life.md) | fixed | `TestAClusterThatWasEmptiedAndRestoredAgainComesBackInItsLastLife` |
+| [disk-of-a-lost-life-wins](disk-of-a-lost-life-wins.md) | fixed | `TestTwoDisksOfAnEarlierLifeDoNotOutvoteTheThird` |
 | [dormant-shards-talk](dormant-shards-talk.md) | fixed | `TestARestoredShardUsesNoLinkUntilItIsActivated` |
 | [drop-last-sound-copy](drop-last-sound-copy.md) | fixed | `TestCopiesThatHaveDecayedAreReplacedBeforeADrop` |
 | [failed-fsync-believed-after-restart](failed-fsync-believed-after-restart.md) | fixed | `TestAnEntryWhoseSyncFailedIsDurableOnceItIsBelieved` |
 | [flipped-length-passes-for-a-tear](flipped-length-passes-for-a-tear.md) | fixed | `TestNoFlippedBitInALastRecordsLengthPassesForATear` |
 | [garbled-frame-passes-for-a-tear](garbled-frame-passes-for-a-tear.md) | fixed | `TestNoGarbageInALastRecordsFramePassesForATear` |
 | [last-generation-ruins-backups](last-generation-ruins-backups.md) | fixed | `TestOneActivationCannotMakeEveryBackupUseless` |
-| [machine-restored-with-its-memory](machine-restored-with-its-memory.md) | **partly fixed** | `TestAPeerShowsUpAMachineThatWentBackWithItsMemory` |
-| [old-disk-then-lost-disk](old-disk-then-lost-disk.md) | **open** | `TestAQuietReplicaKeepsTheProofOfAnOldDisk` |
+| [machine-restored-with-its-memory](machine-restored-with-its-memory.md) | fixed | `TestAResumedLeaderConfirmsNothingAndItsShardGoesOn` |
+| [old-disk-then-lost-disk](old-disk-then-lost-disk.md) | fixed | `TestAnUnnoticedOldDiskAndThenALostOneForgetNothing` |
 | [power-cut-while-a-compaction-waits](power-cut-while-a-compaction-waits.md) | refuted | `TestAPowerCutLosesNoEntryWhileACompactionIsPutOff` |
 | [replaced-before-its-successor-exists](replaced-before-its-successor-exists.md) | fixed | `TestARestoreThatCannotWriteItsFolderLeavesTheOldOneUsable` |
 | [restore-drops-a-requested-key](restore-drops-a-requested-key.md) | fixed | `TestARestoreKeepsTheKeyOfAPendingRequestWithItsAuthority` |
 | [restore-step-5-kills-lost-payments](restore-step-5-kills-lost-payments.md) | fixed | `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` |
 | [restore-step-6-pays-before-voids](restore-step-6-pays-before-voids.md) | fixed | `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` |
 | [restored-bit-flip-wins](restored-bit-flip-wins.md) | fixed | `TestPartOfTheRowsNeverPassesForAll` |
-| [second-restore-misses-its-leap](second-restore-misses-its-leap.md) | fixed | `TestASecondRestoreThatIsHeardOnlyInPartKeepsItsPayments` |
+| [resumed-leader-forks-its-term](resumed-leader-forks-its-term.md) | fixed | `TestAResumedLeaderLosesNoEntry` |
+| [second-restore-misses-its-leap](second-restore-misses-its-leap.md) | fixed | `TestASecondRestoreThatMissesADiskWithNoEntriesKeepsItsPayments` |
 | [stopped-link-restarts-at-an-election](stopped-link-restarts-at-an-election.md) | fixed | `TestALinkIsNotFooledByNumbersThatAreGivenAgain` |
 | [two-old-disks-outrun-their-proof](two-old-disks-outrun-their-proof.md) | fixed | `TestAWitnessShowsUpTwoOldDisks` |
 | [unmounted-archive-taken-for-the-real-one](unmounted-archive-taken-for-the-real-one.md) | fixed | `TestAnEmptyPlaceIsNotTakenForTheOneThatWasUsed` |
-| [vouch-for-a-damaged-last-record](vouch-for-a-damaged-last-record.md) | **partly fixed** | `TestLogTellsADecayedLastRecordFromATornOne` |
+| [vouch-for-a-damaged-last-record](vouch-for-a-damaged-last-record.md) | fixed | `TestADamagedLastRecordLosesNothingWithOrWithoutAVouch` |
 | [vouch-forgets](vouch-forgets.md) | fixed | `TestATrueVouchLosesNothing` |
 
 ## Wrong answers
 
 | Bug | State | A test |
 |---|---|---|
+| [resumed-door-reads-a-refused-call](resumed-door-reads-a-refused-call.md) | **open** | `TestAResumedDoorDoesNotReadAgainACallThatItRefused` |
+| [resumed-door-repeats-a-refused-call](resumed-door-repeats-a-refused-call.md) | fixed, but for a limit | `TestAResumedDoorDoesNotRepeatACallThatItRefused` |
+| [resumed-door-mixes-up-answers](resumed-door-mixes-up-answers.md) | fixed | `TestAResumedDoorGivesNobodyTheAnswerToACallThatItHasForgotten` |
 | [abort-shows-a-closing-early](abort-shows-a-closing-early.md) | fixed | `TestNoCreditCommitsAfterAnAbortHasShownTheAccountAsClosing` |
-| [accepted-loss-forks-feed-and-export](accepted-loss-forks-feed-and-export.md) | **partly fixed** | `TestACursorIsRefusedIfAnAcceptedLossGaveUpItsPostings` |
+| [accepted-loss-forks-feed-and-export](accepted-loss-forks-feed-and-export.md) | fixed | `TestASalvageGivesNoTokenAndNoCursorTwice` |
 | [accepted-loss-prolongs-an-ended-turn](accepted-loss-prolongs-an-ended-turn.md) | fixed | `TestATurnThatAnAcceptedLossEndsIsNotProlonged` |
 | [acts-skipped-after-restore](acts-skipped-after-restore.md) | fixed | `TestACursorOfTheRecordOfActsIsRefusedInAnotherLife` |
 | [audit-passes-a-held-link](audit-passes-a-held-link.md) | fixed | `TestAuditsAndBackupsSeeALostAccountThatAPaymentCountsOn` |
@@ -101,12 +105,12 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [backup-stuck-on-decayed-place](backup-stuck-on-decayed-place.md) | fixed | `TestABackupGetsPastOneDecayedPlace` |
 | [bad-run-opens-other-accounts](bad-run-opens-other-accounts.md) | fixed | `TestABadRunOfAccountsOpensNothing` |
 | [capture-of-unproposed-id](capture-of-unproposed-id.md) | fixed | `TestACaptureOfAnAuthorisationThatWasVoidedBeforeItArrivedIsAborted` |
-| [closed-account-credited-after-a-loss](closed-account-credited-after-a-loss.md) | fixed | `TestAClosedAccountGetsNoMoneyAfterALossForgotItsReopening` |
-| [closed-account-said-to-be-open](closed-account-said-to-be-open.md) | **partly fixed** | `TestOpeningAClosedAccountDoesNotSayThatItIsOpen` |
+| [closed-account-credited-after-a-loss](closed-account-credited-after-a-loss.md) | fixed | TestAClosedAccountGetsNoMoneyAfterALossForgotItsReopening (removed with `--accept-loss`) |
+| [closed-account-said-to-be-open](closed-account-said-to-be-open.md) | fixed | `TestOpeningAClosedAccountDoesNotSayThatItIsOpen` |
 | [closed-pipe-hides-a-missing-shard](closed-pipe-hides-a-missing-shard.md) | fixed | `TestAMissingShardIsReportedThoughTheReaderHasGone` |
 | [closing-answer-hides-a-credit](closing-answer-hides-a-credit.md) | fixed | `TestAnAnswerThatWaitedForAClosingHasEveryCredit` |
 | [committed-then-expired](committed-then-expired.md) | fixed | `TestAPaymentFromBeforeTheFirstActivationIsLostAndNotExpired` |
-| [copier-keeps-lost-segments](copier-keeps-lost-segments.md) | fixed | `TestSegmentsThatWereCopiedForALostSnapshotAreSetAside` |
+| [copier-keeps-lost-segments](copier-keeps-lost-segments.md) | fixed | TestSegmentsThatWereCopiedForALostSnapshotAreSetAside (removed with `--accept-loss`) |
 | [credit-after-a-read-showed-closing](credit-after-a-read-showed-closing.md) | fixed | `TestAClosingIsConfirmedOnlyWhenEveryShardHasHeard` |
 | [credit-after-closing-was-confirmed](credit-after-closing-was-confirmed.md) | fixed | `TestNoCreditIsProposedAndCommittedAfterAClosingWasConfirmed` |
 | [dead-replicas-clock-kept](dead-replicas-clock-kept.md) | fixed | `TestADeadReplicasClockIsForgotten` |
@@ -115,7 +119,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [delete-of-a-leased-lock-succeeds](delete-of-a-leased-lock-succeeds.md) | fixed | See the entry |
 | [earlier-release-backup-whole-but-unreadable](earlier-release-backup-whole-but-unreadable.md) | fixed | `TestABackupFromBeforeTheRowsChangedIsRefused` |
 | [empty-flag-taken-for-default](empty-flag-taken-for-default.md) | fixed | `TestAnEmptyFlagIsNotTakenForItsDefault` |
-| [every-shard-accepts-a-loss](every-shard-accepts-a-loss.md) | fixed | `TestAPeriodThatAnAcceptedLossOpensAgainIsMarked` |
+| [every-shard-accepts-a-loss](every-shard-accepts-a-loss.md) | fixed | TestAPeriodThatAnAcceptedLossOpensAgainIsMarked (removed with `--accept-loss`) |
 | [example-gateway-authorised](example-gateway-authorised.md) | fixed | `TestTheGatewayAgreesWithAnAuthorisationThatIsCaptured` |
 | [exit-1-for-a-committed-payment](exit-1-for-a-committed-payment.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
 | [export-and-rotate-not-synced](export-and-rotate-not-synced.md) | fixed | `TestExportAndRotateSyncTheirLastStep` |
@@ -125,21 +129,22 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [export-skips-missing-segment](export-skips-missing-segment.md) | fixed | `TestAnExportOfAReplicasFolderRefusesAGap` |
 | [export-takes-a-wrong-shard](export-takes-a-wrong-shard.md) | fixed | `TestAnExportRefusesTheWrongShard` |
 | [feed-cursor-after-restore](feed-cursor-after-restore.md) | fixed | `TestACursorHoldsAcrossARestoreOnlyWithinTheBackup` |
+| [file-of-accounts-cut-at-a-comma](file-of-accounts-cut-at-a-comma.md) | fixed | `TestAFileThatMayMeanSomethingElseIsRefused` |
 | [find-believes-strangers-account](find-believes-strangers-account.md) | fixed | `TestFindIsNotFooledByAnUnaskedDelegation` |
 | [first-date-taken-for-none](first-date-taken-for-none.md) | fixed | `TestADateThatIsGivenIsNeverTakenForNone` |
 | [fresh-id-expired-after-outage](fresh-id-expired-after-outage.md) | fixed | `TestAnIdleStreamIsToldWhenTheIDClockLeaps` |
 | [gateway-takes-anothers-prepare-for-its-own](gateway-takes-anothers-prepare-for-its-own.md) | fixed | `TestAGatewayDoesNotTakeAnothersPrepareForItsOwn` |
 | [grant-that-ran-out-unheard](grant-that-ran-out-unheard.md) | fixed | `TestAWaiterIsToldThatItsLeaseMayHaveRunOutUnheard` |
 | [held-answer-below-its-floor](held-answer-below-its-floor.md) | fixed | `TestAnAnswerThatWaitedForAClosingIsNotShownBelowItsFloor` |
-| [idle-till-makes-lost-ids](idle-till-makes-lost-ids.md) | **partly fixed** | `TestAnIdleClientHearsTheTimeOfTheNextServer` |
+| [idle-till-makes-lost-ids](idle-till-makes-lost-ids.md) | fixed | `TestATillThatIsCutOffAcrossARestoreMakesNoIDFromTheGap` |
 | [keys-wait-passes-at-once](keys-wait-passes-at-once.md) | fixed | `TestTheWaitsOfARotationWaitForAnOperatorWithItsOwnFolder` |
-| [kill-waits-for-threads](kill-waits-for-threads.md) | **partly fixed** | `TestAProcessIsKilledBeforeItsThreadsAreRead` |
+| [kill-waits-for-threads](kill-waits-for-threads.md) | fixed | `TestALaterThreadsChildIsKilledBeforeAShortLeaseEnds` |
 | [last-drain-exits-as-refused](last-drain-exits-as-refused.md) | fixed | `TestADrainThatTookEffectIsNoRefusalThoughNobodyTakesOver` |
 | [late-capture-after-restore](late-capture-after-restore.md) | fixed | `TestALateCaptureOfAnAuthorisationFromTheBackupMarksItsPeriod` |
-| [late-replica-keeps-its-term](late-replica-keeps-its-term.md) | **partly fixed** | `TestAReplicaThatTakesALateOnesLifeTakesItsTerm` |
-| [late-restored-replica-passes-for-a-loss](late-restored-replica-passes-for-a-loss.md) | fixed | `TestAReplicaThatIsRestoredLateIsNoAcceptedLoss` |
+| [late-replica-keeps-its-term](late-replica-keeps-its-term.md) | fixed | `TestAReplicaThatIsRestoredLateTakesTheOthersLifeAndTerm` |
+| [late-restored-replica-passes-for-a-loss](late-restored-replica-passes-for-a-loss.md) | fixed | `TestAReplicaThatIsRestoredLateTakesTheOthersLifeAndTerm` |
 | [leading-zero-pays-another-account](leading-zero-pays-another-account.md) | fixed | `TestEveryIntegerFlagIsDecimal` |
-| [lease-granted-twice-across-a-loss](lease-granted-twice-across-a-loss.md) | **partly fixed** | `TestAnAcceptedLossWaitsOutTheLeasesThatItForgot` |
+| [lease-granted-twice-across-a-loss](lease-granted-twice-across-a-loss.md) | fixed | `TestASalvageGivesNoTokenAndNoCursorTwice` |
 | [lease-granted-twice-across-a-restore](lease-granted-twice-across-a-restore.md) | fixed | `TestNoLeaseIsGrantedUntilThoseOfTheLostLifeHaveEnded` |
 | [list-flag-drops-all-but-its-first-line](list-flag-drops-all-but-its-first-line.md) | fixed | `TestNoListFlagDropsALine` |
 | [lists-stop-at-200-in-silence](lists-stop-at-200-in-silence.md) | fixed | `TestAListOfAuthorisationsThatMayBeCutShortFails` |
@@ -173,11 +178,12 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [reopened-account-aborts-as-closed](reopened-account-aborts-as-closed.md) | fixed | `TestAReopeningIsConfirmedOnlyWhenEveryShardHasHeardOfTheClosing` |
 | [resource-name-reads-as-another](resource-name-reads-as-another.md) | fixed | `TestAResourceSurvivesBeingPrintedAndParsed` |
 | [restore-misses-a-shard](restore-misses-a-shard.md) | fixed | `TestARestoreThatMissedAShardIsNotActivated` |
-| [restore-times-out-a-captured-authorisation](restore-times-out-a-captured-authorisation.md) | **open** | `TestACaptureThatARestoreLosesIsNotCalledAborted` |
+| [restore-times-out-a-captured-authorisation](restore-times-out-a-captured-authorisation.md) | fixed | `TestACaptureThatARestoreLosesIsNotCalledAborted` |
 | [restored-door-guesses-an-old-id](restored-door-guesses-an-old-id.md) | fixed | `TestARestoredDoorThatKnowsNothingGivesNoIDFromTheGap` |
-| [returned-disk-exports-lost-segments](returned-disk-exports-lost-segments.md) | **partly fixed** | `TestOnlySegmentsOfThePresentHistoryAreInherited` |
+| [returned-disk-exports-lost-segments](returned-disk-exports-lost-segments.md) | fixed | `TestADiskOfAReplacedClusterExportsOnlyOnRequest` |
 | [revoke-server-wait-never-ends](revoke-server-wait-never-ends.md) | fixed | `TestTheWaitOfARevocationComesAfterTheServersNewStart` |
-| [servers-role-told-to-vouch-again](servers-role-told-to-vouch-again.md) | fixed | `TestARoleThatCannotRepeatRevocationsIsToldWhoCan` |
+| [second-restore-brings-a-mistake-back](second-restore-brings-a-mistake-back.md) | fixed | `TestASecondRestoreDoesNotBringBackWhatTheFirstUndid` |
+| [servers-role-told-to-vouch-again](servers-role-told-to-vouch-again.md) | fixed | TestARoleThatCannotRepeatRevocationsIsToldWhoCan (removed with `--accept-loss`) |
 | [settled-twice-after-restore](settled-twice-after-restore.md) | fixed | `TestNoPeriodClosesUntilEveryShardHasLeftTheGap` |
 | [settlement-rule-after-a-newer-backup](settlement-rule-after-a-newer-backup.md) | fixed | `TestARestoredPeriodIsMarkedInItsCSV` |
 | [stale-id-time-at-start](stale-id-time-at-start.md) | fixed | `TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart` |
@@ -192,13 +198,13 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | Bug | State | A test |
 |---|---|---|
 | [abandoned-json-waits](abandoned-json-waits.md) | fixed | `TestAJSONWaitIsCountedAndEndsWithItsConnection` |
-| [accepted-loss-readmits-the-revoked](accepted-loss-readmits-the-revoked.md) | **partly fixed** | `TestAnAcceptedLossForgetsNoRevocationOrConfinement` |
+| [accepted-loss-readmits-the-revoked](accepted-loss-readmits-the-revoked.md) | fixed | `TestASalvageReadmitsNobodyWhoWasRevokedOrSuspended` |
 | [account-values-uncounted](account-values-uncounted.md) | fixed | `TestValuesOnAccountsCountAsStored` |
 | [authorisation-room-hoarded](authorisation-room-hoarded.md) | fixed | `TestRevokedHoardersLeaveRoomForAuthorisations` |
 | [budget-fixed-for-ever](budget-fixed-for-ever.md) | fixed | `TestTheHighestVersionThatAThiefCanNameHasASuccessor` |
-| [capture-after-revocation](capture-after-revocation.md) | **conflict** | `TestAnOperatorCanFindAndStopWhatAThiefAuthorised` |
+| [capture-after-revocation](capture-after-revocation.md) | a limit | `TestAnAuthorisationOutlastsItsSignersRevocation` |
 | [confinement-room-never-freed](confinement-room-never-freed.md) | fixed | `TestAConfinementTakesRoomOnlyWhileItCanRestrict` |
-| [debits-while-a-shard-recalls](debits-while-a-shard-recalls.md) | fixed | `TestAShardTakesNoLinkMessageWhileItRecalls` |
+| [debits-while-a-shard-recalls](debits-while-a-shard-recalls.md) | fixed | TestAShardTakesNoLinkMessageWhileItRecalls (removed with `--accept-loss`) |
 | [door-misjudges-certificate-expiry](door-misjudges-certificate-expiry.md) | fixed | `TestACertificateExpiresByTheDateAsItIsNow` |
 | [empty-key-backup-in-clear](empty-key-backup-in-clear.md) | fixed | `TestABackupThatWasToBeEncryptedIsNeverInTheClear` |
 | [enrolling-again-admits-an-unlisted-key](enrolling-again-admits-an-unlisted-key.md) | fixed | `TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut` |
@@ -211,8 +217,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [health-watches-starve-payments](health-watches-starve-payments.md) | **open** | `TestAFloodOfHealthWatchesFailsNoHonestPayment` |
 | [http2-control-frames](http2-control-frames.md) | fixed | `TestWhatAsksNoLeaderIsChargedAsRequests` |
 | [kept-out-operator-takes-profiles](kept-out-operator-takes-profiles.md) | fixed | `TestAnOperatorWhoIsKeptOutGetsNoProfile` |
-| [later-payment-in-an-earlier-period](later-payment-in-an-earlier-period.md) | **conflict** | `TestAPaymentIsInNoEarlierPeriodThanOneThatEndedBeforeItBegan` |
-| [old-disk-brings-back-old-trust](old-disk-brings-back-old-trust.md) | **partly fixed** | `TestAServerThatStartsWithAnOldFileLearnsOfARevocation` |
+| [later-payment-in-an-earlier-period](later-payment-in-an-earlier-period.md) | a limit | `TestMoneyIsNeverSpentInAnEarlierPeriodThanItArrivedIn` |
+| [old-disk-brings-back-old-trust](old-disk-brings-back-old-trust.md) | fixed | `TestAServerThatStartsWithAnOldFileLearnsOfARevocation` |
 | [plain-calls-unmetered](plain-calls-unmetered.md) | fixed | `TestWhatAsksNoLeaderIsChargedAsRequests` |
 | [pool-deletions-stall-shard](pool-deletions-stall-shard.md) | fixed | `TestADeletionReadsOnlySlotsThatWereFilledAndIsChargedForThem` |
 | [reader-stops-payments](reader-stops-payments.md) | fixed | `TestOperatorsLeaveRoomForMembersAndEachOther` |
@@ -220,11 +226,11 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [renewal-admits-the-kept-out](renewal-admits-the-kept-out.md) | fixed | `TestARenewalDoesNotLetInThoseWhoAreKeptOut` |
 | [replaced-server-unrevocable](replaced-server-unrevocable.md) | fixed | `TestAReplacedClustersServerCanBeRevoked` |
 | [restore-forgets-the-enrolled](restore-forgets-the-enrolled.md) | fixed | `TestARotationAfterARestoreKeepsThoseEnrolledBeforeIt` |
-| [revocation-lost-with-its-disks](revocation-lost-with-its-disks.md) | **open** | `TestARevocationOutlastsEveryDiskThatHadIt` |
+| [revocation-lost-with-its-disks](revocation-lost-with-its-disks.md) | fixed | `TestARevocationOutlastsEveryDiskThatHadIt` |
 | [revocations-at-once-miss-the-bundles](revocations-at-once-miss-the-bundles.md) | fixed | `TestRevocationsAtOnceReachEveryBundle` |
 | [revoke-notes-it-in-the-replaced-folder](revoke-notes-it-in-the-replaced-folder.md) | fixed | `TestNoCommandTakesTheFolderOfAReplacedCluster` |
 | [revoked-keys-return-after-restore](revoked-keys-return-after-restore.md) | fixed | `TestKeysThatWereRevokedAfterTheBackupStayShutOut` |
-| [revoked-listens-at-a-lagging-door](revoked-listens-at-a-lagging-door.md) | **partly fixed** | `TestARevokedTerminalIsSentNothingAndItsDoorsAreTold` |
+| [revoked-listens-at-a-lagging-door](revoked-listens-at-a-lagging-door.md) | a limit | `TestADoorThatIsCutOffServesARevokedTerminalNoCall` |
 | [revoked-operator-reads-top](revoked-operator-reads-top.md) | fixed | `TestAnUnconfirmedOperatorLearnsOfNoMemberOrPayment` |
 | [revoked-served-until-activation](revoked-served-until-activation.md) | fixed | `TestARevocationHoldsWhileTheSameServersAreRestoredAgain` |
 | [revoked-server-resumes-session](revoked-server-resumes-session.md) | fixed | `TestNoTicketIsUsedWhoseKeyARevokedServerMayHave` |
@@ -234,8 +240,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [server-revocations-at-once-lose-one](server-revocations-at-once-lose-one.md) | fixed | `TestCommandsThatChangeAFolderWaitForTheirTurn` |
 | [slowly-read-answers](slowly-read-answers.md) | fixed | `TestSlowlyReadAnswersAreCountedByTheirSize` |
 | [stolen-authority-forges-receipts](stolen-authority-forges-receipts.md) | fixed | `TestARetiredAuthorityVouchesOnlyForTheServersThatItHadCertified` |
-| [stranger-delays-closing](stranger-delays-closing.md) | **open** | `TestAStrangersAuthorisationDoesNotKeepAnAccountFromClosing` |
-| [stranger-learns-an-id-exists](stranger-learns-an-id-exists.md) | **partly fixed** | `TestASlowShardTellsAStrangerNoSoonerThatAPaymentIsNotItsOwn` |
+| [stranger-delays-closing](stranger-delays-closing.md) | fixed, for an account that opts out | `TestAStrangersAuthorisationDoesNotKeepAnAccountFromClosing` |
+| [stranger-learns-an-id-exists](stranger-learns-an-id-exists.md) | fixed | `TestAStrangerIsToldTheSameOfACommittedPaymentAsOfAnAbsentOne` |
 | [suspended-member-kills-lost-ids](suspended-member-kills-lost-ids.md) | fixed | `TestASuspendedMembersTerminalsCannotKillItsLostPayments` |
 | [suspended-till-kills-ids](suspended-till-kills-ids.md) | fixed | `TestASuspendedTillCannotKillIDsThatAreYetToArrive` |
 | [thief-relabels-a-ticket](thief-relabels-a-ticket.md) | fixed | `TestAThiefCannotKeepASessionByRelabellingItsTicket` |
@@ -256,7 +262,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [entry-too-large-to-send](entry-too-large-to-send.md) | fixed | `TestFullLinksDoNotMakeAnEntryTooLargeToSend` |
 | [five-replicas-reboot](five-replicas-reboot.md) | fixed | `TestFiveReplicasOutliveRebootsWhileOneIsDead` |
 | [flipped-layout-digit](flipped-layout-digit.md) | fixed | `TestDamageIsSetAside` |
-| [forgotten-close-cannot-be-repeated](forgotten-close-cannot-be-repeated.md) | fixed | `TestACloseThatAShardHasForgottenIsRepeatedThoughItsLinkIsStopped` |
+| [forgotten-close-cannot-be-repeated](forgotten-close-cannot-be-repeated.md) | fixed | TestACloseThatAShardHasForgottenIsRepeatedThoughItsLinkIsStopped (removed with `--accept-loss`) |
 | [fourth-listener-deafens-the-first](fourth-listener-deafens-the-first.md) | fixed | `TestTheOnlyListenerLeftIsInvited` |
 | [freeze-waits-for-a-closing](freeze-waits-for-a-closing.md) | fixed | `TestAClosingAccountCanBeFrozenWhileAShardIsCutOff` |
 | [giant-segment-blocks-archive](giant-segment-blocks-archive.md) | fixed | `TestTheSegmentAfterAGapCanBeArchived` |
@@ -267,7 +273,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [invitations-starve-voter](invitations-starve-voter.md) | fixed | `TestOneMembersPaymentsLeaveWatchesForAnothers` |
 | [largest-limit-overflows](largest-limit-overflows.md) | fixed | `TestTheLargestIntegerIsNoLimit` |
 | [late-replica-vouched-still-splits](late-replica-vouched-still-splits.md) | fixed | `TestANewDiskIsNotVouchedForWhileTheOthersMayHaveGoneOn` |
-| [late-restore-vouched-alone-splits-the-life](late-restore-vouched-alone-splits-the-life.md) | fixed | `TestAReplicaThatIsRestoredLateAndVouchedForAloneJoinsTheOthers` |
+| [late-restore-vouched-alone-splits-the-life](late-restore-vouched-alone-splits-the-life.md) | fixed | `TestANewDiskIsNotVouchedForWhileTheOthersMayHaveGoneOn` |
 | [leader-cut-off-from-other-shard-stays](leader-cut-off-from-other-shard-stays.md) | fixed | `TestLeadersThatAreCutOffAreReachedThroughTheirFollowers` |
 | [leader-with-few-or-slow-paths](leader-with-few-or-slow-paths.md) | fixed | `TestALeaderWithFewOrSlowPathsServesEveryDoor` |
 | [listen-outlives-its-pipe](listen-outlives-its-pipe.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
@@ -280,13 +286,14 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [ping-merged-with-a-request](ping-merged-with-a-request.md) | fixed | `TestAPingHasABatchToItself` |
 | [plain-wait-hangs-on-an-authorisation](plain-wait-hangs-on-an-authorisation.md) | fixed | `TestPlainPayWaitsOnlyForVoters` |
 | [polling-till-never-recovers](polling-till-never-recovers.md) | fixed | See the entry |
-| [reboot-while-another-is-down](reboot-while-another-is-down.md) | **open** | `TestAShardGoesOnWhenItsLeaderDiesJustAfterAnotherHasRejoined` |
-| [recall-rejects-a-committed-debit](recall-rejects-a-committed-debit.md) | fixed | `TestACommitWaitsUntilAForgottenDebitIsPreparedAgain` |
+| [reboot-while-another-is-down](reboot-while-another-is-down.md) | fixed | `TestAShardGoesOnWhenOneRebootsWhileAnotherIsDown` |
+| [recall-rejects-a-committed-debit](recall-rejects-a-committed-debit.md) | fixed | TestACommitWaitsUntilAForgottenDebitIsPreparedAgain (removed with `--accept-loss`) |
 | [refilled-place-never-recognised](refilled-place-never-recognised.md) | fixed | `TestAPlaceThatIsRefilledFromAnotherIsUsedAgain` |
 | [restore-during-a-rotation-shuts-terminals-out](restore-during-a-rotation-shuts-terminals-out.md) | fixed | `TestServersKeepToTheOldAuthorityUntilTheyAreRenewed` |
 | [restored-door-hides-from-its-operators](restored-door-hides-from-its-operators.md) | fixed | `TestAnEarlierOperatorCanHelpARestoredServerThatWaits` |
 | [right-disk-comes-too-late](right-disk-comes-too-late.md) | fixed | `TestARestoreThatMissesOneDiskWaitsForIt` |
 | [search-walks-a-dead-shard](search-walks-a-dead-shard.md) | fixed | See the entry |
+| [slow-link-copy-collapses](slow-link-copy-collapses.md) | fixed | `TestACopyUsesMostOfAnyLinkAndSendsNothingTwice` |
 | [slow-rotation](slow-rotation.md) | refuted | None |
 | [slow-shard-never-answers-a-repeat](slow-shard-never-answers-a-repeat.md) | **partly fixed** | `TestAShardThatSyncsSlowlyAnswersReadsAndRepeats` |
 | [slow-sync-shields-a-hung-leader](slow-sync-shields-a-hung-leader.md) | fixed | `TestOneSlowSyncDoesNotShieldAHungLeader` |
@@ -295,6 +302,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [slowest-disk-keeps-the-lead](slowest-disk-keeps-the-lead.md) | fixed | `TestALeaderWhoseDiskIsFarTheSlowestHandsOver` |
 | [stale-marker-stops-shard](stale-marker-stops-shard.md) | fixed | `TestStaleMarker…` |
 | [stalled-log-stops-door-timers](stalled-log-stops-door-timers.md) | fixed | `TestADoorWhoseLogHasStalledStillAnswersInTime` |
+| [thawed-disk-floods-the-leader](thawed-disk-floods-the-leader.md) | fixed | `TestAReplicaThatWakesFromAHangIsNotSentTheLogForEachHeartbeat` |
 | [true-disks-return-at-a-lower-term](true-disks-return-at-a-lower-term.md) | fixed | `TestTrueDisksAreFollowedThoughTheOldCopiesHadMoreElections` |
 | [unit-makes-folders-read-only](unit-makes-folders-read-only.md) | fixed | `TestTheUnitLetsAServerWriteWhereThePagesSay` |
 | [up-killed-before-its-cluster-file](up-killed-before-its-cluster-file.md) | fixed | `TestAFirstRunThatWasKilledBeforeItsClusterFileCanBeRunAgain` |
@@ -302,16 +310,16 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [up-stuck-on-a-backup-without-its-operator](up-stuck-on-a-backup-without-its-operator.md) | fixed | `TestABackupIsRestoredLocallyAlthoughItHasTheFirstOperatorRevoked` |
 | [up-stuck-once-first-operator-is-revoked](up-stuck-once-first-operator-is-revoked.md) | fixed | `TestALocalClusterIsRestoredAlthoughItsFirstOperatorIsRevoked` |
 | [voter-deaf-at-an-empty-restored-door](voter-deaf-at-an-empty-restored-door.md) | fixed | `TestAVoterLeavesADoorThatCannotLetItListen` |
-| [vouched-apart-begin-two-lives](vouched-apart-begin-two-lives.md) | **partly fixed** | `TestReplicasThatAreVouchedForApartAndRebootShareALife` |
-| [vouched-shard-ignored-by-others](vouched-shard-ignored-by-others.md) | fixed | `TestOtherShardsFollowAShardThatAcceptedALoss` |
+| [vouched-apart-begin-two-lives](vouched-apart-begin-two-lives.md) | fixed | `TestNoLifeBeginsUntilAllItsReplicasHaveMet` |
+| [vouched-shard-ignored-by-others](vouched-shard-ignored-by-others.md) | fixed | TestOtherShardsFollowAShardThatAcceptedALoss (removed with `--accept-loss`) |
 | [yield-outlasts-its-election](yield-outlasts-its-election.md) | fixed | `TestAnElectionThatWaitedForADiskDoesNotHoldUpTheNext` |
 
 ## Other promises, and the rest
 
 | Bug | State | A test |
 |---|---|---|
-| [accepted-loss-needs-a-restore](accepted-loss-needs-a-restore.md) | **open** | `TestAPaymentDecidedBeforeItsLinkStopsEnds` |
-| [act-unrecorded-after-a-stop](act-unrecorded-after-a-stop.md) | **partly fixed** | `TestAnActIsRecordedThoughItsServerStopsFirst` |
+| [accepted-loss-needs-a-restore](accepted-loss-needs-a-restore.md) | fixed | `TestShardsWhoseLinksDisagreeGoBackTogetherAndWorkAgain` |
+| [act-unrecorded-after-a-stop](act-unrecorded-after-a-stop.md) | fixed | `TestAnActIsRecordedThoughItsServerStopsFirst` |
 | [archive-keeps-a-draft](archive-keeps-a-draft.md) | refuted | `TestADraftThatACrashHasLeftHindersNoUploadOrExport` |
 | [audit-fails-at-a-pile-up](audit-fails-at-a-pile-up.md) | fixed | `TestTheSummaryOfAPileUpCanBeRead` |
 | [audit-finds-the-checkers-own-damage](audit-finds-the-checkers-own-damage.md) | fixed | `TestAnAuditMayFindOnlyTheDamageThatAFaultDidAndOnlyOnce` |
@@ -324,7 +332,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [checker-misses-an-overtaking-withdrawal](checker-misses-an-overtaking-withdrawal.md) | fixed | `TestAWithdrawalExplainsNotWaitingOnlyIfItWasSentBeforeTheAnswer` |
 | [close-gap-not-recorded](close-gap-not-recorded.md) | fixed | `TestEachClosingOfAGapIsAnAct` |
 | [closing-a-period-deposes-its-leader](closing-a-period-deposes-its-leader.md) | fixed | `TestAHeavyEntryDeposesNobodyUnlessItsLeaderIsStuckInIt` |
-| [credit-to-a-lost-account-stops-the-shard](credit-to-a-lost-account-stops-the-shard.md) | fixed | `TestACreditToALostAccountWaitsUntilItIsOpenedAgain` |
+| [credit-to-a-lost-account-stops-the-shard](credit-to-a-lost-account-stops-the-shard.md) | fixed | TestACreditToALostAccountWaitsUntilItIsOpenedAgain (removed with `--accept-loss`) |
 | [cut-off-shard-drops-waiters](cut-off-shard-drops-waiters.md) | fixed | `TestAWaiterIsNotBlamedForADoorThatIsCutOff` |
 | [dead-crowd-costs-two-periods](dead-crowd-costs-two-periods.md) | fixed | `TestADeadCrowdCostsOneGracePeriodAfterAnElection` |
 | [dead-waiter-costs-a-lease](dead-waiter-costs-a-lease.md) | fixed | `TestAWaiterThatDiedJustBeforeItsTurnCostsOnlyAGracePeriod` |
@@ -361,13 +369,14 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [node-slip-lifts-a-restriction](node-slip-lifts-a-restriction.md) | fixed | See the entry |
 | [oracle-misplaces-a-waiter-queued-afresh](oracle-misplaces-a-waiter-queued-afresh.md) | fixed | `TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace` |
 | [partial-partitions-of-five-drained](partial-partitions-of-five-drained.md) | fixed | `TestALeaderThatMostDoNotHearStepsDown` |
-| [pause-forgets-a-vote](pause-forgets-a-vote.md) | **partly fixed** | `TestAVoteIsNotForgottenWhileTheClientIsPaused` |
+| [pause-forgets-a-vote](pause-forgets-a-vote.md) | fixed | `TestTheHandlerIsNotAskedAgainHoweverLateARepeatComes` |
 | [paused-leader-drops-waiters](paused-leader-drops-waiters.md) | fixed | `TestAnOutageIsNotAWaitersSilence` |
 | [pay-exits-141-on-closed-pipe](pay-exits-141-on-closed-pipe.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
 | [plain-await-keeps-dead-waiters](plain-await-keeps-dead-waiters.md) | fixed | `TestAPlainAwaitIsAskedOnce` |
 | [printed-id-hides-a-repeated-field](printed-id-hides-a-repeated-field.md) | fixed | `TestAFieldThatIsGivenTwiceIsRefusedBesideAPrintedID` |
 | [pushes-keep-a-ceiling](pushes-keep-a-ceiling.md) | **open** | `TestACeilingGoesThoughOnlyPushesAndPendingAreHeard` |
 | [quiet-shard-floor](quiet-shard-floor.md) | fixed | `TestTheFloorOfAQuietShardRises` |
+| [recover-stops-at-a-lost-place](recover-stops-at-a-lost-place.md) | fixed | `TestRecoverSaysHowToGoOnWithOnlyTheDisks` |
 | [refused-beside-a-direct-attempt](refused-beside-a-direct-attempt.md) | refuted | `TestAClientThatSaysRefusedAnswersForEachOfItsOwnAttempts` |
 | [relays-skip-far-followers](relays-skip-far-followers.md) | fixed | `TestALeaderCutOffFromOtherShardsIsReachedThroughItsFollowers` |
 | [resends-fill-a-stalled-leader](resends-fill-a-stalled-leader.md) | fixed | `TestResendsToAStalledReplicaAreBoundedInBytes` |
@@ -396,7 +405,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [storm-waits-under-overload](storm-waits-under-overload.md) | fixed | See the entry |
 | [suspended-hides-id-ahead](suspended-hides-id-ahead.md) | fixed | `TestAnIDThatIsAheadIsRefusedAsSuchWhoeverSendsIt` |
 | [suspended-shard-stretches-deadlines](suspended-shard-stretches-deadlines.md) | fixed | `TestASuspensionCountsTowardsDeadlines` |
-| [terminal-with-a-wrong-date-cannot-connect](terminal-with-a-wrong-date-cannot-connect.md) | **partly fixed** | `TestATerminalWhoseDateIsAYearSlowConnects` |
+| [terminal-with-a-wrong-date-cannot-connect](terminal-with-a-wrong-date-cannot-connect.md) | a limit | `TestAServerIsTrustedFromAYearBeforeItsCertificateUntilItsEnd` |
 | [tests-that-race-at-the-clients](tests-that-race-at-the-clients.md) | fixed | See the entry |
 | [tests-that-race-at-the-server](tests-that-race-at-the-server.md) | fixed | `TestAFailedSyncIsNotBelievedAfterARestart` |
 | [tests-that-race-in-the-drills](tests-that-race-in-the-drills.md) | fixed | `TestTheReaderDoesNotGiveUpOnAClusterThatKeepsAnswering` |
@@ -419,7 +428,7 @@ The first search also left forty suspicions that had no test.
 | L1 | [failed-fsync-believed-after-restart](failed-fsync-believed-after-restart.md): fixed |
 | L2 | [backup-harms-the-earlier-one](backup-harms-the-earlier-one.md): fixed |
 | L3 | [backup-folder-not-synced](backup-folder-not-synced.md): fixed |
-| L4 | [machine-restored-with-its-memory](machine-restored-with-its-memory.md): partly fixed |
+| L4 | [machine-restored-with-its-memory](machine-restored-with-its-memory.md): fixed |
 | L5 | [replaced-before-its-successor-exists](replaced-before-its-successor-exists.md): fixed |
 | L6 | [lease-granted-twice-across-a-restore](lease-granted-twice-across-a-restore.md): fixed |
 | L7 | [node-lease-after-suspension](node-lease-after-suspension.md): fixed |
@@ -433,10 +442,10 @@ The first search also left forty suspicions that had no test.
 | L15 | [ready-with-an-expired-certificate](ready-with-an-expired-certificate.md): fixed |
 | L16 | [delegates-version-wraps](delegates-version-wraps.md): fixed |
 | L17 | [forged-archive-copy](forged-archive-copy.md): fixed |
-| L18 | [old-disk-brings-back-old-trust](old-disk-brings-back-old-trust.md): partly fixed |
+| L18 | [old-disk-brings-back-old-trust](old-disk-brings-back-old-trust.md): fixed |
 | L19 | [suspended-till-kills-ids](suspended-till-kills-ids.md): fixed |
 | L20 | [revoked-operator-reads-top](revoked-operator-reads-top.md): fixed |
-| L21 | [stranger-delays-closing](stranger-delays-closing.md): open |
+| L21 | [stranger-delays-closing](stranger-delays-closing.md): fixed, for an account that opts out |
 | L22 | [receipts-signed-first-come](receipts-signed-first-come.md): fixed |
 | L23 | [votes-skip-the-links-price](votes-skip-the-links-price.md): fixed |
 | L24 | [reader-stops-payments](reader-stops-payments.md): fixed; [slowly-read-answers](slowly-read-answers.md): fixed |
@@ -454,7 +463,7 @@ The first search also left forty suspicions that had no test.
 | L36 | [draining-slot-shields-holders](draining-slot-shields-holders.md): fixed |
 | L37 | [grant-longer-than-the-hold](grant-longer-than-the-hold.md): refuted |
 | L38 | [dead-waiter-costs-a-lease](dead-waiter-costs-a-lease.md): fixed |
-| L39 | [act-unrecorded-after-a-stop](act-unrecorded-after-a-stop.md): partly fixed |
+| L39 | [act-unrecorded-after-a-stop](act-unrecorded-after-a-stop.md): fixed |
 | L40 | [statement-between-comment](statement-between-comment.md): fixed |
 
 ## Leads that nobody has followed

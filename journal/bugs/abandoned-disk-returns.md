@@ -10,7 +10,7 @@ And a cluster was restored a second time, as the pages say, and one disk of the 
 **Fix.** A replica compares each append and snapshot with what it has applied, and acknowledges none that differs. If the terms have leapt, which only an operator's act makes them do, it stops and sets its folder aside, as it does a damaged one.
 A restore starts its terms from the wall clock. What a disk has heard of another's syncs no longer counts once that one's log has a term that the disk never saw.
 
-**Test.** `TestADiskThatComesBackAfterAnAcceptedLossIsSetAside` and `TestADiskOfAnEarlierRestoreIsSetAside`. `TestStaleMarkerRestoringAgainWithoutAReboot` checks the term on real processes.
+**Test.** TestADiskThatComesBackAfterAnAcceptedLossIsSetAside (removed with `--accept-loss`) and `TestADiskOfAnEarlierRestoreIsSetAside`. `TestStaleMarkerRestoringAgainWithoutAReboot` checks the term on real processes.
 
 **Tried and dropped.** On paper: setting the folder aside at any difference. Where no operator has chosen a history, the disk that differs may be the only true one.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A shard that accepts a loss sends `Closing` again for each account that is closing and not closed. None becomes closed until every shard has answered. One that is closed already cannot have been reopened. A closing that was in force stays so meanwhile: prepares are refused, and reads do not wait. A credit that had committed in the lost time still arrives, before the answer.
 
-**Test.** `TestAClosedAccountGetsNoMoneyAfterALossForgotItsReopening` and `TestAClosingStaysInForceWhileItIsRepeatedAfterALoss`.
+**Test.** TestAClosedAccountGetsNoMoneyAfterALossForgotItsReopening (removed with `--accept-loss`) and TestAClosingStaysInForceWhileItIsRepeatedAfterALoss (removed with `--accept-loss`).
 
 **Tried and dropped.** On paper: beginning the closing again as a new one. Until the answers came, an account that was never reopened would take credits, and could not be read. With a stopped link that would last until a restore.
 

@@ -11,7 +11,7 @@ An export of its folder wrote all 7, and an account's postings added up to 317 m
 Then it drops the old manifest, and moves each file that the chain does not name and the sealer has not just written. The mender forgets each that is moved. Until then the folder has the file `UNCHECKED`, and an export refuses it.
 What is left is under [the first bug](returned-disk-exports-lost-segments.md).
 
-**Test.** `TestSegmentsThatWereCopiedForALostSnapshotAreSetAside` in the simulator, `TestNoSegmentIsSetAsideWhileSomethingCountsOnIt` and `TestAFolderThatMayHaveLostSegmentsIsRefused`.
+**Test.** TestSegmentsThatWereCopiedForALostSnapshotAreSetAside (removed with `--accept-loss`) in the simulator, `TestNoSegmentIsSetAsideWhileSomethingCountsOnIt` and `TestAFolderThatMayHaveLostSegmentsIsRefused`.
 
 **Tried and dropped.** On paper: marking the folder at each manifest. A restart would then throw away a long copy. And moving files as a snapshot is installed: a job that is running may afterwards report one as sound.
 

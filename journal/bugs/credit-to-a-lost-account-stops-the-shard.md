@@ -8,7 +8,7 @@
 
 **Fix.** A leader logs a link's messages only up to the first credit whose account it lacks, or has in another currency. The link waits there, and the leader's health problem names the account and the currency. Once an operator has opened it again, the credit is posted and the payment is told as committed. The check is always made, since disks that have all gone back lose accounts too.
 
-**Test.** `TestACreditToALostAccountWaitsUntilItIsOpenedAgain` in the simulator.
+**Test.** TestACreditToALostAccountWaitsUntilItIsOpenedAgain (removed with `--accept-loss`) in the simulator.
 
 **Tried and dropped.** On paper: skipping the credit, which would tell "committed" for money that went nowhere. And opening the account unasked, whose owner the shard no longer knows.
 

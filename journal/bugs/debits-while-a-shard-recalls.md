@@ -9,7 +9,7 @@ In a test of the shard, a debit that had waited for a lease committed in that ti
 
 **Fix.** A leader takes no link message while it recalls, and the sender sends them again. A blocked debit whose turn comes in that time waits until the recall ends.
 
-**Test.** `TestAShardTakesNoLinkMessageWhileItRecalls` and `TestADebitThatWaitedForALeaseIsNotMadeWhileItsShardRecalls`.
+**Test.** TestAShardTakesNoLinkMessageWhileItRecalls (removed with `--accept-loss`) and `TestADebitThatWaitedForALeaseIsNotMadeWhileItsShardRecalls`.
 
 **Tried and dropped.** Resting the links altogether. A link that must stop would then be found later, after the shard had begun to serve. Aborting the blocked debit, which [split a committed payment](recall-rejects-a-committed-debit.md).
 

@@ -10,7 +10,7 @@
 
 **What is left.** Confinements, and revocations until that command has run. The known issue now says so for any number of shards.
 
-**Test.** `TestAPeriodThatAnAcceptedLossOpensAgainIsMarked` and `TestAcceptingTheLastShardsLossRepeatsTheFoldersRevocations`.
+**Test.** TestAPeriodThatAnAcceptedLossOpensAgainIsMarked (removed with `--accept-loss`) and TestAcceptingTheLastShardsLossRepeatsTheFoldersRevocations (removed with `--accept-loss`).
 
 **Tried and dropped.** On paper: failing the command while another shard has no leader. A script that accepts each shard's loss in turn would stop at the first.
 

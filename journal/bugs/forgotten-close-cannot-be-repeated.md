@@ -8,6 +8,6 @@
 
 **Fix.** The two ends of a stopped link tell each other their open periods, and a close is taken if the other end has made it.
 
-**Test.** `TestACloseThatAShardHasForgottenIsRepeatedThoughItsLinkIsStopped`, in the simulator.
+**Test.** TestACloseThatAShardHasForgottenIsRepeatedThoughItsLinkIsStopped (removed with `--accept-loss`), in the simulator.
 
 **Cost.** Two messages between servers have one more field.

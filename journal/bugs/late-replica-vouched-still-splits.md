@@ -8,7 +8,7 @@
 
 **Fix.** A disk that has joined no life can be vouched for only while it makes a majority with replicas that are not lost, and that have answered in the last two seconds. An older answer may be from before the others began. Until then `status` advises starting them, and no vouch. For disks of several lives, `status` says how much each has logged, and both it and the runbook say to erase none.
 
-**Test.** `TestANewDiskIsNotVouchedForWhileTheOthersMayHaveGoneOn`. `TestReplicasOfANewShardThatAreVouchedForApartShareALife` required a vouch for a formatted disk that had heard nobody, which is this bug. Each of its two replicas now hears the third first, and they still begin two lives and must share one.
+**Test.** `TestANewDiskIsNotVouchedForWhileTheOthersMayHaveGoneOn`. `TestNoLifeBeginsUntilAllItsReplicasHaveMet` required a vouch for a formatted disk that had heard nobody, which is this bug. Each of its two replicas now hears the third first, and they still begin two lives and must share one.
 
 **Tried and dropped.** On paper: taking the vouch, and naming the life later. Two such replicas could elect a leader with no life at all.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A disk that is as a restore left it can be vouched for only once it has heard enough replicas to make a majority. It could not serve without them anyway.
 
-**Test.** `TestAReplicaThatIsRestoredLateAndVouchedForAloneJoinsTheOthers`.
+**Test.** `TestANewDiskIsNotVouchedForWhileTheOthersMayHaveGoneOn`.
 
 **Tried and dropped.** Nothing.
 

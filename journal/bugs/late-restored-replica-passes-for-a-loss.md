@@ -8,7 +8,7 @@
 
 **Fix.** A disk that is as a restore left it has promised nothing in its term. If another's log has entries, it takes the others' term in place of its own, whether it rejoins or is vouched for, and no replica that rejoins beside it takes its term. The terms still leap if all were restored, or a loss is accepted.
 
-**Test.** `TestAReplicaThatIsRestoredLateIsNoAcceptedLoss` and `TestAReplicaThatIsRestoredLateAndVouchedForIsNoAcceptedLoss`.
+**Test.** `TestAReplicaThatIsRestoredLateTakesTheOthersLifeAndTerm` and `TestNoLifeBeginsUntilAllItsReplicasHaveMet`.
 
 **Tried and dropped.** On paper: a flag for an accepted loss. It would have to reach whichever replica leads next, and every other shard, as the term already does.
 

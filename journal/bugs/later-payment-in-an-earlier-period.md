@@ -1,10 +1,10 @@
 # While a close spreads, a later payment can fall in an earlier period
 
-**Kind:** two promises that contradict each other. **State:** conflict. **Found by:** a tester of the fix for [open-period-read-too-soon](open-period-read-too-soon.md).
+**Kind:** two promises that contradict each other. **State:** a limit, and not fixed. **Found by:** a tester of the fix for [open-period-read-too-soon](open-period-read-too-soon.md).
 
 **How it showed.** Two shards were cut apart, and period 1 was closed at the first. A payment there was read to be in period 2, and one that began afterwards at the second was in period 1. That lasts as long as the cut. The settled figures still add up.
 
-**Cause.** Each shard opens the next period when it hears of the close. api.md promises that a payment is in the period that was open when it committed, which needs one moment of closing for all shards.
+**Cause.** Each shard opens the next period when it hears of the close. api.md promised that a payment is in the period that was open when it committed, which needs one moment of closing for all shards.
 The runbook promises that payments which avoid a shard that is out of reach go on, and each of their postings can be read, with a period that never changes. Both cannot hold:
 
 1. Suppose that they do. Cut two shards apart for good at any moment, and pay at each in turn, reading each posting. Periods never fall, so both shards must end up giving the same one.
@@ -16,7 +16,7 @@ This is the problem of the two generals. Clocks do not help, since the shards wo
 
 **Fix.** This is no fix. Payments go on, since otherwise one shard's failure during a close would stop the whole network. `ClosePeriod` succeeds only once every shard has closed, so a payment that begins after that answer is never in the old period.
 
-**Test.** `TestAPaymentIsInNoEarlierPeriodThanOneThatEndedBeforeItBegan` in `internal/shard` is expected to fail.
+**Test.** `TestMoneyIsNeverSpentInAnEarlierPeriodThanItArrivedIn` in `internal/shard` pins what api.md now promises in place of one moment of closing.
 
 **Tried and dropped.** All on paper. Holding commits from the first marker until the last stops every sound shard for as long as one is down.
 Closing in two phases, and giving up if a shard is silent, stops them for as long as the shard that decides is down, if it fails between the phases.

@@ -9,7 +9,7 @@ Once lives had names, it still showed after a loss was accepted at an old copy o
 
 **Fix.** A disk of another life [sets itself aside](disk-of-a-lost-life-wins.md). And a replica answers a message from a lower incarnation with one that promises nothing. Its envelope has the higher number, so the sender rejoins above it.
 
-**Test.** `TestADiskOfAnEarlierLifeHearsALeaderOfALowerIncarnation` and `TestADiskThatComesBackAfterAnAcceptedLossHearsALeaderOfALowerIncarnation`.
+**Test.** `TestADiskOfAnEarlierLifeHearsALeaderOfALowerIncarnation` and TestADiskThatComesBackAfterAnAcceptedLossHearsALeaderOfALowerIncarnation (removed with `--accept-loss`).
 
 **Tried and dropped.** On paper: taking the lower number from the leader's answer to the rejoin. An answer may be from an incarnation that has since been replaced, whose messages must stay dropped.
 

@@ -1,6 +1,6 @@
 # Of three replicas, one that reboots while another is down waits
 
-**Kind:** hang, broken promise. **State:** open; no safe fix exists. **Found by:** its designers, who listed it as a limit.
+**Kind:** hang, broken promise. **State:** fixed. **Found by:** its designers, who listed it as a limit.
 
 **How it showed.** A is down. B reboots, on its true disk. B and C are a majority, and decide nothing until A is back or an operator vouches for B.
 
@@ -11,9 +11,11 @@ The same holds if A is lost after B has rejoined, while neither B nor C has the 
 then A is cut off, and B reboots on a copy of its disk from before. Only one disk has failed there, so the payment must survive. B's disk, C's disk and C's memory are the same in both runs, and so is all that they can
 tell each other. Whatever lets them go on in the first loses the payment in the second.
 
-**Fix.** None. It would take evidence that outlasts a reboot and cannot be copied back, such as a hardware counter. `tollgate vouch` is an operator giving that evidence.
-
-**Test.** `TestAShardGoesOnWhenItsLeaderDiesJustAfterAnotherHasRejoined`, which is expected to fail, is the case that the seeds excuse in `cannotElect`.
-`TestAShardGoesOnWhenOneRebootsWhileAnotherIsDown` is expected to fail. `TestAMajorityThatForgotRefuses` is the second run.
+**The first release's fix.** None. It would take evidence that outlasts a reboot and cannot be copied back, such as a hardware counter. `tollgate vouch` is an operator giving that evidence.
 
 **Tried and dropped.** Going on only in the best case, when the one peer that answers has not restarted and has the very same term, vote and log. The model loses an entry: `ASK_ONE_THAT_AGREES`.
+
+**The full fix.** [The witnesses are the evidence](../rejoining.md) that outlasts a reboot. In the second run their floor is beyond both logs, and in the first it is not. The same rule lowers a recovery point that only the dead replica reaches:
+`TestAShardGoesOnWhenItsLeaderDiesJustAfterAnotherHasRejoined`. The wait remains with no witnesses, and when one site is down and another has rebooted.
+
+**Test.** `TestAShardGoesOnWhenOneRebootsWhileAnotherIsDown`.

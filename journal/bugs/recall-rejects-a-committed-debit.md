@@ -26,7 +26,7 @@ What a link message could stop a replica with:
 A sound link cannot be stopped by this. Messages are sent only from applied state, so a true leader knows all that the other shard has applied, and that shard's true leader has applied all that was trimmed.
 Only a deposed leader's packets, a packet to one, or a packet that was overtaken can be doubted. Each is as if the network had dropped it.
 
-**Test.** `TestACommitWaitsUntilAForgottenDebitIsPreparedAgain` (both ways), `TestAShardTakesNoAnswerToAMessageThatItHasForgotten` and `TestADebitThatWaitedForALeaseIsNotMadeWhileItsShardRecalls`.
+**Test.** TestACommitWaitsUntilAForgottenDebitIsPreparedAgain (removed with `--accept-loss`) (both ways), TestAShardTakesNoAnswerToAMessageThatItHasForgotten (removed with `--accept-loss`) and `TestADebitThatWaitedForALeaseIsNotMadeWhileItsShardRecalls`.
 
 **Tried and dropped.** Considered only: having `Postable` hold back a commit whose part is not wholly held. It would judge by applied state, behind the messages that are only logged, and would cover one kind of message.
 

@@ -1,24 +1,20 @@
-# After a restore, a lost capture whose time has run out is called aborted
+# After a restore, a lost capture whose time had run out was called aborted
 
-**Kind:** wrong answer after a restore, and a misleading document. **State:** open. **Found by:** a tester of the operator's tools.
+**Kind:** wrong answer after a restore. **State:** fixed. **Found by:** a tester of the operator's tools.
 
-**How it showed.** An authorisation was open in the backup, and was captured afterwards. Its deadline passed before the restored cluster was activated. Step 6 had the payee repeat the capture, which was answered aborted, `timed_out`.
-Nothing said how to get that money. With a backup that is two days old, this is every authorisation of a day in it.
+**How it showed.** An authorisation was open in the backup, and was captured afterwards. Its deadline passed before the restored cluster was activated. The payee repeated the capture, and was told aborted, `timed_out`, although its receipt said committed.
+A lost payment that was sent again too early, and so lacked its money, was called aborted too. Worst of all, the status of a lost payment advised cancelling it. That blocked its replay for good, and gave a signed receipt that nothing was paid.
 
-**Cause.** Deadlines count the time for which a shard has no leader, and so the time since the backup. Step 6 said, with no condition, that an authorisation which was open in the backup is open again.
+**Cause.** The restored cluster judged an id by what it knew. It cannot know what became of any id in the time that it lost.
 
-**What was promised.** Step 6 was untrue. But the same page has always said that everything after the backup is lost, even what was told "committed", and that a payment that was open at the backup is decided afresh and will mostly time out.
-P4 covers the loss of a minority, P110 the outcomes that the backup has, and P111 the ids that it lacks. This id is in the backup, with no outcome. Its deadline has truly passed (P34), and P64 requires that it then ends.
+**Fix.** An id from before a restore is never called aborted, unless its abort was restored too. If it cannot commit again, its holds are freed, and every call about it is answered `lost`. No receipt is signed for it, and no outcome is pushed. An export gives its state as `lost`.
+A `Cancel` of such an id that has not arrived is answered `lost` and records nothing, so the payment can still be sent again. Its status says to do that.
 
-**What was done.** It is no fix, since no behaviour changed: such a capture still cannot be repeated, and its id reads as aborted though its receipt says committed. [The page](../../docs/deployment.md#restore) now says so, and has the missing step:
-the payer pays the captured amount under a new id, before the lost payments that spent it. The same goes for a payment that was pending in the backup.
+This holds for a backup of version 1 too, before its upgrade is finished, since its open payments time out in the first entry. A row that the restore writes turns the rule on, so the first release's logs apply as they did.
 
-**Test.** `TestALostCaptureWhoseTimeHasRunOutIsMadeGoodByANewPayment` pins the time-out, follows the step, and arrives at the lost cluster's balances. It passes on the earlier code too, since only the page changed.
-`TestACaptureThatARestoreLosesIsNotCalledAborted` shows the bug, and is expected to fail.
+**Test.** `TestACaptureThatARestoreLosesIsNotCalledAborted`, `TestALostPaymentCannotBeCancelledAndNobodyIsAdvisedTo` and `TestALostPaymentThatCannotBeMadeAgainIsNotCalledAborted`. The simulator checks every answer after its restores.
 
-**Why it is open.** The backup is the same whether or not the capture came, so no answer is true in both cases but one that says nothing. These were dropped, on paper:
+**Tried and dropped.** On paper: stopping these deadlines until the gap is closed. A payee could then capture an authorisation that had truly timed out, days after the time to which the payer consented.
 
-- Stopping these deadlines until the gap is closed. The backup cannot tell which were captured. So a payee could take one that had truly timed out, days after the time to which the payer consented, and after the payer was told "aborted". That breaks P64, and the holds would abort lost payments that had spent the freed money.
-- Answering `lost` for them. That leaves in doubt, for good, every one that nobody captured, and moves no money either.
-
-**Cost.** None. The new payment needs the payer's yes. Without it, the payee has only its receipt, as for any payment that a restore loses.
+**Cost.** An authorisation from before the restore that nobody captured ends as `lost` too, even when it is voided. So does a lost payment that had aborted. The answer names the account or terminal that stopped it, but no longer the reason.
+The mirror case remains, and is among the limits: a payment whose abort was lost can still commit.

@@ -6,7 +6,7 @@
 
 **Cause.** A restored cluster keeps out those whom earlier folders enrolled, and trusts its own. It hears of the folder's revocations only from `activate`.
 
-**Fix.** The folder copies its list into every bundle, and a server bars those terminals from its start. A revocation that did not go through the folder is [still forgotten](revocation-lost-with-its-disks.md) for that time.
+**Fix.** The folder copies its list into every bundle, and a server bars those terminals from its start. A revocation that did not go through the folder is read from [the register](revocation-lost-with-its-disks.md).
 
 **Test.** `TestARevocationHoldsWhileTheSameServersAreRestoredAgain`.
 

@@ -16,4 +16,4 @@ It did not ask whether those servers had themselves been waiting for a list, and
 **Tried and dropped.** On paper, recording in the cluster's folder which activation let them in. The folder does not know when the same servers have been restored again.
 
 **Cost.** A line in each server's list. If every shard has lost a disk, a cluster on one machine needs `activate --revoked`, as any other does.
-A revocation that did not go through the folder is [still lost](revocation-lost-with-its-disks.md) if every disk that had it is lost or has gone back.
+A revocation that did not go through the folder needs [the register](revocation-lost-with-its-disks.md) if every disk that had it is lost or has gone back.

@@ -9,7 +9,7 @@ A payment committed. Then one disk from the first restore came back and won an e
 
 **Fix.** That part is undone. A disk is late only if another has entries.
 
-**Test.** `TestASecondRestoreThatIsHeardOnlyInPartKeepsItsPayments` and `TestASecondRestoreThatMissesADiskWithNoEntriesStillMakesTheTermsLeap`, in the simulator.
+**Test.** `TestASecondRestoreThatMissesADiskWithNoEntriesKeepsItsPayments` and `TestARestoreThatMissesOneDiskWaitsForIt`, in the simulator.
 
 **Tried and dropped.** On paper: counting silent disks as restored since. The rule would then never apply to the case for which it was made.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It now says to keep terminals out until an operator with every power has run the command. The role still cannot revoke, so [the time until then](accepted-loss-readmits-the-revoked.md) may be longer.
 
-**Test.** `TestARoleThatCannotRepeatRevocationsIsToldWhoCan`.
+**Test.** TestARoleThatCannotRepeatRevocationsIsToldWhoCan (removed with `--accept-loss`).
 
 **Tried and dropped.** On paper: letting that role revoke, which would let it bar any terminal for ever.
 

@@ -10,7 +10,7 @@
 
 **What it does not cover.** A payment that is decided between a leader's start and its first word from the other shard keeps its debit, and is never told as committed. [Only a restore ends it](accepted-loss-needs-a-restore.md).
 
-**Test.** `TestALinkIsNotFooledByNumbersThatAreGivenAgain`, which has the race and an election, and `TestNeitherEndOfAStoppedLinkTakesAPaymentThatNeedsIt`.
+**Test.** `TestALinkIsNotFooledByNumbersThatAreGivenAgain`, which has the race and an election, and `TestTheSoundEndOfAStoppedLinkTakesNoPaymentThatNeedsIt`.
 
 **Tried and dropped.** On paper: logging the stop. That leaves the race, and the sound shard would keep it after the other's true disks had come back. And having each new leader wait for the other's cursor, which would delay payments after every election.
 

@@ -1,6 +1,6 @@
 # A terminal whose date was two days slow could not connect
 
-**Kind:** other. **State:** partly fixed. **Found by:** a tester of the clients.
+**Kind:** other. **State:** a limit, and not fixed. **Found by:** a tester of the clients.
 
 **How it showed.** With its date 2 or 365 days slow, the Node client was refused as `not_permitted`, and told to get other credentials. The documents say that its clock may be a year wrong.
 
@@ -10,7 +10,7 @@
 
 **Test.** `TestATerminalWhoseDateIsAYearSlowConnects` and `TestADateThatIsPastTheServersCertificateIsNamedAsTheCause` in `client`.
 `TestOnlyAServerInGoodStandingMakesAReceipt` took two days ago to be before a certificate's start. It now takes one second before that start.
-`TestATerminalWhoseDateIsAYearFastTrustsAServer`, for a date that is fast, is expected to fail.
+`TestAServerIsTrustedFromAYearBeforeItsCertificateUntilItsEnd` pins both ends.
 
 **Tried and dropped.** Only on paper: bearing a date that is past a certificate's expiry. A terminal cannot tell that from a certificate that has expired, and would let an old key pose as a server. api.md gives that limit.
 

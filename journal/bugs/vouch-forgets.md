@@ -12,7 +12,7 @@ recovery point, and overrode the count of lost disks, even of those lost later. 
 It is refused unless the replica has heard from all the others and the shard is refusing to forget. It covers only the incarnations of that moment, so not a later loss, and the best log leads,
 whichever replica was told. The one message that names it says what is lost. No message now suggests an empty folder, or `format`, without its condition.
 
-**Test.** `TestATrueVouchLosesNothing`, `TestADiskThatIsKnownToBeOldCannotBeVouchedFor` and `TestAnAcceptedLossDoesNotCoverALaterOne` in the simulator;
-`TestAcceptingALossIsASeparateAct` on real processes; `VOUCHES` and `IGNORE_LOST` in the model.
+**Test.** `TestATrueVouchLosesNothing`, `TestADiskThatIsKnownToBeOldCannotBeVouchedFor` and TestAnAcceptedLossDoesNotCoverALaterOne (removed with `--accept-loss`) in the simulator;
+`TestNoVouchLetsAShardGoOnWithoutMostOfItsDisks` on real processes; `VOUCHES` and `IGNORE_LOST` in the model.
 
 **Cost.** A flag, a field in `VouchRequest` and in the recorded act, and `client.Server.AcceptLoss`. A shard that has lost most of its disks needs that flag, even if the survivor has everything.

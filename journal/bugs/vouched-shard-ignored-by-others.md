@@ -8,7 +8,7 @@
 
 **Fix.** Accepting a loss raises the term by 2^20, or to the wall clock's seconds if that is more. The second covers a survivor that missed an earlier leap. No term is used twice.
 
-**Test.** `TestOtherShardsFollowAShardThatAcceptedALoss`.
+**Test.** TestOtherShardsFollowAShardThatAcceptedALoss (removed with `--accept-loss`).
 
 **Tried and dropped.** Asking the other shards for the term, on paper only: one that is out of reach may know a higher.
 

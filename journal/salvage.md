@@ -1,0 +1,49 @@
+# The way back from a disaster
+
+**The problem.** There were two ways back. A restore lost everything since its backup: in one trial, 134,600 payments in 13 minutes. An accepted loss took one shard back while the others remembered, and was behind five known issues. The guide had seven steps, one of them with ten instructions.
+
+**The decision.** There is one mechanism, in [ops/salvage](../internal/ops/salvage). Whatever is left of a shard is a *course*: rows at one point, from a backup or a disk, and the entries that lead on from there, from shipped logs or a disk's own. Each shard is replayed by the real `Apply`, and the checksums that its leaders logged verify that. The result starts a new cluster, as a backup always has. A restore from the store is a salvage with no disks.
+
+## Which cut
+
+| Option | For | Against |
+|---|---|---|
+| The entries below one id clock | It is always consistent | It takes healthy shards back even if no link was touched. It needs rows from before that time, and a survivor's are often later |
+| Every shard's end, if the links agree | It keeps the most, and needs no backup | Under load, links agree only if nothing is missing |
+| **The ends, and otherwise the clock** | Both come from one pass, since Pebble keeps a snapshot at the clock | |
+| Cuts kept on every replica, every ten seconds (on paper) | It needs no store | Each forces a flush, and none outlives the disks |
+
+If even the clock gives no cut, some shard went on after it had lost data, as the first release allowed. The backup's own cut is then used, and everything later is exported.
+
+## Who replays
+
+`init` replays every shard, to check the links before it marks the old cluster as replaced. It writes each shard's last entry into the cluster file, and each server then replays its own. So the logs are applied twice.
+Writing the cut back to the store would save that, but a restore would then need to write to the one copy that is left. Putting it in the bundles would make them gigabytes.
+
+## What is claimed
+
+Links that agree prove nothing about a payment within one shard, and nor do witnesses' floors alone: a shard whose replicas all answer does not wait for a mark. So no loss is claimed without a majority of the replicas, or one fewer together with a majority of the witnesses.
+
+A log's unconfirmed tail is kept, since the last payment before a crash is always in one. It is dropped if shipped entries differ from it, or a witness knows of a later leader.
+
+## Measured
+
+`tollgate drill disaster`, with three shards on four cores of a machine whose load average was about 75. Each run restores twice from the store alone, and gives the worse figure.
+
+| Seed | Offered payments a second, besides the drill's own | `lost_window_ms` | `restore_s` | `salvage_s` |
+|---|---|---|---|---|
+| 1 | 200 | 74 | 2.5 | 0.7 |
+| 2 | 200 | 675 | 2.6 | 0.8 |
+| 3 | 4,000 | 977 | 2.6 | 1.1 |
+
+Those logs were seconds long. With a minute's, of 307,260 payments, `recover` took 4.0 s and 7.9 s of processor time, and one server's `restore` then took 3.3 s on one core.
+At that rate, six hours of the peak would take over 20 minutes in each of the two passes, given a core for each shard. That was not measured.
+
+## Wrong guesses
+
+- That one proven shard is enough to let the terminals in, since every shard has every revocation. A suspension may then be in force on only some shards. They are kept out while any act is to be repeated.
+- That `recover` could tell from a silent server that it still had to be restored. After the activation, that advice would erase live data.
+- That a new cluster could always inherit the archive. A local cluster's lies in its own folder, which its owner may delete, and a disaster may take a place of any. So `init` lists the archive, and leaves there only the segments that have enough copies.
+
+**At full size, the drills have shown nothing yet.** Each ran three times at 20cf0de, on one 32-core machine whose host kept its processors waiting for 220 to 1,428 s a run.
+`drill disaster --full` had not ended when each run was stopped, at 200 s. `drill lost-disks --full` was invalid each time, since its own load ran late. It had 610, 3,347 and 0 violations, all of them answers that took over 2 s.

@@ -1,0 +1,58 @@
+# Tests that fail by chance
+
+**Problem.** Two of four changes had been refused by CI, each for one test that depended on timing. Then sums, witnesses, new rules for rejoining, the copier and log shipping arrived together.
+So the slow tests were run on a crowded machine: 32 cores, with a load average of 90 to 450. Each failure was put down either to the code or to the crowd.
+
+## Real servers
+
+| What ran | Result |
+|---|---|
+| All 28 drills | Passed |
+| The 27 `heavy` files | One failed: [the kill within 10 ms](#the-kill-within-10-ms) |
+| The outside check | It could not finish. A restored cluster now inherits its archive, and the checker wrote that key a second time. With that mended, no promise broke in five runs, one of them under the race detector |
+| The 23 drills that overload nothing, under the race detector | No race. `failover` failed: shard 0 opened no account in two minutes |
+| The five drills that overload, under the race detector | Passed |
+| The tests of the server, the node, the operators' tools, the command and the client, under the race detector | No race. Three links in the documents were broken |
+
+`failover` looked like a stall that the witnesses had brought, since it came just after a rolling restart. That guess was wrong.
+ceb0ca6 and the new code were run side by side on the same crowded cores. This time ceb0ca6 failed, at the same step with the same message, and the new code passed. They used 260 s and 268 s of processor time.
+The drill's load does not slow down, so servers that get too little processor time for it stay behind. CI gives each such drill nearly five cores, and nothing was changed.
+
+## The kill within 10 ms
+
+`TestALaterThreadsChildIsKilledBeforeAShortLeaseEnds` had two causes. Its thread waited up to 19 ms for a processor. And the search itself took 6.4 to 9.9 ms, among some 680 processes, of which 90 had to be read.
+
+| Step | Time counted | Failed |
+|---|---|---|
+| At first | 6.8 to 27 ms | 17 of 25 |
+| The test leaves out the wait for a processor, and demands that the child is killed before the job | 5.3 to 11.2 ms | 2 of 12 |
+| The search also begins after the parent's id, and kills each child as it finds it | 3.6 to 7.9 ms | 0 of 12 |
+
+ceb0ca6's search fails both of the new test's checks. A process namespace for the test gave 1.2 to 2.6 ms. It was dropped, since it hides a cost that users pay. The test still keeps time, so it stays `heavy`.
+
+## The simulator's stories
+
+A story is deterministic, so it never fails by chance on one commit. But any change that draws one more random number tells it anew. `-stream N` does that on purpose. These are the failures on streams 1 to 40:
+
+| Story | ceb0ca6 | With witnesses | Now |
+|---|---|---|---|
+| `TestPaymentsGoOnWhileThePlaceHangs…` | | 7 | 0 |
+| `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` | 9 | 15 | 2 |
+| `TestALeaderWithFewOrSlowPathsServesEveryDoor` | 9 | 2 | 2 |
+| `TestACopyStartsAgainIfItsDonorIsLost` | 8 | 0 | Not run again |
+| `TestALeaderWhoseDiskIsBrieflyTheSlowestStays` | 2 | 2 | 2 |
+| `TestALeaderWhoseSlowSyncsVaryHandsOver` | 1 | Not run | 1 |
+| `TestASlowShardTellsAStrangerNoSooner…` | 15 | 15 | 7 |
+
+The first read a log during its sync, when its end had moved and its index had not. They now move together. In the second, two followers' requests crossed before either knew that the shard was slow, so neither yielded. They now yield by the present slowness.
+
+The last had found a leak. History calls an id absent only once the floor above it has been saved, but it refused a stranger at once for an id that exists. Now both wait.
+The order of the story's two calls was suspected first. With it swapped, the id that exists was still the sooner in all 10 failures of 20 runs.
+
+**What is left** was as frequent on ceb0ca6, or more so. No story's limit was changed.
+
+- Four stories rarely cost time: a second election (streams 22 and 24), a payment that is answered `unavailable` while far paths take 1 s (38 and 39), a needless election (18 and 28), and a handover that has not come by the story's end (2).
+- The stranger's two answers still come up to 450 ms apart, but now in either order: the id that exists was first on 14 of 80 streams, and last on 6. The likely cause is that the calls go to different followers, of which one has saved the floor.
+  That was not confirmed, and [time is a known leak](../docs/security.md#what-a-stranger-can-learn). This is the story most likely to fail after an unrelated change.
+
+If a story fails after a change, count its failures over many streams before and after. Do not look for a stream on which it passes.
