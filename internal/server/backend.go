@@ -20,6 +20,7 @@ func (s *server) Submit(c call.Call, waited time.Duration, done router.Done) {
 
 func (s *server) Arrive(t domain.TerminalID)       { s.node.Router.SetPresent(t, true) }
 func (s *server) Depart(t domain.TerminalID)       { s.node.Router.SetPresent(t, false) }
+func (s *server) Resumptions() uint32              { return s.node.Router.Resumptions() }
 func (s *server) knowsIDTime() bool                { return s.node.Mesh.IDTimeIsCurrent() }
 func (s *server) IDTime() domain.IDTime            { return s.node.IDTime() }
 func (s *server) Revoked(t domain.TerminalID) bool { return s.node.Revoked(t) }

@@ -179,7 +179,7 @@ func (s *server) record(u *unrecordedAct, tried func()) {
 	for attempt := 0; ; attempt++ {
 		where.To = domain.ShardID((int(first) + attempt) % s.topology.Shards())
 		answer := make(chan call.Answer, 1)
-		s.Submit(call.Call{Caller: u.operator, Request: u.act}, 0, func(a call.Answer, _ bool) { answer <- a })
+		s.Submit(call.Call{Caller: u.operator, Request: u.act, Resumptions: s.Resumptions()}, 0, func(a call.Answer, _ bool) { answer <- a })
 		s.Flush()
 		_, recorded := (<-answer).(*domain.Done)
 		tried()

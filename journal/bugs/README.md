@@ -91,7 +91,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 
 | Bug | State | A test |
 |---|---|---|
-| [resumed-door-reads-a-refused-call](resumed-door-reads-a-refused-call.md) | **open** | `TestAResumedDoorDoesNotReadAgainACallThatItRefused` |
+| [resumed-door-reads-a-refused-call](resumed-door-reads-a-refused-call.md) | fixed | `TestAResumedDoorDoesNotReadAgainACallThatItRefused` |
 | [resumed-door-repeats-a-refused-call](resumed-door-repeats-a-refused-call.md) | fixed, but for a limit | `TestAResumedDoorDoesNotRepeatACallThatItRefused` |
 | [resumed-door-mixes-up-answers](resumed-door-mixes-up-answers.md) | fixed | `TestAResumedDoorGivesNobodyTheAnswerToACallThatItHasForgotten` |
 | [abort-shows-a-closing-early](abort-shows-a-closing-early.md) | fixed | `TestNoCreditCommitsAfterAnAbortHasShownTheAccountAsClosing` |

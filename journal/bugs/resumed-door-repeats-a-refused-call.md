@@ -13,6 +13,6 @@ The suspension was lifted, the machine was resumed with its memory, and the prop
 Neither can tell the resumed machine from one that was only paused. Closing this would take a replicated entry for every refusal, and overload is when most are given.
 
 **Test.** `TestAResumedDoorDoesNotRepeatACallThatItRefused`. The seeds take a refusal as unknown if its call was unanswered at a snapshot.
-One that the machine had yet to read is [an open bug](resumed-door-reads-a-refused-call.md).
+One that the machine had yet to read was [a bug of its own](resumed-door-reads-a-refused-call.md).
 
 **Cost.** None while no machine is resumed.

@@ -13,6 +13,8 @@ type Call struct {
 	Caller  domain.TerminalID
 	Gateway bool
 	Request Request
+	// Resumptions is what its door's router had counted when its connection began. It does not leave that machine.
+	Resumptions uint32
 }
 
 // A Request is one of the pointer types in this package. Each may be repeated safely,

@@ -23,6 +23,7 @@ func (w *world) holdBack(door *server, a *attempt) {
 	deliver := func() {
 		if p := door.process; door.node() != nil {
 			w.counts["attempts delivered late"]++
+			p.connect(a)
 			p.whenAwake(func() { p.submit(a, ignore) })
 		}
 	}

@@ -92,6 +92,7 @@ func (t *terminal) send(door *server, request call.Request, then func(call.Answe
 		return
 	}
 	p := door.process
+	p.connect(a)
 	p.after(w.between(w.latency, 2*w.latency), func() {
 		p.submit(a, func(answer call.Answer) { w.after(w.latency, func() { hear(answer) }) })
 	})
@@ -112,6 +113,9 @@ func (t *terminal) numbered(request call.Request) call.Request {
 	}
 	return request
 }
+
+// connect puts an attempt on a connection that begins now.
+func (p *process) connect(a *attempt) { a.Resumptions = p.node.Router.Resumptions() }
 
 func (p *process) submit(a *attempt, done func(call.Answer)) {
 	w := p.world

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -48,6 +49,8 @@ type Router struct {
 	clock     domain.Clock
 	mesh      *peer.Mesh
 	terminals Terminals
+
+	resumptions atomic.Uint32 // changes under mu
 
 	mu sync.Mutex
 	// The calls of the last answerWithin, in order; answered ones are nil. The
@@ -150,6 +153,9 @@ func (r *Router) submit(c call.Call, waited time.Duration, done Done) *domain.Pr
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if c.Resumptions != r.Resumptions() {
+		return resumed()
+	}
 	if out := now - r.shards[shard].ledAt; out > answerWithin && !r.led(shard) {
 		// This is no mere election, so waiting would only tie up the door.
 		switch c.Request.(type) {
@@ -318,17 +324,26 @@ func (r *Router) Resync(server domain.ServerID) {
 }
 
 // AbandonCalls is for a machine that has been resumed from a snapshot. It sends none of its
-// calls again, since it may have refused them in the time that it has forgotten.
+// calls again, since it may have refused them in the time that it has forgotten. The snapshot
+// has its sockets too, so it takes no more from the connections that it has now.
 func (r *Router) AbandonCalls() {
 	r.mu.Lock()
+	r.resumptions.Add(1)
 	abandoned := slices.Clone(r.calls)
 	clear(r.calls)
 	r.mu.Unlock()
 	for _, p := range abandoned {
 		if p != nil {
-			p.done(domain.Refuse(domain.Unavailable, "this server has been resumed from a snapshot: ask again with the same id").InDoubt(), false)
+			p.done(resumed(), false)
 		}
 	}
+}
+
+// Resumptions returns how often AbandonCalls has been called.
+func (r *Router) Resumptions() uint32 { return r.resumptions.Load() }
+
+func resumed() *domain.Problem {
+	return domain.Refuse(domain.Unavailable, "this server has been resumed from a snapshot: ask again with the same id").InDoubt()
 }
 
 // Tick answers the calls that are out of time, and tells the leaders who has come and gone.

@@ -28,7 +28,7 @@ const (
 func (d *Door) greet(stranger *accept.Stranger) {
 	noticeDeath(stranger.Conn.Conn.(*net.TCPConn))
 	s := &metered{Conn: stranger.Conn, door: d}
-	trust := d.Keys.Trust()
+	trust, resumptions := d.Keys.Trust(), d.Backend.Resumptions()
 	secure, err := stranger.Handshake(d.settings(), s)
 	if err != nil {
 		return
@@ -69,6 +69,10 @@ func (d *Door) greet(stranger *accept.Stranger) {
 	if d.Backend.Revoked(who.Terminal) {
 		d.port.Note(c.RemoteAddr(), &identity.Refusal{Reason: identity.Revoked, Err: fmt.Errorf("%s has been revoked", who)})
 		c.caller().restrict(c, d.now()+revokedFor)
+	}
+	if min(resumptions, c.caller().resumptions) != d.Backend.Resumptions() {
+		c.drop()
+		return
 	}
 	d.makeRoom()
 	switch state.NegotiatedProtocol {

@@ -28,6 +28,8 @@ type Backend interface {
 	// invitations again.
 	Arrive(domain.TerminalID)
 	Depart(domain.TerminalID)
+	// Resumptions is router.Router's.
+	Resumptions() uint32
 	// IDTime is the time for new ids, which goes out with every batch.
 	IDTime() domain.IDTime
 	// Revoked reports whether this server's replica has applied the revocation.

@@ -63,6 +63,9 @@ type caller struct {
 	receiving chan struct{}
 	window    atomic.Int32 // the size of newWork, for its streams to be told
 
+	// resumptions is the backend's count when it was made. Once that changes, it is only hung up on, until it is forgotten.
+	resumptions uint32
+
 	debtor admission.Debtor
 	inDebt atomic.Bool // it may have to wait for credit
 
@@ -89,6 +92,7 @@ const asGoodAsNoLimit = 1 << 27
 
 func (d *Door) newCaller(who identity.Identity) *caller {
 	c := &caller{id: who.Terminal, gateway: who.Role == identity.RoleGateway, limits: d.Limits.Gateway, receiving: make(chan struct{}, maxReceiving)}
+	c.resumptions = d.Backend.Resumptions()
 	shared, _ := d.members.LoadOrStore(c.id.Member(), &member{signing: make(chan struct{}, 1)})
 	c.member = shared.(*member)
 	c.debtor.Account = &c.member.account

@@ -295,6 +295,9 @@ func (d *Door) sweep() {
 	for sleep(d.stopping, d.sweepEvery) {
 		now, trust := d.now(), d.Keys.Trust()
 		for _, c := range d.allCallers() {
+			if c.resumptions != d.Backend.Resumptions() {
+				c.hangUp()
+			}
 			for _, conn := range c.sweep(now, trust) {
 				d.Log.Info("closing a connection that makes no progress, or whose credentials no longer hold", "terminal", c.id)
 				d.counts.connectionsDropped.Add(1)

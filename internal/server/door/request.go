@@ -52,7 +52,7 @@ func (s *session) newRequest(a wire.Ask) *request {
 }
 
 func (c *caller) makes(r call.Request) call.Call {
-	return call.Call{Caller: c.id, Gateway: c.gateway, Request: r}
+	return call.Call{Caller: c.id, Gateway: c.gateway, Request: r, Resumptions: c.resumptions}
 }
 
 func (c *caller) windowFor(r call.Request) *admission.Window[*request] {

@@ -11,6 +11,7 @@ import (
 
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
@@ -83,6 +84,27 @@ func TestRevocationClosesStreamsAndSaysWhy(t *testing.T) {
 		_, err := r.clearing(alice).Pay(t.Context(), pay(1))
 		wantRefusal(t, problemIn(err), pb.Code_CODE_REVOKED)
 	})
+}
+
+func TestAConnectionFromBeforeItsMachineWasResumedIsNotBelieved(t *testing.T) {
+	r := newSweepingRig(t, 20*time.Millisecond)
+	counted := make(chan uint32, 1)
+	r.backend.answerWith(func(c call.Call) call.Answer {
+		counted <- c.Resumptions
+		return commitAll(c)
+	})
+	s := r.connect(alice, false)
+	before := r.door.caller(alice.Terminal)
+	r.backend.resumptions.Add(1)
+	if got := before.makes(&call.Status{}).Resumptions; got != 0 {
+		t.Errorf("a call on the old connection is counted as after resumption %d", got)
+	}
+	s.end()
+	r.eventually("the caller is forgotten", func() bool { return r.door.caller(alice.Terminal) == nil })
+	r.connect(alice, false).do(payRequest(1))
+	if got := <-counted; got != 1 {
+		t.Errorf("a call on a new connection is counted as after resumption %d", got)
+	}
 }
 
 func TestStopAnswersWhatItTook(t *testing.T) {
