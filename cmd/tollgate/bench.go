@@ -12,7 +12,10 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/bench"
 	"github.com/tollgate-clearing/tollgate/internal/lab/load"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cli"
 )
+
+const windowUsage = "shorten the fresh cluster's id window to this, and its segments to match, so that history is sealed during the run"
 
 func benchCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -38,12 +41,14 @@ file and the figures.`,
 	flags.StringVar(&options.Profiles, "profiles", "", "save a CPU profile of each server and local part in this folder")
 	flags.StringVar(&options.Listen, "listen", "", "collect from parts on other machines at this address, instead of starting any")
 	flags.DurationVar(&options.Fresh.Pace, "pace", 0, "least time between a busy leader's log entries, in a fresh cluster")
+	flags.DurationVar(&options.Window, "window", 0, windowUsage)
 	flags.BoolVar(&options.Fresh.SharePackets, "share-packets", false, "make a fresh cluster's doors reach other shards through their own leader")
 	flags.StringArrayVar(&options.Fresh.Env, "server-env", nil, "set NAME=VALUE for a fresh cluster's servers, such as GOMAXPROCS=2")
 	flags.IntVar(&options.Parts, "parts", 0, "processes to share the terminals (default: as few as will do)")
 	flags.DurationVar(&options.Check.ClockError, "clock-error", 0, "the most that two load machines' clocks differ (default 50ms)")
 	flags.BoolVar(&options.Followers, "followers", false, "connect terminals only to servers that do not lead")
 	cmd.MarkFlagsMutuallyExclusive("cluster", "backups")
+	cmd.MarkFlagsMutuallyExclusive("cluster", "window")
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		options.Workload, err = loadWorkload(args[0])
@@ -58,6 +63,7 @@ file and the figures.`,
 			return err
 		}
 		options.Log = cmd.ErrOrStderr()
+		cli.PastMistakes(cmd)
 		result, err := bench.Run(cmd.Context(), options)
 		if result == nil {
 			return err

@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/exactjson"
 	"github.com/tollgate-clearing/tollgate/internal/lab/check"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cli"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -45,6 +46,7 @@ every client and heal every fault before that.`,
 			if err != nil {
 				return err
 			}
+			cli.PastMistakes(cmd)
 			fmt.Fprintln(cmd.OutOrStdout(), report)
 			if asJSON {
 				err = exactjson.Encode(cmd.OutOrStdout(), report.Figures())

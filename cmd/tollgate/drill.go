@@ -10,6 +10,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/exactjson"
 	"github.com/tollgate-clearing/tollgate/internal/lab/drill"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cli"
 )
 
 func drillCommand() *cobra.Command {
@@ -34,11 +35,16 @@ The drills:`,
 	cmd.Flags().BoolVar(&options.Untimed, "untimed", false, "leave out the promises about time, on a machine that is too busy to keep it")
 	cmd.Flags().Uint64Var(&options.Seed, "seed", 1, "chooses the traffic and the random faults")
 	cmd.Flags().Float64Var(&options.Rate, "rate", 0, "payments a second, in place of the drill's own")
+	cmd.Flags().DurationVar(&options.Window, "window", 0, windowUsage)
 	cmd.Flags().StringVar(&options.Dir, "dir", "", "a new folder in which to keep data, logs and history")
 	cmd.Flags().StringVar(&options.OldBinary, "old-binary", "", "for upgrade: an earlier release's `program`, to upgrade from")
 	cmd.Flags().StringSliceVar(&options.Attacks, "attacks", nil, "for hostile: make only the attacks with these `names`")
 	cmd.Flags().Int64Var(&options.Payments, "payments", 0, "for long-life: make at least this `many`; with --full the default is 100 million")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if _, err := drill.Find(args[0], options); err != nil {
+			return err
+		}
+		cli.PastMistakes(cmd)
 		out := cmd.OutOrStdout()
 		options.Log = out
 		result, err := drill.Run(cmd.Context(), args[0], options)

@@ -74,6 +74,8 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 			Help: "Syncs of the records that this server keeps as a witness of other shards."},
 		{Name: "restore_stage", Value: int64(n.Shard.Catalogue.Stage()),
 			Help: "What a restored shard awaits of an operator: 3 for its activation, 2 for the terminals to be let in, 1 for the gap to be closed, or 0."},
+		{Name: "log_syncs_total", Value: n.store.LogSyncs.Load(),
+			Help: "Synced writes to this replica's log. Each holds one entry or several."},
 		{Name: "disk_free_bytes", Value: n.store.FreeBytes(),
 			Help: "The room left on the data folder's disk, or -1 if it is not known."},
 		{Name: "committed_total", Value: n.tally.Committed,

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/check"
 	"github.com/tollgate-clearing/tollgate/internal/lab/load"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
@@ -35,6 +36,8 @@ type Options struct {
 	Binary string
 	// Fresh is for the cluster that Run starts if it is given none. Run fills in the size, the folder and the program.
 	Fresh localcluster.Options
+	// Window, if set, is that cluster's id window, so that it seals history during the run.
+	Window time.Duration
 	// Parts is how many processes share the terminals; zero for as few as will do.
 	Parts int
 	// Env is added to the environment of each part that is started here.
@@ -79,6 +82,9 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 		fresh.Shards = size.Shards
 		fresh.Replicas = size.Replicas
 		fresh.Binary = options.Binary
+		if options.Window != 0 {
+			fresh.Limits = Sealing(fresh.Limits, options.Window, options.Workload)
+		}
 		if options.Dir != "" {
 			fresh.Dir = filepath.Join(options.Dir, "cluster")
 		}
@@ -95,6 +101,20 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 	}
 	defer func() { err = errors.Join(err, load.Close()) }()
 	return load.Finish(ctx)
+}
+
+// Sealing returns the given limits, or for nil the defaults, with another id window.
+// Under the workload a shard then fills three or four segments in each window, since a payment leaves about as many rows.
+func Sealing(limits *domain.Limits, window time.Duration, w *workload.Workload) *domain.Limits {
+	const leastRows = 100
+	changed := domain.DefaultLimits()
+	if limits != nil {
+		changed = *limits
+	}
+	payments := int(w.Payments.Rate.Peak() * window.Seconds() / float64(w.Size.Shards))
+	changed.Shard.Window = window
+	changed.Shard.SegmentRows = min(changed.Shard.SegmentRows, max(payments, leastRows))
+	return &changed
 }
 
 // Start opens the workload's accounts, connects every terminal, and returns as

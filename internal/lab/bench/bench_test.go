@@ -43,7 +43,8 @@ func requireSound(t *testing.T, r *bench.Result, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r.Violations > 0 || r.Clean == 0 || r.CleanFailed > 0 || r.Committed < r.Clean || r.MessagesPerCommit == 0 || r.ServerCPUUSPerCommit == 0 {
+	if r.Violations > 0 || r.Clean == 0 || r.CleanFailed > 0 || r.Committed < r.Clean || r.MessagesPerCommit == 0 || r.ServerCPUUSPerCommit == 0 ||
+		r.PacketsPerCommit == 0 || r.SyncsPerCommit == 0 {
 		t.Fatalf("want every clean payment committed, checked and metered:\n%s%s", &r.Figures, r.Report)
 	}
 }

@@ -23,9 +23,27 @@ type gauge struct {
 	last   map[string]int64 // the latest reading
 	lastAt int              // its second
 
-	cpu      map[int]float64 // microseconds in each second
-	rss      map[int]int64   // bytes at the start of each second
+	used     map[int]usage // in each second
+	rss      map[int]int64 // bytes at the start of each second
 	messages int64
+}
+
+// usage is what servers spent in some time.
+type usage struct {
+	cpuUS, packets, syncs float64
+}
+
+func usageIn(metrics map[string]int64) usage {
+	return usage{
+		cpuUS:   float64(metrics["cpu_us_total"]),
+		packets: float64(metrics["peer_packets_sent_total"]),
+		syncs:   float64(metrics["log_syncs_total"] + metrics["witness_syncs_total"]),
+	}
+}
+
+// plus adds a multiple of another usage.
+func (u usage) plus(times float64, other usage) usage {
+	return usage{u.cpuUS + times*other.cpuUS, u.packets + times*other.packets, u.syncs + times*other.syncs}
 }
 
 // startMeter takes a first reading now, and then one at each whole second from origin.
@@ -33,7 +51,7 @@ func startMeter(ctx context.Context, conns []*grpc.ClientConn, origin time.Time)
 	m := new(meter)
 	ctx, m.cancel = context.WithCancel(ctx)
 	for _, conn := range conns {
-		g := &gauge{server: pb.NewOperatorClient(conn), cpu: map[int]float64{}, rss: map[int]int64{}}
+		g := &gauge{server: pb.NewOperatorClient(conn), used: map[int]usage{}, rss: map[int]int64{}}
 		m.gauges = append(m.gauges, g)
 		m.reading.Go(func() {
 			for second := int(time.Since(origin)/time.Second) - 1; ctx.Err() == nil; {
@@ -71,8 +89,9 @@ func (g *gauge) note(second int, now map[string]int64) {
 			g.last = nil // it restarted, and counts from zero again
 		}
 		g.messages += now["protocol_messages_total"] - g.last["protocol_messages_total"]
+		spent := usageIn(now).plus(-1, usageIn(g.last))
 		for s := g.lastAt; s < second; s++ {
-			g.cpu[s] += float64(now["cpu_us_total"]-g.last["cpu_us_total"]) / float64(second-g.lastAt)
+			g.used[s] = g.used[s].plus(1/float64(second-g.lastAt), spent)
 		}
 	}
 	g.rss[second] = now["rss_bytes"]

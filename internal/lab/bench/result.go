@@ -48,6 +48,8 @@ type Figures struct {
 	SendLagMaxMS  float64 `json:"send_lag_max_ms"`
 
 	ServerCPUUSPerCommit      float64 `json:"server_cpu_us_per_commit"`
+	PacketsPerCommit          float64 `json:"packets_per_commit"`
+	SyncsPerCommit            float64 `json:"syncs_per_commit"`
 	MessagesPerCommit         float64 `json:"messages_per_commit"`
 	Plain2PCMessagesPerCommit float64 `json:"plain_2pc_messages_per_commit"`
 	ServerRSSMaxMB            float64 `json:"server_rss_max_mb"`
@@ -97,20 +99,22 @@ type Second struct {
 
 func newResult(t *tally, m *meter, report *check.Report) *Result {
 	r := &Result{Seconds: t.seconds, Report: report}
-	var offered, committed, serverCPU, messages float64
+	var offered, committed, messages float64
+	var servers usage
 	for i := range r.Seconds {
-		s, cpu := &r.Seconds[i], 0.0
+		s := &r.Seconds[i]
+		var used usage
 		s.Second = i
 		s.Waits = waitsOf(t.waits[i])
 		s.Next10sP999MS = quantile(0.999, t.waits[i:min(i+10, len(t.waits))]...)
 		for _, g := range m.gauges {
-			cpu += g.cpu[i]
+			used = used.plus(1, g.used[i])
 			s.ServerRSSMaxMB = max(s.ServerRSSMaxMB, float64(g.rss[i]>>20))
 		}
-		s.ServerCores = ratio(cpu, 1e6)
+		s.ServerCores = ratio(used.cpuUS, 1e6)
 		offered += float64(s.Offered)
 		committed += float64(s.Committed)
-		serverCPU += cpu
+		servers = servers.plus(1, used)
 		r.Clean += s.Clean
 		r.CleanFailed += s.Failed
 	}
@@ -132,8 +136,10 @@ func newResult(t *tally, m *meter, report *check.Report) *Result {
 	r.Worst10sP99MS = worstP99(t.waits)
 	r.SendLagP99MS = quantile(0.99, t.lag)
 	r.SendLagMaxMS = quantile(1, t.lag)
-	r.ServerCPUUSPerCommit = ratio(serverCPU, committed)
-	r.ServerCores = ratio(serverCPU/1e6, r.DurationS)
+	r.ServerCPUUSPerCommit = ratio(servers.cpuUS, committed)
+	r.PacketsPerCommit = ratio(servers.packets, committed)
+	r.SyncsPerCommit = ratio(servers.syncs, committed)
+	r.ServerCores = ratio(servers.cpuUS/1e6, r.DurationS)
 	r.GeneratorCPUUSPerCommit = ratio(float64(t.generatorCPU.Microseconds()), committed)
 	r.GeneratorCores = ratio(t.generatorCPU.Seconds(), r.DurationS)
 	r.MessagesPerCommit = ratio(messages, float64(r.Committed))
@@ -168,7 +174,8 @@ func (f *Figures) String() string {
 	line("lies told", "%s", list(f.Lies, count))
 	line("wait", "p50 %s, p99 %s, p99.9 %s; p99 in the worst 10 s %s", ms(f.P50MS), ms(f.P99MS), ms(f.P999MS), ms(f.Worst10sP99MS))
 	line("p99 of", "%s", list(f.P99MSByClass, ms))
-	line("servers", "%.1f cores, %.0f µs a commit; the largest took %.0f MiB", f.ServerCores, f.ServerCPUUSPerCommit, f.ServerRSSMaxMB)
+	line("servers", "%.2f cores; a commit took %.0f µs, %.2f packets and %.2f syncs; the largest took %.0f MiB",
+		f.ServerCores, f.ServerCPUUSPerCommit, f.PacketsPerCommit, f.SyncsPerCommit, f.ServerRSSMaxMB)
 	line("messages", "%.2f a commit; plain two-phase commit would send %.2f", f.MessagesPerCommit, f.Plain2PCMessagesPerCommit)
 	line("generator", "%.1f cores, %.0f µs a commit; p99 send lag %s", f.GeneratorCores, f.GeneratorCPUUSPerCommit, ms(f.SendLagP99MS))
 	return b.String()

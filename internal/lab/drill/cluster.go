@@ -6,13 +6,18 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/bench"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 )
 
 // startCluster starts the run's cluster.
 func (r *run) startCluster(options localcluster.Options) {
+	r.must(nil)
 	options.Binary = cmp.Or(options.Binary, r.Binary)
+	if r.Window != 0 {
+		options.Limits = bench.Sealing(options.Limits, r.Window, r.workload())
+	}
 	if r.Dir != "" {
 		options.Dir = filepath.Join(r.Dir, "cluster")
 	}

@@ -67,6 +67,8 @@ type Options struct {
 	Seed uint64
 	// Rate replaces the drill's own number of payments a second.
 	Rate float64
+	// Window, if set, is the cluster's id window, so that it seals history during the run.
+	Window time.Duration
 	// Untimed leaves out the promises about time, for a machine too busy to keep time.
 	Untimed bool
 	// Dir is a new folder in which to keep data, logs and history. If empty, nothing is kept.
@@ -99,17 +101,32 @@ type Result struct {
 	Figures map[string]any
 }
 
+// ownWindow names the drills whose scripts depend on a window of their own.
+var ownWindow = []string{"backup-restore", "long-life"}
+
+// Find returns the named drill, or says why it cannot be run with the options.
+func Find(name string, options Options) (Drill, error) {
+	i := slices.IndexFunc(All, func(d Drill) bool { return d.Name == name })
+	switch {
+	case i < 0:
+		return Drill{}, fmt.Errorf("no drill is called %q: `tollgate drill --help` lists them", name)
+	case options.Window != 0 && slices.Contains(ownWindow, name):
+		return Drill{}, fmt.Errorf("drill %s chooses its own window: leave out --window", name)
+	}
+	return All[i], nil
+}
+
 // Run runs the named drill. An error means that it could not be carried through.
 // For what it found, see Result.Err.
 func Run(ctx context.Context, name string, options Options) (result *Result, err error) {
-	i := slices.IndexFunc(All, func(d Drill) bool { return d.Name == name })
-	if i < 0 {
-		return nil, fmt.Errorf("no drill is called %q: `tollgate drill --help` lists them", name)
+	drill, err := Find(name, options)
+	if err != nil {
+		return nil, err
 	}
 	r := &run{Options: options, began: time.Now()}
 	r.result.Figures = map[string]any{"drill": name, "full": options.Full, "seed": options.Seed}
 	r.ctx, r.abort = context.WithCancelCause(ctx)
-	r.spawn(func() { All[i].script(r) })()
+	r.spawn(func() { drill.script(r) })()
 
 	err = context.Cause(r.ctx)
 	if err := errors.Join(err, r.close(err != nil)); err != nil {

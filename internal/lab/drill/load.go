@@ -119,6 +119,9 @@ func (r *run) finishLoad() *bench.Result {
 		r.result.Violations += result.Violations
 		r.result.Breaches = append(r.result.Breaches, result.Report.String())
 	}
+	if r.Window != 0 {
+		r.figure("segments_sealed", float64(r.cluster.Sum(r.ctx, "segments_sealed")))
+	}
 	r.figure("offered_per_s", result.OfferedPerS)
 	r.figure("clean_commit_share", result.CleanCommitShare)
 	r.validUpTo("send_lag_p99_ms", result.SendLagP99MS, 100) // beyond that, the load was not the one intended

@@ -196,6 +196,7 @@ func (g *segments) write(record []byte) (*segment, int64) {
 	_, err := s.file.WriteAt(record, at)
 	g.store.check("write the log", err)
 	g.store.check("sync the log", s.file.SyncData())
+	g.store.LogSyncs.Add(1)
 	return s, at
 }
 

@@ -85,6 +85,8 @@ type Store struct {
 
 	Log   *Log
 	State *State
+	// LogSyncs counts the synced writes to the log.
+	LogSyncs atomic.Int64
 }
 
 // Format creates a replica of a new shard, with the rows that fill writes, if any.

@@ -69,10 +69,7 @@ func (p *printer) say(value any, format string, args ...any) error {
 
 // printError gives a script that asked for JSON an error that it can parse.
 func (p *printer) printError(err error) {
-	if p.cmd.Annotations == nil {
-		p.cmd.Annotations = map[string]string{}
-	}
-	p.cmd.Annotations[errorPrinted] = "yes"
+	PastMistakes(p.cmd)
 	if _, reported := errors.AsType[exit](err); err == nil || reported || !p.json {
 		return
 	}
@@ -85,6 +82,14 @@ func (p *printer) printError(err error) {
 
 // errorPrinted is the annotation of a command that has dealt with its own error.
 const errorPrinted = "error-printed"
+
+// PastMistakes notes that a command has accepted its flags and arguments, so that PrintMistake does not call a later failure malformed.
+func PastMistakes(cmd *cobra.Command) {
+	if cmd.Annotations == nil {
+		cmd.Annotations = map[string]string{}
+	}
+	cmd.Annotations[errorPrinted] = "yes"
+}
 
 // PrintMistake is printError for a command that never ran, because of its flags or
 // arguments. It looks for --json itself, since parsing may have stopped before that.
