@@ -51,8 +51,8 @@ func (s *server) revokedLister() func([]domain.TerminalID, bool) {
 	}
 }
 
-func (s *server) AwaitPostings(member domain.MemberID, cursors []uint64, done func(more bool)) []domain.ShardID {
-	return s.node.Router.AwaitPostings(member, cursors, done)
+func (s *server) AwaitPostings(member domain.MemberID, cursors []uint64, waited time.Duration, done func(more bool)) []domain.ShardID {
+	return s.node.Router.AwaitPostings(member, cursors, waited, done)
 }
 
 func (s *server) Watch(caller domain.TerminalID, id domain.PaymentID, done func(*domain.Payment)) {

@@ -99,7 +99,7 @@ func (w *world) follow(door *server, member domain.MemberID, from []uint64, then
 			}
 			then(more)
 		}
-		if unread := p.node.Router.AwaitPostings(member, cursors, end); len(unread) > 0 {
+		if unread := p.node.Router.AwaitPostings(member, cursors, 0, end); len(unread) > 0 {
 			end(true)
 		}
 		p.after(answerWithin, func() {

@@ -9,7 +9,11 @@
 // its window soon uses up its member's Credit at that door, and is then left unread.
 package admission
 
-import "time"
+import (
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+)
 
 const (
 	// markAfter is the wait in a leader's queue beyond which a call is marked. It is
@@ -19,11 +23,11 @@ const (
 	// call and answer it before its door gives up.
 	dropAfter = 700 * time.Millisecond
 	// ParkFor is how long a call may wait at a door and still be sent on. The router
-	// counts that towards the 2 s in which an answer is promised.
+	// counts that towards its deadline.
 	ParkFor = 300 * time.Millisecond
-	// RefuseAfter is when a call that was parked in vain is refused: as late as that promise allows,
+	// RefuseAfter is when a call that was parked in vain is refused: at its deadline,
 	// since a client that ignores its window asks again at once, and each try costs the door time.
-	RefuseAfter = 1700 * time.Millisecond
+	RefuseAfter = call.AnswerWithin
 	// RetryAfter is the hint that comes with a refusal.
 	RetryAfter = 500 * time.Millisecond
 )

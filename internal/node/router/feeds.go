@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 )
@@ -30,7 +31,7 @@ type feedState struct {
 }
 
 type following struct {
-	waiters  []*feedWaiter                     // those of the last maxHold, in order. The door's windows bound how many there are.
+	waiters  []*feedWaiter                     // in order of arrival. The door's windows bound how many there are.
 	byMember map[domain.MemberID][]*feedWaiter // those that still wait, in order
 
 	queryAt, queryUntil time.Duration
@@ -47,9 +48,9 @@ type feedWaiter struct {
 }
 
 // AwaitPostings takes a member's cursor on each shard, and returns the shards that may have postings for it. If
-// there are none, done is called once: when there may be some, or else within maxHold. It must not block.
+// there are none, done is called once: when there may be some, or else in time for the deadline of a call that has waited so long. It must not block.
 // Until then the cursors are the router's, which moves them past other members' postings.
-func (r *Router) AwaitPostings(member domain.MemberID, cursors []uint64, done func(more bool)) (unread []domain.ShardID) {
+func (r *Router) AwaitPostings(member domain.MemberID, cursors []uint64, waited time.Duration, done func(more bool)) (unread []domain.ShardID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	f, now := &r.following, r.clock.Now()
@@ -69,7 +70,7 @@ func (r *Router) AwaitPostings(member domain.MemberID, cursors []uint64, done fu
 	if f.byMember == nil {
 		f.byMember = map[domain.MemberID][]*feedWaiter{}
 	}
-	w := &feedWaiter{member: member, cursors: cursors, deadline: now + maxHold, done: done}
+	w := &feedWaiter{member: member, cursors: cursors, deadline: now + call.HoldFor(waited), done: done}
 	f.waiters = append(f.waiters, w)
 	f.byMember[member] = append(f.byMember[member], w)
 	return nil
@@ -128,15 +129,13 @@ func (r *Router) tendFeeds() (overdue []*feedWaiter) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	f, now := &r.following, r.clock.Now()
-	for len(f.waiters) > 0 && f.waiters[0].deadline <= now {
-		w := f.waiters[0]
-		f.waiters[0] = nil
-		f.waiters = f.waiters[1:]
-		if !w.released {
-			f.byMember[w.member] = f.byMember[w.member][1:]
+	f.waiters = slices.DeleteFunc(f.waiters, func(w *feedWaiter) bool {
+		if !w.released && w.deadline <= now {
+			f.byMember[w.member] = slices.DeleteFunc(f.byMember[w.member], func(other *feedWaiter) bool { return other == w })
+			overdue = r.release(overdue, w)
 		}
-		overdue = r.release(overdue, w)
-	}
+		return w.released
+	})
 	if f.queryAt <= now && now < f.queryUntil {
 		f.queryAt = max(f.queryAt+queryEvery, now+queryEvery/2) // a tick that is a little early does not skip a turn
 		f.queries++

@@ -33,8 +33,8 @@ func TestTheTimeThatACallWaitedAtItsDoorCounts(t *testing.T) {
 		r.run(c.givenUp + tick)
 		r.answer(2, 1, new(domain.Done)) // too late
 		r.run(2 * time.Second)
-		if got := r.asks[1].Hold; got != c.hold || answers != 1 || len(r.hurried) != 0 {
-			t.Errorf("a call that had waited %v could be held for %v, want %v; it had %d answers, and %d calls are kept", c.waited, got, c.hold, answers, len(r.hurried))
+		if got := r.asks[1].Hold; got != c.hold || answers != 1 || len(r.calls) != 0 {
+			t.Errorf("a call that had waited %v could be held for %v, want %v; it had %d answers, and %d calls are kept", c.waited, got, c.hold, answers, len(r.calls))
 		}
 	}
 }

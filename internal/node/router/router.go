@@ -18,13 +18,9 @@ import (
 )
 
 const (
-	// answerWithin leaves room, under the promised 2 s, for ticks and the way back.
-	answerWithin = 1500 * time.Millisecond
-	// A leader may hold a call for maxHold, which leaves time for its reply to arrive. What the call has waited at its door comes off that.
-	minHold, maxHold = 100 * time.Millisecond, 1200 * time.Millisecond
-	// Such a call is answered within lastAnswer of when it came to the door, if that leaves it minAnswerWithin.
-	lastAnswer, minAnswerWithin = 1700 * time.Millisecond, 200 * time.Millisecond
-	retryAfter                  = 100 * time.Millisecond
+	// outageAfter is how long a shard may be silent before it is taken to be out, and not merely electing a leader.
+	outageAfter = 1500 * time.Millisecond
+	retryAfter  = 100 * time.Millisecond
 	// askNextAfter is how long one replica has to answer from history before the next is asked too.
 	askNextAfter = 500 * time.Millisecond
 	// isolatedAfter counts from when the mesh has given the last leader up.
@@ -51,15 +47,17 @@ type Router struct {
 	terminals Terminals
 
 	resumptions atomic.Uint32 // changes under mu
+	unreached   atomic.Pointer[[]domain.ShardID]
 
 	mu sync.Mutex
-	// The calls of the last answerWithin, in order; answered ones are nil. The
+	// The calls of the last outageAfter, in order; answered ones are nil. The
 	// door bounds how many there are. The low bits of calls[i]'s tag are those of firstTag+i.
 	calls    []*pending
 	firstTag uint64
-	hurried  []*pending // those of them that have less than answerWithin
-	shards   []shardState
-	everLed  bool // some shard has had a leader within reach
+	// Invariant (termination): no unanswered call has a deadline before nextDeadline.
+	nextDeadline time.Duration
+	shards       []shardState
+	everLed      bool // some shard has had a leader within reach
 
 	historyAsks []historyAsk // those of the last askNextAfter, in order
 	following   following
@@ -82,7 +80,8 @@ type pending struct {
 	asked     int  // how many replicas it has been taken to, if it was left to history
 }
 
-func (p *pending) hurried() bool { return p.deadline-p.submitted < answerWithin }
+// hurried reports whether a call lost much of its time at its door.
+func (p *pending) hurried() bool { return p.deadline-p.submitted < outageAfter }
 
 // A historyAsk is one sending of a call to a replica, which may be alive and yet never answer, as when its disk stalls.
 type historyAsk struct {
@@ -109,6 +108,7 @@ func New(topology *domain.Topology, clock domain.Clock, mesh *peer.Mesh, termina
 	for i := range r.shards {
 		r.shards[i].ledAt = clock.Now()
 	}
+	r.unreached.Store(new([]domain.ShardID))
 	return r
 }
 
@@ -128,19 +128,15 @@ func (r *Router) SubmitLate(c call.Call, waited time.Duration, done Done) {
 	}
 }
 
-// HoldFor returns for how long a call that has waited at its door may still be held, in the hope of a better answer.
-func HoldFor(waited time.Duration) time.Duration { return max(maxHold-waited, minHold) }
-
 // timeLeft returns how soon the router gives up on a call that has waited at its door.
 //
-// One that has waited too long to be both tried and answered in time is given the usual time. Otherwise: a door is
-// far behind; it gives up on each call before its leader can answer; each is made again; so it stays behind.
+// One that has waited too long to be both tried and answered in time is given the usual time.
+// Otherwise: a door is far behind; it gives up on each call before its leader can answer; each is made again; so it stays behind.
 func timeLeft(waited time.Duration) time.Duration {
-	left := lastAnswer - waited
-	if left < minAnswerWithin {
-		return answerWithin
+	if waited > call.AnswerWithin-call.LeastTry {
+		return outageAfter
 	}
-	return min(left, answerWithin)
+	return min(call.TimeLeft(waited), outageAfter)
 }
 
 func (r *Router) submit(c call.Call, waited time.Duration, done Done) *domain.Problem {
@@ -156,7 +152,7 @@ func (r *Router) submit(c call.Call, waited time.Duration, done Done) *domain.Pr
 	if c.Resumptions != r.Resumptions() {
 		return resumed()
 	}
-	if out := now - r.shards[shard].ledAt; out > answerWithin && !r.led(shard) {
+	if out := now - r.shards[shard].ledAt; out > outageAfter && !r.led(shard) {
 		// This is no mere election, so waiting would only tie up the door.
 		switch c.Request.(type) {
 		case *call.Pay, *call.Acquire, *call.Status:
@@ -164,12 +160,10 @@ func (r *Router) submit(c call.Call, waited time.Duration, done Done) *domain.Pr
 		}
 		return leaderless(shard) // votes, renewals and waiters must be back as soon as the shard is
 	}
-	p := &pending{call: c, done: done, shard: shard, submitted: now, deadline: now + timeLeft(waited), holdUntil: now + HoldFor(waited),
+	p := &pending{call: c, done: done, shard: shard, submitted: now, deadline: now + timeLeft(waited), holdUntil: now + call.HoldFor(waited),
 		tag: r.nextTag(now), due: true}
 	r.calls = append(r.calls, p)
-	if p.hurried() {
-		r.hurried = append(r.hurried, p)
-	}
+	r.nextDeadline = min(r.nextDeadline, p.deadline)
 	if r.led(shard) {
 		r.offer(p, now)
 	} else {
@@ -369,15 +363,7 @@ func (r *Router) tick() (overdue []*pending) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := r.clock.Now()
-	overdue = r.takeHurried(now)
-	for len(r.calls) > 0 && (r.calls[0] == nil || r.calls[0].deadline <= now) {
-		if r.calls[0] != nil {
-			overdue = append(overdue, r.calls[0])
-			r.calls[0] = nil
-		}
-		r.calls = r.calls[1:]
-		r.firstTag++
-	}
+	overdue = r.takeOverdue(now)
 	for i := range r.shards {
 		s, shard := &r.shards[i], domain.ShardID(i)
 		if !r.led(shard) {
@@ -392,19 +378,28 @@ func (r *Router) tick() (overdue []*pending) {
 		s.lapsed = false
 		r.everLed = true
 	}
+	r.noteUnreached(now)
 	r.askPastSilentReplicas(now)
 	r.tellPresence()
 	return overdue
 }
 
-// takeHurried returns the calls whose time has run out ahead of earlier ones'.
-func (r *Router) takeHurried(now time.Duration) (overdue []*pending) {
-	r.hurried = slices.DeleteFunc(r.hurried, func(p *pending) bool { return !r.unanswered(p) })
-	for _, p := range r.hurried {
-		if p.deadline <= now {
-			overdue = append(overdue, p)
-			r.calls[r.place(p.tag)] = nil
+// takeOverdue returns the calls that are out of time, and forgets those at the front that are over.
+func (r *Router) takeOverdue(now time.Duration) (overdue []*pending) {
+	if r.nextDeadline <= now {
+		r.nextDeadline = now + outageAfter
+		for i, p := range r.calls {
+			if p != nil && p.deadline <= now {
+				overdue = append(overdue, p)
+				r.calls[i] = nil
+			} else if p != nil {
+				r.nextDeadline = min(r.nextDeadline, p.deadline)
+			}
 		}
+	}
+	for len(r.calls) > 0 && r.calls[0] == nil {
+		r.calls = r.calls[1:]
+		r.firstTag++
 	}
 	return overdue
 }

@@ -139,7 +139,7 @@ func (r *Router) takeStrandedWatches() (stranded []watch) {
 	defer r.mu.Unlock()
 	for i := range r.shards {
 		s := &r.shards[i]
-		if r.clock.Now()-s.ledAt <= answerWithin || r.led(domain.ShardID(i)) {
+		if r.clock.Now()-s.ledAt <= outageAfter || r.led(domain.ShardID(i)) {
 			continue
 		}
 		for _, member := range slices.Sorted(maps.Keys(s.watches.byMember)) {

@@ -14,13 +14,13 @@ import (
 // A Backend is the rest of the server. Its methods may be called from any goroutine.
 type Backend interface {
 	// Submit checks a call and queues it for its shard's leader. done is called
-	// exactly once, within 2 s, perhaps before Submit returns. It must not block
-	// or call Submit. The time that the call has waited already counts towards the 2 s.
+	// exactly once, perhaps before Submit returns. It must not block
+	// or call Submit. The time that the call has waited already counts towards call.AnswerWithin.
 	Submit(c call.Call, waited time.Duration, done router.Done)
 	// Watch is router.Router's.
 	Watch(caller domain.TerminalID, id domain.PaymentID, done func(*domain.Payment))
 	// AwaitPostings is router.Router's.
-	AwaitPostings(member domain.MemberID, cursors []uint64, done func(more bool)) (unread []domain.ShardID)
+	AwaitPostings(member domain.MemberID, cursors []uint64, waited time.Duration, done func(more bool)) (unread []domain.ShardID)
 	// Flush sends what Submit has queued. Call it once after each batch.
 	Flush()
 	// Arrive and Depart say that a terminal now listens at this door, or no

@@ -7,28 +7,28 @@ import (
 )
 
 // getConfinement makes do with the shards that answer, so that one that is down does not keep a member from stopping a thief on the rest.
-func (d *Door) getConfinement(c *caller, get call.GetConfinement) (_ call.Answer, marked bool) {
-	answers, marked := d.askAll(c, func(s call.OnShard) call.Request { return &call.GetConfinement{OnShard: s, Terminal: get.Terminal} })
+func (e *errand) getConfinement(get call.GetConfinement) call.Answer {
+	answers := e.askAll(func(s call.OnShard) call.Request { return &call.GetConfinement{OnShard: s, Terminal: get.Terminal} })
 	merged := wire.MergeConfinements(answers)
 	if p := firstProblem(answers); merged == nil || p != nil && p.Reason != domain.Unavailable {
-		return p, marked
+		return p
 	}
-	return merged, marked
+	return merged
 }
 
 // setConfinement succeeds only if every shard has taken the change.
-func (d *Door) setConfinement(c *caller, set call.SetConfinement) (_ call.Answer, marked bool) {
-	answers, marked := d.askAll(c, func(s call.OnShard) call.Request {
+func (e *errand) setConfinement(set call.SetConfinement) call.Answer {
+	answers := e.askAll(func(s call.OnShard) call.Request {
 		one := set
 		one.OnShard = s
 		return &one
 	})
 	switch p := firstProblem(answers); {
 	case p == nil:
-		return wire.MergeConfinements(answers), marked
+		return wire.MergeConfinements(answers)
 	case !call.AllRefused(answers):
-		return p.InDoubt(), marked
+		return p.InDoubt()
 	default:
-		return p, marked
+		return p
 	}
 }

@@ -1,7 +1,6 @@
 package door
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -9,24 +8,21 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 )
 
-// idleFeedWait is how long a follower waits at the end of a period. It asks again at once, and would otherwise spin.
-const idleFeedWait = time.Second
-
 // readFeed asks every shard, or for a follower only those that may have something for it. One that
 // does not answer holds up only its own postings, until the others have no more.
 //
 // A call either waits or reads, since the two together could take more than 2 s.
-func (d *Door) readFeed(c *caller, f *wire.Feed) (_ call.Answer, marked bool) {
+func (e *errand) readFeed(f *wire.Feed) call.Answer {
 	if f.Idle {
-		time.Sleep(idleFeedWait)
-		return f.Empty(false), false
+		time.Sleep(call.HoldFor(e.waited())) // a follower at the end of a period asks again at once, and would otherwise spin
+		return f.Empty(false)
 	}
 	var unread []domain.ShardID
 	if f.Wait {
 		woken := make(chan bool, 1)
-		unread = d.Backend.AwaitPostings(c.id.Member(), f.Cursors, func(more bool) { woken <- more })
+		unread = e.door.Backend.AwaitPostings(e.caller.id.Member(), f.Cursors, e.waited(), func(more bool) { woken <- more })
 		if len(unread) == 0 {
-			return f.Empty(<-woken), false
+			return f.Empty(<-woken)
 		}
 	} else {
 		for shard := range f.Cursors {
@@ -35,23 +31,22 @@ func (d *Door) readFeed(c *caller, f *wire.Feed) (_ call.Answer, marked bool) {
 			}
 		}
 	}
-	answers, marked := d.askForParts(c, f, unread)
+	answers := e.askForParts(f, unread)
 	if p := f.Lost(answers); p != nil {
-		return p, marked
+		return p
 	}
 	page, moved := f.Merge(answers)
 	if p := firstProblem(answers); p != nil && !moved {
-		return p, marked
+		return p
 	}
-	return page, marked
+	return page
 }
 
-// askForParts returns an answer for every shard, and whether any was marked.
-func (d *Door) askForParts(c *caller, f *wire.Feed, unread []domain.ShardID) ([]call.Answer, bool) {
-	var marked atomic.Bool
+// askForParts returns an answer for every shard.
+func (e *errand) askForParts(f *wire.Feed, unread []domain.ShardID) []call.Answer {
 	replies := make([]<-chan call.Answer, len(f.Cursors))
 	for _, shard := range unread {
-		replies[shard] = d.askNoting(c, f.Part(shard, unread), &marked)
+		replies[shard] = e.ask(f.Part(shard, unread))
 	}
 	answers := make([]call.Answer, len(replies))
 	for shard, reply := range replies {
@@ -61,5 +56,5 @@ func (d *Door) askForParts(c *caller, f *wire.Feed, unread []domain.ShardID) ([]
 			answers[shard] = <-reply
 		}
 	}
-	return answers, marked.Load()
+	return answers
 }

@@ -6,9 +6,9 @@ import (
 )
 
 // askAboutInviters passes a GetInviters or a SetInviters to every shard, since each keeps a copy.
-func (d *Door) askAboutInviters(c *caller, request call.Request) (_ call.Answer, marked bool) {
+func (e *errand) askAboutInviters(request call.Request) call.Answer {
 	set, changes := request.(*call.SetInviters)
-	answers, marked := d.askAll(c, func(s call.OnShard) call.Request {
+	answers := e.askAll(func(s call.OnShard) call.Request {
 		if changes {
 			return &call.SetInviters{OnShard: s, Members: set.Members, Replaces: set.Replaces}
 		}
@@ -16,10 +16,10 @@ func (d *Door) askAboutInviters(c *caller, request call.Request) (_ call.Answer,
 	})
 	switch p := firstProblem(answers); {
 	case p == nil:
-		return wire.MergeInviters(answers), marked
+		return wire.MergeInviters(answers)
 	case changes && !call.AllRefused(answers):
-		return p.InDoubt(), marked
+		return p.InDoubt()
 	default:
-		return p, marked
+		return p
 	}
 }

@@ -43,7 +43,7 @@ func (o operatorCaller) Forward(ctx context.Context, in proto.Message) (proto.Me
 }
 
 func (o operatorCaller) AskAll(request func(call.OnShard) call.Request) ([]call.Answer, *domain.Problem) {
-	answers, _ := o.door.askAll(o.caller, request)
+	answers := o.door.errandFor(o.caller).askAll(request)
 	return answers, firstProblem(answers)
 }
 

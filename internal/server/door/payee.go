@@ -1,15 +1,11 @@
 package door
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
-
-// viaAccountWithin is when, after its arrival, a Status that needs further calls is given up. It is to be answered in 2 s.
-const viaAccountWithin = 1800 * time.Millisecond
 
 // mayBePayee reports whether a request is a Status whose caller may have a right to the payment without being a party.
 func (r *request) mayBePayee() bool {
@@ -20,7 +16,11 @@ func (r *request) mayBePayee() bool {
 // coordinatorAnswered takes the first answer to such a Status.
 func (r *request) coordinatorAnswered(answer call.Answer, marked bool) {
 	if problem, refused := answer.(*domain.Problem); refused && problem.Reason == domain.NotFound {
-		go func() { r.answered(r.readViaAccount(problem, marked)) }()
+		status := *r.call.(*call.Status)
+		r.run(func(e *errand) call.Answer {
+			e.marked.Store(marked)
+			return e.readViaAccount(status, problem)
+		})
 		return
 	}
 	r.answered(answer, marked)
@@ -31,12 +31,9 @@ func (r *request) coordinatorAnswered(answer call.Answer, marked bool) {
 //
 // Invariant: every shard is asked once, whether or not there is a payment, and wherever its accounts are.
 // Otherwise: a shard is down; a stranger is told "unavailable" of one id and "not found" of another; it knows that the first exists.
-func (r *request) readViaAccount(notFound *domain.Problem, wasMarked bool) (call.Answer, bool) {
-	d, c, status := r.door, r.caller, *r.call.(*call.Status)
-	var marked atomic.Bool
-	marked.Store(wasMarked)
+func (e *errand) readViaAccount(status call.Status, notFound *domain.Problem) call.Answer {
 	late := make(chan struct{})
-	timer := time.AfterFunc(viaAccountWithin-(d.now()-r.arrived), func() { close(late) })
+	timer := time.AfterFunc(call.TimeLeft(e.waited()), func() { close(late) })
 	defer timer.Stop()
 	await := func(reply <-chan call.Answer) call.Answer {
 		select {
@@ -47,10 +44,10 @@ func (r *request) readViaAccount(notFound *domain.Problem, wasMarked bool) (call
 		}
 	}
 
-	shards := domain.ShardID(d.Topology.Shards())
+	shards := domain.ShardID(e.door.Topology.Shards())
 	answers := make(chan call.Answer, shards)
 	for shard := range shards {
-		reply := d.askNoting(c, &call.FindReadable{OnShard: call.OnShard{To: shard}, Accounts: notFound.Unless}, &marked)
+		reply := e.ask(&call.FindReadable{OnShard: call.OnShard{To: shard}, Accounts: notFound.Unless})
 		go func() { answers <- <-reply }()
 	}
 	refusal := &domain.Problem{Reason: notFound.Reason, Message: notFound.Message}
@@ -59,13 +56,12 @@ func (r *request) readViaAccount(notFound *domain.Problem, wasMarked bool) (call
 		case *call.Readable:
 			if answer.Account != 0 {
 				status.Via = answer.Account
-				payment := await(d.askNoting(c, &status, &marked))
-				return payment, marked.Load()
+				return await(e.ask(&status))
 			}
 		case *domain.Problem:
 			refusal = domain.Refuse(answer.Reason, "payment %s could not be looked up, since one that you are no party to needs every shard: ask again", status.ID).After(answer.RetryAfter)
 			refusal.FromShard = answer.FromShard
 		}
 	}
-	return refusal, marked.Load()
+	return refusal
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"iter"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -220,36 +219,5 @@ func awaitsVoter(d *domain.PaymentDetail) bool {
 	})
 }
 
-// ask submits a request that needs no admission.
-func (d *Door) ask(c *caller, r call.Request) <-chan call.Answer {
-	return d.askNoting(c, r, new(atomic.Bool))
-}
-
-// askNoting is ask, and sets anyMarked if the answer is marked.
-func (d *Door) askNoting(c *caller, r call.Request, anyMarked *atomic.Bool) <-chan call.Answer {
-	reply := make(chan call.Answer, 1)
-	d.counts.inFlight.Add(1)
-	d.Backend.Submit(c.makes(r), 0, func(a call.Answer, marked bool) {
-		if marked {
-			anyMarked.Store(true)
-		}
-		reply <- a
-		d.counts.inFlight.Add(-1)
-	})
-	d.Backend.Flush()
-	return reply
-}
-
-// askAll asks every shard at once, and returns the answers by shard, and whether any was marked.
-func (d *Door) askAll(c *caller, request func(call.OnShard) call.Request) ([]call.Answer, bool) {
-	var marked atomic.Bool
-	replies := make([]<-chan call.Answer, d.Topology.Shards())
-	for shard := range replies {
-		replies[shard] = d.askNoting(c, request(call.OnShard{To: domain.ShardID(shard)}), &marked)
-	}
-	answers := make([]call.Answer, len(replies))
-	for shard, reply := range replies {
-		answers[shard] = <-reply
-	}
-	return answers, marked.Load()
-}
+// ask submits a request that needs no admission, with a deadline of its own.
+func (d *Door) ask(c *caller, r call.Request) <-chan call.Answer { return d.errandFor(c).ask(r) }

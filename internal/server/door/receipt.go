@@ -13,9 +13,6 @@ import (
 // A receipt is the answer to a Status, signed. So it goes to those who may read the payment, and says
 // "committed" only when a leader or history has, which is once every shard has applied the payment.
 
-// signWithin is when, after its arrival, a request stops waiting for its turn to be signed. It is to be answered in 2 s.
-const signWithin = 1900 * time.Millisecond
-
 func wantsReceipt(r call.Request) bool {
 	status, ok := r.(*call.Status)
 	return ok && status.Receipt
@@ -27,7 +24,7 @@ func (r *request) sign(p *domain.Payment) call.Answer {
 	if !p.State.Final() {
 		return domain.Refuse(domain.Busy, "payment %s is %s, and a receipt is only for an outcome: wait for that", p.ID, p.State)
 	}
-	late := time.NewTimer(signWithin - (d.now() - r.arrived))
+	late := time.NewTimer(call.TimeLeft(r.waited()))
 	defer late.Stop()
 	// Only one receipt of each member queues for the door's turn, so members take turns.
 	for _, turn := range []chan struct{}{r.caller.member.signing, d.signing} {

@@ -72,7 +72,7 @@ func TestSigningIsChargedAndHoldsUpOnlyOtherReceipts(t *testing.T) {
 func TestMembersTakeTurnsAtSigning(t *testing.T) {
 	bubbletest.Run(t, func(t *testing.T) {
 		keys := stuckKeys{must(must(identity.NewAuthority("test")).Issue(identity.Server(1))).Keeper(), make(chan struct{}, 100), make(chan struct{})}
-		d := &Door{Config: Config{Keys: keys, Limits: domain.DefaultLimits()}, started: time.Now(), signing: make(chan struct{}, 1)}
+		d := &Door{Config: Config{Keys: keys, Limits: domain.DefaultLimits(), Backend: new(fakeBackend)}, started: time.Now(), signing: make(chan struct{}, 1)}
 		signed := make(chan identity.Identity, 100)
 		for _, who := range append(slices.Repeat([]identity.Identity{alice}, 50), bob) {
 			go func() {

@@ -120,23 +120,26 @@ func (r *request) send() {
 	}
 	switch asked := r.call.(type) {
 	case *wire.Feed:
-		go func() { r.answered(r.door.readFeed(r.caller, asked)) }()
+		r.run(func(e *errand) call.Answer { return e.readFeed(asked) })
 	case *call.GetInviters, *call.SetInviters:
-		go func() { r.answered(r.door.askAboutInviters(r.caller, asked)) }()
+		r.run(func(e *errand) call.Answer { return e.askAboutInviters(asked) })
 	case *call.GetSettlement:
-		go func() { r.answered(r.door.readSettlement(r.caller, *asked)) }()
+		r.run(func(e *errand) call.Answer { return e.readSettlement(*asked) })
 	case *call.GetConfinement:
-		go func() { r.answered(r.door.getConfinement(r.caller, *asked)) }()
+		r.run(func(e *errand) call.Answer { return e.getConfinement(*asked) })
 	case *call.SetConfinement:
-		go func() { r.answered(r.door.setConfinement(r.caller, *asked)) }()
+		r.run(func(e *errand) call.Answer { return e.setConfinement(*asked) })
 	default:
 		done := r.done
 		if r.mayBePayee() {
 			done = r.coordinatorAnswered
 		}
-		r.door.Backend.Submit(r.caller.makes(r.call), r.unread+r.door.now()-r.arrived, done)
+		r.door.Backend.Submit(r.caller.makes(r.call), r.waited(), done)
 	}
 }
+
+// waited returns how much of call.AnswerWithin the request has used.
+func (r *request) waited() time.Duration { return r.unread + r.door.now() - r.arrived }
 
 func (r *request) refuse(code domain.Code, message string) {
 	r.caller.chargeRefusal(r.door.now())

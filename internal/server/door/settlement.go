@@ -6,14 +6,14 @@ import (
 )
 
 // readSettlement needs every shard, since a member's accounts may be on any.
-func (d *Door) readSettlement(c *caller, get call.GetSettlement) (_ call.Answer, marked bool) {
-	answers, marked := d.askAll(c, func(s call.OnShard) call.Request {
+func (e *errand) readSettlement(get call.GetSettlement) call.Answer {
+	answers := e.askAll(func(s call.OnShard) call.Request {
 		one := get
 		one.OnShard = s
 		return &one
 	})
 	if p := firstProblem(answers); p != nil {
-		return p, marked
+		return p
 	}
-	return wire.MergeSettlements(get.Period, answers), marked
+	return wire.MergeSettlements(get.Period, answers)
 }

@@ -1,0 +1,63 @@
+package door
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// An errand makes the calls that one request needs. They need no admission of their own, and share its deadline.
+type errand struct {
+	door   *Door
+	caller *caller
+	came   time.Duration // when the request did, on the door's clock
+	marked atomic.Bool   // any answer was
+}
+
+// errand is for a request that is answered by several calls.
+func (r *request) errand() *errand {
+	return &errand{door: r.door, caller: r.caller, came: r.arrived - r.unread}
+}
+
+// errandFor is for calls that begin now.
+func (d *Door) errandFor(c *caller) *errand { return &errand{door: d, caller: c, came: d.now()} }
+
+func (e *errand) waited() time.Duration { return e.door.now() - e.came }
+
+// run answers a request on a goroutine of its own.
+func (r *request) run(do func(*errand) call.Answer) {
+	e := r.errand()
+	go func() {
+		answer := do(e)
+		r.answered(answer, e.marked.Load())
+	}()
+}
+
+func (e *errand) ask(r call.Request) <-chan call.Answer {
+	d, reply := e.door, make(chan call.Answer, 1)
+	d.counts.inFlight.Add(1)
+	d.Backend.Submit(e.caller.makes(r), e.waited(), func(a call.Answer, marked bool) {
+		if marked {
+			e.marked.Store(true)
+		}
+		reply <- a
+		d.counts.inFlight.Add(-1)
+	})
+	d.Backend.Flush()
+	return reply
+}
+
+// askAll asks every shard at once, and returns the answers by shard.
+func (e *errand) askAll(request func(call.OnShard) call.Request) []call.Answer {
+	replies := make([]<-chan call.Answer, e.door.Topology.Shards())
+	for shard := range replies {
+		replies[shard] = e.ask(request(call.OnShard{To: domain.ShardID(shard)}))
+	}
+	answers := make([]call.Answer, len(replies))
+	for shard, reply := range replies {
+		answers[shard] = <-reply
+	}
+	return answers
+}
