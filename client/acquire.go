@@ -61,7 +61,7 @@ func (c *Client) queue(ctx context.Context, resource Resource, ticket uint64, op
 	}
 	serial = a.Request.GetAcquire().Serial
 
-	await := &pb.Request{Body: &pb.Request_Await{Await: &pb.AwaitRequest{Resource: acquire.Resource, Ticket: ticket, Wait: true}}}
+	await := &pb.Request{Body: &pb.Request_Await{Await: &pb.AwaitRequest{Resource: acquire.Resource, Ticket: ticket, Wait: true, Renews: !options.NoRenewal}}}
 	for a.Response.GetStanding().GetLease() == nil {
 		position := int(a.Response.GetStanding().GetPosition())
 		if options.Queued != nil {

@@ -25,6 +25,9 @@ const (
 	timerSlack = 5 * time.Millisecond
 	// minRenewalGap ends the renewals of a lease that they no longer extend.
 	minRenewalGap = 20 * time.Millisecond
+	// A lease from the queue may be sure to last only a few seconds until it is renewed. That waits for
+	// acceptAfter, so that a brief hold needs no renewal.
+	acceptAfter = 100 * time.Millisecond
 )
 
 // A Lease is the right to a resource for a time. It renews itself until it is
@@ -54,6 +57,11 @@ func (c *Client) hold(resource Resource, granted *Attempt, options LeaseOptions)
 	l := &Lease{Resource: resource, Token: m.Token, Slot: int(m.Slot), client: c, options: options}
 	l.ctx, l.end = context.WithCancelCause(c.ctx)
 	l.extend(granted.Sent, m)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if granted.Request.GetAwait().GetRenews() && time.Until(l.expiry)/3 > acceptAfter && l.renewer != nil && l.renewer.Stop() {
+		l.renewer.Reset(acceptAfter)
+	}
 	return l
 }
 

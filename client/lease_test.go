@@ -82,6 +82,31 @@ func TestLeaseRenewsItselfUntilTheClusterFallsSilent(t *testing.T) {
 	})
 }
 
+func TestALeaseFromTheQueueIsRenewedSoonUnlessItNeverWillBe(t *testing.T) {
+	for _, renews := range []bool{true, false} {
+		withFake(t, func(f *fake) {
+			result := acquire(f.Context(), f.dial(), client.LeaseOptions{TTL: time.Minute, NoRenewal: !renews})
+			f.next("acquire").queued()
+			r := f.next("await")
+			if got := r.GetAwait().GetRenews(); got != renews {
+				f.Fatalf("it says that it renews: %t", got)
+			}
+			r.grant(5, 6*time.Second)
+			l, granted := must(result()), time.Now()
+			if !renews {
+				f.quietFor(5 * time.Second)
+				return
+			}
+			f.next("renew").renewed(time.Minute)
+			if after := time.Since(granted); after > 200*time.Millisecond {
+				f.Errorf("it is first renewed after %v", after)
+			}
+			f.quietFor(10 * time.Second)
+			f.is(l.Err(), nil)
+		})
+	}
+}
+
 func TestRenewalsStopAtTheMaximumHold(t *testing.T) {
 	withFake(t, func(f *fake) {
 		l, end := f.held(), time.Now().Add(10*time.Second)

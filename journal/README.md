@@ -11,6 +11,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [The commit protocol](commit-protocol.md) | Terminals are leaves, and one shard's log orders their votes | Client coordination; Byzantine agreement |
 | [Links](links.md) | A numbered stream between each two shards | Retries and inquiries for each payment |
 | [Lease time](lease-time.md) | A clock in the log that can only run slow | Wall clocks; timers that restart at elections |
+| [A waiter's turn](turns.md) | Time counts only if its owner could have used it | Prolonging leases; passing over the silent |
 | [Wall clocks](wall-clocks.md) | The replicas' median, and only across a change of leader | The leader's clock, in every entry |
 | [Versions](versions.md) | One number for rules and formats, named by each entry | Flushing at a stop; logging effects; translating messages |
 | [Late attempts](late-attempts.md) | Versions on settings, and one serial for each terminal | Remembering tickets; attempts that expire |

@@ -61,8 +61,10 @@ type Entry struct {
 	Calls   []call.Call
 	// ExtraSlices is how many more slices of what is overdue it ends, since rounds of the log are slow.
 	ExtraSlices uint8
-	// Unheard are waiters that have leases to accept, and whom the leader could not have heard.
+	// Unheard, in version 1, are waiters that have leases to accept, and whom the leader could not have heard.
 	Unheard []lease.Key
+	// AfterPause says that the shard has stood still since the entry before, so that time is not counted against leases or waiters.
+	AfterPause bool
 	// CutOff says that the leader cannot hear half of the servers.
 	CutOff bool
 }
@@ -91,9 +93,12 @@ func (e *Entry) Fields(c *codec.Coder) {
 	c.Bool(&e.Forgotten)
 	codec.Slice(c, &e.Recalled)
 	c.Bool(&e.RecalledAll)
-	codec.Slice(c, &e.Unheard)
+	if c.Version < version.Second {
+		codec.Slice(c, &e.Unheard)
+	}
 	c.Bool(&e.CutOff)
 	if c.Version >= version.Second {
+		c.Bool(&e.AfterPause)
 		codec.Optional(c, &e.Shipped)
 	}
 }
@@ -227,6 +232,9 @@ func (s *Shard) Apply(e *Entry) []Result {
 	s.Coordinator.Decided = reset(s.Coordinator.Decided)
 
 	s.Coordinator.Advance(e.Stamp, e.NewLeader, e.Suspended, e.Doubt)
+	if e.AfterPause && e.Version >= version.Second {
+		s.Leases.NotePause(e.Lease.Sub(s.Now.Lease))
+	}
 	s.Now = e.Stamp
 	s.Leases.CutOff = e.CutOff
 	s.Cut = max(s.Cut, e.Cut)

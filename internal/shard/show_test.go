@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,7 +28,8 @@ func (s *story) observe(after *shard.Shard) {
 		event := fmt.Sprintf("%s leaves the queue", waiter.Terminal)
 		if standing, _ := after.Leases.Standing(waiter, after.Now.Lease); standing != nil {
 			if granted := standing.Lease; granted != nil { // as it will be once it is accepted
-				granted.ValidFor = after.Leases.Expiry(granted.Token).Sub(after.Now.Lease)
+				expiry, ifAccepted := after.Leases.Expiry(granted.Token)
+				granted.ValidFor = cmp.Or(ifAccepted, expiry.Sub(after.Now.Lease))
 			}
 			event = s.show(standing)
 		}

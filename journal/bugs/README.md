@@ -44,7 +44,7 @@ The first run of `43b0987` waited 66 core-seconds for its host. That of `07d7c75
 - If a shard dies just as an account begins to close, [credits go on arriving](abort-shows-a-closing-early.md) until it is back.
 - A queue [waits longer for a waiter whose door is out of reach](turn-runs-out-during-a-cut.md), and a busy client [keeps one more connection](detour-leaves-the-sound-shards.md) while a shard is down.
 - A new disk [cannot be vouched for alone](late-replica-vouched-still-splits.md). After an accepted loss, backups [need a new folder](backup-after-a-loss-that-no-link-shows.md).
-- While a shard keeps pausing, [a dead waiter can keep its turn](turn-runs-out-during-a-pause.md) for up to 36 s.
+- While a shard keeps pausing, [leases last longer](turn-runs-out-during-a-pause.md).
 - For 10 s after a sign of slowness, a client [is slower to leave a server](slow-door-reconnect-storm.md), and holds new work back.
 
 **Formats.** Version 1 is unreleased, and changed: the rules, the rows, the log's records, the packets between servers and the backups. [No data carries over](earlier-release-backup-whole-but-unreadable.md) from `bc22278`, and none from `43b0987`.
@@ -410,7 +410,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [tests-that-race-at-the-server](tests-that-race-at-the-server.md) | fixed | `TestAFailedSyncIsNotBelievedAfterARestart` |
 | [tests-that-race-in-the-drills](tests-that-race-in-the-drills.md) | fixed | `TestTheReaderDoesNotGiveUpOnAClusterThatKeepsAnswering` |
 | [turn-runs-out-during-a-cut](turn-runs-out-during-a-cut.md) | **partly fixed** | `TestATurnDoesNotRunOutWhileItsWaiterCannotBeHeard` |
-| [turn-runs-out-during-a-pause](turn-runs-out-during-a-pause.md) | **partly fixed** | `TestATurnDoesNotRunOutWhileItsShardIsPaused` |
+| [turn-runs-out-during-a-pause](turn-runs-out-during-a-pause.md) | fixed | `TestATurnDoesNotRunOutWhileItsShardIsPaused` |
 | [unlabelled-copy-is-trusted](unlabelled-copy-is-trusted.md) | refuted | `TestAWrongNumberForAnUnlabelledCopyStopsTheNextExport` |
 | [unread-call-is-not-refunded](unread-call-is-not-refunded.md) | refuted | `TestACallThatIsGivenUpForHavingLainUnreadCostsCredit` |
 | [up-forgets-an-unfinished-restore](up-forgets-an-unfinished-restore.md) | fixed | `TestARestoreThatWasCutShortIsNotTakenForANewCluster` |

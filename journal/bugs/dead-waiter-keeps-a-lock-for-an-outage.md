@@ -11,7 +11,7 @@ With about 75,000 such waiters a replica wrote about 26 MB/s. And a waiter that 
 A lease is logged and prolonged only when less than half of it, or less than 1.5 s, is left, and never once it has reached the bound. When a prolonged lease is accepted, its time starts again.
 On real processes, the live waiter was then served after 36 s, and the payment committed.
 
-**Test.** `TestADeadCrowdSharesOneBoundOnProlonging` and `TestAProlongedLeaseRunsFromItsAcceptanceAndItsHoldFromItsGrant` in `internal/node/leader`. `TestATurnOutlastsALongCut`, `TestADeadWaiterCostsOnlyItsLeaseInACut` and `TestAWaiterThatLeavesASoundDoorKeepsItsPlaceInACut` show what is left, and are expected to fail.
+**Test.** `TestADeadCrowdSharesOneBoundOnItsTurns` and `TestALateLeaseRunsFromItsAcceptanceAndItsHoldFromItsGrant` in `internal/node/leader`. `TestATurnOutlastsALongCut`, `TestADeadWaiterCostsOnlyItsLeaseInACut` and `TestAWaiterThatLeavesASoundDoorKeepsItsPlaceInACut` show what is left, and are expected to fail.
 
 **Tried and dropped.** On paper: a bound from each grant, which a dead crowd would cost once each.
 Starting the maximum hold again too: that counts from the grant, and seed 378771975121 broke the simulator's rule for it. So a waiter that comes back late has less of its hold.
@@ -19,4 +19,4 @@ Starting the maximum hold again too: that counts from the grant, and seed 378771
 **Cost.** The leader cannot tell a dead waiter from one that is cut off, so two promises conflict, and each is still broken. A live waiter loses its turn in a cut that outlasts the bound, or what those before it have left of the bound.
 One that [leaves a door which the leader still hears](waiter-dropped-when-its-door-returns-in-a-cut.md) is dropped like a dead one.
 A dead one costs up to 36 s, or its lease if that is longer. Each dead one behind it costs its own lease while the outage lasts, as it did before leases were prolonged.
-Leases of about 2 s or less are still logged at nearly every sweep, until the bound. The rules changed, and no format did. The write rate was not measured again.
+Prolonging has since been [replaced](../turns.md), with the same bound, and nothing is logged for a waiter that cannot be heard. What is left cannot be known: in each of the three tests the leader sees the same for a live waiter as for a dead one.

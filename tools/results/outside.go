@@ -129,7 +129,6 @@ var breaks = map[string]string{
 	"slow-rounds-hold-expiry-up":             "P7 P16 P64",
 	"slow-shard-never-answers-a-repeat":      "P24 P117",
 	"standby-late-after-slowness":            "P117",
-	"turn-runs-out-during-a-pause":           "P14 P96",
 }
 
 var (

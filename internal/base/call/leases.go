@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 // OnResource addresses a request to a resource.
@@ -29,6 +30,8 @@ type (
 		OnResource
 		Ticket domain.Ticket
 		Wait   bool
+		// Renews says that the caller will renew a lease that is told to it as shorter than it asked for.
+		Renews bool
 	}
 	// Renew is answered with a *domain.Lease.
 	Renew struct {
@@ -162,6 +165,9 @@ func (r *Await) Fields(c *codec.Coder) {
 	r.Resource.Fields(c)
 	codec.Uint(c, &r.Ticket)
 	c.Bool(&r.Wait)
+	if c.Version >= version.Second {
+		c.Bool(&r.Renews)
+	}
 }
 
 func (r *Renew) Fields(c *codec.Coder) {

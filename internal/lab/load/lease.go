@@ -10,6 +10,9 @@ import (
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
+// acceptAfter is how soon the shipped clients renew a lease that came from the queue.
+const acceptAfter = 100 * time.Millisecond
+
 // underLease calls use while it holds a lease, if it gets one. It returns a time
 // after which it neither held nor queued for the resource.
 func (t *terminal) underLease(op *operation, resource *pb.Resource, use func(*pb.Fence)) time.Duration {
@@ -22,8 +25,11 @@ func (t *terminal) underLease(op *operation, resource *pb.Resource, use func(*pb
 		t.vanish(op.lie)
 		response = nil
 	}
+	renewIn := terms.TTL / 3
 	for response.GetStanding() != nil && response.GetStanding().Lease == nil {
-		response = op.line.Do(loadclient.Encode(&pb.Request{Body: &pb.Request_Await{Await: &pb.AwaitRequest{Resource: resource, Ticket: ticket, Wait: true}}}))
+		renewIn = min(renewIn, acceptAfter)
+		await := &pb.AwaitRequest{Resource: resource, Ticket: ticket, Wait: true, Renews: op.lie == workload.Honest}
+		response = op.line.Do(loadclient.Encode(&pb.Request{Body: &pb.Request_Await{Await: await}}))
 	}
 	if response == nil { // it died, perhaps in the queue
 		return h.now() + terms.WaitLimit + terms.TTL
@@ -44,7 +50,7 @@ func (t *terminal) underLease(op *operation, resource *pb.Resource, use func(*pb
 		op.line.Do(renewRequest(fence, terms.TTL))
 	default:
 		var done atomic.Bool
-		h.keepRenewing(op.line, fence, &done)
+		h.keepRenewing(op.line, fence, renewIn, &done)
 		use(fence)
 		done.Store(true)
 	}
@@ -57,11 +63,11 @@ func (t *terminal) underLease(op *operation, resource *pb.Resource, use func(*pb
 	return h.now()
 }
 
-func (h *Host) keepRenewing(l *loadclient.Line, fence *pb.Fence, done *atomic.Bool) {
+func (h *Host) keepRenewing(l *loadclient.Line, fence *pb.Fence, after time.Duration, done *atomic.Bool) {
 	ttl := h.plan.Leases.TTL
-	h.agenda.After(ttl/3, func() {
+	h.agenda.After(after, func() {
 		if !done.Load() {
-			l.Call(renewRequest(fence, ttl), func(loadclient.Answer) { h.keepRenewing(l, fence, done) })
+			l.Call(renewRequest(fence, ttl), func(loadclient.Answer) { h.keepRenewing(l, fence, ttl/3, done) })
 		}
 	})
 }

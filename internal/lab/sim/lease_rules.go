@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 )
@@ -29,6 +30,7 @@ type resource struct {
 	cells     [3]cell               // its own, and those of two slots
 	settings  *domain.ResourceState // as of the last entry
 	available domain.Sum            // if it is an account
+	appliedAt domain.LeaseTime      // the last entry of its shard
 }
 
 type waiter struct {
@@ -44,6 +46,7 @@ type waiter struct {
 type grant struct {
 	domain.Lease
 	since, expiry domain.LeaseTime
+	ifAccepted    time.Duration // what it will last from then, if its time has yet to begin
 	ended         bool
 	endedAt       time.Duration // in true time
 	trustedTo     time.Duration // by its holder, in true time
@@ -143,6 +146,9 @@ func (r *leaseRules) applied(t *truth, entry *shard.Entry, results []shard.Resul
 	}
 	for _, res := range r.all {
 		if r.ofResource(res.name) == t {
+			if entry.AfterPause && entry.Version >= version.Second {
+				r.paused(res, t.Now.Lease.Sub(res.appliedAt))
+			}
 			res.queue = slices.DeleteFunc(res.queue, func(w waiter) bool { return w.until <= t.Now.Lease })
 		}
 	}
@@ -167,7 +173,27 @@ func (r *leaseRules) applied(t *truth, entry *shard.Entry, results []shard.Resul
 			r.checkHolders(t, res, state)
 			r.checkValues(t, res, state)
 			res.settings = state
+			res.appliedAt = t.Now.Lease
 		}
+	}
+}
+
+// paused moves a resource's times on by all but half a second of a gap between two entries.
+func (r *leaseRules) paused(res *resource, gap time.Duration) {
+	if len(res.current)+len(res.queue) == 0 {
+		return
+	}
+	if gap <= 1500*time.Millisecond {
+		r.world.fail("fairness", "leases on %v were stopped for a gap of only %v", res.name, gap)
+	}
+	r.world.counts["leases stopped by a pause"]++
+	gap -= 500 * time.Millisecond
+	for i := range res.queue {
+		res.queue[i].until = res.queue[i].until.Add(gap)
+	}
+	for _, g := range res.current {
+		g.since = g.since.Add(gap)
+		g.expiry = g.expiry.Add(gap)
 	}
 }
 
@@ -232,6 +258,10 @@ func (r *leaseRules) checkMaxHold(t *truth, res *resource, state *domain.Resourc
 		if state.MaxHold != domain.NoMaxHold {
 			want = min(want, g.since.Add(cmp.Or(state.MaxHold, t.Limits.MaxHold)))
 		}
+		if g.ifAccepted != 0 {
+			g.expiry = t.Now.Lease.Add(g.ifAccepted)
+			g.ifAccepted = 0
+		}
 		g.expiry = max(g.expiry, want)
 		if got := t.Now.Lease.Add(renewed.ValidFor); got != g.expiry {
 			r.world.fail("maximum hold", "token %d on %v, which has a hold of %v, was renewed until %d and not %d", g.Token, res.name, state.MaxHold, got, g.expiry)
@@ -291,7 +321,7 @@ func (r *leaseRules) checkHolders(t *truth, res *resource, state *domain.Resourc
 		if g.ended || l.Slot >= state.Slots || slices.ContainsFunc(res.current, func(o *grant) bool { return o.Slot == l.Slot }) {
 			r.world.fail("exclusion", "%+v has come back, or has no slot of its own: %+v", l, state)
 		}
-		g.expiry = t.Leases.Expiry(l.Token)
+		g.expiry, g.ifAccepted = t.Leases.Expiry(l.Token)
 		res.current = append(res.current, g)
 	}
 	for _, g := range before {

@@ -112,7 +112,7 @@ func TestADeletionReadsOnlySlotsThatWereFilledAndIsChargedForThem(t *testing.T) 
 				filled++
 			}
 		}
-		r.pass(2 * time.Second)
+		r.passInSteps(2 * time.Second)
 		s.Checkpoint(disk)
 		s.Checkpoint(disk)
 

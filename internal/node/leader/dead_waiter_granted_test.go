@@ -157,7 +157,7 @@ func TestABriefLeaseNeedsNoAcceptingOnceTheFirmTimeIsSpent(t *testing.T) {
 			switch k := (lease.Key{Resource: on.Resource, Terminal: honest, Ticket: n}); {
 			case r.shard.Leases.Unaccepted(k):
 				t.Fatalf("waiter %d must call again to accept a lease that may be over by then", n)
-			case r.shard.Leases.Firm(k):
+			case r.shard.Leases.FirmFor(k) > 0:
 				granted[n] = true
 			case r.shard.Leases.Waits(k):
 				r.ask(call.Call{Caller: honest, Request: &call.Await{OnResource: on, Ticket: n}}, s)
@@ -167,5 +167,30 @@ func TestABriefLeaseNeedsNoAcceptingOnceTheFirmTimeIsSpent(t *testing.T) {
 	}
 	if len(granted) != waiters {
 		t.Errorf("%d of %d waiters were granted", len(granted), waiters)
+	}
+}
+
+func TestAWaiterThatWillRenewIsToldInTheEntryThatGrants(t *testing.T) {
+	for _, alive := range []bool{true, false} {
+		r, _ := rigWithAWaiter()
+		held := r.ask(call.Call{Caller: honest, Request: &call.Await{OnResource: onAccount, Ticket: 2, Wait: true, Renews: true}}, time.Second)
+		r.ask(call.Call{Caller: honest, Request: &call.Release{OnResource: onAccount, Token: 1}}, time.Second)
+		r.time += tickEvery
+		r.Applied(r.shard.Apply(r.Propose()))
+		told, _ := r.answers[held].(*domain.Standing)
+		if told == nil || told.Lease == nil || told.Lease.ValidFor != grace+tickEvery {
+			t.Fatalf("one entry after the release, the waiter is told %+v", r.answers[held])
+		}
+		if alive {
+			r.ask(call.Call{Caller: honest, Request: &call.Renew{OnResource: onAccount, Token: told.Lease.Token, TTL: time.Minute}}, time.Second)
+		}
+		r.passInSteps(grace - tickEvery)
+		if !r.hasClaim(2) {
+			t.Errorf("alive %t: the lease has ended sooner than was told", alive)
+		}
+		r.passInSteps(time.Second)
+		if r.hasClaim(2) != alive {
+			t.Errorf("alive %t: after a grace period, it holds: %t", alive, !alive)
+		}
 	}
 }

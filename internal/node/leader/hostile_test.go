@@ -69,7 +69,7 @@ func newRig() *rig {
 	s := shard.Load(0, domain.NewTopology([]domain.ShardID{0, 0, 0}), rows.Memory{})
 	s.Ledger.Open(1, shardtest.Euros(1, 1e6), nil, 1, 0)
 	s.Ledger.Open(2, shardtest.Euros(2, 1e6), nil, 1, 0)
-	r.Leader = New(Config{Clock: r, OtherClocks: noOtherClocks, Network: rigNetwork{r}, Limits: domain.DefaultLimits(), Tally: new(Tally)}, s, 1)
+	r.Leader = New(Config{Newest: version.This.Newest, Clock: r, OtherClocks: noOtherClocks, Network: rigNetwork{r}, Limits: domain.DefaultLimits(), Tally: new(Tally)}, s, 1)
 	r.Limits.Budget.TerminalKeptBytes = r.Limits.Budget.GatewayKeptBytes
 	return r
 }

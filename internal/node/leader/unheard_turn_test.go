@@ -102,7 +102,7 @@ func (r *rig) hasClaim(ticket domain.Ticket) bool {
 	return r.shard.Leases.Arrival(lease.Key{Resource: onAccount.Resource, Terminal: honest, Ticket: ticket}) != 0
 }
 
-func TestADeadCrowdSharesOneBoundOnProlonging(t *testing.T) {
+func TestADeadCrowdSharesOneBoundOnItsTurns(t *testing.T) {
 	for _, ttl := range []time.Duration{time.Second, 2 * time.Second, 10 * time.Second} {
 		r := rigAtATurnInACut(ttl, mostDoors)
 		r.passInSteps(37 * time.Second)
@@ -111,20 +111,16 @@ func TestADeadCrowdSharesOneBoundOnProlonging(t *testing.T) {
 		}
 		r.passInSteps(2*ttl + time.Second)
 		if r.hasClaim(3) || r.hasClaim(4) {
-			t.Errorf("%v: those behind it were prolonged too", ttl)
+			t.Errorf("%v: those behind it had that long too", ttl)
 		}
 	}
 }
 
-func TestAProlongedLeaseRunsFromItsAcceptanceAndItsHoldFromItsGrant(t *testing.T) {
+func TestALateLeaseRunsFromItsAcceptanceAndItsHoldFromItsGrant(t *testing.T) {
 	const s = time.Second
 	r := rigAtATurnInACut(10*s, mostDoors)
 	r.passInSteps(30 * s)
 	k, leases := lease.Key{Resource: onAccount.Resource, Terminal: honest, Ticket: 2}, r.shard.Leases
-	leases.Prolong(k)
-	if leases.NeedsProlonging(k) {
-		t.Error("a lease that has just been prolonged would be logged again")
-	}
 	r.passInSteps(2 * s)
 	told, problem := leases.Accept(k)
 	if problem != nil || told.Lease.ValidFor != 10*s {
@@ -154,5 +150,55 @@ func TestATurnDoesNotRunOutWhileItsShardIsPaused(t *testing.T) {
 	r.passInSteps(grace + time.Second)
 	if r.hasClaim(2) {
 		t.Error("a dead waiter has had more than a grace period after the pause")
+	}
+}
+
+// The shard cannot tell whether its answer left before the pause, so the pause must count against no lease.
+func TestATurnOutlastsAPauseThatBeginsAsItIsAccepted(t *testing.T) {
+	r := rigAtATurnInACut(10*time.Second, nil)
+	r.ask(call.Call{Caller: honest, Request: &call.Await{OnResource: onAccount, Ticket: 2, Wait: true}}, time.Second)
+	r.time += tickEvery
+	accepting := r.Propose()
+	r.time += 12 * time.Second
+	r.Applied(r.shard.Apply(accepting))
+	r.passInSteps(tickEvery)
+	if !r.hasClaim(2) {
+		t.Error("a live waiter's lease has run out before it could hear of it")
+	}
+}
+
+func TestATurnOutlastsAPauseThatBeginsAsItIsGranted(t *testing.T) {
+	for _, ttl := range []time.Duration{2 * time.Second, 6 * time.Second, 10 * time.Second} {
+		r := newRig()
+		for n := range 2 {
+			r.ask(call.Call{Caller: honest, Request: &call.Acquire{OnResource: onAccount, Ticket: domain.Ticket(1 + n), Serial: domain.Serial(1 + n),
+				TTL: ttl, WaitLimit: time.Hour}}, time.Second)
+		}
+		r.pass(time.Millisecond)
+		r.ask(call.Call{Caller: honest, Request: &call.Release{OnResource: onAccount, Token: 1}}, time.Second)
+		r.time += tickEvery
+		granting := r.Propose()
+		r.time += time.Minute
+		r.Applied(r.shard.Apply(granting))
+		r.passInSteps(time.Second)
+		tag := r.ask(call.Call{Caller: honest, Request: &call.Await{OnResource: onAccount, Ticket: 2, Wait: true}}, time.Second)
+		r.passInSteps(tickEvery)
+		if told, _ := r.answers[tag].(*domain.Standing); told == nil || told.Lease == nil || told.Lease.ValidFor < ttl-2*time.Second {
+			t.Errorf("%v: after the pause, the waiter is told %+v", ttl, r.answers[tag])
+		}
+		r.passInSteps(ttl)
+		if r.hasClaim(2) {
+			t.Errorf("%v: the lease has not run out since", ttl)
+		}
+	}
+}
+
+func TestALeaseEndsOnAShardWhoseEveryRoundIsAPause(t *testing.T) {
+	r := rigAtATurnInACut(2*time.Second, nil)
+	for range 5 {
+		r.pass(2 * time.Second)
+	}
+	if r.hasClaim(2) {
+		t.Error("the lease is still held")
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 )
 
@@ -22,10 +21,12 @@ const (
 	// mostPerEntry is the most of the time between two entries that counts as silence.
 	mostPerEntry = 500 * time.Millisecond
 	// After a gap of outageGap, doors have given calls up, and clients are waiting to ask
-	// again or looking for another server. So everyone gets a new period then too.
+	// again or looking for another server. So everyone gets a new period then too, and the gap does not count against leases.
 	outageGap = 1500 * time.Millisecond
 	// longestSilence ends those new periods, or a shard that stalls every few seconds would never drop anyone.
 	longestSilence = 3 * grace
+	// timeToRenew is how long a lease must be sure to last, for its waiter to be told of it before it has accepted it.
+	timeToRenew = grace / 2
 )
 
 // A silenceClock times the waiters. It runs only while this leader applies entries. Otherwise:
@@ -36,7 +37,6 @@ type silenceClock struct {
 	appliedAt domain.LeaseTime
 	sweptAt   domain.LeaseTime
 	found     []lease.Key // by the last sweep, and not yet in an entry
-	unheard   []lease.Key // likewise, those that it excused and whose leases need prolonging
 	cutOff    bool        // it found half of the servers out of reach
 }
 
@@ -160,8 +160,9 @@ func (l *Leader) answerAwait(a *ask, k lease.Key) {
 		l.held.Stop(a)
 		a.read = !l.shard.Leases.Unaccepted(k)
 		l.enqueue(a, call.Finishing)
-	} else if l.shard.Leases.Unaccepted(k) {
+	} else if l.shard.Leases.Unaccepted(k) && !(a.call.Request.(*call.Await).Renews && l.shard.Leases.FirmFor(k) >= timeToRenew) {
 		// The call came before the grant, and its caller may have died since. The next will be logged, and accept the lease.
+		// One that will renew is told the firm part at once instead, so a queue moves in one entry.
 		l.reply(a, &domain.Standing{Position: 1})
 	} else if standing, problem := l.shard.Leases.Standing(k, a.arrived); problem != nil {
 		l.reply(a, problem)
@@ -187,7 +188,6 @@ func (l *Leader) isSilent(heard lastHeard) bool {
 
 // excuseWaiters gives a new period to those whose doors are out of reach. A client spends 1.5 s at each door that cannot
 // reach this leader, so if half of them cannot, it may never find one. Then its silence does not count at all, even if its old door returns.
-// One whose turn has come gets a new lease time too, up to a bound. Otherwise: it keeps its place, and its lease runs out while it looks for a door.
 func (l *Leader) excuseWaiters() {
 	servers, dark := l.shard.Topology.Servers(), map[domain.ServerID]bool{}
 	for id := domain.ServerID(1); int(id) <= servers; id++ {
@@ -211,43 +211,22 @@ func (l *Leader) excuseWaiters() {
 			continue
 		}
 		l.waiters[k] = heard
-		if l.shard.Leases.NeedsProlonging(k) {
-			s.unheard = append(s.unheard, k)
-		}
 	}
-	slices.SortFunc(s.unheard, compareKeys)
-}
-
-// prolongTurns has the first entry after an outage prolong the leases that were waiting to be accepted.
-// Otherwise: the shard is paused just after a waiter's turn has come, and its lease runs out before its call can be read.
-func (l *Leader) prolongTurns(e *shard.Entry) {
-	for k := range l.waiters {
-		if l.shard.Leases.Unaccepted(k) {
-			e.Unheard = append(e.Unheard, k)
-		}
-	}
-	slices.SortFunc(e.Unheard, compareKeys)
-	e.Unheard = e.Unheard[:min(len(e.Unheard), maxDropped)]
 }
 
 // dropSilentWaiters has the next entry remove the waiters that were not heard from in the grace period.
 // Those that do not fit go in the entries that follow it, and the next sweep waits for them.
 func (l *Leader) dropSilentWaiters(now domain.LeaseTime) {
 	s := &l.silence
-	if len(s.found)+len(s.unheard) == 0 && now.Sub(s.sweptAt) >= sweepEvery {
+	if len(s.found) == 0 && now.Sub(s.sweptAt) >= sweepEvery {
 		s.sweptAt = now
 		l.excuseWaiters()
 		s.found = l.silentWaiters()
 	}
-	if n := min(len(s.unheard), maxDropped-len(l.next.entry.Unheard)); n > 0 {
-		l.next.entry.Unheard = append(l.next.entry.Unheard, s.unheard[:n]...)
-		s.unheard = s.unheard[n:]
-		l.urgent = true
-	}
 	for len(s.found) > 0 && len(l.next.entry.Silent) < maxDropped {
 		k := s.found[0]
 		s.found = s.found[1:]
-		if l.shard.Leases.Unaccepted(k) && l.shard.Leases.Firm(k) {
+		if l.shard.Leases.Unaccepted(k) && l.shard.Leases.FirmFor(k) > 0 {
 			continue // the shard would refuse, so it is left for a later sweep
 		}
 		if heard, waits := l.waiters[k]; waits && l.isSilent(heard) {

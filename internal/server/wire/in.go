@@ -143,7 +143,7 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 		return &call.Acquire{OnResource: on(m.Resource), Ticket: domain.Ticket(m.Ticket), Serial: domain.Serial(m.Serial),
 			TTL: millisIn(m.TtlMs), WaitLimit: millisIn(m.WaitLimitMs)}, nil
 	case *pb.AwaitRequest:
-		return &call.Await{OnResource: on(m.Resource), Ticket: domain.Ticket(m.Ticket), Wait: m.Wait}, nil
+		return &call.Await{OnResource: on(m.Resource), Ticket: domain.Ticket(m.Ticket), Wait: m.Wait, Renews: m.Renews}, nil
 	case *pb.RenewRequest:
 		return &call.Renew{OnResource: on(m.Resource), Token: domain.Token(m.Token), TTL: millisIn(m.TtlMs)}, nil
 	case *pb.ReleaseRequest:

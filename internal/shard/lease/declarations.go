@@ -89,7 +89,7 @@ func (t *Table) Declare(r domain.Resource, replaces domain.Revision, s Settings)
 	}
 	t.dirty.Put(declarationKey(r), &d)
 	p.declaration = d
-	t.promote(p, t.now.Lease.Add(firmFor))
+	t.promote(p, t.clock().Add(firmFor))
 	return nil
 }
 

@@ -31,7 +31,7 @@ const tokenLeap = 10_000_000_000
 // It can take no generation. The clock covers a disk that has missed an earlier leap too.
 func (t *Table) AcceptLoss() {
 	for _, c := range slices.SortedFunc(t.timers.All(), byArrival) {
-		t.timers.Set(c, min(c.Due, t.now.Lease))
+		t.timers.Set(c, min(c.Due, t.clock()))
 		c.unaccepted = false // or the same entry could prolong it
 		t.dirty.Touch(c)
 	}

@@ -31,14 +31,14 @@ func (t *Table) describe(p *pool, listed int) *domain.ResourceState {
 	s := &domain.ResourceState{Resource: p.resource, Version: t.version(p), MaxHold: p.MaxHold, Slots: p.Slots, SharedWith: p.SharedWith,
 		WaiterCount: uint32(len(p.waiters)), BlockedDebits: uint32(t.payments.Blocked(p.resource.Account))}
 	for _, c := range p.leases {
-		if c.draining || c.Due <= t.now.Lease {
+		if c.draining || c.Due <= t.clock() {
 			s.Draining++
 			continue
 		}
 		s.HolderCount++
 		s.NewestToken = c.token
 		if len(s.Holders) < listed {
-			s.Holders = append(s.Holders, *c.lease(t.now.Lease))
+			s.Holders = append(s.Holders, *t.lease(c, t.clock()))
 		}
 	}
 	for _, c := range p.waiters[:min(len(p.waiters), listed)] {

@@ -38,7 +38,7 @@ type pool struct {
 // A claim is a waiter, which becomes a lease, which may have to drain.
 type claim struct {
 	// Due is when a waiter gives up or a lease expires.
-	// Invariant (exclusion): a lease's Due never moves earlier, since its holder counts on it. Only a restore or an accepted loss moves it, and no grant follows until it has passed.
+	// Invariant (exclusion): an accepted lease's Due never moves earlier, since its holder counts on it. Only a restore or an accepted loss moves it, and no grant follows until it has passed.
 	timers.Timer
 	claimKey
 	serial  domain.Serial // the highest of its attempts
@@ -47,7 +47,7 @@ type claim struct {
 	granted domain.LeaseTime
 	slot    uint32
 	// A waiter may have died before its turn. So its lease is unaccepted until one of its calls has been logged since.
-	// Invariant (exclusion): nobody is told that such a lease lasts beyond firmUntil or Due, and Drop ends none before one of them.
+	// Invariant (exclusion): nobody is told that such a lease lasts beyond Table.promised, and Drop ends none before that.
 	unaccepted bool
 	firmUntil  domain.LeaseTime // zero unless it was granted from the queue
 	// A draining lease has ended, but keeps its slot until no payment that it

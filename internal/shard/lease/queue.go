@@ -12,16 +12,6 @@ import (
 const (
 	// endlessWait is the timer of a wait with no limit. Every waiter needs a timer, and no sum of times may overflow.
 	endlessWait = 100 * 365 * 24 * time.Hour
-	// firmFor is how long a waiter's lease lasts at least, even if it is never accepted. Those that run out in turn share that time.
-	firmFor = 6 * time.Second
-	// A lease of briefLease or less needs no accepting. Otherwise: it ends before its waiter's next call can come,
-	// and so does each that follows it, so live waiters are all told that they do not wait.
-	briefLease = 500 * time.Millisecond
-	// prolongFor is how far beyond its firm time a lease can be prolonged, so those that run out in turn share it too.
-	// Otherwise: a dead waiter keeps a lock for as long as half of the servers are out of reach.
-	prolongFor = 30 * time.Second
-	// A lease with less than prolongWithin left might not last until its leader next looks at it.
-	prolongWithin = 1500 * time.Millisecond
 	// retryAfter is the hint that comes with a refusal for want of room.
 	retryAfter = 250 * time.Millisecond
 )
@@ -70,7 +60,7 @@ func (t *Table) Acquire(k Key, serial domain.Serial, ttl, waitLimit time.Duratio
 		if waitLimit >= domain.NoWaitLimit {
 			waitLimit = endlessWait
 		}
-		t.timers.Set(c, t.now.Lease.Add(waitLimit))
+		t.timers.Set(c, t.clock().Add(waitLimit))
 		t.dirty.Touch(c)
 	}
 	return t.Standing(k, t.now.Lease)
@@ -86,26 +76,12 @@ func (t *Table) grant(c *claim) {
 	}
 	t.lastToken++
 	c.token = t.lastToken
-	c.granted = t.now.Lease
+	c.granted = t.clock()
 	c.slot = c.pool.lowestFreeSlot()
 	t.seat(c)
 	t.Changed = append(t.Changed, c.pool.resource)
-	t.timers.Set(c, t.now.Lease.Add(c.ttl))
+	t.timers.Set(c, t.clock().Add(c.ttl))
 	t.dirty.Touch(c)
-}
-
-// Accept says where an acquisition stands. If it has been granted, its lease will now last its whole time.
-// One that was prolonged starts now, though its maximum hold still counts from the grant.
-func (t *Table) Accept(k Key) (*domain.Standing, *domain.Problem) {
-	if t.Unaccepted(k) {
-		c := t.claim(k)
-		c.unaccepted = false
-		if c.Due > max(c.granted.Add(c.ttl), t.now.Lease) {
-			t.timers.Set(c, t.now.Lease.Add(c.ttl))
-		}
-		t.dirty.Touch(c)
-	}
-	return t.Standing(k, t.now.Lease)
 }
 
 // Renew extends a lease. It never shortens one, since the holder may be relying
@@ -118,15 +94,18 @@ func (t *Table) Renew(f domain.Fence, ttl time.Duration) (*domain.Lease, *domain
 	if problem != nil {
 		return nil, problem
 	}
-	expiry := t.now.Lease.Add(min(ttl, t.limits.MaxLease))
+	expiry := t.clock().Add(min(ttl, t.limits.MaxLease))
 	wanted := c.pool.wanted(c) || t.payments.Blocked(f.Resource.Account) > 0
 	if wanted && c.pool.MaxHold < domain.NoMaxHold {
 		expiry = min(expiry, c.granted.Add(cmp.Or(c.pool.MaxHold, t.limits.MaxHold)))
 	}
+	if t.untimed(c) {
+		t.accept(c)
+	}
 	c.unaccepted = false
 	t.timers.Set(c, max(c.Due, expiry))
 	t.dirty.Touch(c)
-	return c.lease(t.now.Lease), nil
+	return t.lease(c, t.clock()), nil
 }
 
 // Release ends a current lease, and reports whether there was one. A zero
@@ -158,38 +137,11 @@ func (t *Table) Withdraw(k Key, serial domain.Serial) (bool, *domain.Problem) {
 	return true, nil
 }
 
-// Drop takes a silent waiter out of its queue. If it has been granted in the meantime
-// it keeps its lease for as long as anyone may have been told that it lasts.
-func (t *Table) Drop(k Key) {
-	if c := t.claim(k); c != nil && !t.Firm(k) {
-		t.end(c)
-	}
-}
-
-// Prolong starts a lease's time again, unless it has been accepted. Its waiter has not been told of it, and could not have been.
-// It may have just fallen due, since it keeps its slot until Expire has ended it.
-func (t *Table) Prolong(k Key) {
-	if c := t.claims[claimKey{t.active[k.Resource], k.Terminal, k.Ticket}]; t.needsProlonging(c) {
-		t.timers.Set(c, min(t.now.Lease.Add(c.ttl), c.firmUntil.Add(prolongFor)))
-		t.dirty.Touch(c)
-	}
-}
-
-// NeedsProlonging reports whether an unaccepted lease is near its end, and may yet be prolonged.
-func (t *Table) NeedsProlonging(k Key) bool { return t.needsProlonging(t.claim(k)) }
-
-func (t *Table) needsProlonging(c *claim) bool {
-	if c == nil || c.draining || !c.unaccepted {
-		return false
-	}
-	return c.Due < c.firmUntil.Add(prolongFor) && c.Due.Sub(t.now.Lease) < max(c.ttl/2, prolongWithin)
-}
-
 // Expire ends at most limit leases and waits that are due.
 func (t *Table) Expire(limit int) {
 	for range limit {
 		c, ok := t.timers.First()
-		if !ok || c.Due > t.now.Lease {
+		if !ok || c.Due > t.clock() {
 			return
 		}
 		t.end(c)
@@ -199,7 +151,7 @@ func (t *Table) Expire(limit int) {
 // NextDue returns the earliest expiry, if any timer runs.
 func (t *Table) NextDue() (domain.LeaseTime, bool) {
 	if c, ok := t.timers.First(); ok {
-		return c.Due, true
+		return c.Due.Add(t.stopped), true
 	}
 	return 0, false
 }
@@ -253,27 +205,19 @@ func (t *Table) handOver(c *claim) {
 	t.promote(c.pool, t.firmAfter(c))
 }
 
-// firmAfter returns until when the lease that follows c is firm. If c ran out with no sign of its waiter's life, the next
-// has only what is left of c's time. Otherwise: a dead waiter's short lease runs out just before the crowd behind it
-// is found silent, and the next of that crowd has a whole firmFor.
-func (t *Table) firmAfter(c *claim) domain.LeaseTime {
-	noSign := c.unaccepted || c.firmUntil != 0 && c.Due <= max(c.firmUntil, c.granted.Add(briefLease))
-	if noSign && !c.draining && c.Due <= t.now.Lease {
-		return c.firmUntil
-	}
-	return t.now.Lease.Add(firmFor)
-}
-
 // promote grants free slots to the waiters, in order of arrival. A lease that would outlast firmUntil must be accepted, unless it is brief.
-// So must a shorter one while the leader is cut off, so that it can be prolonged.
+// So must a shorter one while the leader is cut off, so that its time does not begin before its waiter can be told.
 func (t *Table) promote(p *pool, firmUntil domain.LeaseTime) {
 	for p.hasRoom() && len(p.waiters) > 0 {
 		c := p.waiters[0]
 		t.leaveQueue(c)
-		if c.Due > t.now.Lease && t.permit(p, c.terminal) == nil && t.confined.MayLease(c.terminal, p.resource) {
+		if c.Due > t.clock() && t.permit(p, c.terminal) == nil && t.confined.MayLease(c.terminal, p.resource) {
 			c.firmUntil = firmUntil
-			c.unaccepted = c.ttl > briefLease && (t.CutOff || t.now.Lease.Add(c.ttl) > firmUntil)
+			c.unaccepted = c.ttl > briefLease && (t.CutOff || t.clock().Add(c.ttl) > firmUntil)
 			t.grant(c)
+			if t.untimed(c) {
+				t.timers.Set(c, max(c.Due, firmUntil.Add(turnFor)))
+			}
 		} else {
 			t.forget(c) // it has given up, or lost the right while it waited
 		}

@@ -7,10 +7,13 @@ package lease
 
 import (
 	"fmt"
+	"time"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/quota"
 	"github.com/tollgate-clearing/tollgate/internal/base/timers"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
@@ -59,6 +62,8 @@ type Table struct {
 	lastToken domain.Token
 	// Invariant (fairness): every claim is numbered in the order of the log, and this is the last number.
 	arrivals uint64
+	// stopped is how far the table's clock is behind lease time. Invariant (exclusion): it never falls.
+	stopped time.Duration
 
 	// Invariant (exclusion): a resource is here exactly while it has a lease, current
 	// or draining. That is what makes a debit of its account need a token.
@@ -93,6 +98,9 @@ var countersKey = rows.Globals.Key('c')
 func (t *Table) Fields(c *codec.Coder) {
 	codec.Uint(c, &t.lastToken)
 	codec.Uint(c, &t.arrivals)
+	if c.Version >= version.Second {
+		codec.Int(c, &t.stopped)
+	}
 }
 
 // Load returns the table that is on disk. The shard keeps the time, the limits

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"iter"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
@@ -12,7 +13,7 @@ import (
 func (t *Table) find(f domain.Fence) (*claim, *domain.Problem) {
 	c := t.leases[f.Token]
 	switch {
-	case c == nil || c.pool.resource != f.Resource || c.draining || c.Due <= t.now.Lease:
+	case c == nil || c.pool.resource != f.Resource || c.draining || c.Due <= t.clock():
 		return nil, stale(f)
 	case f.Holder != 0 && f.Holder != c.terminal:
 		return nil, domain.Refuse(domain.NotHolder, "token %d on %s is not %s's: only its holder may use it", f.Token, f.Resource, f.Holder)
@@ -47,7 +48,7 @@ func (t *Table) Check(f domain.Fence) (*domain.Lease, *domain.Problem) {
 	if problem != nil {
 		return nil, problem
 	}
-	return c.lease(t.now.Lease), nil
+	return t.lease(c, t.clock()), nil
 }
 
 // Leased reports whether debits of an account need a token.
@@ -55,25 +56,24 @@ func (t *Table) Leased(account domain.AccountID) bool {
 	return t.active[domain.Resource{Account: account}] != nil
 }
 
-func (c *claim) lease(asked domain.LeaseTime) *domain.Lease {
-	return &domain.Lease{Resource: c.pool.resource, Holder: c.terminal, Token: c.token, Slot: c.slot, ValidFor: max(c.promised().Sub(asked), 0)}
+func (t *Table) lease(c *claim, asked domain.LeaseTime) *domain.Lease {
+	return &domain.Lease{Resource: c.pool.resource, Holder: c.terminal, Token: c.token, Slot: c.slot, ValidFor: max(t.promised(c).Sub(asked), 0)}
 }
 
-// promised returns until when a lease is sure to last.
-func (c *claim) promised() domain.LeaseTime {
-	if c.unaccepted {
-		return min(c.firmUntil, c.Due)
+// Expiry returns when a token's lease runs out if nothing more is heard of it, and for how long it would
+// last instead if it were accepted, or zero if that would change nothing. It must have a slot.
+func (t *Table) Expiry(token domain.Token) (_ domain.LeaseTime, ifAccepted time.Duration) {
+	c := t.leases[token]
+	if t.untimed(c) && c.Due > c.granted.Add(c.ttl) {
+		ifAccepted = c.ttl
 	}
-	return c.Due
+	return c.Due.Add(t.stopped), ifAccepted
 }
-
-// Expiry returns when a token's lease runs out, if it is accepted and never renewed. It must have a slot.
-func (t *Table) Expiry(token domain.Token) domain.LeaseTime { return t.leases[token].Due }
 
 // claim returns an acquisition that waits or holds, or nil.
 func (t *Table) claim(k Key) *claim {
 	c := t.claims[claimKey{t.active[k.Resource], k.Terminal, k.Ticket}]
-	if c == nil || c.draining || c.Due <= t.now.Lease {
+	if c == nil || c.draining || c.Due <= t.clock() {
 		return nil
 	}
 	return c
@@ -89,7 +89,7 @@ func (t *Table) Standing(k Key, asked domain.LeaseTime) (*domain.Standing, *doma
 	case c.token == 0:
 		return &domain.Standing{Position: uint32(indexOf(c.pool.waiters, c) + 1)}, nil
 	default:
-		return &domain.Standing{Lease: c.lease(asked)}, nil
+		return &domain.Standing{Lease: t.lease(c, asked.Add(-t.stopped))}, nil
 	}
 }
 
@@ -97,18 +97,6 @@ func (t *Table) Standing(k Key, asked domain.LeaseTime) (*domain.Standing, *doma
 func (t *Table) Waits(k Key) bool {
 	c := t.claim(k)
 	return c != nil && c.token == 0
-}
-
-// Unaccepted reports whether a waiter has been granted a lease, and has yet to accept it.
-func (t *Table) Unaccepted(k Key) bool {
-	c := t.claim(k)
-	return c != nil && c.unaccepted
-}
-
-// Firm reports whether a lease is sure to last for now, so that Drop would leave it.
-func (t *Table) Firm(k Key) bool {
-	c := t.claim(k)
-	return c != nil && c.token != 0 && c.promised() > t.now.Lease
 }
 
 // Waiters visits every waiter, with those that have yet to accept their leases.

@@ -1827,7 +1827,10 @@ type AwaitRequest struct {
 	Resource *Resource              `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
 	Ticket   uint64                 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Hold the answer for the grant.
-	Wait          bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
+	// Tell me of the lease as soon as it is granted, even if it is then sure to
+	// last for only 3 to 6 s: I will renew it. That saves a round of the log.
+	Renews        bool `protobuf:"varint,4,opt,name=renews,proto3" json:"renews,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1879,6 +1882,13 @@ func (x *AwaitRequest) GetTicket() uint64 {
 func (x *AwaitRequest) GetWait() bool {
 	if x != nil {
 		return x.Wait
+	}
+	return false
+}
+
+func (x *AwaitRequest) GetRenews() bool {
+	if x != nil {
+		return x.Renews
 	}
 	return false
 }
@@ -4209,11 +4219,12 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x15\n" +
 	"\x06ttl_ms\x18\x03 \x01(\rR\x05ttlMs\x12\"\n" +
 	"\rwait_limit_ms\x18\x04 \x01(\rR\vwaitLimitMs\x12\x16\n" +
-	"\x06serial\x18\x05 \x01(\x04R\x06serial\"m\n" +
+	"\x06serial\x18\x05 \x01(\x04R\x06serial\"\x85\x01\n" +
 	"\fAwaitRequest\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x12\n" +
-	"\x04wait\x18\x03 \x01(\bR\x04wait\"P\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x16\n" +
+	"\x06renews\x18\x04 \x01(\bR\x06renews\"P\n" +
 	"\bStanding\x12(\n" +
 	"\x05lease\x18\x01 \x01(\v2\x12.tollgate.v1.LeaseR\x05lease\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\rR\bposition\"n\n" +

@@ -21,6 +21,8 @@ type Sent = Pick<Answer, "sent" | "sentWall">;
 const trustedShare = 0.99; // allows for a clock that runs 1% slower than the leader's
 const timerSlackMs = 5;
 const minRenewalGapMs = 20;
+// A lease from the queue may be sure to last only a few seconds until it is renewed. That waits a little, so that a brief hold needs no renewal.
+const acceptAfterMs = 100;
 
 /**
  * The right to a resource for a time. It renews itself until it is released. A process
@@ -43,11 +45,12 @@ export class Lease {
     private readonly ttlMs: number | undefined,
     grant: Grant,
     sent: Sent,
+    queued = false,
   ) {
     this.token = grant.token;
     this.slot = grant.slot;
     session.closed.addEventListener("abort", this.#onClose);
-    this.#extend(grant, sent);
+    this.#extend(grant, sent, queued ? acceptAfterMs : Infinity);
   }
 
   /** Aborts before the lease can have expired. Reading it checks the clock, in case timers are late. */
@@ -94,20 +97,20 @@ export class Lease {
 
   // It counts from when the answered attempt was sent: the cluster cannot have stamped it before that.
   // That goes for both clocks, since the machine may have been suspended before the answer was read.
-  #extend(grant: Grant, { sent, sentWall }: Sent): void {
+  #extend(grant: Grant, { sent, sentWall }: Sent, renewWithinMs = Infinity): void {
     const trusted = (Number(grant.validForUs) / 1000) * trustedShare - timerSlackMs;
     if (sent + trusted > this.#expiry) {
       this.#expiry = sent + trusted;
       this.#wallExpiry = sentWall + trusted;
     }
-    this.#setTimers();
+    this.#setTimers(renewWithinMs);
   }
 
-  #setTimers(): void {
+  #setTimers(renewWithinMs = Infinity): void {
     const left = Math.min(this.#expiry - performance.now(), this.#wallExpiry - Date.now());
     this.#timers.forEach(clearTimeout);
     this.#timers = [setTimeout(() => this.#runOut(), Math.max(left, 0))];
-    if (left / 3 >= minRenewalGapMs) this.#timers.push(setTimeout(() => this.#renew(), left / 3));
+    if (left / 3 >= minRenewalGapMs) this.#timers.push(setTimeout(() => this.#renew(), Math.min(left / 3, renewWithinMs)));
   }
 
   async #renew(): Promise<void> {
@@ -144,10 +147,10 @@ export async function acquire(session: Session, resource: ResourceInit, options:
     serial = answer.serial;
     for (;;) {
       const standing = answer.body.value as Standing;
-      if (standing.lease) return new Lease(session, resource, ttlMs, standing.lease, answer);
+      if (standing.lease) return new Lease(session, resource, ttlMs, standing.lease, answer, position > 0);
       position = standing.position;
       options.queued?.(position);
-      answer = await session.call({ case: "await", value: { resource, ticket, wait: true } }, signal);
+      answer = await session.call({ case: "await", value: { resource, ticket, wait: true, renews: true } }, signal);
     }
   } catch (error) {
     if (!(error instanceof TollgateError)) throw error;
