@@ -115,6 +115,8 @@ func (g *generator) step(c *shardtest.Cluster) {
 		if !g.rarely() {
 			r.Digest = g.digests[r.ID]
 			r.Amount = int64(max(g.below(8)-5, 0))
+			r.ForMember = g.rarely()
+			k.Gateway = k.Gateway || r.ForMember
 		}
 	}
 	if int(request.Shard(c.Topology)) >= c.Topology.Shards() {
@@ -197,6 +199,9 @@ func (g *generator) fillLikely(field any) bool {
 	switch f := field.(type) {
 	case *domain.TerminalID:
 		*f = pick(g, callers[:3]...)
+		if g.rarely() {
+			*f = f.Member().Party()
+		}
 	case *domain.ShardID:
 		*f = domain.ShardID(g.below(2))
 	case *domain.MemberID:

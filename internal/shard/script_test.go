@@ -151,7 +151,7 @@ func (s *story) request(caller domain.TerminalID, subject string) call.Request {
 	case "positions":
 		return &call.GetSettlement{OnShard: call.OnShard{To: shardNamed(subject)}, Period: number[domain.Period](s, "period"), Member: number[domain.MemberID](s, "member")}
 	case "survey":
-		return &call.Survey{OnShard: call.OnShard{To: shardNamed(subject)}}
+		return &call.Survey{OnShard: call.OnShard{To: shardNamed(subject)}, AuthorisedBy: s.terminal(s.value("authorised-by"))}
 	case "acts":
 		acts := &call.ListActs{OnShard: call.OnShard{To: shardNamed(subject)}, After: cursor}
 		if s.line.HasArg("members") {
@@ -240,7 +240,7 @@ func (s *story) payment(proposer domain.TerminalID, name string, anchor domain.A
 
 // vote uses the digest that an invitation would have brought, unless it is forged or bare.
 func (s *story) vote(id domain.PaymentID) *call.Vote {
-	vote := &call.Vote{ID: id, Yes: s.word(2) == "yes", Digest: domain.Digest{1}}
+	vote := &call.Vote{ID: id, Yes: s.word(2) == "yes", Digest: domain.Digest{1}, ForMember: s.line.HasArg("for-member")}
 	p, found := s.Call(call.Call{Caller: shardtest.Operator, Request: &call.Status{ID: id}}).(*domain.Payment)
 	if s.line.HasArg("bare") {
 		vote.Digest = domain.Digest{}

@@ -129,7 +129,7 @@ func (s *story) showPayment(p domain.Payment) string {
 	if p.State == domain.Pending {
 		shown += list("awaits-voters", p.Detail.AwaitedVoters, text)
 	}
-	return shown + list("awaits-shards", p.Detail.AwaitedShards, shardName)
+	return shown + list("cast-by", p.Detail.CastBy, text) + list("awaits-shards", p.Detail.AwaitedShards, shardName)
 }
 
 func (s *story) showOutcome(id domain.PaymentID, o domain.Outcome) string {

@@ -17,6 +17,19 @@ type Call struct {
 	Resumptions uint32
 }
 
+// Check is its request's, and also refuses what the caller's role forbids.
+func (k *Call) Check() *domain.Problem {
+	if vote, ok := k.Request.(*Vote); ok && vote.ForMember && !k.Gateway {
+		return OnlyGatewaysStandForMembers(k.Caller)
+	}
+	return k.Request.Check(k.Caller)
+}
+
+// OnlyGatewaysStandForMembers refuses any other terminal that would vote for its member, or be invited to.
+func OnlyGatewaysStandForMembers(caller domain.TerminalID) *domain.Problem {
+	return domain.Refuse(domain.NotPermitted, "%s is not a gateway, so it cannot vote for its member: use a gateway's credentials", caller)
+}
+
 // A Request is one of the pointer types in this package. Each may be repeated safely,
 // however late: one that changes anything has an id that is remembered, names the
 // version that it replaces, or cannot be undone. docs/protocol.md lists which.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 // Each of these is answered with a *domain.Payment.
@@ -25,6 +26,8 @@ type (
 		Yes, Wait bool
 		// Amount is what the yes that captures an authorisation charges its payer. Zero means all that is held.
 		Amount int64
+		// ForMember makes it the vote of the caller's member, and not the caller's own.
+		ForMember bool
 	}
 	// Cancel aborts a payment unless it is decided.
 	Cancel struct{ ID domain.PaymentID }
@@ -89,6 +92,9 @@ func (r *Vote) Fields(c *codec.Coder) {
 	c.Bool(&r.Yes)
 	codec.Int(c, &r.Amount)
 	c.Bool(&r.Wait)
+	if c.Version >= version.Second {
+		c.Bool(&r.ForMember)
+	}
 }
 
 func (r *Cancel) Fields(c *codec.Coder) { r.ID.Fields(c) }

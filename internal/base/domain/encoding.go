@@ -83,6 +83,9 @@ func (d *PaymentDetail) Fields(c *codec.Coder) {
 	codec.Slice(c, &d.AwaitedVoters)
 	codec.Uints(c, &d.AwaitedShards)
 	d.PaymentTimes.Fields(c)
+	if d.Terms.NamesMembers() {
+		codec.Slice(c, &d.CastBy)
+	}
 }
 
 func (t *PaymentTimes) Fields(c *codec.Coder) {
@@ -99,6 +102,7 @@ func (i *Invitation) Fields(c *codec.Coder) {
 	codec.Int(c, &i.Remaining)
 	if c.Version >= version.Second {
 		codec.Uint(c, &i.AsOf)
+		c.Bool(&i.ForMember)
 	}
 }
 

@@ -42,6 +42,12 @@ func Terminal(member MemberID, number uint32) TerminalID {
 	return TerminalID(member)<<32 | TerminalID(number)
 }
 
+// Party returns the member as a signer or voter, whose vote any of its gateways may cast. It is its terminal number 0.
+func (m MemberID) Party() TerminalID { return Terminal(m, 0) }
+
+// WholeMember reports whether this is a member's Party, and not one of its terminals.
+func (t TerminalID) WholeMember() bool { return t != 0 && t.Number() == 0 }
+
 // Member returns the member that the terminal acts for.
 func (t TerminalID) Member() MemberID { return MemberID(t >> 32) }
 

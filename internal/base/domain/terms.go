@@ -81,6 +81,16 @@ func (t *Terms) PartiesIn(room []TerminalID) []TerminalID {
 	return parties
 }
 
+// NamesMembers reports whether any signer or voter is a whole member.
+func (t *Terms) NamesMembers() bool {
+	for i := range t.Legs {
+		if t.Legs[i].Signer.WholeMember() {
+			return true
+		}
+	}
+	return slices.ContainsFunc(t.Voters, TerminalID.WholeMember)
+}
+
 // Repeats reports whether the terms ask for the same as the first that came under their id.
 // Another of the member's terminals may have sent them, and so be their signer or holder by default.
 func (t *Terms) Repeats(first *Terms) bool {
@@ -133,8 +143,8 @@ func (t *Terms) Check(proposer TerminalID) *Problem {
 		return p
 	}
 	for _, party := range append(t.Parties(), t.Voters...) {
-		if party.Member() == 0 || party.Number() == 0 {
-			return Refuse(Malformed, "%s cannot be a party: name a member's terminal, both numbered from 1", party)
+		if party.Member() == 0 {
+			return Refuse(Malformed, "%s cannot be a party: name a member, numbered from 1, or one of its terminals", party)
 		}
 	}
 	return nil
@@ -177,6 +187,9 @@ func (t *Terms) checkFences(proposer TerminalID) *Problem {
 		fence := &t.Fences[i]
 		if fence.Holder == 0 {
 			fence.Holder = proposer
+		}
+		if fence.Holder.WholeMember() {
+			return Refuse(Malformed, "member %d cannot hold a lease as a whole: name the terminal that holds it", fence.Holder.Member())
 		}
 		if p := fence.Resource.Check(proposer); p != nil {
 			return p

@@ -56,6 +56,7 @@ type PaymentDetail struct {
 	Digest        Digest
 	AwaitedVoters []TerminalID
 	AwaitedShards []ShardID
+	CastBy        []TerminalID // the gateways that have cast their members' votes
 	PaymentTimes
 }
 
@@ -72,6 +73,8 @@ type Invitation struct {
 	Remaining time.Duration
 	// AsOf is the time of the last entry that the inviting leader had applied. By then the vote had not been logged.
 	AsOf IDTime
+	// ForMember means that the vote which is asked for is the member's.
+	ForMember bool
 }
 
 // Evidence is kept against a terminal that contradicted itself.

@@ -140,7 +140,7 @@ func timeLeft(waited time.Duration) time.Duration {
 }
 
 func (r *Router) submit(c call.Call, waited time.Duration, done Done) *domain.Problem {
-	if problem := c.Request.Check(c.Caller); problem != nil {
+	if problem := c.Check(); problem != nil {
 		return problem
 	}
 	shard, now := c.Request.Shard(r.topology), r.clock.Now()

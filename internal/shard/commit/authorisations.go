@@ -59,7 +59,8 @@ func (c *Coordinator) count(p *Payment, change int32) {
 func (c *Coordinator) AuthorisedBy(terminal domain.TerminalID, limit int) []*Payment {
 	var found []*Payment
 	for p := range c.open.all() {
-		if p.State == domain.Authorised && p.bit(terminal) != 0 && !c.Confinements.Suspended(domain.Terminal(p.ID.Member(), 0)) {
+		agreed := p.bit(terminal) != 0 || slices.Contains(p.CastBy(), terminal)
+		if p.State == domain.Authorised && agreed && !c.Confinements.Suspended(domain.Terminal(p.ID.Member(), 0)) {
 			found = append(found, p)
 		}
 	}

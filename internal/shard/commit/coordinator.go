@@ -205,6 +205,9 @@ func (c *Coordinator) admit(p *Payment) *domain.Problem {
 	}
 	member := p.ID.Member()
 	for _, voter := range p.parties[1:] {
+		if voter.WholeMember() && c.Version < version.Second {
+			return domain.Refuse(domain.NotPermitted, "in version %v a member cannot vote: name one of its terminals, or ask an operator to run tollgate upgrade finish", c.Version)
+		}
 		if !c.Accepts(voter, member) {
 			return domain.Refuse(domain.NotPermitted, "%s takes no invitations from member %d: leave it out of the payment, or ask it to add you to its inviters", voter, member)
 		}
@@ -234,13 +237,16 @@ func (c *Coordinator) Weigh(voter domain.TerminalID, v *call.Vote) (p *Payment, 
 	if problem != nil {
 		return nil, false, problem
 	}
+	if problem := p.CheckVote(voter, v); problem != nil {
+		return nil, false, problem
+	}
+	if v.ForMember {
+		return c.weighForMember(p, voter)
+	}
 	bit := p.seat(voter, v.Digest)
 	same, opposite := p.Yes, p.No
 	if !v.Yes {
 		same, opposite = opposite, same
-	}
-	if problem := p.CheckVote(voter, v); problem != nil {
-		return nil, false, problem
 	}
 	news = same&bit == 0 && (!p.Final() || opposite&bit&^p.sharedSeat() != 0)
 	if news && bit == p.sharedSeat() {
@@ -259,7 +265,10 @@ func (c *Coordinator) Vote(voter domain.TerminalID, v *call.Vote) (*Payment, *do
 		return p, problem
 	}
 	c.expireIfDue(p) // Expire takes only so many at a time, and may not have reached it
-	bit := p.seat(voter, v.Digest)
+	bit := p.seatOf(voter, v)
+	if v.ForMember {
+		p.castBy = new(append(slices.Clip(p.CastBy()), voter))
+	}
 	if v.Yes {
 		p.Yes |= bit
 	} else {
@@ -365,6 +374,8 @@ func (c *Coordinator) advance(p *Payment) {
 	// Otherwise a thief could leave payments open, for an accomplice to finish after the revocation.
 	if i := slices.IndexFunc(p.parties, c.IsRevoked); i >= 0 {
 		c.abort(p, domain.Outcome{Reason: domain.Revoked, Culprit: p.parties[i]})
+	} else if i := slices.IndexFunc(p.CastBy(), c.IsRevoked); i >= 0 {
+		c.abort(p, domain.Outcome{Reason: domain.Revoked, Culprit: p.CastBy()[i]})
 	} else if p.standIn != 0 && c.IsRevoked(p.standIn) {
 		c.abort(p, domain.Outcome{Reason: domain.Revoked, Culprit: p.standIn})
 	} else if c.Version == version.Trial && p.Terms.Memo == TrialMemo {

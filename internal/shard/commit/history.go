@@ -51,9 +51,13 @@ func (p *Payment) CheckRepeat(terms *domain.Terms) *domain.Problem {
 
 // CheckVote refuses a vote that is not a party's, or not for these terms, or that an authorisation does not allow.
 func (p *Payment) CheckVote(voter domain.TerminalID, v *call.Vote) *domain.Problem {
-	switch seat := p.seat(voter, v.Digest); {
+	switch seat := p.seatOf(voter, v); {
 	case len(p.Terms.Legs) == 0 && voter.Member() == p.ID.Member():
 		// The id was cancelled or expired before any terms arrived. The vote is no news, and just learns that.
+	case seat == 0 && v.ForMember:
+		return domain.Refuse(domain.NotPermitted, "member %d is not a voter on payment %s: vote for it only when the invitation says so", voter.Member(), p.ID)
+	case seat == 0 && p.bit(voter.Member().Party()) != 0:
+		return domain.Refuse(domain.NotPermitted, "%s is not a voter on payment %s, but its member is: have a gateway vote for the member", voter, p.ID)
 	case seat == 0:
 		return domain.Refuse(domain.NotPermitted, "%s is not a voter on payment %s: vote only when invited", voter, p.ID)
 	case v.Digest != p.digest && (seat != proposerBit || v.Digest != domain.Digest{}):
@@ -62,7 +66,7 @@ func (p *Payment) CheckVote(voter domain.TerminalID, v *call.Vote) *domain.Probl
 		return p.checkCapture(v.Amount)
 	case v.Amount != 0:
 		return domain.Refuse(domain.Malformed, "this vote on payment %s is not a payee's capture of an authorisation: leave the amount out", p.ID)
-	case p.State == domain.Authorised && seat != proposerBit && !v.Yes:
+	case p.State == domain.Authorised && seat != proposerBit && !v.Yes && !v.ForMember:
 		return domain.Refuse(domain.NotPermitted, "payment %s is authorised, so your yes is binding: ask member %d to void it", p.ID, p.ID.Member())
 	}
 	return nil

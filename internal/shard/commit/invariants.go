@@ -65,6 +65,8 @@ func (p *Payment) checkProgress() error {
 	switch {
 	case p.asked&^p.signed() != 0:
 		wrong = "asked for what is not signed"
+	case slices.ContainsFunc(p.parties, p.castByNobody):
+		wrong = "a member's vote that no gateway cast"
 	case p.prepared&^p.asked != 0:
 		wrong = "prepared what was not asked for"
 	case p.State == domain.Committed && !p.mayCommit():
@@ -79,6 +81,11 @@ func (p *Payment) checkProgress() error {
 		return nil
 	}
 	return fmt.Errorf("payment %s has %s: %s", p.ID, wrong, p.progress())
+}
+
+func (p *Payment) castByNobody(party domain.TerminalID) bool {
+	cast := slices.ContainsFunc(p.CastBy(), func(gateway domain.TerminalID) bool { return gateway.Member() == party.Member() })
+	return party.WholeMember() && (p.Yes|p.No)&p.bit(party) != 0 && !cast
 }
 
 // CheckInvariants reports an invariant of the participant that does not hold.

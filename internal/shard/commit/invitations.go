@@ -2,6 +2,7 @@ package commit
 
 import (
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -97,6 +98,11 @@ func (v *invitations) remove(p *Payment) {
 
 // Invitations returns how many payments wait for a voter.
 func (c *Coordinator) Invitations(voter domain.TerminalID) int { return c.invited.byVoter[voter].count }
+
+// Awaited returns, in order, every voter that some payment waits for.
+func (c *Coordinator) Awaited() []domain.TerminalID {
+	return slices.Sorted(maps.Keys(c.invited.byVoter))
+}
 
 // Awaiting visits the payments that wait for a voter, newest first.
 func (c *Coordinator) Awaiting(voter domain.TerminalID) iter.Seq[*Payment] {

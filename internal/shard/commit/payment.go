@@ -22,6 +22,7 @@ type Record struct {
 	// Who has said yes and who no: a bit for each of the terms' parties.
 	Yes, No uint32
 	domain.PaymentTimes
+	castBy *[]domain.TerminalID // see CastBy; few have any, and a slice would make every Payment 64 bytes larger
 }
 
 func (r *Record) Fields(c *codec.Coder) {
@@ -31,6 +32,13 @@ func (r *Record) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.Yes)
 	codec.Uint(c, &r.No)
 	r.PaymentTimes.Fields(c)
+	if r.Terms.NamesMembers() { // which none did in version 1
+		gateways := r.CastBy()
+		codec.Slice(c, &gateways)
+		if c.Reading() {
+			r.castBy = new(gateways)
+		}
+	}
 }
 
 // A Payment is one that this shard coordinates. It is in memory from its
@@ -210,7 +218,7 @@ func (p *Payment) legs(set items) (legs []domain.Leg) {
 }
 
 func (p *Payment) prepare(part items) *Prepare {
-	m := &Prepare{ID: p.ID, Items: part, Legs: p.legs(part), Payee: p.Terms.Payee()}
+	m := &Prepare{ID: p.ID, Items: part, Legs: p.signedByCasters(p.legs(part)), Payee: p.Terms.Payee()}
 	for i, fence := range p.Terms.Fences {
 		if part.has(len(p.Terms.Legs) + i) {
 			m.Fences = append(m.Fences, fence)
@@ -258,7 +266,7 @@ func (p *Payment) View() *domain.Payment {
 
 // Detail says what the payment is and what it waits for.
 func (p *Payment) Detail(acknowledged func(domain.ShardID) uint64) *domain.PaymentDetail {
-	d := &domain.PaymentDetail{Terms: p.Terms, Digest: p.digest, PaymentTimes: p.PaymentTimes}
+	d := &domain.PaymentDetail{Terms: p.Terms, Digest: p.digest, CastBy: p.CastBy(), PaymentTimes: p.PaymentTimes}
 	for i, party := range p.parties {
 		if p.Yes&(1<<i) == 0 {
 			d.AwaitedVoters = append(d.AwaitedVoters, party)

@@ -138,7 +138,7 @@ func (c *Cluster) SetLimits(limits domain.ShardLimits) {
 // shown with its detail, whether or not a leader could tell its outcome yet.
 func (c *Cluster) Call(k call.Call) call.Answer {
 	c.t.Helper()
-	if problem := k.Request.Check(k.Caller); problem != nil {
+	if problem := k.Check(); problem != nil {
 		return problem
 	}
 	id := k.Request.Shard(c.Topology)
