@@ -75,7 +75,7 @@ func (r Release) Check(what string, n Number) error {
 		what, n, r.Name, r.Newest))
 }
 
-// buildName is the linker's name for the release, or else the commit that it was built from.
+// buildName is the linker's name for the release, or else the commit that it was built from, or the module's version that `go install` fetched.
 func buildName() string {
 	if name != "" {
 		return name
@@ -85,6 +85,9 @@ func buildName() string {
 			if setting.Key == "vcs.revision" {
 				return fmt.Sprintf("devel-%.7s", setting.Value)
 			}
+		}
+		if info.Main.Sum != "" {
+			return info.Main.Version
 		}
 	}
 	return "devel"
