@@ -41,7 +41,8 @@ type oracle struct {
 type truth struct {
 	*shard.Shard
 	rows    summedRows
-	log     []logged // from the origin
+	origin  rows.Memory // the rows before its first entry, if it was restored
+	log     []logged    // from the origin
 	cuts    map[uint64]cutPart
 	leaders map[uint64]domain.ServerID // by term
 	// lastNews is the index of the last entry but those in which an idle leader logs only the time, as it does for ever.

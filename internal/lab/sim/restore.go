@@ -158,6 +158,7 @@ func (o *oracle) inherit(old *oracle, cut uint64) {
 func (t *truth) beginWith(restored rows.Memory) {
 	t.rows = summedRows{Memory: rows.Memory{}}
 	shard.Unsealed(restored).Scan(nil, t.rows.Set)
+	t.origin = maps.Clone(restored)
 	t.rows.Memory = restored
 	t.Shard = shard.Load(t.Self, t.Topology, &t.rows)
 	t.log[0].sum = t.rows.sum

@@ -109,6 +109,7 @@ func TestADiskWhoseLastRecordHasDecayedCannotBeVouchedFor(t *testing.T) {
 func (s *story) loseEntriesAfter(id domain.ShardID, index uint64) {
 	t := s.oracle.truths[id]
 	t.rows = summedRows{Memory: rows.Memory{}}
+	t.origin.Scan(nil, t.rows.Set)
 	t.Shard = shard.Load(id, s.topology, &t.rows)
 	for i, logged := range t.log {
 		var entry shard.Entry

@@ -73,6 +73,7 @@ func TestAResumedLeaderConfirmsNothingAndItsShardGoesOn(t *testing.T) {
 
 			meetOthers := s.network.partition(except(s.replicasOf(0), aware...), slices.Concat(aware, s.witnessesOf(0)))
 			leader.resume(twin.takeOut())
+			before := leader.logEnd
 			heal()
 			for range forked {
 				s.bob.send(leader, s.transfer(s.bob, s.account(0, 1), s.account(0, 2)), func(a call.Answer) {
@@ -82,7 +83,14 @@ func TestAResumedLeaderConfirmsNothingAndItsShardGoesOn(t *testing.T) {
 				})
 				s.runFor(10 * time.Millisecond)
 			}
+			read := s.once(s.alice, leader, &call.GetAccount{OnAccount: call.OnAccount{Account: s.account(0, 0)}})
+			if _, told := read.(*domain.Account); told {
+				t.Errorf("the resumed leader read %s, which lacks four payments", describe(read))
+			}
 			s.runFor(2 * time.Second)
+			if unaware := except(except(s.replicasOf(0), aware...), leader)[0]; !before.Behind(unaware.logEnd) {
+				t.Errorf("the resumed leader gave %v no entry, so there was no fork", unaware)
+			}
 			meetOthers()
 			meetOthers = nil
 			s.expect("committed", s.alice.await(&call.Status{ID: last.(*domain.Payment).ID}))

@@ -20,6 +20,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment/segmenttest"
 	"github.com/tollgate-clearing/tollgate/internal/server/archive"
 	"github.com/tollgate-clearing/tollgate/internal/server/archive/archivetest"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
 var otherPlace = flag.String("place", "", "the address of a real store to run TestEveryPlace against, as well; objects are left in it")
@@ -98,25 +99,25 @@ func TestEveryPlace(t *testing.T) {
 			o := put(t, place, random(40))
 			is(t, "ranges", iotest.TestReader(io.NewSectionReader(place.ReaderAt(t.Context(), o), 0, o.Size), random(40)), nil)
 		})
-		t.Run(kind+" lets only one upload have a name", func(t *testing.T) {
-			if place.Folder() == "" {
-				t.Skip("a bucket is not asked to, and relies on fresh names")
-			}
-			name := archive.FreshName("contended")
+		// A bucket is not asked to refuse a name that is taken, so this rests on fresh names.
+		t.Run(kind+" lets no upload of a segment replace another", func(t *testing.T) {
+			segments := &archive.Segments{Cluster: "contended", ByName: map[string]*archive.Place{kind: place}}
+			copies := make([]shard.Copy, 8)
 			var uploads sync.WaitGroup
-			var winner atomic.Pointer[archive.Object]
-			for i := range 8 {
+			for i := range copies {
 				uploads.Go(func() {
-					o, err := tryPut(t, place, name, random(1000+i))
-					if err != nil {
-						is(t, "losing", err, archive.ErrExists)
-					} else if winner.Swap(&o) != nil {
-						t.Error("two uploads took one name")
-					}
+					var err error
+					copies[i], err = segments.Put(t.Context(), kind, shard.Segment{Number: 1}, shard.Segment{}, bytes.NewReader(random(1000+i)), int64(1000+i))
+					is(t, "uploading", err, nil)
 				})
 			}
 			uploads.Wait()
-			is(t, "the winner", place.Verify(t.Context(), *winner.Load()), nil)
+			for i, c := range copies {
+				var got bytes.Buffer
+				if err := segments.Fetch(t.Context(), c, &got); err != nil || !bytes.Equal(got.Bytes(), random(1000+i)) {
+					t.Errorf("upload %d is now %d bytes: %v", i, got.Len(), err)
+				}
+			}
 		})
 		t.Run(kind+" tells missing from corrupt", func(t *testing.T) {
 			o := put(t, place, random(100))
@@ -237,4 +238,23 @@ func TestBadAddresses(t *testing.T) {
 			t.Errorf("%q: %v", address, err)
 		}
 	}
+}
+
+func TestAFolderLetsOnlyOneUploadHaveAName(t *testing.T) {
+	place := open(t, t.TempDir())
+	name := archive.FreshName("contended")
+	var uploads sync.WaitGroup
+	var winner atomic.Pointer[archive.Object]
+	for i := range 8 {
+		uploads.Go(func() {
+			o, err := tryPut(t, place, name, random(1000+i))
+			if err != nil {
+				is(t, "losing", err, archive.ErrExists)
+			} else if winner.Swap(&o) != nil {
+				t.Error("two uploads took one name")
+			}
+		})
+	}
+	uploads.Wait()
+	is(t, "the winner", place.Verify(t.Context(), *winner.Load()), nil)
 }
