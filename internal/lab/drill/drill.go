@@ -32,7 +32,7 @@ var All = []Drill{
 	{"lost-site", "a whole site freezes, with and without standbys", lostSite},
 	{"flaky", "one server or path at a time goes dark for a moment, or loses packets", flaky},
 	{"blackout", "every server is killed at once, and every terminal connects again", blackout},
-	{"no-majority", "a shard loses its majority in three ways", noMajority},
+	{"no-majority", "a shard loses its majority in four ways", noMajority},
 	{"impatient", "busy terminals retry and poll without pause while a shard has no majority", impatient},
 	{"cut-site", "a site is cut from the others, but not from the holders and waiters that use it", cutSite},
 	{"old-disk", "replicas come back on old copies of their disks, or after a reboot", oldDisk},

@@ -67,7 +67,7 @@ func (r *run) kept(c *cut.Cut, shard domain.ShardID, band []*attack.Member) map[
 		var act call.Act
 		act.Fields(rows.Reader(value))
 		ours := func(m *attack.Member) bool {
-			return m.ID == act.Caller.Member() && int(act.Caller.Number()) < len(m.Certificates)
+			return m.ID == act.Caller.Member() && act.Caller.Number() < r.hostileCallers()
 		}
 		if slices.ContainsFunc(band, ours) {
 			return act.Caller

@@ -6,14 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/attack"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/lab/scripted"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
-	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -25,6 +24,7 @@ const honestPatience = 5 * time.Second
 type siege struct {
 	*run
 	*bystanders
+	attackers  *scripted.Process
 	length     time.Duration // of each attack
 	lastMember domain.MemberID
 	weighed    int // bytes of the attackers' rows
@@ -56,7 +56,7 @@ func hostileMembers(r *run) {
 	w.Patience = honestPatience
 	r.parts = 1
 	r.start(w, localcluster.Options{}, 0)
-	s := &siege{run: r, bystanders: r.startBystanders(), length: sized(r, time.Second, 10*time.Second), lastMember: ownMember + 10}
+	s := &siege{run: r, bystanders: r.startBystanders(), attackers: r.startScripted(), length: sized(r, time.Second, 10*time.Second), lastMember: ownMember + 10}
 
 	// What the drill itself does to honest payments is done in the quiet spell too.
 	const disturbing = attack.Election | attack.BusyBystander
@@ -131,8 +131,7 @@ func (s *siege) stage(a attack.Attack, members int) *round {
 	stopGauging := s.gauge(o)
 	ctx, cancel := context.WithTimeout(s.ctx, length)
 	defer cancel()
-	var sent atomic.Int64
-	attackers := s.crowd(members, func(i int) { sent.Add(int64(band[i].Run(ctx, a))) })
+	attackers := s.spawn(func() { o.sent = s.attack(a.Name, band, length) })
 	if a.Needs&attack.BusyBystander != 0 {
 		defer s.spawn(func() { s.payHard(ctx) })()
 	}
@@ -142,7 +141,7 @@ func (s *siege) stage(a attack.Attack, members int) *round {
 		terms += s.handOverEveryShard()
 	}
 	if members > 0 {
-		o.revoke = s.revoke(domain.Terminal(band[0].ID, uint32(len(band[0].Certificates)-1)))
+		o.revoke = s.revoke(domain.Terminal(band[0].ID, s.hostileCallers()-1))
 	}
 	<-ctx.Done()
 	attackers()
@@ -155,13 +154,29 @@ func (s *siege) stage(a attack.Attack, members int) *round {
 	s.revokeAll(band) // or doors would go on reading what they had sent, during the next round
 	s.ready()
 	o.elections = int(s.terms() - terms)
-	o.sent = int(sent.Load())
 	s.count(o.sent)
 	s.say("%s, by %d members: they sent %d; the busiest server used %.2f cores, the largest %.0f MB; %d elections", a.Name, members, o.sent, o.cores, o.rssMB, o.elections)
 	return o
 }
 
-// enrol makes hostile members, each with its terminals, a gateway and accounts.
+// attack returns how much the members sent.
+func (s *siege) attack(name string, band []*attack.Member, length time.Duration) int {
+	if len(band) == 0 {
+		return 0
+	}
+	order := scripted.AttackOrder{Name: name, Target: band[0].Target, Accounts: map[domain.MemberID][][]uint64{}, Callers: s.hostileCallers(), For: length}
+	for _, m := range band {
+		order.Accounts[m.ID] = m.Accounts
+	}
+	sent, err := s.attackers.Attack(order)
+	s.must(err)
+	return sent
+}
+
+// hostileCallers is how many each hostile member has: its terminals, and last its gateway.
+func (r *run) hostileCallers() uint32 { return sized[uint32](r, 3, 50) + 1 }
+
+// enrol makes hostile members, each with its accounts.
 func (s *siege) enrol(members int) []*attack.Member {
 	target := attack.Target{Victim: victim, VictimAccount: s.savings, Files: sized(s.run, 200, netpoll.MaxFiles()*3/4/max(members, 1))}
 	target.Time = domain.IDTimeAt(0, domain.WallTime(time.Now().Add(-5*time.Minute).UnixNano()))
@@ -170,15 +185,10 @@ func (s *siege) enrol(members int) []*attack.Member {
 		target.Peers = append(target.Peers, server.Peer)
 		target.Monitors = append(target.Monitors, server.Monitor)
 	}
-	terminals := sized[uint32](s.run, 3, 50)
 	band := make([]*attack.Member, members)
 	s.each(members, members, func(i int) {
 		m := &attack.Member{Target: target, ID: s.lastMember + domain.MemberID(i+1)}
 		_, m.Accounts = s.openUnrecorded(m.ID, 64)
-		for number := uint32(1); number <= terminals; number++ {
-			m.Certificates = append(m.Certificates, s.certificate(identity.Terminal(domain.Terminal(m.ID, number))))
-		}
-		m.Certificates = append(m.Certificates, s.certificate(identity.Gateway(domain.Terminal(m.ID, terminals+1))))
 		band[i] = m
 	})
 	s.lastMember += domain.MemberID(members)
@@ -186,8 +196,9 @@ func (s *siege) enrol(members int) []*attack.Member {
 }
 
 func (r *run) revokeAll(band []*attack.Member) {
+	callers := int(r.hostileCallers())
 	for _, m := range band {
-		r.each(len(m.Certificates), len(m.Certificates), func(i int) { r.revoke(domain.Terminal(m.ID, uint32(i+1))) })
+		r.each(callers, callers, func(i int) { r.revoke(domain.Terminal(m.ID, uint32(i+1))) })
 	}
 }
 
