@@ -52,17 +52,31 @@ type Debtor struct {
 func (c *Credit) Charge(d *Debtor, cost int, now time.Duration) (waits bool) {
 	c.refill(now)
 	a := d.Account
-	a.charged += int64(cost)
+	c.charge(a, cost)
 	d.owes += int64(cost)
-	if a.charged > a.paid && !a.short {
-		a.short = true
-		c.short = append(c.short, a)
-	}
 	if a.charged-firstCredit > a.paid && d.owes > smallDebt {
 		d.turn = a.charged - firstCredit
 		d.owes = 0
 	}
 	return d.turn > a.paid
+}
+
+// ChargeSpare charges an account only if that leaves it half of its first credit, and reports whether it did.
+func (c *Credit) ChargeSpare(a *Account, cost int, now time.Duration) bool {
+	c.refill(now)
+	if a.charged+int64(cost)-a.paid > firstCredit/2 {
+		return false
+	}
+	c.charge(a, cost)
+	return true
+}
+
+func (c *Credit) charge(a *Account, cost int) {
+	a.charged += int64(cost)
+	if a.charged > a.paid && !a.short {
+		a.short = true
+		c.short = append(c.short, a)
+	}
 }
 
 // Refund is for a request that was served.

@@ -83,6 +83,7 @@ type Port struct {
 	limits  Limits
 	turns   *netpoll.Turns
 	refused atomic.Int64
+	behind  func() bool
 
 	mu sync.Mutex
 	// Invariant: every accepted connection is here until it is admitted or closed,
@@ -93,8 +94,12 @@ type Port struct {
 
 // Port returns a port with places of its own, so that a flood at another cannot take them.
 func (g *Gate) Port(limits Limits) *Port {
-	return &Port{gate: g, limits: limits, turns: g.turns.NewEntrance(), tallies: map[identity.Reason]tally{}}
+	return &Port{gate: g, limits: limits, turns: g.turns.NewEntrance(), behind: func() bool { return false }, tallies: map[identity.Reason]tally{}}
 }
+
+// YieldTo puts the port's strangers after the calls of those who are connected: while behind reports
+// that those wait, strangers compute for a quarter of the time. Call it before Serve.
+func (p *Port) YieldTo(behind func() bool) { p.behind = behind }
 
 // Refused returns how many strangers have been refused.
 func (p *Port) Refused() int64 { return p.refused.Load() }

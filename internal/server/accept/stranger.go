@@ -67,7 +67,13 @@ func (s *Stranger) Refuse(why error) {
 }
 
 // Rest gives the turn back. Call it before anything that may wait.
-func (s *Stranger) Rest() { s.turn.Give() }
+func (s *Stranger) Rest() {
+	if s.port.behind() {
+		s.turn.Yield()
+	} else {
+		s.turn.Give()
+	}
+}
 
 // Close frees the stranger's place. Any goroutine may call it once the stranger rests.
 func (s *Stranger) Close() error {

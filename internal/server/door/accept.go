@@ -56,7 +56,8 @@ func (d *Door) greet(stranger *accept.Stranger) {
 	c.cameEarly = wait != nil
 	c.enrolledIn = enrolledIn
 	forgetCertificates(state)
-	c.alive, c.kill = context.WithCancel(context.Background())
+	s.alive, c.kill = context.WithCancel(context.Background())
+	c.alive = s.alive
 	if state.NegotiatedProtocol == "h2" {
 		c.http2 = newHTTP2(c)
 	}
@@ -66,7 +67,8 @@ func (d *Door) greet(stranger *accept.Stranger) {
 		c.free.Store(freeCalls * callBytes)
 	}
 	// Asked after the connection is filed, so that a revocation is either seen here or evicts it.
-	if d.Backend.Revoked(who.Terminal) {
+	revoked := d.Backend.Revoked(who.Terminal)
+	if revoked {
 		d.port.Note(c.RemoteAddr(), &identity.Refusal{Reason: identity.Revoked, Err: fmt.Errorf("%s has been revoked", who)})
 		c.caller().restrict(c, d.now()+revokedFor)
 	}
@@ -75,6 +77,13 @@ func (d *Door) greet(stranger *accept.Stranger) {
 		return
 	}
 	d.makeRoom()
+	if !revoked { // which is only to be told so
+		s.debt = d.chargeHandshake(c.caller(), d.now())
+		s.repay()
+	}
+	if s.closed.Load() {
+		return
+	}
 	switch state.NegotiatedProtocol {
 	case frame.Protocol:
 		d.serveFrames(c)
@@ -123,6 +132,7 @@ type metered struct {
 	debt   time.Duration  // for the last read
 	halted bool           // reads return ErrWouldBlock until repay is called
 	closed atomic.Bool
+	alive  context.Context // its conn's
 	// pausedUntil is when the door last went back to reading. Till then the caller's silence was not its own doing.
 	pausedUntil atomic.Int64
 }
@@ -136,7 +146,7 @@ func (s *metered) Read(b []byte) (int, error) {
 	}
 	n, err := s.Conn.Read(b)
 	if n > 0 { // This slows every kind of flood, also those that never amount to a request.
-		s.debt = s.caller.chargeBytes(n, s.door.now())
+		s.debt = s.door.spendBytes(s.caller, n, s.door.now())
 	}
 	return n, err
 }
@@ -148,20 +158,16 @@ func (s *metered) repay() {
 		s.pausedUntil.Store(math.MaxInt64)
 		defer func() { s.pausedUntil.Store(int64(s.door.now())) }()
 	}
-	longest := time.Second
-	if s.queue == nil { // gRPC frees nothing of a closed connection until its reader wakes
-		longest /= 10
-	}
-	for ; s.debt > 0 && !s.closed.Load(); s.debt -= longest {
-		time.Sleep(min(s.debt, longest))
+	if s.debt > 0 {
+		s.nap(s.debt)
 	}
 	// Refunds may end the wait for credit at any time, so it is looked at again, ever less often.
-	for nap := time.Millisecond; !s.closed.Load(); nap = min(2*nap, longest) {
+	for nap := time.Millisecond; !s.closed.Load(); nap = min(2*nap, time.Second) {
 		wait := s.door.creditWait(s.caller)
 		if wait == 0 {
 			break
 		}
-		time.Sleep(min(wait+time.Millisecond, nap))
+		s.nap(min(wait+time.Millisecond, nap))
 	}
 	if s.queue != nil {
 		s.queue.Wait()
@@ -169,6 +175,8 @@ func (s *metered) repay() {
 	s.debt = 0
 	s.halted = false
 }
+
+func (s *metered) nap(d time.Duration) { sleep(s.alive, d) }
 
 func (s *metered) Close() error {
 	s.closed.Store(true)

@@ -16,28 +16,13 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
-// A caller has one budget at a door, which its requests, its bytes and their decoding all draw on.
+// A caller has one budget at a door, on which its requests and all its other costs draw.
 // One that is near it has its new work marked, so that the excess waits at the client. One that is over it is read more slowly.
 const (
 	// budgetBurst is how much of its budget a caller may use at once.
 	budgetBurst = time.Second
-	// bytesPerRequest is how many bytes cost as much as a request. A full batch never costs more than a second.
-	bytesPerRequest = 256
-	// revokedRate is the bytes a second of a revoked caller, whatever its role.
-	revokedRate = 64 << 10
-	// readCost is the least that one read is charged, since dribbled bytes cost a system call each.
-	readCost = 256
 	// refusalCost is how many requests are charged for what does no work: a ping, or a request that ignored the window.
 	refusalCost = 8
-	// plainCost is the credit that a call over gRPC or JSON takes, if no leader is asked and so no budget pays for it.
-	plainCost = 4
-	// arrivalCost is how many are charged for beginning to listen, which every leader must be told.
-	arrivalCost = 500
-	// Decoding a request is free up to freeDecoding. Beyond that a caller may have one part in decodingShare of a thread.
-	freeDecoding  = 10 * time.Microsecond
-	decodingShare = 10
-	// Decoding time is capped at maxDecodeTimePerByte, so that a pause of ours is not charged to the caller.
-	maxDecodeTimePerByte = 250 * time.Nanosecond
 	// maxReceiving is how many plain calls of one caller are read at once. The
 	// others hold no more than their flow-control windows.
 	maxReceiving = 8
@@ -78,6 +63,7 @@ type caller struct {
 	calls     int                          // plain calls that are open
 	watches   quota.Tally[domain.MemberID] // outcomes that it waits for, by proposer; beyond a share, it must ask again for them
 	budget    ratelimit.Bucket
+	allowance ratelimit.Bucket
 	invited   invited
 
 	impoliteUntil time.Duration // when it will have paid for last ignoring its window
@@ -163,24 +149,6 @@ func (c *caller) chargeRefusal(now time.Duration) {
 // hasty reports whether a narrower window would keep the caller within its budget. Its lock is held.
 func (c *caller) hasty(now time.Duration) bool {
 	return c.budget.Used(now) > budgetBurst/2 && now >= c.impoliteUntil
-}
-
-func (c *caller) chargeBytes(bytes int, now time.Duration) time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	rate := max(c.limits.RequestsPerSecond*bytesPerRequest, maxMessage)
-	if c.revoked {
-		rate = revokedRate
-	}
-	c.budget.Charge(now, ratelimit.Cost(max(bytes, readCost), rate))
-	return c.budget.Wait(now, budgetBurst)
-}
-
-// chargeDecoding is needed because some bytes cost a hundred times what others do.
-func (c *caller) chargeDecoding(bytes, requests int, began, now time.Duration) {
-	if took := min(now-began, time.Duration(bytes)*maxDecodeTimePerByte) - time.Duration(requests)*freeDecoding; took > 0 {
-		c.charge(took*decodingShare, now)
-	}
 }
 
 // restrict slows a revoked caller, and makes its connection expire. No call of its is served in
@@ -314,7 +282,7 @@ func (d *Door) forgetIdle(now time.Duration) {
 	maps.DeleteFunc(d.callers, func(_ domain.TerminalID, c *caller) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return len(c.conns)+c.streams+c.calls+c.watches.Total()+c.newWork.Held()+c.finishing.Held()+c.awaits.Held() == 0 && c.budget.Used(now) == 0
+		return len(c.conns)+c.streams+c.calls+c.watches.Total()+c.newWork.Held()+c.finishing.Held()+c.awaits.Held() == 0 && c.budget.Used(now)+c.allowance.Used(now) == 0
 	})
 }
 
@@ -358,7 +326,7 @@ func (d *Door) join(s *session, listen bool) {
 // listen makes s its terminal's newest listener.
 func (d *Door) listen(s *session) {
 	c := s.conn.caller()
-	c.charge(min(ratelimit.Cost(arrivalCost, c.limits.RequestsPerSecond), budgetBurst/8), d.now())
+	c.chargeArrival(d.now())
 	d.presence.Lock()
 	defer d.presence.Unlock()
 	c.mu.Lock()

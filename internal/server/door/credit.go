@@ -33,14 +33,21 @@ func (d *Door) chargeCredit(c *caller, cost int, now time.Duration) {
 	}
 }
 
-// refundCredit gives back a request's cost, unless it was refused for want of room or budget.
+// chargeSpareCredit reports whether the caller's member could pay, and still make nobody wait.
+func (d *Door) chargeSpareCredit(c *caller, cost int, now time.Duration) bool {
+	d.credit.mu.Lock()
+	defer d.credit.mu.Unlock()
+	return c.id.Operator() || d.credit.ChargeSpare(c.debtor.Account, cost, now)
+}
+
+// refundCredit gives back a request's cost, and as much again for its bytes, unless it was refused for want of room or budget.
 func (d *Door) refundCredit(c *caller, cost int, answer call.Answer) {
 	if p, ok := answer.(*domain.Problem); ok && wasted(p) {
 		return
 	}
 	d.credit.mu.Lock()
 	defer d.credit.mu.Unlock()
-	d.credit.Refund(&c.debtor, cost)
+	d.credit.Refund(&c.debtor, 2*cost)
 }
 
 // wasted reports whether a refusal was one that no leader's budget has paid for. An outage that is reported at once is not the caller's doing.

@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/proto/frame"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -99,5 +102,94 @@ func TestACallThatIsGivenUpForHavingLainUnreadCostsCredit(t *testing.T) {
 	}
 	if !waitsAfter(100) {
 		t.Error("many such calls cost nothing")
+	}
+}
+
+// The member starts with a debt of hours, so any charge beyond a caller's allowance stops that caller.
+func TestWhatIsNoRequestIsChargedToItsMember(t *testing.T) {
+	for name, waste := range map[string]func(*rig){
+		"bytes": func(r *rig) {
+			c := r.dialFrames(alice)
+			c.SetWriteDeadline(time.Now().Add(time.Second))
+			c.Write(frame.Append(nil, frame.Batch, make([]byte, maxMessage))[:maxMessage/2])
+		},
+		"pings": func(r *rig) {
+			r.dialFrames(alice).Write(slices.Concat(documentedHello, make([]byte, 1000*frame.HeaderSize)))
+		},
+		"health watches": func(r *rig) {
+			health := healthpb.NewHealthClient(r.dial(alice))
+			for range 50 {
+				go health.Watch(r.Context(), new(healthpb.HealthCheckRequest))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.frames = true
+			spender := identity.Terminal(domain.Terminal(1, 2))
+			r.door.chargeCredit(r.door.newCaller(spender), 1<<31-1, r.door.now())
+			r.connect(alice, true) // within its allowance
+			waste(r)
+			r.eventually("it has to wait for hours", func() bool { return r.door.creditWait(r.door.caller(alice.Terminal)) > time.Hour })
+			r.wantServed(identity.Terminal(domain.Terminal(1, 3)))
+			r.wantServed(bob)
+		})
+	}
+}
+
+func TestAMemberThatReconnectsWithoutEndDelaysOnlyThoseTerminalsNewConnections(t *testing.T) {
+	d := bareDoor(t)
+	d.Limits = domain.DefaultLimits()
+	const terminals, seconds = 50, 10
+	var flooders []*caller
+	for n := range uint32(terminals) {
+		flooders = append(flooders, d.newCaller(identity.Terminal(domain.Terminal(1, n+2))))
+	}
+	gateway, welcomed := d.newCaller(identity.Gateway(alice.Terminal)), 0
+	for now := time.Duration(0); now < seconds*time.Second; now += 100 * time.Millisecond {
+		for _, c := range flooders {
+			if d.chargeHandshake(c, now) == 0 {
+				welcomed++
+			}
+		}
+		d.chargeCredit(gateway, 1000, now)
+		if gateway.inDebt.Load() {
+			t.Fatalf("after %v the member's gateway has to wait", now)
+		}
+		d.credit.Refund(&gateway.debtor, 1000)
+	}
+	if most := terminals*5 + seconds*10*10; welcomed > most { // their savings, and what the member can spare
+		t.Errorf("%d connections were served at once, want at most %d", welcomed, most)
+	}
+	if wait := d.chargeHandshake(d.newCaller(identity.Terminal(domain.Terminal(1, 99))), seconds*time.Second); wait > 0 {
+		t.Errorf("the member's quiet terminal waits %v to be welcomed", wait)
+	}
+}
+
+func TestAConnectionIsNotServedUntilItsHandshakeIsPaidFor(t *testing.T) {
+	r := newRig(t)
+	r.frames = true
+	r.door.chargeCredit(r.door.newCaller(identity.Terminal(domain.Terminal(1, 2))), 1<<31-1, r.door.now())
+	began := time.Now()
+	for range 6 {
+		r.connect(alice, false)
+	}
+	if took := time.Since(began); took < 2*time.Second {
+		t.Errorf("while its member had no credit, it was welcomed six times in %v", took)
+	}
+}
+
+// No time passes here, so nothing is given back but for what was served.
+func TestServedRequestsPayForTheirBytes(t *testing.T) {
+	d := bareDoor(t)
+	d.Limits = domain.DefaultLimits()
+	c := d.newCaller(identity.Gateway(alice.Terminal))
+	for range 1000 {
+		d.spendBytes(c, 1000*200, 0)
+		d.chargeCredit(c, 1000, 0)
+		if c.inDebt.Load() {
+			t.Fatal("a gateway whose calls are all served has to wait")
+		}
+		d.refundCredit(c, 1000, new(domain.Done))
 	}
 }

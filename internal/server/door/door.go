@@ -110,6 +110,7 @@ func New(config Config) *Door {
 		httpConns:  accept.NewHandover(),
 		callers:    make(map[domain.TerminalID]*caller),
 	}
+	d.port.YieldTo(d.Poller.Behind)
 	d.holdings.byMember = map[domain.MemberID]*holding{}
 	d.longBatches = netpoll.NewTurns(max(1, netpoll.Threads()/4))
 	d.stopping, d.beginStop = context.WithCancel(context.Background())

@@ -192,7 +192,7 @@ type chargedStream struct {
 }
 
 func (s chargedStream) RecvMsg(m any) error {
-	s.door.chargeCredit(connOf(s.Context()).caller(), 1, s.door.now())
+	s.door.spend(connOf(s.Context()).caller(), libraryCost, s.door.now())
 	request := parcel{decode: func(data []byte) *domain.Problem {
 		if len(data) > maxLibraryMessage {
 			return domain.Refuse(domain.TooLarge, "a request of %d bytes: send at most %d", len(data), maxLibraryMessage)
@@ -213,7 +213,7 @@ func (s chargedStream) SendMsg(m any) error {
 	c, size := connOf(s.Context()), proto.Size(m.(proto.Message))
 	c.hold(size)
 	defer c.hold(-size)
-	if !sleep(s.Context(), c.caller().chargeBytes(size, s.door.now())) {
+	if !sleep(s.Context(), s.door.spendBytes(c.caller(), size, s.door.now())) {
 		return status.FromContextError(s.Context().Err()).Err()
 	}
 	return s.ServerStream.SendMsg(m)
@@ -223,7 +223,7 @@ func (d *Door) servePlain(m method) grpc.StreamHandler {
 	return func(_ any, stream grpc.ServerStream) error {
 		c, in := connOf(stream.Context()).caller(), m.input.New().Interface()
 		request := parcel{decode: func(data []byte) *domain.Problem {
-			defer func(began time.Duration) { c.chargeDecoding(len(data), 1, began, d.now()) }(d.now())
+			defer d.spendDecoding(c, len(data), 1, d.now())
 			if proto.Unmarshal(data, in) != nil {
 				return wire.Undecodable(string(m.Input().Name()))
 			}

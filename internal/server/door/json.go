@@ -123,7 +123,7 @@ func (d *Door) serveJSON(ctx context.Context, from *conn, m method, w http.Respo
 			if err = readJSON(body, in); err == nil {
 				p = m.amounts.Check(body)
 			}
-			from.caller().chargeDecoding(len(body), 1, began, d.now())
+			d.spendDecoding(from.caller(), len(body), 1, began)
 		}
 		if err != nil {
 			return domain.Refuse(domain.Malformed, "the body is not a %s (%.200v): write it as protobuf's JSON", m.Input().Name(), err)

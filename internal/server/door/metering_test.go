@@ -72,12 +72,10 @@ func TestABatchThatComesWithAPauseEndsItsSessionOnce(t *testing.T) {
 func sleepers() int {
 	stacks := make([]byte, 4<<20)
 	all := strings.Split(string(stacks[:runtime.Stack(stacks, true)]), "\n\n")
-	return len(slices.DeleteFunc(all, func(s string) bool {
-		return !strings.Contains(s, "[sleep") || !strings.Contains(s, "(*metered)")
-	}))
+	return len(slices.DeleteFunc(all, func(s string) bool { return !strings.Contains(s, "(*metered).nap") }))
 }
 
-// Each new connection may read once, so a debt can grow faster than it is paid.
+// Each new connection costs a handshake, so a debt can grow faster than it is paid.
 func TestAClosedConnectionDoesNotSleepOffItsDebt(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
 		r.connect(alice, false)
@@ -86,10 +84,7 @@ func TestAClosedConnectionDoesNotSleepOffItsDebt(t *testing.T) {
 		caller.charge(time.Hour, r.door.now())
 		for n := 1; n <= 4; n++ {
 			if r.frames {
-				c := r.dialFrames(alice)
-				c.Write(documentedHello) // which may be read with the handshake
-				must(c.Recv())
-				c.Send(&pb.ClientBatch{})
+				r.dialFrames(alice).Write(documentedHello)
 			} else {
 				r.dial(alice).Connect()
 			}
@@ -182,5 +177,5 @@ func TestBytesThatAreDearToDecodeAreCharged(t *testing.T) {
 		if owed := <-charged; owed < 5*time.Millisecond {
 			t.Errorf("it owes %v", owed)
 		}
-	}, func(c *Config) { c.Limits.Terminal.RequestsPerSecond = 1e8 })
+	}, func(c *Config) { c.Limits.Terminal.RequestsPerSecond = 200_000 })
 }

@@ -80,10 +80,13 @@ func (d *Door) admit(from *conn, stream bool) (func(), *domain.Problem) {
 
 // settle charges for a call that asked no leader. The debt slows the connection's reads.
 func (d *Door) settle(v *visit, refused bool) {
+	c, now := v.conn.caller(), d.now()
 	if v.submitted {
+		if !refused {
+			d.refundCredit(c, plainCost, nil) // for its headers, and the call that made its id
+		}
 		return
 	}
-	c, now := v.conn.caller(), d.now()
 	d.chargeCredit(c, plainCost, now)
 	if refused {
 		c.chargeRequests(refusalCost, now)

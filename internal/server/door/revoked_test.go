@@ -52,7 +52,7 @@ func TestARevokedCallerKeepsNeitherAConnectionNorItsRate(t *testing.T) {
 	if doomed := c.sweep(now+time.Minute, r.door.Keys.Trust()); len(doomed) != 1 {
 		t.Errorf("%d connections are to be dropped", len(doomed))
 	}
-	if debt := c.chargeBytes(maxMessage, now); debt < time.Second {
+	if debt := r.door.spendBytes(c, maxMessage, now); debt < time.Second {
 		t.Errorf("a megabyte costs it only %v", debt)
 	}
 }

@@ -32,8 +32,7 @@ type session struct {
 	carrier    carrier
 	decode     func([]byte) *domain.Problem // into batch
 	batch      wire.Batch                   // the one being taken
-	batchBytes int
-	unread     time.Duration // how long it lay in its socket, if the carrier can tell
+	unread     time.Duration                // how long it lay in its socket, if the carrier can tell
 	out        outbox
 	begun      bool
 	standbyFor domain.ServerID // or zero; only the reader uses it
@@ -54,8 +53,7 @@ func (d *Door) newSession(conn *conn, carrier carrier) *session {
 	s.decode = func(data []byte) (p *domain.Problem) {
 		c, began := s.conn.caller(), d.now()
 		s.batch, p = wire.BatchIn(d.Topology, c.id, data)
-		s.batchBytes = len(data)
-		c.chargeDecoding(len(data), len(s.batch.Asks), began, d.now())
+		d.spendDecoding(c, len(data), len(s.batch.Asks), began)
 		return p
 	}
 	return s
@@ -182,6 +180,7 @@ func (s *session) take() (pause time.Duration) {
 		if s.batch.Hello == nil {
 			s.out.post(func(*mail) {})
 		}
+		d.spend(c, pingCost, now)
 		return c.chargeRequests(refusalCost, now)
 	}
 
@@ -195,7 +194,7 @@ func (s *session) take() (pause time.Duration) {
 			s.newRequest(a).submit(now)
 		} else {
 			d.countRefusal(c, a.Problem)
-			d.chargeCredit(c, 1+s.batchBytes/len(s.batch.Asks)/bytesPerRequest, now)
+			d.chargeCredit(c, 1, now)
 			s.out.respond(response{tag: a.Tag, weight: 1, answer: a.Problem})
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -28,6 +29,8 @@ const (
 	// What has lain unread for longWait goes ahead of the shares, for up to half of the reading time. Otherwise: the poller is
 	// a little behind; one owner's gateway has much to say; all the delay falls on that owner, whose calls lie unread for seconds.
 	longWait = 500 * time.Millisecond
+	// A poller counts as behind for behindFor after such a pass.
+	behindFor = 100 * time.Millisecond
 )
 
 // A Poller runs tasks on one goroutine, in passes. A quiet one makes a pass as
@@ -49,6 +52,8 @@ type Poller struct {
 	least  time.Duration // what the first in line had used; no share saves up by being idle
 	// owed is how long the shares alone must decide, to make up for the last pass that took the oldest first.
 	owed time.Duration
+
+	behindAt atomic.Pointer[time.Time]
 }
 
 // A Task is work for a poller. It must not block.
@@ -86,6 +91,12 @@ func NewPoller(interval time.Duration) (*Poller, error) {
 	}
 	notifier.files = append(notifier.files, p.sets...)
 	return p, nil
+}
+
+// Behind reports whether a pass has lately left untrusted connections unread. Any goroutine may call it.
+func (p *Poller) Behind() bool {
+	at := p.behindAt.Load()
+	return at != nil && time.Since(*at) < behindFor
 }
 
 // Deferred returns a task that runs at the end of a pass.
@@ -199,6 +210,9 @@ func (p *Poller) runDue(rank Rank, within time.Duration) {
 	}
 	if rank == Untrusted {
 		p.behind = ran < n
+		if p.behind {
+			p.behindAt.Store(new(began))
+		}
 	}
 	left := copy(*due, (*due)[ran:])
 	clear((*due)[left:])

@@ -67,6 +67,9 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 	p.stop()
 }
 
+// Behind is false, since no connection waits for a turn.
+func (p *Poller) Behind() bool { return false }
+
 func newTask() *Task {
 	notifier, _ := NewNotifier()
 	return &Task{notifier}
