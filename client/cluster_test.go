@@ -26,18 +26,18 @@ func realCluster(t testing.TB) *localcluster.Cluster {
 }
 
 // A fault takes a server away, and returns a function that brings it back.
-type fault func(*localcluster.Cluster, domain.ServerID) (mend func() error)
+type fault func(*localcluster.Cluster, domain.MachineID) (mend func() error)
 
 var faults = map[string]fault{
-	"killed": func(c *localcluster.Cluster, id domain.ServerID) func() error {
+	"killed": func(c *localcluster.Cluster, id domain.MachineID) func() error {
 		c.Kill(id)
 		return func() error { return c.Restart(id) }
 	},
-	"stopped": func(c *localcluster.Cluster, id domain.ServerID) func() error {
+	"stopped": func(c *localcluster.Cluster, id domain.MachineID) func() error {
 		err := c.Stop(id)
 		return func() error { return errors.Join(err, c.Restart(id)) }
 	},
-	"frozen": func(c *localcluster.Cluster, id domain.ServerID) func() error {
+	"frozen": func(c *localcluster.Cluster, id domain.MachineID) func() error {
 		c.Freeze(id)
 		return func() error { c.Thaw(id); return nil }
 	},
@@ -64,7 +64,7 @@ func TestEveryPaymentIsMadeOnceWhileItsServerFails(t *testing.T) {
 		})
 	}
 	for _, fault := range faults {
-		mend := fault(c, domain.ServerID(payer.Server()))
+		mend := fault(c, domain.MachineID(payer.Server()))
 		enough := paid.Load() + 100
 		localtest.Eventually(t, func(context.Context) error {
 			if paid.Load() < enough {
@@ -158,7 +158,7 @@ func BenchmarkFailover(b *testing.B) {
 	}
 }
 
-func failOver(b *testing.B, fault fault, afterLeader domain.ServerID) {
+func failOver(b *testing.B, fault fault, afterLeader domain.MachineID) {
 	c := realCluster(b)
 	var worst time.Duration
 	for b.Loop() {

@@ -25,12 +25,12 @@ func TestAListenerAtADoorThatIsCutOffFromAShardIsStillInvited(t *testing.T) {
 			accounts = append(accounts, a+1)
 		}
 	}
-	door := func(shard domain.ShardID) string { return c.Config.Server(c.Topology.Replicas(shard)[0]).Door }
+	door := func(shard domain.ShardID) string { return c.Config.Server(c.Topology.MachinesOf(shard)[0]).Door }
 	yes := func(context.Context, client.Invitation) (bool, error) { return true, nil }
 	payer := localtest.Dial(t, c, "1.1", client.Config{First: door(0)})
 	voter := localtest.Dial(t, c, "1.2", client.Config{First: door(1), Vote: yes, NoStandby: true})
-	for _, server := range c.Topology.Replicas(1) {
-		c.Partition(server, c.Topology.Replicas(0)...)
+	for _, server := range c.Topology.MachinesOf(1) {
+		c.Partition(server, c.Topology.MachinesOf(0)...)
 	}
 
 	terms := client.Transfer(accounts[0], accounts[1], 1, "EUR")

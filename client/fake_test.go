@@ -67,7 +67,7 @@ func withFake(t *testing.T, test func(*fake)) {
 		authority := must(identity.NewAuthority("test"))
 		listeners := map[string]*bufconn.Listener{}
 		for i, address := range addresses {
-			keeper := must(authority.Issue(identity.Server(domain.ServerID(i + 1)))).Keeper()
+			keeper := must(authority.Issue(identity.Server(domain.MachineID(i + 1)))).Keeper()
 			server := grpc.NewServer(grpc.Creds(credentials.NewTLS(keeper.DoorTLS())), grpc.MaxRecvMsgSize(1<<20))
 			pb.RegisterClearingServer(server, fakeServer{fake: f, id: uint32(i + 1)})
 			listeners[address] = bufconn.Listen(1 << 20)

@@ -64,7 +64,7 @@ func TestAFollowerGetsEachPostingOnceUntilItIsRevoked(t *testing.T) {
 			received++
 			switch received {
 			case payments / 2:
-				door := domain.ServerID(follower.Server())
+				door := domain.MachineID(follower.Server())
 				c.Kill(door)
 				if err := c.Restart(door); err != nil {
 					t.Fatal(err)

@@ -56,7 +56,7 @@ func TestAWatcherFollowsAnElectionWhileItsServerIsKilled(t *testing.T) {
 	check(nil, leader.Release(ctx))
 	expect(0)
 
-	cluster.Kill(domain.ServerID(watcher.Server()))
+	cluster.Kill(domain.MachineID(watcher.Server()))
 	successor, err := second.Acquire(ctx, lock, options)
 	check(successor, err)
 	expect(successor.Token)

@@ -226,7 +226,7 @@ func TestAnIdleVoterIsInvitedWhileItsServerIsFrozen(t *testing.T) {
 		return errors.New("the voter has no standby")
 	})
 
-	frozen := domain.ServerID(voter.Server())
+	frozen := domain.MachineID(voter.Server())
 	payer := localtest.Dial(t, c, "1.1", client.Config{First: c.Config.Server(frozen%3 + 1).Door})
 	c.Freeze(frozen)
 	defer c.Thaw(frozen)

@@ -58,7 +58,7 @@ func pausedLeaderKeepsWaiters(t *testing.T, replicas, frozen int) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	ids := []domain.ServerID{leader}
+	ids := []domain.MachineID{leader}
 	for _, id := range c.Servers() {
 		if id != leader && len(ids) < frozen {
 			ids = append(ids, id)

@@ -92,7 +92,7 @@ func TestABudgetThatReachedOneShardIsShownAndMended(t *testing.T) {
 		t.Errorf("got %v, want an unknown fate", err)
 	}
 	c.Kill(1) // and with it any attempt that its door still holds
-	for _, id := range []domain.ServerID{1, 2} {
+	for _, id := range []domain.MachineID{1, 2} {
 		noError(t, c.Restart(id))
 	}
 	sh.play(`

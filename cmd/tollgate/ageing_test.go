@@ -304,7 +304,7 @@ func (a *ageing) note(fault string) { a.record(func() { a.faults[fault]++ }) }
 
 // harmShard waits for readiness after a wipe, as an operator must. Only the first replica's segments rot.
 func (a *ageing) harmShard(shard domain.ShardID) {
-	replicas := a.Topology.Replicas(shard)
+	replicas := a.Topology.MachinesOf(shard)
 	id, lasts := replicas[rand.N(len(replicas))], rand.N(4*time.Second)
 	faults := []string{"pause", "isolate", "kill", "kill all", "wipe", "rot"}
 	fault := faults[rand.N(len(faults))]
@@ -317,7 +317,7 @@ func (a *ageing) harmShard(shard domain.ShardID) {
 	case "isolate":
 		a.Isolate(id)
 		time.Sleep(lasts)
-		a.Reconnect(id, slices.DeleteFunc(a.Servers(), func(other domain.ServerID) bool { return other == id })...)
+		a.Reconnect(id, slices.DeleteFunc(a.Servers(), func(other domain.MachineID) bool { return other == id })...)
 	case "kill":
 		a.Kill(id)
 		time.Sleep(lasts)

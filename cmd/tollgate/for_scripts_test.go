@@ -70,12 +70,12 @@ tollgate: refused (not_found): ...
 func TestADeadLastShardIsNotLeftOutInSilence(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 3})
-	sh := newShell(t, "TOLLGATE_SERVERS="+c.Config.Server(c.Topology.Replicas(0)[0]).Door, "TOLLGATE_CREDENTIALS="+c.OperatorDir())
+	sh := newShell(t, "TOLLGATE_SERVERS="+c.Config.Server(c.Topology.MachinesOf(0)[0]).Door, "TOLLGATE_CREDENTIALS="+c.OperatorDir())
 	sh.play(`
 $ tollgate status | grep 'have a leader'
 6 of 6 servers are up, and 2 of 2 shards have a leader.
 `)
-	c.Kill(c.Topology.Replicas(1)...)
+	c.Kill(c.Topology.MachinesOf(1)...)
 	sh.play(`
 $ tollgate status >out 2>&1; echo "status exits with $?"; grep 'have a leader' out
 status exits with 1

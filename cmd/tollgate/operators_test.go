@@ -53,7 +53,7 @@ tollgate: refused (not_permitted): ...
 }
 
 // stateOf waits until a server says something of itself that suits.
-func stateOf(t *testing.T, c *localcluster.Cluster, id domain.ServerID, suits func(*pb.ServerState) bool) (state *pb.ServerState) {
+func stateOf(t *testing.T, c *localcluster.Cluster, id domain.MachineID, suits func(*pb.ServerState) bool) (state *pb.ServerState) {
 	t.Helper()
 	localtest.Eventually(t, func(ctx context.Context) (err error) {
 		state, err = c.Describe(ctx, id)
@@ -75,7 +75,7 @@ func operatorConfig(t *testing.T, c *localcluster.Cluster, number uint32) client
 	return client.Config{TLS: tls, Servers: c.Config.Doors()}
 }
 
-func serverLine(t *testing.T, c *localcluster.Cluster, id domain.ServerID, operator uint32) *client.Server {
+func serverLine(t *testing.T, c *localcluster.Cluster, id domain.MachineID, operator uint32) *client.Server {
 	line, err := client.OpenServer(c.Config.Server(id).Door, operatorConfig(t, c, operator))
 	noError(t, err)
 	t.Cleanup(line.Close)
@@ -92,7 +92,7 @@ func TestALateCallToAServerIsRefused(t *testing.T) {
 			t.Errorf("%s: got %v, want a version conflict", what, err)
 		}
 	}
-	leader := domain.ServerID(stateOf(t, c, 1, led).Leader)
+	leader := domain.MachineID(stateOf(t, c, 1, led).Leader)
 	follower, third := leader%3+1, (leader+1)%3+1
 
 	drain := &pb.DrainRequest{StateVersion: stateOf(t, c, follower, led).StateVersion}
@@ -105,7 +105,7 @@ func TestALateCallToAServerIsRefused(t *testing.T) {
 
 	// The leader is changed through another server's door, so only the term tells the third that it is late.
 	before := stateOf(t, c, third, led)
-	line := serverLine(t, c, domain.ServerID(before.Leader), 3)
+	line := serverLine(t, c, domain.MachineID(before.Leader), 3)
 	localtest.Eventually(t, func(ctx context.Context) error { // since on a busy machine no replica may be fit to take over
 		if stateOf(t, c, third, led).Term > before.Term {
 			return nil

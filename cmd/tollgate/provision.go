@@ -204,7 +204,7 @@ same key and role. To renew only one, or to give it a new key, enrol it again.`,
 		if *terminals && len(args) > 0 {
 			return errors.New("--terminals renews them all: name none, or enrol one again")
 		}
-		ids := make([]domain.ServerID, len(args))
+		ids := make([]domain.MachineID, len(args))
 		for i, arg := range args {
 			ids[i], err = parseServerID(arg)
 			if err != nil {
@@ -264,10 +264,10 @@ the server catches up from the rest of its shard.`,
 	return cmd
 }
 
-func parseServerID(text string) (domain.ServerID, error) {
+func parseServerID(text string) (domain.MachineID, error) {
 	id, err := strconv.ParseUint(text, 10, 16)
 	if err != nil {
 		return 0, fmt.Errorf("%q is not a server: give its number, from 1", text)
 	}
-	return domain.ServerID(id), nil
+	return domain.MachineID(id), nil
 }

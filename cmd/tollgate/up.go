@@ -58,7 +58,7 @@ or --generation too, the restored cluster is activated.`,
 		}
 		c.HangUp()
 		out := cmd.OutOrStdout()
-		fmt.Fprintf(out, "%d shards on %d servers are up, with their data and logs in %s.\n", c.Topology.Shards(), c.Topology.Servers(), c.Dir)
+		fmt.Fprintf(out, "%d shards on %d servers are up, with their data and logs in %s.\n", c.Topology.Shards(), c.Topology.ReplicaCount(), c.Dir)
 		sayGeneration(out, c.Folder)
 		context := "local"
 		if c.Config.Rehearsal() {

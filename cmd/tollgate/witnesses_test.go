@@ -13,7 +13,7 @@ func TestAShardWithAReplicaDownNeedsItsWitnesses(t *testing.T) {
 	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 3})
 	localtest.Open(t, c, client.AccountRun{First: 1, Count: 1, Owner: 1, Currency: "EUR"})
 	shard := c.Topology.ShardOfAccount(1)
-	replicas, witnesses := c.Topology.Replicas(shard), c.Topology.Witnesses(shard)
+	replicas, witnesses := c.Topology.MachinesOf(shard), c.Topology.Witnesses(shard)
 	sh := newShell(t, "TOLLGATE_SERVERS="+c.Config.Server(replicas[0]).Door, "TOLLGATE_CREDENTIALS="+c.OperatorDir())
 	const reads = "\n$ eventually 'tollgate account show 1'\n"
 

@@ -13,11 +13,11 @@ type Backups interface {
 	PutBase(context.Context, CutView) error
 }
 
-func (n *Node) newShipper() *shipper.Shipper {
-	return shipper.New(shipper.Config{Place: n.Backups, BeginBase: n.beginBase, Store: n.store, Clock: n.Clock, IDTime: n.IDTime, Log: n.Log, Wake: n.Wake})
+func (n *Replica) newShipper() *shipper.Shipper {
+	return shipper.New(shipper.Config{Place: n.Backups, BeginBase: n.beginBase, Store: n.store, Clock: n.Machine.Clock, IDTime: n.Machine.IDTime, Log: n.Log, Wake: n.Wake})
 }
 
-func (n *Node) beginBase() func(context.Context) error {
+func (n *Replica) beginBase() func(context.Context) error {
 	view := n.view()
 	return func(ctx context.Context) error {
 		defer view.Close()
@@ -26,7 +26,7 @@ func (n *Node) beginBase() func(context.Context) error {
 }
 
 // unshipped has the log wait for the shipper, but not on a disk that is nearly full: payments would be refused for it.
-func (n *Node) unshipped() (after uint64, kept bool) {
+func (n *Replica) unshipped() (after uint64, kept bool) {
 	after, needed := n.shipper.Needs(n.Shard)
 	return after, needed && !n.shortOfRoom.Load()
 }

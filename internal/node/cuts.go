@@ -47,8 +47,8 @@ type CutView struct {
 	Sources  *history.Sources
 }
 
-func (n *Node) view() CutView {
-	return CutView{n.Replica.View(), n.History.Lender(), n.History.Sources()}
+func (n *Replica) view() CutView {
+	return CutView{n.Raft.View(), n.History.Lender(), n.History.Sources()}
 }
 
 // cuts are kept and dropped only by the replica's side.
@@ -82,12 +82,12 @@ func (cs *cuts) leastNeeded(now time.Duration) *cut {
 	return idle[max(released, 0)]
 }
 
-func (n *Node) keepCut(number uint64) {
+func (n *Replica) keepCut(number uint64) {
 	if len(n.cuts.kept) == maxCuts {
-		spare := n.cuts.leastNeeded(n.Clock.Now())
+		spare := n.cuts.leastNeeded(n.Machine.Clock.Now())
 		n.cuts.drop(func(c *cut) bool { return c == spare })
 	}
-	c := &cut{number: number, view: n.view(), usedAt: n.Clock.Now(), keepFor: keepCutFor}
+	c := &cut{number: number, view: n.view(), usedAt: n.Machine.Clock.Now(), keepFor: keepCutFor}
 	n.cuts.mu.Lock()
 	defer n.cuts.mu.Unlock()
 	if slices.Contains(n.cuts.released, number) {
@@ -96,18 +96,18 @@ func (n *Node) keepCut(number uint64) {
 	n.cuts.kept = append(n.cuts.kept, c)
 }
 
-func (n *Node) expireCuts() {
+func (n *Replica) expireCuts() {
 	n.cuts.drop(func(c *cut) bool {
 		if reads := c.view.Reads.Load(); reads != c.reads {
 			c.reads = reads
-			c.usedAt = n.Clock.Now()
+			c.usedAt = n.Machine.Clock.Now()
 		}
-		return n.Clock.Now()-c.usedAt > c.keepFor
+		return n.Machine.Clock.Now()-c.usedAt > c.keepFor
 	})
 }
 
 // ReleaseCut says that a reader has finished with a cut. Any goroutine may call it.
-func (n *Node) ReleaseCut(number uint64) {
+func (n *Replica) ReleaseCut(number uint64) {
 	n.cuts.mu.Lock()
 	defer n.cuts.mu.Unlock()
 	n.cuts.released = append(n.cuts.released[max(len(n.cuts.released)-maxCuts, 0):], number)
@@ -124,7 +124,7 @@ var ErrNoCut = errors.New("this replica does not hold that cut")
 
 // Cut returns the rows of a cut, for any goroutine to read. Reading panics with
 // a rows.Failure if the replica lets them go; store.Recover makes that an error.
-func (n *Node) Cut(number uint64) (CutView, error) {
+func (n *Replica) Cut(number uint64) (CutView, error) {
 	n.cuts.mu.Lock()
 	defer n.cuts.mu.Unlock()
 	for _, c := range n.cuts.kept {

@@ -12,8 +12,8 @@ import (
 )
 
 // Describe returns the replica's status and the shard's metrics. It belongs to the replica's side.
-func (n *Node) Describe() (replica.Status, []metric.Reading) {
-	status := n.Replica.Status()
+func (n *Replica) Describe() (replica.Status, []metric.Reading) {
+	status := n.Raft.Status()
 	if n.leader != nil {
 		status.HealthProblems = append(status.HealthProblems, n.leader.HealthProblems()...)
 		status.HealthProblems = append(status.HealthProblems, n.awaited()...)
@@ -58,7 +58,7 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 			Help: "Messages from this shard that other shards have yet to acknowledge."},
 		{Name: "log_stalled_ms", Value: stalled.Milliseconds(),
 			Help: "How long work has waited with no log entry applied, or 0 if that is not unusually long."},
-		{Name: "delay_us", Value: n.Mesh.Fitness(n.Self).Delay().Microseconds(),
+		{Name: "delay_us", Value: n.Port.ReplicaHealth(n.ID).Fitness.Delay().Microseconds(),
 			Help: "A round trip to this server's peers and a sync of its disk, with a memory of trouble. A leader hands over to a replica with under half of its own."},
 		{Name: "diverged", Value: diverged,
 			Help: "1 if this replica's checksum has differed from its leader's, so that one of them has applied the log wrongly."},
@@ -70,7 +70,7 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 			Help: "1 if this server leads and most of its shard's witnesses are missing, so that a bare majority of its replicas could not go on."},
 		{Name: "awaited_marks_total", Value: status.WitnessWaits,
 			Help: "Marks that this server sent to witnesses, while it led, because a replica was down or late."},
-		{Name: "witness_syncs_total", Value: n.Witness.Syncs.Load(),
+		{Name: "witness_syncs_total", Value: n.Machine.witnessSyncs(),
 			Help: "Syncs of the records that this server keeps as a witness of other shards."},
 		{Name: "restore_stage", Value: int64(n.Shard.Catalogue.Stage()),
 			Help: "What a restored shard awaits of an operator: 3 for its activation, 2 for the terminals to be let in, 1 for the gap to be closed, or 0."},
@@ -100,7 +100,7 @@ func (n *Node) Describe() (replica.Status, []metric.Reading) {
 }
 
 // Rates returns what members and terminals have lately cost this server as a leader. It belongs to the replica's side.
-func (n *Node) Rates() []admission.Rate {
+func (n *Replica) Rates() []admission.Rate {
 	if n.leader == nil {
 		return nil
 	}
@@ -108,7 +108,7 @@ func (n *Node) Rates() []admission.Rate {
 }
 
 // awaited says what a restored shard needs of an operator.
-func (n *Node) awaited() (problems []string) {
+func (n *Replica) awaited() (problems []string) {
 	if n.Shard.Catalogue.AwaitsActivation {
 		problems = append(problems, "its shard was restored, and serves nothing yet: run tollgate activate, unless this is a rehearsal, which only grants no leases")
 	} else if n.Shard.Catalogue.KeepsOut {
@@ -120,15 +120,15 @@ func (n *Node) awaited() (problems []string) {
 	return problems
 }
 
-func (n *Node) divergence() string {
+func (n *Replica) divergence() string {
 	return fmt.Sprintf("after %d entries, its checksum differed from the one that its leader logged, so one of them has applied the log wrongly: "+
 		"keep every replica's data folder, and run tollgate audit", n.Shard.Diverged)
 }
 
 // OldestVersion returns the oldest version whose rules this replica may still need: for
 // entries that a restart would apply again, or for messages that are not yet delivered.
-func (n *Node) OldestVersion() version.Number {
-	if !n.Replica.Saved() {
+func (n *Replica) OldestVersion() version.Number {
+	if !n.Raft.Saved() {
 		return n.formerVersion
 	}
 	return n.Shard.Ends.Oldest(n.Shard.Version)

@@ -15,7 +15,7 @@ type loggedIDTime struct {
 }
 
 // recallIDTime takes what the disk remembers.
-func (n *Node) recallIDTime(time domain.IDTime, wall domain.WallTime) {
+func (n *Machine) recallIDTime(time domain.IDTime, wall domain.WallTime) {
 	n.Mesh.RecallIDTime(time)
 	if last := n.recalled.Load(); !n.Mesh.IDTimeIsCurrent() && (last == nil || time > last.time) {
 		n.recalled.Store(&loggedIDTime{time, wall})
@@ -23,16 +23,16 @@ func (n *Node) recallIDTime(time domain.IDTime, wall domain.WallTime) {
 }
 
 // recallLastIDTime looks at the end of the log, which is applied only once there is a leader.
-func (n *Node) recallLastIDTime() {
+func (n *Replica) recallLastIDTime() {
 	var last shard.Entry
-	if data := n.Replica.LastUnapplied(); data != nil && codec.Decode(data, &last) == nil {
-		n.recallIDTime(last.IDClock, last.Wall)
+	if data := n.Raft.LastUnapplied(); data != nil && codec.Decode(data, &last) == nil {
+		n.Machine.recallIDTime(last.IDClock, last.Wall)
 	}
 }
 
-// IDTime returns the time for a door to hand out. Until it has had word from any shard's leader, a server can only guess, from its
-// last entry and its own date. A wrong guess costs the ids that are made meanwhile. No other server hears it, so it does no other harm.
-func (n *Node) IDTime() domain.IDTime {
+// IDTime returns the time for a door to hand out. Until it has had word from any shard's leader, a machine can only guess, from its
+// last entry and its own date. A wrong guess costs the ids that are made meanwhile. No other machine hears it, so it does no other harm.
+func (n *Machine) IDTime() domain.IDTime {
 	if n.Mesh.IDTimeIsCurrent() {
 		return n.Mesh.IDTime()
 	}

@@ -11,7 +11,7 @@ const (
 	// maxInbox bounds the messages that wait for the replica's side. Beyond it they
 	// are dropped, and that is handled like any other loss.
 	maxInbox = 1 << 17
-	// Beyond maxInboxBytes, so are those of each server that has more than ownBytes here. So
+	// Beyond maxInboxBytes, so are those of each machine that has more than ownBytes here. So
 	// links that keep sending their windows to a slow leader do not keep its followers' answers out.
 	maxInboxBytes, ownBytes = 64 << 20, 1 << 20
 )
@@ -23,8 +23,8 @@ type inbox struct {
 	taken    []peer.Delivery
 	messages int
 	bytes    int
-	bytesOf  map[domain.ServerID]int
-	dropped  map[domain.ServerID]bool
+	bytesOf  map[domain.MachineID]int
+	dropped  map[domain.MachineID]bool
 }
 
 func (in *inbox) put(d peer.Delivery) {
@@ -34,20 +34,20 @@ func (in *inbox) put(d peer.Delivery) {
 		if in.dropped[d.From] {
 			return
 		} else if in.dropped == nil {
-			in.dropped = map[domain.ServerID]bool{}
+			in.dropped = map[domain.MachineID]bool{}
 		}
 		in.dropped[d.From] = true
-		d.Messages = nil
+		d.Letters = nil
 		d.Size = 0
 		d.Lost = true
 	}
 	if in.bytesOf == nil {
-		in.bytesOf = map[domain.ServerID]int{}
+		in.bytesOf = map[domain.MachineID]int{}
 	}
 	in.bytes += d.Size
 	in.bytesOf[d.From] += d.Size
 	in.waiting = append(in.waiting, d)
-	in.messages = in.messages + 1 + len(d.Messages)
+	in.messages = in.messages + 1 + len(d.Letters)
 }
 
 // take returns what has arrived. It is good until the next call.

@@ -1,141 +1,165 @@
+// Package node is a whole machine except for its sockets, goroutines and clock. The real server and the simulator both run it.
+//
+// A Machine has a mesh, a door's side, a witness, and any number of Replicas. The door's side is safe for
+// concurrent use and never touches a disk, so callers are answered even if the disks stall. Each replica belongs
+// to whichever one goroutine calls its Work. Beside them, another goroutine calls WorkAsWitness.
 package node
 
 import (
-	"fmt"
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
-	"github.com/tollgate-clearing/tollgate/internal/node/leader"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
-	"github.com/tollgate-clearing/tollgate/internal/shard"
-	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+	"github.com/tollgate-clearing/tollgate/internal/node/router"
+	"github.com/tollgate-clearing/tollgate/internal/node/trace"
+	"github.com/tollgate-clearing/tollgate/internal/node/witness"
 )
 
-// machine is the node as its replica sees it.
-type machine struct{ *Node }
-
-func (n machine) Load(disk rows.HaltingDisk) {
-	n.cuts.drop(func(*cut) bool { return true })
-	n.mustApply("this replica's data", shard.VersionOf(disk))
-	n.Shard = shard.Load(n.Topology.ShardOfServer(n.Self), n.Topology, disk)
-	n.deposits = leader.NewDeposits(n.Shard, &n.Limits)
-	n.Mesh.Raise(n.Shard.Version)
-	n.recallIDTime(n.Shard.Catalogue.IDClock, n.Shard.Now.Wall)
-	n.History.Load()
-	n.revoke(n.Shard.Revoked())
-	n.publishRecovery()
+// Config is what a machine needs.
+type Config struct {
+	Self      domain.MachineID
+	Release   version.Release
+	Topology  *domain.Topology
+	Limits    domain.Limits
+	Pace      time.Duration // the least between a busy leader's entries
+	Wire      peer.Wire
+	Terminals Terminals
+	Clock     domain.Clock
+	Rand      *rand.Rand // seeds its parts' own
+	Log       *slog.Logger
+	// WakeMesh asks for WorkMesh to be called soon. It must not block.
+	WakeMesh func()
+	// Trace, if set, is told how long calls are on their way.
+	Trace *trace.Recorder
 }
 
-func (n machine) Apply(data []byte) {
-	var entry *shard.Entry
-	if n.leader != nil {
-		entry = n.leader.Oldest()
-		n.leader.NoteReplicated()
-	} else {
-		entry = n.decode(data)
-	}
-	raises := entry.Version > n.Shard.Version // as the first entry of all does
-	if raises {
-		n.raise(entry.Version)
-	}
-	if entry.Cut > n.Shard.Cut {
-		n.keepCut(entry.Cut)
-	}
-	diverged, keptOut := n.Shard.Diverged, n.Shard.Catalogue.KeepsOut
-	results := n.Shard.Apply(entry)
-	n.recallIDTime(entry.IDClock, entry.Wall) // after a restart, the log may be all that remembers it
-	n.stall.waiting = false
-	if n.Shard.Diverged != diverged {
-		n.Log.Error(n.divergence())
-	}
-	if len(n.Shard.NewlyRevoked) > 0 || raises || keptOut != n.Shard.Catalogue.KeepsOut {
-		n.revoke(n.Shard.NewlyRevoked)
-	}
-	if keptOut != n.Shard.Catalogue.KeepsOut { // or a power cut would shut the earlier operators out just when one must vouch
-		n.Replica.SaveSoon()
-	}
-	n.publishRecovery()
-	if n.leader != nil {
-		n.leader.Applied(results)
-		n.applied = true
-	} else {
-		n.deposits.Follow(entry, results, n.Clock.Now())
-	}
+// A Machine is one process's logic.
+type Machine struct {
+	Config
+	Mesh    *peer.Mesh
+	Router  *router.Router
+	Witness *witness.Witness // nil until OpenWitness
+
+	// The door's side.
+	admission admissions
+	inquiries sync.Map // of *Inquiry, by nonce
+	recalled  atomic.Pointer[loggedIDTime]
+
+	mu       sync.Mutex                 // guards Rand, and changes to replicas
+	replicas atomic.Pointer[[]*Replica] // those that run, in order
 }
 
-func (n *Node) decode(data []byte) *shard.Entry {
-	entry := new(shard.Entry)
-	err := codec.Decode(data, entry)
-	n.mustApply("the log", entry.Version) // first, since an entry that is too new is not damaged
-	if err != nil {
-		panic(rows.Failure{Err: fmt.Errorf("a log entry: %w", err)})
+// NewMachine returns a machine on which no replica runs yet.
+func NewMachine(cfg Config) *Machine {
+	m := &Machine{Config: cfg}
+	m.replicas.Store(new([]*Replica))
+	m.Mesh = peer.NewMesh(m.Self, m.Rand.Uint32(), m.Topology, m.Clock, m.Wire)
+	m.Mesh.Release = m.Release
+	m.Mesh.Wake = m.WakeMesh
+	m.Router = router.New(m.Topology, m.Clock, m.Mesh, m.Terminals, m.Rand.Uint64()>>16)
+	m.Router.Trace = m.Trace
+	m.admission.nonce = m.Rand.Uint64()
+	return m
+}
+
+// newRand returns a source for a part that has a goroutine of its own.
+func (m *Machine) newRand() *rand.Rand {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return rand.New(rand.NewPCG(m.Rand.Uint64(), m.Rand.Uint64()))
+}
+
+// Replicas returns the replicas that run, in order. The caller must not change the slice.
+func (m *Machine) Replicas() []*Replica { return *m.replicas.Load() }
+
+// Replica returns a replica, or nil unless it runs here.
+func (m *Machine) Replica(id domain.ReplicaID) *Replica {
+	replicas := m.Replicas()
+	if i, runs := searchReplicas(replicas, id); runs {
+		return replicas[i]
 	}
-	return entry
+	return nil
 }
 
-// mustApply stops the replica unless its release has a version's rules.
-func (n *Node) mustApply(what string, v version.Number) {
-	if err := n.Release.Check(what, v); err != nil {
-		panic(rows.Failure{Err: err})
-	}
+func searchReplicas(replicas []*Replica, id domain.ReplicaID) (place int, found bool) {
+	return slices.BinarySearchFunc(replicas, id, func(r *Replica, id domain.ReplicaID) int { return cmp.Compare(r.ID, id) })
 }
 
-// raise is called just before the first entry of a version is applied.
-func (n machine) raise(to version.Number) {
-	n.Mesh.Raise(to)
-	if n.Shard.Version != 0 {
-		n.Log.Info("upgrading", "from", n.Shard.Version, "to", to)
-		n.formerVersion = n.Shard.Version
-		n.Replica.SaveSoon()
-	}
+// join has a replica's messages passed to it, and tells the other machines that it runs.
+func (m *Machine) join(r *Replica) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	i, _ := searchReplicas(m.Replicas(), r.ID)
+	m.replicas.Store(new(slices.Insert(slices.Clone(m.Replicas()), i, r)))
+	r.Port.Open()
+	m.noteAdmission()
 }
 
-func (n machine) revoke(terminals []domain.TerminalID) {
-	for _, terminal := range terminals {
-		n.Bar(terminal)
-	}
-	if n.NoteRevoked != nil && n.Shard.Version != 0 { // an empty disk knows nothing
-		n.NoteRevoked(terminals, !n.Shard.Catalogue.KeepsOut)
-	}
-}
-
-// publishRecovery lets other goroutines read it. An empty disk knows of no restore, and so admits nobody from before one.
-func (n machine) publishRecovery() {
-	k := &n.Shard.Catalogue
-	n.life.Store(uint32(k.Lives.Current()))
-	n.activated.Store(len(k.Lives) > 0 && !k.AwaitsActivation)
-	n.admitsAll.Store(len(k.Lives) > 0 && !k.KeepsOut)
-}
-
-func (n machine) Checkpoint(w rows.Writer) { n.Shard.Checkpoint(w) }
-func (n machine) Pending() int             { return n.Shard.Pending() }
-
-func (n machine) Activated() domain.Generation {
-	if k := &n.Shard.Catalogue; !k.AwaitsActivation {
-		return k.Lives.Current().BeforeLosses()
-	}
-	return 0
-}
-
-func (n machine) Lead(term uint64) {
-	n.leader = leader.New(leader.Config{Clock: n.Clock, Suspended: n.Suspended, OtherClocks: n.Replica.OtherClocks, OtherClocksAtMost: n.Replica.OtherClocksAtMost, Network: n.Mesh,
-		Newest: n.Release.Newest, Limits: n.Limits, Pace: n.Pace, Threads: n.Threads, Tally: &n.tally, Deposits: n.deposits, Trace: n.Trace, Log: n.Log,
-		Slow: n.Replica.MajorityIsSlow, LeftToHistory: n.readHistoryToo}, n.Shard, term)
-	n.Mesh.Lead(term)
-}
-
-// readHistoryToo has a slow shard's leader answer a call that it has left to history. The first answer wins.
-// The follower that the door asks will have just begun to sync the next entry.
-func (n machine) readHistoryToo(door domain.ServerID, m *peer.HistoryAsk) {
-	if n.Replica.MajorityIsSlow() {
-		n.History.Ask(door, m)
+// part undoes join, unless that has been done.
+func (m *Machine) part(r *Replica) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if i := slices.Index(m.Replicas(), r); i >= 0 {
+		m.replicas.Store(new(slices.Delete(slices.Clone(m.Replicas()), i, i+1)))
+		r.Port.Close()
 	}
 }
 
-func (n machine) Follow() {
-	n.leader = nil
-	n.batch = batch{}
-	n.shipper.Follow()
-	n.Mesh.Lead(0)
+// Receive takes a packet from the wire.
+func (m *Machine) Receive(via domain.MachineID, packet []byte) error {
+	return m.Mesh.Receive(via, packet, m.deliver)
+}
+
+// WorkMesh sends the messages that have gathered for long enough, and passes on those that stay within this
+// machine. It belongs to the door's side, and reports whether it must be called again within a fraction of the Pace.
+func (m *Machine) WorkMesh() (again bool) { return m.Mesh.Work(m.deliver) }
+
+// deliver hands each part of the machine its share of a packet.
+func (m *Machine) deliver(d peer.Delivery) {
+	if d.Resumed {
+		m.Router.AbandonCalls()
+	}
+	// Only the order of the messages for one part matters.
+	slices.SortStableFunc(d.Letters, func(a, b peer.Letter) int { return cmp.Compare(a.To, b.To) })
+	rest := d.Letters
+	take := func(to domain.ReplicaID) (letters []peer.Letter) {
+		for len(rest) > 0 && rest[0].To < to { // its replica does not run here
+			rest = rest[1:]
+		}
+		n := 0
+		for n < len(rest) && rest[n].To == to {
+			n++
+		}
+		letters, rest = rest[:n:n], rest[n:]
+		return letters
+	}
+	for _, l := range take(0) {
+		m.receive(d.From, l)
+	}
+	m.resync(&d)
+	for _, r := range m.Replicas() {
+		d.Letters = take(r.ID)
+		if len(d.Letters) > 0 || d.Lost || len(d.NewLeaders) > 0 {
+			r.deliver(d)
+		}
+	}
+}
+
+// resync has the door tell a machine's leaders afresh what they may not know.
+func (m *Machine) resync(d *peer.Delivery) {
+	leaders := d.NewLeaders
+	if d.Lost {
+		leaders = m.Topology.ReplicasOn(d.From)
+		m.admission.forget(d.From)
+	}
+	for _, id := range leaders {
+		m.Router.Resync(id)
+	}
 }

@@ -19,24 +19,24 @@ type batch struct {
 }
 
 // propose appends the entries that are due.
-func (n *Node) propose() {
-	if n.leader == nil || !n.Replica.CanPropose() {
+func (n *Replica) propose() {
+	if n.leader == nil || !n.Raft.CanPropose() {
 		return
 	}
 	if len(n.batch.entries) == 0 {
 		n.makeBatch()
 	}
-	if n.Clock.Now() < n.batch.waitsUntil {
+	if n.Machine.Clock.Now() < n.batch.waitsUntil {
 		return
 	}
 	for _, entry := range n.batch.entries {
-		n.Replica.Propose(entry)
+		n.Raft.Propose(entry)
 	}
 	n.batch = batch{}
 }
 
-func (n *Node) makeBatch() {
-	n.batch.waitsUntil = n.Clock.Now()
+func (n *Replica) makeBatch() {
+	n.batch.waitsUntil = n.Machine.Clock.Now()
 	for entry := n.leader.Propose(); entry != nil; entry = n.leader.Propose() {
 		if n.Proposing != nil {
 			n.Proposing(entry)
@@ -44,22 +44,22 @@ func (n *Node) makeBatch() {
 		n.encoded = codec.Append(n.encoded[:0], entry)
 		n.batch.entries = append(n.batch.entries, slices.Clone(n.encoded))
 	}
-	if len(n.batch.entries) == 0 || !n.Replica.MajorityIsSlow() {
+	if len(n.batch.entries) == 0 || !n.Raft.MajorityIsSlow() {
 		return
 	}
 	if answer := n.leader.EarlyAnswers(); answer != nil {
 		n.batch.waitsUntil += confirmWithin
-		n.Replica.ConfirmLeading(func() {
+		n.Raft.ConfirmLeading(func() {
 			answer()
-			n.batch.waitsUntil = n.Clock.Now()
+			n.batch.waitsUntil = n.Machine.Clock.Now()
 		})
 	}
 }
 
 // proposalDue returns how long it is until propose has something to do.
-func (n *Node) proposalDue() time.Duration {
+func (n *Replica) proposalDue() time.Duration {
 	if len(n.batch.entries) > 0 {
-		return max(n.batch.waitsUntil-n.Clock.Now(), 0)
+		return max(n.batch.waitsUntil-n.Machine.Clock.Now(), 0)
 	}
 	return n.leader.Due()
 }

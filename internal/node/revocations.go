@@ -19,11 +19,11 @@ import (
 
 // An Inquiry finds out whether an operator has been revoked. It belongs to the door's side.
 type Inquiry struct {
-	node  *Node
-	query peer.RevocationQuery
+	machine *Machine
+	query   peer.RevocationQuery
 
 	mu      sync.Mutex
-	reports map[domain.ServerID]*peer.RevocationReport
+	reports map[domain.ReplicaID]*peer.RevocationReport
 }
 
 // A Verdict is what an Inquiry has found so far.
@@ -43,26 +43,26 @@ const (
 )
 
 // Inquire starts an inquiry, which the caller must Close. The nonce must be random.
-func (n *Node) Inquire(operator domain.TerminalID, nonce uint64) *Inquiry {
-	q := &Inquiry{node: n, query: peer.RevocationQuery{Nonce: nonce, Operator: operator}, reports: map[domain.ServerID]*peer.RevocationReport{}}
+func (n *Machine) Inquire(operator domain.TerminalID, nonce uint64) *Inquiry {
+	q := &Inquiry{machine: n, query: peer.RevocationQuery{Nonce: nonce, Operator: operator}, reports: map[domain.ReplicaID]*peer.RevocationReport{}}
 	n.inquiries.Store(nonce, q)
 	return q
 }
 
 // Close stops listening for reports.
-func (q *Inquiry) Close() { q.node.inquiries.Delete(q.query.Nonce) }
+func (q *Inquiry) Close() { q.machine.inquiries.Delete(q.query.Nonce) }
 
-// Ask asks the servers that have yet to report, this one among them.
+// Ask asks the replicas that have yet to report, this machine's among them.
 func (q *Inquiry) Ask() {
-	for i := range q.node.Topology.Servers() {
-		if id := domain.ServerID(i + 1); !q.heardFrom(id) {
-			q.node.Mesh.Send(id, &q.query)
+	for i := range q.machine.Topology.ReplicaCount() {
+		if id := domain.ReplicaID(i + 1); !q.heardFrom(id) {
+			q.machine.Mesh.SendToReplica(id, &q.query)
 		}
 	}
-	q.node.Mesh.Flush()
+	q.machine.Mesh.Flush()
 }
 
-func (q *Inquiry) heardFrom(id domain.ServerID) bool {
+func (q *Inquiry) heardFrom(id domain.ReplicaID) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.reports[id] != nil
@@ -72,7 +72,7 @@ func (q *Inquiry) heardFrom(id domain.ServerID) bool {
 func (q *Inquiry) Verdict() Verdict {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	verdict, topology := TooFew, q.node.Topology
+	verdict, topology := TooFew, q.machine.Topology
 	for id := range domain.ShardID(topology.Shards()) {
 		replicas := topology.Replicas(id)
 		heard := 0
@@ -91,7 +91,7 @@ func (q *Inquiry) Verdict() Verdict {
 			}
 		}
 		switch {
-		case sound > len(replicas)/2 || len(q.reports) == topology.Servers():
+		case sound > len(replicas)/2 || len(q.reports) == topology.ReplicaCount():
 			verdict = Cleared
 		case heard > len(replicas)/2:
 			verdict = max(verdict, Probably)
@@ -100,19 +100,14 @@ func (q *Inquiry) Verdict() Verdict {
 	return verdict
 }
 
-// hear takes a message on the door's side, and reports whether it was for an inquiry.
-func (n *Node) hear(from domain.ServerID, m peer.Message) bool {
-	report, ok := m.(*peer.RevocationReport)
-	if !ok {
-		return false
-	}
+// hear takes a report on the door's side.
+func (n *Machine) hear(from domain.ReplicaID, report *peer.RevocationReport) {
 	if open, ok := n.inquiries.Load(report.Nonce); ok {
 		q := open.(*Inquiry)
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		q.reports[from] = report
 	}
-	return true
 }
 
 const (
@@ -136,20 +131,20 @@ type loggedRevocations struct {
 // A query is answered once the log has been read as far as it went when the query came.
 type query struct {
 	peer.RevocationQuery
-	from    domain.ServerID
+	from    domain.MachineID
 	through uint64
 	sound   bool // then, since what it has caught up with since may not have been read
 }
 
 // receiveQuery belongs to the replica's side, as does all that follows.
-func (n *Node) receiveQuery(from domain.ServerID, m *peer.RevocationQuery) {
+func (n *Replica) receiveQuery(from domain.MachineID, m *peer.RevocationQuery) {
 	if l := &n.logged; len(l.queries) < maxQueries {
-		l.queries = append(l.queries, query{*m, from, n.store.Log.End().Index, n.Replica.Sound()})
+		l.queries = append(l.queries, query{*m, from, n.store.Log.End().Index, n.Raft.Sound()})
 	}
 }
 
 // answerQueries reads a slice of the log for them, and reports whether any still waits.
-func (n *Node) answerQueries() (more bool) {
+func (n *Replica) answerQueries() (more bool) {
 	l := &n.logged
 	if len(l.queries) == 0 {
 		return false
@@ -159,17 +154,17 @@ func (n *Node) answerQueries() (more bool) {
 		if l.read.Index < min(q.through, n.store.Log.End().Index) {
 			return false
 		}
-		revoked := n.Revoked(q.Operator) || l.revoked[q.Operator] != 0
-		n.Mesh.Send(q.from, &peer.RevocationReport{Nonce: q.Nonce, Revoked: revoked, Sound: q.sound})
-		n.Mesh.Hurry(q.from)
+		revoked := n.Machine.Revoked(q.Operator) || l.revoked[q.Operator] != 0
+		n.Port.Send(q.from, &peer.RevocationReport{Nonce: q.Nonce, Revoked: revoked, Sound: q.sound})
+		n.Port.Hurry(q.from)
 		return true
 	})
 	return len(l.queries) > 0
 }
 
-func (n *Node) readRevocations() {
+func (n *Replica) readRevocations() {
 	l, log := &n.logged, n.store.Log
-	applied := max(n.Replica.Status().AppliedIndex, log.Start().Index)
+	applied := max(n.Raft.Status().AppliedIndex, log.Start().Index)
 	// If the last entry that was read is still there, so are all before it. If not, a leader has replaced some.
 	if term, err := log.Term(l.read.Index); l.read.Index <= applied || err != nil || term != l.read.Term {
 		l.read = domain.Position{Index: applied}

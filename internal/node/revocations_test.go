@@ -8,7 +8,7 @@ import (
 )
 
 func TestVerdicts(t *testing.T) {
-	n := &Node{Config: Config{Topology: domain.NewTopology([]domain.ShardID{0, 0, 0, 1, 1, 1})}}
+	n := &Machine{Config: Config{Topology: domain.NewTopology([]domain.ShardID{0, 0, 0, 1, 1, 1})}}
 	// A letter for each server: sound, forgetful, knows of the revocation, or silent.
 	reports := map[rune]*peer.RevocationReport{'s': {Sound: true}, 'f': {}, 'R': {Revoked: true}}
 	for servers, want := range map[string]Verdict{
@@ -22,7 +22,7 @@ func TestVerdicts(t *testing.T) {
 		q := n.Inquire(domain.Terminal(0, 2), 1)
 		for i, letter := range servers {
 			if report := reports[letter]; report != nil {
-				q.reports[domain.ServerID(i+1)] = report
+				q.reports[domain.ReplicaID(i+1)] = report
 			}
 		}
 		if got := q.Verdict(); got != want {

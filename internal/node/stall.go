@@ -13,18 +13,18 @@ type stallWatch struct {
 	since   time.Duration
 }
 
-func (n *Node) watchForStall() {
+func (n *Replica) watchForStall() {
 	// While a deadline or a lease runs, a leader logs the time. Every replica can see whether it does.
 	_, timerRuns := n.Shard.NextDue()
 	waiting := timerRuns || n.leader != nil && n.leader.HasWork()
 	if waiting != n.stall.waiting {
-		n.stall = stallWatch{waiting, n.Clock.Now()}
+		n.stall = stallWatch{waiting, n.Machine.Clock.Now()}
 	}
 }
 
 // stalledFor returns how long work has waited with no entry applied, or 0 if that is not yet unusual.
-func (n *Node) stalledFor() time.Duration {
-	if waited := n.Clock.Now() - n.stall.since; n.stall.waiting && waited >= stalledAfter {
+func (n *Replica) stalledFor() time.Duration {
+	if waited := n.Machine.Clock.Now() - n.stall.since; n.stall.waiting && waited >= stalledAfter {
 		return waited
 	}
 	return 0

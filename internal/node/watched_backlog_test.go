@@ -25,31 +25,27 @@ import (
 
 // A laggard is a replica that hears only itself, and so applies nothing of what a test puts in its log. Its clock stands still.
 type laggard struct {
-	*Node
+	*Replica
 	Terminals
-	t       *testing.T
-	packets [][]byte
-	nonce   uint64
+	t     *testing.T
+	nonce uint64
 }
 
-func (*laggard) Now() time.Duration    { return time.Second }
-func (*laggard) Wall() domain.WallTime { return 1e18 }
-func (*laggard) Flush(domain.ServerID) {}
+func (*laggard) Now() time.Duration     { return time.Second }
+func (*laggard) Wall() domain.WallTime  { return 1e18 }
+func (*laggard) Flush(domain.MachineID) {}
 
-func (l *laggard) Write(to domain.ServerID, head, body []byte) {
-	if to == 1 {
-		l.packets = append(l.packets, slices.Concat(head, body))
-	}
-}
+func (*laggard) Write(domain.MachineID, []byte, []byte) {}
 
 func newLaggard(t *testing.T) *laggard {
 	l, topology, log := &laggard{t: t}, domain.NewTopology([]domain.ShardID{0, 0, 0}), slog.New(slog.DiscardHandler)
 	marker, err := os.Create(filepath.Join(t.TempDir(), "marker"))
 	l.must(err)
 	t.Cleanup(func() { marker.Close() })
-	l.Node, err = Open(Config{Self: 1, Release: version.This, Topology: topology, Limits: domain.DefaultLimits(),
-		Store:      store.Options{FS: vfs.NewMem(), Dir: "data", Label: store.LabelOf("test", topology, 1), Log: log, Simulated: true},
-		SyncMarker: replica.SyncMarker{File: marker}, Wire: l, Terminals: l, Clock: l, Rand: rand.New(rand.NewPCG(1, 1)), Log: log, WakeWitness: func() {}, Wake: func() {}})
+	m := NewMachine(Config{Self: 1, Release: version.This, Topology: topology, Limits: domain.DefaultLimits(),
+		Wire: l, Terminals: l, Clock: l, Rand: rand.New(rand.NewPCG(1, 1)), Log: log, WakeMesh: func() {}})
+	l.Replica, err = m.OpenReplica(ReplicaConfig{ID: 1, SyncMarker: replica.SyncMarker{File: marker}, Wake: func() {},
+		Store: store.Options{FS: vfs.NewMem(), Dir: "data", Label: store.LabelOf("test", topology, 1), Log: log, Simulated: true}})
 	l.must(err)
 	t.Cleanup(func() { l.must(l.Close()) })
 	return l
@@ -64,7 +60,7 @@ func (l *laggard) must(err error) {
 
 // put logs an entry, in place of any from that index on.
 func (l *laggard) put(term, index uint64, calls ...call.Call) {
-	data := codec.Append(nil, &shard.Entry{Version: l.Release.Newest, Calls: calls})
+	data := codec.Append(nil, &shard.Entry{Version: l.Machine.Release.Newest, Calls: calls})
 	l.store.Log.Append([]*raftpb.Entry{{Term: &term, Index: &index, Data: data}})
 }
 
@@ -75,15 +71,11 @@ func (l *laggard) next() uint64 { return l.store.Log.End().Index + 1 }
 func (l *laggard) ask(operator domain.TerminalID) (report *peer.RevocationReport, inOneStep, inAll uint64) {
 	l.t.Helper()
 	l.nonce++
-	q := l.Inquire(operator, l.nonce)
+	q := l.Machine.Inquire(operator, l.nonce)
 	defer q.Close()
 	q.Ask()
 	for wait := time.Duration(0); ; {
-		for len(l.packets) > 0 {
-			packet := l.packets[0]
-			l.packets = l.packets[1:]
-			l.must(l.Receive(1, packet))
-		}
+		l.Machine.WorkMesh()
 		if q.heardFrom(1) {
 			return q.reports[1], inOneStep, inAll
 		} else if wait > 0 {

@@ -64,7 +64,7 @@ func (s *server) Flush() { s.flush.Wake() }
 
 func (s *server) leaders() (ids []uint32) {
 	for shard := range s.topology.Shards() {
-		if id := s.node.Mesh.Leader(domain.ShardID(shard)).Server; id != 0 && s.node.Mesh.Alive(id) {
+		if id := s.topology.MachineOf(s.node.Mesh.Leader(domain.ShardID(shard)).Replica); id != 0 && s.node.Mesh.Alive(id) {
 			ids = append(ids, uint32(id))
 		}
 	}
@@ -110,14 +110,14 @@ func (s *server) resignLeadership(ctx context.Context) error {
 // drainReplica starts or ends draining, and reports whether a handover has started.
 // If no replica can take over, none starts, and there is nothing to wait for.
 func (s *server) drainReplica(on bool) (handing bool) {
-	s.node.Replica.SetDraining(on)
-	return on && s.node.Replica.HandOver(0) == nil
+	s.replica.Raft.SetDraining(on)
+	return on && s.replica.Raft.HandOver(0) == nil
 }
 
 func (s *server) awaitSuccessor(ctx context.Context) error {
 	for deadline := time.Now().Add(postedCallTimeout); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
-		status, err := onReplica[replica.Status](ctx, s, s.node.Replica.Status)
-		if err != nil || status.Leader != 0 && status.Leader != s.self.ID {
+		status, err := onReplica[replica.Status](ctx, s, s.replica.Raft.Status)
+		if err != nil || status.Leader != 0 && status.Leader != s.replica.ID {
 			return err
 		}
 	}

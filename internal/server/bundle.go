@@ -87,7 +87,7 @@ func readBundle(folder string) (_ *clusterfile.Config, revoked []domain.Terminal
 }
 
 func (b *bundle) storeOptions() store.Options {
-	return store.Options{FS: vfs.Default, Dir: b.Data, Label: store.LabelOf(b.keeper.Cluster(), b.topology, b.self.ID), Log: b.Log}
+	return store.Options{FS: vfs.Default, Dir: b.Data, Label: store.LabelOf(b.keeper.Cluster(), b.topology, domain.ReplicaID(b.self.ID)), Log: b.Log}
 }
 
 // openArchive returns nil if there is none.

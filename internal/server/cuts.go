@@ -60,7 +60,7 @@ func (s *server) ReadSegment(ctx context.Context, in *pb.ReadSegmentRequest) (*p
 }
 
 func (s *server) ReleaseCut(_ context.Context, in *pb.ReleaseCutRequest) (*pb.Done, error) {
-	s.node.ReleaseCut(in.Cut)
+	s.replica.ReleaseCut(in.Cut)
 	return new(pb.Done), nil
 }
 
@@ -70,14 +70,14 @@ func (s *server) part(view *pacedView) cutpart.Part {
 
 // readCut runs read on the caller's goroutine, once this replica has the cut.
 func readCut[T any](ctx context.Context, s *server, number uint64, read func(*pacedView) (*T, error)) (*T, error) {
-	view, err := s.node.Cut(number)
+	view, err := s.replica.Cut(number)
 	deadline := time.Now().Add(cutWithin)
 	for err != nil {
 		if time.Now().After(deadline) || ctx.Err() != nil {
 			return nil, domain.Refuse(domain.NotFound, "server %d does not hold cut %d: it lags, has restarted or has let it go, so take a new one", s.self.ID, number)
 		}
 		time.Sleep(10 * time.Millisecond)
-		view, err = s.node.Cut(number)
+		view, err = s.replica.Cut(number)
 	}
 	return readPaced(ctx, s, view, read)
 }

@@ -35,13 +35,13 @@ func (s *server) Measure(ctx context.Context) (*pb.ServerState, metrics.View, er
 		rates    []admission.Rate
 	}
 	d, err := onReplica(ctx, s, func() description {
-		status, readings := s.node.Describe()
+		status, readings := s.replica.Describe()
 		state := &pb.ServerState{Server: uint32(s.self.ID), Shard: uint32(s.self.Shard), Role: status.Role, Term: status.Term,
 			Leader: uint32(status.Leader), LastIndex: status.LastIndex, AppliedIndex: status.AppliedIndex,
 			HealthProblems: slices.Concat(status.HealthProblems, s.disk.healthProblems(), s.keyProblems(), s.registerProblems(), s.fileProblems()), StateVersion: s.stateVersion(status),
 			Versions: &pb.Versions{Release: s.Release.Name, Newest: uint32(s.Release.Newest),
-				Current: uint32(s.node.Shard.Version), OldestNeeded: uint32(s.node.OldestVersion())}}
-		return description{state, readings, s.node.Rates()}
+				Current: uint32(s.replica.Shard.Version), OldestNeeded: uint32(s.replica.OldestVersion())}}
+		return description{state, readings, s.replica.Rates()}
 	})
 	if err != nil {
 		return nil, metrics.View{}, err

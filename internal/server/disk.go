@@ -85,6 +85,6 @@ func (s *server) watchDisk(ctx context.Context) {
 		}
 		size := int64(usage.TotalBytes)
 		s.disk.note(time.Now(), int64(usage.AvailBytes), size, s.current().DiskReserve(size))
-		s.node.NoteShortOfRoom(s.disk.short.Load())
+		s.replica.NoteShortOfRoom(s.disk.short.Load())
 	}
 }

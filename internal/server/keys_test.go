@@ -168,7 +168,7 @@ func TestAServerThatStartsWithAnOldFileLearnsOfARevocation(t *testing.T) {
 	check(t, err)
 	c.Kill(3)
 	check(t, revoked.Trust().Save(c.Bundle(2)))
-	refusesTheThief := func(id domain.ServerID) {
+	refusesTheThief := func(id domain.MachineID) {
 		awaitThat(t, fmt.Sprint("server ", id, " refuses the thief"), func(ctx context.Context) bool {
 			return c.States(ctx, id)[0].GetMetrics()[failures("peer", identity.Revoked)] > 0
 		})
@@ -182,7 +182,7 @@ func TestAServerThatStartsWithAnOldFileLearnsOfARevocation(t *testing.T) {
 }
 
 // refusedAThief asks the monitor port, since a server with an old ca.pem may not know the operator's authority.
-func refusedAThief(c *localcluster.Cluster, id domain.ServerID) bool {
+func refusedAThief(c *localcluster.Cluster, id domain.MachineID) bool {
 	answer, err := http.Get("http://" + c.Config.Server(id).Monitor + "/metrics")
 	if err != nil {
 		return false
@@ -192,7 +192,7 @@ func refusedAThief(c *localcluster.Cluster, id domain.ServerID) bool {
 	return regexp.MustCompile(`authentication_failures_total\{port="peer",reason="revoked".*\} [1-9]`).Match(page)
 }
 
-func awaitThiefRefused(t *testing.T, c *localcluster.Cluster, id domain.ServerID) {
+func awaitThiefRefused(t *testing.T, c *localcluster.Cluster, id domain.MachineID) {
 	t.Helper()
 	awaitThat(t, fmt.Sprint("server ", id, " refuses the thief"), func(context.Context) bool { return refusedAThief(c, id) })
 }
@@ -250,7 +250,7 @@ func TestAServerWithAnOldFileRefusesAThiefThoughNobodyCanTellIt(t *testing.T) {
 }
 
 // revokeServer gives some servers a ca.pem that revokes one, and waits until they refuse it.
-func revokeServer(t *testing.T, c *localcluster.Cluster, thief domain.ServerID, told ...domain.ServerID) {
+func revokeServer(t *testing.T, c *localcluster.Cluster, thief domain.MachineID, told ...domain.MachineID) {
 	t.Helper()
 	folder, err := provision.Open(c.Dir)
 	check(t, err)
@@ -268,7 +268,7 @@ func TestARevocationOutlastsAnOldBundleWithEitherARebootOrAnEmptyDisk(t *testing
 	t.Parallel()
 	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
 	revokeServer(t, c, 1, 2) // server 3 only learns of it
-	for _, fault := range []func(domain.ServerID) error{c.DropSyncMarker, c.WipeDisk} {
+	for _, fault := range []func(domain.MachineID) error{c.DropSyncMarker, c.WipeDisk} {
 		localtest.Eventually(t, func(context.Context) error {
 			_, err := os.Stat(c.DataDir(3) + "/newest-ca.pem")
 			return err
@@ -291,7 +291,7 @@ func TestAMachineThatWasPutBackHonoursNoTicketOfAThiefs(t *testing.T) {
 		resumed.Store(state.DidResume)
 		return nil
 	}
-	resumesAt := func(id domain.ServerID) bool {
+	resumesAt := func(id domain.MachineID) bool {
 		localtest.Eventually(t, func(ctx context.Context) error {
 			conn, err := client.Connect(ctx, c.Config.Server(id).Door, client.Config{TLS: settings})
 			if err == nil {
@@ -322,7 +322,7 @@ func TestServersThatRebootServeAgainThoughOneStaysDown(t *testing.T) {
 	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 3})
 	localtest.Open(t, c, client.AccountRun{First: 1, Count: 10, Owner: 1, Currency: "EUR"})
 	c.Kill(1)
-	for i, rebooted := range [][]domain.ServerID{{}, {2}, {2, 3, 4, 5, 6}} {
+	for i, rebooted := range [][]domain.MachineID{{}, {2}, {2, 3, 4, 5, 6}} {
 		c.Kill(rebooted...)
 		for _, id := range rebooted {
 			check(t, errors.Join(c.DropSyncMarker(id), c.Restart(id)))

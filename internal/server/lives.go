@@ -10,7 +10,7 @@ import (
 
 // markLives tells the archive of each life that may have had another before it, under the same cluster's id, or that has inherited some of its segments.
 func (s *server) markLives(ctx context.Context) {
-	segments, _ := s.node.Archive.(*archive.Segments)
+	segments, _ := s.replica.Archive.(*archive.Segments)
 	marked := s.current().FirstGeneration()
 	if segments == nil {
 		return
@@ -26,11 +26,11 @@ func (s *server) markLives(ctx context.Context) {
 			return
 		case <-time.After(pause):
 		}
-		life := s.node.Life()
+		life := s.replica.Life()
 		if !life.LaterLife(marked) || life.FollowsLoss() { // the first release marked its own accepted losses
 			continue
 		}
-		last, err := onReplica(ctx, s, func() shard.Segment { return shard.SegmentOn(s.node.Replica.Store.State, inherited) })
+		last, err := onReplica(ctx, s, func() shard.Segment { return shard.SegmentOn(s.replica.Raft.Store.State, inherited) })
 		if err == nil {
 			err = segments.MarkLife(ctx, life, last)
 		}

@@ -137,7 +137,7 @@ func TestAnEarlierOperatorCanHelpARestoredServerThatWaits(t *testing.T) {
 	check(t, err)
 	old.Kill(1)
 	c := localtest.Start(t, localcluster.Options{Replicas: 3, Restore: r})
-	line := func(id domain.ServerID) *client.Server {
+	line := func(id domain.MachineID) *client.Server {
 		server, err := client.OpenServer(c.Config.Server(id).Door, client.Config{TLS: credentials})
 		check(t, err)
 		t.Cleanup(server.Close)
@@ -399,7 +399,7 @@ func TestAVoterLeavesADoorThatCannotLetItListen(t *testing.T) {
 	check(t, err)
 	old.Kill(1)
 	c := localtest.Start(t, localcluster.Options{Replicas: 3, Restore: r})
-	dial := func(config client.Config, doors ...domain.ServerID) (*client.Client, error) {
+	dial := func(config client.Config, doors ...domain.MachineID) (*client.Client, error) {
 		config.TLS, config.OnlyThese, config.NoStandby = credentials, true, true
 		config.First = c.Config.Server(doors[0]).Door
 		for _, id := range doors {

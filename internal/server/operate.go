@@ -64,7 +64,7 @@ func (s *server) Operate(ctx context.Context, operator domain.TerminalID, act ca
 	} else if problem != nil {
 		return problem
 	}
-	act.Where().Server = s.self.ID
+	act.Where().Server = s.replica.ID
 	act.Where().DoneAt = s.node.Clock.Wall()
 	u := &unrecordedAct{operator: operator, act: act}
 
@@ -133,7 +133,7 @@ func (s *server) perform(u *unrecordedAct, tried func()) (handing bool, problem 
 
 func (s *server) admit(act call.ServerAct) *domain.Problem {
 	switch {
-	case act.Where().Version != s.stateVersion(s.node.Replica.Status()):
+	case act.Where().Version != s.stateVersion(s.replica.Raft.Status()):
 		return domain.Refuse(domain.VersionConflict, "server %d is not in the state that the call names: call Describe, and send its state_version", s.self.ID)
 	case s.unrecorded.Load() >= maxUnrecorded:
 		return domain.Refuse(domain.Overloaded, "%d acts on server %d wait to be recorded: give a shard a leader", maxUnrecorded, s.self.ID)
@@ -145,16 +145,16 @@ func (s *server) admit(act call.ServerAct) *domain.Problem {
 func (s *server) carryOut(act call.ServerAct) (handing bool, _ *domain.Problem) {
 	switch act := act.(type) {
 	case *call.Vouch:
-		problem := s.node.Replica.Vouch()
+		problem := s.replica.Raft.Vouch()
 		if problem == nil { // the true disk has all the withdrawals that the server ever had
 			s.becomeSure()
 		}
 		return false, problem
 	case *call.HandOver:
-		if act.Successor == s.self.ID {
+		if act.Successor == s.replica.ID {
 			return false, nil
 		}
-		return true, s.node.Replica.HandOver(act.Successor)
+		return true, s.replica.Raft.HandOver(act.Successor)
 	case *call.Drain:
 		s.door.SetDraining(!act.Undo)
 		return s.drainReplica(!act.Undo), nil

@@ -44,7 +44,7 @@ type registrar struct {
 
 func (s *server) openRegistrars() error {
 	registers, err := backup.Registers(s.current(), ".") // the addresses are resolved already
-	activated := func() bool { return s.listIsComplete.Load() || s.node.ActivatedAfterRestore() }
+	activated := func() bool { return s.listIsComplete.Load() || s.replica.ActivatedAfterRestore() }
 	for _, r := range registers {
 		s.registrars = append(s.registrars, &registrar{Register: r, activated: activated, due: make(chan struct{}, 1), entered: backup.Entries{}})
 	}

@@ -61,7 +61,7 @@ func askOnce(t *testing.T, caller *client.Client, request *pb.Request) (*pb.Resp
 	return conn.Do(t.Context(), request)
 }
 
-func replace(t testing.TB, c *localcluster.Cluster, id domain.ServerID) {
+func replace(t testing.TB, c *localcluster.Cluster, id domain.MachineID) {
 	t.Helper()
 	check(t, c.WipeDisk(id))
 	check(t, c.Restart(id))

@@ -47,7 +47,8 @@ const (
 
 type server struct {
 	*bundle
-	node      *node.Node
+	node      *node.Machine
+	replica   *node.Replica
 	door      *door.Door
 	transport *transport.Transport
 	gate      *accept.Gate
@@ -113,7 +114,7 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	if err := s.serve(running); err != nil {
-		return errors.Join(err, s.node.Close())
+		return errors.Join(err, s.replica.Close())
 	}
 	stopped := make(chan error, 2)
 	go func() { stopped <- s.runReplica(running) }()
@@ -134,7 +135,7 @@ func run(ctx context.Context, b *bundle, disk store.Options) error {
 	case <-ctx.Done():
 		s.leave()
 		stop()
-		return errors.Join(<-stopped, <-stopped, s.node.Close())
+		return errors.Join(<-stopped, <-stopped, s.replica.Close())
 	}
 }
 
@@ -151,7 +152,7 @@ func explainStop(err error) error {
 }
 
 func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
-	files, err := shareFiles(netpoll.MaxFiles(), s.topology.Servers())
+	files, err := shareFiles(netpoll.MaxFiles(), s.topology.ReplicaCount())
 	if err != nil {
 		return err
 	}
@@ -160,12 +161,12 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 	s.gate.DeclareMetrics(s.registry)
 	s.tickets = s.keeper.OpenTickets(filepath.Join(s.Data, ticketsFile), func() bool { return s.current().NoTickets || s.wary() })
 	s.transport = transport.New(transport.Config{
-		Self: s.self.ID, Servers: s.topology.Servers(), Log: s.Log, Poller: s.poller, Mates: s.topology.Replicas(s.self.Shard),
-		Address:   func(id domain.ServerID) string { return s.current().Server(id).Peer },
+		Self: s.self.ID, Servers: s.topology.ReplicaCount(), Log: s.Log, Poller: s.poller, Mates: s.topology.MachinesOf(s.self.Shard),
+		Address:   func(id domain.MachineID) string { return s.current().Server(id).Peer },
 		Moves:     s.self.Moves,
 		AcceptTLS: s.keeper.PeerTLS(), DialTLS: s.keeper.DialTLS, Gate: s.gate,
 		Asides: map[string]transport.Aside{trustProtocol: s.compareTrust, secondProtocol: s.second},
-		Identify: func(state tls.ConnectionState) (domain.ServerID, error) {
+		Identify: func(state tls.ConnectionState) (domain.MachineID, error) {
 			who, err := identity.Of(state)
 			if err != nil {
 				return 0, err
@@ -177,15 +178,15 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 	limits := s.current().Limits
 	s.door = door.New(door.Config{Server: s.self.ID, Topology: s.topology, Limits: limits, Pace: s.current().Pace, Keys: s.tickets,
 		Addresses: func() []string { return s.current().Doors() }, Leaders: s.leaders, KnowsIDTime: s.knowsIDTime, Warranted: s.keeper.Warranted, KeepsOut: s.KeepsOut,
-		Standbys: func() []domain.ServerID { return s.current().Standbys(s.self.ID) }, Files: files.terminals, Gate: s.gate, Poller: s.poller, Backend: s, Log: s.Log, Registry: s.registry})
+		Standbys: func() []domain.MachineID { return s.current().Standbys(s.self.ID) }, Files: files.terminals, Gate: s.gate, Poller: s.poller, Backend: s, Log: s.Log, Registry: s.registry})
 	s.declareMetrics(s.registry)
 	s.flush = s.poller.Deferred(func() {
-		if s.node.Mesh.FlushPaced() {
+		if s.node.WorkMesh() {
 			s.flush.Wake()
 		}
 	})
 
-	archive, err := s.openArchive(func() domain.Generation { return s.node.Life() })
+	archive, err := s.openArchive(func() domain.Generation { return s.replica.Life() })
 	if err != nil {
 		return err
 	}
@@ -199,13 +200,18 @@ func (s *server) assemble(disk store.Options, syncMarker *os.File) (err error) {
 	keep := history.Keep{Bytes: s.current().Archive.KeepBytes, For: s.current().Archive.KeepFor}
 	exit := disk.Failed
 	disk.Failed = func(err error) { exit(explainStop(err)) }
-	s.node, err = node.Open(node.Config{Self: s.self.ID, Release: s.Release, Topology: s.topology, Limits: limits,
-		Pace: s.current().Pace, Threads: netpoll.Threads(), SharePackets: s.current().SharePackets,
-		Store: disk, SyncMarker: replica.SyncMarker{File: syncMarker, Boot: bootID()}, Wire: s.transport, Terminals: s.door, Clock: clock{time.Now()}, Suspended: watchSuspensions(),
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, KeepEntries: keepEntries, LogBytes: s.current().LogBytes(),
-		NoteRevoked: s.revokedLister(), Archive: archive, Keep: keep, Backups: backups, Trace: newRecorder(s.registry), Wake: s.notifier.Notify, WakeWitness: s.wakeWitness})
+	marker, recorder := replica.SyncMarker{File: syncMarker, Boot: bootID()}, newRecorder(s.registry)
+	s.node = node.NewMachine(node.Config{Self: s.self.ID, Release: s.Release, Topology: s.topology, Limits: limits, Pace: s.current().Pace, Wire: s.transport,
+		Terminals: s.door, Clock: clock{time.Now()}, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, Trace: recorder, WakeMesh: s.flush.Wake})
+	s.replica, err = s.node.OpenReplica(node.ReplicaConfig{ID: domain.ReplicaID(s.self.ID), Threads: netpoll.Threads(), Store: disk, SyncMarker: marker,
+		Suspended: watchSuspensions(), KeepEntries: keepEntries, LogBytes: s.current().LogBytes(),
+		NoteRevoked: s.revokedLister(), Archive: archive, Keep: keep, Backups: backups, Trace: recorder, Wake: s.notifier.Notify})
 	if err != nil {
 		return err
+	}
+	opened := s.replica.Raft.Store
+	if err := s.node.OpenWitness(node.WitnessConfig{FS: opened.FS, Dir: opened.Dir, SyncMarker: marker, Wake: s.wakeWitness}); err != nil {
+		return errors.Join(err, s.replica.Close())
 	}
 	for _, terminal := range s.revoked {
 		s.node.Bar(terminal)
@@ -239,14 +245,14 @@ func (s *server) runReplica(ctx context.Context) error {
 	defer s.notifier.Close()
 	for ctx.Err() == nil {
 		began := time.Now()
-		wait, err := s.node.Work()
+		wait, err := s.replica.Work()
 		if err != nil {
 			return err
 		}
 		s.notePause("replica", time.Since(began))
 		s.notifier.Wait(wait)
 		for range len(s.posted) {
-			if err := s.node.Guard(<-s.posted); err != nil {
+			if err := s.replica.Guard(<-s.posted); err != nil {
 				return err
 			}
 		}
@@ -281,7 +287,7 @@ func (s *server) tickDoor(ctx context.Context) {
 			s.door.SendAway(answeredWithin, s.node.Router.Isolated)
 		}
 		wasIsolated = isolated
-		if !s.node.Router.CutOff(s.door.Server) {
+		if !s.node.Router.CutOff() {
 			sendAwayAt = last.Add(sendListenersAwayEvery)
 		} else if last.After(sendAwayAt) {
 			sendAwayAt = last.Add(sendListenersAwayEvery)

@@ -18,7 +18,7 @@ import (
 )
 
 // stallableLog restarts a server with a pipe for its log. After stall, a write to that blocks, as one to a stalled disk or journal does.
-func stallableLog(t *testing.T, c *localcluster.Cluster, id domain.ServerID) (stall func()) {
+func stallableLog(t *testing.T, c *localcluster.Cluster, id domain.MachineID) (stall func()) {
 	c.Kill(id)
 	path := c.LogPath(id)
 	if err := errors.Join(os.Remove(path), syscall.Mkfifo(path, 0o600)); err != nil {
@@ -42,7 +42,7 @@ func stallableLog(t *testing.T, c *localcluster.Cluster, id domain.ServerID) (st
 func TestADoorWhoseLogHasStalledStillAnswersInTime(t *testing.T) {
 	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 3, Partitionable: true})
 	localtest.Open(t, c, client.AccountRun{First: 1, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: 1000})
-	const door = domain.ServerID(2)
+	const door = domain.MachineID(2)
 	stall := stallableLog(t, c, door)
 	tls, err := client.LoadCredentials(localtest.Enrol(t, c, "1.1"))
 	if err != nil {

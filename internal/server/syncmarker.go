@@ -10,7 +10,7 @@ import (
 )
 
 // openSyncMarker opens the file of a replica.SyncMarker, in a memory-backed folder.
-func openSyncMarker(dir, cluster string, id domain.ServerID) (*os.File, error) {
+func openSyncMarker(dir, cluster string, id domain.MachineID) (*os.File, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("make the sync marker's folder (choose another with --sync-marker): %w", err)
 	}

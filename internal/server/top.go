@@ -13,7 +13,7 @@ import (
 
 // Top names those that have cost this server most, as a leader and as a door.
 func (s *server) Top(ctx context.Context, limit int) (*pb.Costs, error) {
-	led, err := onReplica(ctx, s, s.node.Rates)
+	led, err := onReplica(ctx, s, s.replica.Rates)
 	if err != nil {
 		return nil, err
 	}

@@ -75,7 +75,7 @@ func (s *server) callEveryone(ctx context.Context) {
 	firstCalls.Wait()
 }
 
-func (s *server) keepCalling(ctx context.Context, id domain.ServerID) {
+func (s *server) keepCalling(ctx context.Context, id domain.MachineID) {
 	for {
 		pause := callAgainAfter
 		if s.wary() {

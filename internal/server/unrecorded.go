@@ -86,11 +86,11 @@ func (s *server) dropUnrecorded(u *unrecordedAct) {
 }
 
 // needsSecond is false for the sole replica of a shard, whose payments have only one disk too.
-func (s *server) needsSecond() bool { return len(s.topology.Replicas(s.self.Shard)) > 1 }
+func (s *server) needsSecond() bool { return len(s.topology.MachinesOf(s.self.Shard)) > 1 }
 
 // seconds lists the servers that may second this one's acts, with those that it hears first.
-func (s *server) seconds() []domain.ServerID {
-	var alive, silent []domain.ServerID
+func (s *server) seconds() []domain.MachineID {
+	var alive, silent []domain.MachineID
 	for _, id := range s.current().Apart(s.self.ID) {
 		if s.node.Mesh.Alive(id) {
 			alive = append(alive, id)
@@ -173,8 +173,8 @@ func (s *server) record(u *unrecordedAct, tried func()) {
 	s.Log.Info("an operator has acted", "operator", u.operator, "act", kind, "details", details)
 
 	first := s.self.Shard
-	if where.Server > 0 && int(where.Server) <= s.topology.Servers() {
-		first = s.topology.ShardOfServer(where.Server)
+	if where.Server > 0 && int(where.Server) <= s.topology.ReplicaCount() {
+		first = s.topology.ShardOf(domain.ReplicaID(where.Server))
 	}
 	for attempt := 0; ; attempt++ {
 		where.To = domain.ShardID((int(first) + attempt) % s.topology.Shards())

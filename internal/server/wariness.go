@@ -18,7 +18,7 @@ type wariness struct {
 	over chan struct{} // is closed once the server is sure
 
 	mu    sync.Mutex
-	heard map[domain.ServerID]informant
+	heard map[domain.MachineID]informant
 }
 
 // An informant is a server whose withdrawals this one has taken up since it started.
@@ -38,9 +38,9 @@ func (s *server) wary() bool {
 
 // beginWary comes after the node is opened, and before anything is sent or received.
 func (s *server) beginWary() {
-	s.wariness = wariness{over: make(chan struct{}), heard: map[domain.ServerID]informant{}}
+	s.wariness = wariness{over: make(chan struct{}), heard: map[domain.MachineID]informant{}}
 	s.node.Mesh.SetWary(true)
-	if !s.node.Replica.Rejoining() || heardEnough(s.topology, s.self.ID, nil) {
+	if !s.replica.Raft.Rejoining() || heardEnough(s.topology, s.self.ID, nil) {
 		s.becomeSure()
 	}
 }
@@ -59,7 +59,7 @@ func (s *server) hear(handshake tls.ConnectionState, its stance) error {
 	if its.Withdrawals <= trust.Withdrawals() {
 		w.heard[who.Server] = informant{handshake.PeerCertificates[0], its.Sure || w.heard[who.Server].sure}
 	}
-	maps.DeleteFunc(w.heard, func(_ domain.ServerID, i informant) bool { return trust.CheckStanding(i.certificate) != nil })
+	maps.DeleteFunc(w.heard, func(_ domain.MachineID, i informant) bool { return trust.CheckStanding(i.certificate) != nil })
 	enough := heardEnough(s.topology, s.self.ID, w.heard)
 	w.mu.Unlock()
 	if enough {
@@ -73,9 +73,9 @@ func (s *server) hear(handshake tls.ConnectionState, its stance) error {
 // That is two other servers at least, and they are on two machines, so the thief of one machine cannot hide a withdrawal that the
 // honest ones have. Every case in which a replica may rejoin, or a shard needs its witness, meets it too: see rejoin.Verdict.
 // The sole replica of a shard has nobody to ask, and believes its disk.
-func heardEnough(topology *domain.Topology, self domain.ServerID, heard map[domain.ServerID]informant) bool {
+func heardEnough(topology *domain.Topology, self domain.MachineID, heard map[domain.MachineID]informant) bool {
 	for shard := range domain.ShardID(topology.Shards()) {
-		replicas := topology.Replicas(shard)
+		replicas := topology.MachinesOf(shard)
 		var sure, silent int
 		for _, id := range replicas {
 			if i, ok := heard[id]; i.sure && id != self {

@@ -8,7 +8,7 @@ import (
 
 // Server 1 asks. On three machines, it shares one with server 4.
 func TestWhoseWordMakesAServerSure(t *testing.T) {
-	type servers = []domain.ServerID
+	type servers = []domain.MachineID
 	threes, fives := []domain.ShardID{0, 0, 0, 1, 1, 1}, []domain.ShardID{0, 0, 0, 0, 0}
 	for name, c := range map[string]struct {
 		shards     []domain.ShardID
@@ -26,7 +26,7 @@ func TestWhoseWordMakesAServerSure(t *testing.T) {
 		"three of five":                      {fives, servers{2, 3, 4}, nil, true},
 		"a sole replica":                     {[]domain.ShardID{0, 1}, nil, nil, true},
 	} {
-		heard := map[domain.ServerID]informant{}
+		heard := map[domain.MachineID]informant{}
 		for _, id := range c.sure {
 			heard[id] = informant{sure: true}
 		}

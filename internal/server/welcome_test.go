@@ -34,6 +34,6 @@ func TestAWelcomeNamesOnlyLeadersWithinReach(t *testing.T) {
 		})
 	}
 	awaitLeaders(1)
-	c.Kill(slices.DeleteFunc(slices.Clone(c.Servers()), func(id domain.ServerID) bool { return id == follower })...)
+	c.Kill(slices.DeleteFunc(slices.Clone(c.Servers()), func(id domain.MachineID) bool { return id == follower })...)
 	awaitLeaders(0)
 }

@@ -11,8 +11,10 @@ import (
 )
 
 type (
-	// A ServerID numbers a server, from 1. It is also its replica's Raft id.
-	ServerID uint16
+	// A MachineID numbers a process, from 1: one certificate, door and mesh. Clients call it a server.
+	MachineID uint16
+	// A ReplicaID numbers a replica in the whole cluster, from 1. It is its Raft id, and labels its data folder.
+	ReplicaID uint16
 	// A ShardID numbers a shard, from 0.
 	ShardID uint16
 	// A MemberID numbers a merchant, bank or partner, from 1. Operators are member 0.

@@ -13,8 +13,8 @@ import (
 // ServeConsole serves the console on loopback until Close, and returns its address.
 func (d *Demo) ServeConsole() (url string, err error) {
 	page, err := console.New(console.Config{Servers: d.Config.Doors(), TLS: d.Operator.ClientTLS(), Demo: &console.Demo{
-		Kill:    func(server uint32) error { d.Kill(domain.ServerID(server)); return nil },
-		Restart: func(server uint32) error { return d.Restart(domain.ServerID(server)) },
+		Kill:    func(server uint32) error { d.Kill(domain.MachineID(server)); return nil },
+		Restart: func(server uint32) error { return d.Restart(domain.MachineID(server)) },
 		Lie:     d.lie,
 	}})
 	if err != nil {

@@ -107,11 +107,11 @@ func (c *cast) liar(ctx context.Context) error {
 		return err
 	}
 
-	yesDoor, noDoor := c.Topology.Replicas(c.shardOf(c.shop.account))[0], c.Topology.Replicas(c.shardOf(c.eve.account))[0]
+	yesDoor, noDoor := c.Topology.MachinesOf(c.shardOf(c.shop.account))[0], c.Topology.MachinesOf(c.shardOf(c.eve.account))[0]
 	c.say("   The shop asks Eve for €30.00. She votes yes at server %d and no at server %d, at the same moment.", yesDoor, noDoor)
 	var told [2]client.Payment
 	var votes errgroup.Group
-	for i, door := range []domain.ServerID{yesDoor, noDoor} {
+	for i, door := range []domain.MachineID{yesDoor, noDoor} {
 		config := c.eve.config
 		config.Servers = []string{c.Config.Server(door).Door}
 		config.OnlyThese = true

@@ -136,7 +136,7 @@ func (r *run) backUp(dir string) *cut.AuditReport {
 		r.must(fmt.Errorf("only %d shards have sealed any history, so the backup would prove too little", len(report.Chains)))
 	}
 
-	victim := r.cluster.Topology.Replicas(0)[0]
+	victim := r.cluster.Topology.MachinesOf(0)[0]
 	r.cluster.Kill(victim)
 	r.inject("killed server %d, which the backup would have read", victim)
 	began = time.Now()

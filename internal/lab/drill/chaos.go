@@ -58,7 +58,7 @@ func (r *run) strike(shard domain.ShardID, random *rand.Rand) {
 
 	type dealt struct {
 		fault
-		to domain.ServerID
+		to domain.MachineID
 	}
 	hand := []dealt{{all[random.IntN(len(all))], a}, {passing[random.IntN(len(passing))], b}}[:1+random.IntN(2)]
 	for _, d := range hand {
@@ -78,47 +78,47 @@ func (r *run) strike(shard domain.ShardID, random *rand.Rand) {
 
 type fault struct {
 	told       string
-	deal, undo func(domain.ServerID) error
+	deal, undo func(domain.MachineID) error
 }
 
-func always(do func(...domain.ServerID)) func(domain.ServerID) error {
-	return func(id domain.ServerID) error { do(id); return nil }
+func always(do func(...domain.MachineID)) func(domain.MachineID) error {
+	return func(id domain.MachineID) error { do(id); return nil }
 }
 
-func (r *run) restart(id domain.ServerID) error { return r.cluster.Restart(id) }
+func (r *run) restart(id domain.MachineID) error { return r.cluster.Restart(id) }
 
 // passingFaults cost time, and destroy nothing.
 func (r *run) passingFaults(random *rand.Rand) []fault {
 	c := r.cluster
-	var some []domain.ServerID
+	var some []domain.MachineID
 	for _, id := range c.Servers() {
 		if random.IntN(3) == 0 {
 			some = append(some, id)
 		}
 	}
-	partition := func(told string, partition func(id, other domain.ServerID), others []domain.ServerID) fault {
-		return fault{told, func(id domain.ServerID) error {
+	partition := func(told string, partition func(id, other domain.MachineID), others []domain.MachineID) fault {
+		return fault{told, func(id domain.MachineID) error {
 			for _, other := range others {
 				partition(id, other)
 			}
 			return nil
-		}, func(id domain.ServerID) error { c.Reconnect(id, others...); return nil }}
+		}, func(id domain.MachineID) error { c.Reconnect(id, others...); return nil }}
 	}
-	both := func(id, other domain.ServerID) { c.Partition(id, other) }
+	both := func(id, other domain.MachineID) { c.Partition(id, other) }
 	return []fault{
 		{"killed", always(c.Kill), r.restart},
-		{"stopped", func(id domain.ServerID) error { return c.Stop(id) }, r.restart},
+		{"stopped", func(id domain.MachineID) error { return c.Stop(id) }, r.restart},
 		{"frozen", always(c.Freeze), always(c.Thaw)},
 		partition("cut off", both, c.Servers()),
 		partition("cut off from a third of the servers", both, some),
-		partition("mute", func(id, other domain.ServerID) { c.PartitionOneWay(id, other) }, c.Servers()),
-		partition("deaf", func(id, other domain.ServerID) { c.PartitionOneWay(other, id) }, c.Servers()),
+		partition("mute", func(id, other domain.MachineID) { c.PartitionOneWay(id, other) }, c.Servers()),
+		partition("deaf", func(id, other domain.MachineID) { c.PartitionOneWay(other, id) }, c.Servers()),
 	}
 }
 
 func (r *run) diskFaults(pause func()) []fault {
 	c := r.cluster
-	rollBack := func(id domain.ServerID) error {
+	rollBack := func(id domain.MachineID) error {
 		r.copyDisk(id)
 		pause()
 		return c.RollBackDisk(id)
@@ -132,18 +132,18 @@ func (r *run) diskFaults(pause func()) []fault {
 	}
 }
 
-func (r *run) shardFaults(replicas ...domain.ServerID) []fault {
+func (r *run) shardFaults(replicas ...domain.MachineID) []fault {
 	c := r.cluster
-	restart := func(domain.ServerID) error { return c.Restart(replicas...) }
-	drain := func(undo bool) func(domain.ServerID) error {
-		return func(id domain.ServerID) error {
+	restart := func(domain.MachineID) error { return c.Restart(replicas...) }
+	drain := func(undo bool) func(domain.MachineID) error {
+		return func(id domain.MachineID) error {
 			return localcluster.Poll(r.ctx, func() error { return c.Drain(r.ctx, id, !undo) })
 		}
 	}
 	return []fault{
 		{"drained", drain(false), drain(true)},
-		{"killed with its whole shard", func(domain.ServerID) error { c.Kill(replicas...); return nil }, restart},
-		{"rebooted with its whole shard", func(domain.ServerID) (err error) {
+		{"killed with its whole shard", func(domain.MachineID) error { c.Kill(replicas...); return nil }, restart},
+		{"rebooted with its whole shard", func(domain.MachineID) (err error) {
 			c.Kill(replicas...)
 			for _, id := range replicas {
 				err = errors.Join(err, c.DropSyncMarker(id))

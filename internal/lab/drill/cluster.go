@@ -25,8 +25,8 @@ func (r *run) startCluster(options localcluster.Options) {
 	r.cluster, err = localcluster.Start(r.ctx, options)
 	r.must(err)
 	r.cleanups = append(r.cleanups, r.cluster.Close)
-	r.figure("servers", float64(r.cluster.Topology.Servers()))
-	r.say("%d shards on %d servers are up", r.cluster.Topology.Shards(), r.cluster.Topology.Servers())
+	r.figure("servers", float64(r.cluster.Topology.ReplicaCount()))
+	r.say("%d shards on %d servers are up", r.cluster.Topology.Shards(), r.cluster.Topology.ReplicaCount())
 }
 
 // ready waits until every shard has a leader, and every awake server has caught up.
@@ -41,17 +41,17 @@ func (r *run) shards() []domain.ShardID {
 }
 
 // leader waits until a shard has a leader.
-func (r *run) leader(shard domain.ShardID) domain.ServerID {
+func (r *run) leader(shard domain.ShardID) domain.MachineID {
 	leader, err := r.cluster.Leader(r.ctx, shard)
 	r.must(err)
 	return leader
 }
 
 // replicas returns the three servers of a shard, the leader first.
-func (r *run) replicas(shard domain.ShardID) (leader, second, third domain.ServerID) {
+func (r *run) replicas(shard domain.ShardID) (leader, second, third domain.MachineID) {
 	leader = r.leader(shard)
-	var followers []domain.ServerID
-	for _, id := range r.cluster.Topology.Replicas(shard) {
+	var followers []domain.MachineID
+	for _, id := range r.cluster.Topology.MachinesOf(shard) {
 		if id != leader {
 			followers = append(followers, id)
 		}

@@ -48,11 +48,11 @@ func cutSite(r *run) {
 		r.sleep(2 * time.Second)
 		site, stranded := r.siteOf(r.leader(shard)), 0
 		for _, c := range claimants {
-			if slices.Contains(site, domain.ServerID(c.client.Server())) {
+			if slices.Contains(site, domain.MachineID(c.client.Server())) {
 				stranded++
 			}
 		}
-		others := slices.DeleteFunc(r.cluster.Servers(), func(id domain.ServerID) bool { return slices.Contains(site, id) })
+		others := slices.DeleteFunc(r.cluster.Servers(), func(id domain.MachineID) bool { return slices.Contains(site, id) })
 		for _, id := range site {
 			r.cluster.Partition(id, others...)
 		}

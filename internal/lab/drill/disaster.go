@@ -32,7 +32,7 @@ func disaster(r *run) {
 
 	var window, slowest time.Duration
 	for range 2 {
-		struck := d.strike(func() []domain.ServerID { return nil })
+		struck := d.strike(func() []domain.MachineID { return nil })
 		slowest = max(slowest, d.restore(place))
 		for _, p := range d.book.settle() {
 			window = max(window, struck.Sub(p.confirmed))
@@ -55,7 +55,7 @@ type disasters struct {
 }
 
 // strike loads the cluster, kills every server at one moment, which it returns, and destroys all disks but those that last returns.
-func (d *disasters) strike(last func() (survivors []domain.ServerID)) time.Time {
+func (d *disasters) strike(last func() (survivors []domain.MachineID)) time.Time {
 	d.count++
 	w := d.workload()
 	w.Size.FirstAccount = d.count * 100_000_000
@@ -128,7 +128,7 @@ func (d *disasters) salvage() (report salvage.Report, dir string) {
 }
 
 func (d *disasters) loseEachLeader() {
-	d.strike(func() (survivors []domain.ServerID) {
+	d.strike(func() (survivors []domain.MachineID) {
 		for _, shard := range d.shards() {
 			_, second, third := d.replicas(shard)
 			survivors = append(survivors, second, third)
@@ -146,12 +146,12 @@ func (d *disasters) loseEachLeader() {
 
 // loseOneShard leaves shard 0 with one disk, which has been down for longer than the logs take to be shipped.
 func (d *disasters) loseOneShard() {
-	d.strike(func() []domain.ServerID {
+	d.strike(func() []domain.MachineID {
 		leader, second, third := d.replicas(0)
 		d.cluster.Kill(third)
 		d.inject("killed server %d, whose disk will be all that is left of shard 0", third)
 		d.sleep(2500 * time.Millisecond)
-		return slices.DeleteFunc(d.cluster.Servers(), func(id domain.ServerID) bool { return id == leader || id == second })
+		return slices.DeleteFunc(d.cluster.Servers(), func(id domain.MachineID) bool { return id == leader || id == second })
 	})
 	report, dir := d.salvage()
 	if report.NothingLost || report.Shards[0].MayBeLost == nil {

@@ -48,14 +48,14 @@ func (r *run) startDiskDrill() domain.ShardID {
 func (r *run) refusalTime() time.Duration { return sized(r, 3*time.Second, 6*time.Second) }
 
 // A diskFault kills a server and does something to its disk.
-type diskFault func(domain.ServerID) error
+type diskFault func(domain.MachineID) error
 
 func (r *run) rebooted(fault diskFault) diskFault {
-	return func(id domain.ServerID) error { return errors.Join(fault(id), r.cluster.DropSyncMarker(id)) }
+	return func(id domain.MachineID) error { return errors.Join(fault(id), r.cluster.DropSyncMarker(id)) }
 }
 
 // copyDisk keeps copies of running servers' disks, all of one moment, for RollBackDisk.
-func (r *run) copyDisk(ids ...domain.ServerID) {
+func (r *run) copyDisk(ids ...domain.MachineID) {
 	// A freeze takes a moment to reach every thread, so a file may yet vanish under the first try.
 	r.cluster.Freeze(ids...)
 	for _, id := range ids {
@@ -95,7 +95,7 @@ func (r *run) loseTheSecondCopy(shard domain.ShardID, told string, fault diskFau
 	cluster.Isolate(a)
 	// What the partition held back would reach C when it heals, unless C's connections end first.
 	cluster.Kill(c)
-	cluster.Reconnect(c, slices.DeleteFunc(cluster.Servers(), func(id domain.ServerID) bool { return id == a })...)
+	cluster.Reconnect(c, slices.DeleteFunc(cluster.Servers(), func(id domain.MachineID) bool { return id == a })...)
 	r.must(cluster.Restart(b, c))
 	r.inject("only servers %d and %d had a payment; %d is cut off, and %d is back on %s", a, b, a, b, told)
 	r.expectWaiting(b)
@@ -160,7 +160,7 @@ func (r *run) loseTwoDisks(shard domain.ShardID) {
 	r.expectCommitted(payment)
 }
 
-func (r *run) vouch(id domain.ServerID) {
+func (r *run) vouch(id domain.MachineID) {
 	r.must(localcluster.Poll(r.ctx, func() error {
 		return r.cluster.Vouch(r.ctx, id)
 	}))
@@ -168,7 +168,7 @@ func (r *run) vouch(id domain.ServerID) {
 }
 
 // expectWaiting waits until a server says that it is rejoining, and what it waits for.
-func (r *run) expectWaiting(id domain.ServerID) {
+func (r *run) expectWaiting(id domain.MachineID) {
 	var state *pb.ServerState
 	r.must(localcluster.Poll(r.ctx, func() (err error) {
 		state, err = r.cluster.Describe(r.ctx, id)

@@ -20,7 +20,7 @@ func drained(r *run) {
 	r.sleep(w.Voters.Timeout / 2)
 
 	var spans []span
-	endure := func(drain []domain.ServerID, kill ...domain.ServerID) {
+	endure := func(drain []domain.MachineID, kill ...domain.MachineID) {
 		from := r.now()
 		r.setDrained(true, drain...)
 		r.cluster.Kill(kill...)
@@ -33,14 +33,14 @@ func drained(r *run) {
 		r.ready()
 	}
 	leader, second, third := r.replicas(shard)
-	endure([]domain.ServerID{second, third}, leader)
+	endure([]domain.MachineID{second, third}, leader)
 	leader, second, third = r.replicas(shard)
-	endure([]domain.ServerID{second, third, leader})
+	endure([]domain.MachineID{second, third, leader})
 	leader, second, third = r.replicas(shard)
-	endure([]domain.ServerID{second, third, leader}, leader)
+	endure([]domain.MachineID{second, third, leader}, leader)
 	leader, second, third = r.replicas(shard)
 	r.cluster.Kill(third)
-	endure([]domain.ServerID{second, leader}, third)
+	endure([]domain.MachineID{second, leader}, third)
 	r.comeBackBehind(shard, sized(r, 2*time.Second, 20*time.Second))
 
 	report := r.finish().Report
@@ -53,7 +53,7 @@ func drained(r *run) {
 }
 
 // setDrained drains each server in turn, or undoes that.
-func (r *run) setDrained(drain bool, ids ...domain.ServerID) {
+func (r *run) setDrained(drain bool, ids ...domain.MachineID) {
 	for _, id := range ids {
 		server, err := client.OpenServer(r.cluster.Config.Server(id).Door, client.Config{TLS: r.cluster.Operator.ClientTLS()})
 		r.must(err)

@@ -84,13 +84,13 @@ func TestOnlyATimedRunFailsForBeingSlow(t *testing.T) {
 
 // A stage is a cluster of one shard, as outages see it.
 type stage struct {
-	down, restarted, cutOff domain.ServerID
+	down, restarted, cutOff domain.MachineID
 }
 
-func (s stage) Awake(id domain.ServerID) bool    { return id != s.down }
-func (s stage) Linked(a, b domain.ServerID) bool { return a == b || a != s.cutOff && b != s.cutOff }
+func (s stage) Awake(id domain.MachineID) bool    { return id != s.down }
+func (s stage) Linked(a, b domain.MachineID) bool { return a == b || a != s.cutOff && b != s.cutOff }
 
-func (s stage) Pid(id domain.ServerID) int {
+func (s stage) Pid(id domain.MachineID) int {
 	if id == s.restarted {
 		return 2
 	}
@@ -103,7 +103,7 @@ func TestOnlyALostMajorityAndASilentDoorAreExcused(t *testing.T) {
 		{}: 0, {down: 1}: 0, {cutOff: 1}: 0, {restarted: 1}: 0, {down: 1, cutOff: 1}: 0,
 		{down: 1, cutOff: 2}: 1, {down: 1, restarted: 2}: 1,
 	} {
-		o := &outages{silent: map[uint32][]check.Span{}, joined: map[domain.ServerID]int{1: 1, 2: 1, 3: 1}}
+		o := &outages{silent: map[uint32][]check.Span{}, joined: map[domain.MachineID]int{1: 1, 2: 1, 3: 1}}
 		for _, now := range []stage{s, s, {}} {
 			o.look(topology, now)
 		}

@@ -11,23 +11,23 @@ import (
 // A blow is a way to take a leader out.
 type blow struct {
 	key, told  string
-	deal, undo func(leader domain.ServerID)
+	deal, undo func(leader domain.MachineID)
 }
 
 func (r *run) blows(shard domain.ShardID) []blow {
 	c := r.cluster
-	heal := func(domain.ServerID) { c.Heal() }
+	heal := func(domain.MachineID) { c.Heal() }
 	return []blow{
-		{"killed", "killed", func(id domain.ServerID) { c.Kill(id) }, func(id domain.ServerID) { r.must(c.Restart(id)) }},
-		{"frozen", "frozen", func(id domain.ServerID) { c.Freeze(id) }, func(id domain.ServerID) { c.Thaw(id) }},
+		{"killed", "killed", func(id domain.MachineID) { c.Kill(id) }, func(id domain.MachineID) { r.must(c.Restart(id)) }},
+		{"frozen", "frozen", func(id domain.MachineID) { c.Freeze(id) }, func(id domain.MachineID) { c.Thaw(id) }},
 		{"cut_off", "cut off from every server", c.Isolate, heal},
-		{"deaf", "able to send but not hear", func(id domain.ServerID) {
+		{"deaf", "able to send but not hear", func(id domain.MachineID) {
 			for _, other := range c.Servers() {
 				c.PartitionOneWay(other, id)
 			}
 		}, heal},
 		// No election follows this one, so only relaying can help.
-		{"cut_from_leaders", "cut off from the other shards' leaders", func(id domain.ServerID) {
+		{"cut_from_leaders", "cut off from the other shards' leaders", func(id domain.MachineID) {
 			for _, other := range r.shards() {
 				if other != shard {
 					c.Partition(id, r.leader(other))
@@ -59,9 +59,9 @@ func failover(r *run) {
 
 	rolling := span{from: r.now()}
 	for replica := range w.Size.Replicas { // a site at a time
-		var site []domain.ServerID
+		var site []domain.MachineID
 		for _, shard := range r.shards() {
-			site = append(site, r.cluster.Topology.Replicas(shard)[replica])
+			site = append(site, r.cluster.Topology.MachinesOf(shard)[replica])
 		}
 		r.must(r.cluster.Stop(site...))
 		r.must(r.cluster.Restart(site...))

@@ -85,7 +85,7 @@ func flaky(r *run) {
 	w.SetRate(cmp.Or(r.Rate, sized(r, 200, 625*float64(min(runtime.NumCPU(), 32)))))
 	r.startCluster(localcluster.Options{
 		Shards: w.Size.Shards, Replicas: w.Size.Replicas,
-		EnvOf: func(id domain.ServerID) []string { return network.Env(lossy.End(id)) },
+		EnvOf: func(id domain.MachineID) []string { return network.Env(lossy.End(id)) },
 	})
 	for _, s := range r.cluster.Config.Servers {
 		r.must(network.Listens(s.ID, s.Door, s.Peer))
@@ -117,7 +117,7 @@ func (r *run) flake(network *lossy.Network, kind flake, period time.Duration, ra
 	shards := random.Perm(r.cluster.Topology.Shards())
 	shard, otherShard := domain.ShardID(shards[0]), domain.ShardID(shards[1])
 	leader, second, third := r.replicas(shard)
-	follower := []domain.ServerID{second, third}[random.IntN(2)]
+	follower := []domain.MachineID{second, third}[random.IntN(2)]
 
 	fault := lossy.Fault{Server: follower}
 	told = fmt.Sprintf("server %d, a follower of shard %d,", follower, shard)

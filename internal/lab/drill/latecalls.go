@@ -14,16 +14,16 @@ import (
 type delay struct {
 	key, told  string
 	length     time.Duration
-	begin, end func(server domain.ServerID)
+	begin, end func(server domain.MachineID)
 }
 
 func (r *run) delays() []delay {
-	c, nothing := r.cluster, func(domain.ServerID) {}
+	c, nothing := r.cluster, func(domain.MachineID) {}
 	return []delay{
 		{"frozen", "in a frozen server", sized(r, time.Second, 20*time.Second),
-			func(id domain.ServerID) { c.Freeze(id) }, func(id domain.ServerID) { c.Thaw(id) }},
+			func(id domain.MachineID) { c.Freeze(id) }, func(id domain.MachineID) { c.Thaw(id) }},
 		// This one is short, since the server soon gives up on an attempt, and then nobody hears its fate.
-		{"between_servers", "by a partition between servers", 100 * time.Millisecond, c.Isolate, func(domain.ServerID) { c.Heal() }},
+		{"between_servers", "by a partition between servers", 100 * time.Millisecond, c.Isolate, func(domain.MachineID) { c.Heal() }},
 		// The traps play this one by themselves.
 		{"before_the_server", "by a partition between clients and their server", 0, nothing, nothing},
 	}
@@ -64,7 +64,7 @@ func lateCalls(r *run) {
 }
 
 // delayAttempts plays every straggler's story through one delay.
-func (r *run) delayAttempts(d delay, server domain.ServerID, stragglers []*straggler, late map[string]bool) {
+func (r *run) delayAttempts(d delay, server domain.MachineID, stragglers []*straggler, late map[string]bool) {
 	checks := make([]func() error, len(stragglers))
 	movedOn := r.crowd(len(stragglers), func(i int) { checks[i] = stragglers[i].story.play(stragglers[i]) })
 	for _, s := range stragglers {
@@ -138,7 +138,7 @@ func (r *run) delayActs() {
 }
 
 // handOver makes a server the leader of its shard.
-func (r *run) handOver(shard domain.ShardID, to domain.ServerID) {
+func (r *run) handOver(shard domain.ShardID, to domain.MachineID) {
 	r.must(localcluster.Poll(r.ctx, func() error {
 		leader := r.leader(shard)
 		if leader == to {

@@ -61,7 +61,7 @@ type straggler struct {
 	giveUp    context.CancelFunc
 }
 
-func (r *run) newStraggler(story lateStory, n int, operator *client.Client, server domain.ServerID) *straggler {
+func (r *run) newStraggler(story lateStory, n int, operator *client.Client, server domain.MachineID) *straggler {
 	s := &straggler{run: r, story: story, operator: operator, member: firstStraggler + domain.MemberID(n), account: stragglerAccount + 3*uint64(n)}
 	s.lock = client.Resource{Owner: uint32(s.member), Name: "late"}
 	s.impatient, s.giveUp = context.WithCancel(r.ctx)

@@ -150,7 +150,7 @@ func (l *life) measure() (a age) {
 	stop := l.repeat(250*time.Millisecond, func() {
 		for _, state := range l.cluster.States(l.ctx, l.cluster.Servers()...) {
 			if state != nil {
-				a.rows += folderBytes(filepath.Join(l.cluster.DataDir(domain.ServerID(state.Server)), "state"))
+				a.rows += folderBytes(filepath.Join(l.cluster.DataDir(domain.MachineID(state.Server)), "state"))
 				a.memory += float64(state.Metrics["rss_bytes"])
 				samples++
 			}
@@ -293,7 +293,7 @@ func (l *life) askTheArchive(before uint64) {
 
 // restartAndReplace kills each server in turn, and then gives one an empty disk. Each is timed from its start until it is ready.
 func (l *life) restartAndReplace() {
-	start := func(id domain.ServerID) float64 {
+	start := func(id domain.MachineID) float64 {
 		began := time.Now()
 		l.must(l.cluster.Restart(id))
 		l.ready()

@@ -74,7 +74,7 @@ func (d *diskLosses) rebootWhileAnotherIsDown() {
 
 // sendAllBack copies every disk at one moment, so that no replica has any proof against another.
 func (d *diskLosses) sendAllBack(old diskFault) {
-	c, all := d.cluster, d.cluster.Topology.Replicas(d.shard)
+	c, all := d.cluster, d.cluster.Topology.MachinesOf(d.shard)
 	d.copyDisk(all...)
 	payment := d.commitForASecond()
 	bringBack := d.takeDisksOut(all...)
@@ -94,9 +94,9 @@ func (d *diskLosses) commitForASecond() client.PaymentID {
 }
 
 // takeDisksOut kills servers and keeps their data folders. bringBack starts them on those again.
-func (d *diskLosses) takeDisksOut(ids ...domain.ServerID) (bringBack func()) {
+func (d *diskLosses) takeDisksOut(ids ...domain.MachineID) (bringBack func()) {
 	c := d.cluster
-	shelf := func(id domain.ServerID) string { return c.DataDir(id) + ".true" }
+	shelf := func(id domain.MachineID) string { return c.DataDir(id) + ".true" }
 	c.Kill(ids...)
 	for _, id := range ids {
 		d.must(os.Rename(c.DataDir(id), shelf(id)))
@@ -121,7 +121,7 @@ func (d *diskLosses) expectToGoOn(earlier client.PaymentID) {
 }
 
 // expectToRefuse also wants one of the spoilt servers to say why, and the shard to go on after bringBack.
-func (d *diskLosses) expectToRefuse(earlier client.PaymentID, spoilt domain.ServerID, bringBack func()) {
+func (d *diskLosses) expectToRefuse(earlier client.PaymentID, spoilt domain.MachineID, bringBack func()) {
 	before := d.violations()
 	d.expectWaiting(spoilt)
 	d.expectRefusal(d.shard, earlier, d.refusalTime())

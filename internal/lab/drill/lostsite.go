@@ -51,7 +51,7 @@ func lostSite(r *run) {
 	r.atMost("failed_after_thaw", float64(thawed.failed()), 0)
 }
 
-func (r *run) siteOf(id domain.ServerID) (site []domain.ServerID) {
+func (r *run) siteOf(id domain.MachineID) (site []domain.MachineID) {
 	for _, s := range r.cluster.Config.Servers {
 		if s.Site == r.cluster.Config.Server(id).Site {
 			site = append(site, s.ID)

@@ -22,7 +22,7 @@ func noMajority(r *run) {
 
 	var spans []span
 	var names []string
-	outage := func(name, told string, lose, regain func(leader, second, third domain.ServerID)) {
+	outage := func(name, told string, lose, regain func(leader, second, third domain.MachineID)) {
 		earlier := r.commitOn(shard)
 		leader, second, third := r.replicas(shard)
 		lose(leader, second, third)
@@ -36,23 +36,23 @@ func noMajority(r *run) {
 		r.sleep(length / 3)
 	}
 	outage("followers_killed", "both followers are killed",
-		func(_, second, third domain.ServerID) { c.Kill(second, third) },
-		func(_, second, third domain.ServerID) { r.must(c.Restart(second, third)) })
+		func(_, second, third domain.MachineID) { c.Kill(second, third) },
+		func(_, second, third domain.MachineID) { r.must(c.Restart(second, third)) })
 	outage("cut_apart", "the replicas are cut off from each other",
-		func(leader, second, third domain.ServerID) {
+		func(leader, second, third domain.MachineID) {
 			c.Partition(leader, second, third)
 			c.Partition(second, third)
 		},
-		func(_, _, _ domain.ServerID) { c.Heal() })
+		func(_, _, _ domain.MachineID) { c.Heal() })
 	outage("killed", "every replica is killed",
-		func(leader, second, third domain.ServerID) { c.Kill(leader, second, third) },
-		func(leader, second, third domain.ServerID) { r.must(c.Restart(leader, second, third)) })
+		func(leader, second, third domain.MachineID) { c.Kill(leader, second, third) },
+		func(leader, second, third domain.MachineID) { r.must(c.Restart(leader, second, third)) })
 	outage("cut_off", "the leader and a follower are cut off from all other servers, and terminals still reach them",
-		func(leader, second, _ domain.ServerID) {
+		func(leader, second, _ domain.MachineID) {
 			c.Isolate(leader)
 			c.Isolate(second)
 		},
-		func(_, _, _ domain.ServerID) { c.Heal() })
+		func(_, _, _ domain.MachineID) { c.Heal() })
 
 	report := r.finish().Report
 	r.figure("refusal_max_ms", ms(report.RefusalMax))

@@ -21,7 +21,7 @@ type outages struct {
 	silent     map[uint32][]check.Span
 	noMajority []check.Span
 	// joined has, for each server, the last of its processes that was seen to take part in its shard.
-	joined map[domain.ServerID]int
+	joined map[domain.MachineID]int
 }
 
 func wallClock() recording.Time { return recording.Time(time.Now().UnixNano()) }
@@ -29,7 +29,7 @@ func wallClock() recording.Time { return recording.Time(time.Now().UnixNano()) }
 // watchOutages watches the cluster until the function that it returns is called.
 func (r *run) watchOutages() (o *outages, stop func()) {
 	c := r.cluster
-	o = &outages{lookedAt: wallClock(), silent: map[uint32][]check.Span{}, joined: map[domain.ServerID]int{}}
+	o = &outages{lookedAt: wallClock(), silent: map[uint32][]check.Span{}, joined: map[domain.MachineID]int{}}
 	for _, id := range c.Servers() {
 		o.joined[id] = c.Pid(id)
 	}
@@ -50,13 +50,13 @@ func (r *run) watchOutages() (o *outages, stop func()) {
 	return o, func() { stopLooking(); stopAsking() }
 }
 
-func (o *outages) hasJoined(id domain.ServerID, pid int) bool {
+func (o *outages) hasJoined(id domain.MachineID, pid int) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.joined[id] == pid
 }
 
-func (o *outages) join(id domain.ServerID, pid int) {
+func (o *outages) join(id domain.MachineID, pid int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.joined[id] = pid
@@ -64,26 +64,26 @@ func (o *outages) join(id domain.ServerID, pid int) {
 
 // watched is what look needs of a cluster.
 type watched interface {
-	Awake(domain.ServerID) bool
-	Pid(domain.ServerID) int
-	Linked(a, b domain.ServerID) bool
+	Awake(domain.MachineID) bool
+	Pid(domain.MachineID) int
+	Linked(a, b domain.MachineID) bool
 }
 
 // look notes what is wrong now. That may have been so since the last look, and may be until the next.
 func (o *outages) look(topology *domain.Topology, c watched) {
 	now := wallClock()
-	silent, majorities := map[domain.ServerID]bool{}, true
+	silent, majorities := map[domain.MachineID]bool{}, true
 	for shard := range domain.ShardID(topology.Shards()) {
-		replicas := topology.Replicas(shard)
-		var sound []domain.ServerID
+		replicas := topology.MachinesOf(shard)
+		var sound []domain.MachineID
 		for _, id := range replicas {
 			silent[id] = !c.Awake(id)
 			if !silent[id] && o.hasJoined(id, c.Pid(id)) {
 				sound = append(sound, id)
 			}
 		}
-		couldLead := func(id domain.ServerID) bool {
-			followers := slices.DeleteFunc(slices.Clone(sound), func(other domain.ServerID) bool { return !c.Linked(id, other) })
+		couldLead := func(id domain.MachineID) bool {
+			followers := slices.DeleteFunc(slices.Clone(sound), func(other domain.MachineID) bool { return !c.Linked(id, other) })
 			return len(followers) > len(replicas)/2
 		}
 		majorities = majorities && slices.ContainsFunc(sound, couldLead)
@@ -111,7 +111,7 @@ func extend(spans []check.Span, wrong bool, since recording.Time) []check.Span {
 }
 
 // outOfReach excuses a door that runs, and whose terminals could not reach it for a while until now.
-func (o *outages) outOfReach(id domain.ServerID, length time.Duration) {
+func (o *outages) outOfReach(id domain.MachineID, length time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := wallClock()

@@ -51,8 +51,8 @@ func pileUp(r *run) {
 		p.accounts = append(p.accounts, r.open(member, 64))
 	}
 	passes := []pass{
-		r.pass(p, "its leader", func() []domain.ServerID { return []domain.ServerID{r.leader(p.shard)} }),
-		r.pass(p, "every replica", func() []domain.ServerID { return r.cluster.Topology.Replicas(p.shard) }),
+		r.pass(p, "its leader", func() []domain.MachineID { return []domain.MachineID{r.leader(p.shard)} }),
+		r.pass(p, "every replica", func() []domain.MachineID { return r.cluster.Topology.MachinesOf(p.shard) }),
 	}
 
 	report := r.finish().Report
@@ -72,8 +72,8 @@ func pileUp(r *run) {
 
 // pass piles up payments that all fall due in the same second, restarts servers
 // under them, and waits until they are decided.
-func (r *run) pass(p *pile, told string, victims func() []domain.ServerID) (result pass) {
-	c, replicas := r.cluster, r.cluster.Topology.Replicas(p.shard)
+func (r *run) pass(p *pile, told string, victims func() []domain.MachineID) (result pass) {
+	c, replicas := r.cluster, r.cluster.Topology.MachinesOf(p.shard)
 	due := time.Now().Add(sized(r, 13*time.Second, 35*time.Second))
 	heapBefore := r.heap(replicas)
 	r.pileOn(p, due)
@@ -88,9 +88,9 @@ func (r *run) pass(p *pile, told string, victims func() []domain.ServerID) (resu
 	result.bytesEach = (r.heap(replicas) - heapBefore) / float64(p.size)
 	r.say("shard %d holds %.0f open payments, due in %.0f s", p.shard, result.open, time.Until(due).Seconds())
 
-	normal := r.traffic(func() []domain.ServerID { return nil })
+	normal := r.traffic(func() []domain.MachineID { return nil })
 	result.restart.from = r.now()
-	result.trafficRatio = r.traffic(func() []domain.ServerID {
+	result.trafficRatio = r.traffic(func() []domain.MachineID {
 		ids := victims()
 		r.must(c.Restart(ids...))
 		r.inject("killed and restarted %s", told)
@@ -151,9 +151,9 @@ func (p *pile) terms(accounts [][]uint64, n int) client.Terms {
 
 // traffic returns the bytes a second between servers, over a window that starts
 // with an event. The event returns the servers that it restarted, which count from zero.
-func (r *run) traffic(event func() (restarted []domain.ServerID)) float64 {
-	sent := func() map[domain.ServerID]int64 {
-		sent := map[domain.ServerID]int64{}
+func (r *run) traffic(event func() (restarted []domain.MachineID)) float64 {
+	sent := func() map[domain.MachineID]int64 {
+		sent := map[domain.MachineID]int64{}
 		for _, id := range r.cluster.Servers() {
 			r.must(localcluster.Poll(r.ctx, func() error {
 				state, err := r.cluster.Describe(r.ctx, id)
@@ -176,7 +176,7 @@ func (r *run) traffic(event func() (restarted []domain.ServerID)) float64 {
 }
 
 // heap returns the mean of the servers' live heaps, in bytes.
-func (r *run) heap(ids []domain.ServerID) (mean float64) {
+func (r *run) heap(ids []domain.MachineID) (mean float64) {
 	for _, id := range ids {
 		bytes, err := r.cluster.LiveHeap(r.ctx, id)
 		r.must(err)

@@ -52,7 +52,7 @@ func (r *run) commitOn(shard domain.ShardID) (id client.PaymentID) {
 }
 
 // ask sends each request once to one server, as the prober. An answer is nil if it had no result.
-func (r *run) ask(server domain.ServerID, requests ...*pb.Request) []*pb.Response {
+func (r *run) ask(server domain.MachineID, requests ...*pb.Request) []*pb.Response {
 	ctx, cancel := context.WithTimeout(r.ctx, 10*time.Second)
 	defer cancel()
 	answers := make([]*pb.Response, len(requests))
@@ -72,8 +72,8 @@ func (r *run) ask(server domain.ServerID, requests ...*pb.Request) []*pb.Respons
 // payment has committed, which is true for ever.
 func (r *run) expectRefusal(shard domain.ShardID, earlier client.PaymentID, length time.Duration) {
 	p, other := r.prober(), (shard+1)%domain.ShardID(len(r.shards()))
-	doors := append([]domain.ServerID{r.cluster.Topology.Replicas(other)[0]}, r.cluster.Topology.Replicas(shard)...)
-	ask := func(door domain.ServerID) {
+	doors := append([]domain.MachineID{r.cluster.Topology.MachinesOf(other)[0]}, r.cluster.Topology.MachinesOf(shard)...)
+	ask := func(door domain.MachineID) {
 		within, inward := p.transfer(shard, shard), p.transfer(other, shard)
 		answers := r.ask(door, statusRequest(earlier), accountRequest(p.accounts[shard][0]),
 			payRequest(p.NewID(within), within), payRequest(p.NewID(inward), inward))

@@ -96,9 +96,9 @@ func (r *run) openUnrecorded(owner domain.MemberID, perShard int) (*pb.AccountRu
 	r.opened += uint64(run.Count)
 	r.mu.Unlock()
 
-	var door domain.ServerID
+	var door domain.MachineID
 	r.must(localcluster.Poll(r.ctx, func() error {
-		door = door%domain.ServerID(r.cluster.Topology.Servers()) + 1
+		door = door%domain.MachineID(r.cluster.Topology.ReplicaCount()) + 1
 		ctx, cancel := context.WithTimeout(r.ctx, 5*time.Second)
 		defer cancel()
 		_, err := r.cluster.Operate(door).OpenAccounts(ctx, &pb.OpenAccountsRequest{Runs: []*pb.AccountRun{run}})

@@ -49,7 +49,7 @@ const (
 	accepted // which a harmless repeat is too
 )
 
-func (r *run) setTrap(call string, caller identity.Identity, server domain.ServerID) *trap {
+func (r *run) setTrap(call string, caller identity.Identity, server domain.MachineID) *trap {
 	asCaller, err := r.cluster.Authority.Issue(caller)
 	r.must(err)
 	asServer, err := r.cluster.Authority.Issue(identity.Server(server))

@@ -34,8 +34,8 @@ type rollout struct {
 // finishes. After each step it makes payments whose outcome tells which rules are in force.
 func upgrade(r *run) {
 	u := r.startRollout()
-	sites := len(r.cluster.Topology.Replicas(0))
-	stop := func(ids ...domain.ServerID) { r.must(r.cluster.Stop(ids...)) }
+	sites := len(r.cluster.Topology.MachinesOf(0))
+	stop := func(ids ...domain.MachineID) { r.must(r.cluster.Stop(ids...)) }
 	u.check("")
 
 	for site := range sites {
@@ -76,7 +76,7 @@ func upgrade(r *run) {
 
 	u.finishUpgrade()
 	u.check("")
-	u.expectOldReleaseRefuses(follower, "its own disk", func(id domain.ServerID) error { return r.cluster.Stop(id) })
+	u.expectOldReleaseRefuses(follower, "its own disk", func(id domain.MachineID) error { return r.cluster.Stop(id) })
 	u.expectOldReleaseRefuses(follower, "a disk from before the finish", r.cluster.RollBackDisk)
 	for site := range sites { // each applies its log's tail again
 		u.install(u.new, site, "killed", r.cluster.Kill)
@@ -110,10 +110,10 @@ func (r *run) startRollout() *rollout {
 }
 
 // install restarts one replica of every shard on a release.
-func (u *rollout) install(release localcluster.Release, site int, told string, end func(...domain.ServerID)) {
-	var ids []domain.ServerID
+func (u *rollout) install(release localcluster.Release, site int, told string, end func(...domain.MachineID)) {
+	var ids []domain.MachineID
 	for _, shard := range u.shards() {
-		ids = append(ids, u.cluster.Topology.Replicas(shard)[site])
+		ids = append(ids, u.cluster.Topology.MachinesOf(shard)[site])
 	}
 	u.checkReplicas() // while those that are about to go can still tell
 	end(ids...)
@@ -131,7 +131,7 @@ func (u *rollout) install(release localcluster.Release, site int, told string, e
 // leadFrom has one site lead every shard, so that its release logs entries for the other's followers.
 func (u *rollout) leadFrom(site int) {
 	for _, shard := range u.shards() {
-		u.handOver(shard, u.cluster.Topology.Replicas(shard)[site])
+		u.handOver(shard, u.cluster.Topology.MachinesOf(shard)[site])
 	}
 }
 
@@ -173,7 +173,7 @@ func (u *rollout) expectNoFinish(because string) {
 }
 
 // expectOldReleaseRefuses starts the old release on a server of the upgraded cluster.
-func (u *rollout) expectOldReleaseRefuses(id domain.ServerID, disk string, end diskFault) {
+func (u *rollout) expectOldReleaseRefuses(id domain.MachineID, disk string, end diskFault) {
 	if u.from == u.to {
 		return
 	}

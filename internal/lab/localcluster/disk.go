@@ -9,7 +9,7 @@ import (
 )
 
 // DataDir returns a server's data folder.
-func (c *Cluster) DataDir(id domain.ServerID) string {
+func (c *Cluster) DataDir(id domain.MachineID) string {
 	data := c.Config.Server(id).Data
 	if filepath.IsAbs(data) {
 		return data
@@ -17,7 +17,7 @@ func (c *Cluster) DataDir(id domain.ServerID) string {
 	return filepath.Join(c.Bundle(id), data)
 }
 
-func (c *Cluster) syncMarker(id domain.ServerID) string {
+func (c *Cluster) syncMarker(id domain.MachineID) string {
 	return filepath.Join(c.syncMarkers, strconv.Itoa(int(id)))
 }
 

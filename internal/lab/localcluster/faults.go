@@ -16,12 +16,12 @@ import (
 // A release build keeps this package for `tollgate up`, and leaves this file out.
 
 // Freeze pauses the servers, with their connections left open.
-func (c *Cluster) Freeze(ids ...domain.ServerID) { c.setFrozen(ids, true, (*Process).Freeze) }
+func (c *Cluster) Freeze(ids ...domain.MachineID) { c.setFrozen(ids, true, (*Process).Freeze) }
 
 // Thaw wakes frozen servers.
-func (c *Cluster) Thaw(ids ...domain.ServerID) { c.setFrozen(ids, false, (*Process).Thaw) }
+func (c *Cluster) Thaw(ids ...domain.MachineID) { c.setFrozen(ids, false, (*Process).Thaw) }
 
-func (c *Cluster) setFrozen(ids []domain.ServerID, frozen bool, signal func(*Process)) {
+func (c *Cluster) setFrozen(ids []domain.MachineID, frozen bool, signal func(*Process)) {
 	for _, id := range ids {
 		c.with(id, func(s *server) {
 			if s.process != nil {
@@ -40,22 +40,22 @@ func (p *Process) Freeze() {
 
 // PartitionOneWay stops what one server sends from reaching the others. It still hears
 // them, until either end gives up on their connection: a new one needs both ways.
-func (c *Cluster) PartitionOneWay(from domain.ServerID, to ...domain.ServerID) {
+func (c *Cluster) PartitionOneWay(from domain.MachineID, to ...domain.MachineID) {
 	if c.proxies == nil {
 		panic("localcluster: partitioning a cluster that was not started as Partitionable")
 	}
 	for _, other := range to {
 		switch {
 		case from < other:
-			c.proxies[[2]domain.ServerID{from, other}].out.shut()
+			c.proxies[[2]domain.MachineID{from, other}].out.shut()
 		case from > other:
-			c.proxies[[2]domain.ServerID{other, from}].back.shut()
+			c.proxies[[2]domain.MachineID{other, from}].back.shut()
 		}
 	}
 }
 
 // Partition stops traffic both ways between a server and the others. Terminals still reach it.
-func (c *Cluster) Partition(id domain.ServerID, others ...domain.ServerID) {
+func (c *Cluster) Partition(id domain.MachineID, others ...domain.MachineID) {
 	for _, other := range others {
 		c.PartitionOneWay(id, other)
 		c.PartitionOneWay(other, id)
@@ -63,20 +63,20 @@ func (c *Cluster) Partition(id domain.ServerID, others ...domain.ServerID) {
 }
 
 // Isolate cuts a server off from all others.
-func (c *Cluster) Isolate(id domain.ServerID) { c.Partition(id, c.Servers()...) }
+func (c *Cluster) Isolate(id domain.MachineID) { c.Partition(id, c.Servers()...) }
 
 // Reconnect ends the partitions between a server and the others.
-func (c *Cluster) Reconnect(id domain.ServerID, others ...domain.ServerID) {
+func (c *Cluster) Reconnect(id domain.MachineID, others ...domain.MachineID) {
 	for _, other := range others {
-		if p := c.proxies[[2]domain.ServerID{min(id, other), max(id, other)}]; p != nil {
+		if p := c.proxies[[2]domain.MachineID{min(id, other), max(id, other)}]; p != nil {
 			p.heal()
 		}
 	}
 }
 
 // Linked reports whether no partition stands between two servers, either way.
-func (c *Cluster) Linked(a, b domain.ServerID) bool {
-	p := c.proxies[[2]domain.ServerID{min(a, b), max(a, b)}]
+func (c *Cluster) Linked(a, b domain.MachineID) bool {
+	p := c.proxies[[2]domain.MachineID{min(a, b), max(a, b)}]
 	return p == nil || p.out.isOpen() && p.back.isOpen()
 }
 
@@ -87,11 +87,11 @@ func (c *Cluster) Heal() {
 	}
 }
 
-func (c *Cluster) copyDir(id domain.ServerID) string { return filepath.Join(c.Bundle(id), "old-data") }
+func (c *Cluster) copyDir(id domain.MachineID) string { return filepath.Join(c.Bundle(id), "old-data") }
 
 // CopyDisk keeps a copy of a server's data for RollBackDisk. The server must be
 // down or frozen.
-func (c *Cluster) CopyDisk(id domain.ServerID) error {
+func (c *Cluster) CopyDisk(id domain.MachineID) error {
 	if c.Awake(id) {
 		return fmt.Errorf("copy the disk of server %d: it is running", id)
 	}
@@ -99,7 +99,7 @@ func (c *Cluster) CopyDisk(id domain.ServerID) error {
 }
 
 // RollBackDisk kills a server and puts back the data that CopyDisk kept.
-func (c *Cluster) RollBackDisk(id domain.ServerID) error {
+func (c *Cluster) RollBackDisk(id domain.MachineID) error {
 	c.Kill(id)
 	return replaceFolder(c.DataDir(id), c.copyDir(id))
 }
@@ -112,7 +112,7 @@ func replaceFolder(to, from string) error {
 }
 
 // WipeDisk kills a server and empties its data folder.
-func (c *Cluster) WipeDisk(id domain.ServerID) error {
+func (c *Cluster) WipeDisk(id domain.MachineID) error {
 	c.Kill(id)
 	return errors.Join(os.RemoveAll(c.DataDir(id)), os.Mkdir(c.DataDir(id), 0o700))
 }
@@ -120,7 +120,7 @@ func (c *Cluster) WipeDisk(id domain.ServerID) error {
 // CorruptDisk kills a server and inverts a byte in every 4 KiB of its larger
 // files. Small files stay whole, so that the folder still looks like its own.
 // If the server later stops itself, that is no crash, and it is started once more.
-func (c *Cluster) CorruptDisk(id domain.ServerID) error {
+func (c *Cluster) CorruptDisk(id domain.MachineID) error {
 	const page = 4096
 	c.Kill(id)
 	c.with(id, func(s *server) {
@@ -149,7 +149,7 @@ func (c *Cluster) CorruptDisk(id domain.ServerID) error {
 }
 
 // DropSyncMarker kills a server and removes its sync marker, as a reboot would.
-func (c *Cluster) DropSyncMarker(id domain.ServerID) error {
+func (c *Cluster) DropSyncMarker(id domain.MachineID) error {
 	c.Kill(id)
 	return os.RemoveAll(c.syncMarker(id))
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // LiveHeap has a server collect its garbage, and returns the bytes that are left.
-func (c *Cluster) LiveHeap(ctx context.Context, id domain.ServerID) (bytes int64, err error) {
+func (c *Cluster) LiveHeap(ctx context.Context, id domain.MachineID) (bytes int64, err error) {
 	url := "https://" + c.Config.Server(id).Monitor + "/debug/pprof/heap?gc=1&debug=1"
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {

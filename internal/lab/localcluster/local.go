@@ -50,7 +50,7 @@ type Options struct {
 	// Env is added to each server's environment.
 	Env []string
 	// EnvOf, if set, adds to one server's.
-	EnvOf func(domain.ServerID) []string
+	EnvOf func(domain.MachineID) []string
 	// OneCore keeps each server to one core.
 	OneCore bool
 	// Partitionable sends traffic between servers through proxies, which Partition needs.
@@ -67,9 +67,9 @@ type Cluster struct {
 	options     Options
 	syncMarkers string
 	servers     []*server
-	crashes     sync.Map                      // by id, the last crash of each server that has been ended or restarted since
-	proxies     map[[2]domain.ServerID]*proxy // by lower and higher id
-	held        []io.Closer                   // ports, proxies and connections
+	crashes     sync.Map                       // by id, the last crash of each server that has been ended or restarted since
+	proxies     map[[2]domain.MachineID]*proxy // by lower and higher id
+	held        []io.Closer                    // ports, proxies and connections
 	rotating    sync.Mutex
 	close       func() error
 }
@@ -287,8 +287,8 @@ func (c *Cluster) reopen(ctx context.Context) error {
 }
 
 // Servers returns every server's id.
-func (c *Cluster) Servers() []domain.ServerID {
-	ids := make([]domain.ServerID, len(c.Config.Servers))
+func (c *Cluster) Servers() []domain.MachineID {
+	ids := make([]domain.MachineID, len(c.Config.Servers))
 	for i, s := range c.Config.Servers {
 		ids[i] = s.ID
 	}
@@ -316,7 +316,7 @@ func (c *Cluster) shutDown() (err error) {
 }
 
 // each acts on the servers at once.
-func each(ids []domain.ServerID, do func(domain.ServerID) error) error {
+func each(ids []domain.MachineID, do func(domain.MachineID) error) error {
 	var group errgroup.Group
 	for _, id := range ids {
 		group.Go(func() error { return do(id) })

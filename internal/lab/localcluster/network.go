@@ -11,7 +11,7 @@ import (
 // addProxies puts a proxy between each pair of servers. The lower id dials, so
 // its own copy of the cluster file names the proxy in place of the other server.
 func (c *Cluster) addProxies() error {
-	c.proxies = map[[2]domain.ServerID]*proxy{}
+	c.proxies = map[[2]domain.MachineID]*proxy{}
 	for _, low := range c.Servers() {
 		view := *c.Config
 		view.Servers = slices.Clone(view.Servers)
@@ -22,7 +22,7 @@ func (c *Cluster) addProxies() error {
 				return err
 			}
 			c.held = append(c.held, p)
-			c.proxies[[2]domain.ServerID{low, high.ID}] = p
+			c.proxies[[2]domain.MachineID{low, high.ID}] = p
 			high.Peer = p.listener.Addr().String()
 		}
 		if err := view.Save(filepath.Join(c.Bundle(low), clusterfile.FileName)); err != nil {

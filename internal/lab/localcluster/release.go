@@ -15,7 +15,7 @@ type Release struct {
 }
 
 // Install chooses what the servers run from their next start on.
-func (c *Cluster) Install(release Release, ids ...domain.ServerID) {
+func (c *Cluster) Install(release Release, ids ...domain.MachineID) {
 	for _, id := range ids {
 		c.with(id, func(s *server) { s.release = release })
 	}
@@ -23,7 +23,7 @@ func (c *Cluster) Install(release Release, ids ...domain.ServerID) {
 
 // RunUntilExit starts a server that is down and is expected to stop by itself, which is then
 // no crash. It returns what that process logged, and how it exited. When the context ends it is killed.
-func (c *Cluster) RunUntilExit(ctx context.Context, id domain.ServerID) (log string, err error) {
+func (c *Cluster) RunUntilExit(ctx context.Context, id domain.MachineID) (log string, err error) {
 	before, err := os.ReadFile(c.LogPath(id))
 	if err != nil {
 		return "", err

@@ -61,14 +61,14 @@ func (c *Cluster) addServers() error {
 }
 
 // with calls do with the server locked.
-func (c *Cluster) with(id domain.ServerID, do func(*server)) {
+func (c *Cluster) with(id domain.MachineID, do func(*server)) {
 	s := c.servers[id-1]
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	do(s)
 }
 
-func (c *Cluster) format(id domain.ServerID) error {
+func (c *Cluster) format(id domain.MachineID) error {
 	if _, err := os.Stat(filepath.Join(c.DataDir(id), "label.json")); err == nil {
 		return nil // a first start that was cut short got so far
 	}
@@ -84,9 +84,9 @@ func (c *Cluster) format(id domain.ServerID) error {
 
 // Restart starts each server on whatever its data folder holds, killing it first
 // if it runs. It does not wait for them to be ready.
-func (c *Cluster) Restart(ids ...domain.ServerID) error {
+func (c *Cluster) Restart(ids ...domain.MachineID) error {
 	c.Kill(ids...)
-	return each(ids, func(id domain.ServerID) (err error) {
+	return each(ids, func(id domain.MachineID) (err error) {
 		c.with(id, func(s *server) {
 			if s.process == nil {
 				s.process, err = c.spawn(id)
@@ -97,7 +97,7 @@ func (c *Cluster) Restart(ids ...domain.ServerID) error {
 }
 
 // spawn needs the server locked.
-func (c *Cluster) spawn(id domain.ServerID) (*Process, error) {
+func (c *Cluster) spawn(id domain.MachineID) (*Process, error) {
 	log, err := os.OpenFile(c.LogPath(id), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	if err != nil {
 		return nil, err
@@ -131,7 +131,7 @@ func (c *Cluster) spawn(id domain.ServerID) (*Process, error) {
 	return process, err
 }
 
-func (c *Cluster) supervise(id domain.ServerID, process *Process) {
+func (c *Cluster) supervise(id domain.MachineID, process *Process) {
 	_ = process.Wait()
 	c.with(id, func(s *server) {
 		if s.process != process || !s.excused() {
@@ -146,17 +146,17 @@ func (c *Cluster) supervise(id domain.ServerID, process *Process) {
 }
 
 // Kill crashes the servers together, and waits until they are gone.
-func (c *Cluster) Kill(ids ...domain.ServerID) {
+func (c *Cluster) Kill(ids ...domain.MachineID) {
 	_ = c.end(ids, func(p *Process) error { p.Kill(); return nil })
 }
 
 // Stop stops the servers gracefully, and waits until they are gone.
-func (c *Cluster) Stop(ids ...domain.ServerID) error {
+func (c *Cluster) Stop(ids ...domain.MachineID) error {
 	return c.end(ids, func(p *Process) error { return p.Stop(stopPatience) })
 }
 
-func (c *Cluster) end(ids []domain.ServerID, how func(*Process) error) error {
-	return each(ids, func(id domain.ServerID) error {
+func (c *Cluster) end(ids []domain.MachineID, how func(*Process) error) error {
+	return each(ids, func(id domain.MachineID) error {
 		var process *Process
 		c.with(id, func(s *server) {
 			if s.crashed() {
@@ -177,13 +177,13 @@ func (c *Cluster) end(ids []domain.ServerID, how func(*Process) error) error {
 }
 
 // Awake reports whether a server is running and not frozen.
-func (c *Cluster) Awake(id domain.ServerID) (awake bool) {
+func (c *Cluster) Awake(id domain.MachineID) (awake bool) {
 	c.with(id, func(s *server) { awake = s.process != nil && s.process.Running() && !s.frozen })
 	return awake
 }
 
 // Pid returns a server's process id, or 0 if it is down.
-func (c *Cluster) Pid(id domain.ServerID) (pid int) {
+func (c *Cluster) Pid(id domain.MachineID) (pid int) {
 	c.with(id, func(s *server) {
 		if s.process != nil && s.process.Running() {
 			pid = s.process.Pid()
@@ -207,7 +207,7 @@ func (c *Cluster) Crashes() error {
 }
 
 // down describes the server's crash, if that is why it is not running.
-func (c *Cluster) down(id domain.ServerID) (err error) {
+func (c *Cluster) down(id domain.MachineID) (err error) {
 	c.with(id, func(s *server) {
 		if s.crashed() {
 			err = c.crash(id, s.process)
@@ -216,17 +216,17 @@ func (c *Cluster) down(id domain.ServerID) (err error) {
 	return err
 }
 
-func (c *Cluster) crash(id domain.ServerID, p *Process) error {
+func (c *Cluster) crash(id domain.MachineID, p *Process) error {
 	return fmt.Errorf("server %d exited by itself (%s):\n%s", id, p.cmd.ProcessState, c.LogTail(id))
 }
 
 // LogPath returns the file that a server logs to, across restarts.
-func (c *Cluster) LogPath(id domain.ServerID) string {
+func (c *Cluster) LogPath(id domain.MachineID) string {
 	return filepath.Join(c.Bundle(id), "server.log")
 }
 
 // LogTail returns the last lines of a server's log, or the start of its panic.
-func (c *Cluster) LogTail(id domain.ServerID) string {
+func (c *Cluster) LogTail(id domain.MachineID) string {
 	const size = 3000
 	log, err := os.ReadFile(c.LogPath(id))
 	if err != nil {

@@ -33,7 +33,7 @@ func (c *Cluster) dial(address string) (*grpc.ClientConn, error) {
 
 // Conn returns an operator's connection to a server's door. It outlasts the
 // server's restarts, and the cluster closes it.
-func (c *Cluster) Conn(id domain.ServerID) *grpc.ClientConn { return c.servers[id-1].conn }
+func (c *Cluster) Conn(id domain.MachineID) *grpc.ClientConn { return c.servers[id-1].conn }
 
 // HangUp closes the connections of Conn for good, so that they are not counted as behind in a rotation that someone else makes.
 func (c *Cluster) HangUp() {
@@ -43,12 +43,12 @@ func (c *Cluster) HangUp() {
 }
 
 // Operate returns the operator's calls on a server.
-func (c *Cluster) Operate(id domain.ServerID) pb.OperatorClient {
+func (c *Cluster) Operate(id domain.MachineID) pb.OperatorClient {
 	return pb.NewOperatorClient(c.Conn(id))
 }
 
 // Drain drains a server, or undoes that, in one attempt.
-func (c *Cluster) Drain(ctx context.Context, id domain.ServerID, on bool) error {
+func (c *Cluster) Drain(ctx context.Context, id domain.MachineID, on bool) error {
 	state, err := c.Describe(ctx, id)
 	if err == nil {
 		_, err = c.Operate(id).Drain(ctx, &pb.DrainRequest{Undo: !on, StateVersion: state.StateVersion})
@@ -57,7 +57,7 @@ func (c *Cluster) Drain(ctx context.Context, id domain.ServerID, on bool) error 
 }
 
 // Vouch vouches for a server's disk, in one attempt.
-func (c *Cluster) Vouch(ctx context.Context, id domain.ServerID) error {
+func (c *Cluster) Vouch(ctx context.Context, id domain.MachineID) error {
 	state, err := c.Describe(ctx, id)
 	if err == nil {
 		_, err = c.Operate(id).Vouch(ctx, &pb.VouchRequest{StateVersion: state.StateVersion})
@@ -75,7 +75,7 @@ func (c *Cluster) Clearing() []pb.ClearingClient {
 }
 
 // Describe asks a server for its state and metrics.
-func (c *Cluster) Describe(ctx context.Context, id domain.ServerID) (*pb.ServerState, error) {
+func (c *Cluster) Describe(ctx context.Context, id domain.MachineID) (*pb.ServerState, error) {
 	if !c.Awake(id) {
 		return nil, fmt.Errorf("server %d is down or frozen", id)
 	}
@@ -89,7 +89,7 @@ func (c *Cluster) Describe(ctx context.Context, id domain.ServerID) (*pb.ServerS
 }
 
 // States describes the servers at once, in order. One that does not answer is nil.
-func (c *Cluster) States(ctx context.Context, ids ...domain.ServerID) []*pb.ServerState {
+func (c *Cluster) States(ctx context.Context, ids ...domain.MachineID) []*pb.ServerState {
 	states := make([]*pb.ServerState, len(ids))
 	var group sync.WaitGroup
 	for i, id := range ids {
@@ -108,9 +108,9 @@ func (c *Cluster) Sum(ctx context.Context, metric string) (sum int64) {
 }
 
 // Leader waits until a shard has a leader that a majority follows, and returns it.
-func (c *Cluster) Leader(ctx context.Context, shard domain.ShardID) (leader domain.ServerID, err error) {
+func (c *Cluster) Leader(ctx context.Context, shard domain.ShardID) (leader domain.MachineID, err error) {
 	err = Poll(ctx, func() error {
-		leader = leaderOf(c.States(ctx, c.Topology.Replicas(shard)...))
+		leader = leaderOf(c.States(ctx, c.Topology.MachinesOf(shard)...))
 		if leader == 0 {
 			return fmt.Errorf("shard %d has no leader", shard)
 		}
@@ -119,7 +119,7 @@ func (c *Cluster) Leader(ctx context.Context, shard domain.ShardID) (leader doma
 	return leader, err
 }
 
-func leaderOf(replicas []*pb.ServerState) domain.ServerID {
+func leaderOf(replicas []*pb.ServerState) domain.MachineID {
 	for _, claimant := range replicas {
 		following := 0
 		for _, r := range replicas {
@@ -128,7 +128,7 @@ func leaderOf(replicas []*pb.ServerState) domain.ServerID {
 			}
 		}
 		if claimant.GetRole() == "leader" && following > len(replicas)/2 {
-			return domain.ServerID(claimant.GetServer())
+			return domain.MachineID(claimant.GetServer())
 		}
 	}
 	return 0
@@ -150,7 +150,7 @@ func (c *Cluster) WaitShard(ctx context.Context, shard domain.ShardID) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	return Poll(ctx, func() error {
-		for _, id := range c.Topology.Replicas(shard) {
+		for _, id := range c.Topology.MachinesOf(shard) {
 			if err := c.down(id); err != nil {
 				cancel()
 				return err
@@ -161,7 +161,7 @@ func (c *Cluster) WaitShard(ctx context.Context, shard domain.ShardID) error {
 }
 
 func (c *Cluster) ready(ctx context.Context, shard domain.ShardID) error {
-	replicas := c.Topology.Replicas(shard)
+	replicas := c.Topology.MachinesOf(shard)
 	states := c.States(ctx, replicas...)
 	for i, state := range states {
 		switch id := replicas[i]; {

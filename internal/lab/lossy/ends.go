@@ -18,7 +18,7 @@ import (
 // The link's target is that server's id.
 
 // Listens says where a server takes connections. Call it before the first fault.
-func (n *Network) Listens(id domain.ServerID, addresses ...string) error {
+func (n *Network) Listens(id domain.MachineID, addresses ...string) error {
 	for _, address := range addresses {
 		if err := n.note(address, End(id)); err != nil {
 			return err

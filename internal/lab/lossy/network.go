@@ -33,7 +33,7 @@ const (
 
 // A Fault loses packets both ways between two ends.
 type Fault struct {
-	Server domain.ServerID
+	Server domain.MachineID
 	Other  End
 	// Loss is the share of the packets that are lost. At 1, the path is dark.
 	Loss float64

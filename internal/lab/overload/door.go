@@ -21,7 +21,7 @@ const (
 // A door uses its windows as the real one does.
 type door struct {
 	*processor
-	id      domain.ServerID
+	id      domain.MachineID
 	callers map[domain.TerminalID]*caller
 	credit  admission.Credit
 	members map[domain.MemberID]*admission.Account
@@ -76,7 +76,7 @@ type batch struct {
 	invitations []*domain.Invitation
 }
 
-func newDoor(w *world, id domain.ServerID) *door {
+func newDoor(w *world, id domain.MachineID) *door {
 	d := &door{processor: &processor{world: w}, id: id, callers: map[domain.TerminalID]*caller{}, members: map[domain.MemberID]*admission.Account{}}
 	d.inbox.reader = d.newTask(d.hearLeader)
 	d.flusher = d.newTask(func() {

@@ -30,7 +30,7 @@ type leaderLoop struct {
 }
 
 type fromDoor struct {
-	door    domain.ServerID
+	door    domain.MachineID
 	message peer.Message
 }
 
@@ -50,17 +50,19 @@ func newLeaderLoop(p *processor, limits domain.Limits, stalled Span) *leaderLoop
 // idTime is the id clock, which everyone reads alike.
 func idTime(now time.Duration) domain.IDTime { return domain.IDTimeAt(0, domain.WallTime(now)) }
 
-func (l *leaderLoop) Now() time.Duration                       { return l.now }
-func (l *leaderLoop) Wall() domain.WallTime                    { return domain.WallTime(l.now) }
-func (l *leaderLoop) Leader(domain.ShardID) peer.Leader        { return peer.Leader{Server: 1, Term: term} }
-func (*leaderLoop) ShortOfRoom(domain.ShardID) bool            { return false }
-func (l *leaderLoop) Alive(domain.ServerID) bool               { return true }
-func (l *leaderLoop) IDTime() domain.IDTime                    { return idTime(l.now) }
-func (l *leaderLoop) RaiseIDTime(domain.IDTime)                {}
-func (l *leaderLoop) Version() version.Number                  { return version.This.Newest }
-func (l *leaderLoop) Lacking(version.Number) []domain.ServerID { return nil }
+func (l *leaderLoop) Now() time.Duration                         { return l.now }
+func (l *leaderLoop) Wall() domain.WallTime                      { return domain.WallTime(l.now) }
+func (l *leaderLoop) Leader(domain.ShardID) peer.Leader          { return peer.Leader{Replica: 1, Term: term} }
+func (*leaderLoop) SendToReplica(domain.ReplicaID, peer.Message) {}
+func (*leaderLoop) ReplicaAlive(domain.ReplicaID) bool           { return true }
+func (*leaderLoop) ShortOfRoom(domain.ShardID) bool              { return false }
+func (l *leaderLoop) Alive(domain.MachineID) bool                { return true }
+func (l *leaderLoop) IDTime() domain.IDTime                      { return idTime(l.now) }
+func (l *leaderLoop) RaiseIDTime(domain.IDTime)                  {}
+func (l *leaderLoop) Version() version.Number                    { return version.This.Newest }
+func (l *leaderLoop) Lacking(version.Number) []domain.MachineID  { return nil }
 
-func (l *leaderLoop) Send(to domain.ServerID, message peer.Message) {
+func (l *leaderLoop) Send(to domain.MachineID, message peer.Message) {
 	if reply, ok := message.(*peer.Reply); ok {
 		if _, refused := reply.Answer.(*domain.Problem); refused {
 			l.spend(refusalCost)

@@ -58,7 +58,7 @@ type payment struct {
 // Run plays a scene, and returns what each crowd saw. The same scene always gives the same result.
 func (s Scene) Run() []*Seen {
 	w := &world{random: rand.New(rand.NewPCG(s.Seed, 0))}
-	for id := range domain.ServerID(servers) {
+	for id := range domain.MachineID(servers) {
 		w.doors = append(w.doors, newDoor(w, id+1))
 	}
 	w.leader = newLeaderLoop(w.doors[0].processor, s.Limits, s.Stalled)

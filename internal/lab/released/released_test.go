@@ -152,14 +152,14 @@ func unpack(t *testing.T, ending string) *fixture {
 	return f
 }
 
-func (f *fixture) data(id domain.ServerID) string {
+func (f *fixture) data(id domain.MachineID) string {
 	return filepath.Join(f.dir, "data", fmt.Sprint(id))
 }
 
 // replay loads a server's rows, and applies the rest of its log.
 func (f *fixture) replay(t *testing.T, server clusterfile.Server) (s *shard.Shard) {
 	topology := f.config.Topology()
-	options := store.Options{FS: vfs.Default, Dir: f.data(server.ID), Label: store.LabelOf(f.config.ID, topology, server.ID), Log: slog.New(slog.DiscardHandler)}
+	options := store.Options{FS: vfs.Default, Dir: f.data(server.ID), Label: store.LabelOf(f.config.ID, topology, domain.ReplicaID(server.ID)), Log: slog.New(slog.DiscardHandler)}
 	folder, err := store.Open(options, func(folder *store.Store) { s = shard.Load(server.Shard, topology, folder.State) })
 	check(t, err)
 	t.Cleanup(func() { folder.Close() })

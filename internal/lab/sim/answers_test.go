@@ -50,7 +50,7 @@ func TestARefusalAfterACopyThatMayHaveCountedIsUnknown(t *testing.T) {
 	s.runFor(50 * time.Millisecond)
 
 	s.expect("done", s.once(s.operator, first, &call.Revoke{Terminal: s.carol.id}))
-	first.post(func(n *node.Node) { n.Replica.HandOver(followers[1].id) })
+	first.post(func(n *node.Replica) { n.Raft.HandOver(followers[1].replica) })
 	s.within(time.Second, "the door answers", func() bool { return answer != nil })
 	s.expect("unknown", answer)
 	if reason := answer.(*domain.Problem).Reason; reason != domain.Revoked {

@@ -84,7 +84,7 @@ func TestEarlyCheckpointsAreManyEntriesApart(t *testing.T) {
 	shape.enoughPending = 64
 	s := newStory(t, shape)
 	leader, _ := s.cast(0)
-	saved := func() uint64 { return leader.process.node.Replica.Store.State.Applied().Index }
+	saved := func() uint64 { return leader.process.node.Raft.Store.State.Applied().Index }
 	before := saved()
 	checkpoints := s.changes(leader, saved)
 	if entries := int(saved() - before); checkpoints < 2 || entries < 40*checkpoints {

@@ -147,7 +147,7 @@ func TestAnAuditThatMeetsADamagedCopyCanBeRepeated(t *testing.T) {
 			content[10] ^= 1
 		}
 		n := s.servers[0].node()
-		g := shard.SegmentOn(n.Replica.Store.State, 1)
+		g := shard.SegmentOn(n.Raft.Store.State, 1)
 		verify := func() error { return n.History.Lender().Read(&g, (*segment.Segment).Verify) }
 		_ = verify() // which may meet it
 		if verify() != nil {
@@ -164,7 +164,7 @@ func TestAnotherSegmentUnderOurNameIsNotBelieved(t *testing.T) {
 	other := segmenttest.Rows{}.Bytes()
 	end := len(other) - 14
 	footer := end - int(binary.BigEndian.Uint16(other[end:])) - 53
-	for _, c := range shard.CopiesOn(s.leaderOf(0).node().Replica.Store.State, 1) {
+	for _, c := range shard.CopiesOn(s.leaderOf(0).node().Raft.Store.State, 1) {
 		forged := slices.Concat(other[:footer], make([]byte, int(c.Size)-len(other)), other[footer:])
 		if _, err := segment.Open(bytes.NewReader(forged), c.Size); err != nil {
 			t.Fatal(err)

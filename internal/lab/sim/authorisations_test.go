@@ -71,7 +71,7 @@ func TestWhoeverWaitsIsToldAsSoonAsAPaymentIsAuthorised(t *testing.T) {
 	var held, watched call.Answer
 	s.alice.send(door, &call.Status{ID: pay.ID, Wait: true}, func(a call.Answer) { held = a })
 	door.process.whenAwake(func() {
-		door.node().Router.Watch(s.alice.id, pay.ID, func(p *domain.Payment) { watched = p })
+		door.node().Machine.Router.Watch(s.alice.id, pay.ID, func(p *domain.Payment) { watched = p })
 	})
 	s.runFor(50 * time.Millisecond)
 	s.expect("authorised", s.once(s.bob, door, &call.Vote{ID: pay.ID, Digest: pay.Terms.Digest(pay.ID), Yes: true}))

@@ -263,7 +263,7 @@ func TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart(t *testing.T) {
 			s.expect("committed", s.clear(s.servers[0]))
 		}
 		s.runFor(70 * time.Second)
-		before, at := s.servers[0].node().IDTime(), s.now
+		before, at := s.servers[0].node().Machine.IDTime(), s.now
 		for _, server := range s.servers {
 			server.kill()
 		}
@@ -274,7 +274,7 @@ func TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart(t *testing.T) {
 		right := func() bool {
 			return !slices.ContainsFunc(s.servers, func(door *server) bool {
 				n, want := door.node(), before.Add(s.now-at)
-				return n != nil && (n.IDTime() < want.Add(-time.Second) || n.IDTime() > want.Add(time.Second))
+				return n != nil && (n.Machine.IDTime() < want.Add(-time.Second) || n.Machine.IDTime() > want.Add(time.Second))
 			})
 		}
 		s.throughout(5*time.Second, "every door has the time", right)
@@ -288,7 +288,7 @@ func TestADoorsWrongGuessGoesNoFurther(t *testing.T) {
 	s.outage(time.Second, s.servers...)
 	s.runFor(time.Second)
 	for _, door := range s.servers {
-		if got := door.node().IDTime(); got > s.idTime().Add(time.Second) {
+		if got := door.node().Machine.IDTime(); got > s.idTime().Add(time.Second) {
 			t.Errorf("%v has the time %d, and it is %d", door, got, s.idTime())
 		}
 	}
@@ -322,7 +322,7 @@ func TestDeadlinesHoldThroughLongOutagesAndAWanderingClock(t *testing.T) {
 				for _, door := range except(s.servers, down) {
 					pay := s.transfer(s.alice, s.account(0, 1), s.account(0, 2))
 					vote := needing(pay, s.bob)
-					pay.ID.Time = door.node().IDTime()
+					pay.ID.Time = door.node().Machine.IDTime()
 					pay.Terms.VoteTimeout = s.between(time.Second, time.Minute)
 					vote.ID, vote.Digest = pay.ID, pay.Terms.Digest(pay.ID)
 					s.alice.send(door, pay, ignore)

@@ -48,7 +48,7 @@ func (s *saga) payOnce(door *server) domain.PaymentID {
 }
 
 func (s *saga) collected(server *server) uint64 {
-	return store.Collected(server.node().Replica.Store.State)
+	return store.Collected(server.node().Raft.Store.State)
 }
 
 // mustHaveHistory fails unless a server's disk would, after a power loss, have every segment whose rows it has deleted.
@@ -56,7 +56,7 @@ func (s *saga) mustHaveHistory(server *server) {
 	s.t.Helper()
 	files := server.disk.synced().image()
 	for number := range s.collected(server) {
-		g := shard.SegmentOn(server.node().Replica.Store.State, number+1)
+		g := shard.SegmentOn(server.node().Raft.Store.State, number+1)
 		contents := files[segmentPath(g)]
 		opened, err := segment.Open(bytes.NewReader(contents), int64(len(contents)))
 		if err == nil {
@@ -73,7 +73,7 @@ func segmentPath(g shard.Segment) string {
 }
 
 func (s *saga) firstSegment() string {
-	return segmentPath(shard.SegmentOn(s.leaderOf(0).node().Replica.Store.State, 1))
+	return segmentPath(shard.SegmentOn(s.leaderOf(0).node().Raft.Store.State, 1))
 }
 
 // wholeFeed reads every posting of the accounts' owner.

@@ -23,7 +23,7 @@ import (
 
 // loggedCopy returns a segment's copy in a place, and whether the place has it whole.
 func (s *saga) loggedCopy(number uint64, place string) (c shard.Copy, sound bool) {
-	logged := shard.ArchivalOn(s.leaderOf(0).node().Replica.Store.State, number)
+	logged := shard.ArchivalOn(s.leaderOf(0).node().Raft.Store.State, number)
 	c, _ = logged.In(place)
 	return c, sha256.Sum256(s.place(place).objects[c.Name]) == c.SHA256
 }
@@ -169,7 +169,7 @@ func TestAForgedCopyIsNotBelieved(t *testing.T) {
 	t.Parallel()
 	s := newArchivedSaga(t, 0, placeFaults{})
 	s.awaitDropping()
-	g := shard.SegmentOn(s.leaderOf(0).node().Replica.Store.State, 1)
+	g := shard.SegmentOn(s.leaderOf(0).node().Raft.Store.State, 1)
 	other := segmenttest.Rows{}.Bytes()
 	end := len(other) - 14
 	footer := end - int(binary.BigEndian.Uint16(other[end:])) - 53
@@ -202,7 +202,7 @@ func TestAPowerCutDoesNotBringBackRowsThatNeedADroppedFile(t *testing.T) {
 		s.payOnce(alone)
 	}
 	s.runFor(3 * time.Second)
-	alone.post(func(n *node.Node) { n.Replica.Store.State.Flush() })
+	alone.post(func(n *node.Replica) { n.Raft.Store.State.Flush() })
 	s.runFor(time.Second)
 	s.place("west").down = false
 	s.awaitDropping()
@@ -211,7 +211,7 @@ func TestAPowerCutDoesNotBringBackRowsThatNeedADroppedFile(t *testing.T) {
 	}
 	alone.start()
 	s.runFor(3 * time.Second)
-	if rows := alone.node().Replica.Store.State; shard.CatalogueOf(rows).Archived < s.collected(alone) {
+	if rows := alone.node().Raft.Store.State; shard.CatalogueOf(rows).Archived < s.collected(alone) {
 		t.Errorf("it has dropped %d segments, and its rows say that %d are archived", s.collected(alone), shard.CatalogueOf(rows).Archived)
 	}
 }
@@ -238,7 +238,7 @@ func TestHistoryIsReadThroughCopiesThatDecayedCrosswise(t *testing.T) {
 				feed := s.wholeFeed(s.servers[0])
 				n := s.servers[0].node()
 				for i, place := range places {
-					for _, c := range shard.CopiesOn(n.Replica.Store.State, uint64(i+1)) {
+					for _, c := range shard.CopiesOn(n.Raft.Store.State, uint64(i+1)) {
 						if c.Place == place {
 							at := int64(10)
 							if i == 0 {
@@ -250,7 +250,7 @@ func TestHistoryIsReadThroughCopiesThatDecayedCrosswise(t *testing.T) {
 					}
 				}
 				done := false
-				s.servers[0].post(func(n *node.Node) {
+				s.servers[0].post(func(n *node.Replica) {
 					s.oracle.history.readThrough(n)
 					done = true
 				})

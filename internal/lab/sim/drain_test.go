@@ -20,14 +20,14 @@ type censor struct {
 	loses func(*raftpb.Message) bool
 }
 
-func (c censor) Send(to domain.ServerID, m peer.Message) {
+func (c censor) SendToReplica(to domain.ReplicaID, m peer.Message) {
 	if envelope, ok := m.(*peer.Raft); !ok || !c.loses(envelope.Message) {
-		c.Network.Send(to, m)
+		c.Network.SendToReplica(to, m)
 	}
 }
 
 func (s *server) censor(loses func(*raftpb.Message) bool) {
-	s.post(func(n *node.Node) { n.Replica.Network = censor{n.Replica.Network, loses} })
+	s.post(func(n *node.Replica) { n.Raft.Network = censor{n.Raft.Network, loses} })
 }
 
 func ofType(kind raftpb.MessageType) func(*raftpb.Message) bool {
@@ -125,7 +125,7 @@ func TestHandoversThatFailCostLittle(t *testing.T) {
 			leader.censor(ofType(raftpb.MsgTimeoutNow))
 			s.repeat(10*time.Millisecond, func() {
 				to := pick(s.world, s.servers...).id
-				leader.post(func(n *node.Node) { n.Replica.HandOver(to) })
+				leader.post(func(n *node.Replica) { n.Raft.HandOver(domain.ReplicaID(to)) })
 			})
 		}, 500 * time.Millisecond, 15 * time.Second},
 	} {

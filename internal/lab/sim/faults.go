@@ -199,7 +199,7 @@ func (n *nemesis) leaveDrained() {
 }
 
 func (n *nemesis) handOver(s *server) func() {
-	transferee := pick(n.world, domain.ServerID(0), pick(n.world, n.replicasOf(s.shard)...).id)
-	s.post(func(n *node.Node) { _ = n.Replica.HandOver(transferee) }) // it may refuse, as it may refuse an operator
+	transferee := pick(n.world, domain.MachineID(0), pick(n.world, n.replicasOf(s.shard)...).id)
+	s.post(func(n *node.Replica) { _ = n.Raft.HandOver(domain.ReplicaID(transferee)) }) // it may refuse, as it may refuse an operator
 	return func() {}
 }

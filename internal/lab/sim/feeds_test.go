@@ -66,8 +66,8 @@ func TestOldPostingsAreFoundWithoutReadingNewerOnes(t *testing.T) {
 
 	// read returns a call's first page from one replica, and how many times a segment was read for it.
 	read := func(request *call.Statement) (page *domain.Postings, reads int) {
-		s.servers[0].post(func(n *node.Node) {
-			view := n.Replica.View()
+		s.servers[0].post(func(n *node.Replica) {
+			view := n.Raft.View()
 			defer view.Close()
 			counting := func(g *shard.Segment, read func(*segment.Segment) error) error {
 				reads++

@@ -12,24 +12,24 @@ import (
 type grantRules struct {
 	world    *world
 	requests map[exchange][]*peer.WitnessRequest
-	votes    map[ballot]domain.ServerID
+	votes    map[ballot]domain.MachineID
 }
 
 // An exchange is the requests that one grant may be the answer to.
 type exchange struct {
-	replica, witness domain.ServerID
+	replica, witness domain.MachineID
 	tag              uint64
 	mark             domain.SummedPosition // or zero, for a vote
 }
 
 // A ballot is one vote of one unbroken memory of a witness.
 type ballot struct {
-	witness     domain.ServerID
+	witness     domain.MachineID
 	nonce, term uint64
 }
 
 func (w *world) watchGrants() {
-	r := &grantRules{w, map[exchange][]*peer.WitnessRequest{}, map[ballot]domain.ServerID{}}
+	r := &grantRules{w, map[exchange][]*peer.WitnessRequest{}, map[ballot]domain.MachineID{}}
 	w.network.tap = r.overhear
 }
 

@@ -99,7 +99,7 @@ func (w *world) follow(door *server, member domain.MemberID, from []uint64, then
 			}
 			then(more)
 		}
-		if unread := p.node.Router.AwaitPostings(member, cursors, 0, end); len(unread) > 0 {
+		if unread := p.node.Machine.Router.AwaitPostings(member, cursors, 0, end); len(unread) > 0 {
 			end(true)
 		}
 		p.after(answerWithin, func() {
@@ -258,7 +258,7 @@ func (l *load) awaitCollection() {
 		for collected < sealed && l.failure == nil {
 			before := collected
 			moved := l.poll(collectWithin, func() bool {
-				s.post(func(n *node.Node) { collected = store.Collected(n.Replica.Store.State) })
+				s.post(func(n *node.Replica) { collected = store.Collected(n.Raft.Store.State) })
 				return collected > before
 			})
 			if !moved {
@@ -270,7 +270,7 @@ func (l *load) awaitCollection() {
 
 // soundLender lends each segment from the replica's own file or, once copies have decayed, from the first place that has a sound one.
 // A caller's read finds that place by itself, but a History's Lender reads once, and remembers only the last place that failed.
-func (r *historyRules) soundLender(n *node.Node) history.Lender {
+func (r *historyRules) soundLender(n *node.Replica) history.Lender {
 	usual, sources := n.History.Lender(), n.History.Sources()
 	if r.world.counts["archived copies that decayed"] == 0 {
 		return usual
@@ -297,10 +297,10 @@ func (r *historyRules) soundLender(n *node.Node) history.Lender {
 }
 
 // readThrough has one replica, by itself, give every posting and the outcome of every old payment.
-func (r *historyRules) readThrough(n *node.Node) {
-	home := r.world.topology.ShardOfServer(n.Self)
+func (r *historyRules) readThrough(n *node.Replica) {
+	home := n.ShardID
 	reader := past.Reader{Shard: home, Topology: r.world.topology, Recent: n.Shard.Ledger.Recent(), Segments: r.soundLender(n)}
-	view := n.Replica.View()
+	view := n.Raft.View()
 	defer view.Close()
 	reader.Rows = view
 	for number := range n.Shard.Catalogue.Sealed.Number {
@@ -309,8 +309,8 @@ func (r *historyRules) readThrough(n *node.Node) {
 	operator, through := domain.Terminal(0, 1), &call.InHistory{Through: reader.Recent.Count}
 	ask := func(request call.Request) call.Answer {
 		answer, err := reader.Answer(call.Call{Caller: operator, Request: request}, through)
-		if err != nil && !r.world.server(n.Self).corrupted && store.Collected(view) == uint64(len(reader.Sealed)) {
-			r.world.fail("history", "server %d cannot answer %s: %v", n.Self, describe(request), err)
+		if err != nil && !r.world.server(n.Machine.Self).corrupted && store.Collected(view) == uint64(len(reader.Sealed)) {
+			r.world.fail("history", "server %d cannot answer %s: %v", n.Machine.Self, describe(request), err)
 		}
 		return answer
 	}
@@ -331,7 +331,7 @@ func (r *historyRules) readThrough(n *node.Node) {
 			r.world.counts["old outcomes read back"]++
 			r.payments.told(said)
 		} else if answer != nil {
-			r.world.fail("durability", "server %d has no outcome for %v, and says %+v", n.Self, p.id, answer)
+			r.world.fail("durability", "server %d has no outcome for %v, and says %+v", n.Machine.Self, p.id, answer)
 		}
 	}
 }

@@ -127,7 +127,7 @@ func TestNotInTheSegmentsIsNotExpired(t *testing.T) {
 	s := ageing(t, 1)
 	leader, followers := s.cast(0)
 	// Only one save is slow. Otherwise the follower's reads would be too, and it would answer none.
-	state := followers[0].node().Replica.Store.State
+	state := followers[0].node().Raft.Store.State
 	followers[0].rowsLag = time.Minute
 	last := state.Applied()
 	s.busyUntil("a save is held up", func() bool { return state.Applied() != last })

@@ -37,7 +37,7 @@ func TestANewCursorAfterAnElectionIsNotALoss(t *testing.T) {
 	s := newStory(t, calm(2, 3))
 	sender := s.leaderOf(0)
 	s.expect("committed", s.clear(sender))
-	s.after(0, func() { s.leaderOf(1).node().Mesh.Send(sender.id, &peer.Link{Applied: 100, First: 1}) })
+	s.after(0, func() { s.leaderOf(1).node().Port.SendToReplica(sender.replica, &peer.Link{Applied: 100, First: 1}) })
 	s.expectDoubtToPass(sender)
 	s.end()
 }
@@ -57,7 +57,7 @@ func TestALinkThatHasLostDataStopsAndSaysSo(t *testing.T) {
 	t.Parallel()
 	for rolledBack := range domain.ShardID(2) {
 		s := newStory(t, calm(2, 3))
-		old, end := map[*server]image{}, s.leaderOf(rolledBack).node().Replica.Store.Log.End().Index
+		old, end := map[*server]image{}, s.leaderOf(rolledBack).node().Raft.Store.Log.End().Index
 		for _, server := range s.replicasOf(rolledBack) {
 			old[server] = server.disk.image()
 		}
@@ -239,7 +239,7 @@ func TestNoClosingAndNoCloseOfAPeriodBeginsWhileALinkIsStopped(t *testing.T) {
 
 // losing has a shard lose, with most of its disks, whatever is done in between. It leaves the shard's servers off.
 func (s *story) losing(shard domain.ShardID, between func()) {
-	old, end := map[*server]image{}, s.leaderOf(shard).node().Replica.Store.Log.End().Index
+	old, end := map[*server]image{}, s.leaderOf(shard).node().Raft.Store.Log.End().Index
 	for _, server := range s.replicasOf(shard) {
 		old[server] = server.disk.image()
 	}

@@ -133,7 +133,7 @@ func TestACreditToALostAccountWaitsUntilItIsOpenedAgain(t *testing.T) {
 		s.startShard(0)
 		s.runFor(5 * time.Second)
 		// The coordinator's leader has restarted since, so it hears this as a late message.
-		s.leaderOf(0).node().Mesh.Send(s.leaderOf(1).id, &peer.AccountFound{AccountLookup: peer.AccountLookup{Account: account, Currency: settings.Currency}})
+		s.leaderOf(0).node().Port.SendToReplica(s.leaderOf(1).replica, &peer.AccountFound{AccountLookup: peer.AccountLookup{Account: account, Currency: settings.Currency}})
 		s.runFor(time.Second)
 		pay := s.transfer(s.alice, s.account(1, 1), account)
 		s.alice.send(s.leaderOf(1), pay, ignore)

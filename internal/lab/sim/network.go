@@ -13,7 +13,7 @@ type network struct {
 	world *world
 	weather
 	tap   func(to *server, packet []byte) // if set, sees every packet that is sent
-	paths map[[2]domain.ServerID]*path
+	paths map[[2]domain.MachineID]*path
 }
 
 // weather is the chance that a packet is lost, repeated, or held up while others pass it.
@@ -26,10 +26,10 @@ type path struct {
 	clearAt    time.Duration // when its last packet arrives
 }
 
-func newNetwork(w *world) network { return network{world: w, paths: map[[2]domain.ServerID]*path{}} }
+func newNetwork(w *world) network { return network{world: w, paths: map[[2]domain.MachineID]*path{}} }
 
 func (n *network) path(from, to *server) *path {
-	key := [2]domain.ServerID{from.id, to.id}
+	key := [2]domain.MachineID{from.id, to.id}
 	if n.paths[key] == nil {
 		n.paths[key] = new(path)
 	}
@@ -44,10 +44,6 @@ func (n *network) send(from, to *server, packet []byte) {
 		n.tap(to, packet)
 	}
 	arrive := func() { to.receive(from.id, packet) }
-	if from == to {
-		w.after(10*time.Microsecond, arrive)
-		return
-	}
 	if p.partitions > 0 || w.chance(n.loss) {
 		return
 	}

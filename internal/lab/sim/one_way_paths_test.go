@@ -27,7 +27,7 @@ func cutAroundDrainedLeaders(t *testing.T, phase time.Duration) {
 	}
 	s.runFor(time.Second + phase)
 	s.oracle.termination.start(s.oracle)
-	for _, cut := range [][2]domain.ServerID{{1, 3}, {1, 5}, {1, 6}, {2, 1}, {3, 6}, {4, 1}, {5, 1}, {6, 1}, {6, 2}, {6, 5}} {
+	for _, cut := range [][2]domain.MachineID{{1, 3}, {1, 5}, {1, 6}, {2, 1}, {3, 6}, {4, 1}, {5, 1}, {6, 1}, {6, 2}, {6, 5}} {
 		s.network.partitionOneWay(only(s.server(cut[0])), only(s.server(cut[1])))
 	}
 	for range 8 {

@@ -44,7 +44,7 @@ type truth struct {
 	origin  rows.Memory // the rows before its first entry, if it was restored
 	log     []logged    // from the origin
 	cuts    map[uint64]cutPart
-	leaders map[uint64]domain.ServerID // by term
+	leaders map[uint64]domain.ReplicaID // by term
 	// lastNews is the index of the last entry but those in which an idle leader logs only the time, as it does for ever.
 	lastNews uint64
 	clocks   clockTruth
@@ -70,7 +70,7 @@ func newOracle(w *world) *oracle {
 	o.history = newHistoryRules(o)
 	for id := range domain.ShardID(w.shards) {
 		t := &truth{rows: summedRows{Memory: rows.Memory{}}, log: []logged{{term: store.Origin.Term}},
-			cuts: map[uint64]cutPart{}, leaders: map[uint64]domain.ServerID{}}
+			cuts: map[uint64]cutPart{}, leaders: map[uint64]domain.ReplicaID{}}
 		t.Shard = shard.Load(id, w.topology, &t.rows)
 		t.Checkpoint(&t.rows)
 		t.log[0].sum = t.rows.sum
@@ -195,8 +195,8 @@ func (o *oracle) apply(t *truth, data []byte) (idle bool) {
 }
 
 // checkRows compares a replica's rows, and those of the cut that it keeps, with the truth at the same index.
-func (o *oracle) checkRows(n *node.Node) {
-	t := o.truths[o.world.topology.ShardOfServer(n.Self)]
+func (o *oracle) checkRows(n *node.Replica) {
+	t := o.truths[n.ShardID]
 	check := func(view *store.View) {
 		if view.Applied.Index <= store.Origin.Index {
 			return
@@ -209,10 +209,10 @@ func (o *oracle) checkRows(n *node.Node) {
 		})
 		o.world.counts["replicas' rows compared"]++
 		if found.sum != t.at(view.Applied.Index).sum {
-			o.world.fail("replicas agree", "server %d's rows at entry %d are not those that the log gives", n.Self, view.Applied.Index)
+			o.world.fail("replicas agree", "server %d's rows at entry %d are not those that the log gives", n.Machine.Self, view.Applied.Index)
 		}
 	}
-	view := n.Replica.View()
+	view := n.Raft.View()
 	defer view.Close()
 	check(view)
 	if cut, err := n.Cut(n.Shard.Cut); err == nil {

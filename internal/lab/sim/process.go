@@ -24,6 +24,8 @@ import (
 const (
 	// workTime is the least time between two calls of Work.
 	workTime = 20 * time.Microsecond
+	// meshWakeTime is how long the door's side takes to wake.
+	meshWakeTime = 10 * time.Microsecond
 	// logBytesPerEntry is small enough that a replica which is slow to catch up meets the log's bound.
 	logBytesPerEntry = 8 << 10
 	// epoch is the wall time at which every run starts.
@@ -37,14 +39,15 @@ const (
 // flushes take turns likewise, so the replica's side goes on while they do.
 type process struct {
 	*server
-	node      *node.Node // nil until it has opened
+	node      *node.Replica // nil until it has opened
 	status    replica.Status
-	posted    []func(*node.Node)
-	unflushed map[domain.ServerID][][]byte // packets
+	posted    []func(*node.Replica)
+	unflushed map[domain.MachineID][][]byte // packets
 
 	threads
 	witness       witnessThread
 	inDisk, woken bool // of the replica's side
+	meshDue       bool
 	metError      bool // from its disk
 
 	startedAt      time.Duration // by which its monotonic clock lags the world's
@@ -62,16 +65,16 @@ type process struct {
 
 func newProcess(s *server) *process {
 	p := &process{server: s, status: replica.Status{Role: "opening"}, startedAt: s.world.now, inDisk: true,
-		unflushed: map[domain.ServerID][][]byte{}}
-	cfg := p.config()
+		unflushed: map[domain.MachineID][][]byte{}}
+	machine, cfg := p.config()
 	p.main = p.spawn(0, func() {
 		defer p.exit(nil)
-		p.exit(p.live(cfg))
+		p.exit(p.live(machine, cfg))
 	})
 	return p
 }
 
-func (p *process) config() node.Config {
+func (p *process) config() (node.Config, node.ReplicaConfig) {
 	w, log := p.world, slog.New(slog.DiscardHandler)
 	if w.trace != nil {
 		log = slog.New(slog.NewTextHandler(logWriter{p}, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
@@ -81,10 +84,11 @@ func (p *process) config() node.Config {
 	disk.Scheduler = scheduler{p}
 	limits := domain.DefaultLimits()
 	limits.Shard = w.limits
-	return node.Config{Self: p.id, Release: p.release, Topology: w.topology, Limits: limits, Pace: w.pace, SharePackets: w.sharePackets, Store: disk, KeepEntries: w.keepEntries,
-		LogBytes: int64(w.keepEntries) * logBytesPerEntry, EnoughPending: w.enoughPending, SyncMarker: p.openSyncMarker(), Wire: p, Terminals: p, Clock: p, Wake: p.wake, WakeWitness: p.wakeWitness, Log: log,
+	machine := node.Config{Self: p.id, Release: p.release, Topology: w.topology, Limits: limits, Pace: w.pace, Wire: p, Terminals: p, Clock: p, Log: log,
+		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), WakeMesh: func() { p.workMeshIn(meshWakeTime) }}
+	return machine, node.ReplicaConfig{ID: p.replica, Store: disk, KeepEntries: w.keepEntries,
+		LogBytes: int64(w.keepEntries) * logBytesPerEntry, EnoughPending: w.enoughPending, SyncMarker: p.openSyncMarker(), Wake: p.wake,
 		Suspended: func() time.Duration { return p.suspended }, Archive: p.archive(), Keep: w.keep, Backups: p.backups(),
-		Rand:      rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Proposing: func(entry *shard.Entry) { p.world.oracle.proposing(p.server, entry) },
 		Observe: func(at domain.Position, entry []byte) {
 			if !p.dead {
@@ -98,14 +102,18 @@ func (p *process) config() node.Config {
 }
 
 // live is what a real server's replica goroutine does.
-func (p *process) live(cfg node.Config) error {
-	n, err := node.Open(cfg)
+func (p *process) live(machine node.Config, cfg node.ReplicaConfig) error {
+	m := node.NewMachine(machine)
+	n, err := m.OpenReplica(cfg)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = n.Close() }() // a simulated disk may have failed on purpose
+	if err := m.OpenWitness(node.WitnessConfig{FS: cfg.Store.FS, Dir: dataDir, SyncMarker: cfg.SyncMarker, Wake: p.wakeWitness}); err != nil {
+		return err
+	}
 	p.node = n
-	if end := n.Replica.Store.Log.End(); !p.dead && !p.forgot && !p.corrupted && end.Behind(p.logEnd) {
+	if end := n.Raft.Store.Log.End(); !p.dead && !p.forgot && !p.corrupted && end.Behind(p.logEnd) {
 		p.world.fail("durability", "%v had synced its log through %+v, and starts on the same disk at %+v", p.server, p.logEnd, end)
 	}
 	p.noteSynced()
@@ -131,7 +139,7 @@ func (p *process) live(cfg node.Config) error {
 			break
 		}
 		rejoining := p.status.Role == "rejoining"
-		p.status = n.Replica.Status()
+		p.status = n.Raft.Status()
 		if rejoining && p.status.Role != "rejoining" {
 			p.checkRecoveryPoint()
 		}
@@ -152,7 +160,7 @@ func (p *process) live(cfg node.Config) error {
 // rest sleeps between two calls of Work. A real replica that waits for the manifest does so inside one, so the time must count as work.
 // Otherwise: it stands still for a slow sync, and its door tells the others that it is quick.
 func (p *process) rest(d time.Duration) {
-	working, heldUp := &p.node.Mesh.Working, false
+	working, heldUp := &p.node.Port.Working, false
 	p.mainHeldUp = func() {
 		p.mainHeldUp, heldUp = nil, true
 		working.Start()
@@ -196,8 +204,8 @@ func (p *process) die(leaving disk) {
 		p.world.counts["crashes during a save or a flush"]++
 	}
 	// A replica drops a fork on purpose, and may have been in that write.
-	if p.world.resumed.ofShard(p.shard) && p.node != nil && p.node.Replica.Rejoining() {
-		if end := p.node.Replica.Store.Log.End(); end.Behind(p.logEnd) {
+	if p.world.resumed.ofShard(p.shard) && p.node != nil && p.node.Raft.Rejoining() {
+		if end := p.node.Raft.Store.Log.End(); end.Behind(p.logEnd) {
 			p.logEnd = end
 		}
 	}
@@ -252,16 +260,30 @@ func (p *process) useDisk(op errorfs.Op) error {
 
 func (p *process) noteSynced() {
 	if p.node != nil && !p.dead {
-		p.logEnd = p.node.Replica.Store.Log.End()
+		p.logEnd = p.node.Raft.Store.Log.End()
 		p.synced.add(p.logEnd)
-		p.term = max(p.term, p.node.Replica.Store.Log.Head.Term)
+		p.term = max(p.term, p.node.Raft.Store.Log.Head.Term)
 	}
 }
 
 func (p *process) tickDoor() {
 	p.after(node.DoorTick, func() {
-		p.node.TickDoor()
+		p.node.Machine.TickDoor()
 		p.tickDoor()
+	})
+}
+
+// workMeshIn does what a real server's poller does, unless that is due already.
+func (p *process) workMeshIn(d time.Duration) {
+	if p.meshDue {
+		return
+	}
+	p.meshDue = true
+	p.after(d, func() {
+		p.meshDue = false
+		if p.node != nil && p.node.Machine.WorkMesh() {
+			p.workMeshIn(p.world.pace / 4)
+		}
 	})
 }
 
@@ -300,11 +322,11 @@ func (p *process) pause(stopClock bool) (resume func()) {
 func (p *process) Now() time.Duration    { return p.world.now - p.startedAt }
 func (p *process) Wall() domain.WallTime { return domain.WallTime(epoch + p.world.now + p.skew) }
 
-func (p *process) Write(to domain.ServerID, head, body []byte) {
+func (p *process) Write(to domain.MachineID, head, body []byte) {
 	p.unflushed[to] = append(p.unflushed[to], slices.Concat(head, body))
 }
 
-func (p *process) Flush(to domain.ServerID) {
+func (p *process) Flush(to domain.MachineID) {
 	for _, packet := range p.unflushed[to] {
 		if !p.dead {
 			p.world.network.send(p.server, p.world.server(to), packet)
@@ -321,7 +343,7 @@ func (p *process) Invite(to domain.TerminalID, invitation *domain.Invitation) {
 }
 
 // Check has nothing to do, since simulated terminals keep no standbys.
-func (*process) Check(domain.TerminalID, domain.ServerID) {}
+func (*process) Check(domain.TerminalID, domain.MachineID) {}
 
 func (p *process) Notify(to domain.TerminalID, outcome *domain.Payment) {
 	p.world.note("%v is notified of %v: %+v", to, outcome.ID, outcome.Outcome)

@@ -68,7 +68,7 @@ func (l *load) finish() {
 	for _, s := range l.servers {
 		s.post(l.oracle.checkRows)
 		s.post(l.oracle.history.readThrough)
-		s.post(func(*node.Node) { unchecked-- })
+		s.post(func(*node.Replica) { unchecked-- })
 	}
 	l.poll(time.Second, func() bool { return unchecked == 0 })
 }

@@ -55,7 +55,7 @@ func TestAForgottenVoteIsNotCounted(t *testing.T) {
 		s.network.path(x, y).delay = 300 * time.Millisecond
 		x.trip = nil
 	} // as it writes down its new term
-	leader.post(func(n *node.Node) { n.Replica.HandOver(x.id) })
+	leader.post(func(n *node.Replica) { n.Raft.HandOver(x.replica) })
 	s.within(time.Second, "A has voted for X", func() bool { return a.status().Term == term+1 })
 	s.runFor(10 * time.Millisecond)
 	heal()
@@ -68,7 +68,7 @@ func TestAForgottenVoteIsNotCounted(t *testing.T) {
 
 	heal = s.pairOff(x, y, heal)
 	s.within(time.Second, "Y has voted for X", func() bool { return y.status().Term == term+1 })
-	s.throughout(time.Second, "X does not win that term", func() bool { return x.status().Leader != x.id || x.status().Term != term+1 })
+	s.throughout(time.Second, "X does not win that term", func() bool { return x.status().Leader != x.replica || x.status().Term != term+1 })
 	heal()
 	*s.network.path(x, y) = path{}
 	s.end()
@@ -244,7 +244,7 @@ func TestARestartWaitsForNobodyButARebootDoes(t *testing.T) {
 	b.start()
 	s.runFor(5 * time.Second)
 	s.expect("refused", s.clear(c))
-	b.post(func(n *node.Node) { n.Replica.Vouch() })
+	b.post(func(n *node.Replica) { n.Raft.Vouch() })
 	s.awaitSuccessor(2*time.Second, a)
 	s.expect("committed", s.clear(s.leaderOf(0)))
 	a.start()
@@ -324,7 +324,7 @@ func TestReplicasThatWaitForALostLeaderGoOn(t *testing.T) {
 		server.start()
 	}
 	heal()
-	s.within(5*time.Second, "both have heard from A", func() bool { return others[0].status().Leader == a.id && others[1].status().Leader == a.id })
+	s.within(5*time.Second, "both have heard from A", func() bool { return others[0].status().Leader == a.replica && others[1].status().Leader == a.replica })
 	a.powerOff()
 	s.runFor(3 * time.Second)
 	for _, server := range others {

@@ -62,7 +62,6 @@ func Run(seed uint64, trace io.Writer) Result {
 func worldOf(seed uint64, trace io.Writer) *world {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	shape := randomShape(rng)
-	shape.sharePackets = seed%3 == 0
 	if seed >= Forgetting && seed < Sealing {
 		shape.onlyForgets = true
 		shape.shards = 2

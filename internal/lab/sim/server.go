@@ -19,9 +19,10 @@ import (
 
 // A server is a machine: it outlasts its processes.
 type server struct {
-	world *world
-	id    domain.ServerID
-	shard domain.ShardID
+	world   *world
+	id      domain.MachineID
+	replica domain.ReplicaID
+	shard   domain.ShardID
 
 	process *process // nil while it is down
 	release version.Release
@@ -65,7 +66,7 @@ type server struct {
 func (s *server) String() string { return fmt.Sprint("server ", s.id) }
 
 func (s *server) storeOptions(fs vfs.FS, log *slog.Logger) store.Options {
-	return store.Options{FS: fs, Dir: dataDir, Label: store.LabelOf("sim", s.world.topology, s.id), Log: log,
+	return store.Options{FS: fs, Dir: dataDir, Label: store.LabelOf("sim", s.world.topology, s.replica), Log: log,
 		Simulated: true, SegmentSize: cmp.Or(s.world.logFileBytes, 8<<10), Nonce: uint64(epoch+s.world.now) + uint64(s.id)}
 }
 
@@ -160,7 +161,7 @@ type backup struct {
 func (s *server) backUp() backup { return backup{s.disk.synced().image(), s.syncMarker} }
 
 // node returns the running node, or nil.
-func (s *server) node() *node.Node {
+func (s *server) node() *node.Replica {
 	if s.process == nil {
 		return nil
 	}
@@ -180,7 +181,7 @@ func (s *server) takesPart() bool {
 }
 
 // post has f run on the replica's side, if the process lives that long.
-func (s *server) post(f func(*node.Node)) {
+func (s *server) post(f func(*node.Replica)) {
 	if p := s.process; p != nil {
 		p.posted = append(p.posted, f)
 		p.wake()
@@ -190,16 +191,16 @@ func (s *server) post(f func(*node.Node)) {
 // setDrained is the operator's drain, or its undoing. A restart undoes it too.
 func (s *server) setDrained(drained bool) {
 	p := s.process
-	s.post(func(n *node.Node) {
-		n.Replica.SetDraining(drained)
+	s.post(func(n *node.Replica) {
+		n.Raft.SetDraining(drained)
 		p.drained = drained
 	})
 }
 
-func (s *server) receive(via domain.ServerID, packet []byte) {
+func (s *server) receive(via domain.MachineID, packet []byte) {
 	if n := s.node(); n != nil {
 		s.process.whenAwake(func() {
-			if err := n.Receive(via, packet); err != nil && !s.outOfDate(err) {
+			if err := n.Machine.Receive(via, packet); err != nil && !s.outOfDate(err) {
 				s.world.fail("packets", "%v: %v", s, err)
 			}
 		})

@@ -59,7 +59,7 @@ func TestShippingLeavesNoHoleAcrossElectionsAndRestarts(t *testing.T) {
 		s.place(backupPlace).down = false
 		s.expectBases(1)
 	}
-	if first, _ := s.leaderOf(0).node().Replica.Store.Log.FirstIndex(); first < 100 {
+	if first, _ := s.leaderOf(0).node().Raft.Store.Log.FirstIndex(); first < 100 {
 		t.Errorf("the log still begins at %d, so compaction was not tried", first)
 	}
 	s.end()
@@ -75,7 +75,7 @@ func TestPaymentsGoOnWhileThePlaceHangsAndABaseMendsTheHole(t *testing.T) {
 		s.probe("the place of the backups hangs")
 	}
 	for _, server := range s.replicasOf(0) {
-		log := server.node().Replica.Store.Log
+		log := server.node().Raft.Store.Log
 		if first, _ := log.FirstIndex(); log.Bytes(first-1, log.End().Index) > server.node().LogBytes/4 {
 			t.Errorf("%v's log has grown to %d bytes", server, log.Bytes(first-1, log.End().Index))
 		}
@@ -104,7 +104,7 @@ func TestTheLogDoesNotWaitForThePlaceOnADiskThatIsNearlyFull(t *testing.T) {
 	}
 	shipped := s.oracle.truths[0].Catalogue.Shipped.Index
 	for i, wantKept := range []bool{false, true} {
-		if first, _ := followers[i].node().Replica.Store.Log.FirstIndex(); first <= shipped+1 != wantKept {
+		if first, _ := followers[i].node().Raft.Store.Log.FirstIndex(); first <= shipped+1 != wantKept {
 			t.Errorf("%d entries were shipped, and follower %d's log begins at %d", shipped, i, first)
 		}
 	}

@@ -43,7 +43,9 @@ func (s *story) slowPaths(roundTrip time.Duration) {
 }
 
 // soleLeader is for a shard that is too slow for its leader to be sure that it is up to date.
-func (s *story) soleLeader() *server { return s.server(s.servers[0].status().Leader) }
+func (s *story) soleLeader() *server {
+	return s.server(s.topology.MachineOf(s.servers[0].status().Leader))
+}
 
 func TestASlowShardWhoseLeaderDiesDecidesInTime(t *testing.T) {
 	t.Parallel()
@@ -79,7 +81,7 @@ func TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes(t *testing.T) {
 					slow(s, 950*time.Millisecond)
 					s.runFor(dies)
 					leader.kill()
-					s.within(15*time.Second, "another replica leads", func() bool { return followers[0].node().Mesh.Leader(0).Term > term })
+					s.within(15*time.Second, "another replica leads", func() bool { return followers[0].node().Machine.Mesh.Leader(0).Term > term })
 					if now := followers[0].status().Term; now != term+1 {
 						t.Errorf("with %d replicas and a death after %v, the term went from %d to %d", replicas, dies, term, now)
 					}
@@ -100,9 +102,9 @@ func TestASuccessorThatCatchesUpAtTheLastMomentWins(t *testing.T) {
 		successor.stalledTo = s.now + stall
 		successor.slowness = 30 * time.Millisecond
 		s.clear(leader)
-		leader.post(func(n *node.Node) { n.Replica.HandOver(successor.id) })
+		leader.post(func(n *node.Replica) { n.Raft.HandOver(successor.replica) })
 		s.runFor(stall + 200*time.Millisecond)
-		if status := successor.status(); status.Term > term && status.Leader != successor.id {
+		if status := successor.status(); status.Term > term && status.Leader != successor.replica {
 			t.Errorf("after a stall of %v, the successor deposed the leader and did not win", stall)
 		}
 	}
@@ -117,7 +119,7 @@ func TestASlowReplicaCompactsItsLogWithNoSyncOfItsOwn(t *testing.T) {
 	s.trickle(leader)
 	s.slowDisks(slowSync)
 	s.runFor(5 * time.Second)
-	log := leader.node().Replica.Store.Log
+	log := leader.node().Raft.Store.Log
 	start, end := log.Start(), log.End()
 	leader.trip = func(path string) {
 		if !strings.HasSuffix(path, ".log") {

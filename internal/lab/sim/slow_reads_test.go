@@ -72,7 +72,7 @@ func TestASlowLeaderThatWasReplacedAnswersNothingEarly(t *testing.T) {
 	s.clear(s.leaderOf(0))
 	s.runFor(6 * time.Second)
 	leader := s.leaderOf(0)
-	if !leader.node().Replica.MajorityIsSlow() || !leader.node().Replica.CanPropose() {
+	if !leader.node().Raft.MajorityIsSlow() || !leader.node().Raft.CanPropose() {
 		t.Fatal("the leader is not an idle one of a slow shard")
 	}
 	resume := leader.process.pause(true)

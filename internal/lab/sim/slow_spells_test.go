@@ -149,7 +149,7 @@ func slowDownAtNextTerm(_ *story, followers []*server) {
 	for _, follower := range followers {
 		term := follower.status().Term
 		follower.trip = func(path string) {
-			if strings.HasSuffix(path, ".log") && follower.node().Replica.Status().Term > term {
+			if strings.HasSuffix(path, ".log") && follower.node().Raft.Status().Term > term {
 				slowDown(followers...)
 			}
 		}
@@ -160,7 +160,7 @@ func slowDownAtNextTerm(_ *story, followers []*server) {
 func (s *story) latestDecision(due map[domain.PaymentID]time.Duration) (worst time.Duration) {
 	s.repeat(50*time.Millisecond, func() {
 		for _, server := range s.servers {
-			server.post(func(n *node.Node) {
+			server.post(func(n *node.Replica) {
 				for id, at := range due {
 					if n.Shard.Coordinator.FindOpen(id) == nil {
 						worst = max(worst, s.now-at)

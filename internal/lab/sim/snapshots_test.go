@@ -58,7 +58,7 @@ func (s *slowCopy) finishes(copies int) {
 }
 
 func (s *slowCopy) handOver() {
-	s.donor.post(func(n *node.Node) { n.Replica.HandOver(s.other.id) })
+	s.donor.post(func(n *node.Replica) { n.Raft.HandOver(s.other.replica) })
 	s.awaitSuccessor(time.Second, s.donor)
 }
 
@@ -104,9 +104,9 @@ func TestTheLogIsHeldBackOnlyUpToItsBound(t *testing.T) {
 	leader, followers := s.cast(0)
 	stuck := followers[0].id
 	leader.censor(func(m *raftpb.Message) bool {
-		return domain.ServerID(m.GetTo()) == stuck && m.GetType() != raftpb.MsgHeartbeat
+		return domain.MachineID(m.GetTo()) == stuck && m.GetType() != raftpb.MsgHeartbeat
 	})
-	log, bound, most := leader.node().Replica.Store.Log, leader.node().LogBytes, int64(0)
+	log, bound, most := leader.node().Raft.Store.Log, leader.node().LogBytes, int64(0)
 	for range 1500 {
 		s.payOnce(leader)
 		most = max(most, log.Bytes(0, log.End().Index))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
@@ -91,7 +92,7 @@ func (s *story) awaitSuccessor(limit time.Duration, old *server) *server {
 func (s *story) handTo(leader, next *server) {
 	s.t.Helper()
 	s.runFor(time.Second)
-	leader.post(func(n *node.Node) { n.Replica.HandOver(next.id) })
+	leader.post(func(n *node.Replica) { n.Raft.HandOver(next.replica) })
 	s.within(2*time.Second, "the other leads", func() bool { return s.leaderOf(leader.shard) == next })
 }
 
@@ -138,7 +139,7 @@ func needing(pay *call.Pay, voter *terminal) *call.Vote {
 func (s *story) says(server *server, problem string) bool {
 	var problems []string
 	asked := false
-	server.post(func(n *node.Node) {
+	server.post(func(n *node.Replica) {
 		status, _ := n.Describe()
 		problems, asked = status.HealthProblems, true
 	})
@@ -150,10 +151,12 @@ func (s *story) says(server *server, problem string) bool {
 func overhear[M peer.Message](s *story, such ...func(M) bool) *int {
 	count := new(int)
 	s.network.tap = func(to *server, packet []byte) {
-		deaf := &process{server: to, dead: true, unflushed: map[domain.ServerID][][]byte{}}
-		peer.NewMesh(to.id, 0, s.topology, deaf, deaf).Receive(0, packet, func(d peer.Delivery) {
-			for _, m := range d.Messages {
-				if m, ok := m.(M); ok && (len(such) == 0 || such[0](m)) {
+		deaf := &process{server: to, dead: true, unflushed: map[domain.MachineID][][]byte{}}
+		var h peer.Header
+		h.Fields(codec.Reader(packet))
+		peer.NewMesh(to.id, 0, s.topology, deaf, deaf).Receive(h.From, packet, func(d peer.Delivery) {
+			for _, l := range d.Letters {
+				if m, ok := l.Message.(M); ok && (len(such) == 0 || such[0](m)) {
 					*count++
 				}
 			}

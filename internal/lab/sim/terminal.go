@@ -43,12 +43,12 @@ func (w *world) terminal(id domain.TerminalID) *terminal {
 // listen moves the terminal's stream to a door.
 func (t *terminal) listen(door *server) {
 	if old := t.listensAt; old != nil {
-		old.whenAwake(func() { old.node.Router.SetPresent(t.id, false) })
+		old.whenAwake(func() { old.node.Machine.Router.SetPresent(t.id, false) })
 	}
 	t.listensAt = nil
 	if door.node() != nil {
 		p := door.process
-		p.whenAwake(func() { p.node.Router.SetPresent(t.id, true) })
+		p.whenAwake(func() { p.node.Machine.Router.SetPresent(t.id, true) })
 		t.listensAt = p
 	}
 }
@@ -115,7 +115,7 @@ func (t *terminal) numbered(request call.Request) call.Request {
 }
 
 // connect puts an attempt on a connection that begins now.
-func (p *process) connect(a *attempt) { a.Resumptions = p.node.Router.Resumptions() }
+func (p *process) connect(a *attempt) { a.Resumptions = p.node.Machine.Router.Resumptions() }
 
 func (p *process) submit(a *attempt, done func(call.Answer)) {
 	w := p.world
@@ -127,7 +127,7 @@ func (p *process) submit(a *attempt, done func(call.Answer)) {
 			w.fail("termination", "%v left %s unanswered for %v", p.server, describe(a.Request), answerWithin)
 		}
 	})
-	p.node.Router.Submit(a.Call, func(answer call.Answer, _ bool) {
+	p.node.Machine.Router.Submit(a.Call, func(answer call.Answer, _ bool) {
 		if answered {
 			w.fail("answers", "%v answered %s twice", p.server, describe(a.Request))
 		}
@@ -135,7 +135,7 @@ func (p *process) submit(a *attempt, done func(call.Answer)) {
 		if p.world != w {
 			return // it has been resumed, and this call was made in the twin
 		}
-		w.heard = heardTime{p.node.IDTime(), w.now}
+		w.heard = heardTime{p.node.Machine.IDTime(), w.now}
 		if w.trace != nil {
 			w.note("%v answers %v's %T of %.6f: %s", p.server, a.Caller, a.Request, a.sentAt.Seconds(), describe(answer))
 		}
@@ -148,9 +148,7 @@ func (p *process) submit(a *attempt, done func(call.Answer)) {
 		a.judge(answer)
 		done(answer)
 	})
-	if p.node.Mesh.FlushPaced() {
-		p.after(w.pace/2, p.node.Mesh.Flush)
-	}
+	p.node.Machine.Mesh.Flush()
 }
 
 // isAbout reports whether an answer could be to a call about a payment.

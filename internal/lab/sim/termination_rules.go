@@ -85,10 +85,10 @@ func (s *server) cannotElect(other *server) bool {
 	if s.status().Role != "catching up" || s.status().Leader != 0 || s.node() == nil || other.node() == nil {
 		return false
 	}
-	if other.node().Replica.Sound() && count(s.world.witnessesOf(s.shard), (*server).proven) == s.world.replicas {
+	if other.node().Raft.Sound() && count(s.world.witnessesOf(s.shard), (*server).proven) == s.world.replicas {
 		return false
 	}
-	return other.node().Replica.Store.Log.End().Behind(s.node().Replica.RecoveryPoint())
+	return other.node().Raft.Store.Log.End().Behind(s.node().Raft.RecoveryPoint())
 }
 
 // writeTime is how much longer than usual a write to its log takes.

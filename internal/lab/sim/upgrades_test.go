@@ -79,7 +79,7 @@ func TestAShardIsRaisedBeforeItTakesARaisedShardsMessages(t *testing.T) {
 
 	s.runFor(time.Second)
 	for _, server := range s.servers {
-		server.post(func(n *node.Node) {
+		server.post(func(n *node.Replica) {
 			if oldest := n.OldestVersion(); oldest != version.Trial {
 				t.Errorf("%v still needs version %v", server, oldest)
 			}
@@ -112,7 +112,7 @@ func TestAReplicaThatAppliesTheLogWronglySaysSo(t *testing.T) {
 	s := newStory(t, calm(1, 3))
 	s.unchecked = true
 	_, followers := s.cast(0)
-	followers[0].post(func(n *node.Node) { n.Shard.Limits.OpenPayments = 0 })
+	followers[0].post(func(n *node.Replica) { n.Shard.Limits.OpenPayments = 0 })
 	s.clear(s.leaderOf(0))
 	s.clear(s.leaderOf(0))
 	s.runFor(time.Second)

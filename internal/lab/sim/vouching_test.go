@@ -16,8 +16,8 @@ import (
 // obeys has an operator act on a replica, and reports whether it agreed.
 func (s *story) obeys(server *server, act func(*replica.Replica) *domain.Problem) (agreed bool) {
 	done := false
-	server.post(func(n *node.Node) {
-		agreed = act(n.Replica) == nil
+	server.post(func(n *node.Replica) {
+		agreed = act(n.Raft) == nil
 		done = true
 	})
 	s.within(time.Second, "the operator is answered", func() bool { return done })

@@ -12,10 +12,10 @@ func (p *process) startWitness() {
 		return
 	}
 	w.thread = p.spawn(0, func() {
-		defer func() { _ = p.node.Witness.Close() }() // a simulated disk may have failed on purpose
+		defer func() { _ = p.node.Machine.Witness.Close() }() // a simulated disk may have failed on purpose
 		for !p.dead {
 			w.asked = false
-			if err := p.node.WorkAsWitness(); err != nil {
+			if err := p.node.Machine.WorkAsWitness(); err != nil {
 				p.exit(err)
 			} else if !w.asked {
 				w.idle = true

@@ -50,7 +50,7 @@ func (s *server) floor() domain.Position { return s.record().Floor.Position }
 
 // proven reports whether the server runs, and says that its record as a witness is proven.
 func (s *server) proven() bool {
-	return s.node() != nil && s.node().Witness.Testimony(s.witnessedShard()).Standing == peer.Proven
+	return s.node() != nil && s.node().Machine.Witness.Testimony(s.witnessedShard()).Standing == peer.Proven
 }
 
 // noteRecord follows each sync of a witness's record.
@@ -112,7 +112,7 @@ func (o *oracle) checkElection(shard domain.ShardID, status replica.Status) {
 
 // checkRecoveryPoint is for a replica that has just rejoined. It sees a loss that a witness's floor might yet keep from being served.
 func (p *process) checkRecoveryPoint() {
-	r := p.node.Replica
+	r := p.node.Raft
 	if r.Store.Log.End().Behind(p.owed) && r.RecoveryPoint().Behind(p.owed) {
 		p.world.fail("durability", "%v has rejoined, and would vote for a log that lacks %+v", p.server, p.owed)
 	}

@@ -106,7 +106,7 @@ func TestADamagedLastRecordLosesNothingWithOrWithoutAVouch(t *testing.T) {
 		s.restartOn(b, files)
 		c.start()
 		s.runFor(time.Second)
-		if end := b.status().LastIndex; end != confirmed-1 || b.node().Replica.Store.Log.Decayed() {
+		if end := b.status().LastIndex; end != confirmed-1 || b.node().Raft.Store.Log.Decayed() {
 			t.Fatalf("B should lack only entry %d, and not know it, but its log ends at %d", confirmed, end)
 		}
 		if vouch && s.obeys(b, (*replica.Replica).Vouch) {

@@ -184,7 +184,7 @@ func TestAnIdleLeaderProvesWitnessesThatReboot(t *testing.T) {
 			witness.powerOff()
 			witness.start()
 			s.within(time.Second, "it is proven", func() bool {
-				return witness.node() != nil && witness.node().Witness.Testimony(0).Standing == peer.Proven
+				return witness.node() != nil && witness.node().Machine.Witness.Testimony(0).Standing == peer.Proven
 			})
 			s.runFor(time.Second)
 		}

@@ -31,7 +31,6 @@ type shape struct {
 	flushTime        time.Duration // of a flush besides its syncs, at most
 	enoughPending    int           // changed rows for an early checkpoint
 	pace             time.Duration
-	sharePackets     bool
 	limits           domain.ShardLimits
 	onlyForgets      bool
 	archives         bool
@@ -78,7 +77,7 @@ func newWorld(rng *rand.Rand, s shape, trace io.Writer) *world {
 	w.network = newNetwork(w)
 	w.oracle = newOracle(w)
 	for i, shard := range shardOf {
-		w.servers = append(w.servers, &server{world: w, id: domain.ServerID(i + 1), shard: shard, release: version.This, disk: newDisk(),
+		w.servers = append(w.servers, &server{world: w, id: domain.MachineID(i + 1), replica: domain.ReplicaID(i + 1), shard: shard, release: version.This, disk: newDisk(),
 			synced: highWater{}, witnessTruth: witnessTruth{floors: highWater{}}, unwritten: unwritten{}})
 	}
 	return w
@@ -92,7 +91,7 @@ func (w *world) close() {
 	}
 }
 
-func (w *world) server(id domain.ServerID) *server { return w.servers[id-1] }
+func (w *world) server(id domain.MachineID) *server { return w.servers[id-1] }
 
 func (w *world) replicasOf(shard domain.ShardID) []*server {
 	return w.servers[int(shard)*w.replicas:][:w.replicas]

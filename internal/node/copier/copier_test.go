@@ -37,9 +37,9 @@ type arrival[M any] struct {
 	message M
 }
 
-func (l *link) Hurry(domain.ServerID) {}
+func (l *link) HurryToReplica(domain.ReplicaID) {}
 
-func (l *link) Send(_ domain.ServerID, m peer.Message) {
+func (l *link) SendToReplica(_ domain.ReplicaID, m peer.Message) {
 	const headers = 100
 	piece := m.(*peer.Piece)
 	l.carried += len(piece.Bytes)

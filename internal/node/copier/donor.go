@@ -18,8 +18,8 @@ type Source func(at []byte, size int) (Burst, error)
 
 // Network is the mesh as a donor uses it, from any goroutine.
 type Network interface {
-	Send(to domain.ServerID, m peer.Message)
-	Hurry(to domain.ServerID)
+	SendToReplica(to domain.ReplicaID, m peer.Message)
+	HurryToReplica(to domain.ReplicaID)
 }
 
 // A Donor answers requests.
@@ -30,11 +30,11 @@ type Donor struct {
 	// MaxPiece bounds a burst, and so the memory that a copy takes at each end.
 	MaxPiece int
 
-	answering sync.Map // has the servers for which a burst is being read
+	answering sync.Map // has the replicas for which a burst is being read
 }
 
 // Answer sends what a receiver wants. It ignores one that it is still answering.
-func (d *Donor) Answer(to domain.ServerID, wanted *peer.BurstWanted, read Source) {
+func (d *Donor) Answer(to domain.ReplicaID, wanted *peer.BurstWanted, read Source) {
 	_, busy := d.answering.LoadOrStore(to, true)
 	if busy {
 		return
@@ -70,12 +70,12 @@ func piecesOf(burst Burst, wanted peer.BurstWanted) (pieces []*peer.Piece) {
 	return pieces
 }
 
-func (d *Donor) send(to domain.ServerID, pieces []*peer.Piece) {
+func (d *Donor) send(to domain.ReplicaID, pieces []*peer.Piece) {
 	for i, piece := range pieces {
 		if i == len(pieces)-1 { // it calls for the next request
 			d.answering.Delete(to)
 		}
-		d.Network.Send(to, piece)
-		d.Network.Hurry(to)
+		d.Network.SendToReplica(to, piece)
+		d.Network.HurryToReplica(to)
 	}
 }

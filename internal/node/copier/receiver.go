@@ -51,7 +51,7 @@ const (
 // for nothing. A link keeps packets in order, so an answer to that shows that all before it has arrived or is lost.
 // Otherwise: a burst is late, so it is sent twice; that makes the next one late; the link fills with repeats.
 type Receiver struct {
-	donor  domain.ServerID
+	donor  domain.ReplicaID
 	wanted peer.BurstWanted
 	phase  phase
 	burst  Burst // so far
@@ -67,7 +67,7 @@ type Receiver struct {
 }
 
 // Begin starts to copy an item from a place in it, and gives up any other.
-func (r *Receiver) Begin(now time.Duration, donor domain.ServerID, item peer.Item, at []byte) {
+func (r *Receiver) Begin(now time.Duration, donor domain.ReplicaID, item peer.Item, at []byte) {
 	if r.silent(now) {
 		r.patience = min(2*max(r.patience, minPatience), maxPatience)
 	}
@@ -103,7 +103,7 @@ func (r *Receiver) Ask(now time.Duration) *peer.BurstWanted {
 }
 
 // Receive takes a piece, and reports whether it answers the last request.
-func (r *Receiver) Receive(now time.Duration, from domain.ServerID, p *peer.Piece) bool {
+func (r *Receiver) Receive(now time.Duration, from domain.ReplicaID, p *peer.Piece) bool {
 	if w := &r.wanted; r.phase != awaiting || from != r.donor || p.Request != w.Request || p.Item != w.Item || !bytes.Equal(p.At, w.At) {
 		return false
 	}

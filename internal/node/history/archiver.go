@@ -63,7 +63,7 @@ type archiver struct {
 	uploadAt  atomic.Int64
 	pause     time.Duration // belongs to the upload
 	uploaded  atomic.Pointer[offer]
-	looking   map[domain.ServerID]*atomic.Bool // whether a job is answering each other replica's CopiesQuery
+	looking   map[domain.ReplicaID]*atomic.Bool // whether a job is answering each other replica's CopiesQuery
 
 	tidying   atomic.Bool
 	tidiedAt  time.Duration
@@ -98,7 +98,7 @@ func (h *History) prepareArchiving() {
 	a.avoid.Store(new(string))
 	a.doubts.about = map[uint64]doubt{}
 	a.scrubAt.Store(int64(h.Clock.Now() + scrubEvery))
-	a.looking = map[domain.ServerID]*atomic.Bool{}
+	a.looking = map[domain.ReplicaID]*atomic.Bool{}
 	for _, id := range h.Others {
 		a.looking[id] = new(atomic.Bool)
 	}

@@ -40,7 +40,7 @@ func (h *History) turnToDonor(c *copying) {
 func (h *History) askDonor() {
 	wanted := h.mender.receiver.Ask(h.Clock.Now())
 	if wanted != nil {
-		h.Network.Send(h.Others[h.mender.donor], wanted)
+		h.Network.SendToReplica(h.Others[h.mender.donor], wanted)
 	}
 }
 
@@ -68,7 +68,7 @@ func (h *History) continueCopy(now time.Duration) {
 }
 
 // ReceiveCopy takes another replica's request for part of a segment, or its answer. It reports whether the message was either.
-func (h *History) ReceiveCopy(from domain.ServerID, message peer.Message) bool {
+func (h *History) ReceiveCopy(from domain.ReplicaID, message peer.Message) bool {
 	switch m := message.(type) {
 	case *peer.BurstWanted:
 		if m.Item.IsSegment() && slices.Contains(h.Others, from) {

@@ -11,9 +11,17 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/metric"
 	"github.com/tollgate-clearing/tollgate/internal/node/copier"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
+
+// Network is the mesh as a History uses it, from any goroutine.
+type Network interface {
+	copier.Network
+	Send(door domain.MachineID, m peer.Message)
+	Hurry(door domain.MachineID)
+}
 
 // Config is what a History needs.
 type Config struct {
@@ -21,10 +29,10 @@ type Config struct {
 	Topology *domain.Topology
 	Store    *store.Store
 	Clock    domain.Clock
-	Network  copier.Network
+	Network  Network
 	Log      *slog.Logger
 	// Others are the shard's other replicas.
-	Others []domain.ServerID
+	Others []domain.ReplicaID
 	// Archive is nil if there is none.
 	Archive Archive
 	Keep    Keep

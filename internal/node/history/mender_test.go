@@ -32,12 +32,14 @@ type copyRig struct {
 
 func (r *copyRig) Now() time.Duration                 { return r.now }
 func (r *copyRig) Wall() domain.WallTime              { return 0 }
-func (r *copyRig) Hurry(domain.ServerID)              {}
+func (*copyRig) Send(domain.MachineID, peer.Message)  {}
+func (*copyRig) Hurry(domain.MachineID)               {}
+func (r *copyRig) HurryToReplica(domain.ReplicaID)    {}
 func (r *copyRig) Go(work func())                     { work() }
 func (r *copyRig) Begin(start func() <-chan struct{}) { <-start() }
 func (r *copyRig) Yield(func() bool)                  {}
 
-func (r *copyRig) Send(_ domain.ServerID, message peer.Message) {
+func (r *copyRig) SendToReplica(_ domain.ReplicaID, message peer.Message) {
 	switch m := message.(type) {
 	case *peer.BurstWanted:
 		r.donor.ReceiveCopy(1, m)
@@ -53,11 +55,11 @@ func (r *copyRig) check(err error) {
 	}
 }
 
-func (r *copyRig) replica(other domain.ServerID) *History {
+func (r *copyRig) replica(other domain.ReplicaID) *History {
 	log := slog.New(slog.DiscardHandler)
 	s, err := store.Open(store.Options{FS: vfs.NewMem(), Dir: "/data", Log: log, Scheduler: r, Simulated: true}, func(*store.Store) {})
 	r.check(err)
-	h := New(Config{Store: s, Clock: r, Network: r, Log: log, Others: []domain.ServerID{other}, Wake: func() {}})
+	h := New(Config{Store: s, Clock: r, Network: r, Log: log, Others: []domain.ReplicaID{other}, Wake: func() {}})
 	h.Load()
 	r.t.Cleanup(func() {
 		h.Close()

@@ -108,14 +108,14 @@ func (h *History) say(o *offer, m peer.Message) {
 	}
 	o.sayAt = h.Clock.Now() + askAgainAfter
 	for _, id := range h.Others {
-		h.Network.Send(id, m)
+		h.Network.SendToReplica(id, m)
 	}
 }
 
 var errUnseen = errors.New("no other replica can open what this one has uploaded: a folder must be shared, and mounted on every server")
 
 // LookForCopies answers another replica, on another goroutine. It ignores one that it is still answering.
-func (h *History) LookForCopies(to domain.ServerID, m *peer.CopiesQuery) {
+func (h *History) LookForCopies(to domain.ReplicaID, m *peer.CopiesQuery) {
 	looking := h.archiver.looking[to]
 	if h.Archive == nil || len(m.Copies) == 0 || looking == nil || looking.Load() {
 		return
@@ -128,8 +128,8 @@ func (h *History) LookForCopies(to domain.ServerID, m *peer.CopiesQuery) {
 				return
 			}
 		}
-		h.Network.Send(to, &peer.CopiesSeen{Name: m.Copies[0].Name})
-		h.Network.Hurry(to)
+		h.Network.SendToReplica(to, &peer.CopiesSeen{Name: m.Copies[0].Name})
+		h.Network.HurryToReplica(to)
 	})
 }
 

@@ -28,7 +28,7 @@ const (
 // A read is a call that waits for its answer. Leaders' budgets bound how many there are.
 type read struct {
 	*peer.HistoryAsk
-	door    domain.ServerID
+	door    domain.MachineID
 	arrived time.Duration
 	// What it will be answered from.
 	state  *state
@@ -55,12 +55,12 @@ type line struct {
 }
 
 // Ask takes a call that a door has brought. Work then sees to it.
-func (h *History) Ask(door domain.ServerID, m *peer.HistoryAsk) {
+func (h *History) Ask(door domain.MachineID, m *peer.HistoryAsk) {
 	h.readers.early = append(h.readers.early, &read{HistoryAsk: m, door: door, arrived: h.Clock.Now()})
 }
 
 // ReportPostings tells a door whose feeds have grown. It reads only memory.
-func (h *History) ReportPostings(door domain.ServerID, m *peer.PostingsQuery, s *shard.Shard) {
+func (h *History) ReportPostings(door domain.MachineID, m *peer.PostingsQuery, s *shard.Shard) {
 	recent, life := s.Ledger.Recent(), s.Catalogue.Lives.Current()
 	_, after := domain.SplitCursor(m.After)
 	report := &peer.PostingsReport{After: min(after, recent.Count), Through: recent.Count}

@@ -16,7 +16,7 @@ import (
 // An ask is a call from a door, until it is answered.
 type ask struct {
 	timers.Timer  // Due is when it must be answered
-	door          domain.ServerID
+	door          domain.MachineID
 	tag           uint64
 	call          call.Call
 	arrived       domain.LeaseTime
@@ -37,7 +37,7 @@ type ask struct {
 	prev, next *ask            // held for the same payment, which thousands may be
 }
 
-func (l *Leader) receiveAsk(door domain.ServerID, m *peer.Ask) {
+func (l *Leader) receiveAsk(door domain.MachineID, m *peer.Ask) {
 	l.arrivals++
 	a := &ask{door: door, tag: m.Tag, call: m.Call, arrived: l.now(), read: call.Reads(m.Call.Request)}
 	a.reached = l.tracer.message

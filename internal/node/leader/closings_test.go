@@ -28,7 +28,7 @@ func TestAClosingIsConfirmedOnlyWhenEveryShardHasHeard(t *testing.T) {
 	hears := func(id domain.ShardID) {
 		there := shard.Load(id, topology, rows.Memory{})
 		there.Apply(&shard.Entry{Version: here.Version, Batches: []link.Batch{{First: 1, Messages: here.Ends.Unacknowledged(id, 1, 1)}}})
-		r.Receive(domain.ServerID(id+1), &peer.Link{Applied: 1, AppliedSum: there.Ends.AppliedSum(0), First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
+		r.ReceiveFromLeader(domain.ReplicaID(id+1), &peer.Link{Applied: 1, AppliedSum: there.Ends.AppliedSum(0), First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
 		r.passInSteps(10 * time.Millisecond)
 	}
 
@@ -77,7 +77,7 @@ func TestAReopeningIsConfirmedOnlyWhenEveryShardHasHeardOfTheClosing(t *testing.
 
 	there := shard.Load(1, topology, rows.Memory{})
 	there.Apply(&shard.Entry{Version: here.Version, Batches: []link.Batch{{First: 1, Messages: here.Ends.Unacknowledged(1, 1, 1)}}})
-	r.Receive(2, &peer.Link{Applied: 1, AppliedSum: there.Ends.AppliedSum(0), First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
+	r.ReceiveFromLeader(2, &peer.Link{Applied: 1, AppliedSum: there.Ends.AppliedSum(0), First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
 	r.passInSteps(10 * time.Millisecond)
 	if !r.served(reopening) || !r.served(read) {
 		t.Errorf("shard 1 has heard, and the answers are %+v and %+v", r.answers[reopening], r.answers[read])
@@ -142,7 +142,7 @@ func (s closingScene) operate(request call.Request) uint64 {
 func (s closingScene) clear() {
 	there := shard.Load(1, s.shard.Topology, rows.Memory{})
 	there.Apply(&shard.Entry{Version: s.shard.Version, Batches: []link.Batch{{First: 1, Messages: s.shard.Ends.Unacknowledged(1, 1, 1)}}})
-	s.Receive(2, &peer.Link{Applied: 1, AppliedSum: there.Ends.AppliedSum(0), First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
+	s.ReceiveFromLeader(2, &peer.Link{Applied: 1, AppliedSum: there.Ends.AppliedSum(0), First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
 	s.passInSteps(10 * time.Millisecond)
 }
 

@@ -20,7 +20,7 @@ func TestNewsFromAnotherShardBringsItsCut(t *testing.T) {
 	for _, news := range []peer.Message{&peer.Link{Cut: 7, First: 1}, &peer.AccountFound{Cut: 7}} {
 		s := shard.Load(0, domain.NewTopology([]domain.ShardID{0, 1}), rows.Memory{})
 		l := New(Config{Clock: stoppedClock{}, Network: rigNetwork{}, OtherClocks: noOtherClocks, Limits: domain.DefaultLimits(), Tally: new(Tally)}, s, 1)
-		l.Receive(2, news)
+		l.ReceiveFromLeader(2, news)
 		if entry := l.Propose(); entry.Cut != 7 {
 			t.Errorf("after a %T, the next entry has cut %d", news, entry.Cut)
 		}
@@ -41,7 +41,7 @@ func TestNewsFromAnotherShardBringsItsIDClock(t *testing.T) {
 	for _, news := range []peer.Message{&peer.Link{Clock: theirs, First: 1}, &peer.AccountFound{Clock: theirs}} {
 		s := shard.Load(0, domain.NewTopology([]domain.ShardID{0, 1}), rows.Memory{})
 		l := New(Config{Clock: stoppedClock{}, Network: new(deafNetwork), OtherClocks: noOtherClocks, Limits: domain.DefaultLimits(), Tally: new(Tally)}, s, 1)
-		l.Receive(2, news)
+		l.ReceiveFromLeader(2, news)
 		if entry := l.Propose(); entry.IDClock < theirs {
 			t.Errorf("after a %T, the next entry has the id clock %d", news, entry.IDClock)
 		}

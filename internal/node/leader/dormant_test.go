@@ -27,7 +27,7 @@ func TestARestoredShardUsesNoLinkUntilItIsActivated(t *testing.T) {
 	config.Network = linkNetwork{rigNetwork{r}, &sent}
 	r.Leader = New(config, here, 1)
 	talk := func() {
-		r.Receive(2, &peer.Link{First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
+		r.ReceiveFromLeader(2, &peer.Link{First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
 		r.passInSteps(time.Second)
 	}
 

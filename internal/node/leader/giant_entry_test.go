@@ -48,7 +48,7 @@ func TestFullLinksDoNotMakeAnEntryTooLargeToSend(t *testing.T) {
 		for range window {
 			m.Messages = append(m.Messages, coder.Buffer())
 		}
-		l.Receive(domain.ServerID(other+1), m)
+		l.ReceiveFromLeader(domain.ReplicaID(other+1), m)
 	}
 	for e := l.Propose(); e != nil; e = l.Propose() {
 		if size := len(codec.Append(nil, e)); size > largestEntry {
@@ -83,7 +83,7 @@ func TestALinksWindowIsBoundedInBytes(t *testing.T) {
 	}
 	expect("at first", windowBytes)
 	expect("with its window full", 0)
-	l.Receive(2, &peer.Link{Applied: 10, AppliedSum: l.shard.Ends.SentSum(1, 10)})
+	l.ReceiveFromLeader(2, &peer.Link{Applied: 10, AppliedSum: l.shard.Ends.SentSum(1, 10)})
 	expect("after an acknowledgement", 10*size)
 	r.time += 2 * resendAfter
 	expect("after a silence", windowBytes)

@@ -23,14 +23,14 @@ type rig struct {
 	time        time.Duration
 	jump        time.Duration          // of the wall clock
 	answers     map[uint64]call.Answer // by tag
-	invitations map[domain.ServerID]int
+	invitations map[domain.MachineID]int
 	outcomes    int
-	notices     map[domain.ServerID]int
-	barred      map[domain.ServerID]domain.TerminalID
+	notices     map[domain.MachineID]int
+	barred      map[domain.MachineID]domain.TerminalID
 	marks       int
 	logged      int // calls
 	tags        uint64
-	silent      domain.ServerID
+	silent      domain.MachineID
 }
 
 type rigNetwork struct{ *rig }
@@ -39,9 +39,12 @@ func (r *rig) Now() time.Duration                    { return r.time }
 func (r *rig) Wall() domain.WallTime                 { return domain.WallTime(r.time + r.jump) }
 func (rigNetwork) Leader(domain.ShardID) peer.Leader { return peer.Leader{} }
 func (rigNetwork) ShortOfRoom(domain.ShardID) bool   { return false }
-func (n rigNetwork) Alive(id domain.ServerID) bool   { return id != n.silent }
+func (n rigNetwork) Alive(id domain.MachineID) bool  { return id != n.silent }
 
-func (n rigNetwork) Send(to domain.ServerID, message peer.Message) {
+func (n rigNetwork) ReplicaAlive(id domain.ReplicaID) bool      { return n.Alive(domain.MachineID(id)) }
+func (rigNetwork) SendToReplica(domain.ReplicaID, peer.Message) {}
+
+func (n rigNetwork) Send(to domain.MachineID, message peer.Message) {
 	switch m := message.(type) {
 	case *peer.Reply:
 		if n.answers[m.Tag] != nil {
@@ -64,8 +67,8 @@ func (n rigNetwork) Send(to domain.ServerID, message peer.Message) {
 
 // newRig opens account 1 for the hostile member and 2 for the honest one.
 func newRig() *rig {
-	r := &rig{answers: map[uint64]call.Answer{}, invitations: map[domain.ServerID]int{},
-		notices: map[domain.ServerID]int{}, barred: map[domain.ServerID]domain.TerminalID{}}
+	r := &rig{answers: map[uint64]call.Answer{}, invitations: map[domain.MachineID]int{},
+		notices: map[domain.MachineID]int{}, barred: map[domain.MachineID]domain.TerminalID{}}
 	s := shard.Load(0, domain.NewTopology([]domain.ShardID{0, 0, 0}), rows.Memory{})
 	s.Ledger.Open(1, shardtest.Euros(1, 1e6), nil, 1, 0)
 	s.Ledger.Open(2, shardtest.Euros(2, 1e6), nil, 1, 0)
@@ -297,7 +300,7 @@ func TestArrivingAgainAndAgainBringsFewInvitationsAndLosesNone(t *testing.T) {
 		r.ask(shardtest.Transfer(hostile, n, 1, 2, 1, honest), time.Second)
 	}
 	r.pass(0)
-	arrive := func(door domain.ServerID) {
+	arrive := func(door domain.MachineID) {
 		r.Receive(door, &peer.Presence{Term: 1, Arrived: []domain.TerminalID{honest}})
 	}
 	arrive(2)
@@ -351,7 +354,7 @@ func TestAVoterAtEveryDoorIsInvitedAtFewWhileTheReportsAreUnfiled(t *testing.T) 
 	r.presence.init(doors)
 	r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
 	r.pass(0)
-	for door := range domain.ServerID(doors) {
+	for door := range domain.MachineID(doors) {
 		r.Receive(door+1, &peer.Presence{Term: 1, Afresh: true, Arrived: []domain.TerminalID{honest}})
 	}
 	clear(r.invitations)
@@ -363,10 +366,10 @@ func TestAVoterAtEveryDoorIsInvitedAtFewWhileTheReportsAreUnfiled(t *testing.T) 
 
 func noOtherClocks(clocks []domain.WallTime) []domain.WallTime { return clocks }
 
-func (rigNetwork) IDTime() domain.IDTime                    { return 0 }
-func (rigNetwork) RaiseIDTime(domain.IDTime)                {}
-func (rigNetwork) Version() version.Number                  { return 0 }
-func (rigNetwork) Lacking(version.Number) []domain.ServerID { return nil }
+func (rigNetwork) IDTime() domain.IDTime                     { return 0 }
+func (rigNetwork) RaiseIDTime(domain.IDTime)                 {}
+func (rigNetwork) Version() version.Number                   { return 0 }
+func (rigNetwork) Lacking(version.Number) []domain.MachineID { return nil }
 
 func TestAnOverwritePaysForWhatItAdds(t *testing.T) {
 	members := make([]domain.MemberID, 256)
@@ -432,7 +435,7 @@ func TestAnInvitationThatIsSentAgainCostsByItsSizeAndItsCopies(t *testing.T) {
 		r.ask(shardtest.Transfer(hostile, n, 1, 2, 1, voters...), time.Second)
 	}
 	r.passInSteps(time.Second)
-	for door := domain.ServerID(1); door <= 3; door++ {
+	for door := domain.MachineID(1); door <= 3; door++ {
 		r.Receive(door, &peer.Presence{Term: 1, Arrived: voters[:1]})
 	}
 	r.passInSteps(time.Second)

@@ -81,20 +81,20 @@ func (l *Leader) markCertain(r *call.Pay) {
 		// A commit cannot be told until its shards have it, and an abort can. So
 		// a shard that seems to be down is asked first.
 		shard := l.shard.Topology.ShardOfAccount(leg.Account)
-		owner := l.Network.Leader(shard).Server
+		owner := l.Network.Leader(shard).Replica
 		switch {
-		case shard == l.shard.Self || owner == 0 || !l.Network.Alive(owner):
+		case shard == l.shard.Self || owner == 0 || !l.Network.ReplicaAlive(owner):
 		case l.known.has(fact{blockOf(leg.Account), shard, leg.Currency, true}, leg.Account), l.known.has(fact{leg.Account, shard, leg.Currency, false}, leg.Account):
 			r.Certain |= 1 << i
 		default:
 			l.Tally.Messages++
-			l.Network.Send(owner, &peer.AccountLookup{Account: leg.Account, Currency: leg.Currency})
+			l.Network.SendToReplica(owner, &peer.AccountLookup{Account: leg.Account, Currency: leg.Currency})
 		}
 	}
 }
 
 // answerLookup needs no proof of leadership: if the answer is out of date, a Closing follows it or has shown that.
-func (l *Leader) answerLookup(from domain.ServerID, m *peer.AccountLookup) {
+func (l *Leader) answerLookup(from domain.ReplicaID, m *peer.AccountLookup) {
 	if l.checkCredit(m.Account, m.Currency) != domain.OK {
 		return
 	}
@@ -103,7 +103,7 @@ func (l *Leader) answerLookup(from domain.ServerID, m *peer.AccountLookup) {
 		found.Except = l.known.newer[fact{blockOf(m.Account), l.shard.Self, m.Currency, true}]
 	}
 	l.Tally.Messages++
-	l.Network.Send(from, found)
+	l.Network.SendToReplica(from, found)
 }
 
 func (l *Leader) checkCredit(account domain.AccountID, currency domain.Currency) domain.Code {

@@ -45,14 +45,16 @@ const (
 
 // Network is the mesh as a leader uses it.
 type Network interface {
-	Send(to domain.ServerID, m peer.Message)
+	Send(door domain.MachineID, m peer.Message)
+	SendToReplica(to domain.ReplicaID, m peer.Message)
 	Leader(domain.ShardID) peer.Leader
-	Alive(domain.ServerID) bool
+	Alive(domain.MachineID) bool
+	ReplicaAlive(domain.ReplicaID) bool
 	ShortOfRoom(domain.ShardID) bool
 	IDTime() domain.IDTime
 	RaiseIDTime(domain.IDTime)
 	Version() version.Number
-	Lacking(version.Number) []domain.ServerID
+	Lacking(version.Number) []domain.MachineID
 }
 
 // Config is what outlasts a term.
@@ -76,7 +78,7 @@ type Config struct {
 	// Slow, if set, reports whether the shard logs one batch of entries at a time. What that leaves in the queue, the newest calls, would wait too long.
 	Slow func() bool
 	// LeftToHistory, if set, is told of each call that its door is to take to history.
-	LeftToHistory func(door domain.ServerID, m *peer.HistoryAsk)
+	LeftToHistory func(door domain.MachineID, m *peer.HistoryAsk)
 }
 
 // A Tally counts what a server has done while leading.
@@ -136,8 +138,8 @@ type Leader struct {
 	// onPayment, onLease, onHolders, onClosing or onPeriod has its timer in held, so it is answered even if nothing happens.
 	held      timers.Queue[*ask]
 	arrivals  uint64
-	onPayment map[*commit.Payment]*ask               // held asks, chained; a settled payment is never waited for
-	watched   map[domain.PaymentID][]domain.ServerID // open payments, and the doors that wait for their outcomes
+	onPayment map[*commit.Payment]*ask                // held asks, chained; a settled payment is never waited for
+	watched   map[domain.PaymentID][]domain.MachineID // open payments, and the doors that wait for their outcomes
 	onLease   map[lease.Key]*ask
 	onHolders map[domain.Resource][]*ask // each has been through the queue, so budgets bound them
 	onClosing map[domain.AccountID][]heldClosing
@@ -167,7 +169,7 @@ type round struct {
 func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l := &Leader{Config: cfg, shard: s, term: term,
 		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease, pace: pacer{least: cfg.Pace},
-		claims: map[fingerprint]bool{}, watched: map[domain.PaymentID][]domain.ServerID{}, onPayment: map[*commit.Payment]*ask{},
+		claims: map[fingerprint]bool{}, watched: map[domain.PaymentID][]domain.MachineID{}, onPayment: map[*commit.Payment]*ask{},
 		onLease: map[lease.Key]*ask{}, onHolders: map[domain.Resource][]*ask{}, onClosing: map[domain.AccountID][]heldClosing{},
 		waiters: map[lease.Key]lastHeard{}, silence: silenceClock{appliedAt: s.Now.Lease}}
 	l.queue = admission.NewQueue[*ask](budgets{s, &l.Limits})
@@ -186,7 +188,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l.version = cmp.Or(s.Version, cfg.Network.Version(), cfg.Newest)
 	l.Trace = cmp.Or(cfg.Trace, new(trace.Recorder))
 	l.tracer = tracer{open: map[*commit.Payment]*milestones{}, message: cfg.Clock.Now()}
-	l.presence.init(s.Topology.Servers())
+	l.presence.init(int(s.Topology.LastMachine()))
 	l.presence.alive = l.hears
 	l.initLinks()
 	for waiter := range s.Leases.Waiters() {
@@ -198,16 +200,16 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 func (l *Leader) now() domain.LeaseTime { return domain.LeaseTime(l.Clock.Now() + l.offset) }
 
 // hears reports whether a server is in reach. A server need not hear from itself.
-func (l *Leader) hears(id domain.ServerID) bool {
-	return id == l.Network.Leader(l.shard.Self).Server || l.Network.Alive(id)
+func (l *Leader) hears(id domain.MachineID) bool {
+	return id == l.shard.Topology.MachineOf(l.Network.Leader(l.shard.Self).Replica) || l.Network.Alive(id)
 }
 
 func (l *Leader) slow() bool { return l.Slow != nil && l.Slow() }
 
 func (l *Leader) entryCost() int { return maxCost * min(max(l.Threads, 1), maxThreads) }
 
-// Receive takes a message from a door or from another shard's leader.
-func (l *Leader) Receive(from domain.ServerID, message peer.Message) {
+// Receive takes a message from a door.
+func (l *Leader) Receive(from domain.MachineID, message peer.Message) {
 	switch m := message.(type) {
 	case *peer.Ask:
 		if m.Term == l.term {
@@ -223,21 +225,27 @@ func (l *Leader) Receive(from domain.ServerID, message peer.Message) {
 		}
 	case *peer.ReceiptWanted:
 		l.Network.Send(from, &peer.Receipt{Sent: m.Sent})
+	}
+}
+
+// ReceiveFromLeader takes a message from another shard's leader.
+func (l *Leader) ReceiveFromLeader(from domain.ReplicaID, message peer.Message) {
+	switch m := message.(type) {
 	case *peer.Link:
-		l.receiveLink(l.shard.Topology.ShardOfServer(from), m)
+		l.receiveLink(l.shard.Topology.ShardOf(from), m)
 	case *peer.AccountLookup:
 		l.answerLookup(from, m)
 	case *peer.AccountFound:
-		l.receiveAccountFound(l.shard.Topology.ShardOfServer(from), m)
+		l.receiveAccountFound(l.shard.Topology.ShardOf(from), m)
 	case *peer.LinkQuery:
 		l.answerQuery(from, m)
 	case *peer.LinkReport:
-		l.receiveReport(l.shard.Topology.ShardOfServer(from), m)
+		l.receiveReport(l.shard.Topology.ShardOf(from), m)
 	}
 }
 
 // Lost says that packets from a server went missing.
-func (l *Leader) Lost(from domain.ServerID) { l.Network.Send(from, &peer.Resync{}) }
+func (l *Leader) Lost(from domain.MachineID) { l.Network.Send(from, &peer.Resync{}) }
 
 // Due returns how long it is until Propose has an entry, at most tickEvery.
 func (l *Leader) Due() time.Duration {

@@ -13,9 +13,11 @@ type linkNetwork struct {
 	sent *int
 }
 
-func (linkNetwork) Leader(domain.ShardID) peer.Leader { return peer.Leader{Server: 2, Term: 1} }
+func (linkNetwork) Leader(domain.ShardID) peer.Leader { return peer.Leader{Replica: 2, Term: 1} }
 
-func (n linkNetwork) Send(_ domain.ServerID, message peer.Message) {
+func (linkNetwork) Send(domain.MachineID, peer.Message) {}
+
+func (n linkNetwork) SendToReplica(_ domain.ReplicaID, message peer.Message) {
 	if m, ok := message.(*peer.Link); ok {
 		*n.sent += len(slices.Concat(m.Messages...))
 	}

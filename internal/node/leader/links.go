@@ -203,7 +203,7 @@ func (l *Leader) tendLinks(now domain.LeaseTime) {
 	for i := range l.links {
 		k, to := &l.links[i], domain.ShardID(i)
 		leader := l.Network.Leader(to)
-		if to == l.shard.Self || leader.Server == 0 {
+		if to == l.shard.Self || leader.Replica == 0 {
 			continue
 		}
 		if k.broken != "" || l.forgotten() { // the other shard must find out too, and its true disks may come back
@@ -216,7 +216,7 @@ func (l *Leader) tendLinks(now domain.LeaseTime) {
 			k.peer = leader
 			k.rewind()
 			k.retell = true
-		} else if k.sent > k.acked && now.Sub(k.movedAt) > resendAfter && l.Network.Alive(leader.Server) {
+		} else if k.sent > k.acked && now.Sub(k.movedAt) > resendAfter && l.Network.ReplicaAlive(leader.Replica) {
 			k.rewind()
 		}
 
@@ -240,7 +240,7 @@ func (l *Leader) tendLinks(now domain.LeaseTime) {
 		m.Before = l.shard.Ends.SentSum(to, m.First-1)
 		k.told = m.Applied
 		k.retell = false
-		l.Network.Send(leader.Server, new(m))
+		l.Network.SendToReplica(leader.Replica, new(m))
 	}
 }
 
@@ -259,11 +259,11 @@ func (l *Leader) checkCursors(shard domain.ShardID) {
 // is still wrong once both have proved that they lead.
 func (l *Leader) doubt(shard domain.ShardID) {
 	k, now := &l.links[shard], l.now()
-	if k.peer.Server == 0 || k.query != nil && now.Sub(k.query.sentAt) < queryEvery {
+	if k.peer.Replica == 0 || k.query != nil && now.Sub(k.query.sentAt) < queryEvery {
 		return
 	}
 	k.query = &query{nonce: l.term<<40 ^ uint64(now), trimmed: l.shard.Ends.Trimmed(shard), sentAt: now}
-	l.Network.Send(k.peer.Server, &peer.LinkQuery{Nonce: k.query.nonce, Trimmed: k.query.trimmed, Stopped: k.broken != "" || l.forgotten(), Open: l.shard.Ledger.OpenPeriod()})
+	l.Network.SendToReplica(k.peer.Replica, &peer.LinkQuery{Nonce: k.query.nonce, Trimmed: k.query.trimmed, Stopped: k.broken != "" || l.forgotten(), Open: l.shard.Ledger.OpenPeriod()})
 }
 
 // whenProved runs f once an entry stamped from now on has been applied.
@@ -272,9 +272,9 @@ func (l *Leader) whenProved(f func()) {
 	l.urgent = true
 }
 
-func (l *Leader) answerQuery(from domain.ServerID, m *peer.LinkQuery) {
+func (l *Leader) answerQuery(from domain.ReplicaID, m *peer.LinkQuery) {
 	l.whenProved(func() {
-		asker := l.shard.Topology.ShardOfServer(from)
+		asker := l.shard.Topology.ShardOf(from)
 		applied := l.shard.Ends.Applied(asker)
 		if applied < m.Trimmed {
 			l.noteForgotten(asker)
@@ -283,7 +283,7 @@ func (l *Leader) answerQuery(from domain.ServerID, m *peer.LinkQuery) {
 		if m.Stopped {
 			l.links[asker].stoppedThereUntil = l.now().Add(stoppedThereFor)
 		}
-		l.Network.Send(from, &peer.LinkReport{Nonce: m.Nonce, Applied: applied, AppliedSum: l.shard.Ends.AppliedSum(asker), Open: l.shard.Ledger.OpenPeriod()})
+		l.Network.SendToReplica(from, &peer.LinkReport{Nonce: m.Nonce, Applied: applied, AppliedSum: l.shard.Ends.AppliedSum(asker), Open: l.shard.Ledger.OpenPeriod()})
 	})
 }
 

@@ -32,7 +32,7 @@ func TestADeadWaiterCostsOnlyItsLeaseInACut(t *testing.T) {
 // Its call timed out, say, so it is trying the other doors. To the leader it looks like a dead one at a sound door.
 func TestAWaiterThatLeavesASoundDoorKeepsItsPlaceInACut(t *testing.T) {
 	r, waits := rigWithAWaiter()
-	r.Network = darkNetwork{rigNetwork{r}, map[domain.ServerID]bool{2: true, 3: true}}
+	r.Network = darkNetwork{rigNetwork{r}, map[domain.MachineID]bool{2: true, 3: true}}
 	r.passInSteps(10 * time.Second)
 	if !waits() {
 		t.Error("a waiter that could not be heard has lost its place")

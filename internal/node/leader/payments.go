@@ -173,7 +173,7 @@ func (l *Leader) delivered(p *commit.Payment) {
 
 // receiveWatch tells a door each payment's outcome, now or when it may be told. An outcome
 // is final, so this needs no proof that this server still leads.
-func (l *Leader) receiveWatch(door domain.ServerID, m *peer.Watch) {
+func (l *Leader) receiveWatch(door domain.MachineID, m *peer.Watch) {
 	for _, id := range m.Payments {
 		switch p := l.shard.Coordinator.Find(id); {
 		case p == nil:

@@ -28,7 +28,7 @@ func TestAPeriodIsSaidToBeClosedOnlyWhenEveryShardHasClosedIt(t *testing.T) {
 	repeat := r.ask(closing, time.Second)
 	r.passInSteps(10 * time.Millisecond)
 	there.Apply(&shard.Entry{Version: here.Version, Batches: []link.Batch{{First: 1, Messages: here.Ends.Unacknowledged(1, 1, 1)}}})
-	r.Receive(2, &peer.Link{Applied: 1, AppliedSum: there.Ends.AppliedSum(0), First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
+	r.ReceiveFromLeader(2, &peer.Link{Applied: 1, AppliedSum: there.Ends.AppliedSum(0), First: 1, Messages: there.Ends.Unacknowledged(0, 1, 1)})
 	r.passInSteps(10 * time.Millisecond)
 	if !r.served(repeat) {
 		t.Errorf("shard 1 has closed it, and the answer is %+v", r.answers[repeat])

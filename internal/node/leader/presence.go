@@ -31,7 +31,7 @@ type presence struct {
 	// The rest, newest first, of the few terminals that have more: at most one for each server.
 	// Otherwise: a voter listens at A; three more of its processes come and go; it is nowhere.
 	older map[domain.TerminalID][]place
-	alive func(domain.ServerID) bool
+	alive func(domain.MachineID) bool
 	// What alive said of each server when it was last asked about all, and when to ask again.
 	silent []bool
 	lookAt domain.LeaseTime
@@ -67,7 +67,7 @@ type reinvitation struct {
 
 // A report is terminals that are at a door, in order.
 type report struct {
-	door      domain.ServerID
+	door      domain.MachineID
 	terminals []domain.TerminalID
 }
 
@@ -82,7 +82,7 @@ func (r *report) strike(some []domain.TerminalID) {
 }
 
 type place struct {
-	door domain.ServerID
+	door domain.MachineID
 	era  uint16
 }
 
@@ -96,7 +96,7 @@ func (p *presence) init(servers int) {
 }
 
 // move records that a terminal is now at a door, or is not.
-func (p *presence) move(terminal domain.TerminalID, door domain.ServerID, here bool) {
+func (p *presence) move(terminal domain.TerminalID, door domain.MachineID, here bool) {
 	var places [maxPlaces]place
 	kept := places[:0]
 	if here {
@@ -138,10 +138,10 @@ func (p *presence) liveFirst(places []place) []place {
 }
 
 // doors visits up to maxPlaces doors at which a terminal seems to be. Silent ones come last, but count: they may only be slow.
-func (p *presence) doors(terminal domain.TerminalID) iter.Seq[domain.ServerID] {
-	return func(yield func(domain.ServerID) bool) {
+func (p *presence) doors(terminal domain.TerminalID) iter.Seq[domain.MachineID] {
+	return func(yield func(domain.MachineID) bool) {
 		left := maxPlaces
-		visit := func(door domain.ServerID) (more bool) {
+		visit := func(door domain.MachineID) (more bool) {
 			left--
 			return yield(door) && left > 0
 		}
@@ -180,7 +180,7 @@ func (p *presence) fileSome() {
 }
 
 // note takes in what a door says.
-func (p *presence) note(door domain.ServerID, m *peer.Presence) {
+func (p *presence) note(door domain.MachineID, m *peer.Presence) {
 	i := slices.IndexFunc(p.unfiled, func(r report) bool { return r.door == door })
 	if m.Afresh {
 		p.eras[door]++
@@ -203,7 +203,7 @@ func (p *presence) note(door domain.ServerID, m *peer.Presence) {
 }
 
 // uncovered returns, in order, the terminals for which a door's news may bring an older place into use.
-func (l *Leader) uncovered(door domain.ServerID, m *peer.Presence) []domain.TerminalID {
+func (l *Leader) uncovered(door domain.MachineID, m *peer.Presence) []domain.TerminalID {
 	p := &l.presence
 	if !m.Afresh {
 		return slices.DeleteFunc(slices.Clone(m.Departed), func(t domain.TerminalID) bool { return p.older[t] == nil })
@@ -230,8 +230,8 @@ func (l *Leader) followSilence(now domain.LeaseTime) {
 		return
 	}
 	p.lookAt = now.Add(tickEvery)
-	var changed []domain.ServerID
-	for door := domain.ServerID(1); int(door) < len(p.silent); door++ {
+	var changed []domain.MachineID
+	for door := domain.MachineID(1); int(door) < len(p.silent); door++ {
 		if silent := !p.alive(door); silent != p.silent[door] {
 			p.silent[door] = silent
 			changed = append(changed, door)
@@ -250,7 +250,7 @@ func (l *Leader) followSilence(now domain.LeaseTime) {
 	l.queueReinvitations()
 }
 
-func (l *Leader) receivePresence(door domain.ServerID, m *peer.Presence) {
+func (l *Leader) receivePresence(door domain.MachineID, m *peer.Presence) {
 	for _, terminal := range l.uncovered(door, m) {
 		l.inviteAgain(terminal)
 	}
@@ -264,7 +264,7 @@ func (l *Leader) receivePresence(door domain.ServerID, m *peer.Presence) {
 }
 
 // turnsAway reports whether a terminal has been revoked, and if so tells a door that still has it.
-func (l *Leader) turnsAway(terminal domain.TerminalID, door domain.ServerID) bool {
+func (l *Leader) turnsAway(terminal domain.TerminalID, door domain.MachineID) bool {
 	revoked := l.shard.IsRevoked(terminal)
 	if revoked {
 		l.Network.Send(door, &peer.Revoked{Terminal: terminal})
@@ -358,7 +358,7 @@ func (l *Leader) inviteAll(p *commit.Payment) {
 	}
 }
 
-func (l *Leader) invite(p *commit.Payment, voter domain.TerminalID, door domain.ServerID) {
+func (l *Leader) invite(p *commit.Payment, voter domain.TerminalID, door domain.MachineID) {
 	if l.turnsAway(voter, door) {
 		return
 	}

@@ -20,7 +20,7 @@ func TestWhatWasSentToADoorThatWentIsSentToTheVotersOther(t *testing.T) {
 	} {
 		r := newRig()
 		// The voter has moved from door 2 to door 3, but door 2's report comes last.
-		for _, door := range []domain.ServerID{3, 2} {
+		for _, door := range []domain.MachineID{3, 2} {
 			r.Receive(door, &peer.Presence{Term: 1, Arrived: []domain.TerminalID{honest}})
 		}
 		r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
@@ -108,17 +108,17 @@ func TestARevokedTerminalIsSentNothingAndItsDoorsAreTold(t *testing.T) {
 func TestTheOnlyListenerLeftIsInvited(t *testing.T) {
 	here := []domain.TerminalID{honest}
 	for how, test := range map[string]struct {
-		goes func(*rig, domain.ServerID)
+		goes func(*rig, domain.MachineID)
 		open int // invitations that it is sent for a payment that was open by then
 	}{
-		"close":             {func(r *rig, door domain.ServerID) { r.Receive(door, &peer.Presence{Term: 1, Departed: here}) }, 1},
-		"lose their doors":  {func(r *rig, door domain.ServerID) { r.Receive(door, &peer.Presence{Term: 1, Afresh: true}) }, 1},
-		"die with the site": {func(r *rig, door domain.ServerID) { r.Network.(darkNetwork).dark[door] = true }, 1},
+		"close":             {func(r *rig, door domain.MachineID) { r.Receive(door, &peer.Presence{Term: 1, Departed: here}) }, 1},
+		"lose their doors":  {func(r *rig, door domain.MachineID) { r.Receive(door, &peer.Presence{Term: 1, Afresh: true}) }, 1},
+		"die with the site": {func(r *rig, door domain.MachineID) { r.Network.(darkNetwork).dark[door] = true }, 1},
 	} {
 		r := newRig()
-		r.Network = darkNetwork{rigNetwork{r}, map[domain.ServerID]bool{}}
+		r.Network = darkNetwork{rigNetwork{r}, map[domain.MachineID]bool{}}
 		r.presence.init(4)
-		for door := range domain.ServerID(4) {
+		for door := range domain.MachineID(4) {
 			r.Receive(door+1, &peer.Presence{Term: 1, Arrived: here})
 		}
 		r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
@@ -126,7 +126,7 @@ func TestTheOnlyListenerLeftIsInvited(t *testing.T) {
 		if len(r.invitations) != maxPlaces || r.invitations[1] != 0 {
 			t.Fatalf("invitations by door are %v, want them at the newest three", r.invitations)
 		}
-		for door := range domain.ServerID(3) {
+		for door := range domain.MachineID(3) {
 			test.goes(r, door+2)
 		}
 		r.pass(tickEvery)
@@ -140,15 +140,15 @@ func TestTheOnlyListenerLeftIsInvited(t *testing.T) {
 
 // All four doors fall silent just after the invitation has gone to three. The one that it did not go to comes back.
 func TestAnOpenInvitationGoesToTheOnlyDoorThatComesBack(t *testing.T) {
-	r, dark := newRig(), map[domain.ServerID]bool{}
+	r, dark := newRig(), map[domain.MachineID]bool{}
 	r.Network = darkNetwork{rigNetwork{r}, dark}
 	r.presence.init(5)
-	for door := domain.ServerID(2); door <= 5; door++ {
+	for door := domain.MachineID(2); door <= 5; door++ {
 		r.Receive(door, &peer.Presence{Term: 1, Arrived: []domain.TerminalID{honest}})
 	}
 	r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
 	r.pass(tickEvery)
-	for door := domain.ServerID(2); door <= 5; door++ {
+	for door := domain.MachineID(2); door <= 5; door++ {
 		dark[door] = true
 	}
 	r.passInSteps(3 * tickEvery)
@@ -170,7 +170,7 @@ func BenchmarkAReportAmongTerminalsWithFourDoors(b *testing.B) {
 // Ordering a terminal's places asks about each door, so the count of those questions stands for the time.
 func TestADoorsReportSpendsNothingOnTerminalsThatHaveNoInvitation(t *testing.T) {
 	r, asked := rigWithFourDoorsEach(1000), 0
-	r.presence.alive = func(domain.ServerID) bool {
+	r.presence.alive = func(domain.MachineID) bool {
 		asked++
 		return true
 	}
@@ -184,7 +184,7 @@ func rigWithFourDoorsEach(terminals domain.TerminalID) *rig {
 	r := newRig()
 	r.presence.init(5)
 	for terminal := range terminals {
-		for door := range domain.ServerID(4) {
+		for door := range domain.MachineID(4) {
 			r.presence.move(terminal, door+1, true)
 		}
 	}

@@ -22,10 +22,12 @@ type linkedNetwork struct {
 }
 
 func (*linkedNetwork) Leader(s domain.ShardID) peer.Leader {
-	return peer.Leader{Server: domain.ServerID(s + 1), Term: 1}
+	return peer.Leader{Replica: domain.ReplicaID(s + 1), Term: 1}
 }
 
-func (n *linkedNetwork) Send(_ domain.ServerID, message peer.Message) {
+func (n *linkedNetwork) SendToReplica(_ domain.ReplicaID, message peer.Message) { n.Send(0, message) }
+
+func (n *linkedNetwork) Send(_ domain.MachineID, message peer.Message) {
 	switch m := message.(type) {
 	case *peer.Link:
 		n.links = append(n.links, m)
@@ -72,7 +74,7 @@ func TestEachStageOfAPaymentIsTimed(t *testing.T) {
 		clock.time += unread
 		network := from.Network.(*linkedNetwork)
 		for _, m := range network.links {
-			to.Receive(domain.ServerID(from.shard.Self+1), m)
+			to.ReceiveFromLeader(domain.ReplicaID(from.shard.Self+1), m)
 		}
 		network.links = nil
 	}

@@ -11,12 +11,12 @@ import (
 
 var (
 	onAccount = call.OnResource{Resource: domain.Resource{Account: 2}}
-	itsDoor   = map[domain.ServerID]bool{1: true}
-	mostDoors = map[domain.ServerID]bool{1: true, 2: true}
+	itsDoor   = map[domain.MachineID]bool{1: true}
+	mostDoors = map[domain.MachineID]bool{1: true, 2: true}
 )
 
 // rigAtATurnInACut returns a rig in which ticket 2 has just been granted, a second into a cut. Tickets 3 and 4 wait, and all came by door 1.
-func rigAtATurnInACut(ttl time.Duration, dark map[domain.ServerID]bool) *rig {
+func rigAtATurnInACut(ttl time.Duration, dark map[domain.MachineID]bool) *rig {
 	r := newRig()
 	for n, ttl := range []time.Duration{time.Second, ttl, ttl, ttl} {
 		r.ask(call.Call{Caller: honest, Request: &call.Acquire{OnResource: onAccount, Ticket: domain.Ticket(1 + n), Serial: domain.Serial(1 + n),
@@ -32,7 +32,7 @@ func TestATurnDoesNotRunOutWhileItsWaiterCannotBeHeard(t *testing.T) {
 	const s = time.Second
 	for name, test := range map[string]struct {
 		ttl, lasts time.Duration
-		dark       map[domain.ServerID]bool
+		dark       map[domain.MachineID]bool
 		election   bool
 	}{
 		"most doors":                   {ttl: 10 * s, lasts: 30 * s, dark: mostDoors},
@@ -66,7 +66,7 @@ func TestADeadCrowdCostsOneGracePeriodAfterACut(t *testing.T) {
 	const s = time.Second
 	for _, ttl := range []time.Duration{s, 2 * s, 5 * s, 6 * s, 10 * s, time.Minute} {
 		for name, test := range map[string]struct {
-			dark        map[domain.ServerID]bool
+			dark        map[domain.MachineID]bool
 			heals, gone time.Duration
 		}{
 			"most doors":         {mostDoors, 30 * s, 30*s + grace + s},

@@ -43,10 +43,10 @@ type silenceClock struct {
 // lastHeard is when, on the silenceClock, and where a waiter was last heard from.
 type lastHeard struct {
 	at      time.Duration
-	excused time.Duration   // when its door was last found to be out of reach
-	door    domain.ServerID // or 0 if only an earlier leader has heard it
-	era     uint16          // that door's, which ends if it restarts or connects again
-	left    bool            // that door has been away since, so the waiter may be looking for another
+	excused time.Duration    // when its door was last found to be out of reach
+	door    domain.MachineID // or 0 if only an earlier leader has heard it
+	era     uint16           // that door's, which ends if it restarts or connects again
+	left    bool             // that door has been away since, so the waiter may be looking for another
 }
 
 func keyOf(a *ask, r domain.Resource, ticket domain.Ticket) lease.Key {
@@ -93,7 +93,7 @@ func (l *Leader) rereadPut(a *ask, r *call.Put) {
 }
 
 // heardFrom notes that a waiter is alive, and reports whether it is still in its queue. Its silence counts until it has accepted its lease.
-func (l *Leader) heardFrom(k lease.Key, door domain.ServerID) bool {
+func (l *Leader) heardFrom(k lease.Key, door domain.MachineID) bool {
 	waits := l.shard.Leases.Waits(k)
 	if waits || l.shard.Leases.Unaccepted(k) {
 		l.waiters[k] = lastHeard{at: l.silence.listened, door: door, era: l.presence.eras[door]}
@@ -187,16 +187,16 @@ func (l *Leader) isSilent(heard lastHeard) bool {
 }
 
 // excuseWaiters gives a new period to those whose doors are out of reach. A client spends 1.5 s at each door that cannot
-// reach this leader, so if half of them cannot, it may never find one. Then its silence does not count at all, even if its old door returns.
+// reach this leader, so if this leader is cut off, it may never find one. Then its silence does not count at all, even if its old door returns.
 func (l *Leader) excuseWaiters() {
-	servers, dark := l.shard.Topology.Servers(), map[domain.ServerID]bool{}
-	for id := domain.ServerID(1); int(id) <= servers; id++ {
+	dark := map[domain.MachineID]bool{}
+	for _, id := range l.shard.Topology.Machines() {
 		if !l.hears(id) {
 			dark[id] = true
 		}
 	}
 	s := &l.silence
-	s.cutOff = 2*len(dark) >= servers
+	s.cutOff = l.shard.Topology.CutOff(func(id domain.MachineID) bool { return !dark[id] })
 	if len(dark) == 0 {
 		return
 	}

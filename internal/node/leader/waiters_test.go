@@ -77,25 +77,25 @@ func TestALeaderThatKeepsStallingStillDropsTheSilent(t *testing.T) {
 // darkNetwork hears only some servers.
 type darkNetwork struct {
 	rigNetwork
-	dark map[domain.ServerID]bool
+	dark map[domain.MachineID]bool
 }
 
-func (n darkNetwork) Alive(id domain.ServerID) bool { return !n.dark[id] }
+func (n darkNetwork) Alive(id domain.MachineID) bool { return !n.dark[id] }
 
 // The waiter's door is server 1 of 3. A client spends 1.5 s at each door that cannot reach the leader.
 func TestAWaiterIsNotBlamedForADoorThatIsCutOff(t *testing.T) {
 	for name, test := range map[string]struct {
-		dark     map[domain.ServerID]bool
+		dark     map[domain.MachineID]bool
 		lasts    time.Duration
 		election bool
 		kept     bool
 	}{
-		"its door":                        {dark: map[domain.ServerID]bool{1: true}, lasts: 10 * time.Second, kept: true},
-		"its door, for good":              {dark: map[domain.ServerID]bool{1: true}, lasts: 20 * time.Second},
-		"most doors":                      {dark: map[domain.ServerID]bool{1: true, 2: true}, lasts: 30 * time.Second, kept: true},
-		"most doors, and a new leader":    {dark: map[domain.ServerID]bool{1: true, 2: true}, lasts: 30 * time.Second, election: true, kept: true},
-		"most doors, but not its own":     {dark: map[domain.ServerID]bool{2: true, 3: true}, lasts: 2 * time.Second},
-		"the old leader, for the new one": {dark: map[domain.ServerID]bool{1: true}, lasts: 2 * time.Second, election: true},
+		"its door":                        {dark: map[domain.MachineID]bool{1: true}, lasts: 10 * time.Second, kept: true},
+		"its door, for good":              {dark: map[domain.MachineID]bool{1: true}, lasts: 20 * time.Second},
+		"most doors":                      {dark: map[domain.MachineID]bool{1: true, 2: true}, lasts: 30 * time.Second, kept: true},
+		"most doors, and a new leader":    {dark: map[domain.MachineID]bool{1: true, 2: true}, lasts: 30 * time.Second, election: true, kept: true},
+		"most doors, but not its own":     {dark: map[domain.MachineID]bool{2: true, 3: true}, lasts: 2 * time.Second},
+		"the old leader, for the new one": {dark: map[domain.MachineID]bool{1: true}, lasts: 2 * time.Second, election: true},
 	} {
 		r, waits := rigWithAWaiter()
 		if test.election {
@@ -119,14 +119,14 @@ func TestAWaiterIsNotBlamedForADoorThatIsCutOff(t *testing.T) {
 func TestAWaiterIsNotBlamedInACutOnceItsDoorHasBeenAway(t *testing.T) {
 	for name, away := range map[string]func(*rig){
 		"it is paused": func(r *rig) {
-			r.Network = darkNetwork{rigNetwork{r}, map[domain.ServerID]bool{1: true, 2: true, 3: true}}
+			r.Network = darkNetwork{rigNetwork{r}, map[domain.MachineID]bool{1: true, 2: true, 3: true}}
 			r.passInSteps(2 * time.Second)
 		},
 		"it restarts too quickly to be missed": func(r *rig) { r.receivePresence(1, &peer.Presence{Afresh: true}) },
 	} {
 		r, waits := rigWithAWaiter()
 		away(r)
-		r.Network = darkNetwork{rigNetwork{r}, map[domain.ServerID]bool{2: true, 3: true}}
+		r.Network = darkNetwork{rigNetwork{r}, map[domain.MachineID]bool{2: true, 3: true}}
 		r.passInSteps(30 * time.Second)
 		if !waits() {
 			t.Errorf("%s: the waiter was dropped during the cut", name)

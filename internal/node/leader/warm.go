@@ -7,18 +7,18 @@ import (
 
 // Warm brings what the next few messages will need into the processor's caches, and changes nothing.
 // They are the rest of one delivery, and then later ones. It returns how many it has covered.
-func (l *Leader) Warm(next []peer.Message, later []peer.Delivery) (covered int) {
-	gather := func(messages []peer.Message) {
-		for _, message := range messages[:min(len(messages), commit.WarmAtOnce-covered)] {
+func (l *Leader) Warm(next []peer.Letter, later []peer.Delivery) (covered int) {
+	gather := func(letters []peer.Letter) {
+		for _, letter := range letters[:min(len(letters), commit.WarmAtOnce-covered)] {
 			covered++
-			if m, ok := message.(*peer.Ask); ok {
+			if m, ok := letter.Message.(*peer.Ask); ok {
 				l.warming = append(l.warming, m.Call)
 			}
 		}
 	}
 	gather(next)
 	for i := 0; i < len(later) && covered < commit.WarmAtOnce; i++ {
-		gather(later[i].Messages)
+		gather(later[i].Letters)
 	}
 	if calls := commit.ToWarm(l.warming, 0); calls != nil {
 		l.shard.Coordinator.Warm(calls, nil)

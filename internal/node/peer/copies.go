@@ -17,7 +17,7 @@ const (
 	maxKept  = 4 << 20
 	idleKept = 256 << 10 // is the most room that an empty buffer keeps
 
-	// Copies may add a twentieth to what a server sends, and it may save up maxCredit bytes. Otherwise: the cluster slows
+	// Copies may add a twentieth to what a machine sends, and it may save up maxCredit bytes. Otherwise: the cluster slows
 	// down, so everything is sent three times, so it slows down. A packet costs as much as packetCost more bytes.
 	copiesShare = 20
 	maxCredit   = 8 << 20
@@ -37,7 +37,7 @@ type kept struct {
 	// Invariant: the relay has been given the first copied packets, which take copiedBytes, and no
 	// others. So the receiver finds no gap, whichever way is faster.
 	copied, copiedBytes int
-	relay               domain.ServerID
+	relay               domain.MachineID
 	// The next relay is tried if nothing is acknowledged by nextRelayAt. Each has twice as long as the last.
 	nextRelayAt time.Duration
 	relaysTried int
@@ -123,13 +123,13 @@ func (p *path) acknowledged(h *Header, now time.Duration) {
 }
 
 // sendCopies gives a relay the packets that it has yet to be given, if their path, which the caller has locked, needs one.
-func (m *Mesh) sendCopies(to domain.ServerID, now time.Duration) {
+func (m *Mesh) sendCopies(to domain.MachineID, now time.Duration) {
 	p := m.path(to)
 	k := &p.kept
 	// If two leaders cannot reach each other but each reaches its followers, no election will
 	// help, and their holds would freeze. So a relay that is the only way has no budget.
-	broken := m.broken(to, now)
-	poor := m.poor(to, now)
+	broken := !counts(&p.good, now)
+	poor := !p.prompt(now)
 	if len(k.packets) == 0 || !poor && now >= p.lateUntil {
 		return
 	}
@@ -149,30 +149,32 @@ func (m *Mesh) sendCopies(to domain.ServerID, now time.Duration) {
 		if !paid {
 			return
 		}
-		m.write(k.relay, nil, k.bytes.Bytes()[k.copiedBytes:][:size])
+		m.relay(k.relay, nil, k.bytes.Bytes()[k.copiedBytes:][:size])
 		k.copiedBytes += size
 		m.Copies.Add(1)
 	}
 }
 
-// nextRelay returns a replica of either shard that answers promptly, or 0. Each has its turn. But if the path is broken or slow, and some say that they
-// reach the other side, only they do. If none says so, those that hear this server have their turns too, though the way back is broken.
-func (m *Mesh) nextRelay(to, last domain.ServerID, now time.Duration) domain.ServerID {
-	relays := slices.Clone(m.replicas)
-	if !slices.Contains(relays, to) {
-		relays = append(relays, m.topology.Replicas(m.topology.ShardOfServer(to))...)
+// nextRelay returns a mate of either end that answers promptly, or 0. Each has its turn. But if the path is broken or slow, and some say that they
+// reach the other side, only they do. If none says so, those that hear this machine have their turns too, though the way back is broken.
+func (m *Mesh) nextRelay(to, last domain.MachineID, now time.Duration) domain.MachineID {
+	relays := slices.Clone(m.topology.Mates(m.self))
+	for _, id := range m.topology.Mates(to) {
+		if !slices.Contains(relays, id) {
+			relays = append(relays, id)
+		}
 	}
-	usual, first := m.route(to, now), slices.Index(relays, last)+1
-	poor := m.poor(to, now)
-	var untold domain.ServerID // the first that may know a way
+	first, poor := slices.Index(relays, last)+1, !m.path(to).prompt(now)
+	var untold domain.MachineID // the first that may know a way
 	for i := range relays {
 		id := relays[(first+i)%len(relays)]
-		usable := id == to || counts(&m.path(id).good, now) && m.Lateness(id) == 0
+		punctual := m.path(id).lateness.Load() == 0
+		usable := counts(&m.path(id).good, now) && punctual
 		switch {
-		case id == m.self || id == usual:
+		case id == m.self || id == to:
 		case usable && (!poor || m.carries(id, to, now)):
 			return id
-		case untold == 0 && (usable || poor && counts(&m.path(id).hearsUs, now) && m.Lateness(id) == 0):
+		case untold == 0 && (usable || poor && counts(&m.path(id).hearsUs, now) && punctual):
 			untold = id
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 func TestALatePacketGoesThroughARelayAndIsNoLoss(t *testing.T) {
 	n := newNetwork(t)
-	n.blocked[[2]domain.ServerID{1, 4}] = true
+	n.blocked[[2]domain.MachineID{1, 4}] = true
 	n.send(1)
 	n.send(2)
 	n.run(leastPatience + 50*time.Millisecond)
@@ -35,7 +35,7 @@ func TestAPromptPathHasNoCopies(t *testing.T) {
 func TestALatePieceOfABurstIsNotCopied(t *testing.T) {
 	n := newNetwork(t)
 	before := n.meshes[1].Copies.Load()
-	n.blocked[[2]domain.ServerID{1, 4}] = true
+	n.blocked[[2]domain.MachineID{1, 4}] = true
 	n.meshes[1].Send(4, &Piece{})
 	n.meshes[1].Flush()
 	n.run(leastPatience + 50*time.Millisecond)
@@ -49,7 +49,7 @@ func TestAServerThatWasPausedFindsNothingLate(t *testing.T) {
 	n.send(1)
 	n.now += time.Second
 	n.meshes[1].Tick()
-	if lateness := n.meshes[1].Lateness(4); lateness != 0 {
+	if lateness := n.meshes[1].ReplicaHealth(4).Lateness; lateness != 0 {
 		t.Errorf("the lateness is %d", lateness)
 	}
 }
@@ -75,9 +75,9 @@ func TestCopiesKeepToTheirShare(t *testing.T) {
 }
 
 func TestALeaderTellsEveryoneOfADarkReplicaUnlessTheFaultMayBeItsOwn(t *testing.T) {
-	for want, dark := range map[string][]domain.ServerID{"[3]": {3}, "[]": {2, 3}} {
+	for want, dark := range map[string][]domain.MachineID{"[3]": {3}, "[]": {2, 3}} {
 		n := newNetwork(t)
-		n.meshes[1].Lead(1)
+		n.replicas[1].Lead(1)
 		detector := NewFailureDetector(n.meshes[4])
 		n.blamed(detector, time.Second)
 		n.isolate(true, dark...)
@@ -105,14 +105,14 @@ func TestOnlyAServerThatKeepsLosingPacketsIsUnfit(t *testing.T) {
 	}
 	for self, view := range n.meshes {
 		for id := range n.meshes {
-			if unfit := view.Fitness(self).Fitter(view.Fitness(id)); unfit != (id == 1 && self != 1) {
-				t.Errorf("server %d has fitness %+v, and finds that server %d has %+v", self, view.Fitness(self), id, view.Fitness(id))
+			if unfit := view.ReplicaHealth(domain.ReplicaID(self)).Fitness.Fitter(view.ReplicaHealth(domain.ReplicaID(id)).Fitness); unfit != (id == 1 && self != 1) {
+				t.Errorf("server %d has fitness %+v, and finds that server %d has %+v", self, view.ReplicaHealth(domain.ReplicaID(self)).Fitness, id, view.ReplicaHealth(domain.ReplicaID(id)).Fitness)
 			}
 		}
 	}
 }
 
-// A relay may always be a little faster than the usual way, as when that waits to share a leader's packets.
+// A relay may always be a little faster than the usual way.
 func TestCopiesThatOvertakeDoNotKeepEachOtherGoing(t *testing.T) {
 	n := newNetwork(t)
 	exchange := func(d time.Duration) (copies int64) {
@@ -135,7 +135,7 @@ func TestCopiesThatOvertakeDoNotKeepEachOtherGoing(t *testing.T) {
 		}
 		return n.meshes[1].Copies.Load() + n.meshes[4].Copies.Load() - before
 	}
-	n.blocked[[2]domain.ServerID{1, 4}] = true
+	n.blocked[[2]domain.MachineID{1, 4}] = true
 	exchange(200 * time.Millisecond)
 	clear(n.blocked)
 	exchange(3 * silence)
@@ -145,15 +145,15 @@ func TestCopiesThatOvertakeDoNotKeepEachOtherGoing(t *testing.T) {
 }
 
 func TestSlowDoorsDoNotMakeALeaderSeemUnfit(t *testing.T) {
-	n := &network{t: t, meshes: map[domain.ServerID]*Mesh{}, blocked: map[[2]domain.ServerID]bool{}}
+	n := &network{t: t, meshes: map[domain.MachineID]*Mesh{}, blocked: map[[2]domain.MachineID]bool{}}
 	topology := domain.NewTopology([]domain.ShardID{0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3})
-	for id := domain.ServerID(1); id <= 12; id++ {
-		n.meshes[id] = NewMesh(id, 1, topology, n, port{n, id})
+	for id := domain.MachineID(1); id <= 12; id++ {
+		n.bootIn(topology, id, 1)
 		if id%3 == 1 {
-			n.meshes[id].Lead(1)
+			n.replicas[id].Lead(1)
 		}
 	}
-	doors := []domain.ServerID{5, 6, 8, 9, 11, 12}
+	doors := []domain.MachineID{5, 6, 8, 9, 11, 12}
 	n.run(time.Second)
 	for round := range 40 {
 		for to := range n.meshes {
@@ -162,7 +162,7 @@ func TestSlowDoorsDoNotMakeALeaderSeemUnfit(t *testing.T) {
 		n.isolate(round%2 == 0, doors...)
 		n.run(200 * time.Millisecond)
 	}
-	if leader, follower := n.meshes[1].Fitness(1), n.meshes[1].Fitness(2); follower.Fitter(leader) {
+	if leader, follower := n.meshes[1].ReplicaHealth(1).Fitness, n.meshes[1].ReplicaHealth(2).Fitness; follower.Fitter(leader) {
 		t.Errorf("the leader has %+v, and its follower %+v", leader, follower)
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 // blamed runs the network, and returns every server that the detector called silent.
 func (n *network) blamed(l *FailureDetector, d time.Duration) string {
-	var all []domain.ServerID
+	var all []domain.MachineID
 	for end := n.now + d; n.now < end; {
 		n.run(25 * time.Millisecond)
 		all = append(all, l.Silent()...)
@@ -21,24 +21,24 @@ func (n *network) blamed(l *FailureDetector, d time.Duration) string {
 }
 
 // isolate parts some servers from the rest, or joins them again.
-func (n *network) isolate(blocked bool, site ...domain.ServerID) {
+func (n *network) isolate(blocked bool, site ...domain.MachineID) {
 	for _, in := range site {
 		for out := range n.meshes {
 			if !slices.Contains(site, out) {
-				n.blocked[[2]domain.ServerID{in, out}], n.blocked[[2]domain.ServerID{out, in}] = blocked, blocked
+				n.blocked[[2]domain.MachineID{in, out}], n.blocked[[2]domain.MachineID{out, in}] = blocked, blocked
 			}
 		}
 	}
 }
 
 func TestOnlyTheMajorityBlamesALostSite(t *testing.T) {
-	for server, want := range map[domain.ServerID]string{1: "[3 6]", 3: "[]"} {
+	for server, want := range map[domain.MachineID]string{1: "[3 6]", 3: "[]"} {
 		n := newNetwork(t)
 		l := NewFailureDetector(n.meshes[server])
 		n.blamed(l, time.Second)
 		// The partition falls between two servers' pings, so they do not fall silent together.
 		n.run(200 * time.Millisecond)
-		for _, from := range []domain.ServerID{2, 4, 5} {
+		for _, from := range []domain.MachineID{2, 4, 5} {
 			n.meshes[from].Send(3, &LinkQuery{})
 		}
 		n.blamed(l, 25*time.Millisecond)

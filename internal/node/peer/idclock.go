@@ -7,11 +7,11 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// An idClock counts on, by the monotonic clock, from the highest time that this server has heard. Every packet
+// An idClock counts on, by the monotonic clock, from the highest time that this machine has heard. Every packet
 // carries it. So a call never reaches a leader before the time that its door handed out does.
 type idClock struct {
 	last atomic.Pointer[reading]
-	// current is set once it has been raised by a leader, or by a server whose own is current. Until
+	// current is set once it has been raised by a leader, or by a machine whose own is current. Until
 	// then it has only what disks remember, which lacks the time since, and may even be below the floor.
 	current atomic.Bool
 }
@@ -21,7 +21,7 @@ type reading struct {
 	at   time.Duration
 }
 
-// read rounds down. Otherwise servers would push each other ahead with every packet.
+// read rounds down. Otherwise machines would push each other ahead with every packet.
 func (r *reading) read(now time.Duration) domain.IDTime {
 	if r == nil {
 		return 0
@@ -37,7 +37,7 @@ func (c *idClock) raise(to domain.IDTime, now time.Duration) {
 	}
 }
 
-// IDTime returns the id clock, or 0 if this server has yet to hear of it.
+// IDTime returns the id clock, or 0 if this machine has yet to hear of it.
 func (m *Mesh) IDTime() domain.IDTime { return m.idClock.read(m.clock.Now()) }
 
 // IDTimeIsCurrent reports whether IDTime, if it is called afterwards, is more than what disks remember.

@@ -1,7 +1,6 @@
-// Package peer is how servers talk to each other. The Mesh packs messages into
-// packets, sends those that are late a second way, and learns who leads; it has no
-// socket or goroutine, so the simulator runs it too. Package transport carries the
-// packets over TLS.
+// Package peer is how machines talk to each other. The Mesh has one path to each, which all their replicas
+// share. It packs messages into packets, sends those that are late a second way, and learns who leads and who is
+// healthy; it has no socket or goroutine, so the simulator runs it too. Package transport carries the packets over TLS.
 package peer
 
 import (
@@ -18,13 +17,10 @@ import (
 )
 
 const (
-	// pingEvery is the longest that a server leaves another without a packet.
+	// pingEvery is the longest that a machine leaves another without a packet.
 	pingEvery = 250 * time.Millisecond
-	// silence is how long without a packet makes a path, or a server, suspect.
+	// silence is how long without a packet makes a path, or a machine, suspect.
 	silence = 700 * time.Millisecond
-	// termLasts is how long a shard's highest term rules out lower ones once its leader no longer claims it.
-	// A deposed leader has stepped down by then, so a lower term is that of disks that were put back.
-	termLasts = 5 * time.Second
 	// fullPacket is the size at which a packet leaves without waiting for Flush.
 	fullPacket = 256 << 10
 )
@@ -32,9 +28,9 @@ const (
 // A Wire carries packets. It may lose, delay, reorder or repeat them.
 type Wire interface {
 	// Write queues a packet, which is head followed by body, without keeping them.
-	Write(to domain.ServerID, head, body []byte)
+	Write(to domain.MachineID, head, body []byte)
 	// Flush sends the queued packets together, without blocking.
-	Flush(to domain.ServerID)
+	Flush(to domain.MachineID)
 }
 
 // A Header starts each packet.
@@ -42,8 +38,8 @@ type Header struct {
 	// Version is the cluster's, as far as the sender knows. The packet is encoded in it.
 	Version  version.Number
 	Newest   version.Number // that the sender's release has
-	From, To domain.ServerID
-	// Packets from one boot of a server to another server are numbered from 1.
+	From, To domain.MachineID
+	// Packets from one boot of a machine to another machine are numbered from 1.
 	Boot   uint32
 	Number uint64
 	// Got is the number of the last packet that From has taken from To. The first
@@ -51,22 +47,14 @@ type Header struct {
 	Got        uint64
 	HeldMicros uint32
 	// Earlier is how far an earlier boot of To had come, if From has just dropped a packet of that boot.
-	Earlier      bootCursor
-	Leads        uint64        // the term in which the sender serves as leader, or 0
-	DarkReplicas uint32        // a bit for each replica of its shard that a leader finds dark
-	Echo         bool          // any copy of this is sent only because one has come from To
-	Hears        bool          // packets from To have lately reached From directly
-	Time         domain.IDTime // the sender's id clock, or 0
-	Current      bool          // Time is more than what disks remember
-	ShortOfRoom  bool          // the sender's disk is nearly full
-	Fitness      Fitness
-	Reach        string // a bit for each server that the sender reaches directly
-	AlsoHears    string // and for each other whose packets reach it directly
-	Detours      uint32 // how many relays have handed this packet to another relay
-	BusyMillis   uint32 // the sender's longest recent round of work
-	ApplyMillis  uint32 // and its longest recent spell of applying entries
-	// WitnessMillis is the longest that it has lately taken to answer as a witness.
-	WitnessMillis uint32
+	Earlier bootCursor
+	Echo    bool          // any copy of this is sent only because one has come from To
+	Hears   bool          // packets from To have lately reached From directly
+	Time    domain.IDTime // the sender's id clock, or 0
+	Current bool          // Time is more than what disks remember
+	Detours uint32        // how many relays have handed this packet to another relay
+	Report  []byte        // the sender's, encoded, or nothing
+	Knows   uint32        // the sum of the last report that From has taken from To
 }
 
 func (h *Header) Fields(c *codec.Coder) {
@@ -80,124 +68,115 @@ func (h *Header) Fields(c *codec.Coder) {
 	codec.Uint(c, &h.HeldMicros)
 	codec.Uint(c, &h.Earlier.boot)
 	codec.Uint(c, &h.Earlier.number)
-	codec.Uint(c, &h.Leads)
-	codec.Uint(c, &h.DarkReplicas)
 	c.Bool(&h.Echo)
 	c.Bool(&h.Hears)
 	codec.Uint(c, &h.Time)
 	c.Bool(&h.Current)
-	c.Bool(&h.ShortOfRoom)
-	h.Fitness.Fields(c)
-	c.String(&h.Reach)
-	c.String(&h.AlsoHears)
 	codec.Uint(c, &h.Detours)
-	codec.Uint(c, &h.BusyMillis)
-	codec.Uint(c, &h.ApplyMillis)
-	codec.Uint(c, &h.WitnessMillis)
+	c.Bytes(&h.Report)
+	codec.Uint(c, &h.Knows)
 }
 
-// A Delivery is a packet's contents. Between two servers, messages arrive in
+// A Delivery is a packet's contents. Between two machines, messages arrive in
 // order and at most once, and a loss is always reported.
 type Delivery struct {
-	From     domain.ServerID
-	Messages []Message
-	At       time.Duration // when it arrived
-	Size     int           // of the packet, which its messages keep in memory
+	From    domain.MachineID
+	Letters []Letter
+	At      time.Duration // when it arrived
+	Size    int           // of the packet, which its messages keep in memory
 	// Lost means that something sent before these, or by an earlier boot, may not have arrived.
 	Lost bool
 	// Resumed means that the sender has had packets that this machine does not remember sending.
 	Resumed bool
-	// NewLeader means that the sender has just become known as its shard's leader.
-	NewLeader bool
-	// Relayed means that the packet was for another server, and leaves with the next flush.
-	Relayed bool
+	// NewLeaders are the sender's replicas that have just become known as their shards' leaders.
+	NewLeaders []domain.ReplicaID
 }
 
-// A Leader is a server and the term in which it leads.
-type Leader struct {
-	Server domain.ServerID
-	Term   uint64
-}
-
-// A Mesh is one server's paths to all servers. It is safe for concurrent use.
+// A Mesh is one machine's paths to all machines. It is safe for concurrent use.
 type Mesh struct {
 	// Set the exported fields before use.
 
-	// Shared makes followers reach other shards through their leader, in the
-	// packets that Raft and the links send anyway.
-	Shared bool
-	// Gap is how often FlushPaced lets a busy path send. If it is zero, nothing is held back.
+	// Gap is how often a busy path may send, apart from Raft's messages. If it is zero, nothing is held back.
 	Gap time.Duration
-	// Release is this server's.
+	// Release is this machine's.
 	Release version.Release
+	// Wake asks for Work to be called soon. It must not block.
+	Wake func()
 
 	// Copies counts the packets that were sent a second way.
 	Copies atomic.Int64
-	// Working times the replica's rounds of work, and Applying the part of each in which it applies entries.
-	Working, Applying Stopwatch
 	// Witnessing times the witness's rounds of work.
 	Witnessing Stopwatch
 
-	self     domain.ServerID
+	self     domain.MachineID
 	boot     uint32
 	topology *domain.Topology
 	clock    domain.Clock
 	wire     Wire
 
-	replicas []domain.ServerID // of this shard
-	order    []domain.ServerID // this shard's first, since every answer waits for them
 	versions
-	idClock idClock
-	leads   atomic.Uint64
-	wary    atomic.Bool
-	paths   []path                   // by server - 1
-	leaders []atomic.Pointer[Leader] // by shard; Server is 0 once it has stepped down
-	claimed []atomic.Int64           // by shard: when that leader last said so
-	credit  credit
-	sync    atomic.Int64 // how long the disk takes, smoothed
-	// Its last sync took lastSync, and ended at syncedAt.
-	lastSync, syncedAt atomic.Int64
+	idClock  idClock
+	wary     atomic.Bool
+	credit   credit
+	local    local
+	relaying atomic.Bool // a relay has been given a packet since the last flush
+
+	growing sync.Mutex
+	paths   atomic.Pointer[[]*path] // by machine
+	ordered atomic.Pointer[order]
+
+	leaders   []atomic.Pointer[Leader] // by shard; Replica is 0 once it has stepped down
+	claimed   []atomic.Int64           // by shard: when that leader last said so
+	stoppedAt []atomic.Int64           // by replica - 1: when its machine last stopped listing it
+
+	reporting sync.Mutex
+	own       Report  // without the replicas, whose parts are in their ports
+	ports     []*Port // in order
+	edition   atomic.Pointer[edition]
+	admission atomic.Uint64
+	ownTaken  *Report // the last that Work has seen
 
 	// These belong to Tick. It has been called on time ever since awakeSince.
 	tickedAt, awakeSince time.Duration
 	delays               []time.Duration // scratch space
 }
 
+// A path is one row of a machine's table of the others: what is on its way there, what it has measured, and what the other has reported.
 type path struct {
 	// When packets last arrived: by any way, directly, and directly from a
-	// server that hears us too. Each holds the time until which that counts.
+	// machine that hears us too. Each holds the time until which that counts.
 	alive, heard, good atomic.Int64
-	hearsUs            atomic.Int64 // likewise, by any way, from a server that hears us directly
+	hearsUs            atomic.Int64 // likewise, by any way, from a machine that hears us directly
 	slow               atomic.Bool  // its last round trip took as long as a silence
 	queued             atomic.Bool  // messages are in body
 	written            atomic.Bool  // packets are with the wire
 
-	newest       atomic.Uint32 // the version that its release last said it has
-	shortOfRoom  atomic.Bool   // as it last said
-	darkReplicas atomic.Uint32 // likewise
-	fitness      sharedFitness // likewise
-	reach        reach         // likewise
-	alsoHears    reach         // likewise
-	busyMillis   atomic.Uint32 // likewise
-	applyMillis  atomic.Uint32 // likewise
-	witnessing   atomic.Uint32 // likewise, in milliseconds
-	lateness     atomic.Int32
+	urgent atomic.Bool // some of either must not wait for the pace
+
+	newest   atomic.Uint32 // the version that its release last said it has
+	report   atomic.Pointer[Report]
+	lateness atomic.Int32
 
 	pacing  sync.Mutex
-	flushes ratelimit.Bucket // for FlushPaced
+	flushes ratelimit.Bucket
 
 	sending sync.Mutex
 	body    codec.Coder
 	head    codec.Coder
+	letter  Letter // scratch space
 	sent    uint64
 	sentAt  time.Duration
 	kept    kept
 	receipt receipt
 	timing
+	// These are sums of reports: the last of ours that was sent, at toldAt; the last that the other end has; and the last of its that we have.
+	toldSum, acknowledgedSum, knownSum uint32
+	toldAt                             time.Duration
 
 	receiving  sync.Mutex
 	overtaking overtaking
-	boots      []bootCursor // the last few, since a late packet may come from an earlier one
+	taken      []ReplicaReport // from its last report
+	boots      []bootCursor    // the last few, since a late packet may come from an earlier one
 }
 
 type bootCursor struct {
@@ -206,37 +185,41 @@ type bootCursor struct {
 }
 
 // NewMesh returns a mesh. boot must be random.
-func NewMesh(self domain.ServerID, boot uint32, topology *domain.Topology, clock domain.Clock, wire Wire) *Mesh {
-	m := &Mesh{Release: version.This, self: self, boot: boot, topology: topology, clock: clock, wire: wire, replicas: topology.Replicas(topology.ShardOfServer(self)),
-		paths: make([]path, topology.Servers()), leaders: make([]atomic.Pointer[Leader], topology.Shards()), claimed: make([]atomic.Int64, topology.Shards())}
+func NewMesh(self domain.MachineID, boot uint32, topology *domain.Topology, clock domain.Clock, wire Wire) *Mesh {
+	m := &Mesh{Release: version.This, Wake: func() {}, self: self, boot: boot, topology: topology, clock: clock, wire: wire, own: *unheard, tickedAt: clock.Now(),
+		leaders: make([]atomic.Pointer[Leader], topology.Shards()), claimed: make([]atomic.Int64, topology.Shards()), stoppedAt: make([]atomic.Int64, topology.ReplicaCount())}
 	for i := range m.leaders {
 		m.leaders[i].Store(&Leader{})
 	}
-	for i := range topology.Shards() {
-		shard := (int(topology.ShardOfServer(self)) + i) % topology.Shards()
-		m.order = append(m.order, topology.Replicas(domain.ShardID(shard))...)
-	}
-	m.Working.clock = clock
-	m.Applying.clock = clock
 	m.Witnessing.clock = clock
-	m.tickedAt = clock.Now()
-	for i := range m.paths {
-		m.paths[i].fitness.store(Fitness{RoundTrip: untried})
-	}
-	m.greetAll()
+	m.paths.Store(new([]*path))
+	m.publish()
 	return m
 }
 
-func (m *Mesh) path(id domain.ServerID) *path { return &m.paths[id-1] }
+// path makes paths as they are needed, since machines can be added. Path 0 leads nowhere.
+func (m *Mesh) path(id domain.MachineID) *path {
+	if paths := *m.paths.Load(); int(id) < len(paths) {
+		return paths[id]
+	}
+	m.growing.Lock()
+	defer m.growing.Unlock()
+	paths := *m.paths.Load()
+	for int(id) >= len(paths) {
+		p := &path{sentAt: -pingEvery}
+		p.report.Store(unheard)
+		paths = append(paths, p)
+	}
+	m.paths.Store(&paths)
+	return paths[id]
+}
 
 // header returns the head of a path's next packet. The caller has locked the path.
-func (m *Mesh) header(to domain.ServerID, now time.Duration) []byte {
-	p, own := m.path(to), m.path(m.self)
+func (m *Mesh) header(to domain.MachineID, now time.Duration) []byte {
+	p := m.path(to)
 	h := Header{Version: p.body.Version, Newest: m.Release.Newest, From: m.self, To: to, Boot: m.boot, Number: p.sent,
-		Leads: m.leads.Load(), DarkReplicas: own.darkReplicas.Load(), Hears: counts(&p.heard, now), Current: m.IDTimeIsCurrent(), Time: m.idClock.read(now),
-		ShortOfRoom: own.shortOfRoom.Load(), Fitness: m.Fitness(m.self), Reach: own.reach.load(), AlsoHears: own.alsoHears.load(),
-		BusyMillis: own.busyMillis.Load(), ApplyMillis: own.applyMillis.Load(), WitnessMillis: own.witnessing.Load(),
-		Echo: now < p.lateUntil && now >= p.foundLateUntil}
+		Hears: counts(&p.heard, now), Current: m.IDTimeIsCurrent(), Time: m.idClock.read(now), Echo: now < p.lateUntil && now >= p.foundLateUntil}
+	m.attachReport(p, &h, now)
 	p.receipt.take(&h, now)
 	p.head.Reset(p.head.Buffer()[:0])
 	h.Fields(&p.head)
@@ -245,9 +228,9 @@ func (m *Mesh) header(to domain.ServerID, now time.Duration) []byte {
 
 func counts(until *atomic.Int64, now time.Duration) bool { return int64(now) < until.Load() }
 
-// Receive takes a packet that came from the server via, and passes what is for
-// this server to deliver. Messages keep pointing into the packet.
-func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery)) error {
+// Receive takes a packet that came from the machine via, and passes what is for
+// this machine to deliver. Messages keep pointing into the packet.
+func (m *Mesh) Receive(via domain.MachineID, packet []byte, deliver func(Delivery)) error {
 	var h Header
 	c, now := codec.Reader(packet), m.clock.Now()
 	h.Fields(c)
@@ -263,16 +246,16 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 	if h.Version > m.Release.Newest {
 		return m.Release.Check("the cluster", h.Version)
 	}
-	if c.Err() != nil || min(h.From, h.To) == 0 || int(max(h.From, h.To)) > len(m.paths) {
-		return fmt.Errorf("a packet from server %d has header %+v: %w", via, h, codec.ErrMalformed)
+	if c.Err() != nil || min(h.From, h.To) == 0 {
+		return fmt.Errorf("a packet from machine %d has header %+v: %w", via, h, codec.ErrMalformed)
 	}
-	if h.To != m.self {
-		if next := m.onward(&h, now); next == h.To {
-			m.write(next, nil, packet)
-		} else {
-			m.detour(next, h, c.Buffer())
-		}
-		deliver(Delivery{From: h.From, Relayed: true})
+	switch {
+	case h.From == m.self, !m.topology.HasMachine(h.From), !m.topology.HasMachine(h.To): // cluster files differ while a machine is added or removed
+		return nil
+	case via != h.From && len(m.topology.ReplicasOn(via)) == 0: // so a door can speak in no name but its own
+		return nil
+	case h.To != m.self:
+		m.forward(&h, packet, c.Buffer(), now)
 		return nil
 	}
 
@@ -289,16 +272,20 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 		return nil
 	}
 	p.sending.Lock()
-	p.receipt.note(h.Number, len(c.Buffer()) > 0 && h.From != m.self, now)
+	p.receipt.note(h.Number, len(c.Buffer()) > 0, now)
 	resumed := p.skipForgotten(&h, m.boot)
 	p.acknowledged(&h, now)
+	p.acknowledgedSum = h.Knows
+	if len(h.Report) > 0 && !wary { // a wary mesh wants it again
+		p.knownSum = sumOf(h.Report)
+	}
 	if reborn { // what was sent to its last life is of no use to it
 		p.kept.forget(len(p.kept.packets))
 		p.waiting, p.lateUntil = false, 0
 	}
 	// A copy has overtaken its original, so the way back is in doubt too. But an echo shows nothing. Otherwise: a
 	// relay is always a little faster; each end's copies keep the other's going; both seem unfit for ever.
-	if via != m.route(h.From, now) && !h.Echo {
+	if via != h.From && !h.Echo {
 		p.lateUntil = now + silence
 	}
 	p.sending.Unlock()
@@ -307,33 +294,47 @@ func (m *Mesh) Receive(via domain.ServerID, packet []byte, deliver func(Delivery
 		m.idClock.current.Store(true)
 	}
 	p.newest.Store(uint32(h.Newest))
-	if h.From != m.self {
-		p.shortOfRoom.Store(h.ShortOfRoom)
-		p.darkReplicas.Store(h.DarkReplicas)
-		p.fitness.store(h.Fitness)
-		p.reach.store(h.Reach)
-		p.alsoHears.store(h.AlsoHears)
-		p.busyMillis.Store(h.BusyMillis)
-		p.applyMillis.Store(h.ApplyMillis)
-		p.witnessing.Store(h.WitnessMillis)
-	}
 	p.alive.Store(int64(now + silence))
 	if h.Hears {
 		p.hearsUs.Store(int64(now + silence))
 	}
-	d := Delivery{From: h.From, At: now, Size: len(packet), Lost: lost, Resumed: resumed, NewLeader: m.noteLeader(h, now)}
-	for len(c.Buffer()) > 0 {
-		d.Messages = append(d.Messages, nil)
-		Messages.Fields(c, &d.Messages[len(d.Messages)-1])
+	d := Delivery{From: h.From, At: now, Size: len(packet), Lost: lost, Resumed: resumed, Letters: m.readLetters(h.From, c)}
+	err := c.Err()
+	if err == nil && len(h.Report) > 0 {
+		d.NewLeaders, err = m.readReport(&h, wary, now)
 	}
-	if c.Err() != nil {
-		return fmt.Errorf("a packet from server %d: %w", h.From, c.Err())
+	if err != nil {
+		return fmt.Errorf("a packet from machine %d: %w", h.From, err)
 	}
 	if wary {
 		d.dropWhatNeedsTrust()
 	}
 	deliver(d)
 	return nil
+}
+
+// readLetters leaves out those of replicas that the topology does not put on the sender.
+func (m *Mesh) readLetters(sender domain.MachineID, c *codec.Coder) (letters []Letter) {
+	for len(c.Buffer()) > 0 {
+		letters = append(letters, Letter{})
+		last := &letters[len(letters)-1]
+		last.Fields(c)
+		if last.From != 0 && m.topology.MachineOf(last.From) != sender {
+			letters = letters[:len(letters)-1]
+		}
+	}
+	return letters
+}
+
+func (m *Mesh) readReport(h *Header, wary bool, now time.Duration) (newLeaders []domain.ReplicaID, _ error) {
+	report := new(Report)
+	if err := codec.Decode(h.Report, report); err != nil {
+		return nil, err
+	}
+	if wary {
+		report.dropClaims()
+	}
+	return m.takeReport(h.From, report, now), nil
 }
 
 func (m *Mesh) heardDirectly(p *path, hearsUs bool, now time.Duration) {
@@ -372,47 +373,11 @@ func (p *path) cursorOf(boot uint32) int {
 	return slices.IndexFunc(p.boots, func(b bootCursor) bool { return b.boot == boot })
 }
 
-func (m *Mesh) noteLeader(h Header, now time.Duration) (isNew bool) {
-	shard := m.topology.ShardOfServer(h.From)
-	known, claimed := &m.leaders[shard], &m.claimed[shard]
-	for {
-		old := known.Load()
-		var next Leader
-		switch {
-		case h.From == old.Server && h.Leads == old.Term:
-			claimed.Store(int64(now))
-			return false
-		case h.Leads > old.Term, h.Leads != 0 && h.Leads == old.Term && old.Server == 0,
-			h.Leads != 0 && now-time.Duration(claimed.Load()) > termLasts:
-			claimed.Store(int64(now))
-			next = Leader{h.From, h.Leads}
-		case h.Leads == 0 && old.Server == h.From:
-			next = Leader{0, old.Term}
-		default:
-			return false
-		}
-		if known.CompareAndSwap(old, &Leader{next.Server, next.Term}) {
-			return next.Server != 0
-		}
-	}
-}
-
-// Lead tells every server that this one now serves as leader in a term or, with 0, no longer does.
-func (m *Mesh) Lead(term uint64) {
-	m.leads.Store(term)
-	m.tellAll()
-}
-
-// tellAll makes the next flush send a header to every server.
+// tellAll makes the next flush send a header to every machine.
 func (m *Mesh) tellAll() {
-	for i := range m.paths {
-		m.paths[i].queued.Store(true)
-	}
-}
-
-func (m *Mesh) greetAll() {
-	for i := range m.paths {
-		m.paths[i].greet()
+	for _, id := range m.topology.Machines() {
+		m.path(id).queued.Store(true)
+		m.path(id).urgent.Store(true)
 	}
 }
 
@@ -422,9 +387,3 @@ func (p *path) greet() {
 	defer p.sending.Unlock()
 	p.sentAt = -pingEvery
 }
-
-// Leader returns who last claimed to lead a shard. Server is 0 if nobody does.
-func (m *Mesh) Leader(shard domain.ShardID) Leader { return *m.leaders[shard].Load() }
-
-// Alive reports whether a server has been heard from lately.
-func (m *Mesh) Alive(id domain.ServerID) bool { return counts(&m.path(id).alive, m.clock.Now()) }

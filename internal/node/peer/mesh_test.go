@@ -14,26 +14,27 @@ import (
 type network struct {
 	t        *testing.T
 	now      time.Duration
-	meshes   map[domain.ServerID]*Mesh
+	meshes   map[domain.MachineID]*Mesh
+	replicas map[domain.MachineID]*Port // the one on each machine
 	inFlight []flight
-	blocked  map[[2]domain.ServerID]bool // one way
-	heard    []string                    // by server 4, from server 1
+	blocked  map[[2]domain.MachineID]bool // one way
+	heard    []string                     // by server 4, from server 1
 }
 
 type flight struct {
-	from, to domain.ServerID
+	from, to domain.MachineID
 	packet   []byte
 }
 
 type port struct {
 	*network
-	self domain.ServerID
+	self domain.MachineID
 }
 
-func (port) Flush(domain.ServerID) {}
+func (port) Flush(domain.MachineID) {}
 
-func (s port) Write(to domain.ServerID, head, body []byte) {
-	if !s.blocked[[2]domain.ServerID{s.self, to}] {
+func (s port) Write(to domain.MachineID, head, body []byte) {
+	if !s.blocked[[2]domain.MachineID{s.self, to}] {
 		s.inFlight = append(s.inFlight, flight{s.self, to, slices.Concat(head, body)})
 	}
 }
@@ -42,8 +43,8 @@ func (n *network) Now() time.Duration  { return n.now }
 func (*network) Wall() domain.WallTime { return 0 }
 
 func newNetwork(t *testing.T) *network {
-	n := &network{t: t, meshes: map[domain.ServerID]*Mesh{}, blocked: map[[2]domain.ServerID]bool{}}
-	for id := range domain.ServerID(6) {
+	n := &network{t: t, meshes: map[domain.MachineID]*Mesh{}, blocked: map[[2]domain.MachineID]bool{}}
+	for id := range domain.MachineID(6) {
 		n.boot(id+1, 1)
 	}
 	n.run(time.Second)
@@ -51,8 +52,19 @@ func newNetwork(t *testing.T) *network {
 	return n
 }
 
-func (n *network) boot(id domain.ServerID, boot uint32) {
-	n.meshes[id] = NewMesh(id, boot, domain.NewTopology([]domain.ShardID{0, 0, 0, 1, 1, 1}), n, port{n, id})
+func (n *network) boot(id domain.MachineID, boot uint32) {
+	n.bootIn(domain.NewTopology([]domain.ShardID{0, 0, 0, 1, 1, 1}), id, boot)
+}
+
+func (n *network) bootIn(topology *domain.Topology, id domain.MachineID, boot uint32) {
+	n.meshes[id] = NewMesh(id, boot, topology, n, port{n, id})
+	if n.replicas == nil {
+		n.replicas = map[domain.MachineID]*Port{}
+	}
+	for _, replica := range topology.ReplicasOn(id) {
+		n.replicas[id] = n.meshes[id].NewPort(replica)
+		n.replicas[id].Open()
+	}
 }
 
 func (n *network) arrive(flights ...flight) {
@@ -64,11 +76,11 @@ func (n *network) arrive(flights ...flight) {
 			if d.Lost {
 				n.heard = append(n.heard, "lost")
 			}
-			if d.NewLeader {
+			if len(d.NewLeaders) > 0 {
 				n.heard = append(n.heard, "leader")
 			}
-			for _, m := range d.Messages {
-				n.heard = append(n.heard, fmt.Sprint(m.(*LinkQuery).Nonce))
+			for _, l := range d.Letters {
+				n.heard = append(n.heard, fmt.Sprint(l.Message.(*LinkQuery).Nonce))
 			}
 		})
 		if err != nil {
@@ -85,8 +97,9 @@ func (n *network) take() (flights []flight) {
 
 func (n *network) run(d time.Duration) {
 	for end := n.now + d; n.now < end; n.now += 25 * time.Millisecond {
-		for id := range domain.ServerID(len(n.meshes)) {
+		for id := range domain.MachineID(len(n.meshes)) {
 			n.meshes[id+1].Tick()
+			n.meshes[id+1].Work(func(Delivery) {})
 		}
 		for len(n.inFlight) > 0 {
 			n.arrive(n.take()...)
@@ -151,7 +164,7 @@ func TestAnEarlierBootThatIsResumedIsHeardAgain(t *testing.T) {
 }
 
 func TestAnotherReplicaRelaysRoundABrokenPath(t *testing.T) {
-	for name, blocked := range map[string][][2]domain.ServerID{
+	for name, blocked := range map[string][][2]domain.MachineID{
 		"both ways":           {{1, 4}, {4, 1}},
 		"one way":             {{1, 4}},
 		"and from every peer": {{1, 4}, {1, 5}, {1, 6}},
@@ -182,8 +195,8 @@ func TestAnotherReplicaRelaysRoundABrokenPath(t *testing.T) {
 
 func TestASilentServerIsNotAlive(t *testing.T) {
 	n := newNetwork(t)
-	for id := range domain.ServerID(6) {
-		n.blocked[[2]domain.ServerID{1, id + 1}] = true
+	for id := range domain.MachineID(6) {
+		n.blocked[[2]domain.MachineID{1, id + 1}] = true
 	}
 	n.run(silence + pingEvery)
 	if n.meshes[4].Alive(1) || !n.meshes[4].Alive(2) {
@@ -194,11 +207,11 @@ func TestASilentServerIsNotAlive(t *testing.T) {
 func TestTheHighestTermLeads(t *testing.T) {
 	n := newNetwork(t)
 	for _, step := range []struct {
-		server domain.ServerID
+		server domain.MachineID
 		term   uint64
 		want   Leader
 	}{{1, 5, Leader{1, 5}}, {2, 6, Leader{2, 6}}, {2, 0, Leader{0, 6}}, {1, 0, Leader{0, 6}}, {1, 7, Leader{1, 7}}} {
-		n.meshes[step.server].Lead(step.term)
+		n.replicas[step.server].Lead(step.term)
 		n.run(time.Second)
 		if n.meshes[4].Leader(0) != step.want {
 			t.Fatalf("after %+v the leader is %+v", step, n.meshes[4].Leader(0))
@@ -225,12 +238,12 @@ func TestABusyPathGathersForAGap(t *testing.T) {
 	left := false
 	for number := range uint64(burst + 2) {
 		m.Send(4, &LinkQuery{Nonce: number})
-		left = m.FlushPaced()
+		left = m.Work(func(Delivery) {})
 	}
 	n.arrive(n.take()...)
 	n.expect("0 1 2 3")
 	n.now += m.Gap
-	stillLeft := m.FlushPaced()
+	stillLeft := m.Work(func(Delivery) {})
 	if !left || stillLeft || len(n.inFlight) != 1 {
 		t.Errorf("something was left: %v, and after a gap: %v, when %d packets went", left, stillLeft, len(n.inFlight))
 	}
@@ -240,33 +253,28 @@ func TestABusyPathGathersForAGap(t *testing.T) {
 
 // Servers 1 and 4 lead. In each case the leaders' followers all reach each other.
 func TestLeadersThatAreCutOffAreReachedThroughTheirFollowers(t *testing.T) {
-	for name, cuts := range map[string]map[domain.ServerID][]domain.ServerID{
+	for name, cuts := range map[string]map[domain.MachineID][]domain.MachineID{
 		"the sender":   {1: {4, 5, 6}},
 		"the receiver": {4: {1, 2, 3}},
 		"both":         {1: {4, 5, 6}, 4: {1, 2, 3}},
 	} {
-		for _, shared := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, shared %v", name, shared), func(t *testing.T) {
-				n := newNetwork(t)
-				for _, m := range n.meshes {
-					m.Shared = shared
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			n.replicas[1].Lead(1)
+			n.replicas[4].Lead(1)
+			n.run(2 * time.Second)
+			for leader, others := range cuts {
+				for _, other := range others {
+					n.blocked[[2]domain.MachineID{leader, other}] = true
+					n.blocked[[2]domain.MachineID{other, leader}] = true
 				}
-				n.meshes[1].Lead(1)
-				n.meshes[4].Lead(1)
-				n.run(2 * time.Second)
-				for leader, others := range cuts {
-					for _, other := range others {
-						n.blocked[[2]domain.ServerID{leader, other}] = true
-						n.blocked[[2]domain.ServerID{other, leader}] = true
-					}
-				}
-				n.run(4 * silence)
-				n.heard = nil
-				n.send(1)
-				n.run(time.Millisecond)
-				n.expect("1")
-			})
-		}
+			}
+			n.run(4 * silence)
+			n.heard = nil
+			n.send(1)
+			n.run(time.Millisecond)
+			n.expect("1")
+		})
 	}
 }
 
@@ -274,7 +282,7 @@ func TestAWaryMeshBelievesNoPeerAndTellsNoneAnything(t *testing.T) {
 	n := newNetwork(t)
 	wary := n.meshes[4]
 	wary.SetWary(true)
-	n.meshes[1].Lead(7)
+	n.replicas[1].Lead(7)
 	n.meshes[1].RaiseIDTime(1 << 40)
 	n.meshes[1].Raise(wary.Release.Newest)
 	n.send(1)
@@ -297,13 +305,13 @@ func TestAWaryMeshBelievesNoPeerAndTellsNoneAnything(t *testing.T) {
 
 func TestAWaryMeshRelaysNothing(t *testing.T) {
 	n := newNetwork(t)
-	n.blocked[[2]domain.ServerID{1, 4}] = true
+	n.blocked[[2]domain.MachineID{1, 4}] = true
 	n.run(2 * time.Second)
 	n.heard = nil
 	n.send(1)
 	n.run(time.Second)
 	n.expect("1")
-	for _, id := range []domain.ServerID{2, 3, 5, 6} {
+	for _, id := range []domain.MachineID{2, 3, 5, 6} {
 		n.meshes[id].SetWary(true)
 	}
 	n.send(2)

@@ -27,7 +27,7 @@ var Messages = codec.NewUnion[Message](
 	&PostingsQuery{}, &PostingsReport{},
 	&Check{},
 	&CopiesQuery{}, &CopiesSeen{}, &CopiesMended{},
-	&Revoked{},
+	&Revoked{}, &AdmissionQuery{}, &AdmissionReport{},
 	&WitnessRequest{}, &WitnessAnswer{}, &WitnessRejoin{}, &WitnessRejoinAnswer{},
 )
 
@@ -48,8 +48,8 @@ type (
 		// stands for, unless the log no longer has that. Sums are an append's: that of the entry before it, and then its own entries'.
 		End, At domain.SummedPosition
 		Sums    []uint64
-		// Witness is the first of the servers that the sender takes for its shard's witnesses, or 0.
-		Witness domain.ServerID
+		// Witness is the first of the machines that the sender takes for its shard's founding witnesses, or 0.
+		Witness domain.MachineID
 		// Willing says that the sender would take leadership if it were handed it.
 		Willing bool
 		Wall    domain.WallTime // the sender's clock
@@ -165,7 +165,7 @@ type (
 )
 
 // From a door to a leader. Each names the leader's term and is ignored in any
-// other, so no later life of the same server can act on a stray copy.
+// other, so no later life of the same machine can act on a stray copy.
 type (
 	// Ask carries a call, to be answered within Hold.
 	Ask struct {
@@ -198,6 +198,33 @@ type Revoked struct{ Terminal domain.TerminalID }
 
 func (m *Revoked) Fields(c *codec.Coder) { m.Terminal.Fields(c) }
 
+// Between a machine on which no replica runs, and one that leads a shard.
+type (
+	// AdmissionQuery asks whom a door must keep out. The sender has the first After of the receiver's revocations.
+	AdmissionQuery struct{ Nonce, After uint64 }
+	// AdmissionReport has the next of them. If there are no More, it is the whole news up to a report's Admission.
+	AdmissionReport struct {
+		AdmissionQuery
+		Revoked   []domain.TerminalID
+		More      bool
+		Admission uint64
+		KeepsOut  bool // the terminals of earlier clusters
+	}
+)
+
+func (m *AdmissionQuery) Fields(c *codec.Coder) {
+	codec.Uint(c, &m.Nonce)
+	codec.Uint(c, &m.After)
+}
+
+func (m *AdmissionReport) Fields(c *codec.Coder) {
+	m.AdmissionQuery.Fields(c)
+	codec.Slice(c, &m.Revoked)
+	c.Bool(&m.More)
+	codec.Uint(c, &m.Admission)
+	c.Bool(&m.KeepsOut)
+}
+
 // From a leader to a door.
 type (
 	// Reply answers an Ask.
@@ -205,7 +232,7 @@ type (
 		Tag uint64
 		// Marked means that the caller's member has more than its share, so the caller should send less.
 		Marked bool
-		// Held is how long the call was at the leader's server. The rest of its time was spent on the way.
+		// Held is how long the call was at the leader's machine. The rest of its time was spent on the way.
 		Held   time.Duration
 		Answer call.Answer
 	}

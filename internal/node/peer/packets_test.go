@@ -24,25 +24,25 @@ func FuzzPacket(f *testing.F) {
 		c := codec.Writer(nil)
 		header := Header{Version: version.This.Newest, Newest: version.This.Newest, From: 1, To: 4, Boot: 2, Number: 1}
 		header.Fields(c)
-		Messages.Fields(c, &message)
+		(&Letter{From: 1, To: 4, Message: message}).Fields(c)
 		f.Add(c.Buffer())
 	}
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		n := newNetwork(t)
-		var delivered []Message
-		err := n.meshes[4].Receive(1, packet, func(d Delivery) { delivered = slices.Concat(delivered, d.Messages) })
+		var delivered []Letter
+		err := n.meshes[4].Receive(1, packet, func(d Delivery) { delivered = slices.Concat(delivered, d.Letters) })
 		if err != nil && len(delivered) > 0 {
 			t.Errorf("%d messages were delivered from a packet that was refused: %v", len(delivered), err)
 		}
-		for _, message := range delivered {
-			Messages.Fields(codec.Writer(nil), &message) // panics if a part is missing
+		for _, letter := range delivered {
+			letter.Fields(codec.Writer(nil)) // panics if a part is missing
 		}
 	})
 }
 
 func TestAPacketsDetoursAreCountedAndBounded(t *testing.T) {
 	n := newNetwork(t)
-	n.blocked[[2]domain.ServerID{2, 4}] = true
+	n.blocked[[2]domain.MachineID{2, 4}] = true
 	n.run(3 * silence)
 	h := Header{Version: version.This.Newest, Newest: version.This.Newest, From: 1, To: 4, Boot: 2, Number: 1}
 	for range 3 {

@@ -3,70 +3,49 @@ package peer
 import (
 	"bytes"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// A reach has a bit for each server with which one server has a direct path that works both ways, and is not slow. Each of its packets says.
-type reach struct{ bits atomic.Pointer[string] }
+// A reach has a bit for each of some machines.
+type reach string
 
-func (r *reach) load() string {
-	if bits := r.bits.Load(); bits != nil {
-		return *bits
-	}
-	return ""
+func (r reach) has(id domain.MachineID) bool {
+	i := int(id - 1)
+	return i/8 < len(r) && r[i/8]&(1<<(i%8)) != 0
 }
 
-func (r *reach) store(bits string) {
-	if bits != r.load() {
-		r.bits.Store(new(bits))
-	}
-}
-
-func (r *reach) has(id domain.ServerID) bool {
-	bits, i := r.load(), int(id-1)
-	return i/8 < len(bits) && bits[i/8]&(1<<(i%8)) != 0
-}
-
-// Reaches reports whether one server last said that it exchanges packets directly with another.
-func (m *Mesh) Reaches(from, to domain.ServerID) bool { return m.path(from).reach.has(to) }
-
-// hears reports whether a server has lately said that another's packets reach it directly, whether or not it can answer them.
-func (m *Mesh) hears(receiver, sender domain.ServerID, now time.Duration) bool {
+// hears reports whether a machine has lately said that another's packets reach it directly, whether or not it can answer them.
+func (m *Mesh) hears(receiver, sender domain.MachineID, now time.Duration) bool {
 	p := m.path(receiver)
-	return counts(&p.alive, now) && (p.reach.has(sender) || p.alsoHears.has(sender))
+	report := p.report.Load()
+	return counts(&p.alive, now) && (report.Reach.has(sender) || report.AlsoHears.has(sender))
 }
 
-func (m *Mesh) measureReach(now time.Duration) {
-	size := (len(m.paths) + 7) / 8
+// measureReach returns the machines to which the direct path is prompt, and the others whose packets come directly.
+func (m *Mesh) measureReach(now time.Duration) (_, alsoHears reach) {
+	machines := m.topology.Machines()
+	size := (int(machines[len(machines)-1]) + 7) / 8
 	reached, heard := make([]byte, size), make([]byte, size)
-	for i := range m.paths {
-		if m.paths[i].prompt(now) {
+	for _, id := range machines {
+		if p, i := m.path(id), id-1; p.prompt(now) {
 			reached[i/8] |= 1 << (i % 8)
-		} else if counts(&m.paths[i].heard, now) {
+		} else if counts(&p.heard, now) {
 			heard[i/8] |= 1 << (i % 8)
 		}
 	}
-	own := m.path(m.self)
-	own.reach.store(string(reached))
-	own.alsoHears.store(string(bytes.TrimRight(heard, "\x00"))) // usually nothing
+	return reach(reached), reach(bytes.TrimRight(heard, "\x00")) // the second is usually nothing
 }
 
 // carries reports whether both halves of the way through a relay are known to work.
-func (m *Mesh) carries(relay, to domain.ServerID, now time.Duration) bool {
-	return m.path(relay).prompt(now) && m.Reaches(relay, to)
+func (m *Mesh) carries(relay, to domain.MachineID, now time.Duration) bool {
+	return m.path(relay).prompt(now) && m.path(relay).report.Load().Reach.has(to)
 }
 
 // prompt reports whether a direct path works both ways, and is not slow.
 func (p *path) prompt(now time.Duration) bool { return counts(&p.good, now) && !p.slow.Load() }
-
-// poor reports whether the direct path to a server is broken or slow, and no shared route replaces it.
-func (m *Mesh) poor(to domain.ServerID, now time.Duration) bool {
-	return !m.path(to).prompt(now) && m.route(to, now) == to
-}
 
 // An overtaking tells how far a direct path lags behind a relay. It has the numbers of two packets that have been taken in.
 type overtaking struct {
@@ -106,26 +85,21 @@ func (o *overtaking) lags(overtaken bool, now time.Duration) bool {
 	return overtaken || now < o.lagsUntil
 }
 
-// broken reports whether neither the direct path to a server nor a shared route works.
-func (m *Mesh) broken(to domain.ServerID, now time.Duration) bool {
-	return !counts(&m.path(to).good, now) && m.route(to, now) == to
-}
-
-// onward returns the server to hand another's packet to. Relays may disagree about the way, so a packet's detours are
+// onward returns the machine to hand another's packet to. Relays may disagree about the way, so a packet's detours are
 // counted, and none goes round for ever. There are enough for a way from each leader to its shard's majority, and one step between those.
-func (m *Mesh) onward(h *Header, now time.Duration) domain.ServerID {
-	if !m.poor(h.To, now) || int(h.Detours) >= len(m.replicas) {
+func (m *Mesh) onward(h *Header, now time.Duration) domain.MachineID {
+	if m.path(h.To).prompt(now) || int(h.Detours) >= len(m.topology.Mates(m.self)) {
 		return h.To
 	}
-	theirs := m.topology.Replicas(m.topology.ShardOfServer(h.To))
+	theirs := m.topology.Mates(h.To)
 	for _, id := range theirs {
-		if id != m.self && id != h.From && m.carries(id, h.To, now) && m.Lateness(id) == 0 {
+		if id != m.self && id != h.From && m.carries(id, h.To, now) && m.path(id).lateness.Load() == 0 {
 			return id
 		}
 	}
-	// It looks for the shortest way within the two shards, back from the far end. Each step need work only one way.
-	relays := slices.Concat(theirs, m.topology.Replicas(m.topology.ShardOfServer(h.From)))
-	found := []domain.ServerID{h.To}
+	// It looks for the shortest way among the two ends' mates, back from the far end. Each step need work only one way.
+	relays := slices.Concat(theirs, m.topology.Mates(h.From))
+	found := []domain.MachineID{h.To}
 	for i := 0; i < len(found); i++ {
 		if m.hears(found[i], m.self, now) {
 			return found[i]
@@ -139,8 +113,14 @@ func (m *Mesh) onward(h *Header, now time.Duration) domain.ServerID {
 	return h.To
 }
 
-// detour hands another's packet to a further relay.
-func (m *Mesh) detour(relay domain.ServerID, h Header, body []byte) {
-	h.Detours++
-	m.write(relay, codec.Append(nil, &h), body)
+// forward sends another's packet on its way.
+func (m *Mesh) forward(h *Header, packet, body []byte, now time.Duration) {
+	if next := m.onward(h, now); next == h.To {
+		m.relay(next, nil, packet)
+	} else {
+		detour := *h
+		detour.Detours++
+		m.relay(next, codec.Append(nil, &detour), body)
+	}
+	m.Flush()
 }

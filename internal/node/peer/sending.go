@@ -5,15 +5,23 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// burst is how many flushes a quiet path may make before FlushPaced holds it back.
+// burst is how many flushes a quiet path may make before it is held back.
 const burst = 4
 
-// Send queues a message until the next flush.
-func (m *Mesh) Send(to domain.ServerID, message Message) {
-	if m.waryOf(to) && needsTrust(message) {
+// Send queues a message from this machine's door to another's, until the next flush.
+func (m *Mesh) Send(to domain.MachineID, message Message) { m.send(to, Letter{Message: message}) }
+
+// SendToReplica queues a message from this machine's door or witness, until the next flush.
+func (m *Mesh) SendToReplica(to domain.ReplicaID, message Message) {
+	m.send(m.topology.MachineOf(to), Letter{To: to, Message: message})
+}
+
+func (m *Mesh) send(to domain.MachineID, l Letter) {
+	if m.waryOf(to) && needsTrust(l.Message) || !m.topology.HasMachine(to) {
 		return
 	}
 	p := m.path(to)
@@ -21,140 +29,191 @@ func (m *Mesh) Send(to domain.ServerID, message Message) {
 	defer p.sending.Unlock()
 	if v := m.Version(); v != p.body.Version {
 		if len(p.body.Buffer()) > 0 { // a packet is all in one version
-			now := m.clock.Now()
-			m.pack(to, m.route(to, now), now)
+			m.pack(to, m.clock.Now())
 		}
 		p.body.Version = v
 	}
-	Messages.Fields(&p.body, &message)
-	if _, isPiece := message.(*Piece); isPiece {
+	p.letter = l
+	p.letter.Fields(&p.body)
+	p.letter = Letter{}
+	if _, isPiece := l.Message.(*Piece); isPiece {
 		p.kept.nextHasPiece = true
 	}
+	if ForReplica(l.Message) {
+		p.urgent.Store(true)
+	}
 	if len(p.body.Buffer()) >= fullPacket {
-		now := m.clock.Now()
-		m.pack(to, m.route(to, now), now)
+		m.pack(to, m.clock.Now())
 	} else {
 		p.queued.Store(true)
 	}
 }
 
-// Flush sends everything that is queued.
-func (m *Mesh) Flush() { m.flush(m.order, false) }
-
-// FlushShard sends what is queued for this shard's replicas.
-func (m *Mesh) FlushShard() { m.flush(m.replicas, false) }
-
-// Hurry sends what is queued for one server, however busy the path.
-func (m *Mesh) Hurry(to domain.ServerID) {
-	m.flush([]domain.ServerID{to, m.route(to, m.clock.Now())}, false)
+// Flush sends what is queued. A path that has lately been flushed more often than once a Gap
+// is left to gather more, unless it has a message of Raft's. Work sees to it later.
+func (m *Mesh) Flush() {
+	if left, local := m.flush(m.order(), true); left || local {
+		m.Wake()
+	}
 }
 
-// FlushPaced is Flush, except on paths that have lately been flushed more often
-// than once a Gap. It reports whether anything was left to gather there.
-func (m *Mesh) FlushPaced() (left bool) { return m.flush(m.order, true) }
+// Hurry sends what is queued for one machine, however busy the path.
+func (m *Mesh) Hurry(to domain.MachineID) {
+	if _, local := m.flush([]domain.MachineID{to}, false); local {
+		m.Wake()
+	}
+	if m.relaying.Load() {
+		m.Flush()
+	}
+}
 
-func (m *Mesh) flush(servers []domain.ServerID, paced bool) (left bool) {
+// HurryToReplica is Hurry for a replica's machine.
+func (m *Mesh) HurryToReplica(to domain.ReplicaID) { m.Hurry(m.topology.MachineOf(to)) }
+
+// flush reports whether it has left anything to gather, and whether Work has messages to pass on within this machine.
+func (m *Mesh) flush(machines []domain.MachineID, paced bool) (left, local bool) {
 	now := m.clock.Now()
-	busy := func(id domain.ServerID) bool {
-		return paced && m.path(id).overPace(now, m.Gap)
-	}
-	for _, to := range servers {
-		if p := m.path(to); p.queued.Load() {
-			via := m.route(to, now)
-			if busy(via) {
-				left = true
-				continue
-			}
-			p.sending.Lock()
-			if p.queued.Load() {
-				m.pack(to, via, now)
-			}
-			p.sending.Unlock()
+	for _, to := range machines {
+		p := m.path(to)
+		if !p.queued.Load() && !p.written.Load() {
+			continue
+		}
+		if !p.takeTurn(now, m.Gap, paced) {
+			left = true
+			continue
+		}
+		p.sending.Lock()
+		if p.queued.Load() {
+			m.pack(to, now)
+		}
+		p.sending.Unlock()
+		switch wasWritten := p.written.Swap(false); {
+		case !wasWritten:
+		case to == m.self:
+			local = true
+		default:
+			m.wire.Flush(to)
 		}
 	}
-	for _, to := range servers {
-		if p := m.path(to); p.written.Load() {
-			if busy(to) {
-				left = true
-				continue
-			}
-			wasWritten := p.written.Swap(false)
-			if wasWritten {
-				m.wire.Flush(to)
-				p.chargeFlush(now, m.Gap)
-			}
-		}
+	if len(machines) > 1 && m.relaying.Swap(false) { // a copy may be with a relay whose turn had passed
+		_, more := m.flush(machines, paced)
+		local = local || more
 	}
-	return left
+	return left, local
 }
 
-func (p *path) overPace(now, gap time.Duration) bool {
+// takeTurn reports whether a path may be flushed now, and counts that if so.
+func (p *path) takeTurn(now, gap time.Duration, paced bool) bool {
+	urgent := p.urgent.Swap(false)
 	p.pacing.Lock()
 	defer p.pacing.Unlock()
-	return p.flushes.Wait(now, (burst-1)*gap) > 0
-}
-
-func (p *path) chargeFlush(now, gap time.Duration) {
-	p.pacing.Lock()
-	defer p.pacing.Unlock()
+	if paced && !urgent && p.flushes.Wait(now, (burst-1)*gap) > 0 {
+		return false
+	}
 	p.flushes.Forgive(now, (burst-1)*gap) // a flush that skipped the pace runs up no debt
 	p.flushes.Charge(now, gap)
+	return true
+}
+
+// An order has every machine, with the mates first, since every answer waits for them.
+type order struct {
+	edition  uint64
+	machines []domain.MachineID
+}
+
+func (m *Mesh) order() []domain.MachineID {
+	edition := m.topology.Edition()
+	if o := m.ordered.Load(); o != nil && o.edition == edition {
+		return o.machines
+	}
+	all, mates := m.topology.Machines(), m.topology.Mates(m.self)
+	at, _ := slices.BinarySearch(all, m.self) // so that no machine is the last for everyone
+	others := slices.DeleteFunc(slices.Concat(all[at:], all[:at]), func(id domain.MachineID) bool { return slices.Contains(mates, id) })
+	o := &order{edition, slices.Concat(mates, others)}
+	m.ordered.Store(o)
+	return o.machines
 }
 
 // Tick pings quiet paths, sees to what is late, and flushes. One goroutine must call it at least twice in leastPatience.
 func (m *Mesh) Tick() {
 	now := m.clock.Now()
-	if now-m.tickedAt > leastPatience {
+	elapsed := now - m.tickedAt
+	m.tickedAt = now
+	if elapsed > leastPatience {
 		m.awakeSince = now
 	}
-	m.measureReach(now)
-	m.path(m.self).busyMillis.Store(uint32(m.busy(now).Milliseconds()))
-	m.path(m.self).applyMillis.Store(uint32(m.Applying.read(now).Milliseconds()))
-	m.path(m.self).witnessing.Store(uint32(m.Witnessing.read(now).Milliseconds()))
 	m.delays = m.delays[:0]
-	for i := range m.paths {
-		m.tickPath(domain.ServerID(i+1), now)
+	for _, id := range m.topology.Machines() {
+		m.tickPath(id, now)
 	}
-	m.measureFitness(m.delays, now-m.tickedAt)
-	m.tickedAt = now
-	m.findDarkReplicas()
-	m.Flush()
+	if news := m.measure(now, elapsed); news {
+		m.tellAll()
+	}
+	if _, local := m.flush(m.order(), false); local {
+		m.Wake()
+	}
 }
 
-func (m *Mesh) tickPath(to domain.ServerID, now time.Duration) {
+// measure makes a new report, and says whether the other machines should have it at once.
+func (m *Mesh) measure(now, elapsed time.Duration) (news bool) {
+	m.reporting.Lock()
+	defer m.reporting.Unlock()
+	admission := m.admission.Load()
+	news = admission != m.own.Admission
+	m.own.Admission = admission
+	m.own.Reach, m.own.AlsoHears = m.measureReach(now)
+	m.own.Witnessing = m.Witnessing.read(now)
+	m.own.RoundTrip = usualRoundTrip(m.own.RoundTrip, m.delays, elapsed)
+	for _, port := range m.ports {
+		darker := port.measure(now, elapsed)
+		news = news || darker
+	}
+	m.publish()
+	return news
+}
+
+func (m *Mesh) tickPath(to domain.MachineID, now time.Duration) {
 	p := m.path(to)
 	p.sending.Lock()
 	defer p.sending.Unlock()
+	if now-p.sentAt >= pingEvery || p.receipt.due(now) {
+		p.queued.Store(true)
+	}
+	if to == m.self {
+		return
+	}
 	lateness := min(p.waited(now, m.awakeSince)/p.patience(), math.MaxInt32)
 	p.lateness.Store(int32(lateness))
 	if lateness > 0 {
 		p.lateUntil = now + silence
 		p.foundLateUntil = p.lateUntil
 	}
-	if now-p.sentAt >= pingEvery || p.receipt.due(now) {
-		m.pack(to, m.route(to, now), now)
-	}
 	m.sendCopies(to, now)
 	everHeard := p.alive.Load() != 0 // or the first to start would seem the least fit
-	// Replicas must be measured against the same servers. Otherwise: doors are slow; a leader talks
+	// Replicas must be measured against the same machines. Otherwise: doors are slow; a leader talks
 	// to doors, and its followers to leaders; so each replica seems unfit as soon as it leads.
-	yardstick := slices.Contains(m.replicas, to) || m.Leader(m.topology.ShardOfServer(to)).Server == to
-	if to != m.self && yardstick && everHeard && !m.saidToBeDark(to) {
+	yardstick := slices.Contains(m.topology.Mates(m.self), to) || m.LeadsAny(to)
+	if yardstick && everHeard && !m.saidToBeDark(to) {
 		m.delays = append(m.delays, p.delay(now, m.awakeSince))
 	}
 }
 
-// pack makes a packet of the messages for a server, whose path the caller has locked.
-func (m *Mesh) pack(to, via domain.ServerID, now time.Duration) {
+// pack makes a packet of the messages for a machine, whose path the caller has locked.
+func (m *Mesh) pack(to domain.MachineID, now time.Duration) {
 	p := m.path(to)
+	p.queued.Store(false) // before the report is read, or a newer one might wait for a ping
 	p.sent++
 	p.sentAt = now
-	if len(p.body.Buffer()) == 0 {
+	body := p.body.Buffer()
+	if len(body) == 0 {
 		p.body.Version = m.Version()
 	}
-	head, body := m.header(to, now), p.body.Buffer()
-	m.write(via, head, body)
-	if to != m.self {
+	if to == m.self {
+		m.local.put(localBody{p.body.Version, slices.Clone(body)})
+		p.written.Store(true)
+	} else {
+		head := m.header(to, now)
+		m.write(to, head, body)
 		if len(body) > 0 {
 			p.expect(now)
 		}
@@ -162,27 +221,30 @@ func (m *Mesh) pack(to, via domain.ServerID, now time.Duration) {
 		p.kept.add(p.sent, head, body, now)
 		m.sendCopies(to, now)
 	}
-	p.body.Reset(p.body.Buffer()[:0])
-	p.queued.Store(false)
+	p.body.Reset(body[:0])
 }
 
-func (m *Mesh) write(via domain.ServerID, head, body []byte) {
+func (m *Mesh) write(via domain.MachineID, head, body []byte) {
 	m.wire.Write(via, head, body)
 	m.path(via).written.Store(true)
 }
 
-// route returns the server to hand a packet to. A shared route is left as soon as either half of it fails. Otherwise: a
-// leader is cut off from another; its followers go on sending through it; so the other never hears those who could relay.
-func (m *Mesh) route(to domain.ServerID, now time.Duration) domain.ServerID {
-	if m.Shared {
-		ours, theirs := m.Leader(m.topology.ShardOfServer(m.self)).Server, m.Leader(m.topology.ShardOfServer(to)).Server
-		switch {
-		case ours == theirs || ours == 0 || theirs == 0:
-		case to == theirs && m.self != ours && m.carries(ours, to, now):
-			return ours
-		case to != theirs && m.self == ours && m.carries(theirs, to, now):
-			return theirs
-		}
-	}
-	return to
+// relay writes a packet that is late or has no other way, so it waits for no pace.
+func (m *Mesh) relay(via domain.MachineID, head, body []byte) {
+	m.write(via, head, body)
+	m.path(via).urgent.Store(true)
+	m.relaying.Store(true)
+}
+
+// A Letter is a message with its address. The packet says between which machines it goes.
+type Letter struct {
+	// From and To are replicas, or 0 for a machine's door or witness.
+	From, To domain.ReplicaID
+	Message  Message
+}
+
+func (l *Letter) Fields(c *codec.Coder) {
+	codec.Uint(c, &l.From)
+	codec.Uint(c, &l.To)
+	Messages.Fields(c, &l.Message)
 }

@@ -1,11 +1,6 @@
 package peer
 
-import (
-	"slices"
-	"time"
-
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-)
+import "time"
 
 // Every packet acknowledges those that have come the other way. So a sender learns within a few round
 // trips that something is late, and need not wait for a silence that is long enough to be sure of.
@@ -14,13 +9,11 @@ const (
 	ackAfter = 10 * time.Millisecond
 	// Such a packet is late after leastPatience, which allows for that Tick, and two usual round trips.
 	leastPatience = 50 * time.Millisecond
-	// Dark is the Lateness of a server that has not answered by a second path either.
-	Dark = 2
-	// maxDelay bounds what one path counts for in a server's Fitness.
+	// maxDelay bounds what one path counts for in a machine's Fitness.
 	maxDelay = time.Second
 )
 
-// A receipt is what this server has to acknowledge on a path.
+// A receipt is what this machine has to acknowledge on a path.
 type receipt struct {
 	got     uint64     // the number of the last packet that was taken in
 	earlier bootCursor // as in a Header
@@ -95,41 +88,4 @@ func (t *timing) delay(now, awakeSince time.Duration) time.Duration {
 		return t.roundTrip
 	}
 	return min(max(t.patience(), t.waited(now, awakeSince)), maxDelay)
-}
-
-// Lateness says how many times over, at the last Tick, a server had used up the time that it has
-// to acknowledge messages. It is 0 if nothing is late, or nothing has been sent.
-func (m *Mesh) Lateness(id domain.ServerID) int { return int(m.path(id).lateness.Load()) }
-
-// findDarkReplicas has a leader tell every server which of its replicas are dark. It hears from them more often than
-// any other does. If most are late, the fault is more likely its own.
-func (m *Mesh) findDarkReplicas() {
-	var dark uint32
-	late := 0
-	for i, id := range m.replicas {
-		if m.Lateness(id) >= Dark {
-			dark |= 1 << i
-		}
-		if m.Lateness(id) > 0 {
-			late++
-		}
-	}
-	if 2*late >= len(m.replicas) || m.leads.Load() == 0 {
-		dark = 0
-	}
-	before := m.path(m.self).darkReplicas.Swap(dark)
-	if dark&^before != 0 {
-		m.tellAll()
-	}
-}
-
-// saidToBeDark reports whether a server's leader says that it is dark.
-func (m *Mesh) saidToBeDark(id domain.ServerID) bool {
-	shard := m.topology.ShardOfServer(id)
-	leader := m.Leader(shard).Server
-	if leader == 0 {
-		return false
-	}
-	dark := m.path(leader).darkReplicas.Load()
-	return dark != 0 && dark&(1<<slices.Index(m.topology.Replicas(shard), id)) != 0 && m.Alive(leader)
 }

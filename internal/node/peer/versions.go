@@ -9,7 +9,7 @@ import (
 
 // Every packet carries the cluster's version, and its receiver takes note before it looks at the
 // messages. A leader logs nothing below the version that its mesh has heard of. So a shard is
-// raised before it applies anything that a raised server sent it, and nothing is ever translated.
+// raised before it applies anything that a raised machine sent it, and nothing is ever translated.
 
 type versions struct {
 	// Invariant: some shard has applied an entry of this version, or it is zero. It never falls.
@@ -29,12 +29,16 @@ func (v *versions) Raise(to version.Number) {
 	}
 }
 
-// Lacking returns the servers that are silent, or whose release does not have a version.
-func (m *Mesh) Lacking(v version.Number) (servers []domain.ServerID) {
-	for i := range m.paths {
-		if id := domain.ServerID(i + 1); !m.Alive(id) || m.paths[i].newest.Load() != uint32(v) {
-			servers = append(servers, id)
+// Lacking returns the machines that are silent, or whose release does not have a version.
+func (m *Mesh) Lacking(v version.Number) (machines []domain.MachineID) {
+	for _, id := range m.topology.Machines() {
+		newest := version.Number(m.path(id).newest.Load())
+		if id == m.self {
+			newest = m.Release.Newest
+		}
+		if !m.Alive(id) || newest != v {
+			machines = append(machines, id)
 		}
 	}
-	return servers
+	return machines
 }

@@ -6,14 +6,14 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// A wary mesh belongs to a server that cannot yet tell whether its peers' keys have been revoked. It exchanges only what
+// A wary mesh belongs to a machine that cannot yet tell whether its peers' keys have been revoked. It exchanges only what
 // rejoining and an operator's vouch need. It relays nothing and takes nothing that was relayed, so a thief can speak only
-// in its own name, and only to this server. It believes no peer about the version, the time or who leads.
+// in its own name, and only to this machine. It believes no peer about the version, the time or who leads.
 
 // SetWary makes the mesh wary, or ends that. A new mesh is not.
 func (m *Mesh) SetWary(wary bool) { m.wary.Store(wary) }
 
-func (m *Mesh) waryOf(id domain.ServerID) bool { return m.wary.Load() && id != m.self }
+func (m *Mesh) waryOf(id domain.MachineID) bool { return m.wary.Load() && id != m.self }
 
 func needsTrust(message Message) bool {
 	switch message.(type) {
@@ -24,12 +24,18 @@ func needsTrust(message Message) bool {
 }
 
 func (h *Header) dropClaims() {
-	h.Leads = 0
 	h.Time = 0
 	h.Current = false
 }
 
+func (r *Report) dropClaims() {
+	for i := range r.Replicas {
+		r.Replicas[i].Leads = 0
+	}
+}
+
 func (d *Delivery) dropWhatNeedsTrust() {
-	d.Lost = d.Lost || slices.ContainsFunc(d.Messages, needsTrust)
-	d.Messages = slices.DeleteFunc(d.Messages, needsTrust)
+	all := len(d.Letters)
+	d.Letters = slices.DeleteFunc(d.Letters, func(l Letter) bool { return needsTrust(l.Message) })
+	d.Lost = d.Lost || len(d.Letters) < all
 }

@@ -98,15 +98,16 @@ func (s Standing) String() string { return [...]string{"blank", "unproven", "pro
 
 // A Shard names those whom a replica asks.
 type Shard struct {
-	Self                int // the replica's place in Replicas
-	Replicas, Witnesses []domain.ServerID
+	Self      int // the replica's place in Replicas
+	Replicas  []domain.ReplicaID
+	Witnesses []domain.MachineID
 }
 
 // A Hearing holds the answers to one incarnation, from the servers that have accepted it. The zero value has none.
 type Hearing struct {
 	round       int
-	reports     map[domain.ServerID]heardReport
-	testimonies map[domain.ServerID]Testimony
+	reports     map[domain.ReplicaID]heardReport
+	testimonies map[domain.MachineID]Testimony
 }
 
 type heardReport struct {
@@ -119,23 +120,23 @@ type heardReport struct {
 func (h *Hearing) NextRound(own Phase) {
 	h.round++
 	if own != Asking {
-		maps.DeleteFunc(h.reports, func(_ domain.ServerID, r heardReport) bool { return h.round > r.round+patience })
+		maps.DeleteFunc(h.reports, func(_ domain.ReplicaID, r heardReport) bool { return h.round > r.round+patience })
 	}
 }
 
 // Hear keeps the latest report from each replica.
-func (h *Hearing) Hear(from domain.ServerID, report *Report) {
+func (h *Hearing) Hear(from domain.ReplicaID, report *Report) {
 	if h.reports == nil {
-		h.reports = map[domain.ServerID]heardReport{}
+		h.reports = map[domain.ReplicaID]heardReport{}
 	}
 	h.reports[from] = heardReport{report, h.round}
 }
 
 // HearWitness keeps each witness's first proven answer, and until then its latest.
 // The floors of a busy shard move on, and the replicas' reports might never catch up with them.
-func (h *Hearing) HearWitness(from domain.ServerID, testimony Testimony) {
+func (h *Hearing) HearWitness(from domain.MachineID, testimony Testimony) {
 	if h.testimonies == nil {
-		h.testimonies = map[domain.ServerID]Testimony{}
+		h.testimonies = map[domain.MachineID]Testimony{}
 	}
 	if first := h.testimonies[from]; first.Standing != Proven || first.Life != testimony.Life {
 		h.testimonies[from] = testimony

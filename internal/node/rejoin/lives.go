@@ -19,7 +19,7 @@ type party struct {
 	life        domain.LifeID
 	founders    []uint64
 	activated   domain.Generation
-	servers     []domain.ServerID
+	servers     []domain.ReplicaID
 	good, sound int
 	lastIndex   uint64
 }

@@ -47,10 +47,10 @@ type scene struct {
 func newScene(replicas, witnesses, rounds int) *scene {
 	s := new(scene)
 	for i := range replicas {
-		s.Replicas = append(s.Replicas, domain.ServerID(1+i))
+		s.Replicas = append(s.Replicas, domain.ReplicaID(1+i))
 	}
 	for i := range witnesses {
-		s.Witnesses = append(s.Witnesses, domain.ServerID(11+i))
+		s.Witnesses = append(s.Witnesses, domain.MachineID(11+i))
 	}
 	for range rounds {
 		s.NextRound(Asking)
@@ -135,9 +135,9 @@ func (s *scene) add(line string) {
 			panic("unknown word: " + word)
 		}
 	}
-	switch id := domain.ServerID(number(words[1])); {
+	switch id := domain.ReplicaID(number(words[1])); {
 	case words[0] == "witness":
-		s.HearWitness(id, Testimony{Standing: standing, Life: m.Life, Term: log.Term, Known: m.Known, Floor: log.End})
+		s.HearWitness(domain.MachineID(id), Testimony{Standing: standing, Life: m.Life, Term: log.Term, Known: m.Known, Floor: log.End})
 	case id == 1:
 		s.memory = m
 		s.log = log

@@ -33,7 +33,7 @@ type Verdict struct {
 
 	// witnessed leaves out the witnesses that are silent, or of another life.
 	witnessed                         []Testimony
-	silentWitnesses, foreignWitnesses []domain.ServerID
+	silentWitnesses, foreignWitnesses []domain.MachineID
 	floor                             domain.Position // the highest in witnessed
 }
 
@@ -70,7 +70,7 @@ func (h *Hearing) Judge(shard Shard, own *Report) *Verdict {
 }
 
 // dropOutdated counts a replica as silent if it is known to have begun again since its report, and so may have forgotten giving it.
-func (v *Verdict) dropOutdated(testimonies map[domain.ServerID]Testimony) {
+func (v *Verdict) dropOutdated(testimonies map[domain.MachineID]Testimony) {
 	heard := slices.Clone(v.reports)
 	for rank, report := range heard {
 		if report == nil || rank == v.Self {
@@ -80,7 +80,7 @@ func (v *Verdict) dropOutdated(testimonies map[domain.ServerID]Testimony) {
 			return known != nil && !life.Differs(report.Life) && known[rank].Number > report.Known[rank].Number
 		}
 		if slices.ContainsFunc(heard, func(other *Report) bool { return other != nil && outdates(other.Life, other.Known) }) ||
-			slices.ContainsFunc(v.Witnesses, func(id domain.ServerID) bool { return outdates(testimonies[id].Life, testimonies[id].Known) }) {
+			slices.ContainsFunc(v.Witnesses, func(id domain.MachineID) bool { return outdates(testimonies[id].Life, testimonies[id].Known) }) {
 			v.reports[rank] = nil
 		}
 	}
@@ -113,7 +113,7 @@ func (v *Verdict) isLost(rank int) bool {
 	return report.Lost || v.stranger(report) || slices.ContainsFunc(v.present, func(other *Report) bool { return other.ShowsUp(report, rank) })
 }
 
-func (v *Verdict) weighWitnesses(testimonies map[domain.ServerID]Testimony) {
+func (v *Verdict) weighWitnesses(testimonies map[domain.MachineID]Testimony) {
 	for _, id := range v.Witnesses {
 		switch testimony, heard := testimonies[id]; {
 		case !heard:
@@ -178,12 +178,12 @@ func (v *Verdict) notBlank() int {
 	return count(v.witnessed, func(t Testimony) bool { return t.Standing != Blank })
 }
 
-func (v *Verdict) silent() []domain.ServerID {
+func (v *Verdict) silent() []domain.ReplicaID {
 	return v.servers(func(r *Report) bool { return r == nil })
 }
 
 // servers lists the replicas whose reports pass a test.
-func (v *Verdict) servers(test func(*Report) bool) (ids []domain.ServerID) {
+func (v *Verdict) servers(test func(*Report) bool) (ids []domain.ReplicaID) {
 	for rank, report := range v.reports {
 		if test(report) {
 			ids = append(ids, v.Replicas[rank])

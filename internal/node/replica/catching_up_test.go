@@ -27,7 +27,7 @@ func TestAReplicaThatWakesFromAHangIsNotSentTheLogForEachHeartbeat(t *testing.T)
 			g.run(20 * time.Second)
 
 			sent := 0
-			g.lose = func(_, to domain.ServerID, m peer.Message) bool {
+			g.lose = func(_, to domain.ReplicaID, m peer.Message) bool {
 				if envelope, is := m.(*peer.Raft); is && to == hung.id {
 					sent += len(envelope.Message.Entries)
 				}

@@ -44,7 +44,7 @@ type elections struct {
 	unchecked     time.Duration // the ticks since it last checked, as leader, that a majority answers
 	lastSync      time.Duration // how long it took
 	syncedAt      time.Duration
-	lastLeader    domain.ServerID
+	lastLeader    domain.ReplicaID
 	lastTerm      uint64 // in which lastLeader was followed
 	retriedIn     uint64 // the last term that deposed it, and in which it campaigned at once
 	termBegan     time.Duration
@@ -91,16 +91,16 @@ func (r *Replica) runOutTimeout() {
 // place is how many turns this replica leaves to others before it campaigns. Those that are much fitter go first, and the last leader last.
 func (r *Replica) place() (place int) {
 	e, n := &r.elections, len(r.Replicas)
-	rotation := func(id domain.ServerID) int { return (r.rank(id) - r.rank(e.lastLeader) + n - 1) % n }
+	rotation := func(id domain.ReplicaID) int { return (r.rank(id) - r.rank(e.lastLeader) + n - 1) % n }
 	if e.draining {
 		return n + rotation(r.Self) // after all the others have had their turns
 	}
 	if r.Self == e.lastLeader {
 		return n - 1
 	}
-	own := r.Network.Fitness(r.Self)
+	own := r.health(r.Self).Fitness
 	for _, id := range r.Replicas {
-		theirs := r.Network.Fitness(id)
+		theirs := r.health(id).Fitness
 		if id != e.lastLeader && (theirs.Fitter(own) || rotation(id) < rotation(r.Self) && !own.Fitter(theirs)) {
 			place++
 		}
@@ -132,7 +132,7 @@ func (r *Replica) doubtLeader(request *raftpb.Message) {
 	if r.raft.BasicStatus().GetTerm() != e.lastTerm {
 		return
 	}
-	if domain.ServerID(request.GetFrom()) == e.lastLeader && request.GetTerm() > e.lastTerm {
+	if domain.ReplicaID(request.GetFrom()) == e.lastLeader && request.GetTerm() > e.lastTerm {
 		_ = r.raft.ForgetLeader()
 	}
 	if r.leadersLateness() == 0 {
@@ -173,14 +173,14 @@ func (r *Replica) noteForElections(m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if r.raft.BasicStatus().Lead == m.GetFrom() {
-			r.elections.lastLeader = domain.ServerID(m.GetFrom())
+			r.elections.lastLeader = domain.ReplicaID(m.GetFrom())
 			r.noteTerm(r.raft.BasicStatus().GetTerm())
 			r.elections.attempts = 0
 			r.elections.ledAt = r.Clock.Now()
 			r.postponeCampaign()
 		}
 	case raftpb.MsgAppResp:
-		r.noteSuccessorsProgress(domain.ServerID(m.GetFrom()))
+		r.noteSuccessorsProgress(domain.ReplicaID(m.GetFrom()))
 	case raftpb.MsgPreVote:
 		r.yieldTo(m)
 	case raftpb.MsgPreVoteResp:
@@ -203,7 +203,7 @@ func (r *Replica) tickElections(now time.Duration) {
 	missed := (now - e.tickAt) / tick
 	e.tickAt += (missed + 1) * tick
 	e.timeout = max(r.neededTimeout(), e.timeout-e.timeout/timeoutFall)
-	e.majorityRound = r.quickestMajority(r.Network.Round)
+	e.majorityRound = r.quickestMajority(r.round)
 	e.distantFor += tick
 	if !r.leaderIsDistant(status) {
 		e.distantFor = 0
@@ -228,7 +228,7 @@ func (r *Replica) tickElections(now time.Duration) {
 		r.remember() // Otherwise: a disk stalls once; with no leader, nobody syncs again; so all wait as if it were still slow.
 	}
 	timeout := e.timeout
-	if applying := r.Network.ApplyTime(e.lastLeader); applying >= heartbeatEvery && status.Lead != raft.None {
+	if applying := r.health(e.lastLeader).Applying; applying >= heartbeatEvery && status.Lead != raft.None {
 		timeout = max(timeout, min(electionTimeout+2*applying, maxApplyWait))
 	}
 	longerTurn := (timeout - electionTimeout) / 3 // by about one answer
@@ -253,6 +253,6 @@ func (r *Replica) tickElections(now time.Duration) {
 	}
 }
 
-func (r *Replica) answers(id domain.ServerID) bool {
+func (r *Replica) answers(id domain.ReplicaID) bool {
 	return r.others[id] != nil && r.Clock.Now()-r.others[id].heardAt < r.elections.timeout
 }

@@ -14,7 +14,7 @@ import (
 // An offer is Raft's snapshot message.
 type offer struct {
 	peer.Offer
-	from     domain.ServerID
+	from     domain.ReplicaID
 	envelope *peer.Raft
 }
 
@@ -34,7 +34,7 @@ type fetching struct {
 }
 
 // fetchSnapshot takes an offer, unless Raft can answer without the rows: it is from an old term, or holds nothing new.
-func (r *Replica) fetchSnapshot(from domain.ServerID, envelope *peer.Raft) (taken bool) {
+func (r *Replica) fetchSnapshot(from domain.ReplicaID, envelope *peer.Raft) (taken bool) {
 	o, status := &offer{from: from, envelope: envelope}, r.raft.BasicStatus()
 	if o.term() < status.GetTerm() || o.index() <= status.GetCommit() {
 		return false
@@ -73,13 +73,13 @@ func (r *Replica) askForRows(now time.Duration) {
 	wanted := r.snapshots.receiver.Ask(now)
 	for _, id := range r.Replicas {
 		if wanted != nil && id != r.Self {
-			r.Network.Send(id, wanted)
-			r.Network.Hurry(id)
+			r.Network.SendToReplica(id, wanted)
+			r.Network.HurryToReplica(id)
 		}
 	}
 }
 
-func (r *Replica) receiveRows(from domain.ServerID, m *peer.Piece) {
+func (r *Replica) receiveRows(from domain.ReplicaID, m *peer.Piece) {
 	f, receiver, now := r.snapshots.fetching, &r.snapshots.receiver, r.Clock.Now()
 	wanted := receiver.Receive(now, from, m)
 	if f == nil || !wanted {

@@ -38,7 +38,7 @@ func (r *Replica) alignGate(status raft.BasicStatus, sent []*raftpb.Message) {
 }
 
 // stepThroughGate shows Raft a message, or as much of it as the gate passes.
-func (r *Replica) stepThroughGate(from domain.ServerID, envelope *peer.Raft) {
+func (r *Replica) stepThroughGate(from domain.ReplicaID, envelope *peer.Raft) {
 	m, rank := envelope.Message, r.rank(from)
 	status := r.raft.BasicStatus()
 	leads := r.gate.Is(quorum.Leading, m.GetTerm())
@@ -164,12 +164,12 @@ func (r *Replica) checkQuorum() {
 // quorumSlowness returns how long the quickest quorum of the living may now take to answer.
 // If too few live for one, it is that of their quickest majority.
 func (r *Replica) quorumSlowness() time.Duration {
-	majority := r.quickestMajority(r.Network.Slowness)
+	majority := r.quickestMajority(r.slowness)
 	if len(r.Witnesses) == 0 || majority == 0 {
 		return majority
 	}
-	full, enoughReplicas := quickest(len(r.Replicas)/2+2, r.Replicas, r.Network.Slowness)
-	witnesses, enoughWitnesses := quickest(len(r.Witnesses)/2+1, r.Witnesses, r.Network.WitnessSlowness)
+	full, enoughReplicas := quickest(len(r.Replicas)/2+2, r.Replicas, r.slowness)
+	witnesses, enoughWitnesses := quickest(len(r.Witnesses)/2+1, r.Witnesses, r.witnessSlowness)
 	if enoughWitnesses && (!enoughReplicas || witnesses < full) {
 		return max(majority, witnesses)
 	}

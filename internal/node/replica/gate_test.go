@@ -12,7 +12,7 @@ import (
 func TestAReplicaThatNamesOtherWitnessesIsIgnored(t *testing.T) {
 	g := newRig(t)
 	leader, a, b := g.cast()
-	b.Witnesses = []domain.ServerID{a.Self}
+	b.witnessing.founder = domain.MachineID(a.Self)
 	leader.propose("entry")
 	g.run(2 * time.Second)
 	g.expect([]*machine{leader, a}, "entry")

@@ -62,7 +62,7 @@ func (r *Replica) SetDraining(on bool) {
 func (r *Replica) willing() bool { return r.caughtUp() && !r.lagging() && !r.elections.draining }
 
 // noteWilling takes another replica's word. A handover to one that has just said no ends at once.
-func (r *Replica) noteWilling(id domain.ServerID, willing bool) {
+func (r *Replica) noteWilling(id domain.ReplicaID, willing bool) {
 	r.others[id].willing = willing
 	if !willing && r.raft.BasicStatus().LeadTransferee == uint64(id) {
 		r.raft.TransferLeader(uint64(r.Self)) // the library's way to call one off
@@ -70,7 +70,7 @@ func (r *Replica) noteWilling(id domain.ServerID, willing bool) {
 }
 
 // HandOver starts passing leadership to a replica or, given 0, to the best that is willing.
-func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
+func (r *Replica) HandOver(to domain.ReplicaID) *domain.Problem {
 	if r.raft == nil || r.raft.BasicStatus().RaftState != raft.StateLeader {
 		return domain.Refuse(domain.NotFound, "server %d does not lead its shard: ask the one that does", r.Self)
 	}
@@ -81,7 +81,7 @@ func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
 	if h.term == status.GetTerm() && h.worked < minRest {
 		return domain.Refuse(domain.Unavailable, "server %d has just tried to hand over: ask again in a second", r.Self)
 	}
-	var best domain.ServerID
+	var best domain.ReplicaID
 	for _, i := range r.Rand.Perm(len(r.Replicas)) { // at random among equals, since one may fail every time
 		id := r.Replicas[i]
 		if (to == 0 || id == to) && r.mayTakeOver(id) && (best == 0 || r.betterSuccessor(id, best)) {
@@ -92,7 +92,7 @@ func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
 		return domain.Refuse(domain.Unavailable, "no such replica of this shard is answering, up to date and not drained: see tollgate status")
 	}
 	*h = handovers{term: status.GetTerm(), ledSince: h.ledSince, rest: min(max(minRest, restGrowth*h.rest), maxRest)}
-	slowness, _ := r.Network.Slowness(best)
+	slowness := r.health(best).Slowness()
 	h.allowed = max(timeoutFor(slowness), minAttempt)
 	r.raft.TransferLeader(uint64(best))
 	r.elections.unchecked = 0
@@ -101,7 +101,7 @@ func (r *Replica) HandOver(to domain.ServerID) *domain.Problem {
 
 // noteSuccessorsProgress starts an attempt's timeout again once the successor has been told to campaign. Otherwise: it catches
 // up just before the timeout; this leader gives up, and logs more; so the successor deposes it, and cannot win.
-func (r *Replica) noteSuccessorsProgress(id domain.ServerID) {
+func (r *Replica) noteSuccessorsProgress(id domain.ReplicaID) {
 	h := &r.handovers
 	if !h.ordered && r.raft.BasicStatus().LeadTransferee == uint64(id) && r.progress(id).Match >= r.Store.Log.End().Index {
 		h.ordered = true
@@ -110,22 +110,22 @@ func (r *Replica) noteSuccessorsProgress(id domain.ServerID) {
 	}
 }
 
-func (r *Replica) betterSuccessor(id, than domain.ServerID) bool {
-	if a, b := r.Network.Fitness(id), r.Network.Fitness(than); a.Fitter(b) || b.Fitter(a) {
+func (r *Replica) betterSuccessor(id, than domain.ReplicaID) bool {
+	if a, b := r.health(id).Fitness, r.health(than).Fitness; a.Fitter(b) || b.Fitter(a) {
 		return a.Fitter(b)
 	}
 	return r.progress(id).Match > r.progress(than).Match+maxInOneGo
 }
 
-func (r *Replica) mayTakeOver(id domain.ServerID) bool {
-	return r.answers(id) && r.Network.Lateness(id) == 0 && !r.isDistant(id) && r.others[id].willing && r.progress(id).Match+nearlyThere >= r.applied.Index
+func (r *Replica) mayTakeOver(id domain.ReplicaID) bool {
+	return r.answers(id) && r.health(id).Lateness == 0 && !r.isDistant(id) && r.others[id].willing && r.progress(id).Match+nearlyThere >= r.applied.Index
 }
 
 // tickHandovers counts the rest, and then has a leader give way if it should.
 func (r *Replica) tickHandovers() {
 	h, status := &r.handovers, r.raft.BasicStatus()
 	if status.LeadTransferee != raft.None {
-		r.callOffIfOverdue(domain.ServerID(status.LeadTransferee))
+		r.callOffIfOverdue(domain.ReplicaID(status.LeadTransferee))
 		return
 	}
 	if status.Lead == raft.None {
@@ -150,10 +150,10 @@ func (r *Replica) tickHandovers() {
 // callOffIfOverdue ends an attempt whose successor has fallen silent, or has had the time that it needs, now or when it was chosen.
 // Otherwise: a stall or a pause makes the election timeout long; the successor dies, stalls or misses its order; nothing
 // is proposed, so nobody syncs and finds that its disk is quick; the shard waits out that timeout.
-func (r *Replica) callOffIfOverdue(to domain.ServerID) {
+func (r *Replica) callOffIfOverdue(to domain.ReplicaID) {
 	h := &r.handovers
 	h.waited += tick
-	if slowness, alive := r.Network.Slowness(to); !alive || h.waited >= min(timeoutFor(slowness), h.allowed) {
+	if slowness, alive := r.slowness(to); !alive || h.waited >= min(timeoutFor(slowness), h.allowed) {
 		r.Log.Warn("calling a handover off, since the successor has not taken over", "to", to, "waited", h.waited)
 		r.raft.TransferLeader(uint64(r.Self))
 	}
@@ -162,11 +162,11 @@ func (r *Replica) callOffIfOverdue(to domain.ServerID) {
 // handOverIfUnfit gives way to a much fitter replica. A slow follower costs little, since
 // a majority need not include it. A slow leader slows every payment on its shard.
 func (r *Replica) handOverIfUnfit() {
-	to, own := r.Self, r.Network.Fitness(r.Self)
+	to, own := r.Self, r.health(r.Self).Fitness
 	best := own
 	for _, id := range r.Replicas {
-		round, _ := r.Network.Round(id) // fitness takes seconds to show that its disk has turned slow too
-		if f := r.Network.Fitness(id); f.Fitter(own) && f.Delay() < best.Delay() && round < slowRound && r.mayTakeOver(id) {
+		round := r.health(id).Round // fitness takes seconds to show that its disk has turned slow too
+		if f := r.health(id).Fitness; f.Fitter(own) && f.Delay() < best.Delay() && round < slowRound && r.mayTakeOver(id) {
 			to, best = id, f
 		}
 	}
@@ -203,7 +203,7 @@ func (r *Replica) handOverIfTooSlow() bool {
 	}
 	to, best := r.Self, own/2
 	for _, id := range r.Replicas {
-		if slowness, _ := r.Network.Slowness(id); slowness < best && r.mayTakeOver(id) {
+		if slowness := r.health(id).Slowness(); slowness < best && r.mayTakeOver(id) {
 			to, best = id, slowness
 		}
 	}

@@ -18,7 +18,7 @@ func (r *Replica) Life() domain.LifeID { return r.memory.Life }
 
 func (r *Replica) incarnation() *peer.Incarnation { return &r.memory.Known[r.rank(r.Self)] }
 
-func (r *Replica) numberOf(id domain.ServerID) uint64 { return r.memory.Known[r.rank(id)].Number }
+func (r *Replica) numberOf(id domain.ReplicaID) uint64 { return r.memory.Known[r.rank(id)].Number }
 
 // mayLeaveOneUnasked reports whether a replica of this shard can rejoin without hearing from all the others.
 func (r *Replica) mayLeaveOneUnasked() bool {
@@ -35,7 +35,7 @@ func (r *Replica) sharesLife(m *peer.Raft) bool {
 }
 
 // accept stops listening to a replica's earlier incarnations.
-func (r *Replica) accept(id domain.ServerID, incarnation peer.Incarnation) {
+func (r *Replica) accept(id domain.ReplicaID, incarnation peer.Incarnation) {
 	r.drain()
 	r.gate.Forget(r.rank(id), r.Clock.Now())
 	r.memory.Known[r.rank(id)] = incarnation
@@ -52,7 +52,7 @@ func (r *Replica) accept(id domain.ServerID, incarnation peer.Incarnation) {
 }
 
 // current reports whether a Raft message is between the present incarnations.
-func (r *Replica) current(from domain.ServerID, m *peer.Raft) bool {
+func (r *Replica) current(from domain.ReplicaID, m *peer.Raft) bool {
 	if r.raft == nil {
 		return false
 	}
@@ -71,7 +71,7 @@ func (r *Replica) current(from domain.ServerID, m *peer.Raft) bool {
 		r.beginRejoining(m.To + 1)
 		return false
 	case m.To < mine.Number:
-		r.Network.Send(from, &peer.Rejoin{Incarnation: *mine})
+		r.Network.SendToReplica(from, &peer.Rejoin{Incarnation: *mine})
 		return false
 	case m.From < r.numberOf(from):
 		// Mostly the message is merely late. Otherwise: the sender took its number from disks that never heard of the higher one;
@@ -83,13 +83,13 @@ func (r *Replica) current(from domain.ServerID, m *peer.Raft) bool {
 }
 
 // sendEnvelope sends a message that promises nothing, so that its envelope tells another replica what this one knows of it.
-func (r *Replica) sendEnvelope(to domain.ServerID) {
+func (r *Replica) sendEnvelope(to domain.ReplicaID) {
 	r.send([]*raftpb.Message{{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(r.Self)), To: new(uint64(to)), Term: new(r.Store.Log.Head.Term)}})
 }
 
 // unbroken reports whether neither end of a message is seen to have gone back in time. A machine that
 // is restored with its memory has a sync marker that agrees with its old disk, so only its peers can tell.
-func (r *Replica) unbroken(from domain.ServerID, m *peer.Raft) bool {
+func (r *Replica) unbroken(from domain.ReplicaID, m *peer.Raft) bool {
 	heard, self := r.memory.Heard, r.rank(r.Self)
 	switch {
 	case len(m.Heard) != len(heard):
@@ -128,7 +128,7 @@ func (r *Replica) commitIndex() uint64 {
 }
 
 // noteOldDisk takes another replica's proof that this one once made more syncs than it remembers.
-func (r *Replica) noteOldDisk(from domain.ServerID, heard uint64) {
+func (r *Replica) noteOldDisk(from domain.ReplicaID, heard uint64) {
 	if !r.memory.Lost {
 		r.Log.Warn("another replica has heard from a later state of this disk", "from", from)
 	}

@@ -13,7 +13,7 @@ import (
 //
 // Invariant (termination): a leader makes at most one such probe for a follower in each round trip.
 // Otherwise: a follower's disk hangs for minutes; it then answers thousands of heartbeats; the leader builds gigabytes of appends.
-func (r *Replica) admitProbe(from domain.ServerID, answer *peer.Raft) bool {
+func (r *Replica) admitProbe(from domain.ReplicaID, answer *peer.Raft) bool {
 	o, status := r.others[from], r.raft.BasicStatus()
 	switch {
 	case status.RaftState != raft.StateLeader || answer.Message.GetTerm() != status.GetTerm():

@@ -104,7 +104,7 @@ func (r *Replica) keepRejoining(now time.Duration) {
 func (r *Replica) askToRejoin() {
 	for _, id := range r.Replicas {
 		if id != r.Self {
-			r.Network.Send(id, &peer.Rejoin{Incarnation: *r.incarnation()})
+			r.Network.SendToReplica(id, &peer.Rejoin{Incarnation: *r.incarnation()})
 		}
 	}
 	for _, id := range r.Witnesses {
@@ -122,7 +122,7 @@ func (r *Replica) finishRejoining(verdict *rejoin.Verdict) {
 	r.startRaft()
 }
 
-func (r *Replica) receiveAnswer(from domain.ServerID, m *peer.RejoinAnswer) {
+func (r *Replica) receiveAnswer(from domain.ReplicaID, m *peer.RejoinAnswer) {
 	report, self := &m.Report, r.rank(r.Self)
 	if m.Incarnation != *r.incarnation() || len(report.Known) != len(r.Replicas) || len(report.Heard) != len(r.Replicas) {
 		return
@@ -141,7 +141,7 @@ func (r *Replica) receiveAnswer(from domain.ServerID, m *peer.RejoinAnswer) {
 	}
 }
 
-func (r *Replica) receiveTestimony(from domain.ServerID, m *peer.WitnessRejoinAnswer) {
+func (r *Replica) receiveTestimony(from domain.MachineID, m *peer.WitnessRejoinAnswer) {
 	if m.Incarnation != *r.incarnation() || len(m.Known) != len(r.Replicas) || !slices.Contains(r.Witnesses, from) {
 		return
 	}
@@ -163,12 +163,12 @@ func (r *Replica) checkAccepted(knownAs peer.Incarnation) bool {
 }
 
 // receiveRejoin answers, even while this replica is rejoining itself.
-func (r *Replica) receiveRejoin(from domain.ServerID, m *peer.Rejoin) {
+func (r *Replica) receiveRejoin(from domain.ReplicaID, m *peer.Rejoin) {
 	r.drain()
 	if m.Number > r.numberOf(from) {
 		r.accept(from, m.Incarnation)
 	}
-	r.Network.Send(from, &peer.RejoinAnswer{Incarnation: m.Incarnation, Report: *r.report()})
+	r.Network.SendToReplica(from, &peer.RejoinAnswer{Incarnation: m.Incarnation, Report: *r.report()})
 	r.rejoining.askUntil = r.Clock.Now() + keepAskingFor
 }
 

@@ -52,28 +52,23 @@ type History interface {
 	Whole() bool
 }
 
-// Network is the mesh as a replica uses it. Any goroutine may call Send and Hurry.
+// Network is the mesh as a replica uses it. Send and Hurry reach a witness.
 type Network interface {
-	Send(to domain.ServerID, m peer.Message)
-	Hurry(to domain.ServerID)
+	copier.Network
+	Send(to domain.MachineID, m peer.Message)
+	Hurry(to domain.MachineID)
 	Flush()
-	Lateness(domain.ServerID) int
-	Fitness(domain.ServerID) peer.Fitness
-	Slowness(domain.ServerID) (slowness time.Duration, alive bool)
-	WitnessSlowness(domain.ServerID) (slowness time.Duration, alive bool)
-	Round(domain.ServerID) (round time.Duration, alive bool)
-	RoundTrip(domain.ServerID) time.Duration
-	Reaches(from, to domain.ServerID) bool
-	ApplyTime(domain.ServerID) time.Duration
+	ReplicaHealth(domain.ReplicaID) peer.Health
+	WitnessHealth(domain.MachineID) peer.Health
 	Applying() *peer.Stopwatch
 	NoteSync(took time.Duration)
 }
 
 // Config is what a replica needs.
 type Config struct {
-	Self       domain.ServerID
-	Replicas   []domain.ServerID // with Self
-	Witnesses  []domain.ServerID // may be none
+	Self       domain.ReplicaID
+	Replicas   []domain.ReplicaID // with Self
+	Witnesses  []domain.MachineID // as the shard was founded, until MoveWitnesses; may be none
 	Store      *store.Store
 	SyncMarker SyncMarker
 	Machine    Machine
@@ -117,7 +112,7 @@ type Replica struct {
 	readiness readiness
 	snapshots snapshots
 	saving    saving
-	others    map[domain.ServerID]*other
+	others    map[domain.ReplicaID]*other
 
 	gate       *quorum.Gate
 	witnessing witnessing
@@ -139,17 +134,20 @@ type other struct {
 
 // Start returns a replica whose machine has been loaded from cfg.Store.
 func Start(cfg Config) *Replica {
-	r := &Replica{Config: cfg, applied: cfg.Store.State.Applied(), others: map[domain.ServerID]*other{}}
+	r := &Replica{Config: cfg, applied: cfg.Store.State.Applied(), others: map[domain.ReplicaID]*other{}}
 	for _, id := range r.Replicas {
 		if id != r.Self {
 			r.others[id] = &other{heardAt: -time.Hour}
 		}
 	}
-	r.snapshots.sending = map[domain.ServerID]*sending{}
+	r.snapshots.sending = map[domain.ReplicaID]*sending{}
 	r.snapshots.donor = &copier.Donor{Network: r.Network, Go: r.Store.Scheduler.Go, MaxPiece: r.Store.ChunkSize()}
 	r.readiness.life = r.Rand.Uint64()
 	r.gate = quorum.New(quorum.Config{Self: r.rank(r.Self), Replicas: len(r.Replicas), Witnesses: len(r.Witnesses), Log: r.Store.Log, FirstRound: r.readiness.life})
-	r.witnessing = witnessing{provenAt: map[domain.ServerID]time.Duration{}, foreign: map[domain.ServerID]bool{}}
+	r.witnessing = witnessing{provenAt: map[domain.MachineID]time.Duration{}, foreign: map[domain.MachineID]bool{}}
+	if len(r.Witnesses) > 0 {
+		r.witnessing.founder = r.Witnesses[0]
+	}
 	proven := r.checkDisk()
 	if proven {
 		r.startRaft()
@@ -204,16 +202,21 @@ func (r *Replica) voters() *raftpb.ConfState {
 	return voters
 }
 
-// Receive takes a message from another replica or a witness, and reports whether it was one for a replica.
-func (r *Replica) Receive(from domain.ServerID, message peer.Message) bool {
+// ReceiveFromWitness takes a message from a machine, and reports whether it was a witness's.
+func (r *Replica) ReceiveFromWitness(from domain.MachineID, message peer.Message) bool {
 	switch m := message.(type) {
 	case *peer.WitnessAnswer:
 		r.hearWitness(from, m)
-		return true
 	case *peer.WitnessRejoinAnswer:
 		r.receiveTestimony(from, m)
-		return true
+	default:
+		return false
 	}
+	return true
+}
+
+// Receive takes a message from another replica, and reports whether it was one for Raft's side of this one.
+func (r *Replica) Receive(from domain.ReplicaID, message peer.Message) bool {
 	if r.others[from] == nil {
 		return false
 	}
@@ -234,7 +237,7 @@ func (r *Replica) Receive(from domain.ServerID, message peer.Message) bool {
 	return true
 }
 
-func (r *Replica) receiveRaft(from domain.ServerID, envelope *peer.Raft) {
+func (r *Replica) receiveRaft(from domain.ReplicaID, envelope *peer.Raft) {
 	m := envelope.Message
 	if !r.sharesWitnesses(from, envelope) || !r.sharesLife(envelope) || !r.current(from, envelope) || !r.sumsAgree(from, envelope) || !r.unbroken(from, envelope) || !r.mayConsider(m) || !r.agrees(m) {
 		return
@@ -398,7 +401,7 @@ func (r *Replica) send(messages []*raftpb.Message) {
 		known = r.memory.Known
 	}
 	for _, m := range messages {
-		to := domain.ServerID(m.GetTo())
+		to := domain.ReplicaID(m.GetTo())
 		switch {
 		case r.onlyAnnouncesCommit(m):
 			continue
@@ -410,9 +413,9 @@ func (r *Replica) send(messages []*raftpb.Message) {
 			r.postponeCampaign()
 		}
 		envelope := &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to), Known: known,
-			Life: r.memory.Life, Serial: r.Store.Log.Serial, Heard: r.memory.Heard, Witness: r.firstWitness(), Willing: r.willing(), Message: m}
+			Life: r.memory.Life, Serial: r.Store.Log.Serial, Heard: r.memory.Heard, Witness: r.witnessing.founder, Willing: r.willing(), Message: m}
 		if r.withSums(envelope) {
-			r.Network.Send(to, r.withClocks(r.others[to], envelope))
+			r.Network.SendToReplica(to, r.withClocks(r.others[to], envelope))
 		}
 	}
 	for _, o := range r.others {
@@ -423,12 +426,12 @@ func (r *Replica) send(messages []*raftpb.Message) {
 // onlyAnnouncesCommit reports whether a message is not worth a packet. The next
 // append or heartbeat will carry the commit index, and followers answer no reads.
 func (r *Replica) onlyAnnouncesCommit(m *raftpb.Message) bool {
-	to := domain.ServerID(m.GetTo())
+	to := domain.ReplicaID(m.GetTo())
 	return m.GetType() == raftpb.MsgApp && len(m.Entries) == 0 && !r.others[to].probed &&
 		r.progress(to).State == tracker.StateReplicate
 }
 
-func (r *Replica) progress(of domain.ServerID) (found tracker.Progress) {
+func (r *Replica) progress(of domain.ReplicaID) (found tracker.Progress) {
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == uint64(of) {
 			found = p
@@ -449,4 +452,4 @@ func (r *Replica) follow() {
 // Stop lets go of what the replica holds in its store.
 func (r *Replica) Stop() { r.dropSnapshots() }
 
-func (r *Replica) rank(id domain.ServerID) int { return slices.Index(r.Replicas, id) }
+func (r *Replica) rank(id domain.ReplicaID) int { return slices.Index(r.Replicas, id) }

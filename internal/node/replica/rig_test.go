@@ -27,11 +27,11 @@ type rig struct {
 	twins []*machine
 	queue []letter
 	// lose, if set, is shown every message, and says which do not arrive.
-	lose func(from, to domain.ServerID, m peer.Message) bool
+	lose func(from, to domain.ReplicaID, m peer.Message) bool
 }
 
 type letter struct {
-	from, to domain.ServerID
+	from, to domain.ReplicaID
 	body     []byte
 }
 
@@ -39,7 +39,7 @@ type letter struct {
 type machine struct {
 	*Replica
 	rig     *rig
-	id      domain.ServerID
+	id      domain.ReplicaID
 	entries []string
 	behind  time.Duration // how far its clock has gone back
 	// A hung machine does no work, and its messages gather in its inbox.
@@ -70,16 +70,18 @@ func (g *rig) check(err error) {
 	}
 }
 
-func storeOn(disk vfs.FS, id domain.ServerID) store.Options {
+func storeOn(disk vfs.FS, id domain.ReplicaID) store.Options {
 	return store.Options{FS: disk, Dir: "/data", Label: store.LabelOf("test", threeReplicas, id), Log: slog.New(slog.DiscardHandler),
 		Scheduler: atOnce{}, Simulated: true, SegmentSize: 64 << 10}
 }
 
-func (g *rig) boot(id domain.ServerID, disk vfs.FS) *machine {
+func (g *rig) boot(id domain.ReplicaID, disk vfs.FS) *machine {
 	m := &machine{rig: g, id: id}
+	port := peer.NewMesh(domain.MachineID(id), 1, threeReplicas, m, nothing{}).NewPort(id)
+	port.Open()
 	s, err := store.Open(storeOn(disk, id), func(s *store.Store) {
 		m.Replica = Start(Config{Self: id, Replicas: threeReplicas.Replicas(0), Store: s, SyncMarker: SyncMarker{File: nothing{}},
-			Machine: m, History: nothing{}, Network: network{peer.NewMesh(id, 1, threeReplicas, m, nothing{}), m}, Clock: m,
+			Machine: m, History: nothing{}, Network: network{port, m}, Clock: m,
 			Rand: rand.New(rand.NewPCG(uint64(id), uint64(g.now))), Log: s.Options.Log, KeepEntries: 1000, LogBytes: 1 << 30})
 	})
 	g.check(err)
@@ -113,7 +115,7 @@ func (g *rig) snapshot(of *machine) (resume func() *machine) {
 
 // isolate loses all messages from and to some machines, and no others.
 func (g *rig) isolate(machines ...*machine) {
-	g.lose = func(from, to domain.ServerID, _ peer.Message) bool {
+	g.lose = func(from, to domain.ReplicaID, _ peer.Message) bool {
 		return slices.ContainsFunc(machines, func(m *machine) bool { return m.id == from || m.id == to })
 	}
 }
@@ -185,13 +187,13 @@ func (m *machine) Checkpoint(w rows.Writer) {
 
 // A network has the rig carry the messages. Its mesh never hears anything.
 type network struct {
-	*peer.Mesh
+	*peer.Port
 	from *machine
 }
 
-func (n network) Applying() *peer.Stopwatch { return &n.Mesh.Applying }
+func (n network) Applying() *peer.Stopwatch { return &n.Port.Applying }
 
-func (n network) Send(to domain.ServerID, m peer.Message) {
+func (n network) SendToReplica(to domain.ReplicaID, m peer.Message) {
 	g, from := n.from.rig, n.from.id
 	if g.machines != nil && g.machines[from-1] == n.from && (g.lose == nil || !g.lose(from, to, m)) {
 		c := codec.Writer(nil)
@@ -203,8 +205,8 @@ func (n network) Send(to domain.ServerID, m peer.Message) {
 // nothing is a wire that carries nothing, a sync marker's file that keeps nothing, and a history with no segments.
 type nothing struct{}
 
-func (nothing) Write(domain.ServerID, []byte, []byte)  {}
-func (nothing) Flush(domain.ServerID)                  {}
+func (nothing) Write(domain.MachineID, []byte, []byte) {}
+func (nothing) Flush(domain.MachineID)                 {}
 func (nothing) WriteAt(p []byte, _ int64) (int, error) { return len(p), nil }
 func (nothing) ReadAt([]byte, int64) (int, error)      { return 0, io.EOF }
 func (nothing) Manifest(*store.View) []byte            { return nil }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 )
 
 // A replica reads no message while it syncs. From slowRound on, each wait for one is a large part of the time that a door allows a call.
@@ -16,16 +17,35 @@ const slowRound = 300 * time.Millisecond
 // A leader whose round trips take distantRoundTrip cannot answer a call in the time that a door allows.
 const distantRoundTrip = time.Second
 
+func (r *Replica) health(id domain.ReplicaID) peer.Health { return r.Network.ReplicaHealth(id) }
+
+// These three are measures for quickest.
+
+func (r *Replica) round(id domain.ReplicaID) (_ time.Duration, alive bool) {
+	h := r.health(id)
+	return h.Round, h.Alive
+}
+
+func (r *Replica) slowness(id domain.ReplicaID) (_ time.Duration, alive bool) {
+	h := r.health(id)
+	return h.Slowness(), h.Answers
+}
+
+func (r *Replica) witnessSlowness(id domain.MachineID) (_ time.Duration, alive bool) {
+	h := r.Network.WitnessHealth(id)
+	return h.Slowness(), h.Answers
+}
+
 // quickestMajority returns the most that measure gives within the quickest majority of the living replicas, or 0 if too few live.
-func (r *Replica) quickestMajority(measure func(domain.ServerID) (_ time.Duration, alive bool)) time.Duration {
+func (r *Replica) quickestMajority(measure func(domain.ReplicaID) (_ time.Duration, alive bool)) time.Duration {
 	most, _ := quickest(len(r.Replicas)/2+1, r.Replicas, measure)
 	return most
 }
 
-// quickest returns the most that measure gives within the quickest n of some servers, if so many live.
-func quickest(n int, servers []domain.ServerID, measure func(domain.ServerID) (_ time.Duration, alive bool)) (most time.Duration, enough bool) {
+// quickest returns the most that measure gives within the quickest n of some replicas or witnesses, if so many live.
+func quickest[ID any](n int, ids []ID, measure func(ID) (_ time.Duration, alive bool)) (most time.Duration, enough bool) {
 	var living []time.Duration
-	for _, id := range servers {
+	for _, id := range ids {
 		if took, alive := measure(id); alive {
 			living = append(living, took)
 		}
@@ -51,7 +71,7 @@ func (r *Replica) awaitsSlowMajority() bool {
 // of that sync the leader is back, and has given the others more entries; so this one deposes it, and cannot win.
 func (r *Replica) ownDiskTurnedSlow() bool {
 	e := &r.elections
-	if _, alive := r.Network.Slowness(e.lastLeader); !alive || e.lastTerm == 0 || e.lastSync >= slowRound || e.syncedAt >= e.ledAt+electionTimeout {
+	if _, alive := r.slowness(e.lastLeader); !alive || e.lastTerm == 0 || e.lastSync >= slowRound || e.syncedAt >= e.ledAt+electionTimeout {
 		return false
 	}
 	r.remember()
@@ -74,8 +94,8 @@ func (r *Replica) campaignIfDeposedForNothing(status raft.BasicStatus) {
 // a server's disk or path is, its packets keep coming. So the time that a slow shard allows its leader would be wasted.
 func (r *Replica) leaderIsGone(status raft.BasicStatus) bool {
 	e := &r.elections
-	_, alive := r.Network.Round(e.lastLeader)
-	return !alive && status.RaftState == raft.StateFollower && status.GetTerm() == e.lastTerm && r.quickestMajority(r.Network.Slowness) > 0
+	_, alive := r.round(e.lastLeader)
+	return !alive && status.RaftState == raft.StateFollower && status.GetTerm() == e.lastTerm && r.quickestMajority(r.slowness) > 0
 }
 
 func (r *Replica) leaderIsDistant(status raft.BasicStatus) bool {
@@ -83,13 +103,13 @@ func (r *Replica) leaderIsDistant(status raft.BasicStatus) bool {
 }
 
 // isDistant reports whether the round trip to a replica takes distantRoundTrip, while this one reaches a majority of others promptly.
-func (r *Replica) isDistant(other domain.ServerID) bool {
-	if other == r.Self || r.Network.RoundTrip(other) < distantRoundTrip {
+func (r *Replica) isDistant(other domain.ReplicaID) bool {
+	if other == r.Self || r.health(other).RoundTrip < distantRoundTrip {
 		return false
 	}
 	near := 0
 	for _, id := range r.Replicas {
-		if id == r.Self || id != other && r.Network.Reaches(r.Self, id) && r.Network.RoundTrip(id) < slowRound {
+		if id == r.Self || id != other && r.health(id).Direct && r.health(id).RoundTrip < slowRound {
 			near++
 		}
 	}
@@ -100,7 +120,7 @@ func (r *Replica) isDistant(other domain.ServerID) bool {
 // Otherwise: the queue on the leader's link grows little by little; patience and the timeout grow with it; so it leads on, seconds behind.
 func (r *Replica) leadersLateness() int {
 	e := &r.elections
-	return max(r.Network.Lateness(e.lastLeader), int((e.distantFor-electionTimeout)/turn))
+	return max(r.health(e.lastLeader).Lateness, int((e.distantFor-electionTimeout)/turn))
 }
 
 // majorityIsPrompt reports whether the replicas that are not late are a majority. If not, a late leader is no worse than the rest.
@@ -108,7 +128,7 @@ func (r *Replica) leadersLateness() int {
 func (r *Replica) majorityIsPrompt() bool {
 	prompt := 0
 	for _, id := range r.Replicas {
-		if r.Network.Lateness(id) == 0 {
+		if r.health(id).Lateness == 0 {
 			prompt++
 		}
 	}
@@ -120,7 +140,7 @@ func (r *Replica) majorityIsPrompt() bool {
 // It does not yield again for a timeout after that, so a rival that cannot win does not keep it out.
 func (r *Replica) yieldTo(request *raftpb.Message) {
 	e, status, now := &r.elections, r.raft.BasicStatus(), r.Clock.Now()
-	rival, end := domain.ServerID(request.GetFrom()), r.Store.Log.End()
+	rival, end := domain.ReplicaID(request.GetFrom()), r.Store.Log.End()
 	rivalsEnd := domain.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}
 	switch {
 	case now < r.yieldsUntil()+e.timeout:
@@ -148,7 +168,7 @@ func (r *Replica) yieldsUntil() time.Duration {
 func (r *Replica) yielding() bool { return r.Clock.Now() < r.yieldsUntil() }
 
 // precedes breaks a tie with a rival, which breaks it the same way.
-func (r *Replica) precedes(rival domain.ServerID) bool {
+func (r *Replica) precedes(rival domain.ReplicaID) bool {
 	if r.willing() != r.others[rival].willing {
 		return r.willing()
 	}

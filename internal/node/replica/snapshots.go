@@ -29,7 +29,7 @@ const (
 
 // snapshots are the transfers under way: at most one to each other replica, and one to this.
 type snapshots struct {
-	sending  map[domain.ServerID]*sending
+	sending  map[domain.ReplicaID]*sending
 	fetching *fetching // or nil
 	offers   uint64    // that this process has made
 	donor    *copier.Donor
@@ -54,7 +54,7 @@ func (r *Replica) describeSnapshot() *raftpb.Snapshot {
 }
 
 // offerSnapshot offers the view that a follower has begun to copy, if the log still follows on from it, or else the rows as they are now.
-func (r *Replica) offerSnapshot(to domain.ServerID) *raftpb.Snapshot {
+func (r *Replica) offerSnapshot(to domain.ReplicaID) *raftpb.Snapshot {
 	s := r.snapshots.sending[to]
 	if s == nil || !s.begun || s.view.Applied.Index < r.Store.Log.Start().Index {
 		r.stopSending(to)
@@ -68,7 +68,7 @@ func (r *Replica) offerSnapshot(to domain.ServerID) *raftpb.Snapshot {
 	return s.snapshot
 }
 
-func (r *Replica) stopSending(to domain.ServerID) {
+func (r *Replica) stopSending(to domain.ReplicaID) {
 	if s := r.snapshots.sending[to]; s != nil {
 		s.view.Close()
 		delete(r.snapshots.sending, to)
@@ -77,7 +77,7 @@ func (r *Replica) stopSending(to domain.ServerID) {
 
 // sendRows takes a request, which every replica is sent. Each keeps the log that
 // follows the view, since it may be leading when the copy ends. Only the donor answers.
-func (r *Replica) sendRows(to domain.ServerID, m *peer.BurstWanted) {
+func (r *Replica) sendRows(to domain.ReplicaID, m *peer.BurstWanted) {
 	now := r.Clock.Now()
 	r.others[to].copies = m.Item.Index
 	r.others[to].copiesUntil = now + maxPause
@@ -137,7 +137,7 @@ func (r *Replica) tickSnapshots(now time.Duration) {
 }
 
 // needs returns the index after which another replica is known to need the log.
-func (r *Replica) needs(id domain.ServerID) (index uint64, known bool) {
+func (r *Replica) needs(id domain.ReplicaID) (index uint64, known bool) {
 	if s := r.snapshots.sending[id]; s != nil {
 		index, known = s.view.Applied.Index, true
 	}

@@ -14,12 +14,12 @@ type Status struct {
 	// Role is "leader" or "follower" only while the replica is up to date, and lacks no history.
 	Role                    string
 	Term                    uint64
-	Leader                  domain.ServerID
+	Leader                  domain.ReplicaID
 	LastIndex, AppliedIndex uint64
 	Incarnation             uint64
 	HealthProblems          []string
 	// MissingWitnesses are those that have not lately answered a leader as proven. If they are most, its shard is Unwitnessed.
-	MissingWitnesses []domain.ServerID
+	MissingWitnesses []domain.MachineID
 	Unwitnessed      bool
 	WitnessWaits     int64 // how many marks have been sent while an entry waited
 	// LostFloor means that a leader was elected without entries that most witnesses had recorded.
@@ -38,7 +38,7 @@ func (r *Replica) Status() Status {
 		return s
 	}
 	status := r.raft.BasicStatus()
-	s.Leader = domain.ServerID(status.Lead)
+	s.Leader = domain.ReplicaID(status.Lead)
 	switch {
 	case r.leading != 0 && r.upToDate() && r.History.Whole():
 		s.Role = "leader"

@@ -35,7 +35,7 @@ func (r *Replica) withSums(envelope *peer.Raft) bool {
 	case raftpb.MsgHeartbeat:
 		envelope.At, _ = log.At(m.GetCommit())
 	case raftpb.MsgSnap:
-		view := r.snapshots.sending[domain.ServerID(m.GetTo())].view
+		view := r.snapshots.sending[domain.ReplicaID(m.GetTo())].view
 		envelope.At = domain.SummedPosition{Position: view.Applied, Sum: view.Sum}
 	}
 	return true
@@ -51,7 +51,7 @@ func appended(m *raftpb.Message) []domain.Position {
 }
 
 // sumsAgree reports whether Raft may be shown a message. It may make the replica rejoin, or stop it.
-func (r *Replica) sumsAgree(from domain.ServerID, envelope *peer.Raft) bool {
+func (r *Replica) sumsAgree(from domain.ReplicaID, envelope *peer.Raft) bool {
 	m, log, term := envelope.Message, r.Store.Log, r.raft.BasicStatus().GetTerm()
 	if r.ledTerm == term && envelope.End.Term == term && !log.Has(envelope.End) {
 		r.Log.Error("this replica made an entry that it does not remember: its machine has been resumed from a snapshot", "shown_by", from, "entry", envelope.End)
@@ -93,7 +93,7 @@ func (r *Replica) madeFork(end domain.SummedPosition) bool {
 }
 
 // appendFits compares an append with the log, and keeps the sums of its entries until Raft saves them.
-func (r *Replica) appendFits(from domain.ServerID, envelope *peer.Raft) bool {
+func (r *Replica) appendFits(from domain.ReplicaID, envelope *peer.Raft) bool {
 	positions := appended(envelope.Message)
 	if len(positions) != len(envelope.Sums) {
 		return false
@@ -112,7 +112,7 @@ func (r *Replica) appendFits(from domain.ServerID, envelope *peer.Raft) bool {
 }
 
 // fitsLeader reports whether the log forks at none of the positions in a leader's message.
-func (r *Replica) fitsLeader(leader domain.ServerID, m *raftpb.Message, positions ...domain.SummedPosition) bool {
+func (r *Replica) fitsLeader(leader domain.ReplicaID, m *raftpb.Message, positions ...domain.SummedPosition) bool {
 	log := r.Store.Log
 	mayHaveOwnUnsaved := m.GetTerm() != log.Head.Term && log.Vote == uint64(r.Self) // and those have no sums yet
 	if !mayHaveOwnUnsaved && !slices.ContainsFunc(positions, r.forksAt) {

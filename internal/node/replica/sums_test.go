@@ -60,7 +60,7 @@ func TestAResumedLeaderIsConfirmedOnlyWithItsWholeLogApplied(t *testing.T) {
 	g.expect([]*machine{leader}, "confirmed")
 
 	leader = resume()
-	g.lose = func(_, _ domain.ServerID, m peer.Message) bool {
+	g.lose = func(_, _ domain.ReplicaID, m peer.Message) bool {
 		envelope, isRaft := m.(*peer.Raft)
 		return isRaft && envelope.Message.GetType() == raftpb.MsgAppResp
 	}
@@ -80,11 +80,11 @@ func forkedRig(t *testing.T) (g *rig, leader, short, long *machine) {
 	g = newRig(t)
 	leader, short, long = g.cast()
 	resume := g.snapshot(leader)
-	g.lose = func(_, to domain.ServerID, _ peer.Message) bool { return to != short.id }
+	g.lose = func(_, to domain.ReplicaID, _ peer.Message) bool { return to != short.id }
 	leader.propose("first")
 	g.run(2 * time.Millisecond)
 	leader = resume()
-	g.lose = func(_, to domain.ServerID, _ peer.Message) bool { return to != long.id }
+	g.lose = func(_, to domain.ReplicaID, _ peer.Message) bool { return to != long.id }
 	leader.propose("second", "third")
 	g.run(2 * time.Millisecond)
 	g.isolate(leader)
@@ -155,7 +155,7 @@ func TestAResumedFollowerThatOutrunsItsOldSyncsRejoins(t *testing.T) {
 func TestAnAcknowledgementOfAnotherEntryDoesNotCount(t *testing.T) {
 	g := newRig(t)
 	leader, _, _ := g.cast()
-	g.lose = func(_, _ domain.ServerID, m peer.Message) bool {
+	g.lose = func(_, _ domain.ReplicaID, m peer.Message) bool {
 		if envelope, is := m.(*peer.Raft); is && envelope.Message.GetType() == raftpb.MsgAppResp {
 			envelope.At.Sum++
 		}

@@ -17,10 +17,12 @@ const witnessMissedAfter = time.Second
 
 // witnessing is what a replica tells operators about its witnesses.
 type witnessing struct {
-	provenAt map[domain.ServerID]time.Duration // when each last answered as proven
-	foreign  map[domain.ServerID]bool          // those whose last answer was of another life
+	// founder is the first of the founding witnesses, or 0. It names them in Raft's envelope.
+	founder  domain.MachineID
+	provenAt map[domain.MachineID]time.Duration // when each last answered as proven
+	foreign  map[domain.MachineID]bool          // those whose last answer was of another life
 	// disagrees is a replica whose last message named other witnesses, or 0.
-	disagrees domain.ServerID
+	disagrees domain.ReplicaID
 	waits     int64 // marks that an entry has waited for
 }
 
@@ -38,7 +40,7 @@ func (r *Replica) askWitnesses() (due time.Duration) {
 	})
 }
 
-func (r *Replica) hearWitness(from domain.ServerID, answer *peer.WitnessAnswer) {
+func (r *Replica) hearWitness(from domain.MachineID, answer *peer.WitnessAnswer) {
 	rank, now := slices.Index(r.Witnesses, from), r.Clock.Now()
 	if rank < 0 || len(answer.Known) != len(r.Replicas) || r.Life() == 0 {
 		return
@@ -65,7 +67,7 @@ func (r *Replica) hearWitness(from domain.ServerID, answer *peer.WitnessAnswer) 
 }
 
 // heed takes the news in a testimony: incarnations, a later term, or an entry that this replica made and has forgotten.
-func (r *Replica) heed(witness domain.ServerID, said *peer.Testimony) {
+func (r *Replica) heed(witness domain.MachineID, said *peer.Testimony) {
 	for i, id := range r.Replicas {
 		if id != r.Self && said.Known[i].Number > r.numberOf(id) {
 			r.accept(id, said.Known[i])
@@ -120,17 +122,13 @@ func (r *Replica) describeWitnesses(s *Status) {
 	}
 }
 
-// firstWitness names a shard's witnesses in Raft's envelope. It is 0 if there are none.
-func (r *Replica) firstWitness() domain.ServerID {
-	if len(r.Witnesses) == 0 {
-		return 0
-	}
-	return r.Witnesses[0]
-}
+// MoveWitnesses says which machines now witness the shard. To the quorums, one that has moved is one that has come back on an empty disk.
+func (r *Replica) MoveWitnesses(to []domain.MachineID) { r.Witnesses = to }
 
 // sharesWitnesses reports whether another replica counts on the same ones. If not, their quorums need not share two members.
-func (r *Replica) sharesWitnesses(from domain.ServerID, envelope *peer.Raft) bool {
-	w, same := &r.witnessing, envelope.Witness == r.firstWitness()
+func (r *Replica) sharesWitnesses(from domain.ReplicaID, envelope *peer.Raft) bool {
+	w := &r.witnessing
+	same := envelope.Witness == w.founder
 	if !same {
 		w.disagrees = from
 	} else if w.disagrees == from {

@@ -149,9 +149,9 @@ func (r *Router) tendFeeds() (overdue []*feedWaiter) {
 func (r *Router) queryPostings(shard domain.ShardID) {
 	replicas := r.topology.Replicas(shard)
 	for i := range replicas {
-		if next := replicas[(r.following.queries+i)%len(replicas)]; r.mesh.Alive(next) {
-			r.mesh.Send(next, &peer.PostingsQuery{After: r.shards[shard].feeds.through})
-			r.mesh.Hurry(next)
+		if next := replicas[(r.following.queries+i)%len(replicas)]; r.mesh.ReplicaAlive(next) {
+			r.mesh.SendToReplica(next, &peer.PostingsQuery{After: r.shards[shard].feeds.through})
+			r.mesh.HurryToReplica(next)
 			return
 		}
 	}

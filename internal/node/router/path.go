@@ -72,11 +72,11 @@ func (r *Router) send(p *pending, now time.Duration) {
 	s := &r.shards[p.shard]
 	p.due = false
 	p.sends++
-	r.mesh.Send(s.leader.Server, &peer.Ask{Term: s.leader.Term, Tag: p.tag, Hold: p.holdUntil - now, Call: p.call})
+	r.mesh.SendToReplica(s.leader.Replica, &peer.Ask{Term: s.leader.Term, Tag: p.tag, Hold: p.holdUntil - now, Call: p.call})
 	s.sent += uint64(admission.Cost(p.call.Request))
 	if s.sent-s.wanted >= receiptEvery {
 		s.wanted = s.sent
-		r.mesh.Send(s.leader.Server, &peer.ReceiptWanted{Sent: s.sent})
+		r.mesh.SendToReplica(s.leader.Replica, &peer.ReceiptWanted{Sent: s.sent})
 	}
 }
 
@@ -92,9 +92,9 @@ func (r *Router) sendCalls(shard domain.ShardID, all bool) {
 	}
 }
 
-func (r *Router) receipt(from domain.ServerID, m *peer.Receipt) {
+func (r *Router) receipt(from domain.ReplicaID, m *peer.Receipt) {
 	r.mu.Lock()
-	s, now := &r.shards[r.topology.ShardOfServer(from)], r.clock.Now()
+	s, now := &r.shards[r.topology.ShardOf(from)], r.clock.Now()
 	s.received = max(s.received, min(m.Sent, s.sent))
 	waited := s.waiting != nil
 	for s.waiting != nil && s.room() > 0 {
@@ -105,7 +105,7 @@ func (r *Router) receipt(from domain.ServerID, m *peer.Receipt) {
 	}
 	r.mu.Unlock()
 	if waited {
-		r.mesh.Hurry(from)
+		r.mesh.HurryToReplica(from)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // takeIn has a leader give the receipts that it owes.
-func (r *rig) takeIn(leader domain.ServerID) {
+func (r *rig) takeIn(leader domain.MachineID) {
 	for _, receipt := range r.receipts {
 		r.meshes[leader].Send(1, receipt)
 	}

@@ -122,8 +122,8 @@ func (r *Router) SubmitLate(c call.Call, waited time.Duration, done Done) {
 		done(problem, false)
 	} else if _, release := c.Request.(*call.Release); release {
 		// A queue moves one place for each release, so a moment's gathering would slow all of it.
-		if leader := r.mesh.Leader(c.Request.Shard(r.topology)).Server; leader != 0 {
-			r.mesh.Hurry(leader)
+		if leader := r.mesh.Leader(c.Request.Shard(r.topology)).Replica; leader != 0 {
+			r.mesh.HurryToReplica(leader)
 		}
 	}
 }
@@ -178,7 +178,7 @@ func leaderless(shard domain.ShardID) *domain.Problem {
 
 func (r *Router) led(shard domain.ShardID) bool {
 	leader := r.shards[shard].leader
-	return leader.Server != 0 && leader == r.mesh.Leader(shard) && r.mesh.Alive(leader.Server)
+	return leader.Replica != 0 && leader == r.mesh.Leader(shard) && r.mesh.ReplicaAlive(leader.Replica)
 }
 
 // Isolated reports whether every shard's leader has gone out of reach, for
@@ -192,9 +192,9 @@ func (r *Router) Isolated() bool {
 		!slices.ContainsFunc(r.shards, func(s shardState) bool { return now-s.ledAt < isolatedAfter })
 }
 
-// CutOff reports whether no shard's leader is within reach, and no majority of the servers either.
+// CutOff reports whether no shard's leader is within reach, and no majority of the machines that hold replicas either.
 // Unlike Isolated it holds with one shard too, and for a server that has never had a leader.
-func (r *Router) CutOff(self domain.ServerID) bool {
+func (r *Router) CutOff() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for shard := range r.shards {
@@ -202,17 +202,11 @@ func (r *Router) CutOff(self domain.ServerID) bool {
 			return false
 		}
 	}
-	reached := 0
-	for i := range r.topology.Servers() {
-		if id := domain.ServerID(i + 1); id == self || r.mesh.Alive(id) {
-			reached++
-		}
-	}
-	return 2*reached <= r.topology.Servers()
+	return r.topology.CutOff(r.mesh.Alive)
 }
 
 // Receive takes a leader's message, and reports whether it was one for a door.
-func (r *Router) Receive(from domain.ServerID, message peer.Message) bool {
+func (r *Router) Receive(from domain.ReplicaID, message peer.Message) bool {
 	switch m := message.(type) {
 	case *peer.Reply:
 		r.reply(m)
@@ -221,7 +215,7 @@ func (r *Router) Receive(from domain.ServerID, message peer.Message) bool {
 	case *peer.Outcome:
 		r.outcome(&m.Payment)
 	case *peer.PostingsReport:
-		wake(r.noteReport(r.topology.ShardOfServer(from), m), true)
+		wake(r.noteReport(r.topology.ShardOf(from), m), true)
 	case *peer.Invite:
 		r.terminals.Invite(m.To, &m.Invitation)
 	case *peer.Notice:
@@ -269,7 +263,7 @@ func (r *Router) reply(m *peer.Reply) {
 // followers take turns to be first, and the leader, which has enough to do, comes last.
 func (r *Router) askHistory(tag uint64, p *pending, h *call.InHistory) bool {
 	replicas := slices.Clone(r.topology.Replicas(p.shard))
-	leader := max(slices.Index(replicas, r.shards[p.shard].leader.Server), 0)
+	leader := max(slices.Index(replicas, r.shards[p.shard].leader.Replica), 0)
 	followers := len(replicas) - 1
 	replicas[leader], replicas[followers] = replicas[followers], replicas[leader]
 	for ; p.asked <= followers; p.asked++ {
@@ -277,11 +271,11 @@ func (r *Router) askHistory(tag uint64, p *pending, h *call.InHistory) bool {
 		if p.asked < followers {
 			next = replicas[(tag+uint64(p.asked))%uint64(followers)]
 		}
-		if r.mesh.Alive(next) {
+		if r.mesh.ReplicaAlive(next) {
 			p.asked++
 			r.historyAsks = append(r.historyAsks, historyAsk{tag, p.asked, r.clock.Now(), *h})
-			r.mesh.Send(next, &peer.HistoryAsk{Tag: tag, InHistory: *h, Call: p.call})
-			r.mesh.Hurry(next)
+			r.mesh.SendToReplica(next, &peer.HistoryAsk{Tag: tag, InHistory: *h, Call: p.call})
+			r.mesh.HurryToReplica(next)
 			return true
 		}
 	}
@@ -299,19 +293,19 @@ func (r *Router) askPastSilentReplicas(now time.Duration) {
 	}
 }
 
-// Resync tells a server afresh who is here and what is unanswered, if it leads.
+// Resync tells a replica afresh who is here and what is unanswered, if it leads.
 // It is for a new leader, and for one with which packets were lost either way.
-func (r *Router) Resync(server domain.ServerID) {
-	shard := r.topology.ShardOfServer(server)
+func (r *Router) Resync(replica domain.ReplicaID) {
+	shard := r.topology.ShardOf(replica)
 	r.mu.Lock()
 	leader := r.mesh.Leader(shard)
-	if leader.Server == server {
+	if leader.Replica == replica {
 		r.shards[shard].leader = leader
 		r.shards[shard].received = r.shards[shard].sent
 		r.sendCalls(shard, true)
 		r.shards[shard].watches.retell()
 		r.sendSomeWatches(&r.shards[shard])
-		r.mesh.Send(server, &peer.Presence{Term: leader.Term, Afresh: true, Arrived: slices.Sorted(maps.Keys(r.present))})
+		r.mesh.SendToReplica(replica, &peer.Presence{Term: leader.Term, Afresh: true, Arrived: slices.Sorted(maps.Keys(r.present))})
 	}
 	r.mu.Unlock()
 	r.mesh.Flush()
@@ -453,8 +447,8 @@ func (r *Router) tellPresence() {
 	r.moved = r.moved[:0]
 	for _, s := range r.shards {
 		m.Term = s.leader.Term
-		if s.leader.Server != 0 {
-			r.mesh.Send(s.leader.Server, &m)
+		if s.leader.Replica != 0 {
+			r.mesh.SendToReplica(s.leader.Replica, &m)
 		}
 	}
 }

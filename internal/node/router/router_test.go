@@ -22,25 +22,26 @@ type rig struct {
 	t        *testing.T
 	now      time.Duration
 	meshes   [4]*peer.Mesh // by server
+	ports    [4]*peer.Port // of their replicas
 	inFlight []func()
-	dead     domain.ServerID // sends nothing
+	dead     domain.MachineID // sends nothing
 
 	asks     []*peer.Ask
 	presence []*peer.Presence
 	watched  map[domain.PaymentID]bool
 	answers  []string
-	receipts []*peer.Receipt   // that the leader owes
-	history  []domain.ServerID // that calls were taken to
+	receipts []*peer.Receipt    // that the leader owes
+	history  []domain.MachineID // that calls were taken to
 }
 
 type port struct {
 	*rig
-	self domain.ServerID
+	self domain.MachineID
 }
 
-func (port) Flush(domain.ServerID) {}
+func (port) Flush(domain.MachineID) {}
 
-func (s port) Write(to domain.ServerID, head, body []byte) {
+func (s port) Write(to domain.MachineID, head, body []byte) {
 	if packet := slices.Concat(head, body); s.self != s.dead {
 		s.inFlight = append(s.inFlight, func() { s.meshes[to].Receive(s.self, packet, func(d peer.Delivery) { s.deliver(to, d) }) })
 	}
@@ -51,16 +52,18 @@ func (*rig) Wall() domain.WallTime { return 0 }
 
 func newRig(t *testing.T) *rig {
 	r, topology := &rig{t: t, watched: map[domain.PaymentID]bool{}}, domain.NewTopology([]domain.ShardID{0, 0, 0})
-	for _, id := range topology.Replicas(0) {
+	for _, id := range topology.Machines() {
 		r.meshes[id] = peer.NewMesh(id, 1, topology, r, port{r, id})
+		r.ports[id] = r.meshes[id].NewPort(domain.ReplicaID(id))
+		r.ports[id].Open()
 	}
 	r.Router = New(topology, r, r.meshes[1], nil, 1000)
 	return r
 }
 
-func (r *rig) deliver(to domain.ServerID, d peer.Delivery) {
-	for _, message := range d.Messages {
-		switch m := message.(type) {
+func (r *rig) deliver(to domain.MachineID, d peer.Delivery) {
+	for _, l := range d.Letters {
+		switch m := l.Message.(type) {
 		case *peer.Ask:
 			r.asks = append(r.asks, m)
 		case *peer.ReceiptWanted:
@@ -74,11 +77,11 @@ func (r *rig) deliver(to domain.ServerID, d peer.Delivery) {
 				r.watched[id] = true
 			}
 		default:
-			r.Receive(d.From, m)
+			r.Receive(domain.ReplicaID(d.From), m)
 		}
 	}
-	if to == 1 && (d.Lost || d.NewLeader) {
-		r.Resync(d.From)
+	if to == 1 && (d.Lost || len(d.NewLeaders) > 0) {
+		r.Resync(domain.ReplicaID(d.From))
 	}
 }
 
@@ -88,14 +91,15 @@ func (r *rig) run(d time.Duration) {
 		for _, mesh := range r.meshes[1:] {
 			mesh.Tick()
 		}
+		r.meshes[1].Work(func(d peer.Delivery) { r.deliver(1, d) })
 		for ; len(r.inFlight) > 0; r.inFlight = r.inFlight[1:] {
 			r.inFlight[0]()
 		}
 	}
 }
 
-func (r *rig) elect(server domain.ServerID, term uint64) {
-	r.meshes[server].Lead(term)
+func (r *rig) elect(server domain.MachineID, term uint64) {
+	r.ports[server].Lead(term)
 	r.run(tick)
 }
 
@@ -110,7 +114,7 @@ func (r *rig) submit(request call.Request) {
 	r.run(tick)
 }
 
-func (r *rig) answer(from domain.ServerID, ask int, answer call.Answer) {
+func (r *rig) answer(from domain.MachineID, ask int, answer call.Answer) {
 	r.meshes[from].Send(1, &peer.Reply{Tag: r.asks[ask].Tag, Answer: answer})
 	r.run(tick)
 }
@@ -220,7 +224,7 @@ func TestALostReplyIsAskedForAgain(t *testing.T) {
 	r.answer(2, 0, &domain.Done{})
 	r.run(200 * time.Millisecond) // its copy is lost too
 	r.dead = 0
-	r.meshes[2].Lead(5) // the next packet shows the gap
+	r.ports[2].Lead(5) // the next packet shows the gap
 	r.meshes[2].Flush()
 	r.run(500 * time.Millisecond)
 	r.answer(2, 1, &domain.Done{})

@@ -61,8 +61,8 @@ func (r *Router) watch(id domain.PaymentID, w watch) (displaced func(*domain.Pay
 		return displaced
 	}
 	p.watches = append(p.watches, w)
-	if s.leader.Server != 0 {
-		r.mesh.Send(s.leader.Server, &peer.Watch{Term: s.leader.Term, Payments: []domain.PaymentID{id}})
+	if s.leader.Replica != 0 {
+		r.mesh.SendToReplica(s.leader.Replica, &peer.Watch{Term: s.leader.Term, Payments: []domain.PaymentID{id}})
 	}
 	return nil
 }
@@ -126,9 +126,9 @@ func (ws *watches) takeUntold(most int) (ids []domain.PaymentID) {
 }
 
 func (r *Router) sendSomeWatches(s *shardState) {
-	ids := s.watches.takeUntold(retoldEachTick / r.topology.Servers())
+	ids := s.watches.takeUntold(retoldEachTick / len(r.topology.Machines()))
 	if len(ids) > 0 {
-		r.mesh.Send(s.leader.Server, &peer.Watch{Term: s.leader.Term, Payments: ids})
+		r.mesh.SendToReplica(s.leader.Replica, &peer.Watch{Term: s.leader.Term, Payments: ids})
 	}
 }
 

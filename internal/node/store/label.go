@@ -22,19 +22,19 @@ const oldestLayout = 7
 
 // A Label says whose a data folder is.
 type Label struct {
-	Cluster string          `json:"cluster"`
-	Server  domain.ServerID `json:"server"`
-	Shard   domain.ShardID  `json:"shard"`
+	Cluster string           `json:"cluster"`
+	Server  domain.ReplicaID `json:"server"`
+	Shard   domain.ShardID   `json:"shard"`
 	// Keys would belong to other shards, and majorities be others, if these changed.
-	Shards   int               `json:"shards"`
-	Replicas []domain.ServerID `json:"replicas"`
-	// Witnesses is nil if they are the default ones.
-	Witnesses []domain.ServerID `json:"witnesses,omitempty"`
+	Shards   int                `json:"shards"`
+	Replicas []domain.ReplicaID `json:"replicas"`
+	// Witnesses are those that it was founded with, or nil if they are the default ones.
+	Witnesses []domain.MachineID `json:"witnesses,omitempty"`
 }
 
-// LabelOf returns the label of a server's folder.
-func LabelOf(cluster string, topology *domain.Topology, server domain.ServerID) Label {
-	shard := topology.ShardOfServer(server)
+// LabelOf returns the label of a replica's folder.
+func LabelOf(cluster string, topology *domain.Topology, server domain.ReplicaID) Label {
+	shard := topology.ShardOf(server)
 	return Label{cluster, server, shard, topology.Shards(), topology.Replicas(shard), topology.ChosenWitnesses(shard)}
 }
 

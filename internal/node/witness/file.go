@@ -19,11 +19,12 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 )
 
-// A record's file has two pages, which are written in turn:
+// One file has all of a machine's records, so that they share their syncs. Each has two pages, at a place
+// that its shard's number gives, which are written in turn:
 //
 //	checksum of the rest (4 bytes)  version  serial  record  zeros
 //
-// The file never grows, so a full disk does not stop a witness. What is not zeros fits in
+// A record never grows, so a full disk does not stop a witness. What is not zeros fits in
 // one sector, which a power cut does not tear. So a bad checksum means that something is forgotten.
 const (
 	pages        = 2
@@ -59,28 +60,28 @@ func decodePage(data []byte) (p page, sound bool) {
 	return p, c.Err() == nil
 }
 
-// A file holds one shard's record in a data folder.
+// A file holds a machine's records.
 type file struct {
 	fs    vfs.FS
 	dir   string
-	shard domain.ShardID
 	open  vfs.File // nil until the first write
+	grown bool     // since the last sync
 }
 
-func (f *file) path() string {
-	return f.fs.PathJoin(f.dir, store.WitnessDir, fmt.Sprintf("shard-%d.witness", f.shard))
-}
+func (f *file) path() string { return f.fs.PathJoin(f.dir, store.WitnessDir, "records.witness") }
+
+func offsetOf(shard domain.ShardID) int64 { return int64(shard) * pages * pageSize }
 
 // Read returns what a data folder's witness last synced about a shard, and changes nothing. That is never Proven,
 // since the folder may be an old copy. If the record is missing or damaged it is Blank, with whatever is left of it.
 func Read(disk vfs.FS, dir string, shard domain.ShardID) (peer.Testimony, error) {
-	newest, err := (&file{fs: disk, dir: dir, shard: shard}).read()
+	newest, err := (&file{fs: disk, dir: dir}).read(shard)
 	newest.Record.Standing = min(newest.Record.Standing, peer.Unproven)
 	return newest.Record.Testimony, err
 }
 
 // read returns the newest sound page. If any is missing or damaged, the record is blank and has no nonce.
-func (f *file) read() (newest page, _ error) {
+func (f *file) read(shard domain.ShardID) (newest page, _ error) {
 	contents, err := f.fs.Open(f.path())
 	if errors.Is(err, fs.ErrNotExist) {
 		return page{}, nil
@@ -89,7 +90,7 @@ func (f *file) read() (newest page, _ error) {
 	}
 	defer contents.Close()
 	data := make([]byte, pages*pageSize)
-	if _, err := contents.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
+	if _, err := contents.ReadAt(data, offsetOf(shard)); err != nil && !errors.Is(err, io.EOF) {
 		return page{}, fmt.Errorf("read the witness's record: %w", err)
 	}
 	whole := true
@@ -107,31 +108,35 @@ func (f *file) read() (newest page, _ error) {
 	return newest, nil
 }
 
-// write syncs a page.
-func (f *file) write(p *page) error {
-	if f.open == nil {
-		return f.fill(p)
-	}
-	if _, err := f.open.WriteAt(p.encode(), int64(p.Serial%pages)*pageSize); err != nil {
-		return err
-	}
-	return f.open.SyncData()
+// write replaces the older of a record's pages.
+func (f *file) write(shard domain.ShardID, p *page) error {
+	_, err := f.open.WriteAt(p.encode(), offsetOf(shard)+int64(p.Serial%pages)*pageSize)
+	return err
 }
 
-// fill writes every page, and syncs the folders too. The last process may have stopped before it had done that.
-func (f *file) fill(p *page) (err error) {
-	folder := f.fs.PathDir(f.path())
-	if err := f.fs.MkdirAll(folder, 0o700); err != nil {
-		return err
+// fill writes all of a record's pages.
+func (f *file) fill(shard domain.ShardID, p *page) (err error) {
+	if f.open == nil {
+		if err := f.fs.MkdirAll(f.fs.PathDir(f.path()), 0o700); err != nil {
+			return err
+		}
+		f.open, err = f.fs.OpenReadWrite(f.path(), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
 	}
-	f.open, err = f.fs.OpenReadWrite(f.path(), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+	f.grown = true
+	_, err = f.open.WriteAt(bytes.Repeat(p.encode(), pages), offsetOf(shard))
+	return err
+}
+
+// sync syncs the folders too after a fill. The last process may have stopped before it had done that.
+func (f *file) sync() error {
+	if !f.grown {
+		return f.open.SyncData()
 	}
-	if _, err := f.open.WriteAt(bytes.Repeat(p.encode(), pages), 0); err != nil {
-		return err
-	}
-	return errors.Join(f.open.Sync(), store.SyncDir(f.fs, folder), store.SyncDir(f.fs, f.dir))
+	f.grown = false
+	return errors.Join(f.open.Sync(), store.SyncDir(f.fs, f.fs.PathDir(f.path())), store.SyncDir(f.fs, f.dir))
 }
 
 func (f *file) close() error {

@@ -15,15 +15,19 @@ import (
 type record struct {
 	peer.Testimony
 	// Vote is whom it has voted for in Term. A mark clears it, since that term's election is over.
-	Vote domain.ServerID
-	// Host is the life of the replica whose folder it shares, or 0.
-	Host domain.LifeID
+	Vote domain.ReplicaID
+	// Host is the life of the machine's own replica of HostShard, or 0.
+	Host      domain.LifeID
+	HostShard domain.ShardID
+	Move      uint32 // as in a domain.Duty
 }
 
 func (r *record) Fields(c *codec.Coder) {
 	r.Testimony.Fields(c)
 	codec.Uint(c, &r.Vote)
 	codec.Uint(c, &r.Host)
+	codec.Uint(c, &r.HostShard)
+	codec.Uint(c, &r.Move)
 }
 
 func blankRecord(replicas int, nonce uint64) record {
@@ -37,7 +41,7 @@ func (r *record) testimony() peer.Testimony {
 }
 
 // grant takes a vote request or a mark, if the rules allow it.
-func (r *record) grant(from domain.ServerID, m *peer.WitnessRequest) bool {
+func (r *record) grant(from domain.ReplicaID, m *peer.WitnessRequest) bool {
 	switch {
 	case !r.heeds(m):
 		return false
@@ -67,7 +71,7 @@ func (r *record) heeds(m *peer.WitnessRequest) bool {
 	return upToDate && !m.Life.Differs(r.Life) && m.Term >= r.Term && (r.Standing == peer.Proven || m.Nonce == r.Nonce)
 }
 
-func (r *record) mayVote(candidate domain.ServerID, m *peer.WitnessRequest) bool {
+func (r *record) mayVote(candidate domain.ReplicaID, m *peer.WitnessRequest) bool {
 	return (m.Term > r.Term || r.Vote == candidate) && !m.At.Behind(r.Floor.Position)
 }
 

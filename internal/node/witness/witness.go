@@ -1,4 +1,4 @@
-// Package witness keeps a small synced record for each other shard that a server witnesses: its term, a vote, a floor
+// Package witness keeps a small synced record for each other shard that a machine witnesses: its term, a vote, a floor
 // and its replicas' incarnations. Most of a shard's witnesses count as one more replica in its quorums: see package quorum.
 //
 // A witness only answers. It has no clock and waits for nothing but its own file, so no wait is circular.
@@ -6,7 +6,7 @@ package witness
 
 import (
 	"bytes"
-	"errors"
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -24,16 +24,16 @@ import (
 
 // Network is the mesh as a witness uses it.
 type Network interface {
-	Send(to domain.ServerID, m peer.Message)
-	Hurry(to domain.ServerID)
+	SendToReplica(to domain.ReplicaID, m peer.Message)
+	HurryToReplica(to domain.ReplicaID)
 }
 
 // Config is what a witness needs.
 type Config struct {
-	Self     domain.ServerID
+	Self     domain.MachineID
 	Topology *domain.Topology
 	FS       vfs.FS
-	Dir      string // the data folder, which the caller has locked
+	Dir      string // the machine's folder, which the caller has locked
 	// SyncMarker gives the file and the boot. Each record has a slot of its own there.
 	SyncMarker syncmarker.Marker
 	Network    Network
@@ -42,12 +42,17 @@ type Config struct {
 	Wake func()
 }
 
-// A Witness is one server's records. Work and Close belong to one goroutine, and any may call the other methods.
+// A Witness is one machine's records. Work and Close belong to one goroutine, and any may call the other methods.
 type Witness struct {
 	Config
-	shards []*witnessed
-	host   atomic.Uint64
-	// Syncs counts the times that a record has been written.
+	file    file
+	encoded []byte // scratch space
+	rand    *rand.Rand
+	// shards are in order. They follow the topology, and are as of its edition.
+	shards  atomic.Pointer[[]*witnessed]
+	edition atomic.Uint64
+	hosts   []atomic.Uint64 // by shard: the life of the machine's own replica, or 0
+	// Syncs counts the times that the records have been synced.
 	Syncs atomic.Int64
 
 	mu sync.Mutex
@@ -58,9 +63,8 @@ type Witness struct {
 // witnessed is one shard's record, and where it is kept.
 type witnessed struct {
 	page
-	file   file
+	domain.Duty
 	marker syncmarker.Marker
-	rand   *rand.Rand
 	synced []byte                         // the record as this process last wrote it
 	shown  atomic.Pointer[peer.Testimony] // to other goroutines
 }
@@ -71,29 +75,47 @@ type question struct {
 }
 
 type subject struct {
-	shard   *witnessed
-	from    domain.ServerID
+	shard   domain.ShardID
+	from    domain.ReplicaID
 	purpose peer.Purpose
 	rejoin  bool
 }
 
-// Open reads the records. It writes nothing until the first Work, and does not keep seeds.
-func Open(cfg Config, seeds *rand.Rand) (*Witness, error) {
-	w := &Witness{Config: cfg}
-	for _, shard := range w.Topology.Witnessed(w.Self) {
-		s := &witnessed{file: file{fs: w.FS, dir: w.Dir, shard: shard}, marker: w.SyncMarker}
-		s.rand = rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64()))
-		s.marker.Slot = 1 + int64(shard)
-		var err error
-		s.page, err = s.file.read()
-		if err != nil {
-			return nil, err
+// Open reads the records, and keeps random. It writes nothing until the first Work.
+func Open(cfg Config, random *rand.Rand) (*Witness, error) {
+	w := &Witness{Config: cfg, file: file{fs: cfg.FS, dir: cfg.Dir}, rand: random, hosts: make([]atomic.Uint64, cfg.Topology.Shards())}
+	w.shards.Store(new([]*witnessed))
+	return w, w.takeDuties()
+}
+
+// takeDuties reads the records of the shards that have come to this machine, and drops those that have left it.
+func (w *Witness) takeDuties() error {
+	w.edition.Store(w.Topology.Edition())
+	var shards []*witnessed
+	for _, duty := range w.Topology.Duties(w.Self) {
+		s := w.find(duty.Shard)
+		if s == nil || s.Duty != duty {
+			s = &witnessed{Duty: duty, marker: w.SyncMarker}
+			s.marker.Slot = 1 + int64(duty.Shard)
+			var err error
+			s.page, err = w.file.read(duty.Shard)
+			if err != nil {
+				return err
+			}
+			w.checkDisk(s)
+			s.shown.Store(new(s.Record.testimony()))
 		}
-		w.checkDisk(s)
-		s.shown.Store(new(s.Record.testimony()))
-		w.shards = append(w.shards, s)
+		shards = append(shards, s)
 	}
-	return w, nil
+	w.shards.Store(&shards)
+	return nil
+}
+
+// Tick asks for Work if the topology has changed.
+func (w *Witness) Tick() {
+	if w.edition.Load() != w.Topology.Edition() {
+		w.Wake()
+	}
 }
 
 // checkDisk lowers a record's standing, unless the sync marker shows that it is the one that was last synced.
@@ -101,58 +123,59 @@ func (w *Witness) checkDisk(s *witnessed) {
 	var nonce, serial uint64
 	marked := s.marker.Read(&nonce, &serial) && nonce != 0
 	switch {
+	case s.Record.Move != s.Move: // Otherwise: the witness moves away, and back; this record has missed the marks between, and passes for proven.
+		w.erase(s)
 	case marked && nonce == s.Record.Nonce && serial <= s.Serial:
 		return
-	case len(s.Record.Known) != len(w.Topology.Replicas(s.file.shard)):
+	case len(s.Record.Known) != len(w.Topology.Replicas(s.Shard)):
 		w.erase(s)
 	case marked:
 		s.Record.Standing = peer.Blank
 	default:
 		s.Record.Standing = min(s.Record.Standing, peer.Unproven)
 	}
-	s.Record.Nonce = s.newNonce()
-	w.Log.Info("the witness's record awaits proof", "of_shard", s.file.shard, "standing", s.Record.Standing)
+	s.Record.Nonce = w.newNonce()
+	w.Log.Info("the witness's record awaits proof", "of_shard", s.Shard, "standing", s.Record.Standing)
 }
 
-func (s *witnessed) newNonce() uint64 { return s.rand.Uint64() | 1 }
+func (w *Witness) newNonce() uint64 { return w.rand.Uint64() | 1 }
 
 func (w *Witness) erase(s *witnessed) {
-	s.Record = blankRecord(len(w.Topology.Replicas(s.file.shard)), s.newNonce())
+	s.Record = blankRecord(len(w.Topology.Replicas(s.Shard)), w.newNonce())
+	s.Record.Move = s.Move
 }
 
-// NoteHost takes the life of the replica that shares the folder, or 0. If that changes, the folder
-// was from an abandoned life of the cluster, and so are the records.
-func (w *Witness) NoteHost(life domain.LifeID) {
-	if life != 0 && w.host.Load() != uint64(life) {
-		w.host.Store(uint64(life))
+// NoteHost takes the life of one of the machine's own replicas, or 0. If that changes, the machine's
+// disk was from an abandoned life of the cluster, and so are the records.
+func (w *Witness) NoteHost(shard domain.ShardID, life domain.LifeID) {
+	if host := &w.hosts[shard]; life != 0 && host.Load() != uint64(life) {
+		host.Store(uint64(life))
 		w.Wake()
 	}
 }
 
 // Testimony returns what it last synced about a shard. That is blank if it is no witness of the shard.
 func (w *Witness) Testimony(shard domain.ShardID) peer.Testimony {
-	for _, s := range w.shards {
-		if s.file.shard == shard {
-			return *s.shown.Load()
-		}
+	if s := w.find(shard); s != nil {
+		return *s.shown.Load()
 	}
 	return peer.Testimony{}
 }
 
 // Receive takes a message, and reports whether it was one for a witness.
-func (w *Witness) Receive(from domain.ServerID, message peer.Message) bool {
+func (w *Witness) Receive(from domain.ReplicaID, message peer.Message) bool {
 	q := question{subject{from: from}, message}
 	switch m := message.(type) {
 	case *peer.WitnessRequest:
-		q.shard = w.find(m.Shard, from)
+		q.shard = m.Shard
 		q.purpose = m.Purpose
 	case *peer.WitnessRejoin:
-		q.shard = w.find(m.Shard, from)
+		q.shard = m.Shard
 		q.rejoin = true
 	default:
 		return false
 	}
-	if q.shard != nil {
+	if w.Topology.ShardOf(from) == q.shard && w.find(q.shard) != nil {
 		w.mu.Lock()
 		w.waiting = append(slices.DeleteFunc(w.waiting, func(older question) bool { return older.subject == q.subject }), q)
 		w.mu.Unlock()
@@ -161,12 +184,11 @@ func (w *Witness) Receive(from domain.ServerID, message peer.Message) bool {
 	return true
 }
 
-// find returns nil unless this server witnesses the shard, and the asker is a replica of it.
-func (w *Witness) find(shard domain.ShardID, asker domain.ServerID) *witnessed {
-	for _, s := range w.shards {
-		if s.file.shard == shard && slices.Contains(w.Topology.Replicas(shard), asker) {
-			return s
-		}
+// find returns nil unless this machine witnesses the shard.
+func (w *Witness) find(shard domain.ShardID) *witnessed {
+	shards := *w.shards.Load()
+	if i, found := slices.BinarySearchFunc(shards, shard, func(s *witnessed, shard domain.ShardID) int { return cmp.Compare(s.Shard, shard) }); found {
+		return shards[i]
 	}
 	return nil
 }
@@ -180,67 +202,96 @@ func (w *Witness) Work() error {
 	w.waiting = nil
 	w.mu.Unlock()
 
-	w.followHost()
+	if w.edition.Load() != w.Topology.Edition() {
+		if err := w.takeDuties(); err != nil {
+			return err
+		}
+	}
+	questions = slices.DeleteFunc(questions, func(q question) bool { return w.find(q.shard) == nil })
+	for _, s := range *w.shards.Load() {
+		w.followHost(s)
+	}
 	answers := make([]peer.Message, len(questions))
 	for i, q := range questions {
 		answers[i] = w.answer(q)
 	}
-	for _, s := range w.shards {
-		if err := w.save(s); err != nil {
-			return err
-		}
+	if err := w.save(); err != nil {
+		return fmt.Errorf("write the witness's records in %s: %w", w.Dir, err)
 	}
 	for i, q := range questions {
-		w.Network.Send(q.from, answers[i])
-		w.Network.Hurry(q.from)
+		w.Network.SendToReplica(q.from, answers[i])
+	}
+	for _, q := range questions {
+		w.Network.HurryToReplica(q.from)
 	}
 	return nil
 }
 
-func (w *Witness) followHost() {
-	host := domain.LifeID(w.host.Load())
-	if host == 0 {
-		return
-	}
-	for _, s := range w.shards {
-		if s.Record.Host.Differs(host) {
-			w.Log.Warn("the witness's record is from an abandoned life of this folder; beginning a blank one", "of_shard", s.file.shard)
-			w.erase(s)
+// followHost ties a record to one of the machine's replicas, and to another if that one moves away.
+func (w *Witness) followHost(s *witnessed) {
+	r := &s.Record
+	if r.Host != 0 && int(r.HostShard) < len(w.hosts) && w.Topology.ReplicaOn(w.Self, r.HostShard) != 0 {
+		if !r.Host.Differs(domain.LifeID(w.hosts[r.HostShard].Load())) {
+			return
 		}
-		s.Record.Host = host
+		w.Log.Warn("the witness's record is from an abandoned life of this folder; beginning a blank one", "of_shard", s.Shard)
+		w.erase(s)
+	}
+	for _, id := range w.Topology.ReplicasOn(w.Self) {
+		shard := w.Topology.ShardOf(id)
+		if life := w.hosts[shard].Load(); life != 0 {
+			r.Host = domain.LifeID(life)
+			r.HostShard = shard
+			return
+		}
 	}
 }
 
 func (w *Witness) answer(q question) peer.Message {
-	r, shard := &q.shard.Record, q.shard.file.shard
+	r := &w.find(q.shard).Record
 	if m, rejoins := q.message.(*peer.WitnessRejoin); rejoins {
-		accepted := r.accept(slices.Index(w.Topology.Replicas(shard), q.from), m)
-		return &peer.WitnessRejoinAnswer{Shard: shard, Incarnation: m.Incarnation, Accepted: accepted, Testimony: r.testimony()}
+		accepted := r.accept(slices.Index(w.Topology.Replicas(q.shard), q.from), m)
+		return &peer.WitnessRejoinAnswer{Shard: q.shard, Incarnation: m.Incarnation, Accepted: accepted, Testimony: r.testimony()}
 	}
 	m := q.message.(*peer.WitnessRequest)
 	granted := r.grant(q.from, m)
-	return &peer.WitnessAnswer{Shard: shard, Tag: m.Tag, Granted: granted, Testimony: r.testimony()}
+	return &peer.WitnessAnswer{Shard: q.shard, Tag: m.Tag, Granted: granted, Testimony: r.testimony()}
 }
 
-func (w *Witness) save(s *witnessed) error {
-	encoded := codec.Append(nil, &s.Record)
-	if bytes.Equal(encoded, s.synced) {
+// save writes the records that have changed, with one sync.
+func (w *Witness) save() error {
+	var changed []*witnessed
+	for _, s := range *w.shards.Load() {
+		w.encoded = codec.Append(w.encoded[:0], &s.Record)
+		if bytes.Equal(w.encoded, s.synced) {
+			continue
+		}
+		s.Serial++
+		write := w.file.write
+		if s.synced == nil {
+			write = w.file.fill
+		}
+		if err := write(s.Shard, &s.page); err != nil {
+			return err
+		}
+		s.synced = append(s.synced[:0], w.encoded...)
+		changed = append(changed, s)
+	}
+	if len(changed) == 0 {
 		return nil
 	}
-	s.Serial++
-	if err := s.file.write(&s.page); err != nil {
-		return fmt.Errorf("write the witness's record in %s: %w", w.Dir, err)
+	if err := w.file.sync(); err != nil {
+		return err
 	}
-	s.synced = encoded
-	s.shown.Store(new(s.Record.testimony()))
 	w.Syncs.Add(1)
-	return s.marker.Write(s.Record.Nonce, s.Serial)
+	for _, s := range changed {
+		s.shown.Store(new(s.Record.testimony()))
+		if err := s.marker.Write(s.Record.Nonce, s.Serial); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// Close closes the files.
-func (w *Witness) Close() (err error) {
-	for _, s := range w.shards {
-		err = errors.Join(err, s.file.close())
-	}
-	return err
-}
+// Close closes the file.
+func (w *Witness) Close() error { return w.file.close() }

@@ -33,6 +33,7 @@ type machine struct {
 	marker  syncmarker.Marker
 	seeds   *rand.Rand
 	answers []peer.Message
+	moves   []domain.WitnessMove
 }
 
 func newMachine(t *testing.T) *machine {
@@ -59,15 +60,17 @@ func (m *machine) check(err error) {
 }
 
 func (m *machine) restart() {
-	topology := domain.NewTopology([]domain.ShardID{0, 0, 0, 1, 1, 1, 2, 2, 2})
-	topology.SetWitnesses(2, 1)
+	layout := domain.OneEach([]domain.ShardID{0, 0, 0, 1, 1, 1, 2, 2, 2})
+	layout.Witnesses[2] = layout.Witnesses[0]
+	layout.WitnessMoves = m.moves
+	topology, err := domain.TopologyOf(layout)
+	m.check(err)
 	disk := errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSyncData {
 			return m.failure
 		}
 		return nil
 	}))
-	var err error
 	m.Witness, err = Open(Config{Self: 4, Topology: topology, FS: disk, Dir: dir, SyncMarker: m.marker, Network: m,
 		Log: slog.New(slog.DiscardHandler), Wake: func() {}}, m.seeds)
 	m.check(err)
@@ -86,24 +89,26 @@ func (m *machine) rebootOn(disk *vfs.MemFS) {
 	m.restartOn(disk)
 }
 
-func (m *machine) Send(_ domain.ServerID, answer peer.Message) { m.answers = append(m.answers, answer) }
-func (m *machine) Hurry(domain.ServerID)                       {}
+func (m *machine) SendToReplica(_ domain.ReplicaID, answer peer.Message) {
+	m.answers = append(m.answers, answer)
+}
+func (m *machine) HurryToReplica(domain.ReplicaID) {}
 
-func (m *machine) ask(from domain.ServerID, question peer.Message) peer.Message {
+func (m *machine) ask(from domain.ReplicaID, question peer.Message) peer.Message {
 	m.answers = nil
 	m.Receive(from, question)
 	m.check(m.Work())
 	return m.answers[0]
 }
 
-func (m *machine) grants(from domain.ServerID, request *peer.WitnessRequest) {
+func (m *machine) grants(from domain.ReplicaID, request *peer.WitnessRequest) {
 	m.t.Helper()
 	if answer := m.ask(from, request).(*peer.WitnessAnswer); !answer.Granted {
 		m.t.Fatalf("it refuses %+v, and says %+v", request, answer)
 	}
 }
 
-func (m *machine) refuses(from domain.ServerID, request *peer.WitnessRequest) {
+func (m *machine) refuses(from domain.ReplicaID, request *peer.WitnessRequest) {
 	m.t.Helper()
 	syncs := m.Syncs.Load()
 	if m.ask(from, request).(*peer.WitnessAnswer).Granted || m.Syncs.Load() != syncs {
@@ -111,7 +116,7 @@ func (m *machine) refuses(from domain.ServerID, request *peer.WitnessRequest) {
 	}
 }
 
-func (m *machine) accepts(from domain.ServerID, of domain.LifeID, number, nonce uint64) bool {
+func (m *machine) accepts(from domain.ReplicaID, of domain.LifeID, number, nonce uint64) bool {
 	return m.ask(from, &peer.WitnessRejoin{Life: of, Incarnation: peer.Incarnation{Number: number, Nonce: nonce}}).(*peer.WitnessRejoinAnswer).Accepted
 }
 
@@ -215,12 +220,12 @@ func TestItCountsForOneLife(t *testing.T) {
 		t.Fatal("it accepts an incarnation of another life")
 	}
 
-	m.NoteHost(100)
+	m.NoteHost(1, 100)
 	m.shows(peer.Proven, at(2, 10))
 	m.restart()
-	m.NoteHost(0) // its replica's folder was damaged
+	m.NoteHost(1, 0) // its replica's folder was damaged
 	m.shows(peer.Proven, at(2, 10))
-	m.NoteHost(101)
+	m.NoteHost(1, 101)
 	m.shows(peer.Blank, at(0, 0))
 	m.grants(1, m.withNonce(foreign))
 }
@@ -248,7 +253,7 @@ func TestADamagedRecordIsBlank(t *testing.T) {
 	for _, offset := range []int64{0, 9, pageSize + 9, 2*pageSize - 1} {
 		m := provenMachine(t)
 		m.grants(2, vote(3, at(2, 10))) // so both pages have the floor
-		_, err := m.shards[0].file.open.WriteAt([]byte{0xde, 0xad}, offset)
+		_, err := m.file.open.WriteAt([]byte{0xde, 0xad}, offset)
 		m.check(err)
 		m.restart()
 		m.shows(peer.Blank, at(2, 10))
@@ -257,7 +262,7 @@ func TestADamagedRecordIsBlank(t *testing.T) {
 
 func TestTheLargestRecordFitsInASector(t *testing.T) {
 	const most = math.MaxUint64
-	p := page{Serial: most, Record: record{Host: most, Vote: ^domain.ServerID(0), Testimony: peer.Testimony{Nonce: most, Life: most, Term: most,
+	p := page{Serial: most, Record: record{Host: most, HostShard: math.MaxUint16, Move: math.MaxUint32, Vote: ^domain.ReplicaID(0), Testimony: peer.Testimony{Nonce: most, Life: most, Term: most,
 		Floor: domain.SummedPosition{Position: domain.Position{Term: most, Index: most}, Sum: most},
 		Known: slices.Repeat([]peer.Incarnation{{Number: most, Nonce: most}}, 5)}}}
 	if size := checksumSize + len(codec.Append(nil, &p)); size > 512 {

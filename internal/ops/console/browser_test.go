@@ -162,8 +162,8 @@ func TestInABrowser(t *testing.T) {
 
 	lies := make(chan bool, 1)
 	_, server = serve(&console.Demo{
-		Kill:    func(id uint32) error { cluster.Kill(domain.ServerID(id)); return nil },
-		Restart: func(id uint32) error { return cluster.Restart(domain.ServerID(id)) },
+		Kill:    func(id uint32) error { cluster.Kill(domain.MachineID(id)); return nil },
+		Restart: func(id uint32) error { return cluster.Restart(domain.MachineID(id)) },
 		Lie:     func(on bool) error { lies <- on; return nil },
 	})
 	b.do(chromedp.Navigate(server.URL))

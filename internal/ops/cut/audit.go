@@ -42,8 +42,8 @@ type auditor struct {
 // A shard is what has been learnt from one, a step at a time.
 type shard struct {
 	id      domain.ShardID
-	speaker domain.ServerID // the replica that answers for it
-	second  domain.ServerID // one that agrees with it and shares its work, or else the same
+	speaker domain.MachineID // the replica that answers for it
+	second  domain.MachineID // one that agrees with it and shares its work, or else the same
 	summary *pb.CutSummary
 	request *pb.SumCutRequest
 	sums    *pb.CutSums
@@ -88,10 +88,10 @@ func (c *Cut) audit(ctx context.Context, full bool) *AuditReport {
 
 // checkSegments has each replica check its own copy of each segment, and one of them each of the archive's.
 func (a *auditor) checkSegments(s *shard) bool {
-	replicas, bad := a.Topology.Replicas(s.id), map[string]int{}
+	replicas, bad := a.Topology.MachinesOf(s.id), map[string]int{}
 	for number := uint64(1); number <= s.sums.Segments; number++ {
 		a.progress(s.id, "checking segment %d of %d", number, s.sums.Segments)
-		answered := make([]domain.ServerID, len(replicas))
+		answered := make([]domain.MachineID, len(replicas))
 		places := make([][]string, len(replicas))
 		var group sync.WaitGroup
 		for i, id := range replicas {
@@ -108,7 +108,7 @@ func (a *auditor) checkSegments(s *shard) bool {
 		}
 		group.Wait()
 		// The audit cannot pass now, so one line is enough for a server that fails.
-		replicas = slices.DeleteFunc(answered, func(id domain.ServerID) bool { return id == 0 })
+		replicas = slices.DeleteFunc(answered, func(id domain.MachineID) bool { return id == 0 })
 		for _, place := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(places...)))) {
 			if bad[place] == maxBadCopies {
 				continue
@@ -128,7 +128,7 @@ func (a *auditor) checkSegments(s *shard) bool {
 }
 
 // checkCopy returns what is wrong with a segment's copy in a place. The replicas take turns, and stand in for one that cannot read it.
-func (a *auditor) checkCopy(replicas []domain.ServerID, number uint64, place string) (finding string) {
+func (a *auditor) checkCopy(replicas []domain.MachineID, number uint64, place string) (finding string) {
 	for i := range replicas {
 		id := replicas[(number+uint64(i))%uint64(len(replicas))]
 		check, err := a.Server(id).CheckSegment(a.ctx, &pb.CheckSegmentRequest{Cut: a.Number, Segment: number, Place: place})
@@ -188,11 +188,11 @@ func (a *auditor) differ(format string, args ...any) {
 }
 
 // answered reports whether a call succeeded, and notes it if not.
-func (a *auditor) answered(server domain.ServerID, err error) bool {
+func (a *auditor) answered(server domain.MachineID, err error) bool {
 	if err != nil {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.report.Unchecked = append(a.report.Unchecked, fmt.Sprintf("server %d of shard %d: %v", server, a.Topology.ShardOfServer(server), plain(err)))
+		a.report.Unchecked = append(a.report.Unchecked, fmt.Sprintf("server %d of shard %d: %v", server, a.Topology.ShardOf(domain.ReplicaID(server)), plain(err)))
 	}
 	return err == nil
 }
@@ -202,7 +202,7 @@ func (a *auditor) compareReplicas(s *shard) bool {
 	a.progress(s.id, "comparing replicas")
 	var lists []*list
 	var group sync.WaitGroup
-	for _, id := range a.Topology.Replicas(s.id) {
+	for _, id := range a.Topology.MachinesOf(s.id) {
 		l := &list{server: id, name: fmt.Sprint("server ", id), request: &pb.ChecksumCutRequest{Cut: a.Number, List: pb.CutList_CUT_LIST_ROWS}}
 		lists = append(lists, l)
 		group.Go(func() { a.rangeChecksums(l, nil) })
@@ -255,7 +255,7 @@ func (a *auditor) sum(s *shard) bool {
 			}
 		}
 	}
-	ask := func(server domain.ServerID, request *pb.SumCutRequest) *pb.CutSums {
+	ask := func(server domain.MachineID, request *pb.SumCutRequest) *pb.CutSums {
 		sums, err := a.Server(server).SumCut(a.ctx, request)
 		a.answered(server, err)
 		return sums

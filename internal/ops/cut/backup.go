@@ -106,7 +106,7 @@ func (c *Cut) save(ctx context.Context, w *backup.Writer, shard domain.ShardID) 
 // chunks reads the live rows from one replica. Replicas hold the same ones, so if
 // it fails the next goes on from the same key.
 func (c *Cut) chunks(ctx context.Context, shard domain.ShardID) backup.Chunks {
-	request, replicas := &pb.ReadCutRequest{Cut: c.Number}, c.Topology.Replicas(shard)
+	request, replicas := &pb.ReadCutRequest{Cut: c.Number}, c.Topology.MachinesOf(shard)
 	var failures []error
 	var copied int
 	return func() ([]byte, bool, error) {
@@ -129,7 +129,7 @@ func (c *Cut) chunks(ctx context.Context, shard domain.ShardID) backup.Chunks {
 func (c *Cut) fetchSegment(ctx context.Context, shard domain.ShardID, g *machine.Segment) ([]byte, error) {
 	for round := 1; ; round++ {
 		var failures []error
-		for _, id := range c.Topology.Replicas(shard) {
+		for _, id := range c.Topology.MachinesOf(shard) {
 			content, places, err := c.readSegment(ctx, id, "", g)
 			if err == nil {
 				return content, nil
@@ -150,7 +150,7 @@ func (c *Cut) fetchSegment(ctx context.Context, shard domain.ShardID, g *machine
 	}
 }
 
-func (c *Cut) readSegment(ctx context.Context, from domain.ServerID, place string, g *machine.Segment) (content []byte, places []string, _ error) {
+func (c *Cut) readSegment(ctx context.Context, from domain.MachineID, place string, g *machine.Segment) (content []byte, places []string, _ error) {
 	return backup.GatherSegment(g, func(offset uint64) (*pb.SegmentPiece, error) {
 		piece, err := c.Server(from).ReadSegment(ctx, &pb.ReadSegmentRequest{Cut: c.Number, Segment: g.Number, Offset: offset, Place: place})
 		if err != nil {

@@ -29,7 +29,7 @@ type Cut struct {
 	Origin   string
 	Topology *domain.Topology
 	// Server returns the line to a server.
-	Server func(domain.ServerID) pb.OperatorClient
+	Server func(domain.MachineID) pb.OperatorClient
 	// Progress, if set, is told how far each shard has come. Several goroutines call it.
 	Progress func(shard domain.ShardID, state string)
 
@@ -73,11 +73,11 @@ func takeThrough(ctx context.Context, address string, operator *tls.Config) (*pb
 
 func open(taken *pb.Cut, operator *tls.Config) (*Cut, error) {
 	c := &Cut{Number: taken.Number, Cluster: taken.Cluster, Origin: taken.Origin}
-	c.Server = func(id domain.ServerID) pb.OperatorClient { return pb.NewOperatorClient(c.conns[id-1]) }
+	c.Server = func(id domain.MachineID) pb.OperatorClient { return pb.NewOperatorClient(c.conns[id-1]) }
 	var shardOf []domain.ShardID
 	for i, server := range taken.Servers {
 		// The addresses are from one door's file, which may be old. Otherwise one shard's rows could be saved as another's.
-		conn, err := dial(server.Address, identity.OnlyServer(operator, domain.ServerID(i+1)))
+		conn, err := dial(server.Address, identity.OnlyServer(operator, domain.MachineID(i+1)))
 		if err != nil {
 			c.Close()
 			return nil, err

@@ -15,7 +15,7 @@ const maxExamples = 4
 
 // A list is on a server, and may be far too long to fetch.
 type list struct {
-	server  domain.ServerID
+	server  domain.MachineID
 	name    string
 	request *pb.ChecksumCutRequest
 	whole   *pb.CutChecksums // for the empty prefix, once it is known

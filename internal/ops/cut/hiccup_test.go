@@ -44,8 +44,8 @@ func TestAPassingErrorCostsTheEarlierBackupNothing(t *testing.T) {
 	defer cancel()
 	pass := sync.OnceValue(func() error { return os.Rename(aside, first) })
 	server := c.Server
-	c.Server = func(id domain.ServerID) pb.OperatorClient {
-		if c.Topology.ShardOfServer(id) != 0 {
+	c.Server = func(id domain.MachineID) pb.OperatorClient {
+		if c.Topology.ShardOf(domain.ReplicaID(id)) != 0 {
 			return server(id)
 		}
 		return watchedLine{server(id), func(segment uint64) error {

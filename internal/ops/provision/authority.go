@@ -74,7 +74,7 @@ func (f *Folder) Retire() error {
 
 // RevokeServer withdraws every certificate that a server has been given, and puts a new key and certificate in its bundle.
 // It does so for the server of that number in the clusters that this one has replaced too, unless it is given the ids of some clusters.
-func (f *Folder) RevokeServer(id domain.ServerID, clusters ...string) (err error) {
+func (f *Folder) RevokeServer(id domain.MachineID, clusters ...string) (err error) {
 	all := []string{f.Config.ID}
 	if f.Config.Restore != nil {
 		all = append(all, f.Config.Restore.Replaced...)

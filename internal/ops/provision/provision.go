@@ -166,7 +166,7 @@ func (f *Folder) TerminalDir(id domain.TerminalID) string {
 }
 
 // Bundle returns a server's bundle.
-func (f *Folder) Bundle(id domain.ServerID) string {
+func (f *Folder) Bundle(id domain.MachineID) string {
 	return filepath.Join(f.Dir, "servers", strconv.Itoa(int(id)))
 }
 
@@ -245,7 +245,7 @@ func certify(by *identity.Authority, id identity.Identity, key *ecdsa.PublicKey,
 }
 
 // Renew puts a new key and certificate from the newest authority in the given servers' bundles, or in all.
-func (f *Folder) Renew(ids ...domain.ServerID) error {
+func (f *Folder) Renew(ids ...domain.MachineID) error {
 	if err := f.issueServers(f.Authority, ids); err != nil || len(ids) > 0 || !f.Authority.Rotating() {
 		return err
 	}
@@ -254,11 +254,11 @@ func (f *Folder) Renew(ids ...domain.ServerID) error {
 }
 
 // reissue is Renew for a change that is no step of a rotation, so terminals that trusted those servers must still do so.
-func (f *Folder) reissue(ids ...domain.ServerID) error {
+func (f *Folder) reissue(ids ...domain.MachineID) error {
 	return f.issueServers(f.Authority.TrustedByAll(), ids)
 }
 
-func (f *Folder) issueServers(by *identity.Authority, ids []domain.ServerID) error {
+func (f *Folder) issueServers(by *identity.Authority, ids []domain.MachineID) error {
 	servers := f.Config.Servers
 	if len(ids) > 0 {
 		servers = nil
@@ -276,7 +276,7 @@ func (f *Folder) issueServers(by *identity.Authority, ids []domain.ServerID) err
 
 // Move gives a server new addresses in every bundle, and a certificate for them.
 // An empty site leaves it on the site where it was.
-func (f *Folder) Move(id domain.ServerID, to clusterfile.Host, port int) error {
+func (f *Folder) Move(id domain.MachineID, to clusterfile.Host, port int) error {
 	if err := f.known(id); err != nil {
 		return err
 	}
@@ -305,7 +305,7 @@ func (f *Folder) Publish() error {
 	})
 }
 
-func (f *Folder) known(id domain.ServerID) error {
+func (f *Folder) known(id domain.MachineID) error {
 	if id == 0 || int(id) > len(f.Config.Servers) {
 		return fmt.Errorf("there is no server %d: the cluster has servers 1 to %d", id, len(f.Config.Servers))
 	}

@@ -85,7 +85,7 @@ func TestMoveReachesEveryBundle(t *testing.T) {
 	if err := f.Move(2, clusterfile.Host{Name: "b"}, 9001); err == nil {
 		t.Error("two servers were given one port")
 	}
-	for id := domain.ServerID(1); id <= 3; id++ {
+	for id := domain.MachineID(1); id <= 3; id++ {
 		c := must(clusterfile.Load(filepath.Join(f.Bundle(id), clusterfile.FileName)))
 		if c.Server(3).Peer != "b:9001" || c.Server(2).Peer != "a:7104" || c.Server(id).Data != filepath.Join(f.Bundle(id), "data") {
 			t.Errorf("bundle %d has %+v", id, c.Servers)

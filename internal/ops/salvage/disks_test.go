@@ -85,17 +85,17 @@ func TestNoSetOfDisksThatLacksAPaymentIsSaidToLoseNothing(t *testing.T) {
 	began := time.Now()
 	s.pay(0, 0)
 	for _, c := range []struct {
-		survivors []domain.ServerID
+		survivors []domain.MachineID
 		proven    [2]bool
 	}{
 		{nil, [2]bool{}},
-		{[]domain.ServerID{3, 4, 5, 6}, [2]bool{false, true}},
-		{[]domain.ServerID{3, 4}, [2]bool{}},
-		{[]domain.ServerID{4, 5, 6}, [2]bool{false, true}},
-		{[]domain.ServerID{1, 2, 3}, [2]bool{true, false}}, // the floors of shard 1 are reached, but may lag
-		{[]domain.ServerID{1, 4}, [2]bool{}},
-		{[]domain.ServerID{1, 4, 5, 6}, [2]bool{true, true}},
-		{[]domain.ServerID{2, 3, 5, 6}, [2]bool{true, true}},
+		{[]domain.MachineID{3, 4, 5, 6}, [2]bool{false, true}},
+		{[]domain.MachineID{3, 4}, [2]bool{}},
+		{[]domain.MachineID{4, 5, 6}, [2]bool{false, true}},
+		{[]domain.MachineID{1, 2, 3}, [2]bool{true, false}}, // the floors of shard 1 are reached, but may lag
+		{[]domain.MachineID{1, 4}, [2]bool{}},
+		{[]domain.MachineID{1, 4, 5, 6}, [2]bool{true, true}},
+		{[]domain.MachineID{2, 3, 5, 6}, [2]bool{true, true}},
 	} {
 		report, _ := s.mustSalvage(from, c.survivors...)
 		for i, shard := range report.Shards {
@@ -113,7 +113,7 @@ func TestNoSetOfDisksThatLacksAPaymentIsSaidToLoseNothing(t *testing.T) {
 }
 
 // fallBehind stops a server once it has all that has happened so far, and the links are at rest.
-func (s *scene) fallBehind(id domain.ServerID) {
+func (s *scene) fallBehind(id domain.MachineID) {
 	c := s.cut()
 	defer c.Close()
 	if report := c.Audit(s.t.Context()); !report.Passed() {
@@ -267,7 +267,7 @@ func TestHistoriesThatForkedGoBackToTheBackup(t *testing.T) {
 		}
 		return copies
 	}
-	putBack := func(id domain.ServerID, copies []string) {
+	putBack := func(id domain.MachineID, copies []string) {
 		check(t, errors.Join(s.DropSyncMarker(id), os.RemoveAll(s.DataDir(id)), os.CopyFS(s.DataDir(id), os.DirFS(copies[id-1]))))
 	}
 	early := keepDisks()
@@ -306,7 +306,7 @@ func TestATailThatALaterLeaderReplacedMovesNoMoney(t *testing.T) {
 	defer near.Close()
 	terms := client.Transfer(s.accounts[0][0], s.accounts[0][1], 1, "EUR")
 	id := near.NewID(terms)
-	others := []domain.ServerID{deposed%3 + 1, (deposed+1)%3 + 1}
+	others := []domain.MachineID{deposed%3 + 1, (deposed+1)%3 + 1}
 	s.Kill(others...)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()

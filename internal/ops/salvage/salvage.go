@@ -111,7 +111,7 @@ var errForked = errors.New("the logs do not agree at any late time")
 
 func attempt(ctx context.Context, o Options, learnt lessons) (report *Report, _ error) {
 	err := replay.InScratch(o.Scratch, func(scratch replay.Scratch) (err error) {
-		s := &salvage{Options: o, ctx: ctx, scratch: scratch, lessons: learnt, servers: map[domain.ServerID]string{}}
+		s := &salvage{Options: o, ctx: ctx, scratch: scratch, lessons: learnt, servers: map[domain.ReplicaID]string{}}
 		defer func() { err = errors.Join(err, s.close()) }()
 		report, err = s.run()
 		return err
@@ -129,7 +129,7 @@ type salvage struct {
 	shards   []*remains
 	disks    []*disk
 	// servers has the folder of each survivor, even if its replica cannot be used.
-	servers map[domain.ServerID]string
+	servers map[domain.ReplicaID]string
 	// planned is the id clock of the cut that the backup has by itself. It is 0 if that is just its bases.
 	planned domain.IDTime
 	later   *later

@@ -124,7 +124,7 @@ func (s *scene) awaitShipped() {
 }
 
 // salvage stops the cluster, and uses only some servers' disks.
-func (s *scene) salvage(o salvage.Options, survivors ...domain.ServerID) (*salvage.Report, string, error) {
+func (s *scene) salvage(o salvage.Options, survivors ...domain.MachineID) (*salvage.Report, string, error) {
 	s.Kill(s.Servers()...)
 	for _, id := range survivors {
 		o.Disks = append(o.Disks, s.DataDir(id))
@@ -136,7 +136,7 @@ func (s *scene) salvage(o salvage.Options, survivors ...domain.ServerID) (*salva
 	return report, o.To, err
 }
 
-func (s *scene) mustSalvage(from string, survivors ...domain.ServerID) (*salvage.Report, string) {
+func (s *scene) mustSalvage(from string, survivors ...domain.MachineID) (*salvage.Report, string) {
 	s.t.Helper()
 	report, dir, err := s.salvage(salvage.Options{From: from}, survivors...)
 	check(s.t, err)

@@ -55,7 +55,7 @@ type Entry string
 func RevokedEntry(terminal domain.TerminalID) Entry { return Entry(fmt.Sprint("terminal-", terminal)) }
 
 // KeeperEntry says that a server keeps the register.
-func KeeperEntry(cluster string, server domain.ServerID) Entry {
+func KeeperEntry(cluster string, server domain.MachineID) Entry {
 	return Entry(fmt.Sprintf("%s-server-%d", cluster, server))
 }
 

@@ -14,7 +14,7 @@ var takenAtOnce = []string{"no_tickets", "reserve_megabytes", "servers"}
 
 // ChangesSince compares the file with the one that a server started with, and names the settings that wait for its restart.
 // It fails if the file differs in what may never change.
-func (c *Config) ChangesSince(started *Config, self domain.ServerID) (waiting []string, _ error) {
+func (c *Config) ChangesSince(started *Config, self domain.MachineID) (waiting []string, _ error) {
 	if c.ID != started.ID {
 		return nil, errors.New("the cluster file has another cluster's id")
 	}

@@ -63,7 +63,7 @@ func (c *Config) checkShards() error {
 	}
 	topology := c.Topology()
 	for shard := range domain.ShardID(topology.Shards()) {
-		if n := len(topology.Replicas(shard)); !validReplicas(n) {
+		if n := len(topology.MachinesOf(shard)); !validReplicas(n) {
 			return fmt.Errorf("shard %d has %d servers: number the shards from 0 without gaps, and give each 1, 3 or 5", shard, n)
 		}
 	}
@@ -100,7 +100,7 @@ func reachable(address string) bool {
 
 // checkFolders lets servers share a relative name, since each has its own bundle.
 func (c *Config) checkFolders() error {
-	users := map[[2]string]domain.ServerID{}
+	users := map[[2]string]domain.MachineID{}
 	for _, s := range c.Servers {
 		if s.Data == "" {
 			return fmt.Errorf("server %d has no data folder: add one, as in `data: /var/lib/tollgate`", s.ID)

@@ -147,9 +147,9 @@ func (c *Config) FirstGeneration() domain.Generation {
 
 // A Server is one process: a replica of one shard, and a door.
 type Server struct {
-	ID    domain.ServerID `yaml:"id"`
-	Shard domain.ShardID  `yaml:"shard"`
-	Site  string          `yaml:"site,omitempty"`
+	ID    domain.MachineID `yaml:"id"`
+	Shard domain.ShardID   `yaml:"shard"`
+	Site  string           `yaml:"site,omitempty"`
 
 	Door    string `yaml:"door"`    // host:port for terminals and operators
 	Peer    string `yaml:"peer"`    // host:port for other servers
@@ -162,7 +162,7 @@ type Server struct {
 }
 
 // Server returns the server with the given id, which must exist.
-func (c *Config) Server(id domain.ServerID) Server { return c.Servers[id-1] }
+func (c *Config) Server(id domain.MachineID) Server { return c.Servers[id-1] }
 
 // Topology returns who replicates and witnesses what.
 func (c *Config) Topology() *domain.Topology {
@@ -170,11 +170,16 @@ func (c *Config) Topology() *domain.Topology {
 	for i, s := range c.Servers {
 		shardOf[i] = s.Shard
 	}
-	topology := domain.NewTopology(shardOf)
-	for shard := range domain.ShardID(topology.Shards()) {
-		if by, chosen := c.Witnesses[shard]; chosen {
-			topology.SetWitnesses(shard, by)
+	layout := domain.OneEach(shardOf)
+	machinesOf := domain.NewTopology(shardOf).MachinesOf
+	for shard, by := range c.Witnesses {
+		if by != shard && int(max(shard, by)) < len(layout.Witnesses) && layout.Witnesses[shard] != nil { // checkWitnesses refuses the first two
+			layout.Witnesses[shard] = machinesOf(by)
 		}
+	}
+	topology, err := domain.TopologyOf(layout)
+	if err != nil {
+		panic(err) // no machine holds two replicas
 	}
 	return topology
 }
@@ -190,8 +195,8 @@ func (c *Config) Doors() []string {
 
 // Standbys returns the servers that are least likely to fail together with one:
 // those in other sites or, if there is only one site, all the others.
-func (c *Config) Standbys(id domain.ServerID) []domain.ServerID {
-	var others, elsewhere []domain.ServerID
+func (c *Config) Standbys(id domain.MachineID) []domain.MachineID {
+	var others, elsewhere []domain.MachineID
 	for _, s := range c.Servers {
 		if s.ID != id {
 			others = append(others, s.ID)

@@ -112,7 +112,7 @@ func TestOnlyTheMovedServerNeedsARestart(t *testing.T) {
 	now := *started
 	now.Servers = []Server{started.Servers[0], started.Servers[1]}
 	now.Servers[1].SetAddresses("db9", DefaultPort)
-	for self, want := range map[domain.ServerID]string{1: "[]", 2: "[its own door its own peer its own monitor]"} {
+	for self, want := range map[domain.MachineID]string{1: "[]", 2: "[its own door its own peer its own monitor]"} {
 		if waiting, err := now.ChangesSince(started, self); err != nil || fmt.Sprint(waiting) != want {
 			t.Errorf("server %d waits with %q, and error %v", self, waiting, err)
 		}

@@ -43,7 +43,7 @@ func checkHosts(hosts []Host) error {
 }
 
 // CheckMove refuses a new host for a server if another server could not dial it.
-func (c *Config) CheckMove(id domain.ServerID, to Host) error {
+func (c *Config) CheckMove(id domain.MachineID, to Host) error {
 	for _, s := range c.Servers {
 		if other := (Host{Name: host(s.Peer)}); s.ID != id && other.remote() {
 			return checkHosts([]Host{other, to})

@@ -74,7 +74,7 @@ func New(layout Layout) (*Config, error) {
 func (c *Config) Successor(layout Layout) (*Config, error) {
 	topology, moves := c.Topology(), len(layout.Hosts) > 0
 	layout.Shards = topology.Shards()
-	layout.Replicas = len(topology.Replicas(0))
+	layout.Replicas = len(topology.MachinesOf(0))
 	if !moves {
 		layout.Hosts = []Host{{Name: "localhost"}}
 	}
@@ -97,7 +97,7 @@ func (c *Config) Successor(layout Layout) (*Config, error) {
 	return &next, next.Check()
 }
 
-func (l Layout) dataOf(id domain.ServerID, otherwise string) string {
+func (l Layout) dataOf(id domain.MachineID, otherwise string) string {
 	if l.Data == "" {
 		return otherwise
 	}
@@ -127,7 +127,7 @@ func (c *Config) place(layout Layout, shard domain.ShardID) Server {
 	}
 	h := slices.MinFunc(layout.Hosts, func(a, b Host) int { return slices.Compare(crowding(a), crowding(b)) })
 
-	s := Server{ID: domain.ServerID(len(c.Servers) + 1), Shard: shard, Site: h.Site, SyncMarker: layout.SyncMarker}
+	s := Server{ID: domain.MachineID(len(c.Servers) + 1), Shard: shard, Site: h.Site, SyncMarker: layout.SyncMarker}
 	s.SetAddresses(h.Name, layout.Port+PortsPerServer*running[h.Name])
 	s.Data = layout.dataOf(s.ID, "data")
 	return s
@@ -146,7 +146,7 @@ func (c *Config) WeakSpot() string {
 	var spots []string
 	topology := c.Topology()
 	for shard := range domain.ShardID(topology.Shards()) {
-		if spot := c.weakSpotOf(shard, topology.Replicas(shard)); spot != "" {
+		if spot := c.weakSpotOf(shard, topology.MachinesOf(shard)); spot != "" {
 			spots = append(spots, spot)
 		}
 	}
@@ -159,7 +159,7 @@ func (c *Config) WeakSpot() string {
 	return fmt.Sprintf("%s (%d of the %d shards are placed like that)", spots[0], len(spots), topology.Shards())
 }
 
-func (c *Config) weakSpotOf(shard domain.ShardID, replicas []domain.ServerID) string {
+func (c *Config) weakSpotOf(shard domain.ShardID, replicas []domain.MachineID) string {
 	if len(replicas) == 1 {
 		return "" // no placing would help, and whoever chose one replica knows it
 	}

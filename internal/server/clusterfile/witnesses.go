@@ -23,12 +23,12 @@ func (c *Config) chooseWitnesses() {
 	topology := c.Topology()
 	shards := topology.Shards()
 	for shard := range domain.ShardID(shards) {
-		if !c.shareAHost(topology.Replicas(shard), topology.Witnesses(shard)) {
+		if !c.shareAHost(topology.MachinesOf(shard), topology.Witnesses(shard)) {
 			continue
 		}
 		for step := 2; step < shards; step++ {
 			by := domain.ShardID((int(shard) + step) % shards)
-			if !c.shareAHost(topology.Replicas(shard), topology.Replicas(by)) {
+			if !c.shareAHost(topology.MachinesOf(shard), topology.MachinesOf(by)) {
 				if c.Witnesses == nil {
 					c.Witnesses = map[domain.ShardID]domain.ShardID{}
 				}
@@ -39,9 +39,9 @@ func (c *Config) chooseWitnesses() {
 	}
 }
 
-func (c *Config) shareAHost(some, others []domain.ServerID) bool {
-	return slices.ContainsFunc(some, func(one domain.ServerID) bool {
-		return slices.ContainsFunc(others, func(other domain.ServerID) bool { return host(c.Server(one).Peer) == host(c.Server(other).Peer) })
+func (c *Config) shareAHost(some, others []domain.MachineID) bool {
+	return slices.ContainsFunc(some, func(one domain.MachineID) bool {
+		return slices.ContainsFunc(others, func(other domain.MachineID) bool { return host(c.Server(one).Peer) == host(c.Server(other).Peer) })
 	})
 }
 
@@ -54,7 +54,7 @@ func (c *Config) NoFourthParty() string {
 	}
 	exposed := 0
 	for shard := range domain.ShardID(topology.Shards()) {
-		if c.shareAHost(topology.Replicas(shard), topology.Witnesses(shard)) {
+		if c.shareAHost(topology.MachinesOf(shard), topology.Witnesses(shard)) {
 			exposed++
 		}
 	}
@@ -65,7 +65,7 @@ func (c *Config) NoFourthParty() string {
 }
 
 // Apart returns the servers that are on other hosts than one is. If all of its shard is on one host, they are all the others.
-func (c *Config) Apart(id domain.ServerID) (apart []domain.ServerID) {
+func (c *Config) Apart(id domain.MachineID) (apart []domain.MachineID) {
 	own := c.Server(id)
 	elsewhere := func(s Server) bool { return host(s.Peer) != host(own.Peer) }
 	spread := slices.ContainsFunc(c.Servers, func(s Server) bool { return s.Shard == own.Shard && elsewhere(s) })

@@ -40,7 +40,7 @@ func TestALayoutSaysIfItHasNoFourthParty(t *testing.T) {
 
 func TestTheNextShardWitnessesUnlessTheFileNamesAnother(t *testing.T) {
 	c, path := onHosts(t, 3, 3, 9), filepath.Join(t.TempDir(), FileName)
-	if got := c.Topology().Witnesses(2); c.Witnesses != nil || !slices.Equal(got, []domain.ServerID{1, 2, 3}) {
+	if got := c.Topology().Witnesses(2); c.Witnesses != nil || !slices.Equal(got, []domain.MachineID{1, 2, 3}) {
 		t.Fatalf("the file names %v, and shard 2 has %v", c.Witnesses, got)
 	}
 	for _, bad := range []map[domain.ShardID]domain.ShardID{{1: 1}, {1: 3}, {3: 1}} {

@@ -27,7 +27,7 @@ const linger = 250 * time.Millisecond
 
 // A Config is what a door needs.
 type Config struct {
-	Server    domain.ServerID
+	Server    domain.MachineID
 	Topology  *domain.Topology
 	Addresses func() []string // of every door
 	Leaders   func() []uint32 // may be nil
@@ -36,7 +36,7 @@ type Config struct {
 	// Date is the wall clock. It is time.Now if nil.
 	Date func() time.Time
 	// Standbys, if set, returns the servers at which this door's listeners may keep a standby.
-	Standbys func() []domain.ServerID
+	Standbys func() []domain.MachineID
 	// Files is how many connections may be open before terminals are turned away, or zero for any number.
 	Files  int
 	Limits domain.Limits

@@ -35,11 +35,11 @@ type session struct {
 	unread     time.Duration                // how long it lay in its socket, if the carrier can tell
 	out        outbox
 	begun      bool
-	standbyFor domain.ServerID // or zero; only the reader uses it
-	standbyAt  atomic.Uint32   // the server that has its terminal's standby, or zero
-	paired     atomic.Bool     // it has a standby, or is one
-	deafened   atomic.Bool     // it asked to listen or stand by while it had to wait after a restore
-	invitedAt  atomic.Int64    // when it was first sent an invitation since it last spoke, or zero
+	standbyFor domain.MachineID // or zero; only the reader uses it
+	standbyAt  atomic.Uint32    // the server that has its terminal's standby, or zero
+	paired     atomic.Bool      // it has a standby, or is one
+	deafened   atomic.Bool      // it asked to listen or stand by while it had to wait after a restore
+	invitedAt  atomic.Int64     // when it was first sent an invitation since it last spoke, or zero
 
 	addressesTold atomic.Uint64 // the hash of those in its last welcome
 	// withdrawalsKnown counts those that its terminal has or was told. It is the most there can be if that did not ask.
@@ -103,7 +103,7 @@ func (s *session) changeRole(hello *pb.Hello) {
 	if hello.StandbyFor != 0 {
 		d.stopListening(s)
 		d.standDown(s)
-		d.standBy(s, domain.ServerID(hello.StandbyFor))
+		d.standBy(s, domain.MachineID(hello.StandbyFor))
 	} else if hello.Listen && d.standDown(s) {
 		s.conn.caller().start(d.now())
 		d.listen(s)
@@ -128,7 +128,7 @@ func (s *session) begin(hello *pb.Hello) {
 		s.out.leave = true
 	}
 	d.join(s, hello.Listen)
-	d.standBy(s, domain.ServerID(hello.StandbyFor))
+	d.standBy(s, domain.MachineID(hello.StandbyFor))
 	s.out.post(func(m *mail) { m.leave = m.leave || d.Leaving() })
 }
 

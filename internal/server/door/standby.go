@@ -30,7 +30,7 @@ const renewStandbyAfter = 48 * time.Hour
 // leader knows of them, and no invitation is sent on them until then.
 type standbys struct {
 	mu      sync.Mutex
-	waiting map[domain.ServerID]map[*session]time.Duration // by the server that they stand by for, with when each is renewed
+	waiting map[domain.MachineID]map[*session]time.Duration // by the server that they stand by for, with when each is renewed
 	// invited are the listeners with a standby elsewhere that were invited in the last checkAfter, in order.
 	invited []invitedSession
 }
@@ -56,7 +56,7 @@ func (d *Door) noteInvited(s *session) {
 
 // Unheard visits the terminals that have said nothing since an invitation, each once, with the server of its standby.
 // Only the door can notice that: an idle voter whose own path has gone dark misses nothing that it knows of.
-func (d *Door) Unheard(visit func(terminal domain.TerminalID, standby domain.ServerID)) {
+func (d *Door) Unheard(visit func(terminal domain.TerminalID, standby domain.MachineID)) {
 	b, now := &d.standbys, d.now()
 	b.mu.Lock()
 	n := sort.Search(len(b.invited), func(i int) bool { return now-b.invited[i].at < checkAfter })
@@ -66,13 +66,13 @@ func (d *Door) Unheard(visit func(terminal domain.TerminalID, standby domain.Ser
 	for _, i := range due {
 		unheard := i.session.invitedAt.CompareAndSwap(int64(i.at), 0)
 		if standby := i.session.standbyAt.Load(); unheard && standby != 0 {
-			visit(i.session.conn.caller().id, domain.ServerID(standby))
+			visit(i.session.conn.caller().id, domain.MachineID(standby))
 		}
 	}
 }
 
 // Check asks a terminal that stands by here to ping its stream at another server.
-func (d *Door) Check(terminal domain.TerminalID, at domain.ServerID) {
+func (d *Door) Check(terminal domain.TerminalID, at domain.MachineID) {
 	c := d.caller(terminal)
 	if c == nil {
 		return
@@ -94,10 +94,10 @@ func (d *Door) filesOver(share float64) bool {
 
 func (d *Door) checkStandby(hello *pb.Hello) *domain.Problem {
 	switch server := hello.StandbyFor; {
-	case hello.StandbyAt == uint32(d.Server) || hello.StandbyAt > uint32(d.Topology.Servers()):
+	case hello.StandbyAt == uint32(d.Server) || hello.StandbyAt > uint32(d.Topology.ReplicaCount()):
 		return domain.Refuse(domain.Malformed, "the standby cannot be at server %d: name another server of the cluster", hello.StandbyAt)
 	case server == 0:
-	case hello.Listen || server == uint32(d.Server) || server > uint32(d.Topology.Servers()):
+	case hello.Listen || server == uint32(d.Server) || server > uint32(d.Topology.ReplicaCount()):
 		return domain.Refuse(domain.Malformed, "cannot stand by for server %d: name another server of the cluster, and do not listen yet", server)
 	case d.filesOver(refuseStandbysAt):
 		return domain.Refuse(domain.Overloaded, "server %d has no room for a standby: try another", d.Server)
@@ -106,7 +106,7 @@ func (d *Door) checkStandby(hello *pb.Hello) *domain.Problem {
 }
 
 // standBy files a session as a standby for a server, unless that is zero.
-func (d *Door) standBy(s *session, server domain.ServerID) {
+func (d *Door) standBy(s *session, server domain.MachineID) {
 	s.standbyFor = server
 	if server == 0 {
 		return
@@ -116,7 +116,7 @@ func (d *Door) standBy(s *session, server domain.ServerID) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.waiting == nil {
-		b.waiting = map[domain.ServerID]map[*session]time.Duration{}
+		b.waiting = map[domain.MachineID]map[*session]time.Duration{}
 	}
 	if b.waiting[server] == nil {
 		b.waiting[server] = map[*session]time.Duration{}
@@ -162,7 +162,7 @@ func (d *Door) standDown(s *session) bool {
 //
 // A terminal is present here only once it has answered. Otherwise a standby left
 // by one that has since moved would draw its invitations into a dead connection.
-func (d *Door) TakeOver(silent domain.ServerID) {
+func (d *Door) TakeOver(silent domain.MachineID) {
 	if d.Leaving() {
 		return
 	}
@@ -179,7 +179,7 @@ func (d *Door) TakeOver(silent domain.ServerID) {
 	}()
 }
 
-func (b *standbys) takeFor(server domain.ServerID, now time.Duration) (taken []*session) {
+func (b *standbys) takeFor(server domain.MachineID, now time.Duration) (taken []*session) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for s := range b.waiting[server] {

@@ -105,7 +105,7 @@ func TestOnlyATerminalThatSaysNothingAfterAnInvitationIsUnheard(t *testing.T) {
 	streams[0].ping()
 	found := false
 	r.eventually("alice is unheard", func() bool {
-		r.door.Unheard(func(terminal domain.TerminalID, standby domain.ServerID) {
+		r.door.Unheard(func(terminal domain.TerminalID, standby domain.MachineID) {
 			found = true
 			if terminal != alice.Terminal || standby != 2 {
 				t.Errorf("%v is unheard, with a standby at %d", terminal, standby)

@@ -44,11 +44,11 @@ func (r Role) Limited() bool { return r == RoleReader || r == RoleServers || r =
 type Identity struct {
 	Role     Role
 	Terminal domain.TerminalID // zero for a server
-	Server   domain.ServerID   // zero for everyone else
+	Server   domain.MachineID  // zero for everyone else
 }
 
 // Server returns a server's identity.
-func Server(id domain.ServerID) Identity { return Identity{Role: RoleServer, Server: id} }
+func Server(id domain.MachineID) Identity { return Identity{Role: RoleServer, Server: id} }
 
 // Operator returns the identity of the operator with the given number, from 1.
 func Operator(number uint32) Identity {
@@ -78,7 +78,7 @@ func Of(state tls.ConnectionState) (Identity, error) {
 }
 
 // OnlyServer returns a client's settings that refuse every server but one.
-func OnlyServer(settings *tls.Config, id domain.ServerID) *tls.Config {
+func OnlyServer(settings *tls.Config, id domain.MachineID) *tls.Config {
 	only := settings.Clone()
 	only.VerifyConnection = func(state tls.ConnectionState) error {
 		who, err := named(state.PeerCertificates[0])
@@ -167,7 +167,7 @@ func parsePath(path string) (Identity, error) {
 	}
 	id := Identity{Role: Role(parts[0]), Terminal: domain.Terminal(domain.MemberID(member), uint32(number))}
 	if id.Role == RoleServer && member == 0 && number <= math.MaxUint16 {
-		id = Server(domain.ServerID(number))
+		id = Server(domain.MachineID(number))
 	}
 	return id, id.check()
 }

@@ -155,7 +155,7 @@ func BenchmarkIssue(b *testing.B) {
 func TestClustersWithOneAuthorityAreToldApart(t *testing.T) {
 	before := must(NewAuthority("c1"))
 	after := before.For("c2", 1)
-	server := func(ca *Authority, id domain.ServerID) *Keeper {
+	server := func(ca *Authority, id domain.MachineID) *Keeper {
 		dir := t.TempDir()
 		if err := must(ca.Issue(Server(id))).Save(dir); err != nil {
 			t.Fatal(err)

@@ -54,7 +54,7 @@ func Keep(dir string) (*Keeper, error) {
 func (c *Credentials) Keeper() *Keeper { return &Keeper{current: c} }
 
 // Server returns the server's id.
-func (k *Keeper) Server() domain.ServerID { return k.Current().Server }
+func (k *Keeper) Server() domain.MachineID { return k.Current().Server }
 
 // Cluster returns the id of the server's cluster.
 func (k *Keeper) Cluster() string { return k.Current().Cluster() }

@@ -125,7 +125,7 @@ func (a *Authority) Retire() (*Authority, error) {
 
 // Revoke returns the same authority, refusing every certificate that a server has been given so far.
 // Those that it issues to the server afterwards have another URI.
-func (a *Authority) Revoke(server domain.ServerID) (*Authority, error) {
+func (a *Authority) Revoke(server domain.MachineID) (*Authority, error) {
 	return a.with(a.trust.Authorities, a.trust.Retired, append(slices.Clone(a.trust.Revoked), a.uriOf(Server(server)).String()))
 }
 

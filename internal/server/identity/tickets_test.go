@@ -18,7 +18,7 @@ import (
 
 var till = Terminal(domain.Terminal(1, 1))
 
-func ticketsOf(t testing.TB, ca *Authority, id domain.ServerID) *Tickets {
+func ticketsOf(t testing.TB, ca *Authority, id domain.MachineID) *Tickets {
 	return must(ca.Issue(Server(id))).Keeper().OpenTickets(filepath.Join(t.TempDir(), "keys"), func() bool { return false })
 }
 

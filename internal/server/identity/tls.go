@@ -52,7 +52,7 @@ func (k *Keeper) MonitorTLS() *tls.Config {
 
 // DialTLS returns the settings for calling one server's peer port. The
 // handshake fails if another server answers at its address.
-func (k *Keeper) DialTLS(peer domain.ServerID) *tls.Config {
+func (k *Keeper) DialTLS(peer domain.MachineID) *tls.Config {
 	config := k.Current().ClientTLS()
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		return &k.Current().pair, nil

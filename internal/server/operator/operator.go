@@ -103,10 +103,10 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 		}
 		return done, problemOf(o.Backend.Operate(ctx, c.ID(), &call.Vouch{OnServer: call.OnServer{Version: in.StateVersion}}))
 	case *pb.HandOverRequest:
-		if in.To > uint32(o.Topology.Servers()) {
-			return nil, domain.Refuse(domain.Malformed, "there is no server %d: they are numbered from 1 to %d", in.To, o.Topology.Servers())
+		if in.To > uint32(o.Topology.ReplicaCount()) {
+			return nil, domain.Refuse(domain.Malformed, "there is no server %d: they are numbered from 1 to %d", in.To, o.Topology.ReplicaCount())
 		}
-		return done, problemOf(o.Backend.Operate(ctx, c.ID(), &call.HandOver{OnServer: call.OnServer{Version: in.StateVersion}, Successor: domain.ServerID(in.To)}))
+		return done, problemOf(o.Backend.Operate(ctx, c.ID(), &call.HandOver{OnServer: call.OnServer{Version: in.StateVersion}, Successor: domain.ReplicaID(in.To)}))
 	case *pb.DrainRequest:
 		return done, problemOf(o.Backend.Operate(ctx, c.ID(), &call.Drain{OnServer: call.OnServer{Version: in.StateVersion}, Undo: in.Undo}))
 	case *pb.TakeCutRequest:

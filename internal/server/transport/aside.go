@@ -16,7 +16,7 @@ type Aside func(*tls.Conn) error
 
 // CallAside runs talk here, and at another server the one of its Config.Asides that a protocol
 // names. It fails if that server cannot be reached, or if talk does.
-func (t *Transport) CallAside(ctx context.Context, id domain.ServerID, protocol string, talk Aside) error {
+func (t *Transport) CallAside(ctx context.Context, id domain.MachineID, protocol string, talk Aside) error {
 	conn, err := tcp.Dial(ctx, &net.Dialer{Timeout: deadAfter}, t.Address(id))
 	if err != nil {
 		return err

@@ -42,20 +42,20 @@ const framing = 6
 
 // Config is what a Transport needs.
 type Config struct {
-	Self    domain.ServerID
+	Self    domain.MachineID
 	Servers int
-	Address func(domain.ServerID) string
+	Address func(domain.MachineID) string
 	// Moves is how often this server had been moved when it started.
 	Moves uint32
 	Gate  *accept.Gate
 	// AcceptTLS and DialTLS must admit only this cluster's servers, and Identify says which one it is.
 	// It is asked again every second, and a connection is closed once it fails.
 	AcceptTLS *tls.Config
-	DialTLS   func(domain.ServerID) *tls.Config
-	Identify  func(tls.ConnectionState) (domain.ServerID, error)
+	DialTLS   func(domain.MachineID) *tls.Config
+	Identify  func(tls.ConnectionState) (domain.MachineID, error)
 	// Poller reads the connections. Those to Mates, the shard's other replicas, do not wait for its poll interval.
 	Poller *netpoll.Poller
-	Mates  []domain.ServerID
+	Mates  []domain.MachineID
 	Log    *slog.Logger
 	// Asides answer CallAside, by protocol.
 	Asides map[string]Aside
@@ -65,46 +65,31 @@ type Config struct {
 // connection, dialled by the lower id, so that TCP's acknowledgements ride on replies.
 type Transport struct {
 	Config
-	receive func(via domain.ServerID, packet []byte) error
-	running atomic.Bool            // and receive is set
+	receive func(via domain.MachineID, packet []byte) error
 	conns   []atomic.Pointer[conn] // by server - 1
-	own     chan []byte            // packets to this server itself
-	readOwn *netpoll.Task
 
 	BytesSent, PacketsSent atomic.Int64
 }
 
 // New returns a transport that drops every packet until it runs.
 func New(cfg Config) *Transport {
-	t := &Transport{Config: cfg, conns: make([]atomic.Pointer[conn], cfg.Servers), own: make(chan []byte, 4096)}
+	t := &Transport{Config: cfg, conns: make([]atomic.Pointer[conn], cfg.Servers)}
 	t.AcceptTLS = cfg.AcceptTLS.Clone()
 	t.AcceptTLS.NextProtos = slices.Collect(maps.Keys(cfg.Asides))
-	t.readOwn = t.Poller.Deferred(func() {
-		for range len(t.own) {
-			t.report(context.Background(), "itself", t.receive(t.Self, <-t.own))
-		}
-	})
 	return t
 }
 
 // Write implements peer.Wire.
-func (t *Transport) Write(to domain.ServerID, head, body []byte) {
-	if to == t.Self {
-		select {
-		case t.own <- append(append(make([]byte, 0, len(head)+len(body)), head...), body...):
-		default:
-		}
-	} else if c := t.conns[to-1].Load(); c != nil {
+func (t *Transport) Write(to domain.MachineID, head, body []byte) {
+	if c := t.conns[to-1].Load(); c != nil {
 		c.add(head, body)
 		t.BytesSent.Add(int64(len(head) + len(body)))
 	}
 }
 
 // Flush implements peer.Wire.
-func (t *Transport) Flush(to domain.ServerID) {
-	if to == t.Self && t.running.Load() {
-		t.readOwn.Wake()
-	} else if c := t.conns[to-1].Load(); c != nil {
+func (t *Transport) Flush(to domain.MachineID) {
+	if c := t.conns[to-1].Load(); c != nil {
 		c.flush()
 		t.PacketsSent.Add(1)
 	}
@@ -120,9 +105,8 @@ func (t *Transport) Drop(unwanted func(*x509.Certificate) bool) {
 }
 
 // Run keeps connections to all servers and passes their packets to receive, until ctx ends.
-func (t *Transport) Run(ctx context.Context, listener net.Listener, receive func(domain.ServerID, []byte) error) {
+func (t *Transport) Run(ctx context.Context, listener net.Listener, receive func(domain.MachineID, []byte) error) {
 	t.receive = receive
-	t.running.Store(true)
 	var running sync.WaitGroup
 	defer running.Wait()
 	for id := t.Self + 1; int(id) <= t.Servers; id++ {
@@ -145,7 +129,7 @@ func (t *Transport) answer(ctx context.Context, s *accept.Stranger) {
 	}
 }
 
-func (t *Transport) keepDialling(ctx context.Context, id domain.ServerID) {
+func (t *Transport) keepDialling(ctx context.Context, id domain.MachineID) {
 	dialer := net.Dialer{Timeout: time.Second}
 	var last string
 	for ; ctx.Err() == nil; sleep(ctx, redialIn) {
@@ -202,7 +186,7 @@ func (t *Transport) serve(ctx context.Context, c *conn) error {
 
 // adopt makes c the connection to a server, in place of any other, unless that is to a machine to which it has since been moved.
 // Otherwise: a moved server's old machine starts again; the two displace each other for ever; neither counts.
-func (t *Transport) adopt(id domain.ServerID, c *conn) error {
+func (t *Transport) adopt(id domain.MachineID, c *conn) error {
 	for {
 		old := t.conns[id-1].Load()
 		if old != nil && old.moves > c.moves {
@@ -218,7 +202,7 @@ func (t *Transport) adopt(id domain.ServerID, c *conn) error {
 }
 
 // greet exchanges the framing and the count of moves, and returns who is at the other end.
-func (t *Transport) greet(c *conn) (domain.ServerID, error) {
+func (t *Transport) greet(c *conn) (domain.MachineID, error) {
 	secure := c.secure
 	if _, err := secure.Write(binary.BigEndian.AppendUint32([]byte{framing}, t.Moves)); err != nil {
 		return 0, err
@@ -240,7 +224,7 @@ func (t *Transport) greet(c *conn) (domain.ServerID, error) {
 }
 
 // keepReading has the poller read a connection, and returns when that fails or falls silent.
-func (t *Transport) keepReading(from domain.ServerID, c *conn) error {
+func (t *Transport) keepReading(from domain.MachineID, c *conn) error {
 	handshake := c.secure.ConnectionState()
 	in := packets{from: c.secure}
 	failed := make(chan error, 1)

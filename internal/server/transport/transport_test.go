@@ -32,7 +32,7 @@ func newPair(t *testing.T) *pair {
 	p := &pair{t: t, packets: make(chan string, 100), logged: make(chan string, 100)}
 	authority := must(identity.NewAuthority("test"))
 	for i := range p.keepers {
-		p.keepers[i] = must(authority.Issue(identity.Server(domain.ServerID(i + 1)))).Keeper()
+		p.keepers[i] = must(authority.Issue(identity.Server(domain.MachineID(i + 1)))).Keeper()
 		p.listeners[i] = must(net.Listen("tcp", "127.0.0.1:0"))
 		t.Cleanup(func() { p.listeners[i].Close() })
 	}
@@ -58,21 +58,21 @@ func (p *pair) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func (p *pair) address(id domain.ServerID) string {
+func (p *pair) address(id domain.MachineID) string {
 	if moved, ok := p.movedTo.Load().(string); ok {
 		return moved
 	}
 	return p.listeners[id-1].Addr().String()
 }
 
-func (p *pair) run(id domain.ServerID) *Transport {
+func (p *pair) run(id domain.MachineID) *Transport {
 	keeper := p.keepers[id-1]
 	poller := must(netpoll.NewPoller(time.Millisecond))
 	transport := New(Config{Poller: poller, Self: id, Servers: 2, Log: slog.New(slog.NewTextHandler(p, nil)),
 		Address:   p.address,
 		Gate:      accept.NewGate(netpoll.MaxFiles, slog.New(slog.DiscardHandler)),
 		AcceptTLS: keeper.PeerTLS(), DialTLS: keeper.DialTLS,
-		Identify: func(state tls.ConnectionState) (domain.ServerID, error) {
+		Identify: func(state tls.ConnectionState) (domain.MachineID, error) {
 			who, err := identity.Of(state)
 			return who.Server, err
 		}})
@@ -81,7 +81,7 @@ func (p *pair) run(id domain.ServerID) *Transport {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		transport.Run(ctx, p.listeners[id-1], func(via domain.ServerID, packet []byte) error {
+		transport.Run(ctx, p.listeners[id-1], func(via domain.MachineID, packet []byte) error {
 			offer(p.packets, string('0'+rune(via))+" says "+string(packet))
 			return nil
 		})

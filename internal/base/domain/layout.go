@@ -1,0 +1,167 @@
+package domain
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// A Layout says which machines there are, and what each holds. A machine that holds nothing is only a door.
+type Layout struct {
+	Machines []MachineID
+	Replicas []Place // by replica - 1
+	// Witnesses has, by shard, the machines that witnessed it when it was founded. It may end early, and a shard may have none.
+	Witnesses    [][]MachineID
+	WitnessMoves []WitnessMove // all since then, in order
+}
+
+// A Place is a replica's shard and machine.
+type Place struct {
+	Shard   ShardID
+	Machine MachineID
+}
+
+// A WitnessMove has one machine take over from another as a shard's witness.
+type WitnessMove struct {
+	Shard    ShardID
+	From, To MachineID
+}
+
+// A Duty is a machine's place among a shard's witnesses.
+type Duty struct {
+	Shard ShardID
+	// Move numbers the shard's WitnessMove that brought it here, from 1. It is 0 for a founding witness.
+	Move uint32
+}
+
+// OneEach returns the layout in which machine i+1 holds only replica i+1, of shardOf[i]. The next
+// shard's machines witness a shard, unless it is the only one or has only one replica.
+func OneEach(shardOf []ShardID) (l Layout) {
+	var machinesOf [][]MachineID
+	for i, shard := range shardOf {
+		l.Machines = append(l.Machines, MachineID(i+1))
+		l.Replicas = append(l.Replicas, Place{shard, MachineID(i + 1)})
+		for int(shard) >= len(machinesOf) {
+			machinesOf = append(machinesOf, nil)
+		}
+		machinesOf[shard] = append(machinesOf[shard], MachineID(i+1))
+	}
+	l.Witnesses = make([][]MachineID, len(machinesOf))
+	for shard, own := range machinesOf {
+		if len(machinesOf) > 1 && len(own) > 1 {
+			l.Witnesses[shard] = machinesOf[(shard+1)%len(machinesOf)]
+		}
+	}
+	return l
+}
+
+// places is a Layout that has been checked and indexed. It never changes.
+type places struct {
+	edition           uint64
+	machines, holders []MachineID
+	machineOf         []MachineID // by replica - 1
+	on                []holdings  // by machine
+	// These are by shard.
+	machinesOf, founding, witnesses [][]MachineID
+}
+
+type holdings struct {
+	listed   bool
+	replicas []ReplicaID
+	mates    []MachineID
+	duties   []Duty
+}
+
+func (p *places) machine(id MachineID) *holdings {
+	if int(id) >= len(p.on) {
+		return &p.on[0] // which no machine has
+	}
+	return &p.on[id]
+}
+
+func (l Layout) index() (*places, error) {
+	if len(l.Machines) == 0 || len(l.Replicas) == 0 {
+		return nil, errors.New("a cluster needs a machine and a replica")
+	}
+	p := &places{machines: slices.Sorted(slices.Values(l.Machines)), on: make([]holdings, int(slices.Max(l.Machines))+1)}
+	for _, id := range p.machines {
+		if id == 0 || p.on[id].listed {
+			return nil, fmt.Errorf("machine %d: machines are numbered from 1, and each is listed once", id)
+		}
+		p.on[id].listed = true
+	}
+	if err := p.placeReplicas(l.Replicas); err != nil {
+		return nil, err
+	}
+	return p, p.placeWitnesses(l)
+}
+
+func (p *places) placeReplicas(replicas []Place) error {
+	for i, place := range replicas {
+		for int(place.Shard) >= len(p.machinesOf) {
+			p.machinesOf = append(p.machinesOf, nil)
+		}
+		on := p.machine(place.Machine)
+		switch {
+		case !on.listed:
+			return fmt.Errorf("replica %d is on machine %d, which is not listed", i+1, place.Machine)
+		case slices.Contains(p.machinesOf[place.Shard], place.Machine):
+			return fmt.Errorf("machine %d has two replicas of shard %d, and would take both with it: put replica %d on another", place.Machine, place.Shard, i+1)
+		}
+		on.replicas = append(on.replicas, ReplicaID(i+1))
+		p.machineOf = append(p.machineOf, place.Machine)
+		p.machinesOf[place.Shard] = append(p.machinesOf[place.Shard], place.Machine)
+	}
+	for _, id := range p.machines {
+		on := &p.on[id]
+		for _, replica := range on.replicas {
+			on.mates = append(on.mates, p.machinesOf[replicas[replica-1].Shard]...)
+		}
+		slices.Sort(on.mates)
+		on.mates = slices.Clip(slices.Compact(on.mates))
+		if len(on.replicas) > 0 {
+			p.holders = append(p.holders, id)
+		}
+	}
+	return nil
+}
+
+func (p *places) placeWitnesses(l Layout) error {
+	shards := len(p.machinesOf)
+	if len(l.Witnesses) > shards {
+		return fmt.Errorf("shard %d has witnesses and no replica", len(l.Witnesses)-1)
+	}
+	p.founding = make([][]MachineID, shards)
+	p.witnesses = make([][]MachineID, shards)
+	for shard, founding := range l.Witnesses {
+		if len(founding) > 0 {
+			p.founding[shard] = slices.Clone(founding)
+			p.witnesses[shard] = slices.Clone(founding)
+		}
+	}
+	moves, broughtBy := make([]uint32, shards), map[Place]uint32{}
+	for _, move := range l.WitnessMoves {
+		if int(move.Shard) >= shards || !slices.Contains(p.witnesses[move.Shard], move.From) {
+			return fmt.Errorf("machine %d is no witness of shard %d, so none can move from it", move.From, move.Shard)
+		}
+		witnesses := p.witnesses[move.Shard]
+		witnesses[slices.Index(witnesses, move.From)] = move.To
+		moves[move.Shard]++
+		broughtBy[Place{move.Shard, move.To}] = moves[move.Shard]
+	}
+	for i, witnesses := range p.witnesses {
+		shard := ShardID(i)
+		for rank, id := range witnesses {
+			switch {
+			case !p.machine(id).listed:
+				return fmt.Errorf("shard %d is witnessed by machine %d, which is not listed", shard, id)
+			case slices.Index(witnesses, id) != rank:
+				return fmt.Errorf("machine %d witnesses shard %d twice", id, shard)
+			case slices.Contains(p.machinesOf[shard], id):
+				return fmt.Errorf("machine %d has both a replica and a witness of shard %d, and would take both with it: put one on another", id, shard)
+			}
+			p.on[id].duties = append(p.on[id].duties, Duty{shard, broughtBy[Place{shard, id}]})
+		}
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/node/leader"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// state is the shard as Raft sees it.
+type state struct{ *Replica }
+
+func (n state) Load(disk rows.HaltingDisk) {
+	n.cuts.drop(func(*cut) bool { return true })
+	n.mustApply("this replica's data", shard.VersionOf(disk))
+	n.Shard = shard.Load(n.ShardID, n.Machine.Topology, disk)
+	n.deposits = leader.NewDeposits(n.Shard, &n.Machine.Limits)
+	n.Port.Raise(n.Shard.Version)
+	n.Machine.recallIDTime(n.Shard.Catalogue.IDClock, n.Shard.Now.Wall)
+	n.History.Load()
+	n.revoke(n.Shard.Revoked())
+	n.publishRecovery()
+}
+
+func (n state) Apply(data []byte) {
+	var entry *shard.Entry
+	if n.leader != nil {
+		entry = n.leader.Oldest()
+		n.leader.NoteReplicated()
+	} else {
+		entry = n.decode(data)
+	}
+	raises := entry.Version > n.Shard.Version // as the first entry of all does
+	if raises {
+		n.raise(entry.Version)
+	}
+	if entry.Cut > n.Shard.Cut {
+		n.keepCut(entry.Cut)
+	}
+	diverged, keptOut := n.Shard.Diverged, n.Shard.Catalogue.KeepsOut
+	results := n.Shard.Apply(entry)
+	n.Machine.recallIDTime(entry.IDClock, entry.Wall) // after a restart, the log may be all that remembers it
+	n.stall.waiting = false
+	if n.Shard.Diverged != diverged {
+		n.Log.Error(n.divergence())
+	}
+	if len(n.Shard.NewlyRevoked) > 0 || raises || keptOut != n.Shard.Catalogue.KeepsOut {
+		n.revoke(n.Shard.NewlyRevoked)
+	}
+	if keptOut != n.Shard.Catalogue.KeepsOut { // or a power cut would shut the earlier operators out just when one must vouch
+		n.Raft.SaveSoon()
+	}
+	n.publishRecovery()
+	if n.leader != nil {
+		n.leader.Applied(results)
+	} else {
+		n.deposits.Follow(entry, results, n.Machine.Clock.Now())
+	}
+}
+
+func (n *Replica) decode(data []byte) *shard.Entry {
+	entry := new(shard.Entry)
+	err := codec.Decode(data, entry)
+	n.mustApply("the log", entry.Version) // first, since an entry that is too new is not damaged
+	if err != nil {
+		panic(rows.Failure{Err: fmt.Errorf("a log entry: %w", err)})
+	}
+	return entry
+}
+
+// mustApply stops the replica unless its release has a version's rules.
+func (n *Replica) mustApply(what string, v version.Number) {
+	if err := n.Machine.Release.Check(what, v); err != nil {
+		panic(rows.Failure{Err: err})
+	}
+}
+
+// raise is called just before the first entry of a version is applied.
+func (n state) raise(to version.Number) {
+	n.Port.Raise(to)
+	if n.Shard.Version != 0 {
+		n.Log.Info("upgrading", "from", n.Shard.Version, "to", to)
+		n.formerVersion = n.Shard.Version
+		n.Raft.SaveSoon()
+	}
+}
+
+func (n state) revoke(terminals []domain.TerminalID) {
+	for _, terminal := range terminals {
+		n.Machine.Bar(terminal)
+	}
+	if n.NoteRevoked != nil && n.Shard.Version != 0 { // an empty disk knows nothing
+		n.NoteRevoked(terminals, !n.Shard.Catalogue.KeepsOut)
+	}
+}
+
+// publishRecovery lets other goroutines read it. An empty disk knows of no restore, and so admits nobody from before one.
+func (n state) publishRecovery() {
+	k := &n.Shard.Catalogue
+	now := recovery{life: k.Lives.Current(), activated: len(k.Lives) > 0 && !k.AwaitsActivation, admitsAll: len(k.Lives) > 0 && !k.KeepsOut}
+	if now == *n.recovery.Load() {
+		return
+	}
+	n.recovery.Store(new(now))
+	n.Machine.mu.Lock()
+	defer n.Machine.mu.Unlock()
+	n.Machine.noteAdmission()
+}
+
+func (n state) Checkpoint(w rows.Writer) { n.Shard.Checkpoint(w) }
+func (n state) Pending() int             { return n.Shard.Pending() }
+
+func (n state) Activated() domain.Generation {
+	if k := &n.Shard.Catalogue; !k.AwaitsActivation {
+		return k.Lives.Current().BeforeLosses()
+	}
+	return 0
+}
+
+func (n state) Lead(term uint64) {
+	n.leader = leader.New(leader.Config{Clock: n.Machine.Clock, Suspended: n.Suspended, OtherClocks: n.Raft.OtherClocks, OtherClocksAtMost: n.Raft.OtherClocksAtMost, Network: n.Port,
+		Newest: n.Machine.Release.Newest, Limits: n.Machine.Limits, Pace: n.Machine.Pace, Threads: n.Threads, Tally: &n.tally, Deposits: n.deposits, Trace: n.Trace, Log: n.Log,
+		Slow: n.Raft.MajorityIsSlow, LeftToHistory: n.readHistoryToo}, n.Shard, term)
+	n.Port.Lead(term)
+}
+
+// readHistoryToo has a slow shard's leader answer a call that it has left to history. The first answer wins.
+// The follower that the door asks will have just begun to sync the next entry.
+func (n state) readHistoryToo(door domain.MachineID, m *peer.HistoryAsk) {
+	if n.Raft.MajorityIsSlow() {
+		n.History.Ask(door, m)
+	}
+}
+
+func (n state) Follow() {
+	n.leader = nil
+	n.batch = batch{}
+	n.shipper.Follow()
+	n.Port.Lead(0)
+}

@@ -1,0 +1,71 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/router"
+)
+
+// DoorTick is how often TickDoor must be called.
+const DoorTick = 25 * time.Millisecond
+
+// Terminals is the door, as the node pushes to it. No method may block.
+type Terminals interface {
+	router.Terminals
+	Evict(domain.TerminalID)
+	// Check passes on a peer.Check from a machine.
+	Check(domain.TerminalID, domain.MachineID)
+}
+
+// receive takes a message that is for none of the replicas.
+func (m *Machine) receive(from domain.MachineID, l peer.Letter) {
+	if l.From != 0 {
+		m.receiveFromReplica(l.From, l.Message)
+		return
+	}
+	switch message := l.Message.(type) {
+	case *peer.Check:
+		m.Terminals.Check(message.Terminal, from)
+	case *peer.AdmissionQuery:
+		m.answerAdmission(from, message)
+	case *peer.AdmissionReport:
+		m.learnAdmission(from, message)
+	}
+}
+
+func (m *Machine) receiveFromReplica(from domain.ReplicaID, message peer.Message) {
+	switch message := message.(type) {
+	case *peer.Revoked:
+		m.Bar(message.Terminal)
+	case *peer.RevocationReport:
+		m.hear(from, message)
+	default:
+		if !m.Router.Receive(from, message) && m.Witness != nil {
+			m.Witness.Receive(from, message)
+		}
+	}
+}
+
+// TickDoor keeps the paths alive and the callers answered.
+func (m *Machine) TickDoor() {
+	m.Router.Tick()
+	m.followAdmission()
+	m.Mesh.Tick()
+	if m.Witness != nil {
+		m.Witness.Tick()
+	}
+	dark := func(id domain.ReplicaID) bool { return m.Mesh.ReplicaHealth(id).Lateness >= peer.Dark }
+	for _, r := range m.Replicas() {
+		if slices.ContainsFunc(r.others, dark) {
+			r.Wake() // it may be the leader
+		}
+	}
+}
+
+// AskToCheck has another door tell a terminal that this one cannot reach it.
+func (m *Machine) AskToCheck(terminal domain.TerminalID, door domain.MachineID) {
+	m.Mesh.Send(door, &peer.Check{Terminal: terminal})
+}

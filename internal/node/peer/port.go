@@ -1,0 +1,112 @@
+package peer
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// A sync is remembered until the next, or for syncRemembered. Otherwise: a slow shard loses its
+// leader; so nobody syncs; so all seem quick, and hold an election that is too hasty for their disks.
+const syncRemembered = 15 * time.Second
+
+// A Port is the mesh as one replica uses it. What it sends names that replica. It is safe for concurrent use.
+type Port struct {
+	*Mesh
+	// Working times the replica's rounds of work, and Applying the part of each in which it applies entries.
+	Working, Applying Stopwatch
+
+	id     domain.ReplicaID
+	closed atomic.Bool
+	report ReplicaReport // under the mesh's reporting
+
+	sync atomic.Int64 // how long the disk takes, smoothed
+	// Its last sync took lastSync, and ended at syncedAt.
+	lastSync, syncedAt atomic.Int64
+}
+
+// NewPort returns a port for a replica. Other machines take that for stopped until Open.
+func (m *Mesh) NewPort(id domain.ReplicaID) *Port {
+	p := &Port{Mesh: m, id: id, report: ReplicaReport{ID: id}}
+	p.Working.clock = m.clock
+	p.Applying.clock = m.clock
+	return p
+}
+
+// Open tells every machine that the replica runs. No other port of that replica may be open.
+func (p *Port) Open() {
+	p.announce(func() {
+		p.ports = append(p.ports, p)
+		slices.SortFunc(p.ports, func(a, b *Port) int { return cmp.Compare(a.id, b.id) })
+	})
+}
+
+// Close tells every machine that the replica has stopped, so that its shard need wait for no timeout. The port sends nothing more.
+func (p *Port) Close() {
+	p.closed.Store(true)
+	p.announce(func() { p.ports = slices.DeleteFunc(p.ports, func(other *Port) bool { return other == p }) })
+	p.Wake()
+}
+
+// Lead tells every machine that the replica now serves as leader in a term or, with 0, no longer does.
+func (p *Port) Lead(term uint64) { p.announce(func() { p.report.Leads = term }) }
+
+// SetShortOfRoom sets whether the machine's reports say that the replica's disk is nearly full.
+func (p *Port) SetShortOfRoom(short bool) {
+	p.reporting.Lock()
+	defer p.reporting.Unlock()
+	p.report.ShortOfRoom = short
+	p.publish()
+}
+
+// Send queues a message for a machine's door or witness until the next flush.
+func (p *Port) Send(to domain.MachineID, message Message) {
+	if !p.closed.Load() {
+		p.send(to, Letter{From: p.id, Message: message})
+	}
+}
+
+// SendToReplica queues a message for another replica until the next flush.
+func (p *Port) SendToReplica(to domain.ReplicaID, message Message) {
+	if !p.closed.Load() {
+		p.send(p.topology.MachineOf(to), Letter{From: p.id, To: to, Message: message})
+	}
+}
+
+// ReplicaHealth is the mesh's, but is up to the moment about the port's own replica.
+func (p *Port) ReplicaHealth(id domain.ReplicaID) Health {
+	h := p.Mesh.ReplicaHealth(id)
+	if id == p.id {
+		h.Round = p.round(p.clock.Now())
+	}
+	return h
+}
+
+// NoteSync takes the time that the replica's disk took. Only one goroutine may call it.
+func (p *Port) NoteSync(took time.Duration) {
+	p.sync.Add((int64(took) - p.sync.Load()) / 4)
+	p.lastSync.Store(int64(took))
+	p.syncedAt.Store(int64(p.clock.Now()))
+}
+
+// round returns how long the replica may take over its next round of work.
+func (p *Port) round(now time.Duration) time.Duration {
+	lastSync := memory{time.Duration(p.lastSync.Load()), time.Duration(p.syncedAt.Load()) + syncRemembered}
+	return max(p.Working.read(now), lastSync.at(now))
+}
+
+// measure brings the replica's report up to date, and says whether it has found another machine dark. The caller has locked the mesh's reporting.
+func (p *Port) measure(now, elapsed time.Duration) (darker bool) {
+	r, before := &p.report, p.report.DarkReplicas
+	r.Sync = remember(r.Sync, time.Duration(p.sync.Load()), elapsed)
+	r.Round = p.round(now)
+	r.Applying = p.Applying.read(now)
+	r.DarkReplicas = 0
+	if r.Leads != 0 {
+		r.DarkReplicas = p.findDark(p.topology.MachinesOf(p.topology.ShardOf(p.id)))
+	}
+	return r.DarkReplicas&^before != 0
+}
