@@ -5,11 +5,10 @@
 package codec
 
 import (
-	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
-	"slices"
 )
 
 // ErrMalformed means that bytes are not the encoding of what was asked for.
@@ -24,19 +23,22 @@ type Value interface {
 type Coder struct {
 	// Version is that of the format. A Fields method skips any field that was added in a later one.
 	Version version.Number
+	// Arena, if set, has the memory for some of what is read.
+	Arena *Arena
 
-	buf     []byte // what has been written, or what is left to read
+	buf     []byte // what has been written, or all that there is to read
+	read    int    // how much of it has been read
 	reading bool
 	failed  bool // once set, every read yields zero
 }
 
-// Writer returns a Coder that appends to b.
+// Writer returns a Coder that appends to b. It may overwrite any of b's spare capacity.
 func Writer(b []byte) *Coder { return &Coder{buf: b} }
 
 // Reader returns a Coder that reads b. Byte slices that it reads point into b.
 func Reader(b []byte) *Coder { return &Coder{buf: b, reading: true} }
 
-// Append appends v's encoding to b.
+// Append appends v's encoding to b, as a Writer does.
 func Append(b []byte, v Value) []byte {
 	c := Writer(b)
 	v.Fields(c)
@@ -49,7 +51,7 @@ func Decode(b []byte, v Value) error { return Reader(b).All(v) }
 // All reads all that is left into v.
 func (c *Coder) All(v Value) error {
 	v.Fields(c)
-	if c.failed || len(c.buf) != 0 {
+	if c.failed || c.left() != 0 {
 		return ErrMalformed
 	}
 	return nil
@@ -63,11 +65,14 @@ func (c *Coder) Begin(v *version.Number) {
 }
 
 // Buffer returns what has been written, or what is left to read.
-func (c *Coder) Buffer() []byte { return c.buf }
+func (c *Coder) Buffer() []byte { return c.buf[c.read:] }
+
+func (c *Coder) left() int { return len(c.buf) - c.read }
 
 // Reset makes the Coder go on with b.
 func (c *Coder) Reset(b []byte) {
 	c.buf = b
+	c.read = 0
 	c.failed = false
 }
 
@@ -84,22 +89,8 @@ func (c *Coder) Err() error {
 
 // Fail marks what is being read as malformed.
 func (c *Coder) Fail() {
-	c.buf = nil
+	c.Reset(nil)
 	c.failed = true
-}
-
-func (c *Coder) readUint() uint64 {
-	if b := c.buf; len(b) > 0 && b[0] < 0x80 { // most numbers take one byte
-		c.buf = b[1:]
-		return uint64(b[0])
-	}
-	v, n := binary.Uvarint(c.buf)
-	if n <= 0 {
-		c.Fail()
-		return 0
-	}
-	c.buf = c.buf[n:]
-	return v
 }
 
 // length codes a count of things that each take at least a byte, so a corrupt
@@ -107,7 +98,7 @@ func (c *Coder) readUint() uint64 {
 func (c *Coder) length(n int) int {
 	u := uint64(n)
 	Uint(c, &u)
-	if c.reading && u > uint64(len(c.buf)) {
+	if c.reading && u > uint64(c.left()) {
 		c.Fail()
 		return 0
 	}
@@ -121,12 +112,14 @@ type unsigned interface {
 // Uint codes an unsigned integer in as few bytes as it needs.
 func Uint[T unsigned](c *Coder, v *T) {
 	switch {
+	case c.reading && c.shortIsNext():
+		*v = T(c.readShort())
 	case c.reading:
 		*v = T(c.readUint())
-	case uint64(*v) < 0x80:
+	case uint64(*v) < more:
 		c.buf = append(c.buf, byte(*v))
 	default:
-		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		c.writeUint(uint64(*v))
 	}
 }
 
@@ -139,7 +132,7 @@ func Int[T ~int | ~int64](c *Coder, v *T) {
 	case *v == 0:
 		c.buf = append(c.buf, 0)
 	default:
-		c.buf = binary.AppendVarint(c.buf, int64(*v))
+		c.writeUint(uint64(*v)<<1 ^ uint64(int64(*v)>>63))
 	}
 }
 
@@ -160,10 +153,10 @@ func (c *Coder) Fixed(v []byte) {
 	switch {
 	case !c.reading:
 		c.buf = append(c.buf, v...)
-	case len(c.buf) < len(v):
+	case c.left() < len(v):
 		c.Fail()
 	default:
-		c.buf = c.buf[copy(v, c.buf):]
+		c.read += copy(v, c.Buffer())
 	}
 }
 
@@ -171,8 +164,8 @@ func (c *Coder) Fixed(v []byte) {
 func (c *Coder) Bytes(v *[]byte) {
 	n := c.length(len(*v))
 	if c.reading {
-		*v = c.buf[:n:n]
-		c.buf = c.buf[n:]
+		*v = c.Buffer()[:n:n]
+		c.read += n
 	} else {
 		c.buf = append(c.buf, *v...)
 	}
@@ -186,8 +179,8 @@ func (c *Coder) String(v *string) {
 	}
 	n := c.length(len(*v))
 	if c.reading {
-		*v = string(c.buf[:n])
-		c.buf = c.buf[n:]
+		*v = string(c.Buffer()[:n])
+		c.read += n
 	} else {
 		c.buf = append(c.buf, *v...)
 	}
@@ -195,15 +188,20 @@ func (c *Coder) String(v *string) {
 
 // Each codes a slice, with the given function for its elements.
 func Each[T any](c *Coder, v *[]T, element func(*Coder, *T)) {
-	n := c.length(len(*v))
-	if c.reading {
-		*v = nil
-		if n > 0 {
-			*v = make([]T, n)
-		}
-	}
+	size(c, v)
 	for i := range *v {
 		element(c, &(*v)[i])
+	}
+}
+
+// size codes a slice's length. Reading makes the slice.
+func size[T any](c *Coder, v *[]T) {
+	switch n := c.length(len(*v)); {
+	case !c.reading:
+	case n == 0:
+		*v = nil
+	default:
+		*v = makeIn[T](c.Arena, n)
 	}
 }
 
@@ -217,7 +215,14 @@ type pointerTo[T any] interface {
 
 // Slice codes a slice of values.
 func Slice[T any, P pointerTo[T]](c *Coder, v *[]T) {
-	Each(c, v, func(c *Coder, e *T) { P(e).Fields(c) })
+	if !c.reading && len(*v) == 0 { // as most are
+		c.buf = append(c.buf, 0)
+		return
+	}
+	size(c, v)
+	for i := range *v {
+		P(&(*v)[i]).Fields(c)
+	}
 }
 
 // Refill reads what Slice wrote, into the memory of v if that has room.

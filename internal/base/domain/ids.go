@@ -115,6 +115,12 @@ func (id PaymentID) AppendKey(b []byte) []byte {
 	return binary.BigEndian.AppendUint32(b, uint32(id.Member()))
 }
 
+// PaymentIDOfKey undoes AppendKey. The id is unlabelled.
+func PaymentIDOfKey(key []byte) PaymentID {
+	return PaymentID{Time: IDTime(binary.BigEndian.Uint64(key)), Key: [16]byte(key[8:24]),
+		Anchor: AccountID(binary.BigEndian.Uint64(key[24:])), Maker: Terminal(MemberID(binary.BigEndian.Uint32(key[32:])), 0)}
+}
+
 // Compare orders ids as AppendKey does.
 func (id PaymentID) Compare(other PaymentID) int {
 	return cmp.Or(cmp.Compare(id.Time, other.Time), bytes.Compare(id.Key[:], other.Key[:]),

@@ -1,40 +1,49 @@
 // Package quota shares out what strangers can fill.
 package quota
 
-import "maps"
+import (
+	"fmt"
+	"maps"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/intmap"
+)
 
 // A Tally counts things by key, and spends no memory on a key with none.
-type Tally[K comparable] struct {
-	by    map[K]int32
+type Tally[K intmap.Key] struct {
+	by    intmap.Map[K, int32]
 	total int
 }
 
 // Add changes key's count by n.
 func (t *Tally[K]) Add(key K, n int32) {
-	if t.by == nil {
-		t.by = map[K]int32{}
-	}
 	t.total += int(n)
-	if count := t.by[key] + n; count != 0 {
-		t.by[key] = count
-	} else {
-		delete(t.by, key)
+	count := t.by.At(key)
+	*count += n
+	if *count == 0 {
+		t.by.Delete(key)
 	}
 }
 
 // Of returns key's count.
-func (t *Tally[K]) Of(key K) int { return int(t.by[key]) }
+func (t *Tally[K]) Of(key K) int { return int(t.by.Get(key)) }
 
 // Total returns the sum of the counts.
 func (t *Tally[K]) Total() int { return t.total }
 
 // Equal reports whether two tallies have the same counts.
-func (t *Tally[K]) Equal(other *Tally[K]) bool { return maps.Equal(t.by, other.by) }
+func (t *Tally[K]) Equal(other *Tally[K]) bool {
+	return maps.Equal(maps.Collect(t.by.All()), maps.Collect(other.by.All()))
+}
+
+func (t Tally[K]) String() string { return fmt.Sprint(maps.Collect(t.by.All())) }
 
 // Admits reports whether key may have one more of a shared capacity.
 func (t *Tally[K]) Admits(key K, capacity int) bool {
-	return AdmitsAmong(t.Of(key), len(t.by), t.total, capacity)
+	return AdmitsAnyone(t.total, capacity) || AdmitsAmong(t.Of(key), t.by.Len(), t.total, capacity)
 }
+
+// AdmitsAnyone reports whether so little is taken that it does not matter by whom.
+func AdmitsAnyone(total, capacity int) bool { return Admits(total, total, capacity) }
 
 // Admits is the rule for sharing: nobody takes more once it has as many as
 // remain free. One hoarder stops at a half, and two that come together at a third each.

@@ -30,7 +30,7 @@ func TestTallyStaysWithinItsCapacity(t *testing.T) {
 			"": func(t *rapid.T) {
 				total := 0
 				for key, n := range held {
-					if _, kept := tally.by[key]; tally.Of(key) != n || kept != (n > 0) || n > (capacity+1)/2 {
+					if kept := tally.by.Find(key) != nil; tally.Of(key) != n || kept != (n > 0) || n > (capacity+1)/2 {
 						t.Fatalf("%+v, for %v of %d", tally, held, capacity)
 					}
 					total += n

@@ -177,7 +177,7 @@ func TestIdleCallersAreForgotten(t *testing.T) {
 	for i := range uint32(100) {
 		ledger.Deposit(domain.Terminal(1, 1+i), false, 100, time.Duration(i)*savedFor)
 	}
-	if n := len(ledger.newer) + len(ledger.older); n > 2 {
+	if n := ledger.newer.Len() + ledger.older.Len(); n > 2 {
 		t.Errorf("%d callers are remembered", n)
 	}
 }

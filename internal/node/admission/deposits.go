@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/intmap"
 	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
 )
 
@@ -31,10 +32,10 @@ type Budgets interface {
 // A Ledger keeps the accounts that deposits are paid from.
 type Ledger struct {
 	budgets Budgets
-	byOwner map[domain.MemberID]*account
+	byOwner intmap.Map[domain.MemberID, *account]
 	// A caller that has been idle for savedFor is as good as new, and is forgotten:
 	// every savedFor, older is dropped and newer takes its place.
-	newer, older map[domain.TerminalID]*account
+	newer, older intmap.Map[domain.TerminalID, *account]
 	agedAt       time.Duration
 
 	spenders  int // members that have used over half of their savings, and so share the total
@@ -50,9 +51,7 @@ type account struct {
 }
 
 // NewLedger returns a ledger in which nothing has been spent.
-func NewLedger(budgets Budgets) *Ledger {
-	return &Ledger{budgets: budgets, byOwner: map[domain.MemberID]*account{}, newer: map[domain.TerminalID]*account{}}
-}
+func NewLedger(budgets Budgets) *Ledger { return &Ledger{budgets: budgets} }
 
 // Deposit takes bytes from a caller and its member. If either is short, it takes nothing and says for how long.
 func (l *Ledger) Deposit(caller domain.TerminalID, gateway bool, bytes int, now time.Duration) (wait time.Duration) {
@@ -123,25 +122,26 @@ func (l *Ledger) rates(caller domain.TerminalID, gateway bool) (own, member int)
 }
 
 func (l *Ledger) accounts(caller domain.TerminalID) (own, member *account) {
-	own = l.newer[caller]
-	member = l.byOwner[caller.Member()]
+	own = l.newer.Get(caller)
+	member = l.byOwner.Get(caller.Member())
 	if own == nil {
-		own = l.older[caller]
+		own = l.older.Get(caller)
 		if own == nil {
 			own = new(account)
 		}
-		l.newer[caller] = own
+		*l.newer.At(caller) = own
 	}
 	if member == nil {
 		member = new(account)
-		l.byOwner[caller.Member()] = member
+		*l.byOwner.At(caller.Member()) = member
 	}
 	return own, member
 }
 
 func (l *Ledger) age(now time.Duration) {
 	if now-l.agedAt >= savedFor {
-		l.newer, l.older = make(map[domain.TerminalID]*account, len(l.newer)), l.newer
+		l.newer, l.older = l.older, l.newer
+		l.newer.Clear()
 		l.agedAt = now
 	}
 	if now-l.countedAt < time.Second {
@@ -149,7 +149,7 @@ func (l *Ledger) age(now time.Duration) {
 	}
 	l.spenders = 0
 	l.countedAt = now
-	for _, member := range l.byOwner {
+	for _, member := range l.byOwner.All() {
 		if member.saved.Used(now) > savedFor/2 {
 			l.spenders++
 		}

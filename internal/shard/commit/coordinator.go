@@ -2,7 +2,6 @@ package commit
 
 import (
 	"fmt"
-	"hash/maphash"
 	"math/bits"
 	"slices"
 	"time"
@@ -71,7 +70,7 @@ func (c *Coordinator) Fields(d *codec.Coder) {
 // LoadCoordinator returns the coordinator that is on disk.
 func LoadCoordinator(env *Env, dirty *rows.DirtySet) *Coordinator {
 	c := &Coordinator{Env: env, dirty: dirty,
-		owed: make([][]owed, env.Topology.Shards()), settled: settled{dirty: dirty, seed: maphash.MakeSeed()}}
+		owed: make([][]owed, env.Topology.Shards()), settled: settled{dirty: dirty}}
 	dirty.Get(coordinatorKey, c)
 	c.clearing.load()
 	c.evidence.load(dirty)

@@ -31,7 +31,7 @@ func (c *Coordinator) CheckInvariants(inOutbox func(to domain.ShardID, number ui
 	}
 
 	var counted rooms
-	var invited quota.Tally[pair]
+	invited := map[domain.TerminalID]*quota.Tally[domain.MemberID]{}
 	for p := range c.open.all() {
 		if err := p.checkProgress(); err != nil {
 			return err
@@ -47,15 +47,27 @@ func (c *Coordinator) CheckInvariants(inOutbox func(to domain.ShardID, number ui
 		counted.of(p.Terms.Authorisation()).Add(p.ID.Member(), c.places(p))
 		for _, voter := range p.parties[1:] {
 			if !p.Final() && p.Yes&p.bit(voter) == 0 {
-				invited.Add(pairOf(voter, p.ID.Member()), 1)
+				invited[voter] = cmp.Or(invited[voter], new(quota.Tally[domain.MemberID]))
+				invited[voter].Add(p.ID.Member(), 1)
 			}
 		}
 	}
-	switch {
-	case !counted.equal(&c.rooms):
+	if !counted.equal(&c.rooms) {
 		return fmt.Errorf("the open payments are %v by member, and the quota counts %v", counted, c.rooms)
-	case !invited.Equal(&c.invited.byPair):
-		return fmt.Errorf("the awaited votes are %v, and the invitations %v", invited, c.invited.byPair)
+	}
+	return c.invited.check(invited)
+}
+
+// check takes the votes that are awaited, by voter and proposing member.
+func (v *invitations) check(awaited map[domain.TerminalID]*quota.Tally[domain.MemberID]) error {
+	if v.byVoter.Len() != len(awaited) {
+		return fmt.Errorf("%d voters are awaited, and %d have invitations", len(awaited), v.byVoter.Len())
+	}
+	for voter, want := range awaited {
+		list := v.byVoter.Get(voter)
+		if !want.Equal(list.tally()) || list.count != want.Total() || list.byMember != nil && !want.Equal(list.byMember) {
+			return fmt.Errorf("%s's awaited votes are %v, and its invitations %v, counted as %d and %v", voter, want, list.tally(), list.count, list.byMember)
+		}
 	}
 	return nil
 }

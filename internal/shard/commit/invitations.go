@@ -2,10 +2,10 @@ package commit
 
 import (
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/intmap"
 	"github.com/tollgate-clearing/tollgate/internal/base/quota"
 )
 
@@ -14,21 +14,14 @@ import (
 // Limits.InvitationsPerVoter and shared out by proposing member: strangers who
 // name a merchant as their voter cannot crowd out its customers.
 type invitations struct {
-	byVoter map[domain.TerminalID]invitationList
-	byPair  quota.Tally[pair]
-}
-
-// A pair is a voter and a proposing member. A struct of the two would have padding, which makes a map's key slow.
-type pair [2]uint64
-
-func pairOf(voter domain.TerminalID, proposer domain.MemberID) pair {
-	return pair{uint64(voter), uint64(proposer)}
+	byVoter intmap.Map[domain.TerminalID, invitationList]
 }
 
 type invitationList struct {
-	newest  *invitation
-	count   int
-	members int // that have proposed any of them
+	newest *invitation
+	count  int
+	// byMember is nil until the list is so full that it matters whose the payments are.
+	byMember *quota.Tally[domain.MemberID]
 }
 
 type invitation struct {
@@ -37,29 +30,48 @@ type invitation struct {
 }
 
 func (v *invitations) admits(voter domain.TerminalID, proposer domain.MemberID, capacity int) bool {
-	list := v.byVoter[voter]
-	return quota.AdmitsAmong(v.byPair.Of(pairOf(voter, proposer)), list.members, list.count, capacity)
+	list := v.byVoter.Find(voter)
+	if list == nil {
+		return quota.Admits(0, 0, capacity)
+	}
+	if quota.AdmitsAnyone(list.count, capacity) {
+		return true
+	}
+	if list.byMember == nil {
+		list.byMember = list.tally()
+	}
+	return list.byMember.Admits(proposer, capacity)
+}
+
+func (l *invitationList) tally() *quota.Tally[domain.MemberID] {
+	byMember := new(quota.Tally[domain.MemberID])
+	for i := l.newest; i != nil; i = i.older {
+		byMember.Add(i.payment.ID.Member(), 1)
+	}
+	return byMember
+}
+
+// note counts a payment that has joined the list, given 1, or has left it, given -1.
+func (l *invitationList) note(p *Payment, change int32) {
+	l.count += int(change)
+	if l.byMember != nil {
+		l.byMember.Add(p.ID.Member(), change)
+	}
 }
 
 func (v *invitations) add(p *Payment) {
-	if v.byVoter == nil {
-		v.byVoter = map[domain.TerminalID]invitationList{}
-	}
 	p.invitations = append(p.inline.invitations[:0], make([]invitation, len(p.parties)-1)...)
 	for i, voter := range p.parties[1:] {
 		if p.Yes&p.bit(voter) != 0 {
 			continue
 		}
-		list, added := v.byVoter[voter], &p.invitations[i]
+		list, added := v.byVoter.At(voter), &p.invitations[i]
 		*added = invitation{payment: p, older: list.newest}
 		if list.newest != nil {
 			list.newest.newer = added
 		}
-		if v.byPair.Of(pairOf(voter, p.ID.Member())) == 0 {
-			list.members++
-		}
-		v.byVoter[voter] = invitationList{added, list.count + 1, list.members}
-		v.byPair.Add(pairOf(voter, p.ID.Member()), 1)
+		list.newest = added
+		list.note(p, 1)
 	}
 }
 
@@ -68,7 +80,7 @@ func (v *invitations) answered(p *Payment, voter domain.TerminalID) {
 	if i < 0 || p.invitations[i].payment == nil {
 		return
 	}
-	list, gone := v.byVoter[voter], &p.invitations[i]
+	list, gone := v.byVoter.Find(voter), &p.invitations[i]
 	if gone.older != nil {
 		gone.older.newer = gone.newer
 	}
@@ -78,16 +90,10 @@ func (v *invitations) answered(p *Payment, voter domain.TerminalID) {
 		list.newest = gone.older
 	}
 	*gone = invitation{}
-	list.count--
-	if v.byPair.Of(pairOf(voter, p.ID.Member())) == 1 {
-		list.members--
-	}
+	list.note(p, -1)
 	if list.count == 0 {
-		delete(v.byVoter, voter)
-	} else {
-		v.byVoter[voter] = list
+		v.byVoter.Delete(voter)
 	}
-	v.byPair.Add(pairOf(voter, p.ID.Member()), -1)
 }
 
 func (v *invitations) remove(p *Payment) {
@@ -97,17 +103,23 @@ func (v *invitations) remove(p *Payment) {
 }
 
 // Invitations returns how many payments wait for a voter.
-func (c *Coordinator) Invitations(voter domain.TerminalID) int { return c.invited.byVoter[voter].count }
+func (c *Coordinator) Invitations(voter domain.TerminalID) int {
+	return c.invited.byVoter.Get(voter).count
+}
 
 // Awaited returns, in order, every voter that some payment waits for.
-func (c *Coordinator) Awaited() []domain.TerminalID {
-	return slices.Sorted(maps.Keys(c.invited.byVoter))
+func (c *Coordinator) Awaited() (voters []domain.TerminalID) {
+	for voter := range c.invited.byVoter.All() {
+		voters = append(voters, voter)
+	}
+	slices.Sort(voters)
+	return voters
 }
 
 // Awaiting visits the payments that wait for a voter, newest first.
 func (c *Coordinator) Awaiting(voter domain.TerminalID) iter.Seq[*Payment] {
 	return func(yield func(*Payment) bool) {
-		for i := c.invited.byVoter[voter].newest; i != nil; i = i.older {
+		for i := c.invited.byVoter.Get(voter).newest; i != nil; i = i.older {
 			if !yield(i.payment) {
 				return
 			}

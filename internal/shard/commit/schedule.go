@@ -6,31 +6,28 @@ import (
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/intmap"
 	"github.com/tollgate-clearing/tollgate/internal/base/timers"
 )
 
 // A schedule has the deadlines of the undecided payments, by proposing member, so that members can take turns at expiring.
 type schedule struct {
-	// Invariant (termination): a member is in both exactly while it has a deadline, and its timer is a copy of its earliest.
-	byMember map[domain.MemberID]*memberSchedule
-	members  timers.Queue[*memberSchedule]
+	byMember intmap.Map[domain.MemberID, *memberSchedule] // only operators can add members
+	// Invariant (termination): a member is here exactly while it has a deadline, and its timer is a copy of its earliest.
+	members timers.Queue[*memberSchedule]
 }
 
 type memberSchedule struct {
 	timers.Timer
-	id       domain.MemberID
 	payments timers.Queue[*Payment]
 }
 
 // Set starts a payment's timer, or moves it.
 func (s *schedule) Set(p *Payment, due domain.LeaseTime) {
-	m := s.byMember[p.ID.Member()]
+	m := s.byMember.Get(p.ID.Member())
 	if m == nil {
-		if s.byMember == nil {
-			s.byMember = map[domain.MemberID]*memberSchedule{}
-		}
-		m = &memberSchedule{id: p.ID.Member()}
-		s.byMember[m.id] = m
+		m = new(memberSchedule)
+		*s.byMember.At(p.ID.Member()) = m
 	}
 	m.payments.Set(p, due)
 	s.file(m)
@@ -38,7 +35,7 @@ func (s *schedule) Set(p *Payment, due domain.LeaseTime) {
 
 // Stop stops a payment's timer if it runs.
 func (s *schedule) Stop(p *Payment) {
-	if m := s.byMember[p.ID.Member()]; m != nil {
+	if m := s.byMember.Get(p.ID.Member()); m != nil {
 		m.payments.Stop(p)
 		s.file(m)
 	}
@@ -46,12 +43,12 @@ func (s *schedule) Stop(p *Payment) {
 
 // file gives a member the place of its earliest deadline.
 func (s *schedule) file(m *memberSchedule) {
-	if first, ok := m.payments.First(); ok {
+	switch first, ok := m.payments.First(); {
+	case !ok:
+		s.members.Stop(m)
+	case !m.Running() || m.Due != first.Due || m.Arrival != first.Arrival:
 		m.Arrival = first.Arrival
 		s.members.Set(m, first.Due)
-	} else {
-		s.members.Stop(m)
-		delete(s.byMember, m.id)
 	}
 }
 

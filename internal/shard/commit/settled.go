@@ -1,9 +1,8 @@
 package commit
 
 import (
-	"hash/maphash"
-
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/intmap"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
@@ -19,23 +18,23 @@ const (
 	ranges     = 64
 	ahead      = 8 // of them are in the future, for clocks that run fast
 	// These bound the memory. What a range has no room for is left to the disk.
-	maxInRange     = 32_768
+	maxInRange     = 98_304
 	maxRecordBytes = 512 << 10
 	onDisk         = -1
 )
 
 type settled struct {
 	dirty  *rows.DirtySet
-	seed   maphash.Seed
 	recent [ranges]keyRange
 	key    []byte
 }
 
 type keyRange struct {
 	number uint64
-	// Invariant: unless nil, this has every settled id in the range. Each leads to
+	// Invariant: while whole is set, this has every settled id in the range. Each leads to
 	// the record that was last put under that fingerprint, or is onDisk.
-	fingerprints map[uint64]int32
+	fingerprints intmap.Map[uint32, int32]
+	whole        bool
 	records      []byte
 }
 
@@ -48,54 +47,61 @@ func (s *settled) keyOf(id domain.PaymentID) []byte {
 	return s.key
 }
 
-// note takes a settled payment's key, and its record if that is at hand.
-func (s *settled) note(r *keyRange, key, record []byte) {
+// note takes a settled payment's id, and its record if that is at hand.
+func (r *keyRange) note(id *domain.PaymentID, record []byte) {
 	switch {
-	case r.fingerprints == nil || len(r.fingerprints) >= maxInRange:
-		r.fingerprints = nil
+	case !r.whole || r.fingerprints.Len() >= maxInRange:
+		r.whole = false
 	case record == nil || len(r.records)+len(record) > maxRecordBytes:
-		r.fingerprints[maphash.Bytes(s.seed, key)] = onDisk
+		*r.fingerprints.At(hashOf(id)) = onDisk
 	default:
-		r.fingerprints[maphash.Bytes(s.seed, key)] = int32(len(r.records))
+		*r.fingerprints.At(hashOf(id)) = int32(len(r.records))
 		r.records = append(r.records, record...)
 	}
 }
 
 func (s *settled) put(record *Record) {
-	key := s.keyOf(record.ID)
-	value := s.dirty.Put(key, record)
+	value := s.dirty.Put(s.keyOf(record.ID), record)
 	if n := rangeOf(record.ID); s.recent[n%ranges].number == n {
-		s.note(&s.recent[n%ranges], key, value)
+		s.recent[n%ranges].note(&record.ID, value)
 	}
 }
 
+// begin has a range take the place of an older one.
+func (s *settled) begin(r *keyRange, id domain.PaymentID) {
+	if 2*cap(r.records) > 3*len(r.records) { // a burst has passed
+		r.records = nil
+	}
+	r.number = rangeOf(id)
+	r.whole = true
+	r.records = r.records[:0]
+	r.fingerprints.Clear()
+	// A liar may have filled this range in advance, so the scan must be able to stop.
+	s.dirty.Keys(s.keyOf(id)[:1+rangeBytes], func(key []byte) bool {
+		r.note(new(domain.PaymentIDOfKey(key[1:])), nil)
+		return r.whole
+	})
+}
+
 func (s *settled) get(id domain.PaymentID, now domain.IDTime) *Record {
-	key, n := s.keyOf(id), rangeOf(id)
+	n := rangeOf(id)
 	r := &s.recent[n%ranges]
 	if newest := uint64(now)>>8 + ahead; r.number != n && newest-n < ranges {
-		if 2*cap(r.records) > 3*len(r.records) { // a burst has passed
-			r.records = nil
-		}
-		*r = keyRange{n, map[uint64]int32{}, r.records[:0]}
-		// A liar may have filled this range in advance, so the scan must be able to stop.
-		s.dirty.Keys(key[:1+rangeBytes], func(key []byte) bool {
-			s.note(r, key, nil)
-			return r.fingerprints != nil
-		})
+		s.begin(r, id)
 	}
-	if r.number == n && r.fingerprints != nil {
-		at, maybe := r.fingerprints[maphash.Bytes(s.seed, key)]
-		if !maybe {
+	if r.number == n && r.whole {
+		at := r.fingerprints.Find(hashOf(&id))
+		if at == nil {
 			return nil
 		}
-		if record := new(Record); at != onDisk {
-			record.Fields(rows.Reader(r.records[at:]))
+		if record := new(Record); *at != onDisk {
+			record.Fields(rows.Reader(r.records[*at:]))
 			if record.ID.Same(id) {
 				return record
 			}
 		}
 	}
-	if record := new(Record); s.dirty.Get(key, record) {
+	if record := new(Record); s.dirty.Get(s.keyOf(id), record) {
 		return record
 	}
 	return nil

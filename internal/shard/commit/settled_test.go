@@ -2,7 +2,6 @@ package commit
 
 import (
 	"encoding/binary"
-	"hash/maphash"
 	"math/rand/v2"
 	"reflect"
 	"strings"
@@ -31,7 +30,7 @@ func idAt(made time.Duration, n uint64) (id domain.PaymentID) {
 
 func TestARecentPaymentIsFoundWithoutTheDisk(t *testing.T) {
 	disk := &countingDisk{Memory: rows.Memory{}}
-	s, now := settled{dirty: rows.NewDirtySet(disk), seed: maphash.MakeSeed()}, time.Hour
+	s, now := settled{dirty: rows.NewDirtySet(disk)}, time.Hour
 	record := &Record{ID: idAt(now, 1), Yes: 1}
 	s.get(record.ID, domain.IDTime(0).Add(now))
 	s.put(record)
@@ -45,7 +44,7 @@ func TestARecentPaymentIsFoundWithoutTheDisk(t *testing.T) {
 // Records are large enough to fill their ranges, and the clock goes both ways.
 func TestTheCacheChangesNoAnswer(t *testing.T) {
 	random, disk := rand.New(rand.NewPCG(1, 2)), rows.Memory{}
-	s, now := settled{dirty: rows.NewDirtySet(disk), seed: maphash.MakeSeed()}, time.Hour
+	s, now := settled{dirty: rows.NewDirtySet(disk)}, time.Hour
 	want, memo := map[domain.PaymentID]*Record{}, strings.Repeat("m", maxRecordBytes/20)
 	for step := range 20_000 {
 		if step%500 == 0 {
@@ -65,7 +64,7 @@ func TestTheCacheChangesNoAnswer(t *testing.T) {
 
 func TestTheRecordsOfABurstAreLetGo(t *testing.T) {
 	const lap = ranges * 256 * time.Millisecond
-	s, now := settled{dirty: rows.NewDirtySet(rows.Memory{}), seed: maphash.MakeSeed()}, time.Hour
+	s, now := settled{dirty: rows.NewDirtySet(rows.Memory{})}, time.Hour
 	for _, count := range []uint64{10_000, 10, 10} {
 		now += lap
 		s.get(idAt(now, 0), domain.IDTime(0).Add(now))

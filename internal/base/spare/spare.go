@@ -1,0 +1,30 @@
+// Package spare uses the memory of one goroutine's short-lived objects again. New memory
+// is in none of the processor's caches, and what was given up a moment ago still is.
+package spare
+
+// most bounds a pool, so that a burst's memory goes back to the collector.
+const most = 4096
+
+// A Pool is empty when it is zero.
+type Pool[T any] struct{ free []*T }
+
+// Get returns a zero value.
+func (p *Pool[T]) Get() *T {
+	last := len(p.free) - 1
+	if last < 0 {
+		return new(T)
+	}
+	v := p.free[last]
+	p.free[last] = nil
+	p.free = p.free[:last]
+	return v
+}
+
+// Put wipes a value, which nothing may point to any more.
+func (p *Pool[T]) Put(v *T) {
+	var zero T
+	*v = zero
+	if len(p.free) < most {
+		p.free = append(p.free, v)
+	}
+}
