@@ -87,7 +87,7 @@ func (s *Shard) carryOut(c call.Call) Result {
 	switch r := c.Request.(type) {
 	case *call.Pay:
 		started := s.Coordinator.Started
-		result := payment(s.Coordinator.Propose(r.ID, r.Terms, s.certain(r)))
+		result := payment(s.Coordinator.Propose(r.ID, &r.Terms, s.certain(r)))
 		result.Repeat = result.Payment != nil && s.Coordinator.Started == started
 		return result
 	case *call.Vote:

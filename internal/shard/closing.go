@@ -117,7 +117,7 @@ func (s *Shard) answerClosings(limit int) {
 		s.Coordinator.NoteClosing(m.Account)
 	}
 	cleared := s.Coordinator.PrepareCertain(limit)
-	s.drainLocal()
+	s.takeSteps()
 	for _, account := range cleared {
 		s.Links.Send(s.Topology.ShardOfAccount(account), &commit.Cleared{Account: account})
 	}

@@ -1,9 +1,10 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
@@ -43,20 +44,15 @@ func (s *Shard) noteLosses(e *Entry) {
 // Only a shard that has lost an account is sent one. Its leader must not log it, since every replica would stop there.
 // Accounts are never removed and never change currency, so what is postable now will be when it is applied.
 func (s *Shard) Postable(messages [][]byte) ([][]byte, *domain.Leg) {
-	reader := codec.Reader(nil)
-	for i, body := range messages {
-		var m commit.Message
-		reader.Reset(body)
-		reader.Begin(new(version.Number))
-		commit.Messages.Fields(reader, &m)
-		decision, ok := m.(*commit.Decision)
-		if !ok {
-			continue
-		}
-		for j, credit := range decision.Credits {
-			if s.Ledger.Lacks(credit) {
-				return messages[:i], &decision.Credits[j]
+	passed := 0
+	for bodies := range slices.Chunk(messages, commit.WarmAtOnce) {
+		for _, m := range s.readAhead(bodies) {
+			if decision, ok := m.(*commit.Decision); ok {
+				if i := slices.IndexFunc(decision.Credits, s.Ledger.Lacks); i >= 0 {
+					return messages[:passed], new(decision.Credits[i])
+				}
 			}
+			passed++
 		}
 	}
 	return messages, nil

@@ -131,7 +131,6 @@ type Shard struct {
 	restorer restorer
 	revoked  map[domain.TerminalID]bool
 	inviters map[domain.TerminalID]domain.Inviters // one at most for each terminal that an operator has enrolled
-	local    []commit.Message                      // to this shard itself
 	results  []Result
 	belows   map[uint64]domain.IDTime // of the sealed segments that lateSegment has looked at
 
@@ -142,10 +141,9 @@ type Shard struct {
 	leaderHadApplied uint64                                         // how many entries, when it made the one that is being applied
 
 	// Scratch space.
-	arrived  []commit.Message
-	accounts []domain.AccountID
-	reader   *codec.Coder
-	coder    codec.Coder
+	arrived []commit.Message
+	reader  *codec.Coder
+	coder   codec.Coder
 }
 
 var shardKey = rows.Globals.Key('s')
@@ -163,7 +161,7 @@ func VersionOf(disk rows.Disk) version.Number { return rows.Reader(disk.Get(shar
 
 // Load returns the shard that is on disk. An empty disk holds a new shard.
 func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk) *Shard {
-	s := &Shard{dirty: rows.NewDirtySet(disk), revoked: map[domain.TerminalID]bool{}, belows: map[uint64]domain.IDTime{}, reader: codec.Reader(nil)}
+	s := &Shard{dirty: rows.NewDirtySet(disk), revoked: map[domain.TerminalID]bool{}, belows: map[uint64]domain.IDTime{}, reader: newMessageReader()}
 	s.Env = commit.Env{Self: self, Topology: topology, Links: links{s}, Accepts: s.accepts, LateSegment: s.lateSegment, IsRevoked: func(t domain.TerminalID) bool { return s.revoked[t] }}
 	s.Recalling = func() bool { return s.Catalogue.Recalls }
 	s.dirty.Get(shardKey, s)
@@ -182,7 +180,7 @@ func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk)
 	s.Ledger = ledger.Load(s.dirty)
 	s.Ends = link.Load(s.dirty, topology.Shards())
 	s.Coordinator = commit.LoadCoordinator(&s.Env, s.dirty)
-	s.Participant = commit.LoadParticipant(&s.Env, s.dirty, s.Ledger)
+	s.Participant = commit.LoadParticipant(s.Coordinator, s.dirty, s.Ledger)
 	s.Leases = lease.Load(s.dirty, &s.Now, &s.Limits, s.Confinements, s.Ledger, s.Participant)
 	s.Leases.IsRevoked = s.IsRevoked
 	s.Participant.Leases = s.Leases
@@ -210,7 +208,7 @@ func (s *Shard) Checkpoint(w rows.Writer) {
 func (s *Shard) Pending() int { return s.dirty.Pending() + s.Ledger.Opened() }
 
 // Apply applies an entry and returns a result for each of its calls. The
-// results, and the lists of what the entry did, are good until the next Apply.
+// results, their payments, and the lists of what the entry did, are good until the next Apply.
 func (s *Shard) Apply(e *Entry) []Result {
 	if e.Lease < s.Now.Lease {
 		panic(fmt.Sprintf("shard: lease time ran back from %d to %d", s.Now.Lease, e.Lease))
@@ -227,9 +225,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 	s.NewlyCleared = reset(s.NewlyCleared)
 	s.Leases.Moved = reset(s.Leases.Moved)
 	s.Leases.Changed = reset(s.Leases.Changed)
-	s.Coordinator.Proposed = reset(s.Coordinator.Proposed)
-	s.Coordinator.Authorised = reset(s.Coordinator.Authorised)
-	s.Coordinator.Decided = reset(s.Coordinator.Decided)
+	s.Coordinator.BeginEntry()
 
 	s.Coordinator.Advance(e.Stamp, e.NewLeader, e.Suspended, e.Doubt)
 	if e.AfterPause && e.Version >= version.Second {
@@ -260,27 +256,23 @@ func (s *Shard) Apply(e *Entry) []Result {
 		s.Ends.Trim(ack)
 		s.Coordinator.Acknowledged(ack.From, ack.Through)
 	}
-	s.drainLocal()
+	s.takeSteps()
 
 	for _, batch := range e.Batches {
-		for _, body := range s.Ends.Receive(batch) {
-			s.arrived = append(s.arrived, s.Decode(body))
+		for bodies := range slices.Chunk(s.Ends.Receive(batch), commit.WarmAtOnce) {
+			for _, m := range s.readAhead(bodies) {
+				s.deliver(m)
+				s.takeSteps()
+			}
 		}
 	}
-	s.warm(e.Calls)
-	for i, m := range s.arrived {
-		s.Participant.Warm(s.arrived, i)
-		s.deliver(m)
-		s.drainLocal()
-	}
-	s.arrived = reset(s.arrived)
 	s.answerClosings(e.expiries())
-	for i, c := range e.Calls {
-		if ahead := commit.ToWarm(e.Calls, i); ahead != nil {
-			s.Coordinator.Warm(ahead, s.Participant)
+	for calls := range slices.Chunk(e.Calls, commit.WarmAtOnce) {
+		s.Participant.WarmCalls(calls)
+		for _, c := range calls {
+			s.results = append(s.results, s.execute(c))
+			s.takeSteps()
 		}
-		s.results = append(s.results, s.execute(c))
-		s.drainLocal()
 	}
 	s.noteOldCommits()
 	s.noteHistory()
@@ -330,60 +322,21 @@ func (s *Shard) deliver(m commit.Message) {
 	}
 }
 
-func (s *Shard) drainLocal() {
-	for i := 0; i < len(s.local); i++ { // delivering may add more
-		s.Participant.Warm(s.local, i)
-		s.deliver(s.local[i])
-	}
-	s.local = reset(s.local)
-}
-
-// warm tells the ledger which accounts this entry is likely to touch.
-func (s *Shard) warm(calls []call.Call) {
-	accounts := s.accounts[:0]
-	for _, m := range s.arrived {
-		if decision, ok := m.(*commit.Decision); ok {
-			for _, credit := range decision.Credits {
-				accounts = append(accounts, credit.Account)
-			}
-		}
-	}
-	for _, c := range calls {
-		switch r := c.Request.(type) {
-		case *call.Pay:
-			accounts = append(accounts, r.ID.Anchor)
-		case *call.Vote:
-			accounts = append(accounts, r.ID.Anchor)
-		}
-	}
-	s.Ledger.Warm(accounts)
-	s.accounts = accounts
-}
-
-// Decode reads a link's message.
-func (s *Shard) Decode(body []byte) (m commit.Message) {
-	s.reader.Reset(body)
-	s.reader.Begin(new(version.Number))
-	commit.Messages.Fields(s.reader, &m)
-	if s.reader.Err() != nil {
-		panic(fmt.Sprintf("shard: another shard sent %x", body))
-	}
-	return m
-}
+// takeSteps finishes what a command has begun between this shard's coordinator and its participant.
+func (s *Shard) takeSteps() { s.Participant.TakeSteps(s.closedBy[s.Self] + 1) }
 
 // links is the shard as open commit sees it.
 type links struct{ *Shard }
 
 func (s links) Send(to domain.ShardID, m commit.Message) uint64 {
 	if to == s.Self {
-		s.local = append(s.local, m)
-		return 0
+		panic(fmt.Sprintf("shard: %d would send itself %+v", to, m))
 	}
 	s.coder.Reset(s.coder.Buffer()[:0])
 	s.coder.Begin(&s.Version)
 	commit.Messages.Fields(&s.coder, &m)
 	s.sent += xxhash.Sum64(s.coder.Buffer())
-	return s.Ends.Send(to, append([]byte(nil), s.coder.Buffer()...), s.Now.Lease)
+	return s.Ends.Send(to, s.coder.Buffer(), s.Now.Lease)
 }
 
 func (s links) Stalled(to domain.ShardID) time.Duration { return s.Ends.Stalled(to, s.Now.Lease) }

@@ -1,5 +1,5 @@
-// Package spare uses the memory of one goroutine's short-lived objects again. New memory
-// is in none of the processor's caches, and what was given up a moment ago still is.
+// Package spare saves a goroutine from waiting for memory. New memory is in none of the processor's
+// caches, so a Pool uses again what was given up a moment ago. Warm fetches what has gone cold.
 package spare
 
 // most bounds a pool, so that a burst's memory goes back to the collector.

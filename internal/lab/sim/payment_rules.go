@@ -196,7 +196,7 @@ func (r *paymentRules) applied(t *truth, entry *shard.Entry, results []shard.Res
 		p.proposed = true
 		r.termination.open = append(r.termination.open, p)
 		p.id = logged.ID
-		p.terms = logged.Terms
+		p.terms = logged.Detail(t.Ends.Trimmed).Terms // a copy
 		p.digest = logged.Terms.Digest(p.id)
 		p.timedFrom = t.Now.Lease
 		p.deadline = t.Now.Lease.Add(p.terms.VoteTimeout)

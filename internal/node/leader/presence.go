@@ -60,7 +60,7 @@ type roster struct {
 // open with many voters; a new leader invites them all at once, and is deposed for its silence.
 type reinvitation struct {
 	voter   domain.TerminalID
-	left    []*commit.Payment // newest first
+	left    []commit.Ref // newest first
 	started bool
 	again   bool // the voter has arrived somewhere since it started
 }
@@ -334,11 +334,11 @@ func (l *Leader) reinviteOne(r *reinvitation) (cost int) {
 	if len(r.left) == 0 {
 		return 1
 	}
-	p := r.left[0]
+	p := r.left[0].Undecided()
 	r.left = r.left[1:]
 	l.meter.Add(r.voter, admission.Invitations, 1) // by appearing, it has asked for it
 	for door := range l.presence.doors(r.voter) {
-		if !p.Final() {
+		if p != nil {
 			l.invite(p, r.voter, door)
 			cost += admission.PaymentCost(&p.Terms)
 		}

@@ -20,9 +20,7 @@ func (l *Leader) Warm(next []peer.Letter, later []peer.Delivery) (covered int) {
 	for i := 0; i < len(later) && covered < commit.WarmAtOnce; i++ {
 		gather(later[i].Letters)
 	}
-	if calls := commit.ToWarm(l.warming, 0); calls != nil {
-		l.shard.Coordinator.Warm(calls, nil)
-	}
+	l.shard.Coordinator.Warm(l.warming)
 	clear(l.warming)
 	l.warming = l.warming[:0]
 	return covered

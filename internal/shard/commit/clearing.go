@@ -17,7 +17,7 @@ type clearing struct {
 
 	// The rest follows from that and the open payments.
 	through  map[domain.AccountID]uint64 // the highest of each account's closings
-	counting []counting                  // in order of arrival; some may have been decided since
+	counting []Ref                       // the payments that would credit such an account without a prepare, in order of arrival
 	listed   bool                        // counting covers every closing
 }
 
@@ -25,12 +25,6 @@ type clearing struct {
 type unanswered struct {
 	account domain.AccountID
 	through uint64
-}
-
-// A counting payment would credit a closing account without a prepare.
-type counting struct {
-	arrival uint64
-	payment *Payment
 }
 
 func (u *unanswered) Fields(c *codec.Coder) {
@@ -82,7 +76,7 @@ func (c *Coordinator) PrepareCertain(limit int) (cleared []domain.AccountID) {
 		c.listCounting()
 	}
 	for ; len(k.counting) > 0; k.counting = k.counting[1:] {
-		if p := k.counting[0].payment; !p.Final() {
+		if p := k.counting[0].Undecided(); p != nil {
 			if limit == 0 {
 				return nil
 			}
@@ -104,9 +98,9 @@ func (c *Coordinator) listCounting() {
 	k.counting = nil
 	for p := range c.open.all() {
 		if !p.Final() && k.concerns(p) {
-			k.counting = append(k.counting, counting{p.Arrival, p})
+			k.counting = append(k.counting, p.Ref())
 		}
 	}
-	slices.SortFunc(k.counting, func(a, b counting) int { return cmp.Compare(a.arrival, b.arrival) })
+	slices.SortFunc(k.counting, func(a, b Ref) int { return cmp.Compare(a.arrival, b.arrival) })
 	k.listed = true
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/spare"
 	"github.com/tollgate-clearing/tollgate/internal/base/timers"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
@@ -49,10 +50,18 @@ type Coordinator struct {
 	evidence evidence
 	settled  settled
 
-	batch  []*Payment // scratch space
-	warmed uint64
+	spare spare.Pool[Payment]
+	ended []*Payment // that the last entry settled
 
-	// What the last entry did, for the leader. The shard empties them.
+	// Scratch space.
+	batch []*Payment
+	out   struct {
+		prepare  Prepare
+		decision Decision
+		legs     [domain.MaxLegs]domain.Leg
+	}
+
+	// What the last entry did, for the leader.
 	Proposed, Authorised, Decided []*Payment
 	// Started counts the ids that it saw for the first time.
 	Started uint64
@@ -81,6 +90,20 @@ func LoadCoordinator(env *Env, dirty *rows.DirtySet) *Coordinator {
 
 // Checkpoint gives w the counters. The dirty set has the rest.
 func (c *Coordinator) Checkpoint(w rows.Writer) { c.dirty.Write(w, coordinatorKey, c) }
+
+// BeginEntry forgets what the last entry did, and takes back the memory of the payments that it settled.
+func (c *Coordinator) BeginEntry() {
+	for _, p := range c.ended {
+		if p.parts != nil {
+			panic(fmt.Sprintf("commit: payment %s is settled, and its own shard still has a part of it", p.ID))
+		}
+		c.spare.Put(p)
+	}
+	c.ended = emptied(c.ended)
+	c.Proposed = emptied(c.Proposed)
+	c.Authorised = emptied(c.Authorised)
+	c.Decided = emptied(c.Decided)
+}
 
 func (c *Coordinator) track(p *Payment) {
 	c.open.add(p)
@@ -163,9 +186,9 @@ func (c *Coordinator) checkTime(id domain.PaymentID) *domain.Problem {
 
 // Propose starts a payment, or finds the one that has this id and these terms.
 // certain has a bit for each leg that is a credit to an account known to exist in its currency.
-func (c *Coordinator) Propose(id domain.PaymentID, terms domain.Terms, certain uint16) (*Payment, *domain.Problem) {
+func (c *Coordinator) Propose(id domain.PaymentID, terms *domain.Terms, certain uint16) (*Payment, *domain.Problem) {
 	if p := c.Find(id); p != nil {
-		if problem := p.CheckRepeat(&terms); problem != nil {
+		if problem := p.CheckRepeat(terms); problem != nil {
 			if terms.Proposer == p.Terms.Proposer {
 				c.evidence.note(terms.Proposer, p.ID, c.Now.Wall).DoubleTerms++
 			}
@@ -176,8 +199,12 @@ func (c *Coordinator) Propose(id domain.PaymentID, terms domain.Terms, certain u
 	if problem := c.checkTime(id); problem != nil {
 		return nil, problem
 	}
-	p := (&Payment{Record: Record{ID: id, Terms: terms}, certain: items(certain)}).derive(c.Topology)
-	if problem := c.admit(p); problem != nil {
+	p := c.spare.Get()
+	p.ID = id
+	p.certain = items(certain)
+	p.adopt(terms)
+	if problem := c.admit(p.derive(c.Topology)); problem != nil {
+		c.spare.Put(p)
 		return nil, problem
 	}
 	if !terms.VoteLater {
@@ -333,31 +360,36 @@ func (c *Coordinator) saveSettled(p *Payment) {
 	}
 }
 
-// Prepared counts a participant's yes.
-func (c *Coordinator) Prepared(m *Prepared) {
-	if p := c.undecided(m.ID); p != nil {
-		p.prepared |= m.Items
+// Prepared takes another shard's yes.
+func (c *Coordinator) Prepared(m *Prepared) { c.prepared(c.open.get(m.ID), m.Items) }
+
+// PrepareRejected takes another shard's no.
+func (c *Coordinator) PrepareRejected(m *PrepareRejected) {
+	c.rejected(c.open.get(m.ID), m.Reason, m.Account)
+}
+
+// prepared counts a participant's yes.
+func (c *Coordinator) prepared(p *Payment, part items) {
+	if c.undecided(p) {
+		p.prepared |= part
 		c.advance(p)
 	}
 }
 
-// PrepareRejected aborts a payment unless it is decided.
-func (c *Coordinator) PrepareRejected(m *PrepareRejected) {
-	if p := c.undecided(m.ID); p != nil {
-		c.abort(p, domain.Outcome{Reason: m.Reason, Account: m.Account})
+// rejected aborts a payment unless it is decided.
+func (c *Coordinator) rejected(p *Payment, reason domain.Code, account domain.AccountID) {
+	if c.undecided(p) {
+		c.abort(p, domain.Outcome{Reason: reason, Account: account})
 	}
 }
 
-func (c *Coordinator) undecided(id domain.PaymentID) *Payment {
-	p := c.open.get(id)
+// undecided reports whether an answer comes in time. The payment is nil if it is no longer open.
+func (c *Coordinator) undecided(p *Payment) bool {
 	if p == nil {
-		return nil
+		return false
 	}
 	c.expireIfDue(p)
-	if p.Final() {
-		return nil
-	}
-	return p
+	return !p.Final()
 }
 
 // advance asks for whatever can now be prepared, or else commits or authorises.
@@ -365,7 +397,7 @@ func (c *Coordinator) advance(p *Payment) {
 	c.dirty.Touch(p)
 	for shard, part := range p.byShard(p.signed() &^ p.asked &^ p.certain) {
 		p.asked |= part
-		c.Links.Send(shard, p.prepare(part))
+		c.askToPrepare(p, shard, part)
 	}
 	if !p.agreed() {
 		return

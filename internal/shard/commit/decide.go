@@ -30,24 +30,29 @@ func (c *Coordinator) decide(p *Payment, outcome domain.Outcome) {
 	c.dirty.Touch(p)
 	c.Decided = append(c.Decided, p)
 
-	commit := p.State == domain.Committed
-	concerned, remittance := p.asked, domain.Remittance("")
-	if commit {
+	concerned := p.asked
+	if p.State == domain.Committed {
 		concerned = p.allItems()
-		remittance = p.Terms.Remittance
 	}
 	p.owed = p.inline.owed[:0]
 	for shard, part := range p.byShard(concerned) {
-		number := c.Links.Send(shard, &Decision{ID: p.ID, Commit: commit, KeepPins: c.keepsPins(p, shard, part),
-			Credits: p.legs(part & p.certain), Remittance: remittance, Left: p.left()})
-		if shard != c.Self {
-			p.owed = append(p.owed, decisionSent{shard, number})
-		}
+		c.sendDecision(p, shard, part)
 	}
 	c.noteOwed(p)
 	if len(p.owed) == 0 {
 		c.settle(p)
 	}
+}
+
+// decision returns what a shard is told of a payment's outcome. It is good until the next message is made.
+func (c *Coordinator) decision(p *Payment, shard domain.ShardID, part items) *Decision {
+	m := &c.out.decision
+	*m = Decision{ID: p.ID, Commit: p.State == domain.Committed, KeepPins: c.keepsPins(p, shard, part),
+		Credits: p.legs(part&p.certain, c.out.legs[:0]), Left: p.left()}
+	if m.Commit {
+		m.Remittance = p.Terms.Remittance
+	}
+	return m
 }
 
 // keepsPins reports whether a shard must hold its next grant back after it has
@@ -109,7 +114,7 @@ func (c *Coordinator) Acknowledged(from domain.ShardID, through uint64) {
 func (c *Coordinator) settle(p *Payment) {
 	for shard, part := range p.byShard(p.fences()) {
 		if c.keepsPins(p, shard, part) {
-			c.Links.Send(shard, &Settled{p.ID})
+			c.saySettled(p, shard)
 		}
 	}
 	p.Settled = c.Now.Wall
@@ -117,4 +122,5 @@ func (c *Coordinator) settle(p *Payment) {
 	c.count(p, -1)
 	c.dirty.Drop(p)
 	c.saveSettled(p)
+	c.ended = append(c.ended, p)
 }

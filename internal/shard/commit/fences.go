@@ -21,7 +21,7 @@ func (s *Participant) Pinned(token domain.Token) bool { return len(s.pins[token]
 // Recall asks the coordinators to abort the payments fenced by a token whose lease has ended.
 func (s *Participant) Recall(token domain.Token) {
 	for _, p := range s.pins[token] {
-		s.reject(p.ID, domain.Recalled, 0)
+		s.reject(p, domain.Recalled, 0)
 	}
 }
 
@@ -61,7 +61,7 @@ func (s *Participant) UnblockUnleased() {
 func (s *Participant) mayTie(p *part) bool {
 	admitted := s.ties.Admits(p.ID.Member(), maxTies)
 	if !admitted {
-		s.reject(p.ID, domain.Overloaded, 0)
+		s.reject(p, domain.Overloaded, 0)
 	}
 	return admitted
 }

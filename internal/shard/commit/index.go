@@ -16,7 +16,7 @@ type index[T identified] struct {
 	// Invariant: it is at most three quarters full, and no free slot lies between an item and its home.
 	slots  []indexSlot[T]
 	count  int
-	warmed uint32
+	warmed uint64
 }
 
 type identified interface{ id() *domain.PaymentID }
@@ -70,15 +70,20 @@ func (x *index[T]) get(id domain.PaymentID) (item T) {
 	return item
 }
 
+// warm reads the slot at which the search for an id begins. The index must have had an item.
+func (x *index[T]) warm(hash uint32) uint64 { return uint64(x.slots[x.wrap(int(hash))].hash) }
+
 // appendLikely appends the items that some ids probably have. It reads all their
 // slots before it depends on any, and reads no item, so its cache misses overlap.
 func (x *index[T]) appendLikely(items []T, hashes []uint32) []T {
 	if x.count == 0 {
 		return items
 	}
+	var sum uint64
 	for _, hash := range hashes {
-		x.warmed += x.slots[x.wrap(int(hash))].hash
+		sum += x.warm(hash)
 	}
+	x.warmed += sum
 	for _, hash := range hashes {
 		i := x.wrap(int(hash))
 		for x.slots[i].hash != 0 && x.slots[i].hash != hash {

@@ -107,6 +107,9 @@ func (s *Participant) CheckInvariants() error {
 	pins := map[domain.Token][]*part{}
 	blocked := map[domain.AccountID][]*part{}
 	for _, p := range s.partsInOrder() {
+		if p.payment != s.coordinator.FindOpen(p.ID) {
+			return fmt.Errorf("a part of payment %s does not point to it", p.ID)
+		}
 		if p.held&p.waiting != 0 {
 			return fmt.Errorf("payment %s has legs %b both held and blocked", p.ID, p.held&p.waiting)
 		}
@@ -155,7 +158,11 @@ func (s *Participant) HeldLegs() (legs []domain.Leg) {
 func (s *Participant) PinnedTokens() []domain.Token { return slices.Sorted(maps.Keys(s.pins)) }
 
 func (s *Participant) partsInOrder() (parts []*part) {
-	for first := range s.parts.all() {
+	firsts := slices.Collect(s.parts.all())
+	for payment := range s.coordinator.open.all() {
+		firsts = append(firsts, payment.parts)
+	}
+	for _, first := range firsts {
 		for p := first; p != nil; p = p.next {
 			parts = append(parts, p)
 		}

@@ -117,17 +117,17 @@ func (c *Coordinator) Awaited() (voters []domain.TerminalID) {
 }
 
 // Awaiting visits the payments that wait for a voter, newest first.
-func (c *Coordinator) Awaiting(voter domain.TerminalID) iter.Seq[*Payment] {
-	return func(yield func(*Payment) bool) {
+func (c *Coordinator) Awaiting(voter domain.TerminalID) iter.Seq[Ref] {
+	return func(yield func(Ref) bool) {
 		for i := c.invited.byVoter.Get(voter).newest; i != nil; i = i.older {
-			if !yield(i.payment) {
+			if !yield(i.payment.Ref()) {
 				return
 			}
 		}
 	}
 }
 
-// Invitation returns what a voter is sent.
+// Invitation returns what a voter is sent. Its terms are in the payment's memory.
 func (c *Coordinator) Invitation(p *Payment) domain.Invitation {
-	return domain.Invitation{ID: p.ID, Terms: p.Terms, Digest: p.digest, Remaining: max(0, p.Due.Sub(c.clock))}
+	return domain.Invitation{ID: p.ID, Terms: p.Terms, Digest: p.Digest(), Remaining: max(0, p.Due.Sub(c.clock))}
 }

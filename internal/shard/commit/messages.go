@@ -14,10 +14,9 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
-// Links carry messages between shards, in order and exactly once. A shard's
-// messages to itself are applied before its next command.
+// Links carry messages to other shards, in order and exactly once.
 type Links interface {
-	// Send returns the message's number on its link, or 0 if it is to this shard.
+	// Send returns the message's number on its link. It keeps nothing of the message's memory.
 	Send(to domain.ShardID, m Message) uint64
 	// Stalled is zero unless a shard has stopped taking messages, and then says for how long.
 	Stalled(to domain.ShardID) time.Duration
@@ -50,6 +49,9 @@ type Env struct {
 	Accepts func(domain.TerminalID, domain.MemberID) bool
 	// Confinements are bounded by Limits.Confinements, shared out by member. Operators may add more.
 	Confinements domain.Confinements
+
+	steps   []step
+	warming warming
 }
 
 // A Message is one of the pointer types below.

@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/quota"
+	"github.com/tollgate-clearing/tollgate/internal/base/spare"
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -22,16 +23,17 @@ type Leases interface {
 // shard. It has no timers: what it has prepared, only the coordinator can end.
 type Participant struct {
 	*Env
-	Leases Leases // set once, after both are loaded
-	dirty  *rows.DirtySet
-	ledger *ledger.Ledger
+	Leases      Leases // set once, after both are loaded
+	dirty       *rows.DirtySet
+	ledger      *ledger.Ledger
+	coordinator *Coordinator // of the same shard
 
 	arrivals uint64
-	warmed   uint64
 	// Bounded by Limits.OpenPayments and Limits.Authorisations, shared out by proposing member. When a
 	// member has its share, the answer is no.
-	parts index[*part] // the first of each payment's
+	parts index[*part] // the first of each payment that another shard coordinates
 	rooms rooms
+	spare spare.Pool[part]
 
 	// Both are in order of arrival, and list exactly the parts' pinned fences and waiting legs.
 	// Invariant (termination): a debit is blocked only while its account is leased or its shard recalls, and the end of both frees it.
@@ -49,6 +51,10 @@ type part struct {
 	pinned  items // of Fences
 	rows.Mark
 	next *part // of the same payment
+	// payment is nil unless this shard coordinates it. Invariant: then the part ends in the entry that settles it, or before.
+	payment  *Payment
+	accounts []ledger.Ref // one for each leg, found when it is held
+	inline   [4]ledger.Ref
 }
 
 func (p *part) AppendKey(b []byte) []byte { return rows.Parts.AppendKey(b, p.arrival) }
@@ -66,15 +72,16 @@ var participantKey = rows.Globals.Key('p')
 func (s *Participant) Fields(c *codec.Coder) { codec.Uint(c, &s.arrivals) }
 
 // LoadParticipant returns the participant that is on disk, and puts its holds back in the ledger.
-func LoadParticipant(env *Env, dirty *rows.DirtySet, accounts *ledger.Ledger) *Participant {
-	s := &Participant{Env: env, dirty: dirty, ledger: accounts,
+func LoadParticipant(c *Coordinator, dirty *rows.DirtySet, accounts *ledger.Ledger) *Participant {
+	s := &Participant{Env: c.Env, dirty: dirty, ledger: accounts, coordinator: c,
 		pins: map[domain.Token][]*part{}, blocked: map[domain.AccountID][]*part{}}
 	dirty.Get(participantKey, s)
 	rows.Load(dirty.Disk(), rows.Parts, func(p *part) {
+		p.payment = c.FindOpen(p.ID)
 		s.track(p)
 		for i, leg := range p.Legs {
 			if p.held.has(i) {
-				accounts.Restore(leg)
+				p.accounts[i] = accounts.Restore(leg)
 			} else if p.waiting.has(i) {
 				tie(s, s.blocked, leg.Account, p)
 			}
@@ -92,42 +99,68 @@ func LoadParticipant(env *Env, dirty *rows.DirtySet, accounts *ledger.Ledger) *P
 func (s *Participant) Checkpoint(w rows.Writer) { s.dirty.Write(w, participantKey, s) }
 
 func (s *Participant) track(p *part) {
+	p.accounts = slices.Grow(p.inline[:0], len(p.Legs))[:len(p.Legs)]
 	s.rooms.of(p.Payee != 0).Add(p.ID.Member(), 1)
-	last := s.parts.get(p.ID)
-	if last == nil {
+	switch last := s.firstOf(p); {
+	case last != nil:
+		for last.next != nil {
+			last = last.next
+		}
+		last.next = p
+	case p.payment != nil:
+		p.payment.parts = p
+	default:
 		s.parts.add(p)
-		return
 	}
-	for last.next != nil {
-		last = last.next
-	}
-	last.next = p
 }
 
-// Prepare takes on a part. If it rejects the part halfway, what it has taken stays until
-// the abort arrives, which a rejection always brings.
+// firstOf returns the first part of a part's payment, or nil.
+func (s *Participant) firstOf(p *part) *part {
+	if p.payment != nil {
+		return p.payment.parts
+	}
+	return s.parts.get(p.ID)
+}
+
+// Prepare takes on a part of another shard's payment.
 func (s *Participant) Prepare(m *Prepare) {
+	p := s.spare.Get()
+	p.Prepare = *m
+	p.Legs = slices.Clone(m.Legs)
+	s.prepare(p)
+}
+
+// admit says whether a part may be taken on at all, and if not, because of which account.
+func (s *Participant) admit(m *Prepare) (domain.Code, domain.AccountID) {
 	if !s.rooms.admit(m.ID.Member(), m.Payee != 0, &s.Limits) {
-		s.reject(m.ID, domain.Overloaded, 0)
-		return
+		return domain.Overloaded, 0
 	}
 	// The coordinator, which the proposer chose, may have missed a revocation.
 	if i := slices.IndexFunc(m.Legs, func(l domain.Leg) bool { return s.IsRevoked(l.Signer) }); i >= 0 {
-		s.reject(m.ID, domain.Revoked, m.Legs[i].Account)
-		return
+		return domain.Revoked, m.Legs[i].Account
 	}
 	if account := s.forbiddenCredit(m); account != 0 {
-		s.reject(m.ID, domain.NotPermitted, account)
+		return domain.NotPermitted, account
+	}
+	return domain.OK, 0
+}
+
+// prepare takes on a part. If it rejects the part halfway, what it has taken stays until
+// the abort arrives, which a rejection always brings.
+func (s *Participant) prepare(p *part) {
+	if code, account := s.admit(&p.Prepare); code != domain.OK {
+		s.reject(p, code, account)
+		s.spare.Put(p)
 		return
 	}
 	s.arrivals++
-	p := &part{Prepare: *m, arrival: s.arrivals}
+	p.arrival = s.arrivals
 	s.track(p)
 	s.dirty.Touch(p)
 
 	for i, fence := range p.Fences {
 		if problem := s.Leases.Verify(fence); problem != nil {
-			s.reject(p.ID, problem.Reason, fence.Resource.Account)
+			s.reject(p, problem.Reason, fence.Resource.Account)
 			return
 		}
 		if !s.mayTie(p) {
@@ -141,7 +174,7 @@ func (s *Participant) Prepare(m *Prepare) {
 		// blocked: a locked merchant is still paid.
 		if leg.Debit() && s.Leases.Leased(leg.Account) && !p.fencesAccount(leg.Account) {
 			if code := s.ledger.Check(leg); code != domain.OK {
-				s.reject(p.ID, code, leg.Account)
+				s.reject(p, code, leg.Account)
 				return
 			}
 			if !s.mayTie(p) {
@@ -167,33 +200,31 @@ func (p *part) leg(id domain.AccountID) int {
 func (s *Participant) hold(p *part, i int) bool {
 	code := s.checkSigner(p, p.Legs[i])
 	if code == domain.OK {
-		code = s.ledger.Prepare(p.Legs[i])
+		p.accounts[i], code = s.ledger.Prepare(p.Legs[i])
 	}
 	if code != domain.OK {
-		s.reject(p.ID, code, p.Legs[i].Account)
+		s.reject(p, code, p.Legs[i].Account)
 		return false
 	}
 	p.held |= 1 << i
 	return true
 }
 
-func (s *Participant) answerIfPrepared(p *part) {
-	if p.held == 1<<len(p.Legs)-1 {
-		s.Links.Send(s.Topology.ShardOfAccount(p.ID.Anchor), &Prepared{p.ID, p.Items})
+// Decision applies the decision of another shard's coordinator.
+func (s *Participant) Decision(m *Decision, period domain.Period) {
+	first := s.parts.get(m.ID)
+	keptPins := s.finish(m, first, period)
+	if first != nil && !keptPins {
+		s.Settled(m.ID)
 	}
 }
 
-func (s *Participant) reject(id domain.PaymentID, reason domain.Code, account domain.AccountID) {
-	s.Links.Send(s.Topology.ShardOfAccount(id.Anchor), &PrepareRejected{id, reason, account})
-}
-
-// Decision applies a coordinator's decision: it posts what this shard prepared for the payment, or frees it.
-func (s *Participant) Decision(m *Decision, period domain.Period) {
+// finish posts what this shard prepared for a payment, or frees it. Unless it keeps the pins, the parts are to be forgotten.
+func (s *Participant) finish(m *Decision, first *part, period domain.Period) (keptPins bool) {
 	cause := ledger.Cause{Payment: m.ID, Remittance: m.Remittance, Period: period, At: s.Now.Wall}
 	for _, credit := range m.Credits {
 		s.ledger.Credit(credit, &cause)
 	}
-	first := s.parts.get(m.ID)
 	if m.Commit && first == nil && len(m.Credits) == 0 {
 		panic(fmt.Sprintf("commit: payment %s committed with nothing prepared on shard %d", m.ID, s.Self))
 	}
@@ -201,11 +232,11 @@ func (s *Participant) Decision(m *Decision, period domain.Period) {
 		for i, leg := range p.Legs {
 			switch {
 			case p.held.has(i) && m.Commit:
-				s.ledger.Commit(leg, leg.Less(m.Left, p.Payee).Amount, &cause)
+				s.ledger.Commit(p.accounts[i], leg, leg.Less(m.Left, p.Payee).Amount, &cause)
 			case m.Commit:
 				panic(fmt.Sprintf("commit: payment %s committed though %+v was not prepared", m.ID, leg))
 			case p.held.has(i):
-				s.ledger.Abort(leg)
+				s.ledger.Abort(p.accounts[i], leg)
 			case p.waiting.has(i):
 				untie(s, s.blocked, leg.Account, p)
 			}
@@ -213,14 +244,20 @@ func (s *Participant) Decision(m *Decision, period domain.Period) {
 		p.held, p.waiting = 0, 0
 		s.dirty.Touch(p)
 	}
-	if first != nil && !m.KeepPins {
-		s.Settled(m.ID)
-	}
+	return m.KeepPins
 }
 
-// Settled forgets a finished payment, and lets the leases that it pinned hand over.
+// Settled forgets another shard's finished payment.
 func (s *Participant) Settled(id domain.PaymentID) {
-	for p := s.parts.get(id); p != nil; p = p.next {
+	first := s.parts.get(id)
+	s.parts.remove(id)
+	s.forget(first)
+}
+
+// forget ends a payment's parts, and lets the leases that they pinned hand over.
+func (s *Participant) forget(next *part) {
+	for next != nil {
+		p := next
 		for i, fence := range p.Fences {
 			if !p.pinned.has(i) {
 				continue
@@ -230,10 +267,11 @@ func (s *Participant) Settled(id domain.PaymentID) {
 				s.Leases.Unpinned(fence.Token)
 			}
 		}
-		s.rooms.of(p.Payee != 0).Add(id.Member(), -1)
+		s.rooms.of(p.Payee != 0).Add(p.ID.Member(), -1)
 		s.dirty.Drop(p)
+		next = p.next
+		s.spare.Put(p)
 	}
-	s.parts.remove(id)
 }
 
 // Open returns the number of parts.

@@ -43,6 +43,8 @@ func (r *Record) Fields(c *codec.Coder) {
 
 // A Payment is one that this shard coordinates. It is in memory from its
 // proposal until it is settled: decided, and applied by every shard that was asked.
+//
+// Once it is settled, the next entry wipes its memory to use it again. So whatever may outlast it keeps a Ref, and copies its terms.
 type Payment struct {
 	Record
 	timers.Timer // on the coordinator's deadline clock
@@ -54,24 +56,56 @@ type Payment struct {
 	// prepared. A payment commits only with every yes, and every item prepared or certain.
 	asked, prepared items
 	certain         items // credits that nobody is asked about, and that travel with the commit
+	// Tag is the leader's, to find what it keeps about the payment. It is no part of the state.
+	Tag int32
 	// Invariant (durability): nobody is told "committed" until each of these
 	// messages has been applied.
 	owed []decisionSent
 	// standIn said yes for a proposer that votes later, or is 0. It need be no party, but its revocation counts as one's.
 	standIn domain.TerminalID
 
+	parts *part // the first of those on this shard
+
 	// The rest follows from the terms.
-	digest      domain.Digest
+	digest      domain.Digest // zero until it is needed
 	parties     []domain.TerminalID
 	shards      []domain.ShardID // of each item
 	invitations []invitation     // one for each party but the proposer
 
-	// inline holds the lists above while they are short, as most are. So a payment is one piece of memory, and not five.
+	// inline holds the lists above, and the terms', while they are short, as most are. So a payment is one piece of memory, and not seven.
 	inline struct {
+		legs        [3]domain.Leg
+		voters      [1]domain.TerminalID
 		owed        [1]decisionSent
 		parties     [2]domain.TerminalID
 		shards      [4]domain.ShardID
 		invitations [1]invitation
+	}
+}
+
+// A Ref points to a payment that may be settled before it is next looked at.
+type Ref struct {
+	payment *Payment
+	arrival uint64
+}
+
+// Ref returns a reference to an open payment.
+func (p *Payment) Ref() Ref { return Ref{p, p.Arrival} }
+
+// Undecided returns the payment, or nil if it has been decided.
+func (r Ref) Undecided() *Payment {
+	if r.payment.Arrival != r.arrival || r.payment.Final() {
+		return nil
+	}
+	return r.payment
+}
+
+// adopt gives a payment its own copy of some terms.
+func (p *Payment) adopt(terms *domain.Terms) {
+	p.Terms = *terms
+	p.Terms.Legs = append(p.inline.legs[:0], terms.Legs...)
+	if len(terms.Voters) > 0 {
+		p.Terms.Voters = append(p.inline.voters[:0], terms.Voters...)
 	}
 }
 
@@ -99,7 +133,6 @@ func (p *Payment) Fields(c *codec.Coder) {
 }
 
 func (p *Payment) derive(topology *domain.Topology) *Payment {
-	p.digest = p.Terms.Digest(p.ID)
 	p.parties = p.Terms.PartiesIn(p.inline.parties[:])
 	p.shards = p.inline.shards[:0]
 	for _, leg := range p.Terms.Legs {
@@ -109,6 +142,14 @@ func (p *Payment) derive(topology *domain.Topology) *Payment {
 		p.shards = append(p.shards, topology.ShardOfResource(fence.Resource))
 	}
 	return p
+}
+
+// Digest returns the digest of the terms. Followers never need that of a payment without voters.
+func (p *Payment) Digest() domain.Digest {
+	if p.digest == (domain.Digest{}) {
+		p.digest = p.Terms.Digest(p.ID)
+	}
+	return p.digest
 }
 
 // Final reports whether the outcome is fixed.
@@ -203,12 +244,16 @@ func (p *Payment) byShard(set items) iter.Seq2[domain.ShardID, items] {
 	}
 }
 
-func (p *Payment) legs(set items) (legs []domain.Leg) {
+// legs returns some of the terms' legs. Unless they lie together there, it copies them into room.
+func (p *Payment) legs(set items, room []domain.Leg) []domain.Leg {
 	set &= 1<<len(p.Terms.Legs) - 1
-	if bits.OnesCount32(uint32(set)) == 1 { // the usual case needs no copy
-		i := bits.TrailingZeros32(uint32(set))
-		return p.Terms.Legs[i : i+1 : i+1]
+	if set == 0 {
+		return nil
 	}
+	if first, end := bits.TrailingZeros32(uint32(set)), bits.Len32(uint32(set)); bits.OnesCount32(uint32(set)) == end-first {
+		return p.Terms.Legs[first:end:end]
+	}
+	legs := room[:0]
 	for i, leg := range p.Terms.Legs {
 		if set.has(i) {
 			legs = append(legs, leg)
@@ -217,14 +262,14 @@ func (p *Payment) legs(set items) (legs []domain.Leg) {
 	return legs
 }
 
-func (p *Payment) prepare(part items) *Prepare {
-	m := &Prepare{ID: p.ID, Items: part, Legs: p.signedByCasters(p.legs(part)), Payee: p.Terms.Payee()}
+// describe fills in the request for a part. Its legs are in the payment's memory, or in room.
+func (p *Payment) describe(m *Prepare, part items, room []domain.Leg) {
+	*m = Prepare{ID: p.ID, Items: part, Legs: p.signedByCasters(p.legs(part, room)), Payee: p.Terms.Payee()}
 	for i, fence := range p.Terms.Fences {
 		if part.has(len(p.Terms.Legs) + i) {
 			m.Fences = append(m.Fences, fence)
 		}
 	}
-	return m
 }
 
 // Parties returns everyone who must say yes, the proposer first.
@@ -256,17 +301,22 @@ func (p *Payment) Delivered(acknowledged func(domain.ShardID) uint64) bool {
 }
 
 // View returns the payment as terminals are shown it, without its detail.
-func (p *Payment) View() *domain.Payment {
-	v := &domain.Payment{ID: p.ID, Outcome: p.Outcome}
+func (p *Payment) View() *domain.Payment { return p.ViewIn(new(domain.Payment)) }
+
+// ViewIn is View, in the caller's memory.
+func (p *Payment) ViewIn(v *domain.Payment) *domain.Payment {
+	*v = domain.Payment{ID: p.ID, Outcome: p.Outcome}
 	if len(p.Terms.Legs) > 0 {
-		v.Digest = p.digest
+		v.Digest = p.Digest()
 	}
 	return v
 }
 
 // Detail says what the payment is and what it waits for.
 func (p *Payment) Detail(acknowledged func(domain.ShardID) uint64) *domain.PaymentDetail {
-	d := &domain.PaymentDetail{Terms: p.Terms, Digest: p.digest, CastBy: p.CastBy(), PaymentTimes: p.PaymentTimes}
+	d := &domain.PaymentDetail{Terms: p.Terms, Digest: p.Digest(), CastBy: p.CastBy(), PaymentTimes: p.PaymentTimes}
+	d.Terms.Legs = slices.Clone(p.Terms.Legs)
+	d.Terms.Voters = slices.Clone(p.Terms.Voters)
 	for i, party := range p.parties {
 		if p.Yes&(1<<i) == 0 {
 			d.AwaitedVoters = append(d.AwaitedVoters, party)

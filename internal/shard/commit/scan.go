@@ -51,5 +51,5 @@ func (p *Payment) CountsOn() []domain.Leg {
 	if p.State == domain.Aborted {
 		return nil
 	}
-	return p.legs(p.certain)
+	return slices.Clone(p.legs(p.certain, nil))
 }

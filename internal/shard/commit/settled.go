@@ -19,6 +19,7 @@ const (
 	ahead      = 8 // of them are in the future, for clocks that run fast
 	// These bound the memory. What a range has no room for is left to the disk.
 	maxInRange     = 98_304
+	maxScanned     = 32_768 // of a range that was filled in advance
 	maxRecordBytes = 512 << 10
 	onDisk         = -1
 )
@@ -67,6 +68,10 @@ func (s *settled) put(record *Record) {
 	}
 }
 
+func (s *settled) warm(id *domain.PaymentID) uint64 {
+	return s.recent[rangeOf(*id)%ranges].fingerprints.Warm(hashOf(id))
+}
+
 // begin has a range take the place of an older one.
 func (s *settled) begin(r *keyRange, id domain.PaymentID) {
 	if 2*cap(r.records) > 3*len(r.records) { // a burst has passed
@@ -78,6 +83,7 @@ func (s *settled) begin(r *keyRange, id domain.PaymentID) {
 	r.fingerprints.Clear()
 	// A liar may have filled this range in advance, so the scan must be able to stop.
 	s.dirty.Keys(s.keyOf(id)[:1+rangeBytes], func(key []byte) bool {
+		r.whole = r.fingerprints.Len() < maxScanned
 		r.note(new(domain.PaymentIDOfKey(key[1:])), nil)
 		return r.whole
 	})

@@ -1,23 +1,36 @@
 package commit
 
-import "github.com/tollgate-clearing/tollgate/internal/base/call"
-
-// A payment that has waited for a vote is in none of the processor's nearer caches, and nor is
-// a request that another core decoded. Taken one at a time, they stall for longer than their
-// work takes. So a long run of them is read first, and the misses overlap.
-// That changes nothing but a sum, which keeps the compiler from dropping the reads.
-const (
-	// WarmAtOnce is how many fit in the nearest caches together.
-	WarmAtOnce   = 64
-	worthWarming = 8
+import (
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/spare"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 )
+
+// A payment that has waited for a vote is in none of the processor's nearer caches, and nor is a payer's
+// account, or a request that another core decoded. Taken one at a time, they stall for longer than their work
+// takes. So a run of them is read first, in passes of which each finds what the next reads, and the misses overlap.
+// That changes nothing but a sum, which keeps the compiler from dropping the reads.
+
+// WarmAtOnce is how many fit in the nearest caches together.
+const WarmAtOnce = 32
 
 // ToWarm returns the piece of a list that is to be warmed before item i is taken, if any.
 func ToWarm[T any](list []T, i int) []T {
-	if i%WarmAtOnce != 0 || len(list)-i < worthWarming {
+	if i%WarmAtOnce != 0 {
 		return nil
 	}
 	return list[i:min(i+WarmAtOnce, len(list))]
+}
+
+// warming is what has yet to be read. Its lists are empty between two uses.
+type warming struct {
+	hashes   []uint32 // of the ids of payments
+	payments []*Payment
+	parts    []*part
+	ids      []domain.AccountID
+	refs     []ledger.Ref
+	sum      uint64
 }
 
 // forEach visits payments that were gathered in c.batch.
@@ -25,7 +38,9 @@ func (c *Coordinator) forEach(batch []*Payment, visit func(*Payment)) {
 	for i, p := range batch {
 		if ahead := ToWarm(batch, i); ahead != nil {
 			c.warm(ahead)
-			c.warmSlots(ahead)
+			for _, p := range ahead {
+				c.warming.sum += c.open.warm(hashOf(&p.ID)) + c.settled.warm(&p.ID)
+			}
 		}
 		visit(p)
 	}
@@ -33,99 +48,137 @@ func (c *Coordinator) forEach(batch []*Payment, visit func(*Payment)) {
 	c.batch = batch
 }
 
-// warm reads a field in each of a payment's cache lines, and then what those point to.
 func (c *Coordinator) warm(payments []*Payment) {
 	var sum uint64
 	for _, p := range payments {
-		sum += uint64(p.ID.Anchor) + uint64(len(p.Terms.Fences)+len(p.Terms.Memo)) + uint64(p.State) + uint64(p.Yes)
-		sum += uint64(p.asked) + uint64(len(p.parties)+len(p.invitations)) + uint64(p.inline.shards[0])
+		sum += spare.Warm(p)
 	}
-	for _, p := range payments {
-		for _, leg := range p.Terms.Legs {
-			sum += uint64(leg.Account)
-		}
-	}
-	c.warmed += sum
-}
-
-func (c *Coordinator) warmSlots(payments []*Payment) {
-	hashes := make([]uint32, 0, WarmAtOnce)
-	for _, p := range payments {
-		hashes = append(hashes, hashOf(&p.ID))
-	}
-	c.open.appendLikely(make([]*Payment, 0, WarmAtOnce), hashes)
+	c.warming.sum += sum
 }
 
 func (c *Coordinator) warmOwed(queue []owed) {
-	if queue == nil {
-		return
-	}
-	payments := make([]*Payment, 0, WarmAtOnce)
 	for _, o := range queue {
-		payments = append(payments, o.payment)
+		c.warming.sum += spare.Warm(o.payment)
 	}
-	c.warm(payments)
 }
 
 // Warm reads the proposals and votes among some calls, and the payments that they name.
-// If a participant is given, it also reads that one's parts of them.
-func (c *Coordinator) Warm(calls []call.Call, participant *Participant) {
-	var sum uint64
-	for _, one := range calls {
-		switch r := one.Request.(type) {
+func (c *Coordinator) Warm(calls []call.Call) {
+	c.warmCalls(calls)
+	c.warming.payments = emptied(c.warming.payments)
+}
+
+func (c *Coordinator) warmCalls(calls []call.Call) {
+	w, sum := &c.warming, uint64(0)
+	for i := range calls {
+		switch r := calls[i].Request.(type) {
 		case *call.Pay:
-			sum += uint64(r.ID.Time) + uint64(len(r.Terms.Fences)+len(r.Terms.Memo)) + uint64(r.Certain)
+			sum += spare.Warm(r)
 		case *call.Vote:
-			sum += uint64(r.ID.Time) + uint64(r.Amount)
+			sum += spare.Warm(r)
 		}
 	}
-	hashes := make([]uint32, 0, WarmAtOnce)
-	for _, one := range calls {
-		switch r := one.Request.(type) {
+	for i := range calls {
+		switch r := calls[i].Request.(type) {
 		case *call.Pay:
-			hashes = append(hashes, hashOf(&r.ID))
+			w.hashes = append(w.hashes, hashOf(&r.ID))
 			for _, leg := range r.Terms.Legs {
-				sum += uint64(leg.Signer)
+				sum += uint64(leg.Account)
+			}
+			for _, voter := range r.Terms.Voters {
+				sum += uint64(voter)
 			}
 		case *call.Vote:
-			hashes = append(hashes, hashOf(&r.ID))
+			w.hashes = append(w.hashes, hashOf(&r.ID))
 		}
 	}
-	c.warmed += sum
-	c.warm(c.open.appendLikely(make([]*Payment, 0, WarmAtOnce), hashes))
-	if participant != nil {
-		participant.warm(hashes)
-	}
+	w.sum += sum
+	c.warmNamed()
 }
 
-// Warm is called before message i is delivered. It reads the parts that those ahead will finish.
-func (s *Participant) Warm(messages []Message, i int) {
-	messages = ToWarm(messages, i)
-	if messages == nil {
-		return
+// warmNamed goes from hashes to payments.
+func (c *Coordinator) warmNamed() {
+	w := &c.warming
+	w.payments = c.open.appendLikely(w.payments, w.hashes)
+	w.hashes = w.hashes[:0]
+	c.warm(w.payments)
+}
+
+// WarmCalls reads all that applying some calls will.
+func (s *Participant) WarmCalls(calls []call.Call) {
+	s.coordinator.warmCalls(calls)
+	for i := range calls {
+		if r, ok := calls[i].Request.(*call.Pay); ok {
+			s.warming.sum += s.coordinator.settled.warm(&r.ID)
+			s.noteAccounts(r.Terms.Legs)
+		}
 	}
-	hashes := make([]uint32, 0, WarmAtOnce)
+	s.warmRest()
+}
+
+// WarmMessages reads all that delivering some messages will.
+func (s *Participant) WarmMessages(messages []Message) {
+	w := &s.warming
 	for _, m := range messages {
-		if decision, ok := m.(*Decision); ok {
-			hashes = append(hashes, hashOf(&decision.ID))
+		switch m := m.(type) {
+		case *Prepare:
+			s.noteAccounts(m.Legs)
+		case *Decision:
+			s.noteAccounts(m.Credits)
+			w.hashes = append(w.hashes, hashOf(&m.ID))
 		}
 	}
-	s.warm(hashes)
+	w.parts = s.parts.appendLikely(w.parts, w.hashes)
+	w.hashes = w.hashes[:0]
+	for _, m := range messages {
+		if m, ok := m.(*Prepared); ok {
+			w.hashes = append(w.hashes, hashOf(&m.ID))
+		}
+	}
+	s.coordinator.warmNamed()
+	s.warmRest()
 }
 
-func (s *Participant) warm(hashes []uint32) {
+func (s *Participant) noteAccounts(legs []domain.Leg) {
+	for i := range legs {
+		if s.Topology.ShardOfAccount(legs[i].Account) == s.Self {
+			s.warming.ids = append(s.warming.ids, legs[i].Account)
+		}
+	}
+}
+
+// warmRest goes from payments to their parts, and from those to their accounts.
+func (s *Participant) warmRest() {
+	w := &s.warming
+	for _, p := range w.payments {
+		if p.parts != nil {
+			w.parts = append(w.parts, p.parts)
+		}
+		for i, leg := range p.Terms.Legs {
+			if !p.asked.has(i) && p.shards[i] == s.Self {
+				w.ids = append(w.ids, leg.Account)
+			}
+		}
+	}
 	var sum uint64
-	parts := s.parts.appendLikely(make([]*part, 0, WarmAtOnce), hashes)
-	for _, p := range parts {
-		sum += uint64(p.ID.Time) + uint64(len(p.Fences))
-		if p.next != nil {
-			sum++
+	for _, p := range w.payments {
+		sum += s.coordinator.settled.warm(&p.ID)
+	}
+	for _, p := range w.parts {
+		sum += spare.Warm(p)
+	}
+	for _, p := range w.parts {
+		for i := range p.Legs {
+			if p.held.has(i) {
+				w.refs = append(w.refs, p.accounts[i])
+			}
 		}
 	}
-	for _, p := range parts {
-		if len(p.Legs) > 0 {
-			sum += uint64(p.Legs[0].Account)
-		}
-	}
-	s.warmed += sum
+	s.ledger.Warm(w.ids, w.refs)
+	*w = warming{w.hashes, emptied(w.payments), emptied(w.parts), w.ids[:0], w.refs[:0], w.sum + sum}
+}
+
+func emptied[T any](list []T) []T {
+	clear(list)
+	return list[:0]
 }

@@ -175,7 +175,7 @@ func (l *Ledger) catchUp(changes []change) {
 		for _, c := range batch {
 			ids = append(ids, c.account)
 		}
-		l.accounts.Warm(ids)
+		l.accounts.Warm(ids, nil)
 		for _, c := range batch {
 			if a := l.find(c.account); a != nil && c.posting > a.lastPosting {
 				a.balance = a.balance.Plus(domain.SumOf(c.amount))

@@ -35,6 +35,9 @@ func (a *account) settings() domain.AccountSettings {
 	return domain.AccountSettings{Owner: a.Owner, Currency: a.Currency, Floor: a.Floor, Opening: a.Opening}
 }
 
+// A Ref is the place of an account that has been found, so that it need not be found again. It is never stored.
+type Ref uint32
+
 const blockSize = 1024
 
 // accounts are numbered by place, from 0, in the order in which they were opened.
@@ -45,6 +48,7 @@ type accounts struct {
 	// misses the processor's caches, and this takes one miss where a map takes three.
 	index  []indexSlot
 	warmed uint64 // keeps the compiler from dropping Warm's reads
+	likely []int  // scratch space
 }
 
 type indexSlot struct {
@@ -60,7 +64,9 @@ func hashOf(id domain.AccountID) uint32 {
 // home keeps the slots in order of hash, so that growing the index reads and writes in order.
 func (s *accounts) home(hash uint32) int { return int(uint64(hash) * uint64(len(s.index)) >> 32) }
 
-func (s *accounts) at(place int) *account { return &s.blocks[place/blockSize][place%blockSize] }
+func (s *accounts) at(place int) *account {
+	return &s.blocks[uint(place)/blockSize][uint(place)%blockSize]
+}
 
 // placeOf returns an account's place, or -1.
 func (s *accounts) placeOf(id domain.AccountID) int {
@@ -73,11 +79,16 @@ func (s *accounts) placeOf(id domain.AccountID) int {
 	return -1
 }
 
-func (s *accounts) find(id domain.AccountID) *account {
+func (s *accounts) locate(id domain.AccountID) (*account, Ref) {
 	if place := s.placeOf(id); place >= 0 {
-		return s.at(place)
+		return s.at(place), Ref(place)
 	}
-	return nil
+	return nil, 0
+}
+
+func (s *accounts) find(id domain.AccountID) *account {
+	a, _ := s.locate(id)
+	return a
 }
 
 func (s *accounts) add(a account) (place int) {
@@ -131,22 +142,31 @@ func (s *accounts) insert(slot indexSlot) {
 	s.index[i] = slot
 }
 
-// Warm brings accounts into the processor's cache. Their misses then overlap,
-// instead of each stalling the payment that needs it.
-func (s *accounts) Warm(ids []domain.AccountID) {
+// Warm brings accounts into the processor's cache: some that have yet to be found, and some that have been.
+// Their misses then overlap, instead of each stalling the payment that needs it.
+func (s *accounts) Warm(ids []domain.AccountID, found []Ref) {
 	if s.count == 0 {
 		return
 	}
+	var sum uint64
 	for _, id := range ids {
-		s.warmed += uint64(s.index[s.home(hashOf(id))].place)
+		sum += uint64(s.index[s.home(hashOf(id))].place)
 	}
+	for _, ref := range found {
+		sum += s.at(int(ref)).warm()
+	}
+	s.likely = s.likely[:0]
 	for _, id := range ids {
-		if place := s.likelyPlace(hashOf(id)); place >= 0 {
-			a := s.at(place)
-			s.warmed += uint64(a.id) + a.lastPosting
-		}
+		s.likely = append(s.likely, max(s.likelyPlace(hashOf(id)), 0))
 	}
+	for _, place := range s.likely {
+		sum += s.at(place).warm()
+	}
+	s.warmed += sum
 }
+
+// warm reads both of an account's cache lines.
+func (a *account) warm() uint64 { return uint64(a.id) + uint64(a.delegatesVersion) }
 
 func (s *accounts) likelyPlace(hash uint32) int {
 	i := s.home(hash)

@@ -72,7 +72,7 @@ func (l *Ledger) Open(id domain.AccountID, settings domain.AccountSettings, dele
 	l.opened++
 	l.noteChanged(place)
 	if settings.Opening != 0 {
-		l.post(l.at(place), domain.Posting{Act: act, Amount: settings.Opening, At: at})
+		l.post(l.at(place), settings.Opening, &Cause{act: act, At: at})
 	}
 }
 
@@ -154,23 +154,27 @@ func (l *Ledger) check(a *account, leg domain.Leg) domain.Code {
 
 // Prepare holds a debit's amount or notes a credit's, after which the leg can
 // be committed whatever else happens. Any code but OK means that nothing changed.
-func (l *Ledger) Prepare(leg domain.Leg) domain.Code {
-	a := l.find(leg.Account)
+func (l *Ledger) Prepare(leg domain.Leg) (Ref, domain.Code) {
+	a, ref := l.locate(leg.Account)
 	if code := l.check(a, leg); code != domain.OK && !l.tooSoonToRefuse(a, code) {
-		return code
+		return 0, code
 	}
 	if leg.Debit() && a.balance.Minus(a.held).Plus(domain.SumOf(leg.Amount)).Less(domain.SumOf(a.Floor)) {
-		return domain.InsufficientFunds
+		return 0, domain.InsufficientFunds
 	}
 	a.reserve(leg, +1)
-	return domain.OK
+	return ref, domain.OK
 }
 
 // Restore puts back a leg that was prepared before a restart.
-func (l *Ledger) Restore(leg domain.Leg) { l.find(leg.Account).reserve(leg, +1) }
+func (l *Ledger) Restore(leg domain.Leg) Ref {
+	a, ref := l.locate(leg.Account)
+	a.reserve(leg, +1)
+	return ref
+}
 
 // Abort undoes a prepared leg.
-func (l *Ledger) Abort(leg domain.Leg) { l.find(leg.Account).reserve(leg, -1) }
+func (l *Ledger) Abort(account Ref, leg domain.Leg) { l.at(int(account)).reserve(leg, -1) }
 
 // A Cause is what a payment's postings say of it.
 type Cause struct {
@@ -178,17 +182,14 @@ type Cause struct {
 	Remittance domain.Remittance
 	Period     domain.Period
 	At         domain.WallTime
-}
-
-func (c *Cause) posting(amount int64) domain.Posting {
-	return domain.Posting{Payment: c.Payment, Remittance: c.Remittance, Period: c.Period, Amount: amount, At: c.At}
+	act        uint64 // in place of a payment, for an opening balance
 }
 
 // Commit finishes a prepared leg: it moves an amount, which is all of the leg's or part of it, and appends the posting.
-func (l *Ledger) Commit(leg domain.Leg, amount int64, cause *Cause) {
-	a := l.find(leg.Account)
+func (l *Ledger) Commit(account Ref, leg domain.Leg, amount int64, cause *Cause) {
+	a := l.at(int(account))
 	a.reserve(leg, -1)
-	l.post(a, cause.posting(amount))
+	l.post(a, amount, cause)
 }
 
 // Credit commits a credit that was not prepared, because it is known to be good. An account that is closing waits for these.
@@ -197,24 +198,31 @@ func (l *Ledger) Credit(leg domain.Leg, cause *Cause) {
 	if code := l.check(a, leg); code != domain.OK && code != domain.AccountClosed || leg.Debit() {
 		panic(fmt.Sprintf("ledger: payment %s committed %+v unprepared, and it is %s", cause.Payment, leg, code))
 	}
-	l.post(a, cause.posting(leg.Amount))
+	l.post(a, leg.Amount, cause)
 }
 
-// post is the only way in which a balance changes. It fills in what the posting says of the account.
-func (l *Ledger) post(a *account, p domain.Posting) {
-	a.balance = a.balance.Plus(domain.SumOf(p.Amount))
+// post is the only way in which a balance changes.
+func (l *Ledger) post(a *account, amount int64, cause *Cause) {
+	a.balance = a.balance.Plus(domain.SumOf(amount))
 	if a.balance.Minus(a.held).Less(domain.SumOf(a.Floor)) {
-		panic(fmt.Sprintf("ledger: payment %s took account %+v below its floor", p.Payment, *a))
+		panic(fmt.Sprintf("ledger: payment %s took account %+v below its floor", cause.Payment, *a))
 	}
+	p := l.postings.recent.next()
+	p.Act = cause.act
+	p.Payment = cause.Payment
+	p.Remittance = cause.Remittance
+	p.Period = cause.Period
+	p.At = cause.At
+	p.Amount = amount
 	p.Previous = a.lastPosting
 	p.Account = a.id
 	p.Owner = a.Owner
 	p.Currency = a.Currency
 	p.Balance = a.balance
 	if p.Act == 0 {
-		l.periods.noteLate(&p)
+		l.periods.noteLate(p)
 	}
-	a.lastPosting = l.postings.append(p)
+	a.lastPosting = l.postings.enter(p)
 	if a.lastPosting%accountsPerPage == 0 {
 		l.writeNextAccountPage()
 	}
@@ -226,7 +234,7 @@ func (a *account) reserve(leg domain.Leg, sign int64) {
 	} else {
 		a.incoming = a.incoming.Plus(domain.SumOf(sign * leg.Amount))
 	}
-	if a.held.Less(domain.Sum{}) || a.incoming.Less(domain.Sum{}) {
+	if a.id != leg.Account || a.held.Less(domain.Sum{}) || a.incoming.Less(domain.Sum{}) {
 		panic(fmt.Sprintf("ledger: %+v was finished without being prepared on account %+v", leg, *a))
 	}
 }

@@ -53,12 +53,19 @@ func (r *Recent) At(number uint64) *domain.Posting {
 	return &r.blocks[i/BlockSize][i%BlockSize]
 }
 
-func (r *Recent) append(posting domain.Posting) {
+// next adds a posting, for the caller to fill in.
+func (r *Recent) next() *domain.Posting {
 	if r.Count%BlockSize == 0 {
 		r.blocks = append(r.blocks, new([BlockSize]domain.Posting))
 	}
 	r.Count++
-	*r.At(r.Count) = posting
+	return r.At(r.Count)
+}
+
+// lastPage returns the postings that share a page with the last.
+func (r *Recent) lastPage() Page {
+	i := r.Count - r.First()
+	return r.blocks[i/BlockSize][i%BlockSize&^(pageSize-1) : i%BlockSize+1]
 }
 
 // Recent returns the newest postings.
@@ -108,7 +115,7 @@ func (p *postings) load(dirty *rows.DirtySet) {
 		newest = append(newest, p.pageOnDisk(number)...)
 	}
 	for _, posting := range append(newest, p.tail...) {
-		p.recent.append(posting)
+		*p.recent.next() = posting
 	}
 	p.loadOwners()
 }
@@ -123,16 +130,16 @@ func (p *postings) checkpoint(w rows.Writer) {
 	p.recent.before += readable * BlockSize
 }
 
-func (p *postings) append(posting domain.Posting) (number uint64) {
+// enter numbers the newest of the recent postings, and writes its page if that is full.
+func (p *postings) enter(posting *domain.Posting) (number uint64) {
 	p.count++
 	posting.Number = p.count
 	p.latest = max(p.latest, posting.At)
 	posting.SetBack = time.Duration(p.latest - posting.At)
-	p.recent.append(posting)
-	p.tail = append(p.tail, posting)
+	p.tail = p.recent.lastPage()
 	if len(p.tail) == pageSize {
 		p.dirty.Put(PageKey(p.count), &p.tail)
-		p.tail = p.tail[:0]
+		p.tail = nil
 	}
 	if p.count%BlockSize == 0 {
 		p.indexBlock()

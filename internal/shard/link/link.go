@@ -27,6 +27,9 @@ import (
 // as stalled. It is longer than an election.
 const stallAfter = 1500 * time.Millisecond
 
+// bodiesAtOnce is how many bytes of an outbox's messages are allocated together.
+const bodiesAtOnce = 4096
+
 // A Batch is consecutive messages of one link.
 type Batch struct {
 	From     domain.ShardID
@@ -69,6 +72,7 @@ type end struct {
 	// Invariant (termination): times and versions never fall along it, so the first
 	// message shows whether the link is stalled, and which version it still needs.
 	outbox []message
+	bodies []byte // the newest messages' memory, which they share
 
 	// The disk holds the messages after savedFrom, through savedThrough.
 	// Invariant (durability): savedFrom <= trimmed and savedThrough <= last(), so
@@ -169,10 +173,14 @@ func (l *Ends) Checkpoint(w rows.Writer) {
 	}
 }
 
-// Send queues a message and returns its number.
+// Send queues a copy of a message and returns its number.
 func (l *Ends) Send(to domain.ShardID, body []byte, now domain.LeaseTime) uint64 {
 	e := &l.ends[to]
-	e.add(message{queued: now, body: body})
+	if cap(e.bodies)-len(e.bodies) < len(body) {
+		e.bodies = make([]byte, 0, max(len(body), bodiesAtOnce))
+	}
+	e.bodies = append(e.bodies, body...)
+	e.add(message{queued: now, body: slices.Clip(e.bodies[len(e.bodies)-len(body):])})
 	return e.last()
 }
 

@@ -40,6 +40,9 @@ type DirtySet struct {
 	live    []Live // nil where a row has come and gone
 	passed  int    // how many are nil
 	changes uint64
+	// The keys of the dropped rows that the disk has, one after another, and where each ends.
+	dropped     []byte
+	droppedEnds []int
 
 	// History written since the last checkpoint, and before that: the last
 	// checkpoint may still be on its way to the disk.
@@ -62,21 +65,25 @@ func (d *DirtySet) Touch(row Live) {
 	d.changes++
 	m := row.DirtyMark()
 	m.version = d.Version
-	if m.dirty == 0 {
+	if m.dirty == 0 && !m.gone {
 		d.live = append(d.live, row)
 		m.dirty = int32(len(d.live))
 	}
 }
 
-// Drop notes that a live row is gone for good.
+// Drop notes that a live row is gone for good. It keeps no pointer to the row, whose memory may be used again.
 func (d *DirtySet) Drop(row Live) {
-	d.Touch(row)
+	d.changes++
 	m := row.DirtyMark()
-	m.gone = true
-	if !m.saved {
+	if m.dirty != 0 {
 		d.live[m.dirty-1] = nil
 		d.passed++
 	}
+	if m.saved {
+		d.dropped = row.AppendKey(d.dropped)
+		d.droppedEnds = append(d.droppedEnds, len(d.dropped))
+	}
+	*m = Mark{gone: true}
 }
 
 // Put writes a row of history. It returns the value's bytes, which are only lent.
@@ -135,17 +142,20 @@ func (d *DirtySet) WriteAt(at version.Number, w Writer, key []byte, v codec.Valu
 // Checkpoint gives w every change since the last checkpoint, which must by now
 // be readable from the disk.
 func (d *DirtySet) Checkpoint(w Writer) {
+	start := 0
+	for _, end := range d.droppedEnds { // first, since a live row may have taken one's key
+		w.Delete(d.dropped[start:end])
+		start = end
+	}
+	d.dropped = d.dropped[:0]
+	d.droppedEnds = d.droppedEnds[:0]
 	for _, row := range d.live {
 		if row == nil {
 			continue
 		}
 		m := row.DirtyMark()
 		d.key = row.AppendKey(d.key[:0])
-		if m.gone {
-			w.Delete(d.key)
-		} else {
-			d.WriteAt(m.version, w, d.key, row)
-		}
+		d.WriteAt(m.version, w, d.key, row)
 		m.dirty = 0
 		m.saved = true
 	}
@@ -164,7 +174,9 @@ func (d *DirtySet) Checkpoint(w Writer) {
 }
 
 // Pending returns how many rows the next checkpoint will look at.
-func (d *DirtySet) Pending() int { return len(d.live) - d.passed + len(d.fresh.rows) }
+func (d *DirtySet) Pending() int {
+	return len(d.live) - d.passed + len(d.droppedEnds) + len(d.fresh.rows)
+}
 
 // Changes returns a number that rises with every Touch, Drop, Put and Delete.
 func (d *DirtySet) Changes() uint64 { return d.changes }

@@ -57,6 +57,7 @@ type replicas struct {
 	steady, restless         *shard.Shard
 	steadyDisk, restlessDisk rows.Memory
 	log                      [][]byte
+	entries                  shard.EntryReader // the steady one's, which wipes whatever it has kept of an earlier entry
 }
 
 // New returns a cluster of empty shards with the default limits.
@@ -189,7 +190,11 @@ func (c *Cluster) Apply(id domain.ShardID, e shard.Entry) (answers []call.Answer
 	e.IDClock = domain.IDTimeAt(0, c.Now.Wall)
 	e.Leader = r.steady.Progress
 	r.log = append(r.log, codec.Append(nil, &e))
-	steady, restless := r.steady.Apply(c.logged(&e)), r.restless.Apply(c.logged(&e))
+	reused, err := r.entries.Read(r.log[len(r.log)-1])
+	if err != nil {
+		c.t.Fatalf("entry %+v: %v", e, err)
+	}
+	steady, restless := r.steady.Apply(reused), r.restless.Apply(c.logged(&e))
 	for i := range steady {
 		answers = append(answers, c.agreed(r, steady[i], restless[i]))
 	}
