@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/leader"
@@ -64,8 +63,7 @@ func (n state) Apply(data []byte) {
 }
 
 func (n *Replica) decode(data []byte) *shard.Entry {
-	entry := new(shard.Entry)
-	err := codec.Decode(data, entry)
+	entry, err := n.entries.Read(data)
 	n.mustApply("the log", entry.Version) // first, since an entry that is too new is not damaged
 	if err != nil {
 		panic(rows.Failure{Err: fmt.Errorf("a log entry: %w", err)})

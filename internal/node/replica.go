@@ -83,6 +83,7 @@ type Replica struct {
 	// formerVersion is the one that the shard was last raised from, since this process started.
 	formerVersion version.Number
 	encoded       []byte
+	entries       shard.EntryReader
 	batch         batch
 }
 

@@ -61,18 +61,18 @@ type cluster struct {
 }
 
 type server struct {
-	*node.Node
+	*node.Machine
+	replica *node.Replica
 	cluster *cluster
 	due     time.Duration // when its replica next works
 	woken   atomic.Bool
 	asked   atomic.Bool // as a witness
 	written [][][]byte  // by receiver, until a flush
 	arrived []packet
-	leads   bool
 }
 
 type packet struct {
-	from domain.ServerID
+	from domain.MachineID
 	data []byte
 }
 
@@ -83,26 +83,29 @@ func newCluster(tb testing.TB, shards int, terminals node.Terminals) *cluster {
 	}
 	c := &cluster{tb: tb, topology: domain.NewTopology(shardOf)}
 	for i := range shardOf {
-		c.servers = append(c.servers, c.start(domain.ServerID(i+1), terminals))
+		c.servers = append(c.servers, c.start(domain.MachineID(i+1), terminals))
 	}
 	return c
 }
 
-func (c *cluster) start(id domain.ServerID, terminals node.Terminals) *server {
-	s, folder, log := &server{cluster: c, written: make([][][]byte, c.topology.Servers())}, c.tb.TempDir(), slog.New(slog.DiscardHandler)
-	disk := store.Options{FS: unsyncedFS{vfs.Default, c}, Dir: filepath.Join(folder, "data"), Label: store.LabelOf("costs", c.topology, id),
+func (c *cluster) start(id domain.MachineID, terminals node.Terminals) *server {
+	s, folder, log := &server{cluster: c, written: make([][][]byte, c.topology.LastMachine())}, c.tb.TempDir(), slog.New(slog.DiscardHandler)
+	disk := store.Options{FS: unsyncedFS{vfs.Default, c}, Dir: filepath.Join(folder, "data"), Label: store.LabelOf("costs", c.topology, domain.ReplicaID(id)),
 		Log: log, Scheduler: c, Nonce: uint64(id)}
 	c.must(store.Format(disk, nil))
 	marker, err := os.Create(filepath.Join(folder, "marker"))
 	c.must(err)
 	stages := metrics.NewRegistry().Histogram("stage_seconds", "As a server has.", prometheus.ExponentialBucketsRange(0.000_125, 4.096, 31), "stage")
-	s.Node, err = node.Open(node.Config{Self: id, Release: version.This, Topology: c.topology, Limits: domain.DefaultLimits(), Pace: pace, Threads: 4,
-		Store: disk, SyncMarker: replica.SyncMarker{File: marker, Boot: [16]byte{1}}, Wire: s, Terminals: terminals, Clock: c, Log: log,
-		Rand: rand.New(rand.NewPCG(uint64(id), 0)), Wake: func() { s.woken.Store(true) }, WakeWitness: func() { s.asked.Store(true) },
-		KeepEntries: 10_000, LogBytes: 1 << 30, Trace: trace.NewRecorder(func(stage string) trace.Observer { return stages.WithLabelValues(stage) })})
+	recorder := trace.NewRecorder(func(stage string) trace.Observer { return stages.WithLabelValues(stage) })
+	synced := replica.SyncMarker{File: marker, Boot: [16]byte{1}}
+	s.Machine = node.NewMachine(node.Config{Self: id, Release: version.This, Topology: c.topology, Limits: domain.DefaultLimits(), Pace: pace,
+		Wire: s, Terminals: terminals, Clock: c, Log: log, Rand: rand.New(rand.NewPCG(uint64(id), 0)), WakeMesh: func() {}, Trace: recorder})
+	s.replica, err = s.OpenReplica(node.ReplicaConfig{ID: domain.ReplicaID(id), Threads: 4, Store: disk, SyncMarker: synced,
+		Wake: func() { s.woken.Store(true) }, KeepEntries: 10_000, LogBytes: 1 << 30, Trace: recorder})
 	c.must(err)
+	c.must(s.OpenWitness(node.WitnessConfig{FS: disk.FS, Dir: disk.Dir, SyncMarker: synced, Wake: func() { s.asked.Store(true) }}))
 	c.tb.Cleanup(func() {
-		c.must(s.Close())
+		c.must(s.replica.Close())
 		c.must(s.Witness.Close())
 		c.must(marker.Close())
 	})
@@ -140,20 +143,16 @@ func (c *cluster) save() {
 	}
 }
 
-func (s *server) Write(to domain.ServerID, head, body []byte) {
+func (s *server) Write(to domain.MachineID, head, body []byte) {
 	s.written[to-1] = append(s.written[to-1], slices.Concat(head, body))
 }
 
-func (s *server) Flush(to domain.ServerID) {
+func (s *server) Flush(to domain.MachineID) {
 	receiver := s.cluster.servers[to-1]
-	if receiver != s {
-		s.cluster.packets++
-	}
+	s.cluster.packets++
 	for _, data := range s.written[to-1] {
 		receiver.arrived = append(receiver.arrived, packet{s.Self, data})
-		if receiver != s {
-			s.cluster.packetBytes += int64(len(data))
-		}
+		s.cluster.packetBytes += int64(len(data))
 	}
 	s.written[to-1] = s.written[to-1][:0]
 }
@@ -168,12 +167,10 @@ func (c *cluster) timed(r role, work func()) {
 func (c *cluster) step() {
 	now := time.Duration(c.now.Add(int64(step)))
 	for _, s := range c.servers {
-		c.timed(calling, func() {
-			s.Mesh.FlushPaced()
-			if now%node.DoorTick == 0 {
-				s.TickDoor()
-			}
-		})
+		c.timed(receiving, s.receive)
+		if now%node.DoorTick == 0 {
+			c.timed(calling, s.TickDoor)
+		}
 	}
 	for _, s := range c.servers {
 		c.timed(receiving, s.receive)
@@ -184,7 +181,7 @@ func (c *cluster) step() {
 		woken := s.woken.Swap(false)
 		switch {
 		case !woken && now < s.due:
-		case s.Mesh.Leader(s.Shard.Self).Server == s.Self:
+		case s.Mesh.Leader(s.replica.ShardID).Replica == s.replica.ID:
 			c.timed(leading, s.lead)
 		default:
 			c.timed(following, s.follow)
@@ -194,10 +191,11 @@ func (c *cluster) step() {
 }
 
 func (s *server) receive() {
-	for i := 0; i < len(s.arrived); i++ { // it may send itself more
-		s.cluster.must(s.Receive(s.arrived[i].from, s.arrived[i].data))
+	for _, p := range s.arrived {
+		s.cluster.must(s.Receive(p.from, p.data))
 	}
 	s.arrived = s.arrived[:0]
+	s.WorkMesh()
 }
 
 // These two tell the roles apart in a profile.
@@ -205,7 +203,7 @@ func (s *server) lead()   { s.work() }
 func (s *server) follow() { s.work() }
 
 func (s *server) work() {
-	wait, err := s.Work()
+	wait, err := s.replica.Work()
 	s.cluster.must(err)
 	s.due = s.cluster.Now() + wait
 }

@@ -47,8 +47,8 @@ type load struct {
 	votes    map[invited]*vote
 	thinking [][]call.Call // a wheel of steps
 
-	unanswered, committed int
-	done                  router.Done
+	unanswered int
+	done       router.Done
 }
 
 type invited struct {
@@ -71,7 +71,7 @@ func newLoad(tb testing.TB, shards, accounts int, m mix) *load {
 		gateway := domain.Terminal(domain.MemberID(1+i/gatewaysEach), uint32(1+i%gatewaysEach))
 		l.doorOf(gateway).Router.SetPresent(gateway, true)
 	}
-	for slices.ContainsFunc(l.servers, func(s *server) bool { return s.Shard.Version == 0 }) {
+	for slices.ContainsFunc(l.servers, func(s *server) bool { return s.replica.Shard.Version == 0 }) {
 		l.step()
 	}
 	const atOnce = 10_000
@@ -219,4 +219,4 @@ func (l *load) Invite(to domain.TerminalID, invitation *domain.Invitation) {
 
 func (*load) Notify(domain.TerminalID, *domain.Payment) {}
 func (*load) Evict(domain.TerminalID)                   {}
-func (*load) Check(domain.TerminalID, domain.ServerID)  {}
+func (*load) Check(domain.TerminalID, domain.MachineID) {}
