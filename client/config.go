@@ -37,6 +37,12 @@ type Config struct {
 	// Outcome, if set, is told how each payment that Vote answered has ended, or that it is Authorised.
 	// That is neither committed nor aborted, and no second call follows it: ask with Status.
 	Outcome func(Invitation, Payment)
+	// ForMember has a gateway take a share of the invitations that name its whole member, as well as its own. Vote
+	// and Consent then speak for the member. Another gateway may be asked for the same vote, and the first to reach the
+	// cluster counts. So gateways must record what they prepare in one database, and go by the outcome, not by their votes.
+	//
+	// It is off because it lets this program sign the member's debits. Set it in each of a bank's gateways. journal/members-as-voters.md has the design.
+	ForMember bool
 	// Listen has invitations and outcomes pushed here even though Vote is not set.
 	// Of a terminal's streams that listen, the newest at each server gets them.
 	Listen bool

@@ -72,6 +72,7 @@ func (c *Conn) greet(ctx context.Context) (stream, *pb.ServerBatch, *Error) {
 	}
 	c.edition = cfg.keyring.current()
 	hello := c.state.Hello(cfg.listens())
+	hello.ForMember = cfg.ForMember
 	if folder := folderBehind(cfg.TLS); folder != nil {
 		hello.KnownWithdrawals = new(uint32(folder.withdrawals()))
 	}

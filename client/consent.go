@@ -26,7 +26,7 @@ type Debit struct {
 	AtMost int64
 }
 
-// Check refuses terms, as NotPermitted, if a yes from self would give away more than c names.
+// Check refuses terms, as NotPermitted, if a yes from self would give away more than c names. For a member's vote, self is that [Member].
 //
 // The client calls it before it says yes to another's payment. Proposing is not checked,
 // because the caller wrote the terms. If part of them came from someone else, such as a

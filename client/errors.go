@@ -31,6 +31,8 @@ const (
 	Overloaded  = Code(pb.Code_CODE_OVERLOADED)
 	Quota       = Code(pb.Code_CODE_QUOTA)
 	DiskFull    = Code(pb.Code_CODE_DISK_FULL)
+	// VoterBehind passes too, but the client does not ask again by itself: a till would rather hear at once.
+	VoterBehind = Code(pb.Code_CODE_VOTER_BEHIND)
 
 	Malformed     = Code(pb.Code_CODE_MALFORMED)
 	Unbalanced    = Code(pb.Code_CODE_UNBALANCED)

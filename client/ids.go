@@ -27,10 +27,24 @@ func ParseTerminal(s string) (Terminal, error) {
 	return Terminal{uint32(m), uint32(n)}, nil
 }
 
+// Member returns a whole member as a signer or voter, for which any of its gateways may vote. It is written "12.0".
+func Member(member uint32) Terminal { return Terminal{Member: member} }
+
+// ParseParty reads a signer or voter: a terminal, or a whole member as "12" or "12.0".
+func ParseParty(s string) (Terminal, error) {
+	if member, err := strconv.ParseUint(strings.TrimSuffix(s, ".0"), 10, 32); err == nil && member != 0 {
+		return Member(uint32(member)), nil
+	}
+	if t, err := ParseTerminal(s); err == nil {
+		return t, nil
+	}
+	return Terminal{}, refusal(Malformed, "%q is not a terminal or a member: write MEMBER.NUMBER, as in 12.3, or MEMBER alone", s)
+}
+
 func (t Terminal) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
 
 func (t *Terminal) UnmarshalText(text []byte) (err error) {
-	*t, err = ParseTerminal(string(text))
+	*t, err = ParseParty(string(text))
 	return err
 }
 

@@ -79,7 +79,7 @@ func (c *Client) CapturePart(ctx context.Context, id PaymentID, amount int64) (P
 // A yes that would sign a debit or lend a lease is refused as NotPermitted: use Sign.
 func (c *Client) Vote(ctx context.Context, id PaymentID, digest []byte, yes bool) (Payment, error) {
 	if yes {
-		if p, err := c.checkYes(ctx, id, digest, Consent{}); err != nil || p.Decided() {
+		if p, err := c.checkYes(ctx, c.Self(), id, digest, Consent{}); err != nil || p.Decided() {
 			return p, err
 		}
 	}
@@ -97,16 +97,41 @@ func (c *Client) Cast(ctx context.Context, id PaymentID, digest []byte, yes bool
 // Sign casts a yes that may give away what the consent names. If the terms ask for more,
 // it is refused as NotPermitted, and no vote is cast. After Sign, Vote with the same digest waits for the outcome.
 func (c *Client) Sign(ctx context.Context, id PaymentID, digest []byte, consent Consent) (Payment, error) {
-	if p, err := c.checkYes(ctx, id, digest, consent); err != nil || p.Decided() {
+	if p, err := c.checkYes(ctx, c.Self(), id, digest, consent); err != nil || p.Decided() {
 		return p, err
 	}
 	return c.payment(ctx, voteRequest(id, digest, true, false))
 }
 
+// A MemberVote is one that a gateway casts by hand for its member.
+type MemberVote struct {
+	// Digest is the invitation's, or the one that Explain gives.
+	Digest []byte
+	Yes    bool
+	// Consent names what a yes may give away, as in Sign.
+	Consent Consent
+	// Wait for the outcome. Otherwise the call returns once the vote is logged or no longer matters.
+	Wait bool
+}
+
+// VoteForMember casts the vote of the caller's member, unless another gateway has. So even after a no, the payment may commit.
+func (c *Client) VoteForMember(ctx context.Context, id PaymentID, v MemberVote) (Payment, error) {
+	if v.Yes {
+		if p, err := c.checkYes(ctx, c.party(true), id, v.Digest, v.Consent); err != nil || p.Decided() {
+			return p, err
+		}
+	}
+	request := voteKey{id, string(v.Digest), true}.request(v.Yes, v.Wait)
+	if v.Wait {
+		return c.decide(ctx, id, request)
+	}
+	return c.payment(ctx, request)
+}
+
 // checkYes reads a payment's terms, and holds them to a consent. If the payment has ended without a yes that the consent
 // would not allow, it returns the outcome, and no vote may be sent. Otherwise: a restore opens the payment again, and the yes counts.
-func (c *Client) checkYes(ctx context.Context, id PaymentID, digest []byte, consent Consent) (Payment, error) {
-	self, none := c.Self(), Payment{ID: id}
+func (c *Client) checkYes(ctx context.Context, self Terminal, id PaymentID, digest []byte, consent Consent) (Payment, error) {
+	none := Payment{ID: id}
 	if len(digest) == 0 {
 		return none, nil // it can only be the proposer's vote, which named its debits when it proposed
 	}
@@ -121,8 +146,8 @@ func (c *Client) checkYes(ctx context.Context, id PaymentID, digest []byte, cons
 		return p, nil
 	case !bytes.Equal(detail.Digest, digest):
 		return none, refusal(WrongDigest, "the vote is for other terms than payment %s has: use the digest in the invitation", id)
-	case detail.Terms.Proposer == self || !slices.Contains(detail.AwaitedVoters, self):
-		return none, nil // a yes would give nothing more
+	case detail.Terms.Proposer == self || self.Number != 0 && !slices.Contains(detail.AwaitedVoters, self):
+		return none, nil // a yes would give nothing more; but a member's that is in was perhaps another gateway's, and a restore may lose it
 	}
 	err = consent.Check(self, detail.Terms)
 	if err != nil && p.Decided() {

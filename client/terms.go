@@ -35,7 +35,7 @@ type Leg struct {
 	// Amount is in the currency's smallest unit.
 	Amount   int64  `json:"amount"`
 	Currency string `json:"currency"`
-	// Signer authorises a debit. By default it is the proposer.
+	// Signer authorises a debit. By default it is the proposer. Like a voter, it may be a whole [Member].
 	Signer Terminal `json:"signer,omitzero"`
 }
 
@@ -110,6 +110,8 @@ type Detail struct {
 	Terms         Terms      `json:"terms,omitzero"`
 	Digest        []byte     `json:"digest,omitempty"`
 	AwaitedVoters []Terminal `json:"awaited_voters,omitempty"`
+	// CastBy has, for each party that is a member and has voted, the gateway whose vote counted.
+	CastBy []Terminal `json:"cast_by,omitempty"`
 	// AwaitedShards have yet to prepare, or to apply the outcome.
 	AwaitedShards []uint32  `json:"awaited_shards,omitempty"`
 	Proposed      time.Time `json:"proposed,omitzero"`
@@ -125,4 +127,6 @@ type Invitation struct {
 	Digest []byte    `json:"digest"`
 	// Deadline is roughly when the payment aborts, by this machine's clock.
 	Deadline time.Time `json:"deadline"`
+	// ForMember means that the vote is the member's: see [Config.ForMember].
+	ForMember bool `json:"for_member,omitzero"`
 }

@@ -25,8 +25,23 @@ type voteStates struct {
 // A voteKey names what a vote is about. An id alone does not: a restore can lose a payment,
 // and its proposer can then give the same id other terms.
 type voteKey struct {
-	id     PaymentID
-	digest string
+	id        PaymentID
+	digest    string
+	forMember bool
+}
+
+func (k voteKey) request(yes, wait bool) *pb.Request {
+	request := voteRequest(k.id, []byte(k.digest), yes, wait)
+	request.GetVote().ForMember = k.forMember
+	return request
+}
+
+// party returns whose vote it is.
+func (c *Client) party(forMember bool) Terminal {
+	if forMember {
+		return Member(c.Self().Member)
+	}
+	return c.Self()
 }
 
 type voteState uint8
@@ -92,15 +107,15 @@ func (c *Client) invited(m *pb.Invitation) {
 		return
 	}
 	id, now := idFrom(m.Id), time.Now()
-	key := voteKey{id, string(m.Digest)}
+	key := voteKey{id, string(m.Digest), m.ForMember}
 	switch b := c.voteStates.take(key); b {
 	case thinking:
 	case votedYes, votedNo:
-		vote := voteRequest(id, m.Digest, b == votedYes, false)
+		vote := key.request(b == votedYes, false)
 		go func() { _, _ = c.Do(c.ctx, vote) }() // if the vote is lost, the invitation comes again or the payment times out
 	default:
 		deadline := now.Add(time.Duration(m.RemainingMs) * time.Millisecond)
-		go c.participate(key, Invitation{ID: id, Terms: termsFrom(m.Terms), Digest: []byte(key.digest), Deadline: deadline}, m)
+		go c.participate(key, Invitation{ID: id, Terms: termsFrom(m.Terms), Digest: []byte(key.digest), Deadline: deadline, ForMember: m.ForMember}, m)
 	}
 }
 
@@ -110,7 +125,7 @@ func (c *Client) stillAwaited(key voteKey) bool {
 	if err != nil || p.State != Pending || p.Detail == nil {
 		return false
 	}
-	return string(p.Detail.Digest) == key.digest && slices.Contains(p.Detail.AwaitedVoters, c.Self())
+	return string(p.Detail.Digest) == key.digest && slices.Contains(p.Detail.AwaitedVoters, c.party(key.forMember))
 }
 
 func (c *Client) participate(key voteKey, invitation Invitation, m *pb.Invitation) {
@@ -129,7 +144,7 @@ func (c *Client) participate(key voteKey, invitation Invitation, m *pb.Invitatio
 	defer func() { c.voteStates.finish(key, c.Time()) }()
 
 	// A late vote is still sent: its answer is how the voter learns the outcome.
-	vote := voteRequest(key.id, []byte(key.digest), yes, true)
+	vote := key.request(yes, true)
 	if c.cfg.Outcome == nil {
 		_, _ = c.Do(c.ctx, vote) // if the vote is lost, the invitation comes again or the payment times out
 	} else if p, err := c.decide(c.ctx, key.id, vote); err == nil {
@@ -151,7 +166,7 @@ func (c *Client) chooseVote(ctx context.Context, invitation Invitation, terms *p
 			return false, err
 		}
 	}
-	why := consent.Check(c.Self(), termsFrom(terms))
+	why := consent.Check(c.party(invitation.ForMember), termsFrom(terms))
 	switch {
 	case why == nil:
 	case c.cfg.Overruled != nil:

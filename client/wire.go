@@ -101,6 +101,7 @@ func paymentFrom(m *pb.Payment) Payment {
 			Terms:         termsFrom(d.Terms),
 			Digest:        d.Digest,
 			AwaitedVoters: each(d.AwaitedVoters, terminalFrom),
+			CastBy:        each(d.CastBy, terminalFrom),
 			AwaitedShards: d.AwaitedShards,
 			Proposed:      timeFrom(d.ProposedAtUs),
 			Deadline:      timeFrom(d.DeadlineUs),

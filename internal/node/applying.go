@@ -121,9 +121,10 @@ func (n state) Activated() domain.Generation {
 }
 
 func (n state) Lead(term uint64) {
+	n.leading.Store(true) // first, so that whoever arrives is either in the table for it, or announced to it
 	n.leader = leader.New(leader.Config{Clock: n.Machine.Clock, Suspended: n.Suspended, OtherClocks: n.Raft.OtherClocks, OtherClocksAtMost: n.Raft.OtherClocksAtMost, Network: n.Port,
 		Newest: n.Machine.Release.Newest, Limits: n.Machine.Limits, Pace: n.Machine.Pace, Threads: n.Threads, Tally: &n.tally, Deposits: n.deposits, Trace: n.Trace, Log: n.Log,
-		Slow: n.Raft.MajorityIsSlow, LeftToHistory: n.readHistoryToo}, n.Shard, term)
+		Presence: &n.Machine.presence, Slow: n.Raft.MajorityIsSlow, LeftToHistory: n.readHistoryToo}, n.Shard, term)
 	n.Port.Lead(term)
 }
 
@@ -137,6 +138,7 @@ func (n state) readHistoryToo(door domain.MachineID, m *peer.HistoryAsk) {
 
 func (n state) Follow() {
 	n.leader = nil
+	n.leading.Store(false)
 	n.batch = batch{}
 	n.shipper.Follow()
 	n.Port.Lead(0)

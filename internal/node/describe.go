@@ -92,6 +92,8 @@ func (n *Replica) Describe() (replica.Status, []metric.Reading) {
 			Help: "Calls that waited long in this leader's queue, so that their terminals were told to send less."},
 		{Name: "over_budget_total", Value: n.tally.OverBudget,
 			Help: "Calls that this server refused while it led, because their terminal or member could not pay the deposit."},
+		{Name: "voter_behind_refusals_total", Value: n.tally.VoterBehind,
+			Help: "New payments that this server refused while it led, because a voter had more invitations than it could answer in time."},
 		{Name: "disk_full_refusals_total", Value: n.tally.NoRoom,
 			Help: "New payments that this server refused while it led, because the disks of a shard that they involve were nearly full."},
 		{Name: "decide_overrun_max_ms", Value: n.tally.Overrun.Milliseconds(),

@@ -29,6 +29,10 @@ func (m *Machine) receive(from domain.MachineID, l peer.Letter) {
 	switch message := l.Message.(type) {
 	case *peer.Check:
 		m.Terminals.Check(message.Terminal, from)
+	case *peer.Presence:
+		m.notePresence(from, message)
+	case *peer.PresenceWanted:
+		m.Announcer.Retell(from)
 	case *peer.AdmissionQuery:
 		m.answerAdmission(from, message)
 	case *peer.AdmissionReport:
@@ -42,6 +46,9 @@ func (m *Machine) receiveFromReplica(from domain.ReplicaID, message peer.Message
 		m.Bar(message.Terminal)
 	case *peer.RevocationReport:
 		m.hear(from, message)
+	case *peer.Resync:
+		m.Announcer.Retell(m.Topology.MachineOf(from))
+		m.Router.Resync(from)
 	default:
 		if !m.Router.Receive(from, message) && m.Witness != nil {
 			m.Witness.Receive(from, message)
@@ -52,6 +59,7 @@ func (m *Machine) receiveFromReplica(from domain.ReplicaID, message peer.Message
 // TickDoor keeps the paths alive and the callers answered.
 func (m *Machine) TickDoor() {
 	m.Router.Tick()
+	m.tellPresence()
 	m.followAdmission()
 	m.Mesh.Tick()
 	if m.Witness != nil {

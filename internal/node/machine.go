@@ -17,6 +17,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/presence"
 	"github.com/tollgate-clearing/tollgate/internal/node/router"
 	"github.com/tollgate-clearing/tollgate/internal/node/trace"
 	"github.com/tollgate-clearing/tollgate/internal/node/witness"
@@ -43,14 +44,19 @@ type Config struct {
 // A Machine is one process's logic.
 type Machine struct {
 	Config
-	Mesh    *peer.Mesh
-	Router  *router.Router
-	Witness *witness.Witness // nil until OpenWitness
+	Mesh   *peer.Mesh
+	Router *router.Router
+	// Announcer is told who listens at this door.
+	Announcer presence.Announcer
+	Witness   *witness.Witness // nil until OpenWitness
 
 	// The door's side.
 	admission admissions
 	inquiries sync.Map // of *Inquiry, by nonce
 	recalled  atomic.Pointer[loggedIDTime]
+
+	presence        presence.Table // of every door, for its leaders
+	tellFollowersAt time.Duration  // only TickDoor uses it
 
 	mu       sync.Mutex                 // guards Rand, and changes to replicas
 	replicas atomic.Pointer[[]*Replica] // those that run, in order
@@ -125,6 +131,10 @@ func (m *Machine) WorkMesh() (again bool) { return m.Mesh.Work(m.deliver) }
 func (m *Machine) deliver(d peer.Delivery) {
 	if d.Resumed {
 		m.Router.AbandonCalls()
+	}
+	if d.Lost { // first, since this may be the packet that mends it
+		m.presence.Doubt(d.From)
+		m.Announcer.Retell(d.From)
 	}
 	// Only the order of the messages for one part matters.
 	slices.SortStableFunc(d.Letters, func(a, b peer.Letter) int { return cmp.Compare(a.To, b.To) })

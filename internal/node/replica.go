@@ -66,6 +66,7 @@ type Replica struct {
 	inbox inbox
 	// While resting is set, Work is due soon anyway, and a leader's messages do not wake it.
 	resting     atomic.Bool
+	leading     atomic.Bool
 	recovery    atomic.Pointer[recovery]
 	cuts        cuts
 	shortOfRoom atomic.Bool

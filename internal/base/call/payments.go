@@ -55,6 +55,14 @@ func (r *Vote) Check(caller domain.TerminalID) *domain.Problem {
 		refuseIf(r.Amount > 0 && !r.Yes, domain.Malformed, "a no has an amount: say yes to capture that, or leave it out"))
 }
 
+// Party returns whose vote it is: the caller's, or its member's.
+func (r *Vote) Party(caller domain.TerminalID) domain.TerminalID {
+	if r.ForMember {
+		return caller.Member().Party()
+	}
+	return caller
+}
+
 func (r *Cancel) Check(caller domain.TerminalID) *domain.Problem { return checkOwnID(&r.ID, caller) }
 func (r *Status) Check(caller domain.TerminalID) *domain.Problem { return checkID(&r.ID, caller) }
 

@@ -61,6 +61,14 @@ func (t TerminalID) Operator() bool { return t != 0 && t.Member() == 0 }
 
 func (t TerminalID) String() string { return fmt.Sprintf("%d.%d", t.Member(), t.Number()) }
 
+// InWords names a party in a message for people.
+func (t TerminalID) InWords() string {
+	if t.WholeMember() {
+		return fmt.Sprintf("member %d", t.Member())
+	}
+	return "terminal " + t.String()
+}
+
 // An IDTime is a reading of the cluster's id clock, which doors hand out and payments' ids carry. It
 // is what lets a shard forget. The clock counts milliseconds and never falls. It is usually the time
 // since 1970, but a wall clock that jumps ahead takes it along for good, so it is not a date. Its top

@@ -49,6 +49,7 @@ const (
 	AccountClosed
 	Confined
 	Suspended
+	VoterBehind
 )
 
 var codeNames = [...]string{
@@ -57,7 +58,7 @@ var codeNames = [...]string{
 	"unknown_account", "wrong_currency", "insufficient_funds", "declined", "timed_out", "cancelled",
 	"recalled", "stale_token", "not_holder", "busy", "queue_full", "not_waiting", "version_conflict",
 	"stale_serial", "expired", "lost", "id_ahead", "disk_full",
-	"account_frozen", "account_closed", "confined", "suspended",
+	"account_frozen", "account_closed", "confined", "suspended", "voter_behind",
 }
 
 func (c Code) String() string { return codeNames[c] }

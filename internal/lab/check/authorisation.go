@@ -85,7 +85,7 @@ func (w *worker) checkCapture(p *payment, q *proposal) {
 	}
 	asks := func(e *event) (amount int64, ok bool) {
 		vote := e.Request.GetVote()
-		return cmp.Or(vote.GetAmount(), q.held()), vote.GetYes() && (q.standsIn(e) || slices.Contains(q.senders, e.Terminal))
+		return cmp.Or(vote.GetAmount(), q.held()), vote.GetYes() && !vote.ForMember && (q.standsIn(e) || slices.Contains(q.senders, e.Terminal))
 	}
 	askedAt := p.firstSent(func(e *event) bool {
 		amount, ok := asks(e)

@@ -3,6 +3,8 @@ package check
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -92,6 +94,10 @@ func (w *worker) checkControls(p *payment, q *proposal) {
 			candidates = q.senders
 		}
 		allowed := func(t terminal) bool { return allows(restrictions(t, from), q.terms, voter) }
+		if voter == wholeMember(voter) { // a gateway may cast its yes only if it has no restriction at all
+			candidates = p.saidYesFor(voter)
+			allowed = func(t terminal) bool { return proto.Size(restrictions(t, from)) == 0 }
+		}
 		if suspended(voter.Member(), from) || !slices.ContainsFunc(candidates, allowed) {
 			w.paymentBreach(Confined, p, "committed, though %v was not allowed to agree to it", voter)
 		}

@@ -16,6 +16,7 @@ func (w *worker) checkPayment(p *payment) {
 	w.checkDecided(p)
 	if q := p.logged(); q != nil {
 		w.checkBinding(p, q)
+		w.checkFirstVotes(p, q)
 	}
 
 	switch q := p.logged(); {
@@ -129,7 +130,7 @@ func (w *worker) checkParties(p *payment) {
 		// An invitation may be to terms that lost to others, so it speaks for itself.
 		may, _ := p.party(e.Terminal)
 		if e.Invitation != nil {
-			may = slices.Contains(p.terms(e.Invitation.Terms).voters(), e.Terminal)
+			may = slices.Contains(p.terms(e.Invitation.Terms).voters(), partyOf(e))
 		}
 		if !may && !w.onItsStatement(p, e) {
 			w.paymentBreach(OnlyTheParties, p, "%v is no party, and was told of it", e.Terminal)
@@ -171,7 +172,7 @@ func (w *worker) checkVotes(p *payment, q *proposal) {
 			continue
 		}
 		against := p.cancels(e)
-		if vote := e.Request.GetVote(); vote != nil && !vote.Yes && (q.standsIn(e) || q.votes(e.Terminal) && slices.Contains(voters, e.Terminal)) {
+		if vote := e.Request.GetVote(); vote != nil && !vote.Yes && !vote.ForMember && (q.standsIn(e) || q.votes(e.Terminal) && slices.Contains(voters, e.Terminal)) {
 			_, against = p.digestFits(q.terms, e)
 		}
 		if against {

@@ -44,10 +44,10 @@ func (q *proposal) votes(voter terminal) bool {
 	return !slices.Contains(q.senders, voter) || q.votesLater()
 }
 
-// castFor reports whether a vote may be that of a voter: its own, or one without a digest
-// that another terminal of its member cast for a proposer that votes later.
+// castFor reports whether a vote may be that of a voter: its own, a gateway's for it as a whole member,
+// or one without a digest that another terminal of its member cast for a proposer that votes later.
 func (q *proposal) castFor(voter terminal, vote *event) bool {
-	return vote.Terminal == voter || slices.Contains(q.senders, voter) && q.standsIn(vote)
+	return partyOf(vote) == voter || slices.Contains(q.senders, voter) && q.standsIn(vote)
 }
 
 func newPayment(id paymentID, events []*event) *payment {

@@ -29,6 +29,7 @@ type counter struct {
 	*day
 	ctx                     context.Context // of the present story
 	bank, shop              [2]*client.Client
+	office                  *bankOffice // the bank's
 	currency                string
 	customer, takings, fees uint64
 
@@ -39,11 +40,12 @@ type counter struct {
 var counterStories = []func(*counter){
 	(*counter).sellAndRefund, (*counter).captureAll, (*counter).captureTwice, (*counter).voidOrCapture,
 	(*counter).captureAtTheDeadline, (*counter).freeze, (*counter).confine, (*counter).closeAnAccount, (*counter).prove,
+	(*counter).sellThroughTheBank,
 }
 
 func (d *day) newCounter(i int, currency string, fees uint64) *counter {
 	bank, shop := firstBank+domain.MemberID(i%banks), firstShop+domain.MemberID(i%shops)
-	c := &counter{day: d, currency: currency, fees: fees}
+	c := &counter{day: d, office: d.offices[i%banks], currency: currency, fees: fees}
 	c.customer = d.openAccount(bank, currency, workload.OpeningBalance)
 	c.takings = d.openAccount(shop, currency, workload.OpeningBalance)
 	for j := range 2 {

@@ -62,6 +62,7 @@ func businessDay(r *run) {
 	d.reconcile(w.Size.Members, result.Committed)
 	r.auditHealed()
 
+	r.figure(string(failedByLostGateway), float64(d.done[failedByLostGateway]))
 	for _, deed := range slices.Concat(counterDeeds, wholeDayDeeds) {
 		r.figure(string(deed), float64(d.done[deed]))
 		if d.done[deed] == 0 {
@@ -87,6 +88,10 @@ const (
 	closing           deed = "closings"
 	receiptVerified   deed = "receipts_verified"
 	forgeryRefused    deed = "forged_receipts_refused"
+	saleThroughABank  deed = "sales_through_banks"
+	gatewayKilled     deed = "gateways_killed"
+	// failedByLostGateway must never be done.
+	failedByLostGateway deed = "failed_by_lost_gateway"
 
 	settlement         deed = "settlements"
 	rotation           deed = "rotations"
@@ -96,7 +101,8 @@ const (
 
 var (
 	// Each of these is done in every period.
-	counterDeeds  = []deed{sale, refund, authorisation, fullCapture, partialCapture, void, lapse, withdrawalRefused, freeze, confinement, closing, receiptVerified, forgeryRefused}
+	counterDeeds = []deed{sale, refund, authorisation, fullCapture, partialCapture, void, lapse, withdrawalRefused, freeze, confinement, closing, receiptVerified, forgeryRefused,
+		saleThroughABank, gatewayKilled}
 	wholeDayDeeds = []deed{settlement, rotation, lie, oldReceiptVerified}
 )
 
@@ -105,6 +111,7 @@ type day struct {
 	*run
 	books
 	operator *client.Client
+	offices  [banks]*bankOffice
 
 	doneMu sync.Mutex
 	done   map[deed]int
@@ -159,6 +166,9 @@ func (d *day) openShops(n int) (closeShops func()) {
 	fees := map[string]uint64{}
 	for _, currency := range currencies {
 		fees[currency] = d.openAccount(network, currency, 0)
+	}
+	for i := range d.offices {
+		d.offices[i] = d.openOffice(firstBank + domain.MemberID(i))
 	}
 	counters := make([]*counter, n)
 	d.each(n, 8, func(i int) {

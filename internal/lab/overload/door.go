@@ -107,7 +107,7 @@ func (d *door) accept(client *client, s stream) {
 	conn.reader = d.newTask(conn.read)
 	conn.writer = d.newTask(conn.write)
 	c.listener = conn
-	d.tell(&peer.Presence{Term: term, Arrived: []domain.TerminalID{client.id}})
+	d.tell(&peer.Presence{Arrived: []domain.TerminalID{client.id}})
 	d.spend(handshakeCost)
 	window := c.newWork.Size()
 	d.send(func() { client.opened(conn, window) })

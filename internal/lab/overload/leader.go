@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/leader"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/presence"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -38,7 +39,7 @@ func newLeaderLoop(p *processor, limits domain.Limits, stalled Span) *leaderLoop
 	l := &leaderLoop{processor: p, stalled: stalled}
 	l.shard = shard.Load(0, domain.NewTopology(make([]domain.ShardID, servers)), rows.Memory{})
 	l.leader = leader.New(leader.Config{
-		Clock: l, Network: l, Limits: limits, Newest: version.This.Newest, Pace: time.Millisecond,
+		Clock: l, Network: l, Presence: new(presence.Table), Limits: limits, Newest: version.This.Newest, Pace: time.Millisecond,
 		OtherClocks: func(clocks []domain.WallTime) []domain.WallTime { return clocks },
 		Tally:       &l.tally, Log: slog.New(slog.DiscardHandler),
 	}, l.shard, term)
@@ -103,6 +104,9 @@ func (l *leaderLoop) turn() {
 func (l *leaderLoop) receiveAndPropose() {
 	for _, m := range l.inbox.take() {
 		l.spend(askCost)
+		if news, ok := m.message.(*peer.Presence); ok {
+			l.leader.Presence.Note(m.door, news)
+		}
 		l.leader.Receive(m.door, m.message)
 	}
 	for l.leader.Propose() != nil {

@@ -86,7 +86,7 @@ func (r *paymentRules) checkEnding(p *payment) {
 // capturing judges the answer to a yes that may be a capture. "Committed" must mean that its own amount was taken.
 func (r *paymentRules) capturing(caller domain.TerminalID, vote *call.Vote) func(call.Answer) {
 	p, judge := r.payment(vote.ID), r.asking(caller, vote.ID)
-	if caller.Member() != p.id.Member() {
+	if caller.Member() != p.id.Member() || vote.ForMember {
 		return judge
 	}
 	p.captures[vote.Amount] = true

@@ -113,13 +113,18 @@ func (l *load) start(gap time.Duration) {
 func (l *load) listen() {
 	for _, t := range l.payers {
 		t.invited = func(invitation *domain.Invitation) { l.vote(t, invitation) }
-		t.listen(pick(l.world, l.servers...))
-		l.repeat(300*time.Millisecond, func() {
-			if t.listensAt == nil || t.listensAt.dead || l.chance(0.1) {
-				t.listen(pick(l.world, l.servers...))
-			}
-		})
+		l.roam(t)
 	}
+}
+
+// roam has a terminal listen, and move now and then.
+func (l *load) roam(t *terminal) {
+	t.listen(pick(l.world, l.servers...))
+	l.repeat(300*time.Millisecond, func() {
+		if t.listensAt == nil || t.listensAt.dead || l.chance(0.1) {
+			t.listen(pick(l.world, l.servers...))
+		}
+	})
 }
 
 func (l *load) repeat(gap time.Duration, do func()) {

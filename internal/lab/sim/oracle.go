@@ -30,6 +30,7 @@ type oracle struct {
 	guards      guardRules
 	periods     periodRules
 	revocations revocationRules
+	members     memberRules
 	termination terminationRules
 	// earlier is the oracle of the cluster that this one was restored from, if any.
 	earlier *oracle
@@ -67,6 +68,7 @@ func newOracle(w *world) *oracle {
 	o.guards = newGuardRules(o)
 	o.periods = newPeriodRules(o)
 	o.revocations = revocationRules{o, map[domain.ShardID]bool{}}
+	o.members = memberRules{o, map[memberSeat]call.Call{}}
 	o.history = newHistoryRules(o)
 	for id := range domain.ShardID(w.shards) {
 		t := &truth{rows: summedRows{Memory: rows.Memory{}}, log: []logged{{term: store.Origin.Term}},
@@ -180,6 +182,7 @@ func (o *oracle) apply(t *truth, data []byte) (idle bool) {
 	if o.earlier == nil {
 		o.leases.applied(t, &entry, results)
 		o.late.applied(t, &entry, results)
+		o.members.applied(t, &entry, results)
 		o.revocations.applied(t, &entry, results)
 		o.controls.applied(t, &entry, results)
 		o.periods.applied(t)

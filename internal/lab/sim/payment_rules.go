@@ -73,7 +73,7 @@ func (r *paymentRules) sent(a *attempt) (judge func(call.Answer)) {
 	case *call.Vote:
 		if request.Yes {
 			p := r.payment(request.ID)
-			p.yes[yes{a.Caller, request.Digest}] = true
+			p.yes[yes{request.Party(a.Caller), request.Digest}] = true
 			p.bareYes = p.bareYes || request.Digest == domain.Digest{} && a.Caller.Member() == p.id.Member()
 			return r.capturing(a.Caller, request)
 		}

@@ -124,6 +124,7 @@ func (w *world) play() (l *load) {
 	l.start(pick(w, 20*time.Millisecond, 50*time.Millisecond, 150*time.Millisecond))
 	l.startGuards()
 	l.startControls(pick(w, 20*time.Millisecond, 200*time.Millisecond, time.Second))
+	l.startBanks()
 	l.startSettling()
 	if w.chance(0.3) {
 		l.revokeSoon()

@@ -21,6 +21,7 @@ type terminal struct {
 	world     *world
 	id        domain.TerminalID
 	listensAt *process
+	forMember bool // it listens for its member too
 	invited   func(*domain.Invitation)
 	notices   []domain.Payment
 	serial    domain.Serial
@@ -43,12 +44,12 @@ func (w *world) terminal(id domain.TerminalID) *terminal {
 // listen moves the terminal's stream to a door.
 func (t *terminal) listen(door *server) {
 	if old := t.listensAt; old != nil {
-		old.whenAwake(func() { old.node.Machine.Router.SetPresent(t.id, false) })
+		old.whenAwake(func() { old.node.Machine.Announcer.Depart(t.id) })
 	}
 	t.listensAt = nil
 	if door.node() != nil {
 		p := door.process
-		p.whenAwake(func() { p.node.Machine.Router.SetPresent(t.id, true) })
+		p.whenAwake(func() { p.node.Machine.Announcer.Arrive(t.id, t.forMember) })
 		t.listensAt = p
 	}
 }
@@ -66,7 +67,10 @@ func (t *terminal) send(door *server, request call.Request, then func(call.Answe
 	w := t.world
 	request = t.numbered(request)
 	a := &attempt{Call: call.Call{Caller: t.id, Request: request}, sentAt: w.now}
-	if problem := request.Check(t.id); problem != nil { // which fills in the defaults, for the oracle to see
+	if vote, ok := request.(*call.Vote); ok {
+		a.Gateway = vote.ForMember
+	}
+	if problem := a.Check(); problem != nil { // which fills in the defaults, for the oracle to see
 		panic(fmt.Sprintf("sim: %s: %v", describe(request), problem))
 	}
 	w.oracle.sent(a)

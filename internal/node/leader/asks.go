@@ -115,7 +115,7 @@ func (c claim) fingerprint() fingerprint { return fingerprint(maphash.Comparable
 func claimOf(c call.Call) claim {
 	switch r := c.Request.(type) {
 	case *call.Vote:
-		return claim{caller: c.Caller, payment: r.ID.Unlabelled(), yes: r.Yes}
+		return claim{caller: r.Party(c.Caller), payment: r.ID.Unlabelled(), yes: r.Yes}
 	case *call.Pay: // one at a time for each lease that it names first
 		return claim{caller: c.Caller, payment: domain.PaymentID{Maker: c.Caller}, token: r.Terms.Fences[0].Token}
 	case *call.Cancel:

@@ -25,7 +25,7 @@ func TestOnlyPaymentsWithManyLargeInvitationsAreHeldToTheRateOfOtherWork(t *test
 		}
 		r := newRig()
 		r.Limits.Budget.OtherWork = rate
-		r.Receive(1, &peer.Presence{Term: 1, Arrived: voters})
+		r.hear(1, &peer.Presence{Arrived: voters})
 		for n := range uint64(proposed) {
 			proposal := shardtest.Transfer(hostile, n, 1, 2, 1, voters...)
 			terms := &proposal.Request.(*call.Pay).Terms

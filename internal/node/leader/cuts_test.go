@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/presence"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -19,7 +20,7 @@ func (stoppedClock) Wall() domain.WallTime { return 0 }
 func TestNewsFromAnotherShardBringsItsCut(t *testing.T) {
 	for _, news := range []peer.Message{&peer.Link{Cut: 7, First: 1}, &peer.AccountFound{Cut: 7}} {
 		s := shard.Load(0, domain.NewTopology([]domain.ShardID{0, 1}), rows.Memory{})
-		l := New(Config{Clock: stoppedClock{}, Network: rigNetwork{}, OtherClocks: noOtherClocks, Limits: domain.DefaultLimits(), Tally: new(Tally)}, s, 1)
+		l := New(Config{Presence: new(presence.Table), Clock: stoppedClock{}, Network: rigNetwork{}, OtherClocks: noOtherClocks, Limits: domain.DefaultLimits(), Tally: new(Tally)}, s, 1)
 		l.ReceiveFromLeader(2, news)
 		if entry := l.Propose(); entry.Cut != 7 {
 			t.Errorf("after a %T, the next entry has cut %d", news, entry.Cut)
@@ -40,7 +41,7 @@ func TestNewsFromAnotherShardBringsItsIDClock(t *testing.T) {
 	const theirs = 1 << 45
 	for _, news := range []peer.Message{&peer.Link{Clock: theirs, First: 1}, &peer.AccountFound{Clock: theirs}} {
 		s := shard.Load(0, domain.NewTopology([]domain.ShardID{0, 1}), rows.Memory{})
-		l := New(Config{Clock: stoppedClock{}, Network: new(deafNetwork), OtherClocks: noOtherClocks, Limits: domain.DefaultLimits(), Tally: new(Tally)}, s, 1)
+		l := New(Config{Presence: new(presence.Table), Clock: stoppedClock{}, Network: new(deafNetwork), OtherClocks: noOtherClocks, Limits: domain.DefaultLimits(), Tally: new(Tally)}, s, 1)
 		l.ReceiveFromLeader(2, news)
 		if entry := l.Propose(); entry.IDClock < theirs {
 			t.Errorf("after a %T, the next entry has the id clock %d", news, entry.IDClock)

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/presence"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
@@ -31,6 +32,9 @@ type rig struct {
 	logged      int // calls
 	tags        uint64
 	silent      domain.MachineID
+	// These may be set.
+	invited  func(*peer.Invite)
+	notified func(*peer.Notice)
 }
 
 type rigNetwork struct{ *rig }
@@ -56,8 +60,14 @@ func (n rigNetwork) Send(to domain.MachineID, message peer.Message) {
 		}
 	case *peer.Invite:
 		n.invitations[to]++
+		if n.invited != nil {
+			n.invited(m)
+		}
 	case *peer.Notice:
 		n.notices[to]++
+		if n.notified != nil {
+			n.notified(m)
+		}
 	case *peer.Revoked:
 		n.barred[to] = m.Terminal
 	case *peer.Outcome:
@@ -72,7 +82,7 @@ func newRig() *rig {
 	s := shard.Load(0, domain.NewTopology([]domain.ShardID{0, 0, 0}), rows.Memory{})
 	s.Ledger.Open(1, shardtest.Euros(1, 1e6), nil, 1, 0)
 	s.Ledger.Open(2, shardtest.Euros(2, 1e6), nil, 1, 0)
-	r.Leader = New(Config{Newest: version.This.Newest, Clock: r, OtherClocks: noOtherClocks, Network: rigNetwork{r}, Limits: domain.DefaultLimits(), Tally: new(Tally)}, s, 1)
+	r.Leader = New(Config{Presence: new(presence.Table), Newest: version.This.Newest, Clock: r, OtherClocks: noOtherClocks, Network: rigNetwork{r}, Limits: domain.DefaultLimits(), Tally: new(Tally)}, s, 1)
 	r.Limits.Budget.TerminalKeptBytes = r.Limits.Budget.GatewayKeptBytes
 	return r
 }
@@ -81,6 +91,23 @@ func (r *rig) ask(c call.Call, hold time.Duration) (tag uint64) {
 	r.tags++
 	r.Receive(1, &peer.Ask{Term: 1, Tag: r.tags, Hold: hold, Call: c})
 	return r.tags
+}
+
+// hear takes a door's news, as a machine does.
+func (r *rig) hear(door domain.MachineID, news *peer.Presence) {
+	r.Presence.Note(door, news)
+	r.Receive(door, news)
+}
+
+// addDoors adds machines with no replica, until there are so many in all.
+func (r *rig) addDoors(machines domain.MachineID) {
+	layout := domain.OneEach([]domain.ShardID{0, 0, 0})
+	for id := r.shard.Topology.LastMachine() + 1; id <= machines; id++ {
+		layout.Machines = append(layout.Machines, id)
+	}
+	if err := r.shard.Topology.Rearrange(layout); err != nil {
+		panic(err)
+	}
 }
 
 // pass moves the clock on, and applies all that is queued.
@@ -284,7 +311,7 @@ func TestInvitationsAreSentAgainWithinABudget(t *testing.T) {
 		r.ask(shardtest.Transfer(hostile, n, 1, 2, 1, domain.Terminal(1, 2)), time.Second)
 	}
 	r.passInSteps(time.Second)
-	r.Receive(2, &peer.Presence{Term: 1, Afresh: true, Arrived: []domain.TerminalID{domain.Terminal(1, 2)}})
+	r.hear(2, &peer.Presence{Afresh: true, Arrived: []domain.TerminalID{domain.Terminal(1, 2)}})
 	r.pass(0)
 	atOnce := r.invitations[2]
 	r.passInSteps(time.Second)
@@ -301,7 +328,7 @@ func TestArrivingAgainAndAgainBringsFewInvitationsAndLosesNone(t *testing.T) {
 	}
 	r.pass(0)
 	arrive := func(door domain.MachineID) {
-		r.Receive(door, &peer.Presence{Term: 1, Arrived: []domain.TerminalID{honest}})
+		r.hear(door, &peer.Presence{Arrived: []domain.TerminalID{honest}})
 	}
 	arrive(2)
 	r.Applied(r.shard.Apply(r.Propose())) // so that sending has begun
@@ -348,18 +375,18 @@ func TestCallsHeldForOnePaymentAreEachAnsweredOnce(t *testing.T) {
 }
 
 // Otherwise a voter that listens at each of 48 doors costs a new leader 400,000 invitations at a stroke.
-func TestAVoterAtEveryDoorIsInvitedAtFewWhileTheReportsAreUnfiled(t *testing.T) {
+func TestAVoterAtEveryDoorIsInvitedAtFew(t *testing.T) {
 	const doors = 48
 	r := newRig()
-	r.presence.init(doors)
+	r.addDoors(doors)
 	r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
 	r.pass(0)
 	for door := range domain.MachineID(doors) {
-		r.Receive(door+1, &peer.Presence{Term: 1, Afresh: true, Arrived: []domain.TerminalID{honest}})
+		r.hear(door+1, &peer.Presence{Afresh: true, Arrived: []domain.TerminalID{honest}})
 	}
 	clear(r.invitations)
 	r.pass(tickEvery)
-	if len(r.invitations) == 0 || len(r.invitations) > maxPlaces {
+	if len(r.invitations) == 0 || len(r.invitations) > presence.MaxDoors {
 		t.Errorf("it was invited at %d doors", len(r.invitations))
 	}
 }
@@ -436,7 +463,7 @@ func TestAnInvitationThatIsSentAgainCostsByItsSizeAndItsCopies(t *testing.T) {
 	}
 	r.passInSteps(time.Second)
 	for door := domain.MachineID(1); door <= 3; door++ {
-		r.Receive(door, &peer.Presence{Term: 1, Arrived: voters[:1]})
+		r.hear(door, &peer.Presence{Arrived: voters[:1]})
 	}
 	r.passInSteps(time.Second)
 	soon := r.invitations[2]
@@ -484,7 +511,7 @@ func TestInvitingAMembersTerminalsHoldsUpNoneOfItsCalls(t *testing.T) {
 		r.ask(shardtest.Transfer(hostile, uint64(n), 1, 2, 1, victims[n*8%terminals:][:8]...), time.Second)
 	}
 	r.passInSteps(time.Second)
-	r.Receive(2, &peer.Presence{Term: 1, Afresh: true, Arrived: victims})
+	r.hear(2, &peer.Presence{Afresh: true, Arrived: victims})
 	read := r.ask(call.Call{Caller: honest, Request: &call.GetAccount{OnAccount: call.OnAccount{Account: 2}}}, time.Second)
 	r.passInSteps(50 * time.Millisecond)
 	if r.answers[read] == nil {

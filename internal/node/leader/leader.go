@@ -19,6 +19,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/presence"
 	"github.com/tollgate-clearing/tollgate/internal/node/trace"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
@@ -66,6 +67,7 @@ type Config struct {
 	// that have been heard. OtherClocksAtMost appends the most. If it is nil, the first are exact.
 	OtherClocks, OtherClocksAtMost func([]domain.WallTime) []domain.WallTime
 	Network                        Network
+	Presence                       *presence.Table // the machine's
 	Limits                         domain.Limits
 	// Newest is the release's newest version, at which a new cluster starts.
 	Newest   version.Number
@@ -93,6 +95,8 @@ type Tally struct {
 	Marked, Shed, OverBudget int64
 	// NoRoom counts payments that were refused because disks were nearly full.
 	NoRoom int64
+	// VoterBehind counts payments that were refused because a voter was behind.
+	VoterBehind int64
 	// Overrun is the longest from a vote deadline until every shard had applied the abort.
 	Overrun time.Duration
 }
@@ -127,8 +131,9 @@ type Leader struct {
 
 	loggingForgotten bool // an entry that says Forgotten has yet to be applied
 
+	voters
+
 	links    []linkState // by shard
-	presence presence
 	known    knowledge
 	tracer   tracer
 	calendar calendar
@@ -188,8 +193,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l.version = cmp.Or(s.Version, cfg.Network.Version(), cfg.Newest)
 	l.Trace = cmp.Or(cfg.Trace, new(trace.Recorder))
 	l.tracer = tracer{open: map[*commit.Payment]*milestones{}, message: cfg.Clock.Now()}
-	l.presence.init(int(s.Topology.LastMachine()))
-	l.presence.alive = l.hears
+	l.initVoters()
 	l.initLinks()
 	for waiter := range s.Leases.Waiters() {
 		l.waiters[waiter] = lastHeard{}
@@ -216,9 +220,7 @@ func (l *Leader) Receive(from domain.MachineID, message peer.Message) {
 			l.receiveAsk(from, m)
 		}
 	case *peer.Presence:
-		if m.Term == l.term {
-			l.receivePresence(from, m)
-		}
+		l.receivePresence(from, m)
 	case *peer.Watch:
 		if m.Term == l.term {
 			l.receiveWatch(from, m)
@@ -379,6 +381,8 @@ func (l *Leader) serve(r *round, a *ask) {
 	} else if problem := l.checkRoom(a.call.Request); problem != nil {
 		l.Tally.NoRoom++
 		l.turnAway(a, problem)
+	} else if problem := l.checkVoters(a.call.Request); problem != nil {
+		l.turnAway(a, problem)
 	} else if problem := l.checkLinks(a.call.Request); problem != nil {
 		l.turnAway(a, problem)
 	} else {
@@ -468,7 +472,6 @@ func (l *Leader) Tend() {
 		l.holdEnded(a)
 	}
 	l.dropSilentWaiters(now)
-	l.presence.fileSome()
-	l.followSilence(now)
+	l.tendVoters(now)
 	l.meter.Age(l.Clock.Now())
 }

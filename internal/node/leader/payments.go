@@ -49,10 +49,12 @@ func (l *Leader) receiveVote(a *ask, r *call.Vote) {
 		_, news, _ := l.shard.Coordinator.Weigh(a.call.Caller, r)
 		if l.claim(a, news) == call.Finishing {
 			a.inviter = p.Terms.Proposer
+			l.noteVote(a.call.Caller, r, p)
 			l.enqueueFor(r.ID.Member(), a, call.Finishing)
 			return
 		}
 	}
+	l.noteVote(a.call.Caller, r, nil)
 	a.read = true
 	l.enqueue(a, call.Other)
 }
@@ -189,12 +191,8 @@ func (l *Leader) receiveWatch(door domain.MachineID, m *peer.Watch) {
 // announce tells an outcome, or that a payment is authorised, to whoever waits for it, and sends a notice to the
 // parties that do not.
 func (l *Leader) announce(p *commit.Payment) {
-	outcome, parties := l.view(p, false), p.Parties()
-	var told uint32
-	for a := l.onPayment[p]; a != nil; a = a.next {
-		if i := slices.Index(parties, a.call.Caller); i >= 0 {
-			told |= 1 << i
-		}
+	outcome, held := l.view(p, false), l.onPayment[p]
+	for a := held; a != nil; a = a.next {
 		if wantsDetail(a) {
 			l.reply(a, l.view(p, true))
 		} else {
@@ -206,21 +204,5 @@ func (l *Leader) announce(p *commit.Payment) {
 		l.Network.Send(door, &peer.Outcome{Payment: *outcome})
 	}
 	delete(l.watched, p.ID)
-	if p.Reason == domain.Lost { // a notice could only say "aborted"
-		return
-	}
-	for i, party := range parties {
-		if told&(1<<i) != 0 {
-			continue
-		}
-		for door := range l.presence.doors(party) {
-			if l.turnsAway(party, door) {
-				continue
-			}
-			l.Network.Send(door, &peer.Notice{To: party, Payment: *outcome})
-			if i > 0 {
-				l.Tally.Messages++
-			}
-		}
-	}
+	l.notifyParties(p, outcome, held)
 }

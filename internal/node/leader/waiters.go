@@ -96,7 +96,7 @@ func (l *Leader) rereadPut(a *ask, r *call.Put) {
 func (l *Leader) heardFrom(k lease.Key, door domain.MachineID) bool {
 	waits := l.shard.Leases.Waits(k)
 	if waits || l.shard.Leases.Unaccepted(k) {
-		l.waiters[k] = lastHeard{at: l.silence.listened, door: door, era: l.presence.eras[door]}
+		l.waiters[k] = lastHeard{at: l.silence.listened, door: door, era: l.Presence.Era(door)}
 	} else {
 		delete(l.waiters, k)
 	}
@@ -201,7 +201,7 @@ func (l *Leader) excuseWaiters() {
 		return
 	}
 	for k, heard := range l.waiters {
-		heard.left = heard.left || dark[heard.door] || heard.era != l.presence.eras[heard.door]
+		heard.left = heard.left || dark[heard.door] || heard.era != l.Presence.Era(heard.door)
 		switch {
 		case s.cutOff && (heard.door == 0 || heard.left):
 			heard.at = s.listened

@@ -122,7 +122,7 @@ func TestAWaiterIsNotBlamedInACutOnceItsDoorHasBeenAway(t *testing.T) {
 			r.Network = darkNetwork{rigNetwork{r}, map[domain.MachineID]bool{1: true, 2: true, 3: true}}
 			r.passInSteps(2 * time.Second)
 		},
-		"it restarts too quickly to be missed": func(r *rig) { r.receivePresence(1, &peer.Presence{Afresh: true}) },
+		"it restarts too quickly to be missed": func(r *rig) { r.hear(1, &peer.Presence{Afresh: true}) },
 	} {
 		r, waits := rigWithAWaiter()
 		away(r)

@@ -20,7 +20,7 @@ type Message interface{ codec.Value }
 var Messages = codec.NewUnion[Message](
 	&Raft{}, &Rejoin{}, &RejoinAnswer{}, &BurstWanted{}, &Piece{},
 	&Link{}, &LinkQuery{}, &LinkReport{},
-	&Ask{}, &Presence{}, &Reply{}, &Invite{}, &Notice{}, &Resync{},
+	&Ask{}, &Presence{}, &PresenceWanted{}, &Reply{}, &Invite{}, &Notice{}, &Resync{},
 	&AccountLookup{}, &AccountFound{},
 	&RevocationQuery{}, &RevocationReport{},
 	&Watch{}, &Outcome{}, &HistoryAsk{}, &ReceiptWanted{}, &Receipt{},
@@ -180,13 +180,21 @@ type (
 	}
 	// ReceiptWanted follows calls of this cost in all. It has no effect, and so needs no term.
 	ReceiptWanted struct{ Sent uint64 }
-	// Presence says which terminals listen at the door. Each list is in order, and no terminal is in both.
+)
+
+// From a door to a machine with replicas, and back.
+type (
+	// Presence says which terminals listen at the door. Each list is in order, and no terminal has both arrived and departed.
 	Presence struct {
-		Term              uint64
 		Afresh            bool // forget what this door said before
 		Arrived, Departed []domain.TerminalID
+		ForMembers        []domain.TerminalID // those of Arrived that listen for their members too
 	}
+	// PresenceWanted asks the door to report afresh.
+	PresenceWanted struct{}
 )
+
+func (*PresenceWanted) Fields(*codec.Coder) {}
 
 // Check goes from a door to the one that has a terminal's standby. The terminal has said nothing since an invitation.
 type Check struct{ Terminal domain.TerminalID }
@@ -351,10 +359,10 @@ func (m *PostingsReport) Fields(c *codec.Coder) {
 }
 
 func (m *Presence) Fields(c *codec.Coder) {
-	codec.Uint(c, &m.Term)
 	c.Bool(&m.Afresh)
 	codec.Slice(c, &m.Arrived)
 	codec.Slice(c, &m.Departed)
+	codec.Slice(c, &m.ForMembers)
 }
 
 func (m *Invite) Fields(c *codec.Coder) {

@@ -13,6 +13,9 @@ import (
 // SetWary makes the mesh wary, or ends that. A new mesh is not.
 func (m *Mesh) SetWary(wary bool) { m.wary.Store(wary) }
 
+// Wary reports whether it is.
+func (m *Mesh) Wary() bool { return m.wary.Load() }
+
 func (m *Mesh) waryOf(id domain.MachineID) bool { return m.wary.Load() && id != m.self }
 
 func needsTrust(message Message) bool {

@@ -4,7 +4,6 @@
 package router
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,9 +60,6 @@ type Router struct {
 
 	historyAsks []historyAsk // those of the last askNextAfter, in order
 	following   following
-
-	present map[domain.TerminalID]struct{}
-	moved   []domain.TerminalID // since the leaders were last told
 }
 
 type pending struct {
@@ -92,7 +88,7 @@ type historyAsk struct {
 }
 
 type shardState struct {
-	leader  peer.Leader   // that has been told our presence and calls
+	leader  peer.Leader   // that has been told our calls
 	ledAt   time.Duration // when it last had a live leader
 	watches watches
 	path
@@ -104,7 +100,7 @@ type shardState struct {
 // boot is not taken for one to this.
 func New(topology *domain.Topology, clock domain.Clock, mesh *peer.Mesh, terminals Terminals, firstTag uint64) *Router {
 	r := &Router{topology: topology, clock: clock, mesh: mesh, terminals: terminals, firstTag: firstTag,
-		shards: make([]shardState, topology.Shards()), present: map[domain.TerminalID]struct{}{}}
+		shards: make([]shardState, topology.Shards())}
 	for i := range r.shards {
 		r.shards[i].ledAt = clock.Now()
 	}
@@ -220,8 +216,6 @@ func (r *Router) Receive(from domain.ReplicaID, message peer.Message) bool {
 		r.terminals.Invite(m.To, &m.Invitation)
 	case *peer.Notice:
 		r.terminals.Notify(m.To, &m.Payment)
-	case *peer.Resync:
-		r.Resync(from)
 	default:
 		return false
 	}
@@ -293,7 +287,7 @@ func (r *Router) askPastSilentReplicas(now time.Duration) {
 	}
 }
 
-// Resync tells a replica afresh who is here and what is unanswered, if it leads.
+// Resync tells a replica afresh what is unanswered, if it leads.
 // It is for a new leader, and for one with which packets were lost either way.
 func (r *Router) Resync(replica domain.ReplicaID) {
 	shard := r.topology.ShardOf(replica)
@@ -305,7 +299,6 @@ func (r *Router) Resync(replica domain.ReplicaID) {
 		r.sendCalls(shard, true)
 		r.shards[shard].watches.retell()
 		r.sendSomeWatches(&r.shards[shard])
-		r.mesh.SendToReplica(replica, &peer.Presence{Term: leader.Term, Afresh: true, Arrived: slices.Sorted(maps.Keys(r.present))})
 	}
 	r.mu.Unlock()
 	r.mesh.Flush()
@@ -334,7 +327,7 @@ func resumed() *domain.Problem {
 	return domain.Refuse(domain.Unavailable, "this server has been resumed from a snapshot: ask again with the same id").InDoubt()
 }
 
-// Tick answers the calls that are out of time, and tells the leaders who has come and gone.
+// Tick answers the calls that are out of time.
 func (r *Router) Tick() {
 	for _, w := range r.takeStrandedWatches() {
 		w.done(nil)
@@ -374,7 +367,6 @@ func (r *Router) tick() (overdue []*pending) {
 	}
 	r.noteUnreached(now)
 	r.askPastSilentReplicas(now)
-	r.tellPresence()
 	return overdue
 }
 
@@ -418,37 +410,3 @@ func (r *Router) find(tag uint64) *pending {
 }
 
 func (r *Router) unanswered(p *pending) bool { return r.find(p.tag) != nil }
-
-// SetPresent says whether a terminal listens at this door.
-func (r *Router) SetPresent(terminal domain.TerminalID, present bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if present {
-		r.present[terminal] = struct{}{}
-	} else {
-		delete(r.present, terminal)
-	}
-	r.moved = append(r.moved, terminal)
-}
-
-func (r *Router) tellPresence() {
-	if len(r.moved) == 0 {
-		return
-	}
-	var m peer.Presence
-	slices.Sort(r.moved)
-	for _, terminal := range slices.Compact(r.moved) {
-		if _, here := r.present[terminal]; here {
-			m.Arrived = append(m.Arrived, terminal)
-		} else {
-			m.Departed = append(m.Departed, terminal)
-		}
-	}
-	r.moved = r.moved[:0]
-	for _, s := range r.shards {
-		m.Term = s.leader.Term
-		if s.leader.Replica != 0 {
-			r.mesh.SendToReplica(s.leader.Replica, &m)
-		}
-	}
-}

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -27,7 +26,6 @@ type rig struct {
 	dead     domain.MachineID // sends nothing
 
 	asks     []*peer.Ask
-	presence []*peer.Presence
 	watched  map[domain.PaymentID]bool
 	answers  []string
 	receipts []*peer.Receipt    // that the leader owes
@@ -70,8 +68,6 @@ func (r *rig) deliver(to domain.MachineID, d peer.Delivery) {
 			r.receipts = append(r.receipts, &peer.Receipt{Sent: m.Sent})
 		case *peer.HistoryAsk:
 			r.history = append(r.history, to)
-		case *peer.Presence:
-			r.presence = append(r.presence, m)
 		case *peer.Watch:
 			for _, id := range m.Payments {
 				r.watched[id] = true
@@ -229,23 +225,6 @@ func TestALostReplyIsAskedForAgain(t *testing.T) {
 	r.run(500 * time.Millisecond)
 	r.answer(2, 1, &domain.Done{})
 	r.expect(2, "done")
-}
-
-func TestLeadersAreToldWhoIsPresent(t *testing.T) {
-	r := newRig(t)
-	r.SetPresent(alice, true)
-	r.elect(2, 5)
-	r.SetPresent(bob, true)
-	r.SetPresent(alice, false)
-	r.run(tick)
-	r.elect(3, 6)
-	var told []string
-	for _, m := range r.presence {
-		told = append(told, fmt.Sprint(m.Term, m.Afresh, m.Arrived, m.Departed))
-	}
-	if want := []string{"5 true [1.1] []", "5 false [2.1] [1.1]", "6 true [2.1] []"}; !slices.Equal(told, want) {
-		t.Errorf("told %q, want %q", told, want)
-	}
 }
 
 func (r *rig) problemWith(request call.Request, meanwhile func()) (problem *domain.Problem) {

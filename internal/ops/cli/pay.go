@@ -44,6 +44,9 @@ with "tollgate payment new-id", and store all of it.`,
   # The merchant asks, the customer's terminal 1.1 must agree, and a fee is taken.
   tollgate pay --currency EUR --leg 7:-2.50,signer=1.1 --leg 8:2.45 --leg 9:0.05
 
+  # Any gateway of the customer's bank, member 1, may agree.
+  tollgate pay --from 7 --signer 1 --to 8 --amount 2.50 --currency EUR
+
   # Have the customer authorise it now, and capture it later with "tollgate capture ID".
   tollgate pay --from 7 --signer 1.1 --to 8 --amount 2.50 --currency EUR --capture-within 168h`,
 		Args: cobra.NoArgs,
@@ -79,9 +82,9 @@ with "tollgate payment new-id", and store all of it.`,
 	f.StringVar(&t.amount, "amount", "", "the `amount`, such as 2.50")
 	addUnitFlag(cmd, &t.unit)
 	f.StringVar(&t.currency, "currency", "", "three capital letters")
-	f.StringVar(&t.signer, "signer", "", "the `terminal` that authorises --from, if not the caller")
+	f.StringVar(&t.signer, "signer", "", "the `terminal` or member that authorises --from, if not the caller")
 	f.StringArrayVar(&t.legs, "leg", nil, "a `leg`: ACCOUNT:AMOUNT[,currency=CODE][,signer=TERMINAL]; debits are negative")
-	f.StringSliceVar(&t.voters, "voter", nil, "a further `terminal` that must vote yes")
+	f.StringSliceVar(&t.voters, "voter", nil, "a further `terminal` or member that must vote yes")
 	f.StringArrayVar(&t.fences, "fence", nil, "a `lease` that the payment depends on: RESOURCE=TOKEN")
 	f.StringVar(&t.terms.Memo, "memo", "", "up to 140 bytes")
 	f.StringVar(&t.terms.Reference, "reference", "", "up to 64 bytes that every posting carries, such as an order's number")
@@ -134,7 +137,7 @@ func (t *termFlags) parse() (terms client.Terms, err error) {
 		}
 		terms.Legs = client.Transfer(t.from, t.to, number, t.currency).Legs
 		if t.signer != "" {
-			terms.Legs[0].Signer, err = client.ParseTerminal(t.signer)
+			terms.Legs[0].Signer, err = client.ParseParty(t.signer)
 			if err != nil {
 				return terms, err
 			}
@@ -146,7 +149,7 @@ func (t *termFlags) parse() (terms client.Terms, err error) {
 			return terms, fmt.Errorf("--refunds: %w", err)
 		}
 	}
-	terms.Voters, err = parseAll(t.voters, client.ParseTerminal)
+	terms.Voters, err = parseAll(t.voters, client.ParseParty)
 	if err != nil {
 		return terms, err
 	}
@@ -168,7 +171,7 @@ func (t *termFlags) parseLeg(s string) (leg client.Leg, err error) {
 		case "currency":
 			leg.Currency = value
 		case "signer":
-			leg.Signer, err = client.ParseTerminal(value)
+			leg.Signer, err = client.ParseParty(value)
 			if err != nil {
 				return leg, err
 			}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/amount"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
 func paymentCommand() *cobra.Command {
@@ -208,7 +209,7 @@ func reason(p client.Payment) string {
 		account = fmt.Sprintf("account %d", p.CulpritAccount)
 	}
 	if p.Culprit != (client.Terminal{}) {
-		voter = "terminal " + p.Culprit.String()
+		voter = partyInWords(p.Culprit)
 	}
 	switch p.Reason {
 	case client.UnknownAccount:
@@ -237,6 +238,9 @@ func reason(p client.Payment) string {
 		if p.Culprit == (client.Terminal{}) {
 			return "a shard had not prepared by the deadline: see whether a payer is leased, with `tollgate holders`"
 		}
+		if p.Culprit.Number == 0 {
+			return voter + " did not vote in time: see that one of its gateways listens for it, or allow longer"
+		}
 		if p.Culprit.Member == p.ID.Proposer.Member {
 			return voter + " did not vote, or capture it, in time: allow longer"
 		}
@@ -249,6 +253,24 @@ func reason(p client.Payment) string {
 		return "a fence's lease had ended, or was another's: acquire a new lease and pay under a new id"
 	}
 	return "the cluster had no room for it: pay again later, under a new id"
+}
+
+func partyInWords(t client.Terminal) string {
+	return domain.Terminal(domain.MemberID(t.Member), t.Number).InWords()
+}
+
+func partyName(t client.Terminal) string {
+	if t.Number == 0 {
+		return partyInWords(t)
+	}
+	return t.String()
+}
+
+func parties(all []client.Terminal) (names []string) {
+	for _, t := range all {
+		names = append(names, partyName(t))
+	}
+	return names
 }
 
 func summary(t client.Terms) string {
@@ -269,12 +291,12 @@ func writeTerms(w io.Writer, t client.Terms) {
 	for _, leg := range t.Legs {
 		fmt.Fprintf(w, "  account %d\t%s", leg.Account, amount.Change(leg.Amount, leg.Currency))
 		if leg.Amount < 0 {
-			fmt.Fprintf(w, ", signer %s", leg.Signer)
+			fmt.Fprintf(w, ", signer %s", partyName(leg.Signer))
 		}
 		fmt.Fprintln(w)
 	}
 	if len(t.Voters) > 0 {
-		fmt.Fprintf(w, "  voters\t%s\n", list(t.Voters))
+		fmt.Fprintf(w, "  voters\t%s\n", list(parties(t.Voters)))
 	}
 	for _, f := range t.Fences {
 		fmt.Fprintf(w, "  fence\t%q, token %d, holder %s\n", f.Resource, f.Token, f.Holder)
@@ -303,6 +325,9 @@ func writeProgress(w io.Writer, p client.Payment) {
 		currency := p.Detail.Terms.Legs[0].Currency
 		fmt.Fprintf(w, "  captured\t%s %s\n", amount.Format(p.Captured, currency), currency)
 	}
+	if len(p.Detail.CastBy) > 0 {
+		fmt.Fprintf(w, "  cast by\t%s\n", list(p.Detail.CastBy))
+	}
 	when("proposed", p.Detail.Proposed)
 	when("decided", p.Detail.Decided)
 	when("settled", p.Detail.Settled)
@@ -323,7 +348,7 @@ func awaited(p client.Payment) string {
 	if !p.Decided() {
 		task = "to prepare"
 		if voters := p.Detail.AwaitedVoters; len(voters) > 0 {
-			parts = append(parts, fmt.Sprintf("terminal %s to vote", list(voters)))
+			parts = append(parts, fmt.Sprintf("%s to vote", list(append([]string{partyInWords(voters[0])}, parties(voters[1:])...))))
 		}
 	}
 	if shards := p.Detail.AwaitedShards; len(shards) > 0 {

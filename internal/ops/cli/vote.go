@@ -17,8 +17,8 @@ import (
 
 func voteCommand() *cobra.Command {
 	var (
-		named  consentFlags
-		noWait bool
+		named             consentFlags
+		noWait, forMember bool
 	)
 	cmd := connected(&cobra.Command{
 		Use:   "vote ID yes|no",
@@ -57,6 +57,9 @@ cannot be taken back. If the proposer merely votes later, a yes does not wait fo
 		if err != nil {
 			return err
 		}
+		if forMember {
+			return r.voteForMember(id, p.Detail, client.MemberVote{Digest: p.Detail.Digest, Yes: yes, Consent: consent, Wait: !noWait})
+		}
 		if yes {
 			return r.voteYes(id, p.Detail, consent, !noWait)
 		}
@@ -68,7 +71,25 @@ cannot be taken back. If the proposer merely votes later, a yes does not wait fo
 	})
 	named.addFlags(cmd)
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the vote is logged")
+	cmd.Flags().BoolVar(&forMember, "for-member", false, "cast the vote of this gateway's member, unless another gateway has")
 	return cmd
+}
+
+// voteForMember waits after a no too, since another gateway's yes may have come first.
+func (r *run) voteForMember(id client.PaymentID, detail *client.Detail, vote client.MemberVote) error {
+	p, err := r.VoteForMember(r.ctx, id, vote)
+	switch {
+	case errors.Is(err, client.ErrUnknown):
+		r.printUnknown(id, err)
+		return exit{exitUnknown, fmt.Errorf("%w\nThe vote may have been logged. Ask with: tollgate payment why %s", err, id)}
+	case errors.Is(err, client.NotPermitted) && vote.Yes && vote.Consent.Check(client.Member(r.Self().Member), detail.Terms) != nil:
+		return fmt.Errorf("%w\n%s", err, consentRemedy)
+	case err != nil:
+		return err
+	case vote.Yes:
+		return r.printWanting(p, client.Committed)
+	}
+	return r.printWanting(p, client.Aborted)
 }
 
 func (r *run) voteYes(id client.PaymentID, detail *client.Detail, consent client.Consent, wait bool) error {
@@ -147,8 +168,9 @@ func parseVote(s string) (bool, error) {
 
 func listenCommand() *cobra.Command {
 	var (
-		vote  string
-		named consentFlags
+		vote      string
+		named     consentFlags
+		forMember bool
 	)
 	cmd := configured(&cobra.Command{
 		Use:   "listen",
@@ -170,6 +192,7 @@ do not name. Those limits are for each payment, and anyone may send any number o
 		if err != nil {
 			return err
 		}
+		r.config.ForMember = forMember
 		r.config.Consent = func(context.Context, client.Invitation) (client.Consent, error) { return consent, nil }
 		r.config.Overruled = func(i client.Invitation, why error) { r.note("voting no on %s: %v\n%s", i.ID, why, consentRemedy) }
 		// A full disk may come right, but a closed pipe cannot. A listener that stayed would take invitations that nobody answers.
@@ -204,6 +227,7 @@ do not name. Those limits are for each payment, and anyone may send any number o
 		return cmp.Or(context.Cause(printing), err)
 	})
 	named.addFlags(cmd)
+	cmd.Flags().BoolVar(&forMember, "for-member", false, "as a gateway, take a share of the invitations that name its whole member")
 	cmd.Flags().StringVar(&vote, "vote", "", "answer every invitation with yes or no")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("vote", cobra.FixedCompletions([]string{"yes", "no"}, cobra.ShellCompDirectiveNoFileComp)))
 	return cmd

@@ -332,7 +332,7 @@ func (d *Door) listen(s *session) {
 	c.mu.Lock()
 	c.listeners = append(c.listeners, s)
 	c.mu.Unlock()
-	d.Backend.Arrive(c.id)
+	d.Backend.Arrive(c.id, s.forMember)
 }
 
 // stopListening lets the newest listener that remains take over. Invitations
@@ -345,10 +345,11 @@ func (d *Door) stopListening(s *session) {
 	wasNewest := len(c.listeners) > 0 && c.listeners[len(c.listeners)-1] == s
 	remove(&c.listeners, s)
 	others := len(c.listeners) > 0
+	forMember := others && c.listeners[len(c.listeners)-1].forMember
 	c.mu.Unlock()
 	switch {
 	case wasNewest && others:
-		d.Backend.Arrive(c.id)
+		d.Backend.Arrive(c.id, forMember)
 	case wasNewest:
 		d.Backend.Depart(c.id)
 	}

@@ -78,6 +78,8 @@ type Door struct {
 	holdings holdings
 	members  sync.Map // of *member, by id; only operators can add members
 
+	mailboxes sync.Map // of *mailbox, by the connection that polls
+
 	grpc      *grpc.Server
 	http      *http.Server
 	health    *health.Server
@@ -265,7 +267,7 @@ func (d *Door) sendAway(grace time.Duration, told []*session) {
 // must not change afterwards.
 func (d *Door) Invite(to domain.TerminalID, invitation *domain.Invitation) {
 	s := d.listener(to)
-	if s == nil {
+	if s == nil || invitation.ForMember && !s.forMember {
 		return
 	}
 	if s.conn.caller().mayInvite(invitation.ID.Member(), d.now()) && s.out.invite(invitation) {

@@ -341,7 +341,7 @@ func grpcCode(p *domain.Problem) codes.Code {
 	switch p.Reason {
 	case domain.Unavailable:
 		return codes.Unavailable
-	case domain.Overloaded, domain.Quota, domain.DiskFull, domain.QueueFull:
+	case domain.Overloaded, domain.Quota, domain.DiskFull, domain.QueueFull, domain.VoterBehind:
 		return codes.ResourceExhausted
 	case domain.Malformed, domain.Unbalanced, domain.BadAmount, domain.TooLarge, domain.WrongDigest:
 		return codes.InvalidArgument

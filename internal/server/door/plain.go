@@ -103,6 +103,9 @@ func (d *Door) plain(ctx context.Context, from *conn, m method, in proto.Message
 	if request, ok := in.(*pb.NewIdRequest); ok {
 		return d.newID(c, domain.AccountID(request.Anchor))
 	}
+	if request, ok := in.(*pb.PollRequest); ok {
+		return d.poll(ctx, from, request)
+	}
 	if m.Parent() != operatorService {
 		return d.forward(ctx, c, in)
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -35,6 +36,7 @@ type session struct {
 	unread     time.Duration                // how long it lay in its socket, if the carrier can tell
 	out        outbox
 	begun      bool
+	forMember  bool             // it listens for its member too; fixed once it has begun
 	standbyFor domain.MachineID // or zero; only the reader uses it
 	standbyAt  atomic.Uint32    // the server that has its terminal's standby, or zero
 	paired     atomic.Bool      // it has a standby, or is one
@@ -80,6 +82,12 @@ func (s *session) greet(hello *pb.Hello) *domain.Problem {
 	d := s.door
 	if hello == nil {
 		return domain.Refuse(domain.Malformed, "the first batch has no hello: begin every stream with one")
+	}
+	if !s.begun {
+		s.forMember = hello.ForMember
+	}
+	if c := s.conn.caller(); s.forMember && !c.gateway {
+		return call.OnlyGatewaysStandForMembers(c.id)
 	}
 	if (hello.Listen || hello.StandbyFor != 0) && s.conn.mustWait() != nil {
 		s.deafened.Store(true)

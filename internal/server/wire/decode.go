@@ -105,6 +105,7 @@ func usualAsk(caller domain.TerminalID, data []byte) (a Ask, usual bool) {
 		m.unusual = m.unusual || vote.Digest == domain.Digest{}
 		vote.Yes = m.uint(3) != 0
 		vote.Wait = m.uint(4) != 0
+		vote.ForMember = m.uint(6) != 0
 		a.Call = vote
 		r.leave(&m)
 	case r.has(5):

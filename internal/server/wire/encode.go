@@ -106,6 +106,7 @@ func (e *Encoder) invitation(field byte, i *domain.Invitation) {
 	appendBytes(e, 3, i.Digest[:])
 	e.uint(4, uint64(millisOut(i.Remaining)))
 	e.uint(5, uint64(i.AsOf))
+	e.flag(6, i.ForMember)
 }
 
 func (e *Encoder) terms(field byte, t *domain.Terms) {

@@ -90,7 +90,7 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 		return &call.Pay{ID: id, Terms: TermsIn(caller, m.Terms), Wait: m.Wait}, p
 	case *pb.VoteRequest:
 		id, p := idIn(caller, m.Id)
-		vote := &call.Vote{ID: id, Yes: m.Yes, Wait: m.Wait, Amount: m.GetAmount()}
+		vote := &call.Vote{ID: id, Yes: m.Yes, Wait: m.Wait, Amount: m.GetAmount(), ForMember: m.ForMember}
 		// Behind the door, zero stands for all that is held. Only the proposer's member captures, so from any other it means nothing.
 		if p == nil && m.Amount != nil && vote.Amount == 0 && vote.Yes && id.Maker.Member() == caller.Member() {
 			p = domain.Refuse(domain.BadAmount, "an amount of 0 could mean nothing or everything: cancel the payment to take nothing, or leave the amount out to take all")

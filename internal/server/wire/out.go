@@ -128,7 +128,7 @@ func paymentOut(p *domain.Payment) *pb.Payment {
 	}
 	if d := p.Detail; d != nil {
 		out.Detail = &pb.PaymentDetail{
-			AwaitedVoters: each(d.AwaitedVoters, TerminalOut), AwaitedShards: numbers[uint32](d.AwaitedShards),
+			AwaitedVoters: each(d.AwaitedVoters, TerminalOut), AwaitedShards: numbers[uint32](d.AwaitedShards), CastBy: each(d.CastBy, TerminalOut),
 			ProposedAtUs: microsOut(d.Proposed), DeadlineUs: microsOut(d.Deadline),
 			DecidedAtUs: microsOut(d.Decided), SettledAtUs: microsOut(d.Settled),
 		}
@@ -141,7 +141,8 @@ func paymentOut(p *domain.Payment) *pb.Payment {
 }
 
 func invitationOut(i *domain.Invitation) *pb.Invitation {
-	return &pb.Invitation{Id: IDOut(&i.ID), Terms: TermsOut(&i.Terms), Digest: i.Digest[:], RemainingMs: millisOut(i.Remaining), AsOf: uint64(i.AsOf)}
+	return &pb.Invitation{Id: IDOut(&i.ID), Terms: TermsOut(&i.Terms), Digest: i.Digest[:], RemainingMs: millisOut(i.Remaining), AsOf: uint64(i.AsOf),
+		ForMember: i.ForMember}
 }
 
 // IDOut returns a message that shares the id's key.

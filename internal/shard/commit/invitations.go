@@ -20,7 +20,7 @@ type invitations struct {
 type invitationList struct {
 	newest *invitation
 	count  int
-	// byMember is nil until the list is so full that it matters whose the payments are.
+	// byMember is nil until it matters whose the payments are.
 	byMember *quota.Tally[domain.MemberID]
 }
 
@@ -37,10 +37,14 @@ func (v *invitations) admits(voter domain.TerminalID, proposer domain.MemberID, 
 	if quota.AdmitsAnyone(list.count, capacity) {
 		return true
 	}
-	if list.byMember == nil {
-		list.byMember = list.tally()
+	return list.members().Admits(proposer, capacity)
+}
+
+func (l *invitationList) members() *quota.Tally[domain.MemberID] {
+	if l.byMember == nil {
+		l.byMember = l.tally()
 	}
-	return list.byMember.Admits(proposer, capacity)
+	return l.byMember
 }
 
 func (l *invitationList) tally() *quota.Tally[domain.MemberID] {
@@ -105,6 +109,29 @@ func (v *invitations) remove(p *Payment) {
 // Invitations returns how many payments wait for a voter.
 func (c *Coordinator) Invitations(voter domain.TerminalID) int {
 	return c.invited.byVoter.Get(voter).count
+}
+
+// InvitationsFrom returns how many of those are one member's.
+func (c *Coordinator) InvitationsFrom(voter domain.TerminalID, proposer domain.MemberID) int {
+	if list := c.invited.byVoter.Find(voter); list != nil {
+		return list.members().Of(proposer)
+	}
+	return 0
+}
+
+// Heaviest returns the two members that have most of them, or zeros. It looks at every one.
+func (c *Coordinator) Heaviest(voter domain.TerminalID) (first, second domain.MemberID) {
+	var most, next int
+	for i := c.invited.byVoter.Get(voter).newest; i != nil; i = i.older {
+		member := i.payment.ID.Member()
+		if held := c.InvitationsFrom(voter, member); held > most {
+			second, next = first, most
+			first, most = member, held
+		} else if held > next && member != first {
+			second, next = member, held
+		}
+	}
+	return first, second
 }
 
 // Awaited returns, in order, every voter that some payment waits for.

@@ -127,6 +127,113 @@ func (x *PayRequest) GetWait() bool {
 	return false
 }
 
+type PollRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Hello.
+	ForMember     bool `protobuf:"varint,1,opt,name=for_member,json=forMember,proto3" json:"for_member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollRequest) Reset() {
+	*x = PollRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollRequest) ProtoMessage() {}
+
+func (x *PollRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
+func (*PollRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PollRequest) GetForMember() bool {
+	if x != nil {
+		return x.ForMember
+	}
+	return false
+}
+
+// Mail has up to 512 of each, as in ServerBatch. A connection's first polls bring every invitation that is open.
+type Mail struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Invitations []*Invitation          `protobuf:"bytes,1,rep,name=invitations,proto3" json:"invitations,omitempty"`
+	Outcomes    []*Payment             `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// The server is stopping, draining or cut off. Poll at another.
+	Leave         bool `protobuf:"varint,3,opt,name=leave,proto3" json:"leave,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mail) Reset() {
+	*x = Mail{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mail) ProtoMessage() {}
+
+func (x *Mail) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mail.ProtoReflect.Descriptor instead.
+func (*Mail) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Mail) GetInvitations() []*Invitation {
+	if x != nil {
+		return x.Invitations
+	}
+	return nil
+}
+
+func (x *Mail) GetOutcomes() []*Payment {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *Mail) GetLeave() bool {
+	if x != nil {
+		return x.Leave
+	}
+	return false
+}
+
 type VoteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *PaymentId             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -137,14 +244,17 @@ type VoteRequest struct {
 	Wait   bool   `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`
 	// The payee's yes captures an authorisation, and this is what the payer is then
 	// charged. The rest is released. Leave it out to take all that is held: zero is refused.
-	Amount        *int64 `protobuf:"varint,5,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	Amount *int64 `protobuf:"varint,5,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	// From the invitation. The vote is then that of the caller's member, and a yes signs every debit that
+	// has the member as its signer. Only a gateway that is not confined may cast it, and the first in the log counts.
+	ForMember     bool `protobuf:"varint,6,opt,name=for_member,json=forMember,proto3" json:"for_member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VoteRequest) Reset() {
 	*x = VoteRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[2]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -156,7 +266,7 @@ func (x *VoteRequest) String() string {
 func (*VoteRequest) ProtoMessage() {}
 
 func (x *VoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[2]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -169,7 +279,7 @@ func (x *VoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteRequest.ProtoReflect.Descriptor instead.
 func (*VoteRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{2}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VoteRequest) GetId() *PaymentId {
@@ -207,6 +317,13 @@ func (x *VoteRequest) GetAmount() int64 {
 	return 0
 }
 
+func (x *VoteRequest) GetForMember() bool {
+	if x != nil {
+		return x.ForMember
+	}
+	return false
+}
+
 type CancelRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *PaymentId             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -216,7 +333,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[3]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +345,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[3]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +358,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{3}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CancelRequest) GetId() *PaymentId {
@@ -262,7 +379,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[4]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +391,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[4]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +404,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{4}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StatusRequest) GetId() *PaymentId {
@@ -320,7 +437,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[5]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +449,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[5]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +462,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{5}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetReceiptRequest) GetId() *PaymentId {
@@ -370,7 +487,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[6]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +499,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[6]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +512,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{6}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Receipt) GetStatement() []byte {
@@ -433,7 +550,7 @@ type ReceiptStatement struct {
 
 func (x *ReceiptStatement) Reset() {
 	*x = ReceiptStatement{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[7]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +562,7 @@ func (x *ReceiptStatement) String() string {
 func (*ReceiptStatement) ProtoMessage() {}
 
 func (x *ReceiptStatement) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[7]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +575,7 @@ func (x *ReceiptStatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptStatement.ProtoReflect.Descriptor instead.
 func (*ReceiptStatement) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{7}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReceiptStatement) GetPayment() *Payment {
@@ -490,7 +607,7 @@ type GetInvitersRequest struct {
 
 func (x *GetInvitersRequest) Reset() {
 	*x = GetInvitersRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +619,7 @@ func (x *GetInvitersRequest) String() string {
 func (*GetInvitersRequest) ProtoMessage() {}
 
 func (x *GetInvitersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[8]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +632,7 @@ func (x *GetInvitersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInvitersRequest.ProtoReflect.Descriptor instead.
 func (*GetInvitersRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{8}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{10}
 }
 
 type SetInvitersRequest struct {
@@ -531,7 +648,7 @@ type SetInvitersRequest struct {
 
 func (x *SetInvitersRequest) Reset() {
 	*x = SetInvitersRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +660,7 @@ func (x *SetInvitersRequest) String() string {
 func (*SetInvitersRequest) ProtoMessage() {}
 
 func (x *SetInvitersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[9]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +673,7 @@ func (x *SetInvitersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetInvitersRequest.ProtoReflect.Descriptor instead.
 func (*SetInvitersRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{9}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetInvitersRequest) GetMembers() []uint32 {
@@ -589,7 +706,7 @@ type Inviters struct {
 
 func (x *Inviters) Reset() {
 	*x = Inviters{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +718,7 @@ func (x *Inviters) String() string {
 func (*Inviters) ProtoMessage() {}
 
 func (x *Inviters) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +731,7 @@ func (x *Inviters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inviters.ProtoReflect.Descriptor instead.
 func (*Inviters) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Inviters) GetMembers() []uint32 {
@@ -648,7 +765,7 @@ type GetConfinementRequest struct {
 
 func (x *GetConfinementRequest) Reset() {
 	*x = GetConfinementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +777,7 @@ func (x *GetConfinementRequest) String() string {
 func (*GetConfinementRequest) ProtoMessage() {}
 
 func (x *GetConfinementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +790,7 @@ func (x *GetConfinementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfinementRequest.ProtoReflect.Descriptor instead.
 func (*GetConfinementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetConfinementRequest) GetTerminal() *Terminal {
@@ -699,7 +816,7 @@ type SetConfinementRequest struct {
 
 func (x *SetConfinementRequest) Reset() {
 	*x = SetConfinementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +828,7 @@ func (x *SetConfinementRequest) String() string {
 func (*SetConfinementRequest) ProtoMessage() {}
 
 func (x *SetConfinementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +841,7 @@ func (x *SetConfinementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetConfinementRequest.ProtoReflect.Descriptor instead.
 func (*SetConfinementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetConfinementRequest) GetTerminal() *Terminal {
@@ -770,7 +887,7 @@ type Restrictions struct {
 
 func (x *Restrictions) Reset() {
 	*x = Restrictions{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +899,7 @@ func (x *Restrictions) String() string {
 func (*Restrictions) ProtoMessage() {}
 
 func (x *Restrictions) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +912,7 @@ func (x *Restrictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restrictions.ProtoReflect.Descriptor instead.
 func (*Restrictions) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Restrictions) GetSuspended() bool {
@@ -849,7 +966,7 @@ type Confinement struct {
 
 func (x *Confinement) Reset() {
 	*x = Confinement{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +978,7 @@ func (x *Confinement) String() string {
 func (*Confinement) ProtoMessage() {}
 
 func (x *Confinement) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +991,7 @@ func (x *Confinement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confinement.ProtoReflect.Descriptor instead.
 func (*Confinement) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Confinement) GetTerminal() *Terminal {
@@ -924,7 +1041,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1053,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1066,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetAccountRequest) GetAccount() uint64 {
@@ -978,7 +1095,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1107,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1120,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListAccountsRequest) GetCursor() string {
@@ -1034,7 +1151,7 @@ type AccountPage struct {
 
 func (x *AccountPage) Reset() {
 	*x = AccountPage{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1163,7 @@ func (x *AccountPage) String() string {
 func (*AccountPage) ProtoMessage() {}
 
 func (x *AccountPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1176,7 @@ func (x *AccountPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPage.ProtoReflect.Descriptor instead.
 func (*AccountPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AccountPage) GetAccounts() []*Account {
@@ -1097,7 +1214,7 @@ type SetDelegatesRequest struct {
 
 func (x *SetDelegatesRequest) Reset() {
 	*x = SetDelegatesRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1226,7 @@ func (x *SetDelegatesRequest) String() string {
 func (*SetDelegatesRequest) ProtoMessage() {}
 
 func (x *SetDelegatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1239,7 @@ func (x *SetDelegatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDelegatesRequest.ProtoReflect.Descriptor instead.
 func (*SetDelegatesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetDelegatesRequest) GetAccount() uint64 {
@@ -1160,7 +1277,7 @@ type SetGuardRequest struct {
 
 func (x *SetGuardRequest) Reset() {
 	*x = SetGuardRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1289,7 @@ func (x *SetGuardRequest) String() string {
 func (*SetGuardRequest) ProtoMessage() {}
 
 func (x *SetGuardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1302,7 @@ func (x *SetGuardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGuardRequest.ProtoReflect.Descriptor instead.
 func (*SetGuardRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetGuardRequest) GetAccount() uint64 {
@@ -1227,7 +1344,7 @@ type SetControlsRequest struct {
 
 func (x *SetControlsRequest) Reset() {
 	*x = SetControlsRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1356,7 @@ func (x *SetControlsRequest) String() string {
 func (*SetControlsRequest) ProtoMessage() {}
 
 func (x *SetControlsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1369,7 @@ func (x *SetControlsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetControlsRequest.ProtoReflect.Descriptor instead.
 func (*SetControlsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetControlsRequest) GetAccount() uint64 {
@@ -1311,7 +1428,7 @@ type StatementRequest struct {
 
 func (x *StatementRequest) Reset() {
 	*x = StatementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1440,7 @@ func (x *StatementRequest) String() string {
 func (*StatementRequest) ProtoMessage() {}
 
 func (x *StatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1453,7 @@ func (x *StatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRequest.ProtoReflect.Descriptor instead.
 func (*StatementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StatementRequest) GetAccount() uint64 {
@@ -1395,7 +1512,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1524,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1537,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FeedRequest) GetCursor() string {
@@ -1456,7 +1573,7 @@ type PostingPage struct {
 
 func (x *PostingPage) Reset() {
 	*x = PostingPage{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1585,7 @@ func (x *PostingPage) String() string {
 func (*PostingPage) ProtoMessage() {}
 
 func (x *PostingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1598,7 @@ func (x *PostingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostingPage.ProtoReflect.Descriptor instead.
 func (*PostingPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PostingPage) GetPostings() []*Posting {
@@ -1519,7 +1636,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1648,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1661,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetSettlementRequest) GetPeriod() uint32 {
@@ -1591,7 +1708,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1720,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1733,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Settlement) GetPeriod() uint32 {
@@ -1688,7 +1805,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1817,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1830,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Position) GetMember() uint32 {
@@ -1759,7 +1876,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1888,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1901,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AcquireRequest) GetResource() *Resource {
@@ -1837,7 +1954,7 @@ type AwaitRequest struct {
 
 func (x *AwaitRequest) Reset() {
 	*x = AwaitRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1966,7 @@ func (x *AwaitRequest) String() string {
 func (*AwaitRequest) ProtoMessage() {}
 
 func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1979,7 @@ func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AwaitRequest) GetResource() *Resource {
@@ -1906,7 +2023,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2035,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2048,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Standing) GetLease() *Lease {
@@ -1959,7 +2076,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2088,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2101,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RenewRequest) GetResource() *Resource {
@@ -2024,7 +2141,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2153,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2166,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReleaseRequest) GetResource() *Resource {
@@ -2090,7 +2207,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2219,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2232,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Released) GetEnded() bool {
@@ -2134,7 +2251,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2263,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2276,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *InspectRequest) GetResource() *Resource {
@@ -2184,7 +2301,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2313,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2326,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WatchRequest) GetResource() *Resource {
@@ -2267,7 +2384,7 @@ type ResourceState struct {
 
 func (x *ResourceState) Reset() {
 	*x = ResourceState{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2396,7 @@ func (x *ResourceState) String() string {
 func (*ResourceState) ProtoMessage() {}
 
 func (x *ResourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2409,7 @@ func (x *ResourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceState.ProtoReflect.Descriptor instead.
 func (*ResourceState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{35}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ResourceState) GetResource() *Resource {
@@ -2398,7 +2515,7 @@ type DeclarePoolRequest struct {
 
 func (x *DeclarePoolRequest) Reset() {
 	*x = DeclarePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2527,7 @@ func (x *DeclarePoolRequest) String() string {
 func (*DeclarePoolRequest) ProtoMessage() {}
 
 func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2540,7 @@ func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeclarePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{36}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DeclarePoolRequest) GetResource() *Resource {
@@ -2472,7 +2589,7 @@ type DeletePoolRequest struct {
 
 func (x *DeletePoolRequest) Reset() {
 	*x = DeletePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2601,7 @@ func (x *DeletePoolRequest) String() string {
 func (*DeletePoolRequest) ProtoMessage() {}
 
 func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2614,7 @@ func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeletePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{37}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DeletePoolRequest) GetResource() *Resource {
@@ -2533,7 +2650,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2662,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2675,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{38}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PutRequest) GetResource() *Resource {
@@ -2614,7 +2731,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2743,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2756,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{39}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetRequest) GetResource() *Resource {
@@ -2672,7 +2789,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2801,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2814,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{40}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Value) GetVersion() uint64 {
@@ -2740,7 +2857,7 @@ type CheckTokenRequest struct {
 
 func (x *CheckTokenRequest) Reset() {
 	*x = CheckTokenRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2869,7 @@ func (x *CheckTokenRequest) String() string {
 func (*CheckTokenRequest) ProtoMessage() {}
 
 func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2882,7 @@ func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTokenRequest.ProtoReflect.Descriptor instead.
 func (*CheckTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{41}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CheckTokenRequest) GetResource() *Resource {
@@ -2801,7 +2918,7 @@ type ClientBatch struct {
 
 func (x *ClientBatch) Reset() {
 	*x = ClientBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2930,7 @@ func (x *ClientBatch) String() string {
 func (*ClientBatch) ProtoMessage() {}
 
 func (x *ClientBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2943,7 @@ func (x *ClientBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientBatch.ProtoReflect.Descriptor instead.
 func (*ClientBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{42}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ClientBatch) GetHello() *Hello {
@@ -2858,13 +2975,15 @@ type Hello struct {
 	// How many revoked servers and retired authorities the terminal knows of. If the
 	// first hello has this, the server tells it of more, in Welcome.withdrawals.
 	KnownWithdrawals *uint32 `protobuf:"varint,4,opt,name=known_withdrawals,json=knownWithdrawals,proto3,oneof" json:"known_withdrawals,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a gateway's first hello: whenever this stream listens, send it a share of its member's invitations too.
+	ForMember     bool `protobuf:"varint,5,opt,name=for_member,json=forMember,proto3" json:"for_member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +2995,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +3008,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{43}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Hello) GetListen() bool {
@@ -2918,6 +3037,13 @@ func (x *Hello) GetKnownWithdrawals() uint32 {
 		return *x.KnownWithdrawals
 	}
 	return 0
+}
+
+func (x *Hello) GetForMember() bool {
+	if x != nil {
+		return x.ForMember
+	}
+	return false
 }
 
 type Request struct {
@@ -2961,7 +3087,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3099,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3112,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{44}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -3463,7 +3589,7 @@ type ServerBatch struct {
 
 func (x *ServerBatch) Reset() {
 	*x = ServerBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3475,7 +3601,7 @@ func (x *ServerBatch) String() string {
 func (*ServerBatch) ProtoMessage() {}
 
 func (x *ServerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3488,7 +3614,7 @@ func (x *ServerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerBatch.ProtoReflect.Descriptor instead.
 func (*ServerBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{45}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ServerBatch) GetWelcome() *Welcome {
@@ -3584,7 +3710,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3722,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3735,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{46}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Welcome) GetYou() *Terminal {
@@ -3675,7 +3801,7 @@ type Withdrawals struct {
 
 func (x *Withdrawals) Reset() {
 	*x = Withdrawals{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3813,7 @@ func (x *Withdrawals) String() string {
 func (*Withdrawals) ProtoMessage() {}
 
 func (x *Withdrawals) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +3826,7 @@ func (x *Withdrawals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawals.ProtoReflect.Descriptor instead.
 func (*Withdrawals) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{47}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Withdrawals) GetText() []byte {
@@ -3747,7 +3873,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3759,7 +3885,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3772,7 +3898,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{48}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -4020,14 +4146,16 @@ type Invitation struct {
 	RemainingMs uint32 `protobuf:"varint,4,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
 	// The cluster's time, as in ServerBatch, at which the vote was still awaited. So if
 	// this is later than the answer to your vote, it is no repeat of that invitation.
-	AsOf          uint64 `protobuf:"varint,5,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	AsOf uint64 `protobuf:"varint,5,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// The vote that is asked for is the member's. Other gateways may be asked for it too.
+	ForMember     bool `protobuf:"varint,6,opt,name=for_member,json=forMember,proto3" json:"for_member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4039,7 +4167,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4052,7 +4180,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{49}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Invitation) GetId() *PaymentId {
@@ -4090,6 +4218,13 @@ func (x *Invitation) GetAsOf() uint64 {
 	return 0
 }
 
+func (x *Invitation) GetForMember() bool {
+	if x != nil {
+		return x.ForMember
+	}
+	return false
+}
+
 var File_tollgate_v1_clearing_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_clearing_proto_rawDesc = "" +
@@ -4101,13 +4236,22 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"PayRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05terms\x18\x02 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x12\n" +
-	"\x04wait\x18\x03 \x01(\bR\x04wait\"\x9b\x01\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04wait\",\n" +
+	"\vPollRequest\x12\x1d\n" +
+	"\n" +
+	"for_member\x18\x01 \x01(\bR\tforMember\"\x89\x01\n" +
+	"\x04Mail\x129\n" +
+	"\vinvitations\x18\x01 \x03(\v2\x17.tollgate.v1.InvitationR\vinvitations\x120\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x14.tollgate.v1.PaymentR\boutcomes\x12\x14\n" +
+	"\x05leave\x18\x03 \x01(\bR\x05leave\"\xba\x01\n" +
 	"\vVoteRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x10\n" +
 	"\x03yes\x18\x03 \x01(\bR\x03yes\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\x12\x1b\n" +
-	"\x06amount\x18\x05 \x01(\x03H\x00R\x06amount\x88\x01\x01B\t\n" +
+	"\x06amount\x18\x05 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"for_member\x18\x06 \x01(\bR\tforMemberB\t\n" +
 	"\a_amount\"7\n" +
 	"\rCancelRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\"c\n" +
@@ -4296,14 +4440,16 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x06holder\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\"i\n" +
 	"\vClientBatch\x12(\n" +
 	"\x05hello\x18\x01 \x01(\v2\x12.tollgate.v1.HelloR\x05hello\x120\n" +
-	"\brequests\x18\x02 \x03(\v2\x14.tollgate.v1.RequestR\brequests\"\xa7\x01\n" +
+	"\brequests\x18\x02 \x03(\v2\x14.tollgate.v1.RequestR\brequests\"\xc6\x01\n" +
 	"\x05Hello\x12\x16\n" +
 	"\x06listen\x18\x01 \x01(\bR\x06listen\x12\x1f\n" +
 	"\vstandby_for\x18\x02 \x01(\rR\n" +
 	"standbyFor\x12\x1d\n" +
 	"\n" +
 	"standby_at\x18\x03 \x01(\rR\tstandbyAt\x120\n" +
-	"\x11known_withdrawals\x18\x04 \x01(\rH\x00R\x10knownWithdrawals\x88\x01\x01B\x14\n" +
+	"\x11known_withdrawals\x18\x04 \x01(\rH\x00R\x10knownWithdrawals\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"for_member\x18\x05 \x01(\bR\tforMemberB\x14\n" +
 	"\x12_known_withdrawals\"\xd6\r\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
@@ -4386,18 +4532,21 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"settlement\x120\n" +
 	"\areceipt\x18\x0e \x01(\v2\x14.tollgate.v1.ReceiptH\x00R\areceipt\x12\x12\n" +
 	"\x04more\x18\x0f \x01(\bR\x04moreB\x06\n" +
-	"\x04body\"\xae\x01\n" +
+	"\x04body\"\xcd\x01\n" +
 	"\n" +
 	"Invitation\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05terms\x18\x02 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12!\n" +
 	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\x12\x13\n" +
-	"\x05as_of\x18\x05 \x01(\x04R\x04asOf2\xc3\x0f\n" +
+	"\x05as_of\x18\x05 \x01(\x04R\x04asOf\x12\x1d\n" +
+	"\n" +
+	"for_member\x18\x06 \x01(\bR\tforMember2\xf8\x0f\n" +
 	"\bClearing\x12A\n" +
 	"\aConnect\x12\x18.tollgate.v1.ClientBatch\x1a\x18.tollgate.v1.ServerBatch(\x010\x01\x12:\n" +
 	"\x05NewId\x12\x19.tollgate.v1.NewIdRequest\x1a\x16.tollgate.v1.PaymentId\x124\n" +
-	"\x03Pay\x12\x17.tollgate.v1.PayRequest\x1a\x14.tollgate.v1.Payment\x126\n" +
+	"\x03Pay\x12\x17.tollgate.v1.PayRequest\x1a\x14.tollgate.v1.Payment\x123\n" +
+	"\x04Poll\x12\x18.tollgate.v1.PollRequest\x1a\x11.tollgate.v1.Mail\x126\n" +
 	"\x04Vote\x12\x18.tollgate.v1.VoteRequest\x1a\x14.tollgate.v1.Payment\x12:\n" +
 	"\x06Cancel\x12\x1a.tollgate.v1.CancelRequest\x1a\x14.tollgate.v1.Payment\x12:\n" +
 	"\x06Status\x12\x1a.tollgate.v1.StatusRequest\x1a\x14.tollgate.v1.Payment\x12B\n" +
@@ -4442,219 +4591,225 @@ func file_tollgate_v1_clearing_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_clearing_proto_rawDescData
 }
 
-var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*NewIdRequest)(nil),          // 0: tollgate.v1.NewIdRequest
 	(*PayRequest)(nil),            // 1: tollgate.v1.PayRequest
-	(*VoteRequest)(nil),           // 2: tollgate.v1.VoteRequest
-	(*CancelRequest)(nil),         // 3: tollgate.v1.CancelRequest
-	(*StatusRequest)(nil),         // 4: tollgate.v1.StatusRequest
-	(*GetReceiptRequest)(nil),     // 5: tollgate.v1.GetReceiptRequest
-	(*Receipt)(nil),               // 6: tollgate.v1.Receipt
-	(*ReceiptStatement)(nil),      // 7: tollgate.v1.ReceiptStatement
-	(*GetInvitersRequest)(nil),    // 8: tollgate.v1.GetInvitersRequest
-	(*SetInvitersRequest)(nil),    // 9: tollgate.v1.SetInvitersRequest
-	(*Inviters)(nil),              // 10: tollgate.v1.Inviters
-	(*GetConfinementRequest)(nil), // 11: tollgate.v1.GetConfinementRequest
-	(*SetConfinementRequest)(nil), // 12: tollgate.v1.SetConfinementRequest
-	(*Restrictions)(nil),          // 13: tollgate.v1.Restrictions
-	(*Confinement)(nil),           // 14: tollgate.v1.Confinement
-	(*GetAccountRequest)(nil),     // 15: tollgate.v1.GetAccountRequest
-	(*ListAccountsRequest)(nil),   // 16: tollgate.v1.ListAccountsRequest
-	(*AccountPage)(nil),           // 17: tollgate.v1.AccountPage
-	(*SetDelegatesRequest)(nil),   // 18: tollgate.v1.SetDelegatesRequest
-	(*SetGuardRequest)(nil),       // 19: tollgate.v1.SetGuardRequest
-	(*SetControlsRequest)(nil),    // 20: tollgate.v1.SetControlsRequest
-	(*StatementRequest)(nil),      // 21: tollgate.v1.StatementRequest
-	(*FeedRequest)(nil),           // 22: tollgate.v1.FeedRequest
-	(*PostingPage)(nil),           // 23: tollgate.v1.PostingPage
-	(*GetSettlementRequest)(nil),  // 24: tollgate.v1.GetSettlementRequest
-	(*Settlement)(nil),            // 25: tollgate.v1.Settlement
-	(*Position)(nil),              // 26: tollgate.v1.Position
-	(*AcquireRequest)(nil),        // 27: tollgate.v1.AcquireRequest
-	(*AwaitRequest)(nil),          // 28: tollgate.v1.AwaitRequest
-	(*Standing)(nil),              // 29: tollgate.v1.Standing
-	(*RenewRequest)(nil),          // 30: tollgate.v1.RenewRequest
-	(*ReleaseRequest)(nil),        // 31: tollgate.v1.ReleaseRequest
-	(*Released)(nil),              // 32: tollgate.v1.Released
-	(*InspectRequest)(nil),        // 33: tollgate.v1.InspectRequest
-	(*WatchRequest)(nil),          // 34: tollgate.v1.WatchRequest
-	(*ResourceState)(nil),         // 35: tollgate.v1.ResourceState
-	(*DeclarePoolRequest)(nil),    // 36: tollgate.v1.DeclarePoolRequest
-	(*DeletePoolRequest)(nil),     // 37: tollgate.v1.DeletePoolRequest
-	(*PutRequest)(nil),            // 38: tollgate.v1.PutRequest
-	(*GetRequest)(nil),            // 39: tollgate.v1.GetRequest
-	(*Value)(nil),                 // 40: tollgate.v1.Value
-	(*CheckTokenRequest)(nil),     // 41: tollgate.v1.CheckTokenRequest
-	(*ClientBatch)(nil),           // 42: tollgate.v1.ClientBatch
-	(*Hello)(nil),                 // 43: tollgate.v1.Hello
-	(*Request)(nil),               // 44: tollgate.v1.Request
-	(*ServerBatch)(nil),           // 45: tollgate.v1.ServerBatch
-	(*Welcome)(nil),               // 46: tollgate.v1.Welcome
-	(*Withdrawals)(nil),           // 47: tollgate.v1.Withdrawals
-	(*Response)(nil),              // 48: tollgate.v1.Response
-	(*Invitation)(nil),            // 49: tollgate.v1.Invitation
-	(*PaymentId)(nil),             // 50: tollgate.v1.PaymentId
-	(*Terms)(nil),                 // 51: tollgate.v1.Terms
-	(*Payment)(nil),               // 52: tollgate.v1.Payment
-	(*Leg)(nil),                   // 53: tollgate.v1.Leg
-	(*Terminal)(nil),              // 54: tollgate.v1.Terminal
-	(*Account)(nil),               // 55: tollgate.v1.Account
-	(*Posting)(nil),               // 56: tollgate.v1.Posting
-	(*Resource)(nil),              // 57: tollgate.v1.Resource
-	(*Lease)(nil),                 // 58: tollgate.v1.Lease
-	(*Problem)(nil),               // 59: tollgate.v1.Problem
+	(*PollRequest)(nil),           // 2: tollgate.v1.PollRequest
+	(*Mail)(nil),                  // 3: tollgate.v1.Mail
+	(*VoteRequest)(nil),           // 4: tollgate.v1.VoteRequest
+	(*CancelRequest)(nil),         // 5: tollgate.v1.CancelRequest
+	(*StatusRequest)(nil),         // 6: tollgate.v1.StatusRequest
+	(*GetReceiptRequest)(nil),     // 7: tollgate.v1.GetReceiptRequest
+	(*Receipt)(nil),               // 8: tollgate.v1.Receipt
+	(*ReceiptStatement)(nil),      // 9: tollgate.v1.ReceiptStatement
+	(*GetInvitersRequest)(nil),    // 10: tollgate.v1.GetInvitersRequest
+	(*SetInvitersRequest)(nil),    // 11: tollgate.v1.SetInvitersRequest
+	(*Inviters)(nil),              // 12: tollgate.v1.Inviters
+	(*GetConfinementRequest)(nil), // 13: tollgate.v1.GetConfinementRequest
+	(*SetConfinementRequest)(nil), // 14: tollgate.v1.SetConfinementRequest
+	(*Restrictions)(nil),          // 15: tollgate.v1.Restrictions
+	(*Confinement)(nil),           // 16: tollgate.v1.Confinement
+	(*GetAccountRequest)(nil),     // 17: tollgate.v1.GetAccountRequest
+	(*ListAccountsRequest)(nil),   // 18: tollgate.v1.ListAccountsRequest
+	(*AccountPage)(nil),           // 19: tollgate.v1.AccountPage
+	(*SetDelegatesRequest)(nil),   // 20: tollgate.v1.SetDelegatesRequest
+	(*SetGuardRequest)(nil),       // 21: tollgate.v1.SetGuardRequest
+	(*SetControlsRequest)(nil),    // 22: tollgate.v1.SetControlsRequest
+	(*StatementRequest)(nil),      // 23: tollgate.v1.StatementRequest
+	(*FeedRequest)(nil),           // 24: tollgate.v1.FeedRequest
+	(*PostingPage)(nil),           // 25: tollgate.v1.PostingPage
+	(*GetSettlementRequest)(nil),  // 26: tollgate.v1.GetSettlementRequest
+	(*Settlement)(nil),            // 27: tollgate.v1.Settlement
+	(*Position)(nil),              // 28: tollgate.v1.Position
+	(*AcquireRequest)(nil),        // 29: tollgate.v1.AcquireRequest
+	(*AwaitRequest)(nil),          // 30: tollgate.v1.AwaitRequest
+	(*Standing)(nil),              // 31: tollgate.v1.Standing
+	(*RenewRequest)(nil),          // 32: tollgate.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 33: tollgate.v1.ReleaseRequest
+	(*Released)(nil),              // 34: tollgate.v1.Released
+	(*InspectRequest)(nil),        // 35: tollgate.v1.InspectRequest
+	(*WatchRequest)(nil),          // 36: tollgate.v1.WatchRequest
+	(*ResourceState)(nil),         // 37: tollgate.v1.ResourceState
+	(*DeclarePoolRequest)(nil),    // 38: tollgate.v1.DeclarePoolRequest
+	(*DeletePoolRequest)(nil),     // 39: tollgate.v1.DeletePoolRequest
+	(*PutRequest)(nil),            // 40: tollgate.v1.PutRequest
+	(*GetRequest)(nil),            // 41: tollgate.v1.GetRequest
+	(*Value)(nil),                 // 42: tollgate.v1.Value
+	(*CheckTokenRequest)(nil),     // 43: tollgate.v1.CheckTokenRequest
+	(*ClientBatch)(nil),           // 44: tollgate.v1.ClientBatch
+	(*Hello)(nil),                 // 45: tollgate.v1.Hello
+	(*Request)(nil),               // 46: tollgate.v1.Request
+	(*ServerBatch)(nil),           // 47: tollgate.v1.ServerBatch
+	(*Welcome)(nil),               // 48: tollgate.v1.Welcome
+	(*Withdrawals)(nil),           // 49: tollgate.v1.Withdrawals
+	(*Response)(nil),              // 50: tollgate.v1.Response
+	(*Invitation)(nil),            // 51: tollgate.v1.Invitation
+	(*PaymentId)(nil),             // 52: tollgate.v1.PaymentId
+	(*Terms)(nil),                 // 53: tollgate.v1.Terms
+	(*Payment)(nil),               // 54: tollgate.v1.Payment
+	(*Leg)(nil),                   // 55: tollgate.v1.Leg
+	(*Terminal)(nil),              // 56: tollgate.v1.Terminal
+	(*Account)(nil),               // 57: tollgate.v1.Account
+	(*Posting)(nil),               // 58: tollgate.v1.Posting
+	(*Resource)(nil),              // 59: tollgate.v1.Resource
+	(*Lease)(nil),                 // 60: tollgate.v1.Lease
+	(*Problem)(nil),               // 61: tollgate.v1.Problem
 }
 var file_tollgate_v1_clearing_proto_depIdxs = []int32{
-	50,  // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
-	51,  // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
-	50,  // 2: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
-	50,  // 3: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
-	50,  // 4: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
-	50,  // 5: tollgate.v1.GetReceiptRequest.id:type_name -> tollgate.v1.PaymentId
-	52,  // 6: tollgate.v1.ReceiptStatement.payment:type_name -> tollgate.v1.Payment
-	53,  // 7: tollgate.v1.ReceiptStatement.posted:type_name -> tollgate.v1.Leg
-	54,  // 8: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
-	54,  // 9: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
-	13,  // 10: tollgate.v1.SetConfinementRequest.restrictions:type_name -> tollgate.v1.Restrictions
-	54,  // 11: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
-	13,  // 12: tollgate.v1.Confinement.restrictions:type_name -> tollgate.v1.Restrictions
-	55,  // 13: tollgate.v1.AccountPage.accounts:type_name -> tollgate.v1.Account
-	56,  // 14: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
-	26,  // 15: tollgate.v1.Settlement.positions:type_name -> tollgate.v1.Position
-	57,  // 16: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
-	57,  // 17: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
-	58,  // 18: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
-	57,  // 19: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
-	57,  // 20: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
-	57,  // 21: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
-	57,  // 22: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
-	57,  // 23: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
-	58,  // 24: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
-	54,  // 25: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
-	57,  // 26: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
-	57,  // 27: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
-	57,  // 28: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
-	57,  // 29: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
-	57,  // 30: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
-	54,  // 31: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
-	43,  // 32: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
-	44,  // 33: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
-	1,   // 34: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
-	2,   // 35: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
-	3,   // 36: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
-	4,   // 37: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
-	15,  // 38: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
-	18,  // 39: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
-	21,  // 40: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
-	22,  // 41: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
-	27,  // 42: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
-	28,  // 43: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
-	30,  // 44: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
-	31,  // 45: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
-	33,  // 46: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
-	36,  // 47: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
-	38,  // 48: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
-	39,  // 49: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
-	41,  // 50: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
-	8,   // 51: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
-	9,   // 52: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
-	16,  // 53: tollgate.v1.Request.list_accounts:type_name -> tollgate.v1.ListAccountsRequest
-	24,  // 54: tollgate.v1.Request.get_settlement:type_name -> tollgate.v1.GetSettlementRequest
-	5,   // 55: tollgate.v1.Request.get_receipt:type_name -> tollgate.v1.GetReceiptRequest
-	34,  // 56: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
-	37,  // 57: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
-	20,  // 58: tollgate.v1.Request.set_controls:type_name -> tollgate.v1.SetControlsRequest
-	11,  // 59: tollgate.v1.Request.get_confinement:type_name -> tollgate.v1.GetConfinementRequest
-	12,  // 60: tollgate.v1.Request.set_confinement:type_name -> tollgate.v1.SetConfinementRequest
-	19,  // 61: tollgate.v1.Request.set_guard:type_name -> tollgate.v1.SetGuardRequest
-	46,  // 62: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
-	48,  // 63: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
-	49,  // 64: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
-	52,  // 65: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
-	54,  // 66: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
-	47,  // 67: tollgate.v1.Welcome.withdrawals:type_name -> tollgate.v1.Withdrawals
-	59,  // 68: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
-	52,  // 69: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
-	55,  // 70: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
-	23,  // 71: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
-	29,  // 72: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
-	58,  // 73: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
-	32,  // 74: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
-	35,  // 75: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
-	40,  // 76: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
-	10,  // 77: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
-	14,  // 78: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
-	17,  // 79: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
-	25,  // 80: tollgate.v1.Response.settlement:type_name -> tollgate.v1.Settlement
-	6,   // 81: tollgate.v1.Response.receipt:type_name -> tollgate.v1.Receipt
-	50,  // 82: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
-	51,  // 83: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
-	42,  // 84: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
-	0,   // 85: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
-	1,   // 86: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
-	2,   // 87: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
-	3,   // 88: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
-	4,   // 89: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
-	5,   // 90: tollgate.v1.Clearing.GetReceipt:input_type -> tollgate.v1.GetReceiptRequest
-	8,   // 91: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
-	9,   // 92: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
-	11,  // 93: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
-	12,  // 94: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
-	15,  // 95: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
-	16,  // 96: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
-	18,  // 97: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
-	19,  // 98: tollgate.v1.Clearing.SetGuard:input_type -> tollgate.v1.SetGuardRequest
-	20,  // 99: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
-	21,  // 100: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
-	22,  // 101: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
-	24,  // 102: tollgate.v1.Clearing.GetSettlement:input_type -> tollgate.v1.GetSettlementRequest
-	27,  // 103: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
-	28,  // 104: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
-	30,  // 105: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
-	31,  // 106: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
-	33,  // 107: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
-	34,  // 108: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
-	36,  // 109: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
-	37,  // 110: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
-	38,  // 111: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
-	39,  // 112: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
-	41,  // 113: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
-	45,  // 114: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
-	50,  // 115: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
-	52,  // 116: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
-	52,  // 117: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
-	52,  // 118: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
-	52,  // 119: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
-	6,   // 120: tollgate.v1.Clearing.GetReceipt:output_type -> tollgate.v1.Receipt
-	10,  // 121: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
-	10,  // 122: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
-	14,  // 123: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
-	14,  // 124: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
-	55,  // 125: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
-	17,  // 126: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
-	55,  // 127: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
-	55,  // 128: tollgate.v1.Clearing.SetGuard:output_type -> tollgate.v1.Account
-	55,  // 129: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
-	23,  // 130: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
-	23,  // 131: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
-	25,  // 132: tollgate.v1.Clearing.GetSettlement:output_type -> tollgate.v1.Settlement
-	29,  // 133: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
-	29,  // 134: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
-	58,  // 135: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
-	32,  // 136: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
-	35,  // 137: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
-	35,  // 138: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
-	35,  // 139: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
-	35,  // 140: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
-	40,  // 141: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
-	40,  // 142: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
-	58,  // 143: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
-	114, // [114:144] is the sub-list for method output_type
-	84,  // [84:114] is the sub-list for method input_type
-	84,  // [84:84] is the sub-list for extension type_name
-	84,  // [84:84] is the sub-list for extension extendee
-	0,   // [0:84] is the sub-list for field type_name
+	52,  // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
+	53,  // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
+	51,  // 2: tollgate.v1.Mail.invitations:type_name -> tollgate.v1.Invitation
+	54,  // 3: tollgate.v1.Mail.outcomes:type_name -> tollgate.v1.Payment
+	52,  // 4: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
+	52,  // 5: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
+	52,  // 6: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
+	52,  // 7: tollgate.v1.GetReceiptRequest.id:type_name -> tollgate.v1.PaymentId
+	54,  // 8: tollgate.v1.ReceiptStatement.payment:type_name -> tollgate.v1.Payment
+	55,  // 9: tollgate.v1.ReceiptStatement.posted:type_name -> tollgate.v1.Leg
+	56,  // 10: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	56,  // 11: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	15,  // 12: tollgate.v1.SetConfinementRequest.restrictions:type_name -> tollgate.v1.Restrictions
+	56,  // 13: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
+	15,  // 14: tollgate.v1.Confinement.restrictions:type_name -> tollgate.v1.Restrictions
+	57,  // 15: tollgate.v1.AccountPage.accounts:type_name -> tollgate.v1.Account
+	58,  // 16: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
+	28,  // 17: tollgate.v1.Settlement.positions:type_name -> tollgate.v1.Position
+	59,  // 18: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
+	59,  // 19: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
+	60,  // 20: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
+	59,  // 21: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
+	59,  // 22: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
+	59,  // 23: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
+	59,  // 24: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
+	59,  // 25: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
+	60,  // 26: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
+	56,  // 27: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
+	59,  // 28: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
+	59,  // 29: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
+	59,  // 30: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
+	59,  // 31: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
+	59,  // 32: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
+	56,  // 33: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
+	45,  // 34: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
+	46,  // 35: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
+	1,   // 36: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
+	4,   // 37: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
+	5,   // 38: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
+	6,   // 39: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
+	17,  // 40: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
+	20,  // 41: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
+	23,  // 42: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
+	24,  // 43: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
+	29,  // 44: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
+	30,  // 45: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
+	32,  // 46: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
+	33,  // 47: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
+	35,  // 48: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
+	38,  // 49: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
+	40,  // 50: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
+	41,  // 51: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
+	43,  // 52: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
+	10,  // 53: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
+	11,  // 54: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
+	18,  // 55: tollgate.v1.Request.list_accounts:type_name -> tollgate.v1.ListAccountsRequest
+	26,  // 56: tollgate.v1.Request.get_settlement:type_name -> tollgate.v1.GetSettlementRequest
+	7,   // 57: tollgate.v1.Request.get_receipt:type_name -> tollgate.v1.GetReceiptRequest
+	36,  // 58: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
+	39,  // 59: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
+	22,  // 60: tollgate.v1.Request.set_controls:type_name -> tollgate.v1.SetControlsRequest
+	13,  // 61: tollgate.v1.Request.get_confinement:type_name -> tollgate.v1.GetConfinementRequest
+	14,  // 62: tollgate.v1.Request.set_confinement:type_name -> tollgate.v1.SetConfinementRequest
+	21,  // 63: tollgate.v1.Request.set_guard:type_name -> tollgate.v1.SetGuardRequest
+	48,  // 64: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
+	50,  // 65: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
+	51,  // 66: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
+	54,  // 67: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
+	56,  // 68: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
+	49,  // 69: tollgate.v1.Welcome.withdrawals:type_name -> tollgate.v1.Withdrawals
+	61,  // 70: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
+	54,  // 71: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
+	57,  // 72: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
+	25,  // 73: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
+	31,  // 74: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
+	60,  // 75: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
+	34,  // 76: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
+	37,  // 77: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
+	42,  // 78: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
+	12,  // 79: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
+	16,  // 80: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
+	19,  // 81: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
+	27,  // 82: tollgate.v1.Response.settlement:type_name -> tollgate.v1.Settlement
+	8,   // 83: tollgate.v1.Response.receipt:type_name -> tollgate.v1.Receipt
+	52,  // 84: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
+	53,  // 85: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
+	44,  // 86: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
+	0,   // 87: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
+	1,   // 88: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
+	2,   // 89: tollgate.v1.Clearing.Poll:input_type -> tollgate.v1.PollRequest
+	4,   // 90: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
+	5,   // 91: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
+	6,   // 92: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
+	7,   // 93: tollgate.v1.Clearing.GetReceipt:input_type -> tollgate.v1.GetReceiptRequest
+	10,  // 94: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
+	11,  // 95: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
+	13,  // 96: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
+	14,  // 97: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
+	17,  // 98: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
+	18,  // 99: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
+	20,  // 100: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
+	21,  // 101: tollgate.v1.Clearing.SetGuard:input_type -> tollgate.v1.SetGuardRequest
+	22,  // 102: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
+	23,  // 103: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
+	24,  // 104: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
+	26,  // 105: tollgate.v1.Clearing.GetSettlement:input_type -> tollgate.v1.GetSettlementRequest
+	29,  // 106: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
+	30,  // 107: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
+	32,  // 108: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
+	33,  // 109: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
+	35,  // 110: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
+	36,  // 111: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
+	38,  // 112: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
+	39,  // 113: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
+	40,  // 114: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
+	41,  // 115: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
+	43,  // 116: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
+	47,  // 117: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
+	52,  // 118: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
+	54,  // 119: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
+	3,   // 120: tollgate.v1.Clearing.Poll:output_type -> tollgate.v1.Mail
+	54,  // 121: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
+	54,  // 122: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
+	54,  // 123: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
+	8,   // 124: tollgate.v1.Clearing.GetReceipt:output_type -> tollgate.v1.Receipt
+	12,  // 125: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
+	12,  // 126: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
+	16,  // 127: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
+	16,  // 128: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
+	57,  // 129: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
+	19,  // 130: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
+	57,  // 131: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
+	57,  // 132: tollgate.v1.Clearing.SetGuard:output_type -> tollgate.v1.Account
+	57,  // 133: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
+	25,  // 134: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
+	25,  // 135: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
+	27,  // 136: tollgate.v1.Clearing.GetSettlement:output_type -> tollgate.v1.Settlement
+	31,  // 137: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
+	31,  // 138: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
+	60,  // 139: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
+	34,  // 140: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
+	37,  // 141: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
+	37,  // 142: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
+	37,  // 143: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
+	37,  // 144: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
+	42,  // 145: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
+	42,  // 146: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
+	60,  // 147: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
+	117, // [117:148] is the sub-list for method output_type
+	86,  // [86:117] is the sub-list for method input_type
+	86,  // [86:86] is the sub-list for extension type_name
+	86,  // [86:86] is the sub-list for extension extendee
+	0,   // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_clearing_proto_init() }
@@ -4663,11 +4818,11 @@ func file_tollgate_v1_clearing_proto_init() {
 		return
 	}
 	file_tollgate_v1_types_proto_init()
-	file_tollgate_v1_clearing_proto_msgTypes[2].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[38].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[39].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[43].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[44].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[4].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[40].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[41].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[45].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[46].OneofWrappers = []any{
 		(*Request_Pay)(nil),
 		(*Request_Vote)(nil),
 		(*Request_Cancel)(nil),
@@ -4697,7 +4852,7 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Request_SetConfinement)(nil),
 		(*Request_SetGuard)(nil),
 	}
-	file_tollgate_v1_clearing_proto_msgTypes[48].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[50].OneofWrappers = []any{
 		(*Response_Problem)(nil),
 		(*Response_Payment)(nil),
 		(*Response_Account)(nil),
@@ -4719,7 +4874,7 @@ func file_tollgate_v1_clearing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_clearing_proto_rawDesc), len(file_tollgate_v1_clearing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   50,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

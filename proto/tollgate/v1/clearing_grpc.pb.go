@@ -22,6 +22,7 @@ const (
 	Clearing_Connect_FullMethodName        = "/tollgate.v1.Clearing/Connect"
 	Clearing_NewId_FullMethodName          = "/tollgate.v1.Clearing/NewId"
 	Clearing_Pay_FullMethodName            = "/tollgate.v1.Clearing/Pay"
+	Clearing_Poll_FullMethodName           = "/tollgate.v1.Clearing/Poll"
 	Clearing_Vote_FullMethodName           = "/tollgate.v1.Clearing/Vote"
 	Clearing_Cancel_FullMethodName         = "/tollgate.v1.Clearing/Cancel"
 	Clearing_Status_FullMethodName         = "/tollgate.v1.Clearing/Status"
@@ -71,6 +72,10 @@ type ClearingClient interface {
 	NewId(ctx context.Context, in *NewIdRequest, opts ...grpc.CallOption) (*PaymentId, error)
 	// Pay proposes a payment. The same id and terms get the same outcome for ever.
 	Pay(ctx context.Context, in *PayRequest, opts ...grpc.CallOption) (*Payment, error)
+	// Poll brings the caller's invitations and outcomes, for a program that has no stream. It waits
+	// for about a second if there are none. The connection listens from its first poll until it closes, or
+	// 3 s pass without one. So ask again at once, on the same connection, and vote on another.
+	Poll(ctx context.Context, in *PollRequest, opts ...grpc.CallOption) (*Mail, error)
 	// Vote answers an invitation. Once a Payment is returned, the vote is logged
 	// or no longer matters. It also captures an authorisation, and Cancel voids one.
 	Vote(ctx context.Context, in *VoteRequest, opts ...grpc.CallOption) (*Payment, error)
@@ -170,6 +175,16 @@ func (c *clearingClient) Pay(ctx context.Context, in *PayRequest, opts ...grpc.C
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Payment)
 	err := c.cc.Invoke(ctx, Clearing_Pay_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clearingClient) Poll(ctx context.Context, in *PollRequest, opts ...grpc.CallOption) (*Mail, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Mail)
+	err := c.cc.Invoke(ctx, Clearing_Poll_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -466,6 +481,10 @@ type ClearingServer interface {
 	NewId(context.Context, *NewIdRequest) (*PaymentId, error)
 	// Pay proposes a payment. The same id and terms get the same outcome for ever.
 	Pay(context.Context, *PayRequest) (*Payment, error)
+	// Poll brings the caller's invitations and outcomes, for a program that has no stream. It waits
+	// for about a second if there are none. The connection listens from its first poll until it closes, or
+	// 3 s pass without one. So ask again at once, on the same connection, and vote on another.
+	Poll(context.Context, *PollRequest) (*Mail, error)
 	// Vote answers an invitation. Once a Payment is returned, the vote is logged
 	// or no longer matters. It also captures an authorisation, and Cancel voids one.
 	Vote(context.Context, *VoteRequest) (*Payment, error)
@@ -546,6 +565,9 @@ func (UnimplementedClearingServer) NewId(context.Context, *NewIdRequest) (*Payme
 }
 func (UnimplementedClearingServer) Pay(context.Context, *PayRequest) (*Payment, error) {
 	return nil, status.Error(codes.Unimplemented, "method Pay not implemented")
+}
+func (UnimplementedClearingServer) Poll(context.Context, *PollRequest) (*Mail, error) {
+	return nil, status.Error(codes.Unimplemented, "method Poll not implemented")
 }
 func (UnimplementedClearingServer) Vote(context.Context, *VoteRequest) (*Payment, error) {
 	return nil, status.Error(codes.Unimplemented, "method Vote not implemented")
@@ -688,6 +710,24 @@ func _Clearing_Pay_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClearingServer).Pay(ctx, req.(*PayRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Clearing_Poll_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PollRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).Poll(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_Poll_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).Poll(ctx, req.(*PollRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1192,6 +1232,10 @@ var Clearing_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Pay",
 			Handler:    _Clearing_Pay_Handler,
+		},
+		{
+			MethodName: "Poll",
+			Handler:    _Clearing_Poll_Handler,
 		},
 		{
 			MethodName: "Vote",

@@ -178,6 +178,9 @@ const (
 	Code_CODE_ACCOUNT_CLOSED Code = 33 // it is closing or closed, so it takes no new credit
 	Code_CODE_CONFINED       Code = 34 // the terminal's confinement forbids it
 	Code_CODE_SUSPENDED      Code = 35 // the terminal, its member or the account's owner is suspended
+	// A voter has more invitations than it can answer in time, so the payment was not started.
+	// The same id may be sent again, but clients leave that to their callers.
+	Code_CODE_VOTER_BEHIND Code = 36
 )
 
 // Enum value maps for Code.
@@ -219,6 +222,7 @@ var (
 		33: "CODE_ACCOUNT_CLOSED",
 		34: "CODE_CONFINED",
 		35: "CODE_SUSPENDED",
+		36: "CODE_VOTER_BEHIND",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":        0,
@@ -257,6 +261,7 @@ var (
 		"CODE_ACCOUNT_CLOSED":     33,
 		"CODE_CONFINED":           34,
 		"CODE_SUSPENDED":          35,
+		"CODE_VOTER_BEHIND":       36,
 	}
 )
 
@@ -289,6 +294,7 @@ func (Code) EnumDescriptor() ([]byte, []int) {
 
 // A Terminal is any untrusted identity. It is written "member.number", as in
 // "12.3". Both parts start at 1; member 0 is the network's own operators.
+// A signer or voter with no number is the whole member, for which any of its gateways may vote.
 type Terminal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -429,7 +435,7 @@ type Leg struct {
 	Amount int64 `protobuf:"zigzag64,2,opt,name=amount,proto3" json:"amount,omitempty"`
 	// Three capital letters.
 	Currency string `protobuf:"bytes,3,opt,name=currency,proto3" json:"currency,omitempty"`
-	// The terminal that authorises a debit; the proposer if left out. Its member
+	// The terminal or member that authorises a debit; the proposer if left out. Its member
 	// must own the account or be a delegate. Credits have no signer.
 	Signer        *Terminal `protobuf:"bytes,4,opt,name=signer,proto3" json:"signer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -626,7 +632,7 @@ type Terms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 2 to 16 legs, each on a different account, that sum to zero in each currency.
 	Legs []*Leg `protobuf:"bytes,1,rep,name=legs,proto3" json:"legs,omitempty"`
-	// Up to 8 terminals that must vote yes, besides signers and holders.
+	// Up to 8 terminals or members that must vote yes, besides signers and holders.
 	Voters []*Terminal `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
 	// Up to 4.
 	Fences []*Fence `protobuf:"bytes,3,rep,name=fences,proto3" json:"fences,omitempty"`
@@ -876,7 +882,9 @@ type PaymentDetail struct {
 	DeadlineUs    int64    `protobuf:"varint,6,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
 	DecidedAtUs   int64    `protobuf:"varint,7,opt,name=decided_at_us,json=decidedAtUs,proto3" json:"decided_at_us,omitempty"`
 	// When the coordinator logged that every shard had applied the outcome.
-	SettledAtUs   int64 `protobuf:"varint,8,opt,name=settled_at_us,json=settledAtUs,proto3" json:"settled_at_us,omitempty"`
+	SettledAtUs int64 `protobuf:"varint,8,opt,name=settled_at_us,json=settledAtUs,proto3" json:"settled_at_us,omitempty"`
+	// For each party that is a member and has voted, the gateway whose vote counted.
+	CastBy        []*Terminal `protobuf:"bytes,9,rep,name=cast_by,json=castBy,proto3" json:"cast_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -965,6 +973,13 @@ func (x *PaymentDetail) GetSettledAtUs() int64 {
 		return x.SettledAtUs
 	}
 	return 0
+}
+
+func (x *PaymentDetail) GetCastBy() []*Terminal {
+	if x != nil {
+		return x.CastBy
+	}
+	return nil
 }
 
 // Balances are 128-bit, so they travel as decimal strings.
@@ -1506,7 +1521,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x0fculprit_account\x18\x05 \x01(\x04R\x0eculpritAccount\x122\n" +
 	"\x06detail\x18\x06 \x01(\v2\x1a.tollgate.v1.PaymentDetailR\x06detail\x12\x1a\n" +
 	"\bcaptured\x18\a \x01(\x03R\bcaptured\x12\x16\n" +
-	"\x06digest\x18\b \x01(\fR\x06digest\"\xc5\x02\n" +
+	"\x06digest\x18\b \x01(\fR\x06digest\"\xf5\x02\n" +
 	"\rPaymentDetail\x12(\n" +
 	"\x05terms\x18\x01 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12<\n" +
@@ -1516,7 +1531,8 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\vdeadline_us\x18\x06 \x01(\x03R\n" +
 	"deadlineUs\x12\"\n" +
 	"\rdecided_at_us\x18\a \x01(\x03R\vdecidedAtUs\x12\"\n" +
-	"\rsettled_at_us\x18\b \x01(\x03R\vsettledAtUs\"\xc8\x03\n" +
+	"\rsettled_at_us\x18\b \x01(\x03R\vsettledAtUs\x12.\n" +
+	"\acast_by\x18\t \x03(\v2\x15.tollgate.v1.TerminalR\x06castBy\"\xc8\x03\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\x12\x1c\n" +
@@ -1574,7 +1590,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x04Fate\x12\x14\n" +
 	"\x10FATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fFATE_REFUSED\x10\x01\x12\x10\n" +
-	"\fFATE_UNKNOWN\x10\x02*\x81\x06\n" +
+	"\fFATE_UNKNOWN\x10\x02*\x98\x06\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CODE_UNAVAILABLE\x10\x01\x12\x13\n" +
@@ -1613,7 +1629,8 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x13CODE_ACCOUNT_FROZEN\x10 \x12\x17\n" +
 	"\x13CODE_ACCOUNT_CLOSED\x10!\x12\x11\n" +
 	"\rCODE_CONFINED\x10\"\x12\x12\n" +
-	"\x0eCODE_SUSPENDED\x10#BDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
+	"\x0eCODE_SUSPENDED\x10#\x12\x15\n" +
+	"\x11CODE_VOTER_BEHIND\x10$BDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
 
 var (
 	file_tollgate_v1_types_proto_rawDescOnce sync.Once
@@ -1663,17 +1680,18 @@ var file_tollgate_v1_types_proto_depIdxs = []int32{
 	10, // 13: tollgate.v1.Payment.detail:type_name -> tollgate.v1.PaymentDetail
 	8,  // 14: tollgate.v1.PaymentDetail.terms:type_name -> tollgate.v1.Terms
 	3,  // 15: tollgate.v1.PaymentDetail.awaited_voters:type_name -> tollgate.v1.Terminal
-	4,  // 16: tollgate.v1.Posting.payment:type_name -> tollgate.v1.PaymentId
-	4,  // 17: tollgate.v1.Posting.refunds:type_name -> tollgate.v1.PaymentId
-	6,  // 18: tollgate.v1.Lease.resource:type_name -> tollgate.v1.Resource
-	3,  // 19: tollgate.v1.Lease.holder:type_name -> tollgate.v1.Terminal
-	1,  // 20: tollgate.v1.Problem.fate:type_name -> tollgate.v1.Fate
-	2,  // 21: tollgate.v1.Problem.code:type_name -> tollgate.v1.Code
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	3,  // 16: tollgate.v1.PaymentDetail.cast_by:type_name -> tollgate.v1.Terminal
+	4,  // 17: tollgate.v1.Posting.payment:type_name -> tollgate.v1.PaymentId
+	4,  // 18: tollgate.v1.Posting.refunds:type_name -> tollgate.v1.PaymentId
+	6,  // 19: tollgate.v1.Lease.resource:type_name -> tollgate.v1.Resource
+	3,  // 20: tollgate.v1.Lease.holder:type_name -> tollgate.v1.Terminal
+	1,  // 21: tollgate.v1.Problem.fate:type_name -> tollgate.v1.Fate
+	2,  // 22: tollgate.v1.Problem.code:type_name -> tollgate.v1.Code
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_types_proto_init() }

@@ -63,6 +63,12 @@ export interface Config {
   consent?(invitation: Invitation, signal: AbortSignal): Consent | Promise<Consent>;
   /** Told how each payment that `vote` answered has ended, or that it is AUTHORISED. That is neither committed nor aborted, and no second call follows it. */
   outcome?(invitation: Invitation, payment: Payment): void | Promise<void>;
+  /**
+   * Has a gateway take a share of the invitations that name its whole member, as `{ member: 12 }` does. `vote` and `consent` then speak
+   * for the member. Another gateway may be asked for the same vote, and the first to reach the cluster counts. So gateways must
+   * record what they prepare in one database, and go by the outcome. It is off because it lets this program sign the member's debits.
+   */
+  forMember?: boolean;
   /** Told what the handlers throw, and why a yes has become a no. By default that becomes a process warning. */
   error?(error: unknown): void;
 }
@@ -105,6 +111,7 @@ export class Client {
   private constructor(private readonly config: Config) {
     const invited = (invitation: Invitation) => void this.#participate(invitation);
     this.#session = new Session(config.servers, config.credentials, config.vote && invited);
+    this.#session.forMember = config.forMember === true;
   }
 
   /** Tries the servers until one answers, the credentials are rejected or the signal aborts. With no signal, it tries for 20 s. */
@@ -465,18 +472,19 @@ export class Client {
   async #participate(invitation: Invitation): Promise<void> {
     const [id, digest] = [clone(PaymentIdSchema, invitation.id!), Buffer.from(invitation.digest)]; // the application may change its own copies
     // An id alone does not name the terms: a restore can lose a payment, and its proposer can then give the same id others.
-    const voteKey = `${formatId(id)} ${digest.toString("hex")}`;
+    const { forMember } = invitation;
+    const voteKey = `${formatId(id)} ${digest.toString("hex")} ${forMember}`;
     let yes = this.#votes.get(voteKey);
     // If this vote is lost, the invitation comes again or the payment times out.
-    if (yes !== undefined) this.#session.call({ case: "vote", value: { id, digest, yes } }).catch(() => {});
+    if (yes !== undefined) this.#session.call({ case: "vote", value: { id, digest, yes, forMember } }).catch(() => {});
     if (this.#votes.has(voteKey)) return;
     this.#votes.set(voteKey, undefined);
     try {
       const mayHaveForgotten = invitation.asOf !== 0n && invitation.asOf <= this.#forgottenTo;
-      if (mayHaveForgotten && !(await this.#stillAwaited(id, digest))) return;
+      if (mayHaveForgotten && !(await this.#stillAwaited(id, digest, this.#party(forMember)))) return;
       yes = await this.#chooseVote(invitation);
       this.#votes.set(voteKey, yes);
-      const payment = await this.#session.decide({ case: "vote", value: { id, digest, yes, wait: true } });
+      const payment = await this.#session.decide({ case: "vote", value: { id, digest, yes, forMember, wait: true } });
       await this.config.outcome?.(invitation, payment);
     } catch (error) {
       if (!this.#session.closed.aborted) (this.config.error ?? warn)(error);
@@ -495,20 +503,26 @@ export class Client {
     }, voteMemoryMs).unref();
   }
 
-  /** Asks the cluster whether a payment still waits for this terminal's vote. */
-  async #stillAwaited(id: PaymentId, digest: Buffer): Promise<boolean> {
+  /** Whose vote an invitation asks for. */
+  #party(forMember: boolean): Terminal {
+    return forMember ? { ...this.self, number: 0 } : this.self;
+  }
+
+  /** Asks the cluster whether a payment still waits for a party's vote. */
+  async #stillAwaited(id: PaymentId, digest: Buffer, party: Terminal): Promise<boolean> {
     const { state, detail } = await this.status(id);
     if (state !== State.PENDING || !detail || !digest.equals(detail.digest)) return false;
-    return detail.awaitedVoters.some(({ member, number }) => member === this.self.member && number === this.self.number);
+    return detail.awaitedVoters.some(({ member, number }) => member === party.member && number === party.number);
   }
 
   /** Asks the application, and turns a yes that would give away too much into a no. */
   async #chooseVote(invitation: Invitation): Promise<boolean> {
     const terms = clone(TermsSchema, invitation.terms!); // the application may change its own copy
+    const party = this.#party(invitation.forMember);
     const signal = AbortSignal.timeout(invitation.remainingMs);
     if ((await this.config.vote!(invitation, signal)) !== true) return false;
     const consent = (await this.config.consent?.(invitation, signal)) ?? {};
-    const refusal = checkConsent(consent, this.self, terms);
+    const refusal = checkConsent(consent, party, terms);
     if (refusal) (this.config.error ?? warn)(refusal);
     return !refusal;
   }

@@ -23,7 +23,7 @@ interface Party {
 }
 
 /**
- * Returns a refusal if a yes from `self` would give away more than the consent names.
+ * Returns a refusal if a yes from `self` would give away more than the consent names. For a member's vote, `self` has no number.
  *
  * The client calls this before it says yes to another's payment. Proposing is not checked, because the
  * caller wrote the terms. If part of them came from someone else, such as a customer's account and
@@ -42,7 +42,7 @@ export function checkConsent(consent: Consent, self: Party, terms: TermsInit): T
 }
 
 function checkSent({ debits = [], fences = [], captureWithinMs = 0 }: Consent, self: Party, terms: Terms): TollgateError | undefined {
-  const isSelf = (party: Party) => party.member === Number(self.member) && party.number === Number(self.number);
+  const isSelf = (party: Party) => party.member === Number(self.member) && party.number === Number(self.number ?? 0);
   const own = (party?: Party) => !party?.member || isSelf(party);
   const heldMs = terms.captureWithinMs;
   const tooLong = heldMs > 0 && !(heldMs <= captureWithinMs); // a limit that is no number allows nothing

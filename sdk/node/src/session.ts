@@ -47,6 +47,8 @@ class Job extends Call {
 
 /** Drives the core: it gives it sockets, a timer and a clock, and turns its calls into promises. */
 export class Session {
+  /** Whether its streams listen for its member too. Set it before `open`. */
+  forMember = false;
   readonly #closing = new AbortController();
   readonly closed = this.#closing.signal;
 
@@ -206,7 +208,7 @@ export class Session {
     const received = (batch: ServerBatch) => this.#receive(s, batch);
     const ended = (why: Problem) => (s.welcome ? this.#core.broken(performance.now(), s) : this.#failed(s, why));
     const connection = new Connection(s.address, this.#currentCredentials(), this.#met, received, ended);
-    connection.hello({ ...s.hello(!!this.invited), knownWithdrawals: withdrawalsIn(connection.credentials) });
+    connection.hello({ ...s.hello(!!this.invited), forMember: this.forMember, knownWithdrawals: withdrawalsIn(connection.credentials) });
     this.#connections.set(s, connection);
     this.#openingLimits.set(s, setTimeout(() => this.#failed(s, unavailable(`${s.address} did not answer in time`), true), limit));
   }

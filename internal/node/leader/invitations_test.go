@@ -1,14 +1,13 @@
 package leader
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/presence"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
 
@@ -16,12 +15,12 @@ import (
 func TestWhatWasSentToADoorThatWentIsSentToTheVotersOther(t *testing.T) {
 	for how, goes := range map[string]func(*rig){
 		"falls silent": func(r *rig) { r.silent = 2 },
-		"restarts":     func(r *rig) { r.Receive(2, &peer.Presence{Term: 1, Afresh: true}) },
+		"restarts":     func(r *rig) { r.hear(2, &peer.Presence{Afresh: true}) },
 	} {
 		r := newRig()
 		// The voter has moved from door 2 to door 3, but door 2's report comes last.
 		for _, door := range []domain.MachineID{3, 2} {
-			r.Receive(door, &peer.Presence{Term: 1, Arrived: []domain.TerminalID{honest}})
+			r.hear(door, &peer.Presence{Arrived: []domain.TerminalID{honest}})
 		}
 		r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
 		r.pass(0)
@@ -36,8 +35,8 @@ func TestWhatWasSentToADoorThatWentIsSentToTheVotersOther(t *testing.T) {
 // And on a starved machine it lost them this way.
 func TestAVoterAtADoorThatWasOnlySlowIsNotForgotten(t *testing.T) {
 	r, here := newRig(), []domain.TerminalID{honest}
-	r.Receive(2, &peer.Presence{Term: 1, Arrived: here})
-	r.Receive(3, &peer.Presence{Term: 1, Arrived: here}) // it has moved, and door 2 is stopping
+	r.hear(2, &peer.Presence{Arrived: here})
+	r.hear(3, &peer.Presence{Arrived: here}) // it has moved, and door 2 is stopping
 	r.silent = 3
 	r.pass(tickEvery)
 	r.silent = 2
@@ -51,9 +50,9 @@ func TestAVoterAtADoorThatWasOnlySlowIsNotForgotten(t *testing.T) {
 // A site that came back after a partition lost them this way.
 func TestADoorThatComesBackDoesNotTakeAVoterThatHasLeftIt(t *testing.T) {
 	r, here := newRig(), []domain.TerminalID{honest}
-	r.Receive(2, &peer.Presence{Term: 1, Arrived: here})
-	r.Receive(3, &peer.Presence{Term: 1, Arrived: here})
-	r.Receive(2, &peer.Presence{Term: 1, Afresh: true, Arrived: here})
+	r.hear(2, &peer.Presence{Arrived: here})
+	r.hear(3, &peer.Presence{Arrived: here})
+	r.hear(2, &peer.Presence{Afresh: true, Arrived: here})
 	r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
 	r.pass(tickEvery)
 	if r.invitations[3] != 1 {
@@ -61,35 +60,13 @@ func TestADoorThatComesBackDoesNotTakeAVoterThatHasLeftIt(t *testing.T) {
 	}
 }
 
-func TestAVoterIsFoundAndLostAlikeBeforeAndAfterItsReportIsFiled(t *testing.T) {
-	const stays, leaves = 3*fileAtOnce - 1, 3*fileAtOnce - 2
-	var p presence
-	p.init(3)
-	crowd := make([]domain.TerminalID, 3*fileAtOnce)
-	for i := range crowd {
-		crowd[i] = domain.TerminalID(i)
-	}
-	p.note(2, &peer.Presence{Afresh: true, Arrived: crowd})
-	p.note(2, &peer.Presence{Arrived: []domain.TerminalID{0}, Departed: []domain.TerminalID{leaves}})
-	for round := range 5 {
-		got := fmt.Sprint(slices.Collect(p.doors(0)), slices.Collect(p.doors(stays)), slices.Collect(p.doors(leaves)))
-		if got != "[2] [2] []" {
-			t.Errorf("after %d rounds of filing, the doors are %s", round, got)
-		}
-		p.fileSome()
-	}
-	if len(p.unfiled) > 0 {
-		t.Error("the report is still searched")
-	}
-}
-
 // Doors 2 and 3 have not heard of the revocation. The terminal was at one before it, and comes to the other afterwards.
 func TestARevokedTerminalIsSentNothingAndItsDoorsAreTold(t *testing.T) {
 	r, here := newRig(), []domain.TerminalID{honest}
-	r.Receive(2, &peer.Presence{Term: 1, Arrived: here})
+	r.hear(2, &peer.Presence{Arrived: here})
 	r.ask(call.Call{Caller: shardtest.Operator, Request: &call.Revoke{Terminal: honest}}, time.Second)
 	r.pass(tickEvery)
-	r.Receive(3, &peer.Presence{Term: 1, Arrived: here})
+	r.hear(3, &peer.Presence{Arrived: here})
 	if r.barred[3] != honest {
 		t.Error("the door at which it arrived was not told")
 	}
@@ -111,19 +88,19 @@ func TestTheOnlyListenerLeftIsInvited(t *testing.T) {
 		goes func(*rig, domain.MachineID)
 		open int // invitations that it is sent for a payment that was open by then
 	}{
-		"close":             {func(r *rig, door domain.MachineID) { r.Receive(door, &peer.Presence{Term: 1, Departed: here}) }, 1},
-		"lose their doors":  {func(r *rig, door domain.MachineID) { r.Receive(door, &peer.Presence{Term: 1, Afresh: true}) }, 1},
+		"close":             {func(r *rig, door domain.MachineID) { r.hear(door, &peer.Presence{Departed: here}) }, 1},
+		"lose their doors":  {func(r *rig, door domain.MachineID) { r.hear(door, &peer.Presence{Afresh: true}) }, 1},
 		"die with the site": {func(r *rig, door domain.MachineID) { r.Network.(darkNetwork).dark[door] = true }, 1},
 	} {
 		r := newRig()
 		r.Network = darkNetwork{rigNetwork{r}, map[domain.MachineID]bool{}}
-		r.presence.init(4)
+		r.addDoors(4)
 		for door := range domain.MachineID(4) {
-			r.Receive(door+1, &peer.Presence{Term: 1, Arrived: here})
+			r.hear(door+1, &peer.Presence{Arrived: here})
 		}
 		r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
 		r.pass(tickEvery)
-		if len(r.invitations) != maxPlaces || r.invitations[1] != 0 {
+		if len(r.invitations) != presence.MaxDoors || r.invitations[1] != 0 {
 			t.Fatalf("invitations by door are %v, want them at the newest three", r.invitations)
 		}
 		for door := range domain.MachineID(3) {
@@ -142,9 +119,9 @@ func TestTheOnlyListenerLeftIsInvited(t *testing.T) {
 func TestAnOpenInvitationGoesToTheOnlyDoorThatComesBack(t *testing.T) {
 	r, dark := newRig(), map[domain.MachineID]bool{}
 	r.Network = darkNetwork{rigNetwork{r}, dark}
-	r.presence.init(5)
+	r.addDoors(5)
 	for door := domain.MachineID(2); door <= 5; door++ {
-		r.Receive(door, &peer.Presence{Term: 1, Arrived: []domain.TerminalID{honest}})
+		r.hear(door, &peer.Presence{Arrived: []domain.TerminalID{honest}})
 	}
 	r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
 	r.pass(tickEvery)
@@ -163,18 +140,15 @@ func TestAnOpenInvitationGoesToTheOnlyDoorThatComesBack(t *testing.T) {
 func BenchmarkAReportAmongTerminalsWithFourDoors(b *testing.B) {
 	r := rigWithFourDoorsEach(250_000)
 	for b.Loop() {
-		r.Receive(5, &peer.Presence{Term: 1, Afresh: true})
+		r.hear(5, &peer.Presence{Afresh: true})
 	}
 }
 
 // Ordering a terminal's places asks about each door, so the count of those questions stands for the time.
 func TestADoorsReportSpendsNothingOnTerminalsThatHaveNoInvitation(t *testing.T) {
 	r, asked := rigWithFourDoorsEach(1000), 0
-	r.presence.alive = func(domain.MachineID) bool {
-		asked++
-		return true
-	}
-	r.Receive(5, &peer.Presence{Term: 1, Afresh: true})
+	r.Network = countingNetwork{rigNetwork{r}, &asked}
+	r.hear(5, &peer.Presence{Afresh: true})
 	if asked > 0 {
 		t.Errorf("it asked %d times whether a door is alive", asked)
 	}
@@ -182,11 +156,23 @@ func TestADoorsReportSpendsNothingOnTerminalsThatHaveNoInvitation(t *testing.T) 
 
 func rigWithFourDoorsEach(terminals domain.TerminalID) *rig {
 	r := newRig()
-	r.presence.init(5)
+	r.addDoors(5)
+	news := new(peer.Presence)
 	for terminal := range terminals {
-		for door := range domain.MachineID(4) {
-			r.presence.move(terminal, door+1, true)
-		}
+		news.Arrived = append(news.Arrived, terminal)
+	}
+	for door := range domain.MachineID(4) {
+		r.Presence.Note(door+1, news)
 	}
 	return r
+}
+
+type countingNetwork struct {
+	rigNetwork
+	asked *int
+}
+
+func (n countingNetwork) Alive(domain.MachineID) bool {
+	*n.asked++
+	return true
 }

@@ -1,0 +1,197 @@
+package leader
+
+import (
+	"maps"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+)
+
+// A voter that is given more than it can do answers later and later, until every payment times out though it works
+// flat out. One that thinks for long is slow too, but no slower for being given more. So a voter is behind when even its
+// quickest votes have come later and later. It is then given as many invitations as it had before, and a second's work.
+// This needs nothing of the voter, so it serves every client. journal/voters-that-are-behind.md has the rules that lost.
+
+const (
+	// fewInvitations cannot be a backlog, so most voters cost nothing here.
+	fewInvitations = 8
+	// sampleEvery is how long the votes of one sample are gathered for.
+	sampleEvery = 250 * time.Millisecond
+	// A voter is behind once two samples in a row lag by behindAt, beyond their spread. It has caught up at a fifth of that.
+	behindAt = 500 * time.Millisecond
+	// allowedLag is the work that it is given while it is behind. No queue grows by as much from one sample to the next.
+	allowedLag = time.Second
+	// A lag that has not grown for settleAfter, though nothing was refused, is the voter's new pace.
+	settleAfter = 5 * time.Second
+)
+
+// A backlog watches one voter that has more than a few invitations open.
+type backlog struct {
+	sample  sample
+	last    sample
+	behind  bool
+	lagging bool          // the last sample did
+	base    time.Duration // its quickest vote
+	spread  time.Duration // from a sample's quickest to its mean, smoothed
+	rate    float64       // votes a second, smoothed
+	usual   int           // invitations that were open when it last had no lag
+
+	// These are kept only while it lags.
+	heaviest [2]domain.MemberID // that have most of its invitations
+	demand   demand
+
+	settlesAt      domain.LeaseTime
+	quickestBefore time.Duration // when that was set
+}
+
+type sample struct {
+	began           domain.LeaseTime
+	open, votes     int // open is as it began
+	quickest, total time.Duration
+}
+
+// timeVote is for an invited vote that is on its way to the log.
+func (l *Leader) timeVote(p *commit.Payment, voter domain.TerminalID) {
+	open := l.shard.Coordinator.Invitations(voter)
+	if open < fewInvitations {
+		return
+	}
+	now, b := l.now(), l.backlogs[voter]
+	if b == nil {
+		b = &backlog{sample: sample{began: now, open: open}}
+		l.backlogs[voter] = b
+	}
+	if now.Sub(b.sample.began) >= sampleEvery {
+		b.judge(now)
+		b.last = b.sample
+		b.sample = sample{began: now, open: open}
+		if b.behind {
+			b.heaviest[0], b.heaviest[1] = l.shard.Coordinator.Heaviest(voter)
+		}
+		if b.behind || b.lagging {
+			b.demand.age()
+		} else {
+			b.demand = demand{}
+		}
+	}
+	took := p.Terms.VoteTimeout + l.shard.Coordinator.Overdue(p, now)
+	if b.sample.votes == 0 || took < b.sample.quickest {
+		b.sample.quickest = took
+	}
+	b.sample.votes++
+	if b.behind || b.lagging {
+		b.demand.votes++
+	}
+	b.sample.total += took
+}
+
+// judge takes in a sample that is complete.
+func (b *backlog) judge(now domain.LeaseTime) {
+	s := b.sample
+	spread, rate := s.total/time.Duration(s.votes)-s.quickest, float64(s.votes)/now.Sub(s.began).Seconds()
+	leapt := !b.behind && s.quickest-b.last.quickest > allowedLag
+	settled := now >= b.settlesAt && s.quickest < b.quickestBefore+behindAt/10
+	if b.last.votes == 0 {
+		b.spread = spread
+		b.rate = rate
+		b.last.open = s.open
+	}
+	if b.last.votes == 0 || leapt || settled || s.quickest < b.base {
+		b.base = s.quickest
+	}
+	if now >= b.settlesAt {
+		b.settlesAt = now.Add(settleAfter)
+		b.quickestBefore = s.quickest
+	}
+	b.spread += (spread - b.spread) / 8
+	b.rate += (rate - b.rate) / 4
+	lag := s.quickest - b.base
+	lagging := lag > behindAt+2*b.spread
+	b.behind = b.behind || lagging && b.lagging
+	b.lagging = lagging
+	if lag < behindAt/5+b.spread/2 {
+		b.behind = false
+		b.usual = min(s.open, b.last.open)
+	}
+}
+
+// checkVoters refuses a new payment that needs a voter which is behind. The refusal is not logged.
+func (l *Leader) checkVoters(request call.Request) *domain.Problem {
+	pay, ok := request.(*call.Pay)
+	if !ok || len(l.backlogs) == 0 {
+		return nil
+	}
+	var room [4]domain.TerminalID
+	for _, voter := range pay.Terms.PartiesIn(room[:])[1:] {
+		b := l.backlogs[voter]
+		if b == nil || !b.behind && !b.lagging || l.hasRoom(b, voter, pay.ID.Member()) {
+			continue
+		}
+		if l.shard.InHistory(pay) || l.shard.Coordinator.Find(pay.ID) != nil { // a repeat gets its outcome as ever
+			return nil
+		}
+		b.settlesAt = l.now().Add(settleAfter)
+		l.Tally.VoterBehind++
+		return domain.Refuse(domain.VoterBehind, "%s has more invitations than it can answer in time, so this payment was not started: try it again later", voter.InWords()).After(allowedLag)
+	}
+	return nil
+}
+
+// hasRoom decides for a voter that lags.
+//
+// Invariant (fairness): no one member's payments count against another. Its open invitations are left out of the
+// count. And since a flood makes everyone's wait and so pile up, those who ask for little beside it are never refused.
+func (l *Leader) hasRoom(b *backlog, voter domain.TerminalID, member domain.MemberID) bool {
+	modest := b.demand.note(member)
+	if !b.behind || modest {
+		return true
+	}
+	another := b.heaviest[0]
+	if another == member {
+		another = b.heaviest[1]
+	}
+	c := l.shard.Coordinator
+	return c.Invitations(voter)-c.InvitationsFrom(voter, another) < b.usual+int(b.rate*allowedLag.Seconds())
+}
+
+// demand compares the payments that members have lately asked for, refused or not, with the votes cast meanwhile.
+type demand struct {
+	byMember     map[domain.MemberID]float64
+	total, votes float64
+	greatest     domain.MemberID
+}
+
+// note counts a payment. It reports whether half of the votes would do for all members, but for any other that asks for most.
+func (d *demand) note(member domain.MemberID) (modest bool) {
+	if d.byMember == nil {
+		d.byMember = map[domain.MemberID]float64{}
+	}
+	d.byMember[member]++
+	d.total++
+	if d.byMember[member] >= d.byMember[d.greatest] {
+		d.greatest = member
+		return 2*d.total < d.votes
+	}
+	return 2*(d.total-d.byMember[d.greatest]) < d.votes
+}
+
+// age forgets a quarter, so that about a second's samples count.
+func (d *demand) age() {
+	const kept = 0.75
+	d.total *= kept
+	d.votes *= kept
+	for member := range d.byMember {
+		d.byMember[member] *= kept
+	}
+}
+
+func (l *Leader) reviewBacklogs(now domain.LeaseTime) {
+	if now >= l.sweepAt {
+		l.sweepAt = now.Add(allowedLag)
+		maps.DeleteFunc(l.backlogs, func(voter domain.TerminalID, _ *backlog) bool {
+			return l.shard.Coordinator.Invitations(voter) < fewInvitations
+		})
+	}
+}

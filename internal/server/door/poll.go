@@ -1,0 +1,128 @@
+package door
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/admission"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A connection that polls is a listening stream whose batches leave only as answers to Poll. So it is bounded, charged, sent
+// away and missed as any listener is. An answer is lost only with its connection, and a new one brings the open invitations again.
+
+const (
+	// pollWait is how long a poll that finds nothing is held.
+	pollWait = time.Second
+	// pollAgainWithin is how long a connection goes on listening after a poll.
+	pollAgainWithin = 3 * time.Second
+)
+
+// A mailbox is the carrier of a connection's polls.
+type mailbox struct {
+	conn      *conn
+	forMember bool
+	alive     context.Context
+	close     context.CancelFunc
+	idle      *time.Timer
+	polling   chan struct{} // is full while a poll is open
+	mail      chan *pb.Mail
+}
+
+// poll waits for a connection's invitations and outcomes.
+func (d *Door) poll(ctx context.Context, from *conn, request *pb.PollRequest) (proto.Message, *domain.Problem) {
+	m, p := d.mailboxOf(from, request.ForMember)
+	if p != nil {
+		return nil, p
+	}
+	select {
+	case m.polling <- struct{}{}:
+		defer func() { <-m.polling }()
+	default:
+		return nil, domain.Refuse(domain.Quota, "this connection is polling already: make one poll at a time").After(admission.RetryAfter)
+	}
+	m.idle.Reset(pollWait + pollAgainWithin)
+	defer m.idle.Reset(pollAgainWithin)
+	select {
+	case mail := <-m.mail:
+		if len(mail.Invitations)+len(mail.Outcomes) > 0 { // the work of reading them is paid for by whoever caused them
+			ctx.Value(visitKey{}).(*visit).submitted = true
+		}
+		return mail, nil
+	case <-time.After(pollWait):
+	case <-m.alive.Done():
+	case <-ctx.Done(): // an answer that left now would be lost, so the next poll starts afresh
+		m.close()
+	}
+	return &pb.Mail{Leave: d.Leaving()}, nil
+}
+
+// mailboxOf returns a connection's mailbox, and opens one if it has none.
+func (d *Door) mailboxOf(from *conn, forMember bool) (*mailbox, *domain.Problem) {
+	if open, ok := d.mailboxes.Load(from); ok {
+		m := open.(*mailbox)
+		if m.alive.Err() == nil && m.forMember == forMember {
+			return m, nil
+		}
+		m.close()
+		d.mailboxes.CompareAndDelete(from, m)
+	}
+	c := from.caller()
+	if c.id.Operator() {
+		return nil, domain.Refuse(domain.NotPermitted, "operators are never invited: use a terminal's credentials")
+	}
+	vacate, p := c.open(true)
+	if p != nil {
+		return nil, p
+	}
+	m := &mailbox{conn: from, forMember: forMember, polling: make(chan struct{}, 1), mail: make(chan *pb.Mail)}
+	m.alive, m.close = context.WithCancel(from.alive)
+	m.idle = time.AfterFunc(pollAgainWithin, m.close)
+	s := d.newSession(from, m)
+	p = s.greet(&pb.Hello{Listen: true, ForMember: forMember})
+	context.AfterFunc(m.alive, func() {
+		d.mailboxes.CompareAndDelete(from, m)
+		s.end()
+		vacate()
+	})
+	if p != nil {
+		m.close()
+		return nil, p
+	}
+	if other, raced := d.mailboxes.Swap(from, m); raced {
+		other.(*mailbox).close()
+	}
+	if m.alive.Err() != nil {
+		d.mailboxes.CompareAndDelete(from, m)
+	}
+	return m, nil
+}
+
+// send waits for a poll to take the batch, if it has anything for one.
+func (m *mailbox) send(e *encoder) error {
+	batch := new(pb.ServerBatch)
+	if err := proto.Unmarshal(e.Bytes(), batch); err != nil {
+		return err
+	}
+	if len(batch.Invitations)+len(batch.Outcomes) == 0 && !batch.Leave {
+		return nil
+	}
+	held := 4 * len(e.Bytes())
+	m.conn.hold(held)
+	defer m.conn.hold(-held)
+	select {
+	case m.mail <- &pb.Mail{Invitations: batch.Invitations, Outcomes: batch.Outcomes, Leave: batch.Leave}:
+		return nil
+	case <-m.alive.Done():
+		return m.alive.Err()
+	}
+}
+
+func (m *mailbox) receive(func([]byte) *domain.Problem) error { return errors.ErrUnsupported }
+func (m *mailbox) mayBlock() bool                             { return true }
+func (m *mailbox) catchUp()                                   {}
+func (m *mailbox) Context() context.Context                   { return m.alive }
