@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tollgate/v1/clearing.proto.
  */
 export const file_tollgate_v1_clearing: GenFile = /*@__PURE__*/
-  fileDesc("Chp0b2xsZ2F0ZS92MS9jbGVhcmluZy5wcm90bxILdG9sbGdhdGUudjEiHgoMTmV3SWRSZXF1ZXN0Eg4KBmFuY2hvchgBIAEoBCJhCgpQYXlSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDAoEd2FpdBgDIAEoCCJ8CgtWb3RlUmVxdWVzdBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIOCgZkaWdlc3QYAiABKAwSCwoDeWVzGAMgASgIEgwKBHdhaXQYBCABKAgSEwoGYW1vdW50GAUgASgDSACIAQFCCQoHX2Ftb3VudCIzCg1DYW5jZWxSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkIlEKDVN0YXR1c1JlcXVlc3QSIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQSDAoEd2FpdBgCIAEoCBIOCgZkZXRhaWwYAyABKAgiNwoRR2V0UmVjZWlwdFJlcXVlc3QSIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQiRAoHUmVjZWlwdBIRCglzdGF0ZW1lbnQYASABKAwSEQoJc2lnbmF0dXJlGAIgASgMEhMKC2NlcnRpZmljYXRlGAMgASgMInEKEFJlY2VpcHRTdGF0ZW1lbnQSJQoHcGF5bWVudBgBIAEoCzIULnRvbGxnYXRlLnYxLlBheW1lbnQSIAoGcG9zdGVkGAIgAygLMhAudG9sbGdhdGUudjEuTGVnEhQKDHNpZ25lZF9hdF91cxgDIAEoAyIUChJHZXRJbnZpdGVyc1JlcXVlc3QiNwoSU2V0SW52aXRlcnNSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0SEAoIcmVwbGFjZXMYAiABKA0iPQoISW52aXRlcnMSDwoHbWVtYmVycxgBIAMoDRIPCgd2ZXJzaW9uGAIgASgNEg8KB3BhcnRpYWwYAyABKAgiQAoVR2V0Q29uZmluZW1lbnRSZXF1ZXN0EicKCHRlcm1pbmFsGAEgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwigwEKFVNldENvbmZpbmVtZW50UmVxdWVzdBInCgh0ZXJtaW5hbBgBIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEi8KDHJlc3RyaWN0aW9ucxgCIAEoCzIZLnRvbGxnYXRlLnYxLlJlc3RyaWN0aW9ucxIQCghyZXBsYWNlcxgDIAEoBCJqCgxSZXN0cmljdGlvbnMSEQoJc3VzcGVuZGVkGAEgASgIEhQKDHJlY2VpdmVfb25seRgCIAEoCBIQCghhY2NvdW50cxgDIAMoBBINCgVsaW1pdBgEIAEoEhIQCghjdXJyZW5jeRgFIAEoCSKgAQoLQ29uZmluZW1lbnQSJwoIdGVybWluYWwYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIvCgxyZXN0cmljdGlvbnMYAiABKAsyGS50b2xsZ2F0ZS52MS5SZXN0cmljdGlvbnMSDwoHdmVyc2lvbhgDIAEoBBIPCgdwYXJ0aWFsGAQgASgIEhUKDXNpbGVudF9zaGFyZHMYBSADKA0iNwoRR2V0QWNjb3VudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIRCgl0b19jaGFuZ2UYAiABKAgiNQoTTGlzdEFjY291bnRzUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSDgoGbWVtYmVyGAIgASgNIlMKC0FjY291bnRQYWdlEiYKCGFjY291bnRzGAEgAygLMhQudG9sbGdhdGUudjEuQWNjb3VudBIOCgZjdXJzb3IYAiABKAkSDAoEbW9yZRgDIAEoCCJLChNTZXREZWxlZ2F0ZXNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSEQoJZGVsZWdhdGVzGAIgAygNEhAKCHJlcGxhY2VzGAMgASgNIkUKD1NldEd1YXJkUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEg8KB2d1YXJkZWQYAiABKAgSEAoIcmVwbGFjZXMYAyABKA0iZwoSU2V0Q29udHJvbHNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSDgoGZnJvemVuGAIgASgIEg8KB2Nsb3NpbmcYAyABKAgSDQoFZmxvb3IYBCABKBISEAoIcmVwbGFjZXMYBSABKA0ieAoQU3RhdGVtZW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEg4KBmN1cnNvchgCIAEoCRINCgVsaW1pdBgDIAEoDRIPCgdmcm9tX3VzGAQgASgDEhAKCHVudGlsX3VzGAUgASgDEhEKCXJlZmVyZW5jZRgGIAEoCSI6CgtGZWVkUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSDQoFbGltaXQYAiABKA0SDAoEd2FpdBgDIAEoCCJTCgtQb3N0aW5nUGFnZRImCghwb3N0aW5ncxgBIAMoCzIULnRvbGxnYXRlLnYxLlBvc3RpbmcSDgoGY3Vyc29yGAIgASgJEgwKBG1vcmUYAyABKAgiSwoUR2V0U2V0dGxlbWVudFJlcXVlc3QSDgoGcGVyaW9kGAEgASgNEg4KBm1lbWJlchgCIAEoDRITCgtmcm9tX21lbWJlchgDIAEoDSLDAQoKU2V0dGxlbWVudBIOCgZwZXJpb2QYASABKA0SFAoMY2xvc2VkX2F0X3VzGAIgASgDEigKCXBvc2l0aW9ucxgDIAMoCzIVLnRvbGxnYXRlLnYxLlBvc2l0aW9uEhMKC25leHRfbWVtYmVyGAQgASgNEhMKC2ZlZWRfY3Vyc29yGAUgASgJEhAKCHJlc3RvcmVkGAYgASgIEhMKC29wZW5fcGVyaW9kGAcgASgNEhQKDGxhc3Rfc2V0dGxlZBgIIAEoDSI5CghQb3NpdGlvbhIOCgZtZW1iZXIYASABKA0SEAoIY3VycmVuY3kYAiABKAkSCwoDbmV0GAMgASgJIoABCg5BY3F1aXJlUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg4KBnRpY2tldBgCIAEoBBIOCgZ0dGxfbXMYAyABKA0SFQoNd2FpdF9saW1pdF9tcxgEIAEoDRIOCgZzZXJpYWwYBSABKAQiZQoMQXdhaXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDgoGdGlja2V0GAIgASgEEgwKBHdhaXQYAyABKAgSDgoGcmVuZXdzGAQgASgIIj8KCFN0YW5kaW5nEiEKBWxlYXNlGAEgASgLMhIudG9sbGdhdGUudjEuTGVhc2USEAoIcG9zaXRpb24YAiABKA0iVgoMUmVuZXdSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdHRsX21zGAMgASgNImgKDlJlbGVhc2VSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdGlja2V0GAMgASgEEg4KBnNlcmlhbBgEIAEoBCIZCghSZWxlYXNlZBINCgVlbmRlZBgBIAEoCCI5Cg5JbnNwZWN0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlInEKDFdhdGNoUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEhQKDG5ld2VzdF90b2tlbhgCIAEoBBIUCgxob2xkZXJfY291bnQYAyABKA0SDAoEd2FpdBgEIAEoCCK7AgoNUmVzb3VyY2VTdGF0ZRInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXNsb3RzGAIgASgNEhMKC3NoYXJlZF93aXRoGAMgAygNEiMKB2hvbGRlcnMYBCADKAsyEi50b2xsZ2F0ZS52MS5MZWFzZRImCgd3YWl0ZXJzGAUgAygLMhUudG9sbGdhdGUudjEuVGVybWluYWwSFAoMaG9sZGVyX2NvdW50GAYgASgNEhQKDHdhaXRlcl9jb3VudBgHIAEoDRIQCghkcmFpbmluZxgIIAEoDRIWCg5ibG9ja2VkX2RlYml0cxgJIAEoDRIPCgd2ZXJzaW9uGAogASgNEhMKC21heF9ob2xkX21zGAsgASgNEhQKDG5ld2VzdF90b2tlbhgMIAEoBCKIAQoSRGVjbGFyZVBvb2xSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFc2xvdHMYAiABKA0SEwoLc2hhcmVkX3dpdGgYAyADKA0SEAoIcmVwbGFjZXMYBCABKA0SEwoLbWF4X2hvbGRfbXMYBSABKA0iTgoRRGVsZXRlUG9vbFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIQCghyZXBsYWNlcxgCIAEoDSKPAQoKUHV0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEg8KB3ZlcnNpb24YAyABKAQSDAoEZGF0YRgEIAEoDBIRCgRzbG90GAUgASgNSACIAQESDgoGZGVsZXRlGAYgASgIQgcKBV9zbG90IlEKCkdldFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIRCgRzbG90GAIgASgNSACIAQFCBwoFX3Nsb3QiRgoFVmFsdWUSDwoHdmVyc2lvbhgBIAEoBBINCgV0b2tlbhgCIAEoBBIMCgRkYXRhGAMgASgMEg8KB2RlbGV0ZWQYBCABKAgicgoRQ2hlY2tUb2tlblJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIlCgZob2xkZXIYAyABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbCJYCgtDbGllbnRCYXRjaBIhCgVoZWxsbxgBIAEoCzISLnRvbGxnYXRlLnYxLkhlbGxvEiYKCHJlcXVlc3RzGAIgAygLMhQudG9sbGdhdGUudjEuUmVxdWVzdCJ2CgVIZWxsbxIOCgZsaXN0ZW4YASABKAgSEwoLc3RhbmRieV9mb3IYAiABKA0SEgoKc3RhbmRieV9hdBgDIAEoDRIeChFrbm93bl93aXRoZHJhd2FscxgEIAEoDUgAiAEBQhQKEl9rbm93bl93aXRoZHJhd2FscyKyCwoHUmVxdWVzdBILCgN0YWcYASABKAQSJgoDcGF5GAIgASgLMhcudG9sbGdhdGUudjEuUGF5UmVxdWVzdEgAEigKBHZvdGUYAyABKAsyGC50b2xsZ2F0ZS52MS5Wb3RlUmVxdWVzdEgAEiwKBmNhbmNlbBgEIAEoCzIaLnRvbGxnYXRlLnYxLkNhbmNlbFJlcXVlc3RIABIsCgZzdGF0dXMYBSABKAsyGi50b2xsZ2F0ZS52MS5TdGF0dXNSZXF1ZXN0SAASNQoLZ2V0X2FjY291bnQYBiABKAsyHi50b2xsZ2F0ZS52MS5HZXRBY2NvdW50UmVxdWVzdEgAEjkKDXNldF9kZWxlZ2F0ZXMYByABKAsyIC50b2xsZ2F0ZS52MS5TZXREZWxlZ2F0ZXNSZXF1ZXN0SAASMgoJc3RhdGVtZW50GAggASgLMh0udG9sbGdhdGUudjEuU3RhdGVtZW50UmVxdWVzdEgAEigKBGZlZWQYCSABKAsyGC50b2xsZ2F0ZS52MS5GZWVkUmVxdWVzdEgAEi4KB2FjcXVpcmUYCiABKAsyGy50b2xsZ2F0ZS52MS5BY3F1aXJlUmVxdWVzdEgAEioKBWF3YWl0GAsgASgLMhkudG9sbGdhdGUudjEuQXdhaXRSZXF1ZXN0SAASKgoFcmVuZXcYDCABKAsyGS50b2xsZ2F0ZS52MS5SZW5ld1JlcXVlc3RIABIuCgdyZWxlYXNlGA0gASgLMhsudG9sbGdhdGUudjEuUmVsZWFzZVJlcXVlc3RIABIuCgdpbnNwZWN0GA4gASgLMhsudG9sbGdhdGUudjEuSW5zcGVjdFJlcXVlc3RIABI3CgxkZWNsYXJlX3Bvb2wYDyABKAsyHy50b2xsZ2F0ZS52MS5EZWNsYXJlUG9vbFJlcXVlc3RIABImCgNwdXQYECABKAsyFy50b2xsZ2F0ZS52MS5QdXRSZXF1ZXN0SAASJgoDZ2V0GBEgASgLMhcudG9sbGdhdGUudjEuR2V0UmVxdWVzdEgAEjUKC2NoZWNrX3Rva2VuGBIgASgLMh4udG9sbGdhdGUudjEuQ2hlY2tUb2tlblJlcXVlc3RIABI3CgxnZXRfaW52aXRlcnMYEyABKAsyHy50b2xsZ2F0ZS52MS5HZXRJbnZpdGVyc1JlcXVlc3RIABI3CgxzZXRfaW52aXRlcnMYFCABKAsyHy50b2xsZ2F0ZS52MS5TZXRJbnZpdGVyc1JlcXVlc3RIABI5Cg1saXN0X2FjY291bnRzGBUgASgLMiAudG9sbGdhdGUudjEuTGlzdEFjY291bnRzUmVxdWVzdEgAEjsKDmdldF9zZXR0bGVtZW50GBYgASgLMiEudG9sbGdhdGUudjEuR2V0U2V0dGxlbWVudFJlcXVlc3RIABI1CgtnZXRfcmVjZWlwdBgXIAEoCzIeLnRvbGxnYXRlLnYxLkdldFJlY2VpcHRSZXF1ZXN0SAASKgoFd2F0Y2gYKCABKAsyGS50b2xsZ2F0ZS52MS5XYXRjaFJlcXVlc3RIABI1CgtkZWxldGVfcG9vbBgpIAEoCzIeLnRvbGxnYXRlLnYxLkRlbGV0ZVBvb2xSZXF1ZXN0SAASNwoMc2V0X2NvbnRyb2xzGB4gASgLMh8udG9sbGdhdGUudjEuU2V0Q29udHJvbHNSZXF1ZXN0SAASPQoPZ2V0X2NvbmZpbmVtZW50GB8gASgLMiIudG9sbGdhdGUudjEuR2V0Q29uZmluZW1lbnRSZXF1ZXN0SAASPQoPc2V0X2NvbmZpbmVtZW50GCAgASgLMiIudG9sbGdhdGUudjEuU2V0Q29uZmluZW1lbnRSZXF1ZXN0SAASMQoJc2V0X2d1YXJkGCEgASgLMhwudG9sbGdhdGUudjEuU2V0R3VhcmRSZXF1ZXN0SABCBgoEYm9keSKaAgoLU2VydmVyQmF0Y2gSJQoHd2VsY29tZRgBIAEoCzIULnRvbGxnYXRlLnYxLldlbGNvbWUSKAoJcmVzcG9uc2VzGAIgAygLMhUudG9sbGdhdGUudjEuUmVzcG9uc2USLAoLaW52aXRhdGlvbnMYAyADKAsyFy50b2xsZ2F0ZS52MS5JbnZpdGF0aW9uEiYKCG91dGNvbWVzGAQgAygLMhQudG9sbGdhdGUudjEuUGF5bWVudBINCgVsZWF2ZRgFIAEoCBIRCgl0YWtlX292ZXIYBiABKAgSDgoGd2luZG93GAcgASgNEgwKBHRpbWUYCCABKAQSDQoFY2hlY2sYCSABKAgSFQoNdGltZV9pc19ndWVzcxgKIAEoCCKyAQoHV2VsY29tZRIiCgN5b3UYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIOCgZzZXJ2ZXIYAiABKA0SDwoHc2VydmVycxgDIAMoCRIPCgdsZWFkZXJzGAQgAygNEhAKCHN0YW5kYnlzGAUgAygNEhAKCGRyYWluaW5nGAYgASgIEi0KC3dpdGhkcmF3YWxzGAcgASgLMhgudG9sbGdhdGUudjEuV2l0aGRyYXdhbHMiLwoLV2l0aGRyYXdhbHMSDAoEdGV4dBgBIAEoDBISCgpzaWduYXR1cmVzGAIgAygMIogFCghSZXNwb25zZRILCgN0YWcYASABKAQSJwoHcHJvYmxlbRgCIAEoCzIULnRvbGxnYXRlLnYxLlByb2JsZW1IABInCgdwYXltZW50GAMgASgLMhQudG9sbGdhdGUudjEuUGF5bWVudEgAEicKB2FjY291bnQYBCABKAsyFC50b2xsZ2F0ZS52MS5BY2NvdW50SAASLAoIcG9zdGluZ3MYBSABKAsyGC50b2xsZ2F0ZS52MS5Qb3N0aW5nUGFnZUgAEikKCHN0YW5kaW5nGAYgASgLMhUudG9sbGdhdGUudjEuU3RhbmRpbmdIABIjCgVsZWFzZRgHIAEoCzISLnRvbGxnYXRlLnYxLkxlYXNlSAASKQoIcmVsZWFzZWQYCCABKAsyFS50b2xsZ2F0ZS52MS5SZWxlYXNlZEgAEi4KCHJlc291cmNlGAkgASgLMhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZUgAEiMKBXZhbHVlGAogASgLMhIudG9sbGdhdGUudjEuVmFsdWVIABIpCghpbnZpdGVycxgLIAEoCzIVLnRvbGxnYXRlLnYxLkludml0ZXJzSAASLwoLY29uZmluZW1lbnQYHiABKAsyGC50b2xsZ2F0ZS52MS5Db25maW5lbWVudEgAEiwKCGFjY291bnRzGAwgASgLMhgudG9sbGdhdGUudjEuQWNjb3VudFBhZ2VIABItCgpzZXR0bGVtZW50GA0gASgLMhcudG9sbGdhdGUudjEuU2V0dGxlbWVudEgAEicKB3JlY2VpcHQYDiABKAsyFC50b2xsZ2F0ZS52MS5SZWNlaXB0SAASDAoEbW9yZRgPIAEoCEIGCgRib2R5IogBCgpJbnZpdGF0aW9uEiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDgoGZGlnZXN0GAMgASgMEhQKDHJlbWFpbmluZ19tcxgEIAEoDRINCgVhc19vZhgFIAEoBDLDDwoIQ2xlYXJpbmcSQQoHQ29ubmVjdBIYLnRvbGxnYXRlLnYxLkNsaWVudEJhdGNoGhgudG9sbGdhdGUudjEuU2VydmVyQmF0Y2goATABEjoKBU5ld0lkEhkudG9sbGdhdGUudjEuTmV3SWRSZXF1ZXN0GhYudG9sbGdhdGUudjEuUGF5bWVudElkEjQKA1BheRIXLnRvbGxnYXRlLnYxLlBheVJlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EjYKBFZvdGUSGC50b2xsZ2F0ZS52MS5Wb3RlUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSOgoGQ2FuY2VsEhoudG9sbGdhdGUudjEuQ2FuY2VsUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSOgoGU3RhdHVzEhoudG9sbGdhdGUudjEuU3RhdHVzUmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSQgoKR2V0UmVjZWlwdBIeLnRvbGxnYXRlLnYxLkdldFJlY2VpcHRSZXF1ZXN0GhQudG9sbGdhdGUudjEuUmVjZWlwdBJFCgtHZXRJbnZpdGVycxIfLnRvbGxnYXRlLnYxLkdldEludml0ZXJzUmVxdWVzdBoVLnRvbGxnYXRlLnYxLkludml0ZXJzEkUKC1NldEludml0ZXJzEh8udG9sbGdhdGUudjEuU2V0SW52aXRlcnNSZXF1ZXN0GhUudG9sbGdhdGUudjEuSW52aXRlcnMSTgoOR2V0Q29uZmluZW1lbnQSIi50b2xsZ2F0ZS52MS5HZXRDb25maW5lbWVudFJlcXVlc3QaGC50b2xsZ2F0ZS52MS5Db25maW5lbWVudBJOCg5TZXRDb25maW5lbWVudBIiLnRvbGxnYXRlLnYxLlNldENvbmZpbmVtZW50UmVxdWVzdBoYLnRvbGxnYXRlLnYxLkNvbmZpbmVtZW50EkIKCkdldEFjY291bnQSHi50b2xsZ2F0ZS52MS5HZXRBY2NvdW50UmVxdWVzdBoULnRvbGxnYXRlLnYxLkFjY291bnQSSgoMTGlzdEFjY291bnRzEiAudG9sbGdhdGUudjEuTGlzdEFjY291bnRzUmVxdWVzdBoYLnRvbGxnYXRlLnYxLkFjY291bnRQYWdlEkYKDFNldERlbGVnYXRlcxIgLnRvbGxnYXRlLnYxLlNldERlbGVnYXRlc1JlcXVlc3QaFC50b2xsZ2F0ZS52MS5BY2NvdW50Ej4KCFNldEd1YXJkEhwudG9sbGdhdGUudjEuU2V0R3VhcmRSZXF1ZXN0GhQudG9sbGdhdGUudjEuQWNjb3VudBJECgtTZXRDb250cm9scxIfLnRvbGxnYXRlLnYxLlNldENvbnRyb2xzUmVxdWVzdBoULnRvbGxnYXRlLnYxLkFjY291bnQSRAoJU3RhdGVtZW50Eh0udG9sbGdhdGUudjEuU3RhdGVtZW50UmVxdWVzdBoYLnRvbGxnYXRlLnYxLlBvc3RpbmdQYWdlEjoKBEZlZWQSGC50b2xsZ2F0ZS52MS5GZWVkUmVxdWVzdBoYLnRvbGxnYXRlLnYxLlBvc3RpbmdQYWdlEksKDUdldFNldHRsZW1lbnQSIS50b2xsZ2F0ZS52MS5HZXRTZXR0bGVtZW50UmVxdWVzdBoXLnRvbGxnYXRlLnYxLlNldHRsZW1lbnQSPQoHQWNxdWlyZRIbLnRvbGxnYXRlLnYxLkFjcXVpcmVSZXF1ZXN0GhUudG9sbGdhdGUudjEuU3RhbmRpbmcSOQoFQXdhaXQSGS50b2xsZ2F0ZS52MS5Bd2FpdFJlcXVlc3QaFS50b2xsZ2F0ZS52MS5TdGFuZGluZxI2CgVSZW5ldxIZLnRvbGxnYXRlLnYxLlJlbmV3UmVxdWVzdBoSLnRvbGxnYXRlLnYxLkxlYXNlEj0KB1JlbGVhc2USGy50b2xsZ2F0ZS52MS5SZWxlYXNlUmVxdWVzdBoVLnRvbGxnYXRlLnYxLlJlbGVhc2VkEkIKB0luc3BlY3QSGy50b2xsZ2F0ZS52MS5JbnNwZWN0UmVxdWVzdBoaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGUSPgoFV2F0Y2gSGS50b2xsZ2F0ZS52MS5XYXRjaFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEkoKC0RlY2xhcmVQb29sEh8udG9sbGdhdGUudjEuRGVjbGFyZVBvb2xSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRJICgpEZWxldGVQb29sEh4udG9sbGdhdGUudjEuRGVsZXRlUG9vbFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEjIKA1B1dBIXLnRvbGxnYXRlLnYxLlB1dFJlcXVlc3QaEi50b2xsZ2F0ZS52MS5WYWx1ZRIyCgNHZXQSFy50b2xsZ2F0ZS52MS5HZXRSZXF1ZXN0GhIudG9sbGdhdGUudjEuVmFsdWUSQAoKQ2hlY2tUb2tlbhIeLnRvbGxnYXRlLnYxLkNoZWNrVG9rZW5SZXF1ZXN0GhIudG9sbGdhdGUudjEuTGVhc2VCRFpCZ2l0aHViLmNvbS90b2xsZ2F0ZS1jbGVhcmluZy90b2xsZ2F0ZS9wcm90by90b2xsZ2F0ZS92MTt0b2xsZ2F0ZXYxYgZwcm90bzM", [file_tollgate_v1_types]);
+  fileDesc("Chp0b2xsZ2F0ZS92MS9jbGVhcmluZy5wcm90bxILdG9sbGdhdGUudjEiHgoMTmV3SWRSZXF1ZXN0Eg4KBmFuY2hvchgBIAEoBCJhCgpQYXlSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDAoEd2FpdBgDIAEoCCIhCgtQb2xsUmVxdWVzdBISCgpmb3JfbWVtYmVyGAEgASgIImsKBE1haWwSLAoLaW52aXRhdGlvbnMYASADKAsyFy50b2xsZ2F0ZS52MS5JbnZpdGF0aW9uEiYKCG91dGNvbWVzGAIgAygLMhQudG9sbGdhdGUudjEuUGF5bWVudBINCgVsZWF2ZRgDIAEoCCKQAQoLVm90ZVJlcXVlc3QSIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQSDgoGZGlnZXN0GAIgASgMEgsKA3llcxgDIAEoCBIMCgR3YWl0GAQgASgIEhMKBmFtb3VudBgFIAEoA0gAiAEBEhIKCmZvcl9tZW1iZXIYBiABKAhCCQoHX2Ftb3VudCIzCg1DYW5jZWxSZXF1ZXN0EiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkIlEKDVN0YXR1c1JlcXVlc3QSIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQSDAoEd2FpdBgCIAEoCBIOCgZkZXRhaWwYAyABKAgiNwoRR2V0UmVjZWlwdFJlcXVlc3QSIgoCaWQYASABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQiRAoHUmVjZWlwdBIRCglzdGF0ZW1lbnQYASABKAwSEQoJc2lnbmF0dXJlGAIgASgMEhMKC2NlcnRpZmljYXRlGAMgASgMInEKEFJlY2VpcHRTdGF0ZW1lbnQSJQoHcGF5bWVudBgBIAEoCzIULnRvbGxnYXRlLnYxLlBheW1lbnQSIAoGcG9zdGVkGAIgAygLMhAudG9sbGdhdGUudjEuTGVnEhQKDHNpZ25lZF9hdF91cxgDIAEoAyIUChJHZXRJbnZpdGVyc1JlcXVlc3QiNwoSU2V0SW52aXRlcnNSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0SEAoIcmVwbGFjZXMYAiABKA0iPQoISW52aXRlcnMSDwoHbWVtYmVycxgBIAMoDRIPCgd2ZXJzaW9uGAIgASgNEg8KB3BhcnRpYWwYAyABKAgiQAoVR2V0Q29uZmluZW1lbnRSZXF1ZXN0EicKCHRlcm1pbmFsGAEgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwigwEKFVNldENvbmZpbmVtZW50UmVxdWVzdBInCgh0ZXJtaW5hbBgBIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEi8KDHJlc3RyaWN0aW9ucxgCIAEoCzIZLnRvbGxnYXRlLnYxLlJlc3RyaWN0aW9ucxIQCghyZXBsYWNlcxgDIAEoBCJqCgxSZXN0cmljdGlvbnMSEQoJc3VzcGVuZGVkGAEgASgIEhQKDHJlY2VpdmVfb25seRgCIAEoCBIQCghhY2NvdW50cxgDIAMoBBINCgVsaW1pdBgEIAEoEhIQCghjdXJyZW5jeRgFIAEoCSKgAQoLQ29uZmluZW1lbnQSJwoIdGVybWluYWwYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIvCgxyZXN0cmljdGlvbnMYAiABKAsyGS50b2xsZ2F0ZS52MS5SZXN0cmljdGlvbnMSDwoHdmVyc2lvbhgDIAEoBBIPCgdwYXJ0aWFsGAQgASgIEhUKDXNpbGVudF9zaGFyZHMYBSADKA0iNwoRR2V0QWNjb3VudFJlcXVlc3QSDwoHYWNjb3VudBgBIAEoBBIRCgl0b19jaGFuZ2UYAiABKAgiNQoTTGlzdEFjY291bnRzUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSDgoGbWVtYmVyGAIgASgNIlMKC0FjY291bnRQYWdlEiYKCGFjY291bnRzGAEgAygLMhQudG9sbGdhdGUudjEuQWNjb3VudBIOCgZjdXJzb3IYAiABKAkSDAoEbW9yZRgDIAEoCCJLChNTZXREZWxlZ2F0ZXNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSEQoJZGVsZWdhdGVzGAIgAygNEhAKCHJlcGxhY2VzGAMgASgNIkUKD1NldEd1YXJkUmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEg8KB2d1YXJkZWQYAiABKAgSEAoIcmVwbGFjZXMYAyABKA0iZwoSU2V0Q29udHJvbHNSZXF1ZXN0Eg8KB2FjY291bnQYASABKAQSDgoGZnJvemVuGAIgASgIEg8KB2Nsb3NpbmcYAyABKAgSDQoFZmxvb3IYBCABKBISEAoIcmVwbGFjZXMYBSABKA0ieAoQU3RhdGVtZW50UmVxdWVzdBIPCgdhY2NvdW50GAEgASgEEg4KBmN1cnNvchgCIAEoCRINCgVsaW1pdBgDIAEoDRIPCgdmcm9tX3VzGAQgASgDEhAKCHVudGlsX3VzGAUgASgDEhEKCXJlZmVyZW5jZRgGIAEoCSI6CgtGZWVkUmVxdWVzdBIOCgZjdXJzb3IYASABKAkSDQoFbGltaXQYAiABKA0SDAoEd2FpdBgDIAEoCCJTCgtQb3N0aW5nUGFnZRImCghwb3N0aW5ncxgBIAMoCzIULnRvbGxnYXRlLnYxLlBvc3RpbmcSDgoGY3Vyc29yGAIgASgJEgwKBG1vcmUYAyABKAgiSwoUR2V0U2V0dGxlbWVudFJlcXVlc3QSDgoGcGVyaW9kGAEgASgNEg4KBm1lbWJlchgCIAEoDRITCgtmcm9tX21lbWJlchgDIAEoDSLDAQoKU2V0dGxlbWVudBIOCgZwZXJpb2QYASABKA0SFAoMY2xvc2VkX2F0X3VzGAIgASgDEigKCXBvc2l0aW9ucxgDIAMoCzIVLnRvbGxnYXRlLnYxLlBvc2l0aW9uEhMKC25leHRfbWVtYmVyGAQgASgNEhMKC2ZlZWRfY3Vyc29yGAUgASgJEhAKCHJlc3RvcmVkGAYgASgIEhMKC29wZW5fcGVyaW9kGAcgASgNEhQKDGxhc3Rfc2V0dGxlZBgIIAEoDSI5CghQb3NpdGlvbhIOCgZtZW1iZXIYASABKA0SEAoIY3VycmVuY3kYAiABKAkSCwoDbmV0GAMgASgJIoABCg5BY3F1aXJlUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg4KBnRpY2tldBgCIAEoBBIOCgZ0dGxfbXMYAyABKA0SFQoNd2FpdF9saW1pdF9tcxgEIAEoDRIOCgZzZXJpYWwYBSABKAQiZQoMQXdhaXRSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDgoGdGlja2V0GAIgASgEEgwKBHdhaXQYAyABKAgSDgoGcmVuZXdzGAQgASgIIj8KCFN0YW5kaW5nEiEKBWxlYXNlGAEgASgLMhIudG9sbGdhdGUudjEuTGVhc2USEAoIcG9zaXRpb24YAiABKA0iVgoMUmVuZXdSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdHRsX21zGAMgASgNImgKDlJlbGVhc2VSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFdG9rZW4YAiABKAQSDgoGdGlja2V0GAMgASgEEg4KBnNlcmlhbBgEIAEoBCIZCghSZWxlYXNlZBINCgVlbmRlZBgBIAEoCCI5Cg5JbnNwZWN0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlInEKDFdhdGNoUmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEhQKDG5ld2VzdF90b2tlbhgCIAEoBBIUCgxob2xkZXJfY291bnQYAyABKA0SDAoEd2FpdBgEIAEoCCK7AgoNUmVzb3VyY2VTdGF0ZRInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXNsb3RzGAIgASgNEhMKC3NoYXJlZF93aXRoGAMgAygNEiMKB2hvbGRlcnMYBCADKAsyEi50b2xsZ2F0ZS52MS5MZWFzZRImCgd3YWl0ZXJzGAUgAygLMhUudG9sbGdhdGUudjEuVGVybWluYWwSFAoMaG9sZGVyX2NvdW50GAYgASgNEhQKDHdhaXRlcl9jb3VudBgHIAEoDRIQCghkcmFpbmluZxgIIAEoDRIWCg5ibG9ja2VkX2RlYml0cxgJIAEoDRIPCgd2ZXJzaW9uGAogASgNEhMKC21heF9ob2xkX21zGAsgASgNEhQKDG5ld2VzdF90b2tlbhgMIAEoBCKIAQoSRGVjbGFyZVBvb2xSZXF1ZXN0EicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USDQoFc2xvdHMYAiABKA0SEwoLc2hhcmVkX3dpdGgYAyADKA0SEAoIcmVwbGFjZXMYBCABKA0SEwoLbWF4X2hvbGRfbXMYBSABKA0iTgoRRGVsZXRlUG9vbFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIQCghyZXBsYWNlcxgCIAEoDSKPAQoKUHV0UmVxdWVzdBInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEg8KB3ZlcnNpb24YAyABKAQSDAoEZGF0YRgEIAEoDBIRCgRzbG90GAUgASgNSACIAQESDgoGZGVsZXRlGAYgASgIQgcKBV9zbG90IlEKCkdldFJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRIRCgRzbG90GAIgASgNSACIAQFCBwoFX3Nsb3QiRgoFVmFsdWUSDwoHdmVyc2lvbhgBIAEoBBINCgV0b2tlbhgCIAEoBBIMCgRkYXRhGAMgASgMEg8KB2RlbGV0ZWQYBCABKAgicgoRQ2hlY2tUb2tlblJlcXVlc3QSJwoIcmVzb3VyY2UYASABKAsyFS50b2xsZ2F0ZS52MS5SZXNvdXJjZRINCgV0b2tlbhgCIAEoBBIlCgZob2xkZXIYAyABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbCJYCgtDbGllbnRCYXRjaBIhCgVoZWxsbxgBIAEoCzISLnRvbGxnYXRlLnYxLkhlbGxvEiYKCHJlcXVlc3RzGAIgAygLMhQudG9sbGdhdGUudjEuUmVxdWVzdCKKAQoFSGVsbG8SDgoGbGlzdGVuGAEgASgIEhMKC3N0YW5kYnlfZm9yGAIgASgNEhIKCnN0YW5kYnlfYXQYAyABKA0SHgoRa25vd25fd2l0aGRyYXdhbHMYBCABKA1IAIgBARISCgpmb3JfbWVtYmVyGAUgASgIQhQKEl9rbm93bl93aXRoZHJhd2FscyKyCwoHUmVxdWVzdBILCgN0YWcYASABKAQSJgoDcGF5GAIgASgLMhcudG9sbGdhdGUudjEuUGF5UmVxdWVzdEgAEigKBHZvdGUYAyABKAsyGC50b2xsZ2F0ZS52MS5Wb3RlUmVxdWVzdEgAEiwKBmNhbmNlbBgEIAEoCzIaLnRvbGxnYXRlLnYxLkNhbmNlbFJlcXVlc3RIABIsCgZzdGF0dXMYBSABKAsyGi50b2xsZ2F0ZS52MS5TdGF0dXNSZXF1ZXN0SAASNQoLZ2V0X2FjY291bnQYBiABKAsyHi50b2xsZ2F0ZS52MS5HZXRBY2NvdW50UmVxdWVzdEgAEjkKDXNldF9kZWxlZ2F0ZXMYByABKAsyIC50b2xsZ2F0ZS52MS5TZXREZWxlZ2F0ZXNSZXF1ZXN0SAASMgoJc3RhdGVtZW50GAggASgLMh0udG9sbGdhdGUudjEuU3RhdGVtZW50UmVxdWVzdEgAEigKBGZlZWQYCSABKAsyGC50b2xsZ2F0ZS52MS5GZWVkUmVxdWVzdEgAEi4KB2FjcXVpcmUYCiABKAsyGy50b2xsZ2F0ZS52MS5BY3F1aXJlUmVxdWVzdEgAEioKBWF3YWl0GAsgASgLMhkudG9sbGdhdGUudjEuQXdhaXRSZXF1ZXN0SAASKgoFcmVuZXcYDCABKAsyGS50b2xsZ2F0ZS52MS5SZW5ld1JlcXVlc3RIABIuCgdyZWxlYXNlGA0gASgLMhsudG9sbGdhdGUudjEuUmVsZWFzZVJlcXVlc3RIABIuCgdpbnNwZWN0GA4gASgLMhsudG9sbGdhdGUudjEuSW5zcGVjdFJlcXVlc3RIABI3CgxkZWNsYXJlX3Bvb2wYDyABKAsyHy50b2xsZ2F0ZS52MS5EZWNsYXJlUG9vbFJlcXVlc3RIABImCgNwdXQYECABKAsyFy50b2xsZ2F0ZS52MS5QdXRSZXF1ZXN0SAASJgoDZ2V0GBEgASgLMhcudG9sbGdhdGUudjEuR2V0UmVxdWVzdEgAEjUKC2NoZWNrX3Rva2VuGBIgASgLMh4udG9sbGdhdGUudjEuQ2hlY2tUb2tlblJlcXVlc3RIABI3CgxnZXRfaW52aXRlcnMYEyABKAsyHy50b2xsZ2F0ZS52MS5HZXRJbnZpdGVyc1JlcXVlc3RIABI3CgxzZXRfaW52aXRlcnMYFCABKAsyHy50b2xsZ2F0ZS52MS5TZXRJbnZpdGVyc1JlcXVlc3RIABI5Cg1saXN0X2FjY291bnRzGBUgASgLMiAudG9sbGdhdGUudjEuTGlzdEFjY291bnRzUmVxdWVzdEgAEjsKDmdldF9zZXR0bGVtZW50GBYgASgLMiEudG9sbGdhdGUudjEuR2V0U2V0dGxlbWVudFJlcXVlc3RIABI1CgtnZXRfcmVjZWlwdBgXIAEoCzIeLnRvbGxnYXRlLnYxLkdldFJlY2VpcHRSZXF1ZXN0SAASKgoFd2F0Y2gYKCABKAsyGS50b2xsZ2F0ZS52MS5XYXRjaFJlcXVlc3RIABI1CgtkZWxldGVfcG9vbBgpIAEoCzIeLnRvbGxnYXRlLnYxLkRlbGV0ZVBvb2xSZXF1ZXN0SAASNwoMc2V0X2NvbnRyb2xzGB4gASgLMh8udG9sbGdhdGUudjEuU2V0Q29udHJvbHNSZXF1ZXN0SAASPQoPZ2V0X2NvbmZpbmVtZW50GB8gASgLMiIudG9sbGdhdGUudjEuR2V0Q29uZmluZW1lbnRSZXF1ZXN0SAASPQoPc2V0X2NvbmZpbmVtZW50GCAgASgLMiIudG9sbGdhdGUudjEuU2V0Q29uZmluZW1lbnRSZXF1ZXN0SAASMQoJc2V0X2d1YXJkGCEgASgLMhwudG9sbGdhdGUudjEuU2V0R3VhcmRSZXF1ZXN0SABCBgoEYm9keSKaAgoLU2VydmVyQmF0Y2gSJQoHd2VsY29tZRgBIAEoCzIULnRvbGxnYXRlLnYxLldlbGNvbWUSKAoJcmVzcG9uc2VzGAIgAygLMhUudG9sbGdhdGUudjEuUmVzcG9uc2USLAoLaW52aXRhdGlvbnMYAyADKAsyFy50b2xsZ2F0ZS52MS5JbnZpdGF0aW9uEiYKCG91dGNvbWVzGAQgAygLMhQudG9sbGdhdGUudjEuUGF5bWVudBINCgVsZWF2ZRgFIAEoCBIRCgl0YWtlX292ZXIYBiABKAgSDgoGd2luZG93GAcgASgNEgwKBHRpbWUYCCABKAQSDQoFY2hlY2sYCSABKAgSFQoNdGltZV9pc19ndWVzcxgKIAEoCCKyAQoHV2VsY29tZRIiCgN5b3UYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIOCgZzZXJ2ZXIYAiABKA0SDwoHc2VydmVycxgDIAMoCRIPCgdsZWFkZXJzGAQgAygNEhAKCHN0YW5kYnlzGAUgAygNEhAKCGRyYWluaW5nGAYgASgIEi0KC3dpdGhkcmF3YWxzGAcgASgLMhgudG9sbGdhdGUudjEuV2l0aGRyYXdhbHMiLwoLV2l0aGRyYXdhbHMSDAoEdGV4dBgBIAEoDBISCgpzaWduYXR1cmVzGAIgAygMIogFCghSZXNwb25zZRILCgN0YWcYASABKAQSJwoHcHJvYmxlbRgCIAEoCzIULnRvbGxnYXRlLnYxLlByb2JsZW1IABInCgdwYXltZW50GAMgASgLMhQudG9sbGdhdGUudjEuUGF5bWVudEgAEicKB2FjY291bnQYBCABKAsyFC50b2xsZ2F0ZS52MS5BY2NvdW50SAASLAoIcG9zdGluZ3MYBSABKAsyGC50b2xsZ2F0ZS52MS5Qb3N0aW5nUGFnZUgAEikKCHN0YW5kaW5nGAYgASgLMhUudG9sbGdhdGUudjEuU3RhbmRpbmdIABIjCgVsZWFzZRgHIAEoCzISLnRvbGxnYXRlLnYxLkxlYXNlSAASKQoIcmVsZWFzZWQYCCABKAsyFS50b2xsZ2F0ZS52MS5SZWxlYXNlZEgAEi4KCHJlc291cmNlGAkgASgLMhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZUgAEiMKBXZhbHVlGAogASgLMhIudG9sbGdhdGUudjEuVmFsdWVIABIpCghpbnZpdGVycxgLIAEoCzIVLnRvbGxnYXRlLnYxLkludml0ZXJzSAASLwoLY29uZmluZW1lbnQYHiABKAsyGC50b2xsZ2F0ZS52MS5Db25maW5lbWVudEgAEiwKCGFjY291bnRzGAwgASgLMhgudG9sbGdhdGUudjEuQWNjb3VudFBhZ2VIABItCgpzZXR0bGVtZW50GA0gASgLMhcudG9sbGdhdGUudjEuU2V0dGxlbWVudEgAEicKB3JlY2VpcHQYDiABKAsyFC50b2xsZ2F0ZS52MS5SZWNlaXB0SAASDAoEbW9yZRgPIAEoCEIGCgRib2R5IpwBCgpJbnZpdGF0aW9uEiIKAmlkGAEgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEiEKBXRlcm1zGAIgASgLMhIudG9sbGdhdGUudjEuVGVybXMSDgoGZGlnZXN0GAMgASgMEhQKDHJlbWFpbmluZ19tcxgEIAEoDRINCgVhc19vZhgFIAEoBBISCgpmb3JfbWVtYmVyGAYgASgIMvgPCghDbGVhcmluZxJBCgdDb25uZWN0EhgudG9sbGdhdGUudjEuQ2xpZW50QmF0Y2gaGC50b2xsZ2F0ZS52MS5TZXJ2ZXJCYXRjaCgBMAESOgoFTmV3SWQSGS50b2xsZ2F0ZS52MS5OZXdJZFJlcXVlc3QaFi50b2xsZ2F0ZS52MS5QYXltZW50SWQSNAoDUGF5EhcudG9sbGdhdGUudjEuUGF5UmVxdWVzdBoULnRvbGxnYXRlLnYxLlBheW1lbnQSMwoEUG9sbBIYLnRvbGxnYXRlLnYxLlBvbGxSZXF1ZXN0GhEudG9sbGdhdGUudjEuTWFpbBI2CgRWb3RlEhgudG9sbGdhdGUudjEuVm90ZVJlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EjoKBkNhbmNlbBIaLnRvbGxnYXRlLnYxLkNhbmNlbFJlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EjoKBlN0YXR1cxIaLnRvbGxnYXRlLnYxLlN0YXR1c1JlcXVlc3QaFC50b2xsZ2F0ZS52MS5QYXltZW50EkIKCkdldFJlY2VpcHQSHi50b2xsZ2F0ZS52MS5HZXRSZWNlaXB0UmVxdWVzdBoULnRvbGxnYXRlLnYxLlJlY2VpcHQSRQoLR2V0SW52aXRlcnMSHy50b2xsZ2F0ZS52MS5HZXRJbnZpdGVyc1JlcXVlc3QaFS50b2xsZ2F0ZS52MS5JbnZpdGVycxJFCgtTZXRJbnZpdGVycxIfLnRvbGxnYXRlLnYxLlNldEludml0ZXJzUmVxdWVzdBoVLnRvbGxnYXRlLnYxLkludml0ZXJzEk4KDkdldENvbmZpbmVtZW50EiIudG9sbGdhdGUudjEuR2V0Q29uZmluZW1lbnRSZXF1ZXN0GhgudG9sbGdhdGUudjEuQ29uZmluZW1lbnQSTgoOU2V0Q29uZmluZW1lbnQSIi50b2xsZ2F0ZS52MS5TZXRDb25maW5lbWVudFJlcXVlc3QaGC50b2xsZ2F0ZS52MS5Db25maW5lbWVudBJCCgpHZXRBY2NvdW50Eh4udG9sbGdhdGUudjEuR2V0QWNjb3VudFJlcXVlc3QaFC50b2xsZ2F0ZS52MS5BY2NvdW50EkoKDExpc3RBY2NvdW50cxIgLnRvbGxnYXRlLnYxLkxpc3RBY2NvdW50c1JlcXVlc3QaGC50b2xsZ2F0ZS52MS5BY2NvdW50UGFnZRJGCgxTZXREZWxlZ2F0ZXMSIC50b2xsZ2F0ZS52MS5TZXREZWxlZ2F0ZXNSZXF1ZXN0GhQudG9sbGdhdGUudjEuQWNjb3VudBI+CghTZXRHdWFyZBIcLnRvbGxnYXRlLnYxLlNldEd1YXJkUmVxdWVzdBoULnRvbGxnYXRlLnYxLkFjY291bnQSRAoLU2V0Q29udHJvbHMSHy50b2xsZ2F0ZS52MS5TZXRDb250cm9sc1JlcXVlc3QaFC50b2xsZ2F0ZS52MS5BY2NvdW50EkQKCVN0YXRlbWVudBIdLnRvbGxnYXRlLnYxLlN0YXRlbWVudFJlcXVlc3QaGC50b2xsZ2F0ZS52MS5Qb3N0aW5nUGFnZRI6CgRGZWVkEhgudG9sbGdhdGUudjEuRmVlZFJlcXVlc3QaGC50b2xsZ2F0ZS52MS5Qb3N0aW5nUGFnZRJLCg1HZXRTZXR0bGVtZW50EiEudG9sbGdhdGUudjEuR2V0U2V0dGxlbWVudFJlcXVlc3QaFy50b2xsZ2F0ZS52MS5TZXR0bGVtZW50Ej0KB0FjcXVpcmUSGy50b2xsZ2F0ZS52MS5BY3F1aXJlUmVxdWVzdBoVLnRvbGxnYXRlLnYxLlN0YW5kaW5nEjkKBUF3YWl0EhkudG9sbGdhdGUudjEuQXdhaXRSZXF1ZXN0GhUudG9sbGdhdGUudjEuU3RhbmRpbmcSNgoFUmVuZXcSGS50b2xsZ2F0ZS52MS5SZW5ld1JlcXVlc3QaEi50b2xsZ2F0ZS52MS5MZWFzZRI9CgdSZWxlYXNlEhsudG9sbGdhdGUudjEuUmVsZWFzZVJlcXVlc3QaFS50b2xsZ2F0ZS52MS5SZWxlYXNlZBJCCgdJbnNwZWN0EhsudG9sbGdhdGUudjEuSW5zcGVjdFJlcXVlc3QaGi50b2xsZ2F0ZS52MS5SZXNvdXJjZVN0YXRlEj4KBVdhdGNoEhkudG9sbGdhdGUudjEuV2F0Y2hSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRJKCgtEZWNsYXJlUG9vbBIfLnRvbGxnYXRlLnYxLkRlY2xhcmVQb29sUmVxdWVzdBoaLnRvbGxnYXRlLnYxLlJlc291cmNlU3RhdGUSSAoKRGVsZXRlUG9vbBIeLnRvbGxnYXRlLnYxLkRlbGV0ZVBvb2xSZXF1ZXN0GhoudG9sbGdhdGUudjEuUmVzb3VyY2VTdGF0ZRIyCgNQdXQSFy50b2xsZ2F0ZS52MS5QdXRSZXF1ZXN0GhIudG9sbGdhdGUudjEuVmFsdWUSMgoDR2V0EhcudG9sbGdhdGUudjEuR2V0UmVxdWVzdBoSLnRvbGxnYXRlLnYxLlZhbHVlEkAKCkNoZWNrVG9rZW4SHi50b2xsZ2F0ZS52MS5DaGVja1Rva2VuUmVxdWVzdBoSLnRvbGxnYXRlLnYxLkxlYXNlQkRaQmdpdGh1Yi5jb20vdG9sbGdhdGUtY2xlYXJpbmcvdG9sbGdhdGUvcHJvdG8vdG9sbGdhdGUvdjE7dG9sbGdhdGV2MWIGcHJvdG8z", [file_tollgate_v1_types]);
 
 /**
  * @generated from message tollgate.v1.NewIdRequest
@@ -63,6 +63,56 @@ export const PayRequestSchema: GenMessage<PayRequest> = /*@__PURE__*/
   messageDesc(file_tollgate_v1_clearing, 1);
 
 /**
+ * @generated from message tollgate.v1.PollRequest
+ */
+export type PollRequest = Message<"tollgate.v1.PollRequest"> & {
+  /**
+   * As in Hello.
+   *
+   * @generated from field: bool for_member = 1;
+   */
+  forMember: boolean;
+};
+
+/**
+ * Describes the message tollgate.v1.PollRequest.
+ * Use `create(PollRequestSchema)` to create a new message.
+ */
+export const PollRequestSchema: GenMessage<PollRequest> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 2);
+
+/**
+ * Mail has up to 512 of each, as in ServerBatch. A connection's first polls bring every invitation that is open.
+ *
+ * @generated from message tollgate.v1.Mail
+ */
+export type Mail = Message<"tollgate.v1.Mail"> & {
+  /**
+   * @generated from field: repeated tollgate.v1.Invitation invitations = 1;
+   */
+  invitations: Invitation[];
+
+  /**
+   * @generated from field: repeated tollgate.v1.Payment outcomes = 2;
+   */
+  outcomes: Payment[];
+
+  /**
+   * The server is stopping, draining or cut off. Poll at another.
+   *
+   * @generated from field: bool leave = 3;
+   */
+  leave: boolean;
+};
+
+/**
+ * Describes the message tollgate.v1.Mail.
+ * Use `create(MailSchema)` to create a new message.
+ */
+export const MailSchema: GenMessage<Mail> = /*@__PURE__*/
+  messageDesc(file_tollgate_v1_clearing, 3);
+
+/**
  * @generated from message tollgate.v1.VoteRequest
  */
 export type VoteRequest = Message<"tollgate.v1.VoteRequest"> & {
@@ -96,6 +146,14 @@ export type VoteRequest = Message<"tollgate.v1.VoteRequest"> & {
    * @generated from field: optional int64 amount = 5;
    */
   amount?: bigint | undefined;
+
+  /**
+   * From the invitation. The vote is then that of the caller's member, and a yes signs every debit that
+   * has the member as its signer. Only a gateway that is not confined may cast it, and the first in the log counts.
+   *
+   * @generated from field: bool for_member = 6;
+   */
+  forMember: boolean;
 };
 
 /**
@@ -103,7 +161,7 @@ export type VoteRequest = Message<"tollgate.v1.VoteRequest"> & {
  * Use `create(VoteRequestSchema)` to create a new message.
  */
 export const VoteRequestSchema: GenMessage<VoteRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 2);
+  messageDesc(file_tollgate_v1_clearing, 4);
 
 /**
  * @generated from message tollgate.v1.CancelRequest
@@ -120,7 +178,7 @@ export type CancelRequest = Message<"tollgate.v1.CancelRequest"> & {
  * Use `create(CancelRequestSchema)` to create a new message.
  */
 export const CancelRequestSchema: GenMessage<CancelRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 3);
+  messageDesc(file_tollgate_v1_clearing, 5);
 
 /**
  * @generated from message tollgate.v1.StatusRequest
@@ -147,7 +205,7 @@ export type StatusRequest = Message<"tollgate.v1.StatusRequest"> & {
  * Use `create(StatusRequestSchema)` to create a new message.
  */
 export const StatusRequestSchema: GenMessage<StatusRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 4);
+  messageDesc(file_tollgate_v1_clearing, 6);
 
 /**
  * @generated from message tollgate.v1.GetReceiptRequest
@@ -164,7 +222,7 @@ export type GetReceiptRequest = Message<"tollgate.v1.GetReceiptRequest"> & {
  * Use `create(GetReceiptRequestSchema)` to create a new message.
  */
 export const GetReceiptRequestSchema: GenMessage<GetReceiptRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 5);
+  messageDesc(file_tollgate_v1_clearing, 7);
 
 /**
  * A Receipt can be checked with only the cluster's ca.pem. docs/api.md says how.
@@ -199,7 +257,7 @@ export type Receipt = Message<"tollgate.v1.Receipt"> & {
  * Use `create(ReceiptSchema)` to create a new message.
  */
 export const ReceiptSchema: GenMessage<Receipt> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 6);
+  messageDesc(file_tollgate_v1_clearing, 8);
 
 /**
  * @generated from message tollgate.v1.ReceiptStatement
@@ -232,7 +290,7 @@ export type ReceiptStatement = Message<"tollgate.v1.ReceiptStatement"> & {
  * Use `create(ReceiptStatementSchema)` to create a new message.
  */
 export const ReceiptStatementSchema: GenMessage<ReceiptStatement> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 7);
+  messageDesc(file_tollgate_v1_clearing, 9);
 
 /**
  * @generated from message tollgate.v1.GetInvitersRequest
@@ -245,7 +303,7 @@ export type GetInvitersRequest = Message<"tollgate.v1.GetInvitersRequest"> & {
  * Use `create(GetInvitersRequestSchema)` to create a new message.
  */
 export const GetInvitersRequestSchema: GenMessage<GetInvitersRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 8);
+  messageDesc(file_tollgate_v1_clearing, 10);
 
 /**
  * @generated from message tollgate.v1.SetInvitersRequest
@@ -272,7 +330,7 @@ export type SetInvitersRequest = Message<"tollgate.v1.SetInvitersRequest"> & {
  * Use `create(SetInvitersRequestSchema)` to create a new message.
  */
 export const SetInvitersRequestSchema: GenMessage<SetInvitersRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 9);
+  messageDesc(file_tollgate_v1_clearing, 11);
 
 /**
  * Inviters are the members whose payments may name a terminal as a voter, signer
@@ -308,7 +366,7 @@ export type Inviters = Message<"tollgate.v1.Inviters"> & {
  * Use `create(InvitersSchema)` to create a new message.
  */
 export const InvitersSchema: GenMessage<Inviters> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 10);
+  messageDesc(file_tollgate_v1_clearing, 12);
 
 /**
  * @generated from message tollgate.v1.GetConfinementRequest
@@ -327,7 +385,7 @@ export type GetConfinementRequest = Message<"tollgate.v1.GetConfinementRequest">
  * Use `create(GetConfinementRequestSchema)` to create a new message.
  */
 export const GetConfinementRequestSchema: GenMessage<GetConfinementRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 11);
+  messageDesc(file_tollgate_v1_clearing, 13);
 
 /**
  * @generated from message tollgate.v1.SetConfinementRequest
@@ -362,7 +420,7 @@ export type SetConfinementRequest = Message<"tollgate.v1.SetConfinementRequest">
  * Use `create(SetConfinementRequestSchema)` to create a new message.
  */
 export const SetConfinementRequestSchema: GenMessage<SetConfinementRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 12);
+  messageDesc(file_tollgate_v1_clearing, 14);
 
 /**
  * Restrictions say what a terminal may not do. With any of them, it also cannot
@@ -413,7 +471,7 @@ export type Restrictions = Message<"tollgate.v1.Restrictions"> & {
  * Use `create(RestrictionsSchema)` to create a new message.
  */
 export const RestrictionsSchema: GenMessage<Restrictions> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 13);
+  messageDesc(file_tollgate_v1_clearing, 15);
 
 /**
  * @generated from message tollgate.v1.Confinement
@@ -456,7 +514,7 @@ export type Confinement = Message<"tollgate.v1.Confinement"> & {
  * Use `create(ConfinementSchema)` to create a new message.
  */
 export const ConfinementSchema: GenMessage<Confinement> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 14);
+  messageDesc(file_tollgate_v1_clearing, 16);
 
 /**
  * @generated from message tollgate.v1.GetAccountRequest
@@ -481,7 +539,7 @@ export type GetAccountRequest = Message<"tollgate.v1.GetAccountRequest"> & {
  * Use `create(GetAccountRequestSchema)` to create a new message.
  */
 export const GetAccountRequestSchema: GenMessage<GetAccountRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 15);
+  messageDesc(file_tollgate_v1_clearing, 17);
 
 /**
  * @generated from message tollgate.v1.ListAccountsRequest
@@ -507,7 +565,7 @@ export type ListAccountsRequest = Message<"tollgate.v1.ListAccountsRequest"> & {
  * Use `create(ListAccountsRequestSchema)` to create a new message.
  */
 export const ListAccountsRequestSchema: GenMessage<ListAccountsRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 16);
+  messageDesc(file_tollgate_v1_clearing, 18);
 
 /**
  * The accounts come shard by shard, in the order in which they were opened.
@@ -540,7 +598,7 @@ export type AccountPage = Message<"tollgate.v1.AccountPage"> & {
  * Use `create(AccountPageSchema)` to create a new message.
  */
 export const AccountPageSchema: GenMessage<AccountPage> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 17);
+  messageDesc(file_tollgate_v1_clearing, 19);
 
 /**
  * @generated from message tollgate.v1.SetDelegatesRequest
@@ -572,7 +630,7 @@ export type SetDelegatesRequest = Message<"tollgate.v1.SetDelegatesRequest"> & {
  * Use `create(SetDelegatesRequestSchema)` to create a new message.
  */
 export const SetDelegatesRequestSchema: GenMessage<SetDelegatesRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 18);
+  messageDesc(file_tollgate_v1_clearing, 20);
 
 /**
  * @generated from message tollgate.v1.SetGuardRequest
@@ -604,7 +662,7 @@ export type SetGuardRequest = Message<"tollgate.v1.SetGuardRequest"> & {
  * Use `create(SetGuardRequestSchema)` to create a new message.
  */
 export const SetGuardRequestSchema: GenMessage<SetGuardRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 19);
+  messageDesc(file_tollgate_v1_clearing, 21);
 
 /**
  * All three controls are replaced, so repeat those that are to stay.
@@ -650,7 +708,7 @@ export type SetControlsRequest = Message<"tollgate.v1.SetControlsRequest"> & {
  * Use `create(SetControlsRequestSchema)` to create a new message.
  */
 export const SetControlsRequestSchema: GenMessage<SetControlsRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 20);
+  messageDesc(file_tollgate_v1_clearing, 22);
 
 /**
  * @generated from message tollgate.v1.StatementRequest
@@ -703,7 +761,7 @@ export type StatementRequest = Message<"tollgate.v1.StatementRequest"> & {
  * Use `create(StatementRequestSchema)` to create a new message.
  */
 export const StatementRequestSchema: GenMessage<StatementRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 21);
+  messageDesc(file_tollgate_v1_clearing, 23);
 
 /**
  * @generated from message tollgate.v1.FeedRequest
@@ -735,7 +793,7 @@ export type FeedRequest = Message<"tollgate.v1.FeedRequest"> & {
  * Use `create(FeedRequestSchema)` to create a new message.
  */
 export const FeedRequestSchema: GenMessage<FeedRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 22);
+  messageDesc(file_tollgate_v1_clearing, 24);
 
 /**
  * @generated from message tollgate.v1.PostingPage
@@ -764,7 +822,7 @@ export type PostingPage = Message<"tollgate.v1.PostingPage"> & {
  * Use `create(PostingPageSchema)` to create a new message.
  */
 export const PostingPageSchema: GenMessage<PostingPage> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 23);
+  messageDesc(file_tollgate_v1_clearing, 25);
 
 /**
  * @generated from message tollgate.v1.GetSettlementRequest
@@ -797,7 +855,7 @@ export type GetSettlementRequest = Message<"tollgate.v1.GetSettlementRequest"> &
  * Use `create(GetSettlementRequestSchema)` to create a new message.
  */
 export const GetSettlementRequestSchema: GenMessage<GetSettlementRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 24);
+  messageDesc(file_tollgate_v1_clearing, 26);
 
 /**
  * A Settlement is a page of a period's positions. Over all members, they sum to zero in each currency.
@@ -862,7 +920,7 @@ export type Settlement = Message<"tollgate.v1.Settlement"> & {
  * Use `create(SettlementSchema)` to create a new message.
  */
 export const SettlementSchema: GenMessage<Settlement> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 25);
+  messageDesc(file_tollgate_v1_clearing, 27);
 
 /**
  * A Position is what the accounts that a member owns gained by a period's payments.
@@ -893,7 +951,7 @@ export type Position = Message<"tollgate.v1.Position"> & {
  * Use `create(PositionSchema)` to create a new message.
  */
 export const PositionSchema: GenMessage<Position> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 26);
+  messageDesc(file_tollgate_v1_clearing, 28);
 
 /**
  * @generated from message tollgate.v1.AcquireRequest
@@ -943,7 +1001,7 @@ export type AcquireRequest = Message<"tollgate.v1.AcquireRequest"> & {
  * Use `create(AcquireRequestSchema)` to create a new message.
  */
 export const AcquireRequestSchema: GenMessage<AcquireRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 27);
+  messageDesc(file_tollgate_v1_clearing, 29);
 
 /**
  * @generated from message tollgate.v1.AwaitRequest
@@ -980,7 +1038,7 @@ export type AwaitRequest = Message<"tollgate.v1.AwaitRequest"> & {
  * Use `create(AwaitRequestSchema)` to create a new message.
  */
 export const AwaitRequestSchema: GenMessage<AwaitRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 28);
+  messageDesc(file_tollgate_v1_clearing, 30);
 
 /**
  * A Standing says that a ticket holds a lease, or is durably in the queue.
@@ -1008,7 +1066,7 @@ export type Standing = Message<"tollgate.v1.Standing"> & {
  * Use `create(StandingSchema)` to create a new message.
  */
 export const StandingSchema: GenMessage<Standing> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 29);
+  messageDesc(file_tollgate_v1_clearing, 31);
 
 /**
  * @generated from message tollgate.v1.RenewRequest
@@ -1035,7 +1093,7 @@ export type RenewRequest = Message<"tollgate.v1.RenewRequest"> & {
  * Use `create(RenewRequestSchema)` to create a new message.
  */
 export const RenewRequestSchema: GenMessage<RenewRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 30);
+  messageDesc(file_tollgate_v1_clearing, 32);
 
 /**
  * Set token, or ticket. A ticket cancels a wait, and releases its lease if the
@@ -1073,7 +1131,7 @@ export type ReleaseRequest = Message<"tollgate.v1.ReleaseRequest"> & {
  * Use `create(ReleaseRequestSchema)` to create a new message.
  */
 export const ReleaseRequestSchema: GenMessage<ReleaseRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 31);
+  messageDesc(file_tollgate_v1_clearing, 33);
 
 /**
  * @generated from message tollgate.v1.Released
@@ -1092,7 +1150,7 @@ export type Released = Message<"tollgate.v1.Released"> & {
  * Use `create(ReleasedSchema)` to create a new message.
  */
 export const ReleasedSchema: GenMessage<Released> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 32);
+  messageDesc(file_tollgate_v1_clearing, 34);
 
 /**
  * @generated from message tollgate.v1.InspectRequest
@@ -1109,7 +1167,7 @@ export type InspectRequest = Message<"tollgate.v1.InspectRequest"> & {
  * Use `create(InspectRequestSchema)` to create a new message.
  */
 export const InspectRequestSchema: GenMessage<InspectRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 33);
+  messageDesc(file_tollgate_v1_clearing, 35);
 
 /**
  * @generated from message tollgate.v1.WatchRequest
@@ -1146,7 +1204,7 @@ export type WatchRequest = Message<"tollgate.v1.WatchRequest"> & {
  * Use `create(WatchRequestSchema)` to create a new message.
  */
 export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 34);
+  messageDesc(file_tollgate_v1_clearing, 36);
 
 /**
  * @generated from message tollgate.v1.ResourceState
@@ -1231,7 +1289,7 @@ export type ResourceState = Message<"tollgate.v1.ResourceState"> & {
  * Use `create(ResourceStateSchema)` to create a new message.
  */
 export const ResourceStateSchema: GenMessage<ResourceState> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 35);
+  messageDesc(file_tollgate_v1_clearing, 37);
 
 /**
  * @generated from message tollgate.v1.DeclarePoolRequest
@@ -1278,7 +1336,7 @@ export type DeclarePoolRequest = Message<"tollgate.v1.DeclarePoolRequest"> & {
  * Use `create(DeclarePoolRequestSchema)` to create a new message.
  */
 export const DeclarePoolRequestSchema: GenMessage<DeclarePoolRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 36);
+  messageDesc(file_tollgate_v1_clearing, 38);
 
 /**
  * @generated from message tollgate.v1.DeletePoolRequest
@@ -1302,7 +1360,7 @@ export type DeletePoolRequest = Message<"tollgate.v1.DeletePoolRequest"> & {
  * Use `create(DeletePoolRequestSchema)` to create a new message.
  */
 export const DeletePoolRequestSchema: GenMessage<DeletePoolRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 37);
+  messageDesc(file_tollgate_v1_clearing, 39);
 
 /**
  * @generated from message tollgate.v1.PutRequest
@@ -1353,7 +1411,7 @@ export type PutRequest = Message<"tollgate.v1.PutRequest"> & {
  * Use `create(PutRequestSchema)` to create a new message.
  */
 export const PutRequestSchema: GenMessage<PutRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 38);
+  messageDesc(file_tollgate_v1_clearing, 40);
 
 /**
  * @generated from message tollgate.v1.GetRequest
@@ -1377,7 +1435,7 @@ export type GetRequest = Message<"tollgate.v1.GetRequest"> & {
  * Use `create(GetRequestSchema)` to create a new message.
  */
 export const GetRequestSchema: GenMessage<GetRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 39);
+  messageDesc(file_tollgate_v1_clearing, 41);
 
 /**
  * @generated from message tollgate.v1.Value
@@ -1416,7 +1474,7 @@ export type Value = Message<"tollgate.v1.Value"> & {
  * Use `create(ValueSchema)` to create a new message.
  */
 export const ValueSchema: GenMessage<Value> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 40);
+  messageDesc(file_tollgate_v1_clearing, 42);
 
 /**
  * @generated from message tollgate.v1.CheckTokenRequest
@@ -1445,7 +1503,7 @@ export type CheckTokenRequest = Message<"tollgate.v1.CheckTokenRequest"> & {
  * Use `create(CheckTokenRequestSchema)` to create a new message.
  */
 export const CheckTokenRequestSchema: GenMessage<CheckTokenRequest> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 41);
+  messageDesc(file_tollgate_v1_clearing, 43);
 
 /**
  * The first batch on a stream carries hello. A batch holds at most 1,024
@@ -1470,7 +1528,7 @@ export type ClientBatch = Message<"tollgate.v1.ClientBatch"> & {
  * Use `create(ClientBatchSchema)` to create a new message.
  */
 export const ClientBatchSchema: GenMessage<ClientBatch> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 42);
+  messageDesc(file_tollgate_v1_clearing, 44);
 
 /**
  * @generated from message tollgate.v1.Hello
@@ -1508,6 +1566,13 @@ export type Hello = Message<"tollgate.v1.Hello"> & {
    * @generated from field: optional uint32 known_withdrawals = 4;
    */
   knownWithdrawals?: number | undefined;
+
+  /**
+   * In a gateway's first hello: whenever this stream listens, send it a share of its member's invitations too.
+   *
+   * @generated from field: bool for_member = 5;
+   */
+  forMember: boolean;
 };
 
 /**
@@ -1515,7 +1580,7 @@ export type Hello = Message<"tollgate.v1.Hello"> & {
  * Use `create(HelloSchema)` to create a new message.
  */
 export const HelloSchema: GenMessage<Hello> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 43);
+  messageDesc(file_tollgate_v1_clearing, 45);
 
 /**
  * @generated from message tollgate.v1.Request
@@ -1707,7 +1772,7 @@ export type Request = Message<"tollgate.v1.Request"> & {
  * Use `create(RequestSchema)` to create a new message.
  */
 export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 44);
+  messageDesc(file_tollgate_v1_clearing, 46);
 
 /**
  * @generated from message tollgate.v1.ServerBatch
@@ -1796,7 +1861,7 @@ export type ServerBatch = Message<"tollgate.v1.ServerBatch"> & {
  * Use `create(ServerBatchSchema)` to create a new message.
  */
 export const ServerBatchSchema: GenMessage<ServerBatch> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 45);
+  messageDesc(file_tollgate_v1_clearing, 47);
 
 /**
  * @generated from message tollgate.v1.Welcome
@@ -1856,7 +1921,7 @@ export type Welcome = Message<"tollgate.v1.Welcome"> & {
  * Use `create(WelcomeSchema)` to create a new message.
  */
 export const WelcomeSchema: GenMessage<Welcome> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 46);
+  messageDesc(file_tollgate_v1_clearing, 48);
 
 /**
  * Withdrawals tell a terminal whose ca.pem is old which servers to refuse.
@@ -1885,7 +1950,7 @@ export type Withdrawals = Message<"tollgate.v1.Withdrawals"> & {
  * Use `create(WithdrawalsSchema)` to create a new message.
  */
 export const WithdrawalsSchema: GenMessage<Withdrawals> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 47);
+  messageDesc(file_tollgate_v1_clearing, 49);
 
 /**
  * @generated from message tollgate.v1.Response
@@ -2000,7 +2065,7 @@ export type Response = Message<"tollgate.v1.Response"> & {
  * Use `create(ResponseSchema)` to create a new message.
  */
 export const ResponseSchema: GenMessage<Response> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 48);
+  messageDesc(file_tollgate_v1_clearing, 50);
 
 /**
  * An Invitation asks a terminal to vote. Its terms have every default filled in.
@@ -2037,6 +2102,13 @@ export type Invitation = Message<"tollgate.v1.Invitation"> & {
    * @generated from field: uint64 as_of = 5;
    */
   asOf: bigint;
+
+  /**
+   * The vote that is asked for is the member's. Other gateways may be asked for it too.
+   *
+   * @generated from field: bool for_member = 6;
+   */
+  forMember: boolean;
 };
 
 /**
@@ -2044,7 +2116,7 @@ export type Invitation = Message<"tollgate.v1.Invitation"> & {
  * Use `create(InvitationSchema)` to create a new message.
  */
 export const InvitationSchema: GenMessage<Invitation> = /*@__PURE__*/
-  messageDesc(file_tollgate_v1_clearing, 49);
+  messageDesc(file_tollgate_v1_clearing, 51);
 
 /**
  * Clearing is what terminals call. Any server takes any request; the caller is
@@ -2089,6 +2161,18 @@ export const Clearing: GenService<{
     methodKind: "unary";
     input: typeof PayRequestSchema;
     output: typeof PaymentSchema;
+  },
+  /**
+   * Poll brings the caller's invitations and outcomes, for a program that has no stream. It waits
+   * for about a second if there are none. The connection listens from its first poll until it closes, or
+   * 3 s pass without one. So ask again at once, on the same connection, and vote on another.
+   *
+   * @generated from rpc tollgate.v1.Clearing.Poll
+   */
+  poll: {
+    methodKind: "unary";
+    input: typeof PollRequestSchema;
+    output: typeof MailSchema;
   },
   /**
    * Vote answers an invitation. Once a Payment is returned, the vote is logged
