@@ -60,7 +60,11 @@ func (c *Coder) All(v Value) error {
 // Begin starts something that is kept or sent by itself: a row, a log entry, a packet or a
 // link's message. It codes the version, which then applies to all that follows.
 func (c *Coder) Begin(v *version.Number) {
-	Uint(c, v)
+	if c.reading { // not by Uint, with which callers in other packages would put both arguments on the heap
+		*v = version.Number(c.readUint())
+	} else {
+		c.writeUint(uint64(*v))
+	}
 	c.Version = *v
 }
 

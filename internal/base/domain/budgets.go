@@ -99,6 +99,9 @@ func (o *Overrides) All() []Override {
 
 // Of returns the budget that is in effect for a member.
 func (o *Overrides) Of(member MemberID, file *Limits) Budget {
+	if o.members == nil && o.byDefault == (Override{}) { // as is usual
+		return file.Budget
+	}
 	return o.members[BudgetScope(member)].Budget.or(o.byDefault.Budget).or(file.Budget)
 }
 

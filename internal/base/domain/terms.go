@@ -142,7 +142,7 @@ func (t *Terms) Check(proposer TerminalID) *Problem {
 	if p := t.checkFences(proposer); p != nil {
 		return p
 	}
-	for _, party := range append(t.Parties(), t.Voters...) {
+	for _, party := range append(t.PartiesIn(make([]TerminalID, 0, 8)), t.Voters...) {
 		if party.Member() == 0 {
 			return Refuse(Malformed, "%s cannot be a party: name a member, numbered from 1, or one of its terminals", party)
 		}

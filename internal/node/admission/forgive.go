@@ -5,7 +5,7 @@ import "time"
 // ForgiveDebts is for when a budget has changed. Debts are counted in time, so one
 // that was run up on a small budget would otherwise outlast that budget, by hours.
 func (q *Queue[T]) ForgiveDebts(now time.Duration) {
-	for _, m := range q.members {
+	for _, m := range q.members.All() {
 		for class := range m.spent {
 			m.spent[class].Forgive(now, burst)
 		}

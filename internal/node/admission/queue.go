@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/intmap"
 	"github.com/tollgate-clearing/tollgate/internal/base/quota"
 	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
 )
@@ -50,8 +51,8 @@ type Queue[T any] struct {
 	Reprice func(T) int
 
 	control fifo[queued[T]]
-	members map[domain.MemberID]*lanes[T]   // only operators can add members
-	readers map[domain.TerminalID]*lanes[T] // operators, likewise
+	members intmap.Map[domain.MemberID, *lanes[T]] // only operators can add members
+	readers map[domain.TerminalID]*lanes[T]        // operators, likewise
 	// Invariant: these are the members and readers that have anything queued, each once.
 	turns fifo[*lanes[T]]
 
@@ -79,7 +80,7 @@ type lanes[T any] struct {
 
 // NewQueue returns an empty queue.
 func NewQueue[T any](budgets Budgets) *Queue[T] {
-	return &Queue[T]{Ledger: NewLedger(budgets), members: map[domain.MemberID]*lanes[T]{}, readers: map[domain.TerminalID]*lanes[T]{}}
+	return &Queue[T]{Ledger: NewLedger(budgets), readers: map[domain.TerminalID]*lanes[T]{}}
 }
 
 // Len returns how many calls are queued.
@@ -135,10 +136,10 @@ func (q *Queue[T]) sharers(m *lanes[T]) *int {
 }
 
 func (q *Queue[T]) lanesOf(member domain.MemberID) *lanes[T] {
-	m := q.members[member]
+	m := q.members.Get(member)
 	if m == nil {
 		m = &lanes[T]{id: member}
-		q.members[member] = m
+		*q.members.At(member) = m
 	}
 	return m
 }

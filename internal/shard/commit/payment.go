@@ -226,17 +226,15 @@ func (p *Payment) fences() items { return p.allItems() &^ (1<<len(p.Terms.Legs) 
 // byShard splits a set of items by the shard that holds them.
 func (p *Payment) byShard(set items) iter.Seq2[domain.ShardID, items] {
 	return func(yield func(domain.ShardID, items) bool) {
-		for i, shard := range p.shards {
-			if !set.has(i) {
-				continue
-			}
-			var here items
-			for j := i; j < len(p.shards); j++ {
-				if set.has(j) && p.shards[j] == shard {
-					here |= 1 << j
+		for left := set & p.allItems(); left != 0; {
+			first := bits.TrailingZeros32(uint32(left))
+			shard, here := p.shards[first], items(0)
+			for i := first; i < len(p.shards); i++ {
+				if p.shards[i] == shard {
+					here |= left & (1 << i)
 				}
 			}
-			set &^= here
+			left &^= here
 			if !yield(shard, here) {
 				return
 			}

@@ -1,6 +1,8 @@
 package commit
 
 import (
+	"slices"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/intmap"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
@@ -79,7 +81,7 @@ func (s *settled) begin(r *keyRange, id domain.PaymentID) {
 	}
 	r.number = rangeOf(id)
 	r.whole = true
-	r.records = r.records[:0]
+	r.records = slices.Grow(r.records[:0], len(s.recent[(r.number-1)%ranges].records)) // as many as the range before
 	r.fingerprints.Clear()
 	// A liar may have filled this range in advance, so the scan must be able to stop.
 	s.dirty.Keys(s.keyOf(id)[:1+rangeBytes], func(key []byte) bool {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // Settings are what a resource's owner has said of it. Those who lease it never bring their own.
@@ -45,14 +44,6 @@ func (d *declaration) Fields(c *codec.Coder) {
 	codec.Uints(c, (*[]uint64)(&d.filled))
 }
 
-func declarationKey(r domain.Resource) []byte { return r.AppendKey(rows.Pools.Key()) }
-
-func (t *Table) declaration(r domain.Resource) declaration {
-	d := declaration{Settings: Settings{Slots: 1}}
-	d.declared = t.dirty.Get(declarationKey(r), &d)
-	return d
-}
-
 // size is for deposits.
 func (d *declaration) size(r domain.Resource) int {
 	if !d.declared {
@@ -87,7 +78,7 @@ func (t *Table) Declare(r domain.Resource, replaces domain.Revision, s Settings)
 	if problem := t.resize(footprint{t.owner(r), p.size(r)}, footprint{t.owner(r), d.size(r)}); problem != nil {
 		return problem
 	}
-	t.dirty.Put(declarationKey(r), &d)
+	t.declarations.put(r, &d, !p.declared)
 	p.declaration = d
 	t.promote(p, t.clock().Add(firmFor))
 	return nil
@@ -111,15 +102,15 @@ func (t *Table) Delete(r domain.Resource, replaces domain.Revision) *domain.Prob
 		owner.undeclared = next
 	}
 	t.dirty.Put(memberKey(t.owner(r)), &owner)
-	remove := func(key []byte, was footprint) {
-		if was.size > 0 {
-			t.dirty.Delete(key)
+	if p.declared {
+		t.declarations.remove(r)
+		t.count(footprint{t.owner(r), p.size(r)}, -1)
+	}
+	for _, cell := range p.cells() {
+		if was := t.valueRow(r, cell).footprint(r); was.size > 0 {
+			t.dirty.Delete(valueKey(r, cell))
 			t.count(was, -1)
 		}
-	}
-	remove(declarationKey(r), footprint{t.owner(r), p.size(r)})
-	for _, cell := range p.cells() {
-		remove(valueKey(r, cell), t.valueRow(r, cell).footprint(r))
 	}
 	return nil
 }

@@ -75,6 +75,8 @@ type Table struct {
 	timers  timers.Queue[*claim]
 	serials serials
 
+	declarations declarations
+
 	// Both count the claims.
 	byTerminal quota.Tally[domain.TerminalID]
 	byMember   quota.Tally[domain.MemberID]
@@ -110,6 +112,7 @@ func Load(dirty *rows.DirtySet, now *domain.Stamp, limits *domain.ShardLimits, c
 		active: map[domain.Resource]*pool{}, claims: map[claimKey]*claim{}, leases: map[domain.Token]*claim{}}
 	dirty.Get(countersKey, t)
 	t.serials = loadSerials(dirty, now)
+	t.declarations.load(dirty)
 	// Claims load in order of arrival, which within a pool is also the order of tokens.
 	rows.Load(dirty.Disk(), rows.Claims, func(c *claim) {
 		c.pool = t.pool(c.pool.resource)
@@ -136,7 +139,7 @@ func (t *Table) pool(r domain.Resource) *pool {
 	if p := t.active[r]; p != nil {
 		return p
 	}
-	return &pool{resource: r, declaration: t.declaration(r)}
+	return &pool{resource: r, declaration: t.declarations.get(r)}
 }
 
 // admit counts a claim, from when it first waits or holds until forget.

@@ -84,7 +84,7 @@ func (t *Table) Put(r domain.Resource, cell domain.Cell, writer domain.TerminalI
 	}
 	if p := c.pool; cell > domain.CellOf(0) && !p.filled.has(c.slot) { // only a declared pool has a second slot
 		p.filled.add(c.slot)
-		t.dirty.Put(declarationKey(r), &p.declaration)
+		t.declarations.put(r, &p.declaration, !p.declared)
 	}
 	return nil
 }
