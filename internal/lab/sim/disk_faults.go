@@ -103,7 +103,7 @@ func (n *nemesis) vouching(s *server) func() {
 func (n *nemesis) corruptDisk(s *server) func() {
 	return n.loseDisk(s, func() image {
 		s.corrupted = true
-		files, pattern := s.disk.image(), pick(n.world, "log/*", "log/*", "state/*.sst", "state/MANIFEST-*", "label.json")
+		files, pattern := s.disk.image(), pick(n.world, "log/*", "log/*", "state/*.sst", "state/*.rows", "state/MANIFEST-*", "label.json")
 		paths := files.matching(pattern)
 		which := n.rand.Float64()
 		where := n.rand.Float64()

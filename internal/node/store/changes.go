@@ -3,7 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"errors"
+	"encoding/binary"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,8 +20,13 @@ type changes struct {
 // A change is a key followed by its value, in bytes.
 type change struct {
 	key, value, end int
-	delete          bool
+	// head is the start of its key, with zeros after a short one. That settles most comparisons.
+	head   [2]uint64
+	delete bool
 }
+
+func (c *changes) key(of change) []byte   { return c.bytes[of.key:of.value] }
+func (c *changes) value(of change) []byte { return c.bytes[of.value:of.end] }
 
 func (c *changes) reset() {
 	c.bytes = c.bytes[:0]
@@ -41,20 +46,41 @@ func (c *changes) Delete(key []byte) {
 	c.list[len(c.list)-1].delete = true
 }
 
-// commit sorts the changes first, because Pebble takes keys in order much faster.
-func (c *changes) commit(db *pebble.DB) error {
-	key := func(of change) []byte { return c.bytes[of.key:of.value] }
-	slices.SortFunc(c.list, func(a, b change) int { return cmp.Or(bytes.Compare(key(a), key(b)), cmp.Compare(a.key, b.key)) })
-	batch := db.NewBatchWithSize(len(c.bytes) + 8*len(c.list) + 16)
-	for i, one := range c.list {
-		// A batch without an index only appends to memory, and cannot fail.
+// sort puts the changes in order of key, and keeps only the last to each.
+func (c *changes) sort() {
+	for i := range c.list {
+		var head [16]byte
+		copy(head[:], c.key(c.list[i]))
+		c.list[i].head = [2]uint64{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:])}
+	}
+	slices.SortFunc(c.list, func(a, b change) int {
 		switch {
-		case i+1 < len(c.list) && bytes.Equal(key(one), key(c.list[i+1])):
-		case one.delete:
-			_ = batch.Delete(key(one), nil)
-		default:
-			_ = batch.Set(key(one), c.bytes[one.value:one.end], nil)
+		case a.head[0] != b.head[0]:
+			return cmp.Compare(a.head[0], b.head[0])
+		case a.head[1] != b.head[1]:
+			return cmp.Compare(a.head[1], b.head[1])
+		}
+		return cmp.Or(bytes.Compare(c.key(a), c.key(b)), cmp.Compare(b.key, a.key))
+	})
+	c.list = slices.CompactFunc(c.list, func(a, b change) bool { return a.head == b.head && bytes.Equal(c.key(a), c.key(b)) })
+}
+
+// inFirstBucket returns how many of some sorted changes are to the first one's bucket.
+func (c *changes) inFirstBucket(list []change) int {
+	n := 1
+	for n < len(list) && list[n].head[0] == list[0].head[0] && len(c.key(list[0])) >= bucketBytes {
+		n++
+	}
+	return n
+}
+
+func (c *changes) addTo(batch *pebble.Batch, list []change) {
+	for _, one := range list {
+		// A batch without an index only appends to memory, and cannot fail.
+		if one.delete {
+			_ = batch.Delete(c.key(one), nil)
+		} else {
+			_ = batch.Set(c.key(one), c.value(one), nil)
 		}
 	}
-	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
 }

@@ -16,7 +16,7 @@ import (
 
 func logOn(fs vfs.FS) (l *Log, err error) {
 	defer Recover(&err)
-	s := &Store{Options: Options{FS: fs, Dir: "/", SegmentSize: 2048, Log: slog.Default()}}
+	s := &Store{Options: Options{Scheduler: goScheduler{}, FS: fs, Dir: "/", SegmentSize: 2048, Log: slog.Default()}}
 	l = openLog(s)
 	s.syncDir("/")
 	return l, nil

@@ -13,6 +13,8 @@ import (
 type orderedFS struct {
 	vfs.FS
 	halt func(error)
+	// beforeTable syncs the files that a table's rows may point to.
+	beforeTable func() error
 }
 
 func (fs orderedFS) OpenDir(name string) (vfs.File, error) {
@@ -37,6 +39,11 @@ func (d haltingDir) Sync() error {
 }
 
 func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasSuffix(name, ".sst") {
+		if err := fs.beforeTable(); err != nil {
+			fs.halt(err)
+		}
+	}
 	if strings.HasPrefix(fs.PathBase(name), "marker.manifest.") {
 		dir, err := fs.OpenDir(fs.PathDir(name))
 		if err != nil {

@@ -3,12 +3,84 @@ package store
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
+	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
+
+// Pebble is told to compact only if that would give back one part in wasteShare of all that the rows take.
+const wasteShare = 8
+
+// collectedKey holds the number of the last segment of history whose rows have been deleted.
+var collectedKey = rows.Local.Key('c')
+
+// Collected returns the number of the last segment of history whose rows a disk no longer has.
+func Collected(disk rows.Disk) uint64 { return numberIn(disk, collectedKey) }
+
+// numberIn returns the number that a row holds, or 0 if there is no such row.
+func numberIn(disk rows.Disk, key []byte) uint64 {
+	if value := disk.Get(key); len(value) == 8 {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
+}
+
+// SetCollected says that rows which are being restored lack those of the segments through a number.
+func SetCollected(w rows.Writer, segment uint64) {
+	w.Set(collectedKey, binary.BigEndian.AppendUint64(nil, segment))
+}
+
+// Collect deletes the rows of the next segment of history from the state that this is a view of.
+// That follows the Save which the view shows, and no crash can keep it without keeping that too.
+// A range of postings or outcomes must begin where the last one ended, and no later Save may have a row in it.
+func (v *View) Collect(segment uint64, ranges []rows.Range) {
+	v.reading(func(s *Store) {
+		batch := v.state.db.NewBatch()
+		for _, r := range withIndex(ranges) {
+			_ = batch.DeleteRange(r.From, r.To, nil) // it only appends to memory
+		}
+		for _, r := range ranges {
+			if isAppended(r.To) {
+				v.trimExtents(batch, r.To)
+			}
+		}
+		_ = batch.Set(collectedKey, binary.BigEndian.AppendUint64(nil, segment), nil)
+		s.check("delete sealed rows", errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
+		v.state.collected.Store(segment)
+	})
+}
+
+// withIndex returns the ranges that are not empty, and those of the index that have their buckets, but for each one's last.
+func withIndex(ranges []rows.Range) (all []rows.Range) {
+	for _, r := range ranges {
+		all = append(all, r)
+		if isAppended(r.To) {
+			all = append(all, rows.Range{From: bucketKey(r.From), To: bucketKey(r.To)})
+		}
+	}
+	return slices.DeleteFunc(all, func(r rows.Range) bool { return bytes.Compare(r.From, r.To) >= 0 })
+}
+
+// trimExtents deletes what the extents of a key's bucket have before it.
+func (v *View) trimExtents(batch *pebble.Batch, before []byte) {
+	s := v.state.store
+	s.scan(v.snapshot, bucketKey(before), prefixEnd(bucketKey(before)), func(key, value []byte) bool {
+		e := s.decodeExtent(key, value)
+		e.from = before
+		if bytes.Compare(e.lastKey(), before) < 0 {
+			_ = batch.Delete(key, nil)
+		} else {
+			_ = batch.Set(key, codec.Append(nil, &e), nil)
+		}
+		return true
+	})
+}
 
 // Reclaimable returns the last segment whose rows have been deleted, and are shown by no view that is open.
 // Any goroutine may call it.
@@ -16,28 +88,114 @@ func (s *State) Reclaimable() uint64 {
 	if s.store.Simulated {
 		return 0 // a compaction is work that no Scheduler would see
 	}
-	s.viewsMu.Lock()
-	defer s.viewsMu.Unlock()
 	through := s.collected.Load()
-	for view := range s.views {
+	for _, view := range s.openViews() {
 		through = min(through, view.collected)
 	}
 	return through
 }
 
-// Reclaim gives back the space of ranges whose rows have all been deleted. Pebble would leave it until other writes called for a
-// compaction there, and history, which only appends, makes few that do. It also gives back that of the accounts'
-// old versions, which otherwise come to several times the accounts themselves.
+func (s *State) openViews() []*View {
+	s.viewsMu.Lock()
+	defer s.viewsMu.Unlock()
+	return slices.Collect(maps.Keys(s.views))
+}
+
+// Reclaim gives back the space of ranges whose rows have all been deleted, and that of the accounts' old versions. One may run at a time.
 func (v *View) Reclaim(ranges []rows.Range) {
-	ranges = slices.DeleteFunc(slices.Clone(ranges), func(r rows.Range) bool { return bytes.Compare(r.From, r.To) >= 0 })
-	accounts := rows.Range{From: rows.Accounts.Key(), To: prefixEnd(rows.Accounts.Key())}
-	v.reading(func(s *Store) {
-		// Rows that a view kept may have reached the last level, where Compact rewrites only what something newer overlaps.
-		for _, r := range ranges {
-			s.check("delete sealed rows", v.state.db.DeleteRange(r.From, r.To, pebble.NoSync))
+	var files []rowFile
+	v.reading(func(s *Store) { files = s.rowFiles(v.snapshot) })
+	// Any view that is older than this one is among these. A newer one shows no more of a file that has not grown.
+	unshown := slices.Clone(files)
+	for _, view := range v.state.openViews() {
+		unshown = view.unshown(unshown)
+	}
+	var kept int64
+	for _, f := range files {
+		if !slices.Contains(unshown, f) {
+			kept += f.size
 		}
-		for _, r := range append(ranges, accounts) {
-			s.check("compact old rows", v.state.db.Compact(context.Background(), r.From, r.To, false))
-		}
+	}
+	v.reading(func(*Store) {
+		v.state.removeFiles(unshown)
+		v.state.compact(withIndex(ranges), uint64(kept))
 	})
+}
+
+// unshown keeps those files of which the view shows no extent.
+func (v *View) unshown(files []rowFile) []rowFile {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	if v.snapshot == nil {
+		return files
+	}
+	for _, table := range appendedTables {
+		index := bucketKey(table.Key())
+		v.state.store.scan(v.snapshot, index, prefixEnd(index), func(lowest, _ []byte) bool {
+			files = slices.DeleteFunc(files, func(f rowFile) bool {
+				return f.table == table && bytes.Compare(f.highest[:], bucketOfExtent(lowest)) >= 0
+			})
+			return false
+		})
+	}
+	return files
+}
+
+// removeFiles leaves any that have grown since they were listed.
+//
+// Invariant (durability): a file goes only once Pebble has flushed the deletion of its rows.
+// Otherwise the power fails, and each replica comes back with an index that names a missing file.
+func (s *State) removeFiles(files []rowFile) {
+	files = s.appender.giveUp(files)
+	if len(files) == 0 {
+		return
+	}
+	s.store.check("flush rows", s.db.Flush())
+	s.awaitReads()
+	for _, f := range files {
+		s.store.check("remove a file of rows", s.store.FS.Remove(s.store.rowFilePath(stateDir, f.table, f.number)))
+	}
+}
+
+// giveUp deletes the rows of those files that have not grown, and returns them. It also ends
+// the files that are open, so that one which grows slowly does not keep sealed rows for long.
+func (a *appender) giveUp(files []rowFile) []rowFile {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, table := range appendedTables {
+		a.endFile(table)
+	}
+	now := a.store.rowFiles(a.db)
+	files = slices.DeleteFunc(files, func(f rowFile) bool { return !slices.Contains(now, f) })
+	for _, f := range files {
+		a.store.check("give up a file of rows", a.db.Delete(f.key(), pebble.NoSync))
+	}
+	return files
+}
+
+// compact is for when the rows are few. Pebble would keep a dozen versions of each page of accounts,
+// and leave what is deleted until other writes called for a compaction there.
+func (s *State) compact(deleted []rows.Range, inFiles uint64) {
+	usage := func(r rows.Range) uint64 {
+		size, err := s.db.EstimateDiskUsage(r.From, r.To)
+		s.store.check("measure the rows", err)
+		return size
+	}
+	accounts := rows.Range{From: rows.Accounts.Key(), To: prefixEnd(rows.Accounts.Key())}
+	s.leastOfAccounts = min(s.leastOfAccounts, usage(accounts))
+	waste := usage(accounts) - s.leastOfAccounts
+	for _, r := range deleted {
+		waste += usage(r)
+	}
+	if waste*wasteShare < inFiles+usage(rows.Range{From: appliedKey, To: prefixEnd([]byte(indexRows))}) {
+		return
+	}
+	// Rows that a view kept may have reached the last level, where Compact rewrites only what something newer overlaps.
+	for _, r := range deleted {
+		s.store.check("delete sealed rows", s.db.DeleteRange(r.From, r.To, pebble.NoSync))
+	}
+	for _, r := range append(deleted, accounts) {
+		s.store.check("compact old rows", s.db.Compact(context.Background(), r.From, r.To, false))
+	}
+	s.leastOfAccounts = usage(accounts)
 }

@@ -45,6 +45,8 @@ type segments struct {
 	offset, size int64 // of the last; size is 0 until this process has begun one
 	// decayed is set if replay ended at a bad record that no crash can have torn.
 	decayed bool
+	// removing is closed once the files that were last given up have gone.
+	removing chan struct{}
 }
 
 func (g *segments) path(s *segment) string {
@@ -214,16 +216,40 @@ func (g *segments) begin() {
 	g.store.syncDir(g.store.path(logDir))
 }
 
-// removeBefore deletes the segments that are older than keep.
+// removeBefore deletes the segments that are older than keep, on another goroutine, since that can take
+// longer than many syncs. If the last removal has not ended, they wait for the next.
 func (g *segments) removeBefore(keep *segment) {
-	for g.list[0] != keep {
-		old := g.list[0]
-		g.list = g.list[1:]
-		g.store.check("compact the log", errors.Join(old.file.Close(), g.store.FS.Remove(g.path(old))))
+	old := g.list[:slices.Index(g.list, keep)]
+	if len(old) == 0 || !g.removed() {
+		return
+	}
+	g.list = g.list[len(old):]
+	done := make(chan struct{})
+	g.removing = done
+	g.store.Scheduler.Go(func() {
+		defer close(done)
+		for _, s := range old {
+			if err := errors.Join(s.file.Close(), g.store.FS.Remove(g.path(s))); err != nil {
+				g.store.failInBackground(fmt.Errorf("compact the log: %w", err))
+			}
+		}
+	})
+}
+
+func (g *segments) removed() bool {
+	select {
+	case <-g.removing:
+		return true
+	default:
+		return g.removing == nil
 	}
 }
 
 func (g *segments) close() (err error) {
+	g.store.Scheduler.Yield(g.removed)
+	if g.removing != nil {
+		<-g.removing
+	}
 	for _, s := range g.list {
 		err = errors.Join(err, s.file.Close())
 	}

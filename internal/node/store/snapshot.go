@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"iter"
@@ -87,43 +86,8 @@ func (v *View) reading(read func(*Store)) {
 	read(v.state.store)
 }
 
-// collectedKey holds the number of the last segment of history whose rows have been deleted.
-var collectedKey = rows.Local.Key('c')
-
-// Collected returns the number of the last segment of history whose rows a disk no longer has.
-func Collected(disk rows.Disk) uint64 { return numberIn(disk, collectedKey) }
-
-// numberIn returns the number that a row holds, or 0 if there is no such row.
-func numberIn(disk rows.Disk, key []byte) uint64 {
-	if value := disk.Get(key); len(value) == 8 {
-		return binary.BigEndian.Uint64(value)
-	}
-	return 0
-}
-
-// SetCollected says that rows which are being restored lack those of the segments through a number.
-func SetCollected(w rows.Writer, segment uint64) {
-	w.Set(collectedKey, binary.BigEndian.AppendUint64(nil, segment))
-}
-
-// Collect deletes the rows of the next segment of history from the state that this is a view of.
-// That follows the Save which the view shows, and no crash can keep it without keeping that too.
-func (v *View) Collect(segment uint64, ranges []rows.Range) {
-	v.reading(func(s *Store) {
-		batch := v.state.db.NewBatch()
-		for _, r := range ranges {
-			if bytes.Compare(r.From, r.To) < 0 {
-				_ = batch.DeleteRange(r.From, r.To, nil) // it only appends to memory
-			}
-		}
-		_ = batch.Set(collectedKey, binary.BigEndian.AppendUint64(nil, segment), nil)
-		s.check("delete sealed rows", errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
-		v.state.collected.Store(segment)
-	})
-}
-
 func (v *View) Get(key []byte) (value []byte) {
-	v.reading(func(s *Store) { value = s.get(v.snapshot, key) })
+	v.reading(func(s *Store) { value = s.getRow(v.snapshot, key) })
 	return value
 }
 
@@ -140,8 +104,10 @@ func (v *View) Scan(prefix []byte, visit func(key, value []byte)) {
 // Range yields the rows of a range, in order. It too reads a chunk at a time.
 func (v *View) Range(r rows.Range) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
+		var chunk []byte
 		for lower, more := r.From, bytes.Compare(r.From, r.To) < 0; more; {
-			chunk, last := v.read(nil, lower, r.To)
+			var last bool
+			chunk, last = v.read(chunk[:0], lower, r.To)
 			lower = successor(EachRow(chunk, func(key, value []byte) { more = more && yield(key, value) }))
 			more = more && !last
 		}
@@ -168,7 +134,7 @@ func (v *View) read(into, lower, upper []byte) (chunk []byte, last bool) {
 func (v *View) readUpTo(into, lower, upper []byte, full int) (chunk []byte, last bool) {
 	c := codec.Writer(into)
 	v.reading(func(s *Store) {
-		s.scan(v.snapshot, lower, upper, func(key, value []byte) bool {
+		s.scanRows(v.snapshot, lower, upper, func(key, value []byte) bool {
 			c.Bytes(&key)
 			c.Bytes(&value)
 			return len(c.Buffer()) < full
@@ -191,13 +157,13 @@ func EachRow(chunk []byte, visit func(key, value []byte)) (lastKey []byte) {
 // it will replace. There is at most one at a time.
 type Arrival struct {
 	store *Store
-	db    *pebble.DB
+	rows  *appender
 	// position comes first, and is written last.
 	position []byte
 }
 
 // Receive starts an arrival.
-func (s *Store) Receive() *Arrival { return &Arrival{store: s, db: s.openRows(arrivingDir)} }
+func (s *Store) Receive() *Arrival { return &Arrival{store: s, rows: newAppender(s, arrivingDir)} }
 
 // Add writes the next rows.
 func (a *Arrival) Add(chunk []byte) {
@@ -209,20 +175,22 @@ func (a *Arrival) Add(chunk []byte) {
 			arrived.Set(key, value)
 		}
 	})
-	a.store.check("write a snapshot", arrived.commit(a.db))
+	a.rows.write(&arrived)
 }
 
 // Discard gives the arrival up.
 func (a *Arrival) Discard() error {
-	return errors.Join(closeDB(a.db), a.store.FS.RemoveAll(a.store.path(arrivingDir)))
+	return errors.Join(a.rows.close(), a.store.FS.RemoveAll(a.store.path(arrivingDir)))
 }
 
 // Install replaces the rows and the log with the complete snapshot. The first
 // rename is the commit point: Open finishes whatever a crash leaves undone after it.
 func (a *Arrival) Install() {
 	s := a.store
-	s.check("install a snapshot", a.db.Set(appliedKey, a.position, pebble.NoSync))
-	s.check("install a snapshot", errors.Join(a.db.Flush(), closeDB(a.db)))
+	var last changes
+	last.Set(appliedKey, a.position)
+	a.rows.write(&last)
+	s.check("install a snapshot", errors.Join(a.rows.db.Flush(), a.rows.close()))
 	s.check("install a snapshot", s.FS.Rename(s.path(arrivingDir), s.path(arrivedDir)))
 	s.syncDir(s.Dir)
 	old := s.State

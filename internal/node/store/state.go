@@ -28,8 +28,14 @@ var sumKey = rows.Local.Key('s')
 
 // A State is a shard's rows on disk. It is a rows.Disk.
 type State struct {
-	store *Store
-	db    *pebble.DB
+	store    *Store
+	db       *pebble.DB
+	appender *appender
+
+	// reads is held by each read that has no View, and so might find an extent just before its file goes.
+	reads sync.RWMutex
+	// leastOfAccounts is what the accounts took when they were last compacted. It belongs to Reclaim.
+	leastOfAccounts uint64
 
 	// Other goroutines use db only through a View, so closing those keeps them all out.
 	viewsMu sync.Mutex
@@ -54,16 +60,18 @@ type State struct {
 }
 
 func openState(s *Store) *State {
-	s.State = &State{store: s, db: s.openRows(stateDir), views: map[*View]bool{}}
+	a := newAppender(s, stateDir)
+	s.State = &State{store: s, db: a.db, appender: a, views: map[*View]bool{}}
 	if value := s.State.Get(appliedKey); value != nil {
 		rows.Decode(appliedKey, value, &s.State.applied.Position)
 		s.State.applied.Sum = numberIn(s.State, sumKey)
 	} else {
-		s.State.ScanWhile(nil, func(_, _ []byte) bool {
+		s.scan(a.db, nil, nil, func(_, _ []byte) bool {
 			s.check("open", fmt.Errorf("%w: there are rows, and no position", errDamaged))
 			return false
 		})
 	}
+	a.checkFiles()
 	s.State.collected.Store(Collected(s.State))
 	s.State.durable = s.State.applied.Index
 	return s.State
@@ -82,13 +90,23 @@ func (s *State) close() error {
 	for view := range views {
 		view.Close()
 	}
-	return errors.Join(err, closeDB(s.db))
+	return errors.Join(err, s.appender.close())
 }
 
 // Applied returns the position of the last Save.
 func (s *State) Applied() domain.Position { return s.applied.Position }
 
-func (s *State) Get(key []byte) []byte { return s.store.get(s.db, key) }
+func (s *State) Get(key []byte) []byte {
+	s.reads.RLock()
+	defer s.reads.RUnlock()
+	return s.store.getRow(s.db, key)
+}
+
+// awaitReads returns once the reads that had begun without a View have ended.
+func (s *State) awaitReads() {
+	s.reads.Lock()
+	defer s.reads.Unlock()
+}
 
 func (s *State) Scan(prefix []byte, visit func(key, value []byte)) {
 	s.ScanWhile(prefix, func(key, value []byte) bool {
@@ -97,9 +115,11 @@ func (s *State) Scan(prefix []byte, visit func(key, value []byte)) {
 	})
 }
 
-// ScanWhile is Scan, until visit returns false.
+// ScanWhile is Scan, until visit returns false. Once the shard is loaded, a visit must not read the state itself.
 func (s *State) ScanWhile(prefix []byte, visit func(key, value []byte) bool) {
-	s.store.scan(s.db, prefix, prefixEnd(prefix), visit)
+	s.reads.RLock()
+	defer s.reads.RUnlock()
+	s.store.scanRows(s.db, prefix, prefixEnd(prefix), visit)
 }
 
 // ReadTogether serves rows.ReadTogether. If reads panic, it panics as the first of them did, once all have ended.
@@ -123,6 +143,7 @@ func (s *State) ReadTogether(reads ...func()) {
 	}
 }
 
+// get and scan see only what Pebble has.
 func (s *Store) get(from pebble.Reader, key []byte) []byte {
 	value, closer, err := from.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -134,17 +155,26 @@ func (s *Store) get(from pebble.Reader, key []byte) []byte {
 }
 
 func (s *Store) scan(from pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) {
-	it, err := from.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	s.check("read", err)
+	it := s.iterate(from, lower, upper)
 	defer func() { _ = it.Close() }() // it would repeat it.Error
 	for valid := it.First(); valid; valid = it.Next() {
-		value, err := it.ValueAndErr()
-		s.check("read", err)
-		if !visit(it.Key(), value) {
+		if !visit(it.Key(), s.valueAt(it)) {
 			break
 		}
 	}
 	s.check("read", it.Error())
+}
+
+func (s *Store) iterate(from pebble.Reader, lower, upper []byte) *pebble.Iterator {
+	it, err := from.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	s.check("read", err)
+	return it
+}
+
+func (s *Store) valueAt(it *pebble.Iterator) []byte {
+	value, err := it.ValueAndErr()
+	s.check("read", err)
+	return value
 }
 
 // prefixEnd returns the first key after all that have the prefix, or nil if there is none.
@@ -179,7 +209,7 @@ func (s *State) Save(applied domain.Position, gather func(rows.Writer)) {
 		var err error
 		defer func() { done <- err }()
 		defer Recover(&err)
-		err = gathered.commit(s.db)
+		s.appender.write(gathered)
 	})
 }
 
@@ -196,17 +226,31 @@ func (s *State) settle() {
 }
 
 // fill writes any number of rows, not atomically. It leaves out the position, if they come with one.
-func (s *State) fill(with func(rows.Writer) error) error { return with(directWriter{s}) }
-
-type directWriter struct{ *State }
-
-func (w directWriter) Set(key, value []byte) {
-	if !bytes.Equal(key, appliedKey) {
-		w.store.check("write rows", w.db.Set(key, value, pebble.NoSync))
+func (s *State) fill(with func(rows.Writer) error) error {
+	w := &filler{to: s.appender}
+	if err := with(w); err != nil {
+		return err
 	}
+	w.to.write(&w.changes)
+	return nil
 }
-func (w directWriter) Delete(key []byte) {
-	w.store.check("write rows", w.db.Delete(key, pebble.NoSync))
+
+// fillBytes is how much a filler gathers for one write.
+const fillBytes = 4 << 20
+
+type filler struct {
+	changes
+	to *appender
+}
+
+func (w *filler) Set(key, value []byte) {
+	if !bytes.Equal(key, appliedKey) {
+		w.changes.Set(key, value)
+	}
+	if len(w.bytes) >= fillBytes {
+		w.to.write(&w.changes)
+		w.reset()
+	}
 }
 
 // Flush starts making what has been saved durable, unless that is under way.

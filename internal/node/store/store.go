@@ -1,5 +1,5 @@
 // Package store is a replica's data folder: its Raft log, in segment files, and
-// its shard's rows, in Pebble.
+// its shard's rows, in Pebble and in the files that postings and outcomes are appended to.
 //
 // The Raft log is the only write-ahead log. Rows are written in atomic batches
 // that carry the applied position, are never synced, and become durable when
@@ -213,11 +213,6 @@ func (s *Store) Close() error {
 	return errors.Join(s.closeDatabases(), s.lock.Close())
 }
 
-func closeDB(db *pebble.DB) (err error) {
-	defer Recover(&err)
-	return db.Close()
-}
-
 // setAside empties the folder. It keeps the old contents, once, for people to look at.
 func (s *Store) setAside() {
 	if s.exists(draftLabel) && !s.exists(labelFile) { // a format never finished, and keeping that would only take room
@@ -237,20 +232,14 @@ func (s *Store) setAside() {
 	s.syncDir(s.Dir)
 }
 
-func (s *Store) openRows(dir string) *pebble.DB {
+func (s *Store) openRows(dir string, beforeTable func() error) *pebble.DB {
 	o := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
-	// Payments that settle late make each flush overlap the last, and open work leaves
-	// tombstones. Compacting as soon as Pebble would rewrites recent history many times.
+	// Each flush overlaps the last, and open work leaves tombstones. Compacting as soon as Pebble would rewrites the accounts many times.
 	o.L0CompactionThreshold = 12
 	o.Experimental.TombstoneDenseCompactionThreshold = -1
 	o.Levels[0].BlockSize = 16 << 10
-	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // nearly every payment id that is looked up is new
-	// Each table gets files of its own. History only appends, so its files then
-	// overlap no others, and move down the levels without being rewritten.
-	o.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{}, prefixEnd(key[:min(1, len(key))]), nil
-	}
-	o.FS = orderedFS{s.FS, s.halt}
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // most rows that are looked up are not there
+	o.FS = orderedFS{s.FS, s.halt, beforeTable}
 	o.Cache = s.cache
 	o.Logger = pebbleLogger{s}
 	o.FormatMajorVersion = pebble.FormatTableFormatV6

@@ -46,7 +46,7 @@ type DirtySet struct {
 
 	// History written since the last checkpoint, and before that: the last
 	// checkpoint may still be on its way to the disk.
-	fresh, saving history
+	fresh, saving unsaved
 
 	coder codec.Coder
 	key   []byte
@@ -91,7 +91,7 @@ func (d *DirtySet) Put(key []byte, v codec.Value) []byte {
 	d.changes++
 	value := d.encode(d.Version, v)
 	d.Checksum += xxhash.Sum64(key) ^ xxhash.Sum64(value)
-	d.fresh.put(key, value)
+	d.fresh.of(key).put(key, value)
 	return value
 }
 
@@ -99,14 +99,14 @@ func (d *DirtySet) Put(key []byte, v codec.Value) []byte {
 func (d *DirtySet) Delete(key []byte) {
 	d.changes++
 	d.Checksum += xxhash.Sum64(key)
-	d.fresh.put(key, nil)
+	d.fresh.of(key).put(key, nil)
 }
 
 // Get reads a row of history into v, and reports whether there is one.
 func (d *DirtySet) Get(key []byte, v codec.Value) bool {
-	value := d.fresh.get(key)
+	value := d.fresh.of(key).get(key)
 	if value == nil {
-		value = d.saving.get(key)
+		value = d.saving.of(key).get(key)
 	}
 	if value == nil {
 		value = d.disk.Get(key)
@@ -121,8 +121,8 @@ func (d *DirtySet) Get(key []byte, v codec.Value) bool {
 // Keys visits the keys of history that have a prefix, in no order and some
 // perhaps twice, until visit returns false. The keys are only lent. It needs a HaltingDisk, and a table without deletions.
 func (d *DirtySet) Keys(prefix []byte, visit func(key []byte) bool) {
-	for _, unsaved := range []*history{&d.fresh, &d.saving} {
-		for key := range unsaved.all() {
+	for _, part := range []*history{d.fresh.of(prefix), d.saving.of(prefix)} {
+		for key := range part.all() {
 			if bytes.HasPrefix(key, prefix) && !visit(key) {
 				return
 			}
@@ -159,23 +159,32 @@ func (d *DirtySet) Checkpoint(w Writer) {
 		m.dirty = 0
 		m.saved = true
 	}
-	for key, value := range d.fresh.all() {
-		if len(value) == 0 {
-			w.Delete(key)
-		} else {
-			w.Set(key, value)
+	for _, part := range d.fresh.parts() {
+		for key, value := range part.all() {
+			if len(value) == 0 {
+				w.Delete(key)
+			} else {
+				w.Set(key, value)
+			}
 		}
 	}
 	clear(d.live)
 	d.live = d.live[:0]
 	d.passed = 0
-	d.saving.reset()
+	for _, part := range d.saving.parts() {
+		part.reset()
+	}
 	d.fresh, d.saving = d.saving, d.fresh
 }
 
-// Pending returns how many rows the next checkpoint will look at.
+// Pending weighs what the next checkpoint will write, in rows that go to the store one by one.
+//
+// Outcomes and pages go in bulk, and count by their size. Live rows count for less than they cost, since most are open
+// work, which an earlier checkpoint would only write more often: each writes all that is open, and the next deletes it.
 func (d *DirtySet) Pending() int {
-	return len(d.live) - d.passed + len(d.droppedEnds) + len(d.fresh.rows)
+	const bytesPerRow, livePerRow = 1024, 4
+	bulk, live := len(d.fresh.outcomes.bytes)+len(d.fresh.pages.bytes), len(d.live)-d.passed+len(d.droppedEnds)
+	return len(d.fresh.others.rows) + bulk/bytesPerRow + live/livePerRow
 }
 
 // Changes returns a number that rises with every Touch, Drop, Put and Delete.

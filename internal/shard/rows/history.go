@@ -7,7 +7,23 @@ import (
 	"slices"
 )
 
-// history is rows that have yet to reach the disk. Nearly all are never read, so
+// unsaved is the rows that have yet to reach the disk. They are kept in parts, so that
+// reading one of the few does not index the many, and reading an outcome does not index the pages.
+type unsaved struct{ outcomes, pages, others history }
+
+func (u *unsaved) of(key []byte) *history {
+	switch Table(key[0]) {
+	case Settled:
+		return &u.outcomes
+	case Postings, Owners, Accounts:
+		return &u.pages
+	}
+	return &u.others
+}
+
+func (u *unsaved) parts() [3]*history { return [...]*history{&u.outcomes, &u.pages, &u.others} }
+
+// history is one part of them. Nearly all its rows are never read, so
 // writing one only appends, and the index is brought up to date by the next read.
 type history struct {
 	bytes []byte
