@@ -108,7 +108,7 @@ func (m *Machine) OpenReplica(cfg ReplicaConfig) (*Replica, error) {
 	n.store, err = store.Open(cfg.Store, func(s *store.Store) {
 		n.store = s
 		n.History = history.New(history.Config{Shard: n.ShardID, Topology: m.Topology, Store: s, Clock: m.Clock, Network: n.Port, Log: n.Log,
-			Others: n.others, Wake: n.Wake, Archive: n.Archive, Keep: n.Keep})
+			Others: n.others, Place: n.placeAfterLeader, Wake: n.Wake, Archive: n.Archive, Keep: n.Keep})
 		n.shipper = n.newShipper()
 		state{n}.Load(s.State)
 		n.Raft = replica.Start(replica.Config{Self: n.ID, Replicas: replicas, Witnesses: m.Topology.FoundingWitnesses(n.ShardID),
@@ -290,4 +290,11 @@ func (n *Replica) flush() {
 		n.leader.Tend()
 	}
 	n.Port.Flush()
+}
+
+// placeAfterLeader returns how many of the shard's replicas come before this one, counting round from its leader.
+func (n *Replica) placeAfterLeader() int {
+	replicas := n.Machine.Topology.Replicas(n.ShardID)
+	leader := max(0, slices.Index(replicas, n.Machine.Mesh.Leader(n.ShardID).Replica))
+	return (slices.Index(replicas, n.ID) - leader + len(replicas)) % len(replicas)
 }

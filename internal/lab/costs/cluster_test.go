@@ -134,6 +134,7 @@ func wallAt(now time.Duration) domain.WallTime { return 1.8e18 + domain.WallTime
 func (c *cluster) Go(work func())                     { c.saves = append(c.saves, work) }
 func (c *cluster) Begin(start func() <-chan struct{}) { start() }
 func (c *cluster) Yield(func() bool)                  { c.save() }
+func (*cluster) Sleep(time.Duration)                  {}
 
 func (c *cluster) save() {
 	for len(c.saves) > 0 {

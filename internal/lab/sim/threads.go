@@ -145,6 +145,8 @@ func (s scheduler) Begin(start func() <-chan struct{}) {
 	s.sleep(0) // so that the new thread has its first turn
 }
 
+func (s scheduler) Sleep(d time.Duration) { s.sleep(d) }
+
 func (s scheduler) Yield(done func() bool) {
 	for !done() {
 		s.inDisk, s.yielding = true, true

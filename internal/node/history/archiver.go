@@ -135,11 +135,12 @@ func (h *History) Upload(log *shard.Shard) *shard.Archival {
 	}
 	a.uploading.Store(true)
 	g, previous, last := shard.SegmentOn(s.rows, number), shard.SegmentOn(s.rows, number-1), log.LastArchival()
+	turn := turnOf(g, previous, log.Catalogue.Floor, len(h.Others)+1)
 	h.start(func() {
 		defer h.Wake()
 		defer a.uploading.Store(false)
 		// It goes to every place, so that each has the whole of history.
-		copies, firsts, err := h.upload(s, g, previous, last, h.Archive.Places())
+		copies, firsts, err := h.upload(s, g, previous, last, h.Archive.Places(), turn)
 		if err != nil {
 			h.failUpload(err)
 			return
@@ -173,7 +174,8 @@ func (h *History) noteOutcome(failure *atomic.Pointer[error], message string, er
 }
 
 // upload puts a segment in some places, until one fails. It returns the copies that it has made, and those of them that are the first in their place.
-func (h *History) upload(s *state, g, previous shard.Segment, last shard.Archival, places []string) (copies, firsts []shard.Copy, _ error) {
+// It spreads the checking of the file over a turn.
+func (h *History) upload(s *state, g, previous shard.Segment, last shard.Archival, places []string, turn time.Duration) (copies, firsts []shard.Copy, _ error) {
 	file, err := h.Files.FS.Open(h.Files.path(g.Seal()))
 	if err != nil {
 		h.Files.Misread(g.Seal())
@@ -187,9 +189,10 @@ func (h *History) upload(s *state, g, previous shard.Segment, last shard.Archiva
 	// Invariant (durability): what is read back has the bytes that were here before the rows were
 	// verified. Otherwise a file that had rotted would be archived faithfully, and the sound ones dropped.
 	size := info.Size()
-	digests, sum, err := digestAll(stoppable{file, &h.Files.stopped}, size)
+	checked := stoppable{&pacedFile{ReaderAt: file, pacer: h.newPacer(turn), expected: 2 * size}, &h.Files.stopped}
+	digests, sum, err := digestAll(checked, size)
 	if err == nil {
-		err = verify(stoppable{file, &h.Files.stopped}, size, g.Hash)
+		err = verify(checked, size, g.Hash)
 	}
 	if err != nil {
 		h.Files.Misread(g.Seal())

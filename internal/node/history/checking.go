@@ -180,7 +180,7 @@ func (t *tidying) replaceCopies(g shard.Segment, logged shard.Archival, places [
 	if err != nil {
 		return err
 	}
-	fresh, _, err := t.upload(t.state, g, previous, last, places)
+	fresh, _, err := t.upload(t.state, g, previous, last, places, 0)
 	if len(fresh) == 0 {
 		return err
 	}

@@ -33,6 +33,8 @@ type Config struct {
 	Log      *slog.Logger
 	// Others are the shard's other replicas.
 	Others []domain.ReplicaID
+	// Place returns how many of the shard's replicas come before this one, counting round from its leader.
+	Place func() int
 	// Archive is nil if there is none.
 	Archive Archive
 	Keep    Keep

@@ -37,6 +37,7 @@ func (*copyRig) Hurry(domain.MachineID)               {}
 func (r *copyRig) HurryToReplica(domain.ReplicaID)    {}
 func (r *copyRig) Go(work func())                     { work() }
 func (r *copyRig) Begin(start func() <-chan struct{}) { <-start() }
+func (r *copyRig) Sleep(d time.Duration)              { r.now += d }
 func (r *copyRig) Yield(func() bool)                  {}
 
 func (r *copyRig) SendToReplica(_ domain.ReplicaID, message peer.Message) {

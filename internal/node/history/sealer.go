@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
@@ -38,8 +39,29 @@ type sealer struct {
 	collected atomic.Uint64
 	failure   atomic.Pointer[error]
 
+	turns turns // belongs to the replica's goroutine
+
 	reclaiming atomic.Bool
 	reclaimed  uint64 // belongs to the replica's goroutine
+}
+
+// turns are those in which the replicas write a segment, from when this one saw it begun.
+type turns struct {
+	segment    uint64
+	from, each time.Duration
+}
+
+// turn returns how long this replica may take over its next step, and whether that may start.
+// One that has an earlier segment to write is behind, and neither waits nor rests.
+func (h *History) turn(k *shard.Catalogue, collected uint64) (length time.Duration, begun bool) {
+	t, now := &h.state.turns, h.Clock.Now()
+	if t.segment != k.Begun.Number && k.Sealed.Number < k.Begun.Number {
+		*t = turns{k.Begun.Number, now, turnOf(k.Begun, k.Sealed, k.Floor, len(h.Others)+1)}
+	}
+	if t.segment != collected+1 || t.segment != k.Begun.Number {
+		return 0, true
+	}
+	return t.each, now >= t.from+time.Duration(h.Place())*t.each
 }
 
 func (h *History) startSealing(k *shard.Catalogue) (written shard.Sealing) {
@@ -49,13 +71,17 @@ func (h *History) startSealing(k *shard.Catalogue) (written shard.Sealing) {
 	}
 	collected := s.collected.Load()
 	due := collected < k.Sealed.Number || max(collected, written.Number) < k.Begun.Number
-	if !due || s.busy.Load() || int64(h.Clock.Now()) < s.next.Load() {
+	if !due {
+		return written
+	}
+	turn, begun := h.turn(k, collected)
+	if !begun || s.busy.Load() || int64(h.Clock.Now()) < s.next.Load() {
 		return written
 	}
 	s.busy.Store(true)
 	h.start(func() {
 		defer s.busy.Store(false)
-		err := h.seal(s)
+		err := h.seal(s, turn)
 		if err == nil || s.stopped.Load() {
 			s.failure.Store(nil)
 			s.next.Store(int64(h.Clock.Now() + sealEvery))
@@ -98,7 +124,7 @@ func (s *state) reclaim(through uint64) (err error) {
 }
 
 // seal takes the oldest segment whose rows are still here as far as it can go.
-func (h *History) seal(s *state) (err error) {
+func (h *History) seal(s *state, turn time.Duration) (err error) {
 	defer store.Recover(&err)
 	view := s.rows.Current()
 	defer view.Close()
@@ -117,6 +143,7 @@ func (h *History) seal(s *state) (err error) {
 	if written == nil || written.Number != number {
 		var tally shard.Tally
 		postings, payments := Tallied(&tally, s.postings(view, its), s.payments(view, its))
+		postings, payments = h.newPacer(turn).spread(last, g, postings, payments)
 		hash, err := h.Files.Create(number, func(w io.Writer) (segment.Hash, error) {
 			summary, err := segment.Write(w, g.Version, postings, payments)
 			return summary.Hash, err
@@ -141,7 +168,7 @@ func (h *History) seal(s *state) (err error) {
 
 func (s *sealer) postings(view rows.RangeDisk, its shard.SegmentRows) iter.Seq2[domain.Posting, error] {
 	return func(yield func(domain.Posting, error) bool) {
-		var page ledger.Page
+		var page reusedPage
 		for key, value := range view.Range(its.Postings) {
 			if s.stopped.Load() {
 				yield(domain.Posting{}, errStopped)
@@ -156,6 +183,11 @@ func (s *sealer) postings(view rows.RangeDisk, its shard.SegmentRows) iter.Seq2[
 		}
 	}
 }
+
+// A reusedPage reads a ledger.Page into the memory of the last.
+type reusedPage ledger.Page
+
+func (p *reusedPage) Fields(c *codec.Coder) { *p = codec.Refill(c, *p) }
 
 // payments merges those that settled late with the rest. The members' acts follow them.
 func (s *sealer) payments(view rows.RangeDisk, its shard.SegmentRows) iter.Seq2[segment.Payment, error] {

@@ -219,4 +219,5 @@ type atOnce struct{}
 
 func (atOnce) Go(work func())                     { work() }
 func (atOnce) Begin(start func() <-chan struct{}) { <-start() }
+func (atOnce) Sleep(time.Duration)                {}
 func (atOnce) Yield(func() bool)                  {}

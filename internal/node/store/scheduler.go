@@ -1,5 +1,7 @@
 package store
 
+import "time"
+
 // A Scheduler decides when a store's background work runs. A simulation supplies
 // one, so that saves and flushes overlap the replica's work and still repeat exactly.
 type Scheduler interface {
@@ -11,6 +13,8 @@ type Scheduler interface {
 	// Yield comes before the store blocks on background work. A scheduler that
 	// holds work back must let it run until done reports true.
 	Yield(done func() bool)
+	// Sleep holds up the work that calls it, which Go must have started.
+	Sleep(time.Duration)
 }
 
 // goScheduler leaves everything to the Go runtime.
@@ -18,4 +22,5 @@ type goScheduler struct{}
 
 func (goScheduler) Go(work func())                     { go work() }
 func (goScheduler) Begin(start func() <-chan struct{}) { start() }
+func (goScheduler) Sleep(d time.Duration)              { time.Sleep(d) }
 func (goScheduler) Yield(func() bool)                  {}

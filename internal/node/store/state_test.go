@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -21,6 +22,7 @@ type lazyScheduler struct {
 }
 
 func (l *lazyScheduler) Go(work func())                     { l.save = work }
+func (l *lazyScheduler) Sleep(time.Duration)                {}
 func (l *lazyScheduler) Begin(start func() <-chan struct{}) { l.flushed = start() }
 
 func (l *lazyScheduler) Yield(func() bool) {

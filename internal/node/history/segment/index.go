@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"cmp"
 	"encoding/binary"
 	"iter"
 	"maps"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // Both indexes are lists of entries, sorted by group and then by order, and stored in pages. A page's
@@ -43,7 +43,7 @@ func (e *entry) code(c *codec.Coder, index byte, before entry) {
 // newestFirst turns a time into a number that is lower for later times.
 func newestFirst(t domain.WallTime) uint64 { return math.MaxInt64 - uint64(t) }
 
-// An indexer gathers both indexes while the postings are written, in 28 bytes for each.
+// An indexer gathers both indexes while the postings are written, in 28 bytes for each, and 8 more to sort them.
 type indexer struct {
 	members  map[domain.MemberID][]uint32
 	accounts []entry
@@ -52,7 +52,7 @@ type indexer struct {
 func (x *indexer) add(p *Posting) {
 	place := uint32(len(x.accounts))
 	x.members[p.Owner] = append(x.members[p.Owner], place)
-	x.accounts = append(x.accounts, entry{uint64(p.Account), newestFirst(p.At), place})
+	x.accounts = append(rows.Room(x.accounts, 1), entry{uint64(p.Account), newestFirst(p.At), place})
 }
 
 func (x *indexer) memberEntries(yield func(entry) bool) {
@@ -69,14 +69,9 @@ func (x *indexer) memberEntries(yield func(entry) bool) {
 // after a clock has been set back. That posting is never the newest at or before any time, and
 // the others are in the same order by time as by number.
 func (x *indexer) accountEntries(yield func(entry) bool) {
-	slices.SortFunc(x.accounts, func(a, b entry) int {
-		if a.group != b.group {
-			return cmp.Compare(a.group, b.group)
-		}
-		return cmp.Compare(b.place, a.place)
-	})
 	var last entry
-	for i, e := range x.accounts {
+	for i, place := range x.byAccount() {
+		e := x.accounts[place]
 		if i > 0 && e.group == last.group && e.order <= last.order {
 			continue
 		}
@@ -85,6 +80,34 @@ func (x *indexer) accountEntries(yield func(entry) bool) {
 			return
 		}
 	}
+}
+
+// byAccount returns the places in order of account, and each account's last first. It is a radix sort, which keeps the order of equals.
+func (x *indexer) byAccount() []uint32 {
+	const bits = 11
+	places, sorted := make([]uint32, len(x.accounts)), make([]uint32, len(x.accounts))
+	var differing uint64
+	for i, e := range x.accounts {
+		places[len(places)-1-i] = e.place
+		differing |= e.group ^ x.accounts[0].group
+	}
+	for shift := 0; differing>>shift != 0; shift += bits {
+		digit := func(e *entry) uint64 { return e.group >> shift % (1 << bits) }
+		var next [1<<bits + 1]int // for each digit, where the next place with it goes
+		for i := range x.accounts {
+			next[digit(&x.accounts[i])+1]++
+		}
+		for d := 1; d < len(next); d++ {
+			next[d] += next[d-1]
+		}
+		for _, place := range places {
+			d := digit(&x.accounts[place])
+			sorted[next[d]] = place
+			next[d]++
+		}
+		places, sorted = sorted, places
+	}
+	return places
 }
 
 func writeIndex(set setFunc, index byte, entries iter.Seq[entry]) error {
