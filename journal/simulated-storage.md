@@ -24,8 +24,8 @@ a snapshot or a save that does not wait for the last save, and a read that skips
 - I let a flush's syncs take as long as the log's, so a flush was nearly always over before the log was next cut. Calling rows durable too early failed 4 seeds of 300. With flushes of up to a second, it failed 62.
 - I expected random crashes to be enough. A flush that misses a save loses data only if the process dies after the next cut of the log and before the next flush ends: 1 seed of 300.
   A fault that aims there made it 9 of 400, and slower saves with lower thresholds, 16.
-- I thought that Pebble held no lock while it synced. It holds one while it writes its manifest, and closing a snapshot takes the same one, so runs hung. The replica now gets no turn during that last step of a flush.
-  A crash can still fall there.
+- I thought that Pebble held no lock while it synced. It holds one while it writes its manifest, and closing a snapshot takes the same one, so runs hung. At first the replica got no turn during that last step of a flush.
+  That was true to life, and so a stall worth removing: a view now leaves its snapshot to be closed later.
 - A flush could reach its first sync, and give its turn back, before the call that started it had returned. One seed in 600 hung.
 
 Pebble's compactions, and the flushes that it starts when a memtable fills, are still switched off or out of reach: nothing tells us when they begin.

@@ -8,6 +8,7 @@
 A real replica waits for that lock only inside a round, so its door tells the others how long it has been busy.
 
 **Fix.** The simulator counts that wait as work. No rule, limit or fault changed.
+Later the wait itself went, from both: a view now leaves its snapshot to another goroutine ([history-once](../history-once.md)).
 
 **Test.** That seed, which fails without the fix.
 

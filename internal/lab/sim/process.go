@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -152,24 +151,9 @@ func (p *process) live(machine node.Config, cfg node.ReplicaConfig) error {
 			wait = 0
 		}
 		p.inDisk = false
-		p.rest(max(wait, workTime))
+		p.sleep(max(wait, workTime))
 	}
 	return nil
-}
-
-// rest sleeps between two calls of Work. A real replica that waits for the manifest does so inside one, so the time must count as work.
-// Otherwise: it stands still for a slow sync, and its door tells the others that it is quick.
-func (p *process) rest(d time.Duration) {
-	working, heldUp := &p.node.Port.Working, false
-	p.mainHeldUp = func() {
-		p.mainHeldUp, heldUp = nil, true
-		working.Start()
-	}
-	p.sleep(d)
-	p.mainHeldUp = nil
-	if heldUp {
-		working.Stop()
-	}
 }
 
 // exit ends the process because its disk has failed. A supervisor starts the next.
@@ -237,8 +221,6 @@ func (p *process) useDisk(op errorfs.Op) error {
 	w := p.world
 	if p.running == p.main {
 		p.inDisk = true
-	} else if strings.Contains(op.Path, "MANIFEST") {
-		p.inManifest = p.running
 	}
 	lag := p.running.lag
 	p.running.lag = 0

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,12 +28,6 @@ type threads struct {
 	yielding bool
 	// beginning keeps a flush from giving its turn back before the call that starts it has returned.
 	beginning sync.Mutex
-
-	// A flush ends by writing Pebble's manifest, under a lock. A thread that blocked on
-	// that would never give its turn back, so the others get none until the flush has ended.
-	inManifest *thread
-	postponed  []*thread
-	mainHeldUp func() // if set, is told when the replica's side is postponed
 }
 
 // spawn returns a thread that will begin work after a delay.
@@ -55,12 +48,6 @@ func (p *process) spawn(delay time.Duration, work func()) *thread {
 func (p *process) retire(t *thread) {
 	p.all = slices.DeleteFunc(p.all, func(other *thread) bool { return other == t })
 	t.alarm++
-	if p.inManifest == t {
-		for _, other := range p.postponed {
-			p.setAlarm(other, 0)
-		}
-		p.inManifest, p.postponed = nil, nil
-	}
 	if p.yielding {
 		p.setAlarm(p.main, 0)
 	}
@@ -70,14 +57,7 @@ func (p *process) setAlarm(t *thread, d time.Duration) {
 	t.alarm++
 	alarm := t.alarm
 	p.after(d, func() {
-		switch {
-		case alarm != t.alarm:
-		case p.inManifest != nil && p.inManifest != t && t != p.witness.thread: // which never uses Pebble
-			p.postponed = append(p.postponed, t)
-			if t == p.main && p.mainHeldUp != nil {
-				p.mainHeldUp()
-			}
-		default:
+		if alarm == t.alarm {
 			p.giveTurn(t)
 			p.runOutIfDead()
 		}
@@ -91,10 +71,9 @@ func (p *process) giveTurn(t *thread) {
 }
 
 // runOutIfDead lets a dead process's threads end. The main one goes last, since it waits for the others.
-// One that is in the manifest goes first, since the others may wait for it.
 func (p *process) runOutIfDead() {
 	for p.dead && len(p.all) > 0 {
-		p.giveTurn(cmp.Or(p.inManifest, p.all[len(p.all)-1]))
+		p.giveTurn(p.all[len(p.all)-1])
 	}
 }
 

@@ -103,6 +103,7 @@ func (s *State) openViews() []*View {
 
 // Reclaim gives back the space of ranges whose rows have all been deleted, and that of the accounts' old versions. One may run at a time.
 func (v *View) Reclaim(ranges []rows.Range) {
+	v.state.releaser.release()
 	var files []rowFile
 	v.reading(func(s *Store) { files = s.rowFiles(v.snapshot) })
 	// Any view that is older than this one is among these. A newer one shows no more of a file that has not grown.

@@ -63,12 +63,14 @@ func (s *State) Current() *View {
 	return v
 }
 
-// Close lets the rows go. It may be called again.
+// Close lets the rows go. It may be called again, and never waits for the disk.
 func (v *View) Close() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.snapshot != nil {
-		_ = v.snapshot.Close() // it is only read
+		if first := v.state.releaser.add(v.snapshot); first && !v.state.store.Simulated {
+			go v.state.releaser.release()
+		}
 		v.snapshot = nil
 		v.state.viewsMu.Lock()
 		delete(v.state.views, v)

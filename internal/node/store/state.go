@@ -38,8 +38,9 @@ type State struct {
 	leastOfAccounts uint64
 
 	// Other goroutines use db only through a View, so closing those keeps them all out.
-	viewsMu sync.Mutex
-	views   map[*View]bool // nil once the state is closing
+	viewsMu  sync.Mutex
+	views    map[*View]bool // nil once the state is closing
+	releaser releaser
 
 	collected atomic.Uint64 // what Collected would return, or for a moment less
 
@@ -90,6 +91,7 @@ func (s *State) close() error {
 	for view := range views {
 		view.Close()
 	}
+	s.releaser.release()
 	return errors.Join(err, s.appender.close())
 }
 
@@ -258,6 +260,9 @@ func (s *State) Flush() {
 	s.Durable()
 	if s.flushed != nil {
 		return
+	}
+	if s.store.Simulated { // only a flush would notice a snapshot there
+		s.releaser.release()
 	}
 	s.settle()
 	s.flushing = s.applied.Index
