@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
@@ -168,13 +167,13 @@ func (h *History) seal(s *state, turn time.Duration) (err error) {
 
 func (s *sealer) postings(view rows.RangeDisk, its shard.SegmentRows) iter.Seq2[domain.Posting, error] {
 	return func(yield func(domain.Posting, error) bool) {
-		var page reusedPage
+		var page ledger.Page
 		for key, value := range view.Range(its.Postings) {
 			if s.stopped.Load() {
 				yield(domain.Posting{}, errStopped)
 				return
 			}
-			rows.Decode(key, value, &page)
+			page = rows.DecodeSlice(key, value, page)
 			for _, posting := range page {
 				if !yield(posting, nil) {
 					return
@@ -183,11 +182,6 @@ func (s *sealer) postings(view rows.RangeDisk, its shard.SegmentRows) iter.Seq2[
 		}
 	}
 }
-
-// A reusedPage reads a ledger.Page into the memory of the last.
-type reusedPage ledger.Page
-
-func (p *reusedPage) Fields(c *codec.Coder) { *p = codec.Refill(c, *p) }
 
 // payments merges those that settled late with the rest. The members' acts follow them.
 func (s *sealer) payments(view rows.RangeDisk, its shard.SegmentRows) iter.Seq2[segment.Payment, error] {

@@ -52,6 +52,12 @@ const (
 // filters say which keys an extent lacks, so that a new id costs no read of a file.
 var filters = bloom.FilterPolicy(10)
 
+// IndexFormats is for the test that pins every format.
+var IndexFormats = struct {
+	extent
+	block
+}{}
+
 // An extent is a row of the index. Its slices point into that row.
 type extent struct {
 	from   []byte // any rows before this key have been deleted

@@ -135,11 +135,19 @@ func ScanSlices[T any, P interface {
 	codec.Value
 }](disk Disk, prefix []byte, visit func(key []byte, row []T)) {
 	var row []T
-	refill := fields(func(c *codec.Coder) { row = codec.Refill[T, P](c, row) })
 	disk.Scan(prefix, func(key, value []byte) {
-		Decode(key, value, refill)
+		row = DecodeSlice[T, P](key, value, row)
 		visit(key, row)
 	})
+}
+
+// DecodeSlice reads a row that is a slice of T, into the memory of another.
+func DecodeSlice[T any, P interface {
+	*T
+	codec.Value
+}](key, value []byte, row []T) []T {
+	Decode(key, value, fields(func(c *codec.Coder) { row = codec.Refill[T, P](c, row) }))
+	return row
 }
 
 type fields func(*codec.Coder)
