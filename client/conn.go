@@ -48,6 +48,7 @@ func (c *Client) newConn(state *clientcore.Stream) *Conn {
 // Invitations and outcomes go to cfg.Observer, if cfg.Listen is set.
 func Connect(ctx context.Context, address string, cfg Config) (*Conn, error) {
 	cfg.Listen, cfg.Vote = cfg.listens(), nil
+	cfg.Servers = nil // so that it looks for no other
 	owner := newClient(cfg, false)
 	c := owner.newConn(&clientcore.Stream{Address: address})
 	stream, first, err := c.greet(ctx)
@@ -59,7 +60,7 @@ func Connect(ctx context.Context, address string, cfg Config) (*Conn, error) {
 		return nil, leaving(address)
 	}
 	c.stream, c.welcome = stream, first.Welcome
-	owner.step(func(now clientcore.Time) { owner.core.Adopt(now, c.state, first.Welcome, signalsOf(first)) })
+	owner.step(func(now clientcore.Time) { owner.core.Adopt(now, c.state, clientcore.BatchOf(first)) })
 	go c.read(first)
 	return c, nil
 }
@@ -142,7 +143,7 @@ func (c *Conn) runPlain(call *call, tag uint64) {
 	c.client.step(func(now clientcore.Time) {
 		if open, _ := c.state.Call(tag); open != nil {
 			call.result = result
-			c.client.core.Answered(now, c.state, tag, clientcore.Answer{Problem: err.problem(), OffStream: true})
+			c.client.core.Answered(now, c.state, tag, clientcore.Answer{Problem: err.problem()})
 		}
 	})
 }
@@ -210,6 +211,7 @@ func (c *Conn) start(request *pb.Request) (*call, error) {
 
 // read is a Conn's only lasting goroutine.
 func (c *Conn) read(batch *pb.ServerBatch) {
+	batch.Leave = false // the core has heard that, and stayed or not
 	var err error
 	for err == nil {
 		c.receive(batch, time.Now())
@@ -218,16 +220,11 @@ func (c *Conn) read(batch *pb.ServerBatch) {
 	c.fail(errors.New(statusError(c.state.Address, err).Message))
 }
 
-func signalsOf(batch *pb.ServerBatch) clientcore.Batch {
-	return clientcore.Batch{Window: batch.Window, Time: batch.Time, TimeIsGuess: batch.TimeIsGuess, Leave: batch.Leave, TakeOver: batch.TakeOver,
-		Check: batch.Check, Invited: len(batch.Invitations) > 0, Servers: batch.Welcome.GetServers()}
-}
-
 func (c *Conn) receive(batch *pb.ServerBatch, received time.Time) {
 	c.heed(batch)
 	client, outcomes := c.client, batch.Outcomes
 	client.step(func(now clientcore.Time) {
-		client.core.Heard(now, c.state, signalsOf(batch))
+		client.core.Heard(now, c.state, clientcore.BatchOf(batch))
 		if c.nextBatch != nil {
 			close(c.nextBatch)
 			c.nextBatch = nil

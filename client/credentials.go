@@ -194,9 +194,9 @@ func (c *Client) followRenewals() {
 		}
 		newest := c.cfg.keyring.current()
 		c.step(func(now clientcore.Time) {
-			for _, s := range []*clientcore.Stream{c.core.Side(), c.core.Standby(), c.core.Main()} {
-				if s != nil && connOf(s).welcome != nil && connOf(s).edition != newest {
-					c.core.Heard(now, s, clientcore.Batch{Leave: true})
+			for _, s := range []*clientcore.Stream{c.core.Second(), c.core.First()} {
+				if s != nil && connOf(s).edition != newest {
+					c.core.Leave(now, s)
 				}
 			}
 		})

@@ -28,14 +28,13 @@ func (c effects) Connect(s *clientcore.Stream, limit time.Duration) {
 				if s.StandbyFor == 0 && conn.err == nil {
 					c.failure = err
 				}
-				c.core.Failed(now, s, err.problem(), ctx.Err() != nil)
+				c.core.Failed(now, s, err.problem())
 			default:
 				conn.stream, conn.welcome, c.failure = stream, first.Welcome, nil
-				c.core.Opened(now, s, first.Welcome, signalsOf(first))
-				if first.Leave && c.core.Main() == nil {
+				c.core.Opened(now, s, clientcore.BatchOf(first))
+				if first.Leave && c.core.First() == nil {
 					c.failure = leaving(s.Address)
 				}
-				first.Leave = false
 				// A new goroutine, so that the stack that the handshake needed is freed.
 				c.later = append(c.later, func() { go conn.read(first) })
 			}

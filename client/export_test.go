@@ -12,14 +12,14 @@ func (l *Lease) StopTimers() {
 func (c *Client) HasStandby() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.core.Standby() != nil && connOf(c.core.Standby()).welcome != nil
+	return c.core.Second() != nil
 }
 
 // Socket returns what lies under the Conn in use.
 func (c *Client) Socket() *net.TCPConn {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return connOf(c.core.Main()).tcp.Load()
+	return connOf(c.core.First()).tcp.Load()
 }
 
 func (c *Client) VotesRemembered() int {

@@ -31,7 +31,7 @@ func (c *Client) timeIsFresh() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	age := max(time.Since(c.timeHeard), time.Since(c.timeHeard.Round(0)).Abs())
-	return c.core.Main() != nil && age < clientcore.FreshFor
+	return c.core.First() != nil && age < clientcore.FreshFor
 }
 
 // askTime pings, since every batch from a server has the time.

@@ -80,8 +80,7 @@ type Call struct {
 	until  Time // when its patience ends
 	since  Time // when it was held, or its latest attempt was sent
 
-	refusedBy *Stream // the last to give it a server's own "unavailable", or nil
-	refusedAt Time    // when the first did
+	refusedBy *Stream // that gave its last attempt a server's own "unavailable", or nil
 
 	stream *Stream // of its latest attempt
 	tag    uint64
@@ -115,7 +114,7 @@ func (c *Client) Start(now Time, call *Call) {
 // StartOnce sends a call on a stream, whatever its window. The first response ends the call,
 // as does the loss of the attempt. It reports false if the stream takes no more attempts.
 func (c *Client) StartOnce(now Time, s *Stream, call *Call) bool {
-	if s != c.main {
+	if s != c.first {
 		return false
 	}
 	call.once = true
@@ -147,13 +146,18 @@ func (c *Client) attempt(now Time, call *Call) {
 	switch {
 	case c.closed || now >= call.until:
 		c.giveUp(now, call)
-	case c.goesAside(call):
-		c.send(now, c.side.stream, call)
-	case c.hasRoom(call.rank()):
-		c.send(now, c.main, call)
+	case c.goesSecond(call):
+		c.send(now, c.second, call)
+	case c.hasRoom(c.first, call.rank()):
+		c.send(now, c.first, call)
 	default:
 		c.hold(now, call)
 	}
+}
+
+// goesSecond reports whether the first stream has just refused a call for want of a shard that the second may reach.
+func (c *Client) goesSecond(call *Call) bool {
+	return c.second != nil && call.refusedBy == c.first && c.second.reachesBeyond(c.first) && c.hasRoom(c.second, call.rank())
 }
 
 func (c *Client) send(now Time, s *Stream, call *Call) {
@@ -164,6 +168,7 @@ func (c *Client) send(now Time, s *Stream, call *Call) {
 		call.Serial = c.lastSerial
 	}
 	call.state, call.since, call.stream = sent, now, s
+	call.refusedBy = nil
 	call.tag = s.add(now, call)
 	c.out.Send(s, call.tag, call)
 }
@@ -173,8 +178,6 @@ type Answer struct {
 	Problem *pb.Problem
 	// Pending is set for a payment that is not decided, and More if a second response will follow.
 	Pending, More bool
-	// OffStream says that it did not come on the stream, so its time shows nothing of the path.
-	OffStream bool
 }
 
 // Answered takes a response. The driver reports Heard for its batch first.
@@ -182,12 +185,6 @@ func (c *Client) Answered(now Time, s *Stream, tag uint64, a Answer) {
 	call := s.take(tag)
 	if call == nil {
 		return
-	}
-	if !a.Pending && !Passing(a.Problem.GetCode()) { // a door gives those in time however far behind it is
-		s.raiseCeiling(now-call.since, !a.OffStream && lateMargin*(now-call.since-s.roundTrip) <= c.config.Silence)
-	}
-	if !a.OffStream {
-		s.roundTrip = min(s.roundTrip, now-call.since)
 	}
 	c.judge(now, s, call, a.Problem)
 	switch {
@@ -199,7 +196,6 @@ func (c *Client) Answered(now Time, s *Stream, tag uint64, a Answer) {
 	default:
 		c.end(call, nil)
 	}
-	c.closeIfDrained(now, s)
 	c.settle(now)
 }
 
@@ -222,27 +218,18 @@ func (c *Client) refused(now Time, call *Call, problem *pb.Problem) {
 		// Another process with this identity and a faster clock may raise the mark during the pause.
 		c.lastSerial = max(c.lastSerial, problem.Current+2*uint64(pause.Microseconds()))
 	}
-	if !ownOutage(problem) || !c.hasBetterStream(call) {
+	// A server's own outage says nothing of another server.
+	elsewhere := call.refusedBy != nil && (c.goesSecond(call) || !c.inUse(call.stream))
+	if !elsewhere {
 		pause += time.Duration(problem.RetryAfterMs) * time.Millisecond
 	}
 	c.pause(call, problem, now+pause)
 }
 
-// hasBetterStream reports whether a call's next attempt goes to a server that may not share the outage of its last.
-func (c *Client) hasBetterStream(call *Call) bool {
-	switch {
-	case call.stream.aside:
-		return false
-	case call.stream == c.main:
-		return c.goesAside(call) && c.side.stream.doubtedAt == never
-	}
-	return true
-}
-
 // follow waits for the outcome of a payment that is pending.
 func (c *Client) follow(now Time, call *Call, more bool) {
 	call.Pending, call.Unknown = true, true
-	if more && call.stream == c.main {
+	if more && c.inUse(call.stream) {
 		call.state = following
 		call.stream.follow(call)
 	} else {
@@ -263,9 +250,6 @@ func (c *Client) lose(now Time, s *Stream, call *Call) {
 		return
 	}
 	call.Unknown = true
-	if s.aside {
-		call.refusedBy = s // so that the main stream has the next turn
-	}
 	if call.once {
 		c.end(call, Unanswered)
 	} else {
@@ -273,9 +257,24 @@ func (c *Client) lose(now Time, s *Stream, call *Call) {
 	}
 }
 
+// Pauses stay short, because they add to an outage, and a waiter that is silent for long loses its place.
+const firstPause, maxPause = 10 * time.Millisecond, 500 * time.Millisecond
+
+// nextPause is random, and doubles with each before it.
 func (c *Client) nextPause(call *Call) time.Duration {
+	longest := min(firstPause<<min(call.pauses, 10), maxPause)
 	call.pauses++
-	return c.backoff(call.pauses-1, maxPause)
+	return c.between(longest/2, longest)
+}
+
+// hurryRefused ends the pauses of the calls that another server refused, since there is now a better one.
+func (c *Client) hurryRefused(now Time) {
+	for _, call := range c.timers {
+		if call.state == pausing && call.refusedBy != nil {
+			call.due = min(call.due, now)
+		}
+	}
+	heap.Init(&c.timers)
 }
 
 func (c *Client) pause(call *Call, why *pb.Problem, until Time) {
@@ -295,7 +294,7 @@ func (c *Client) giveUp(now Time, call *Call) {
 		c.end(call, StillPending)
 	case call.state == pausing:
 		c.end(call, call.Problem)
-	case c.main == nil:
+	case !c.first.speaks():
 		c.end(call, NoServer)
 	default:
 		c.held[call.rank()].patience = min(now-call.since, usualPatience)

@@ -11,10 +11,10 @@ import (
 func TestABusyClientLeavesADoorThatIsCutOffFromACallsShard(t *testing.T) {
 	for _, kind := range []string{"acquire", "release_token", "vote", "pay"} {
 		script := "client servers=s1,s2 only_these\ncall a " + kind + "\nopened s1\n"
-		for i := 0; i < 20 && !strings.Contains(runScript(script), " connect s2 "); i++ {
-			script += fmt.Sprintf("call p%d pay\nanswer p%[1]d\nanswer a refused=unavailable\nidle 500\n", i)
+		for i := 0; i < 20 && !strings.Contains(runScript(script), " connect s2\n"); i++ {
+			script += fmt.Sprintf("call p%d pay\nanswer p%[1]d missing=1 instead=s2\nanswer a refused=unavailable missing=1 instead=s2\nidle 500\n", i)
 		}
-		if !strings.Contains(runScript(script), " connect s2 ") {
+		if !strings.Contains(runScript(script), " connect s2\n") {
 			t.Errorf("%s: it tried no other door in 10 s of refusals", kind)
 		}
 	}
@@ -35,11 +35,28 @@ type caller struct {
 func playCut(callers ...*caller) (handshakes int) {
 	var p player
 	do := func(format string, args ...any) { p.play(strings.Fields(fmt.Sprintf(format, args...))) }
+	// Each caller has a shard of its own. A door that misses one cannot hear its servers, which are s3 and s4 if it is dead.
+	reach := func(address string) string {
+		var missing, instead []string
+		for shard, c := range callers {
+			if !slices.Contains(c.through, address) {
+				missing = append(missing, fmt.Sprint(shard))
+				instead = append(instead, c.through...)
+			}
+			if c.through == nil {
+				instead = append(instead, "s3", "s4")
+			}
+		}
+		if missing == nil {
+			return ""
+		}
+		return "missing=" + strings.Join(missing, ",") + " instead=" + strings.Join(instead, ",")
+	}
 	do("client servers=s1,s2,s3,s4 first=s1")
 	for ; p.now < time.Minute; do("idle 10") {
 		for _, address := range servers {
 			if s := p.streams[address]; s != nil && s.welcome == nil {
-				do("opened %s", address)
+				do("opened %s %s", address, reach(address))
 			}
 		}
 		for name, c := range callers {
@@ -54,10 +71,10 @@ func playCut(callers ...*caller) (handshakes int) {
 			switch {
 			case c.call.state != sent:
 			case slices.Contains(c.through, c.call.stream.Address):
-				do("answer %d", name)
+				do("answer %d %s", name, reach(c.call.stream.Address))
 				c.call, c.at = nil, p.now+c.pause
 			default:
-				do("answer %d refused=unavailable hint=100", name)
+				do("answer %d refused=unavailable hint=100 %s", name, reach(c.call.stream.Address))
 			}
 		}
 	}

@@ -21,7 +21,7 @@ func TestAFarVoterThatThinksKeepsItsStreams(t *testing.T) {
 			p.wait(4 * roundTrip)
 			play("opened s3 standbys=1,2 window=8")
 
-			main, due, answered := p.client.Main(), map[Time][]string{}, map[*Stream]Time{}
+			main, due, answered := p.client.First(), map[Time][]string{}, map[*Stream]Time{}
 			after := func(d time.Duration, line string) { due[p.now+d] = append(due[p.now+d], line) }
 			for end := p.now + 10*time.Second; p.now < end; p.wait(p.now + ms) {
 				if p.now%every == 0 {
@@ -34,13 +34,13 @@ func TestAFarVoterThatThinksKeepsItsStreams(t *testing.T) {
 					play(line)
 				}
 				for _, address := range []string{"s1", "s3"} {
-					if s := p.streams[address]; s.steps > 0 && answered[s] != s.pingedAt {
+					if s := p.streams[address]; s.looks > 0 && answered[s] != s.pingedAt {
 						answered[s] = s.pingedAt
 						pings[address]++
 						after(roundTrip, "heard "+address)
 					}
 				}
-				if p.client.Main() != main {
+				if p.client.First() != main {
 					t.Fatalf("with a round trip of %v, and an invitation every %v, it swapped at %v", roundTrip, every, p.now)
 				}
 			}

@@ -25,7 +25,7 @@ func TestIDTimeCountsOnFromTheLastThatWasHeard(t *testing.T) {
 		}
 	}
 	want(time.Second, 0, "nothing heard")
-	c.Opened(time.Second, s, new(pb.Welcome), Batch{Time: 50_000})
+	c.Opened(time.Second, s, Batch{Welcome: new(pb.Welcome), Time: 50_000})
 	want(3*time.Second, 52_000, "after the first batch")
 	c.Heard(4*time.Second, s, Batch{})
 	want(4*time.Second, 53_000, "after a batch with no time")
@@ -41,7 +41,8 @@ func TestAGuessIsTakenOnlyForWantOfBetter(t *testing.T) {
 		must(fmt.Sscan(line, &event, &at, &sent, &kind, &want))
 		now, batch := Time(at)*time.Millisecond, Batch{Time: sent, TimeIsGuess: kind == "guess"}
 		if event == "opened" {
-			c.Opened(now, s, new(pb.Welcome), batch)
+			batch.Welcome = new(pb.Welcome)
+			c.Opened(now, s, batch)
 		} else {
 			c.Heard(now, s, batch)
 		}

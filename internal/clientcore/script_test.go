@@ -6,6 +6,7 @@ import (
 	"go/build"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -132,6 +133,33 @@ func (o options) problem() *pb.Problem {
 	return &pb.Problem{Fate: fate, Code: pb.Code(number), RetryAfterMs: uint32(o.number("hint")), FromShard: o.has("from_shard"), Current: o.number("current")}
 }
 
+func (o options) words(name string) []string {
+	return strings.Fields(strings.ReplaceAll(o[name], ",", " "))
+}
+
+func (o options) batch(address string) Batch {
+	b := Batch{Window: uint32(o.number("window")), BehindMs: uint32(o.number("behind")),
+		Leave: o.has("leave"), TakeOver: o.has("take_over"), Check: o.has("check"), Invited: o.has("invited")}
+	if o.has("missing") {
+		b.Reach = &pb.Reach{Missing: o.numbers("missing"), Instead: o.words("instead"), CutOff: o.has("cut_off")}
+	}
+	if o.has("servers") {
+		b.Welcome = o.welcome(address)
+	}
+	return b
+}
+
+func (o options) welcome(address string) *pb.Welcome {
+	w := &pb.Welcome{Server: uint32(o.number("server")), Servers: servers, Leaders: o.numbers("leaders"), Standbys: o.numbers("standbys"), Draining: o.has("draining")}
+	if !o.has("server") {
+		w.Server = uint32(must(strconv.Atoi(address[1:])))
+	}
+	if o.has("servers") {
+		w.Servers = o.words("servers")
+	}
+	return w
+}
+
 func millis(n uint64) time.Duration { return time.Duration(n) * time.Millisecond }
 
 var (
@@ -158,6 +186,10 @@ func (p *player) play(words []string) {
 		o[name] = value
 	}
 	subject := append(words, "")[1]
+	if slices.Contains([]string{"opened", "failed", "heard", "broken"}, words[0]) && p.streams[subject] == nil || words[0] == "answer" && p.attempts[subject].stream == nil {
+		p.say("there is no %s", subject)
+		return
+	}
 	switch words[0] {
 	case "client":
 		p.now, p.wakeAt, p.random = 0, never, 0
@@ -172,14 +204,13 @@ func (p *player) play(words []string) {
 	case "connect":
 		p.client.Connect(p.now)
 	case "opened":
-		welcome := &pb.Welcome{Server: uint32(must(strconv.Atoi(subject[1:]))), Servers: servers, Leaders: o.numbers("leaders"), Standbys: o.numbers("standbys"),
-			Draining: o.has("draining")}
-		p.client.Opened(p.now, p.streams[subject], welcome, Batch{Window: uint32(o.number("window")), Leave: o.has("leave")})
+		batch := o.batch(subject)
+		batch.Welcome = o.welcome(subject)
+		p.client.Opened(p.now, p.streams[subject], batch)
 	case "failed":
-		p.client.Failed(p.now, p.streams[subject], o.problem(), o.has("timed_out"))
+		p.client.Failed(p.now, p.streams[subject], o.problem())
 	case "heard":
-		p.client.Heard(p.now, p.streams[subject], Batch{Window: uint32(o.number("window")), Leave: o.has("leave"), TakeOver: o.has("take_over"),
-			Check: o.has("check"), Invited: o.has("invited"), Servers: strings.Fields(strings.ReplaceAll(o["servers"], ",", " "))})
+		p.client.Heard(p.now, p.streams[subject], o.batch(subject))
 	case "broken":
 		p.client.Broken(p.now, p.streams[subject])
 	case "call":
@@ -192,8 +223,8 @@ func (p *player) play(words []string) {
 		}
 	case "answer":
 		a := p.attempts[subject]
-		p.client.Heard(p.now, a.stream, Batch{})
-		p.client.Answered(p.now, a.stream, a.tag, Answer{Problem: o.problem(), Pending: o.has("pending"), More: o.has("more"), OffStream: o.has("off_stream")})
+		p.client.Heard(p.now, a.stream, o.batch(subject))
+		p.client.Answered(p.now, a.stream, a.tag, Answer{Problem: o.problem(), Pending: o.has("pending"), More: o.has("more")})
 	case "cancel":
 		p.client.Cancel(p.now, p.calls[subject])
 	case "close":
@@ -216,7 +247,7 @@ func (p *player) wait(until Time) {
 		p.now, p.wakeAt = max(p.now, p.wakeAt), never
 		p.client.Tick(p.now)
 		for _, s := range p.pinged {
-			p.client.Heard(p.now, s, Batch{})
+			p.client.Heard(p.now, s, Batch{Reach: s.reach})
 		}
 		p.pinged = nil
 	}
@@ -227,14 +258,12 @@ func (p *player) say(format string, args ...any) {
 	fmt.Fprintf(&p.text, "> %d %s\n", p.now.Milliseconds(), fmt.Sprintf(format, args...))
 }
 
-func (p *player) Connect(s *Stream, limit time.Duration) {
+func (p *player) Connect(s *Stream, _ time.Duration) {
 	p.streams[s.Address] = s
 	if s.StandbyFor != 0 {
-		p.say("connect %s limit=%d standby_for=%d", s.Address, limit.Milliseconds(), s.StandbyFor)
-	} else if !s.Hello(true).Listen {
-		p.say("connect %s limit=%d aside", s.Address, limit.Milliseconds())
+		p.say("connect %s standby_for=%d", s.Address, s.StandbyFor)
 	} else {
-		p.say("connect %s limit=%d", s.Address, limit.Milliseconds())
+		p.say("connect %s", s.Address)
 	}
 }
 

@@ -50,15 +50,15 @@ func (call *Call) rank() int {
 	return fresh
 }
 
-func (c *Client) hasRoom(rank int) bool { return c.main != nil && c.main.hasRoom(rank) }
-
 // hasRoom keeps the calls that ask for outcomes to a part of the window, since a door holds each for a second.
-func (s *Stream) hasRoom(rank int) bool {
+func (c *Client) hasRoom(s *Stream, rank int) bool {
 	switch {
+	case s == nil, s.silent() && rank != finishing:
+		return false
 	case rank == finishing || s.window == 0:
 		return true
-	case rank == fresh && s.ceiling != 0 && s.starting >= s.ceiling:
-		return false
+	case rank == fresh:
+		return s.inWindow < max(s.window>>c.strain, 1)
 	case rank == awaitsOwn && s.awaitingOwn >= max(s.window/2, 1), rank == awaitsVote && s.awaitingVotes >= max(s.window/4, 1):
 		return false
 	default:
@@ -66,19 +66,18 @@ func (s *Stream) hasRoom(rank int) bool {
 	}
 }
 
-// A door that is behind with its reading cannot narrow the window, or put votes first. So a ping that waits for
-// a step, and longer than the round trip, sets a ceiling on new work, at what is then under way. Otherwise: every terminal puts all its payments
-// into its socket; the door starts them all; their votes wait behind the rest, and they time out.
-// The ceiling rises by one for each lasting answer that comes within promisedWithin, and goes with the slowness, or a prompt ping.
-// A busy stream is never pinged, so an answer as prompt as that doubles it. It does not drop it, since a slow door gives some by chance.
-const promisedWithin = 2 * time.Second
+// maxStrain takes any window down to a few calls.
+const maxStrain = 12
 
-func (s *Stream) raiseCeiling(answeredIn time.Duration, prompt bool) {
-	if prompt && s.ceiling < s.window {
-		s.ceiling *= 2
-	} else if s.ceiling != 0 && answeredIn <= promisedWithin {
-		s.ceiling++
+// noteLateness halves the room for new work each time that a voter is woken late. Otherwise: it is short of processor
+// time; it goes on proposing; its votes wait behind its proposals; the payments that are under way time out.
+func (c *Client) noteLateness(late time.Duration) {
+	if c.invited && late > c.step() {
+		c.strain = min(c.strain+1, maxStrain)
+	} else {
+		c.strain /= 2
 	}
+	c.invited = false
 }
 
 // count adds an attempt to the stream's counts, or takes it away.
@@ -86,8 +85,6 @@ func (s *Stream) count(call *Call, n int) {
 	switch call.rank() {
 	case finishing:
 		return
-	case fresh, inDoubt:
-		s.starting += n
 	case awaitsOwn:
 		s.awaitingOwn += n
 	case awaitsVote:
@@ -97,6 +94,7 @@ func (s *Stream) count(call *Call, n int) {
 }
 
 func (c *Client) hold(now Time, call *Call) {
+	c.barred = false
 	c.unqueue(call)
 	q := &c.held[call.rank()]
 	if q.Len() == 0 {
@@ -111,7 +109,7 @@ func (c *Client) hold(now Time, call *Call) {
 	}
 }
 
-// release sends the held calls that there is room for, or looks for a server for them.
+// release sends the held calls that there is room for.
 func (c *Client) release(now Time) {
 	for rank := c.takeTurn(); rank < ranks; rank = c.takeTurn() {
 		q := &c.held[rank]
@@ -121,11 +119,6 @@ func (c *Client) release(now Time) {
 		}
 		c.attempt(now, call)
 	}
-	for rank := 0; rank < ranks && c.main == nil; rank++ {
-		if c.held[rank].Len() > 0 {
-			c.needServer(now)
-		}
-	}
 }
 
 // takeTurn returns the rank whose call goes next, or ranks if none can.
@@ -133,7 +126,7 @@ func (c *Client) takeTurn() int {
 	next := ranks
 	for rank := range c.held {
 		q := &c.held[rank]
-		if q.Len() == 0 || !c.hasRoom(rank) {
+		if q.Len() == 0 || !c.hasRoom(c.first, rank) {
 			continue
 		}
 		if rank == finishing {
@@ -148,6 +141,15 @@ func (c *Client) takeTurn() int {
 		c.held[next].passedOver = 0
 	}
 	return next
+}
+
+func (c *Client) holdsAny() bool {
+	for rank := range c.held {
+		if c.held[rank].Len() > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Client) endHeld(problem *pb.Problem) {

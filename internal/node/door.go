@@ -72,8 +72,3 @@ func (m *Machine) TickDoor() {
 		}
 	}
 }
-
-// AskToCheck has another door tell a terminal that this one cannot reach it.
-func (m *Machine) AskToCheck(terminal domain.TerminalID, door domain.MachineID) {
-	m.Mesh.Send(door, &peer.Check{Terminal: terminal})
-}

@@ -18,7 +18,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
-	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
@@ -34,8 +33,6 @@ import (
 const (
 	// keepEntries is about two minutes of a busy leader's log.
 	keepEntries = 60_000
-	// answeredWithin is ample for a door to answer all that it has taken.
-	answeredWithin = 3 * time.Second
 	// stopWithin bounds each step of a graceful stop.
 	stopWithin = 3 * time.Second
 	// pollsPerPace is how often a busy server reads its connections, for each entry that it may log.
@@ -260,39 +257,16 @@ func (s *server) runReplica(ctx context.Context) error {
 	return nil
 }
 
-// A door that stays cut off sends its listeners away this often, since more may have come.
-// It is long enough for the servers to find each other after a blackout.
-const sendListenersAwayEvery = 5 * time.Second
-
 func (s *server) tickDoor(ctx context.Context) {
-	wasIsolated := false
-	detector := peer.NewFailureDetector(s.node.Mesh)
+	lookout := s.door.NewLookout(s.node.Mesh, s.node.Router)
 	last := time.Now()
-	sendAwayAt := last.Add(sendListenersAwayEvery)
 	for ticks := time.Tick(node.DoorTick); ctx.Err() == nil; <-ticks {
 		s.notePause("door", time.Since(last)-node.DoorTick)
 		last = time.Now()
 		s.door.Hold()
-		s.door.Unheard(s.node.AskToCheck)
 		s.node.TickDoor()
 		s.door.Release()
-		for _, silent := range detector.Silent() {
-			s.door.TakeOver(silent)
-		}
-		// A voter that only listens would never learn that this server is cut off.
-		// It may come back if the others are no better, and is then told again only now and then.
-		isolated := s.node.Router.Isolated()
-		if isolated && !wasIsolated {
-			s.Log.Warn("no leader is within reach; sending terminals elsewhere")
-			s.door.SendAway(answeredWithin, s.node.Router.Isolated)
-		}
-		wasIsolated = isolated
-		if !s.node.Router.CutOff() {
-			sendAwayAt = last.Add(sendListenersAwayEvery)
-		} else if last.After(sendAwayAt) {
-			sendAwayAt = last.Add(sendListenersAwayEvery)
-			s.door.SendListenersAway()
-		}
+		lookout.Tick()
 	}
 }
 

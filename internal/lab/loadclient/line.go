@@ -86,7 +86,7 @@ func Dial(ctx context.Context, config Config) (*Line, error) {
 	l := New(config)
 	l.core.Connect(l.lock())
 	l.unlock()
-	l.await(ctx, func() bool { return l.core.Main() != nil })
+	l.await(ctx, func() bool { return l.core.First() != nil })
 	if ctx.Err() == nil {
 		return l, nil
 	}
@@ -98,7 +98,7 @@ func Dial(ctx context.Context, config Config) (*Line, error) {
 
 // AwaitStandby returns once a line from Dial has tried to get its standby, if it wants one.
 func (l *Line) AwaitStandby(ctx context.Context) {
-	l.await(ctx, func() bool { return l.core.Standby() == nil || sessionOf(l.core.Standby()).stream != nil })
+	l.await(ctx, func() bool { return !l.core.Dialling() })
 }
 
 // await returns once a condition, which it checks under the lock, holds or the context ends.
@@ -203,7 +203,7 @@ func (l *Line) Do(request Request) *pb.Response {
 func (l *Line) Drop() {
 	now := l.lock()
 	defer l.unlock()
-	for _, s := range []*clientcore.Stream{l.core.Side(), l.core.Standby(), l.core.Main()} {
+	for _, s := range []*clientcore.Stream{l.core.Second(), l.core.First()} {
 		if s != nil {
 			l.core.Broken(now, s)
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -56,19 +55,18 @@ func (s *session) connect(ctx context.Context, limit time.Duration) {
 	switch {
 	case err != nil:
 		l.failure = fmt.Errorf("%s: %w", s.state.Address, err)
-		l.core.Failed(now, s.state, nil, ctx.Err() != nil)
+		l.core.Failed(now, s.state, nil)
 	case s.closed:
 		stream.close()
 	default:
 		s.stream, s.cancel = stream, nil
-		welcome := readWelcome(find(first, serverWelcome).bytes)
+		batch := s.readBatch(first)
 		if !l.config.Impolite {
-			s.door = welcome.Server
+			s.door = batch.Welcome.Server
 		}
-		l.core.Opened(now, s.state, welcome, s.readBatch(first))
-		if s.readBatch(first).Leave {
+		l.core.Opened(now, s.state, batch)
+		if batch.Leave {
 			l.failure = fmt.Errorf("%s: it is stopping or draining", s.state.Address)
-			first = appendNumber(slices.Clip(first), serverLeave, 0) // the core has heard that
 		}
 		go s.read(first) // a new goroutine, without the stack that the handshake needed
 	}
@@ -153,8 +151,9 @@ func (s *session) hello() []byte {
 }
 
 // read is a connection's only goroutine.
-func (s *session) read(batch []byte) {
-	var err error
+func (s *session) read(first []byte) {
+	s.takePushes(first)
+	batch, err := s.stream.receive()
 	for err == nil {
 		s.receive(batch)
 		batch, err = s.stream.receive()
@@ -166,6 +165,13 @@ func (s *session) read(batch []byte) {
 func (s *session) readBatch(batch []byte) (b clientcore.Batch) {
 	for field, v := range fields(batch) {
 		switch {
+		case field == serverWelcome:
+			b.Welcome = readWelcome(v.bytes)
+		case field == serverBehind:
+			b.BehindMs = uint32(v.number)
+		case field == serverReach:
+			b.Reach = new(pb.Reach)
+			_ = proto.Unmarshal(v.bytes, b.Reach) // one that makes no sense says that nothing is missing
 		case field == serverLeave:
 			b.Leave = v.number != 0
 		case field == serverTakeOver:
@@ -186,7 +192,7 @@ func (s *session) readBatch(batch []byte) (b clientcore.Batch) {
 }
 
 func (s *session) receive(batch []byte) {
-	l, config := s.line, &s.line.config
+	l := s.line
 	now := l.lock()
 	l.core.Heard(now, s.state, s.readBatch(batch))
 	for field, v := range fields(batch) {
@@ -195,6 +201,11 @@ func (s *session) receive(batch []byte) {
 		}
 	}
 	l.unlock()
+	s.takePushes(batch)
+}
+
+func (s *session) takePushes(batch []byte) {
+	config := &s.line.config
 	for field, v := range fields(batch) {
 		switch field {
 		case serverInvitations:

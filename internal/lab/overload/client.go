@@ -107,7 +107,7 @@ func (c *client) vote(invitation *domain.Invitation) {
 
 func (c *client) opened(conn *connection, window int) {
 	conn.stream.Data = conn
-	c.core.Opened(c.now, conn.stream, &pb.Welcome{Server: uint32(conn.door.id), Servers: addresses}, clientcore.Batch{Window: c.heed(window)})
+	c.core.Opened(c.now, conn.stream, clientcore.Batch{Welcome: &pb.Welcome{Server: uint32(conn.door.id), Servers: addresses}, Window: c.heed(window)})
 }
 
 // heed returns a window or a hint as the client takes it.

@@ -36,6 +36,7 @@ func (s *session) welcomeAgain(trust *identity.Trust) {
 			m.welcome = w
 		}
 		m.welcome.Servers = w.Servers // a first welcome that is still unsent keeps the rest
+		m.welcome.Standbys = w.Standbys
 		s.addressesTold.Store(hashAddresses(w.Servers))
 		s.addWithdrawals(m.welcome, trust)
 	})

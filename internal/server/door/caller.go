@@ -34,6 +34,7 @@ const (
 type member struct {
 	share    netpoll.Share // of the poller
 	pressure admission.Pressure
+	lag      admission.Lag
 	account  admission.Account
 	signing  chan struct{} // is full while one of its receipts is signed, or waits to be
 }

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // linger is how long a stopping door gives terminals to hang up by
@@ -60,6 +60,7 @@ type Config struct {
 type Door struct {
 	Config
 	started    time.Time
+	clock      Clock // nil unless it is simulated
 	sweepEvery time.Duration
 	linger     time.Duration
 
@@ -70,7 +71,8 @@ type Door struct {
 	credit   credit
 	sender   sender
 	standbys standbys
-	signing  chan struct{} // is full while a receipt is signed, so that receipts take at most one core
+	reach    atomic.Pointer[pb.Reach] // nil while it reaches every shard
+	signing  chan struct{}            // is full while a receipt is signed, so that receipts take at most one core
 
 	longBatches *netpoll.Turns
 	entrances   sync.Map // to those, by member
@@ -99,6 +101,15 @@ type Door struct {
 
 // New returns a door that is ready to Serve.
 func New(config Config) *Door {
+	d := newDoor(config)
+	d.port.YieldTo(d.Poller.Behind)
+	d.sender.pacer = d.Poller.Deferred(d.sender.keepPace)
+	d.parking.wake = d.Poller.Deferred(d.tendParked).Wake
+	d.grpc, d.http = d.newGRPC(), d.newHTTP()
+	return d
+}
+
+func newDoor(config Config) *Door {
 	config.Log = cmp.Or(config.Log, slog.Default())
 	d := &Door{
 		Config:     config,
@@ -112,20 +123,30 @@ func New(config Config) *Door {
 		httpConns:  accept.NewHandover(),
 		callers:    make(map[domain.TerminalID]*caller),
 	}
-	d.port.YieldTo(d.Poller.Behind)
 	d.holdings.byMember = map[domain.MemberID]*holding{}
 	d.longBatches = netpoll.NewTurns(max(1, netpoll.Threads()/4))
 	d.stopping, d.beginStop = context.WithCancel(context.Background())
 	d.sender = sender{pace: config.Pace, work: make(chan *outbox), stop: d.stopping.Done()}
-	d.sender.pacer = d.Poller.Deferred(d.sender.keepPace)
-	d.parking.task = d.Poller.Deferred(d.tendParked)
-	d.grpc, d.http = d.newGRPC(), d.newHTTP()
 	d.declareMetrics(config.Registry)
 	return d
 }
 
 // now is the door's monotonic clock.
-func (d *Door) now() time.Duration { return time.Since(d.started) }
+func (d *Door) now() time.Duration {
+	if d.clock != nil {
+		return d.clock.Now()
+	}
+	return time.Since(d.started)
+}
+
+// after runs f, apart from its caller, after a wait on that clock.
+func (d *Door) after(wait time.Duration, f func()) {
+	if d.clock != nil {
+		d.clock.After(wait, f)
+	} else {
+		time.AfterFunc(wait, f)
+	}
+}
 
 // dateAt returns the date at a time on that clock. It goes by the wall clock as it is now, which may have been set since the start.
 func (d *Door) dateAt(at time.Duration) time.Time {
@@ -211,56 +232,6 @@ func (d *Door) SayLeave() {
 			s.out.post(func(m *mail) { m.leave = true })
 		}
 	}
-}
-
-// SendListenersAway is SayLeave for those that only wait to be told something: listeners and standbys.
-func (d *Door) SendListenersAway() {
-	for _, c := range d.allCallers() {
-		c.mu.Lock()
-		waiting := slices.DeleteFunc(slices.Clone(c.sessions), func(s *session) bool {
-			return !s.paired.Load() && !slices.Contains(c.listeners, s)
-		})
-		c.mu.Unlock()
-		for _, s := range waiting {
-			s.out.post(func(m *mail) { m.leave = true })
-		}
-	}
-}
-
-// SendAway is SayLeave for a door that is cut off. A terminal with two streams has swapped them already, and will want
-// this one as its standby if the fault is brief. So it is told only if the door is still cut off after a grace.
-func (d *Door) SendAway(grace time.Duration, stillCutOff func() bool) {
-	var single, paired []*session
-	for _, c := range d.allCallers() {
-		for _, s := range c.allSessions() {
-			if s.paired.Load() {
-				paired = append(paired, s)
-			} else {
-				single = append(single, s)
-			}
-		}
-	}
-	d.sendAway(grace, single)
-	time.AfterFunc(grace, func() {
-		if stillCutOff() {
-			d.sendAway(grace, paired)
-		}
-	})
-}
-
-// sendAway closes the streams that it told after a grace, since their terminals may never hear.
-// Otherwise the door would come back reporting thousands of terminals that have long since gone.
-func (d *Door) sendAway(grace time.Duration, told []*session) {
-	for _, s := range told {
-		s.out.post(func(m *mail) { m.leave = true })
-	}
-	time.AfterFunc(grace, func() {
-		for _, s := range told {
-			if slices.Contains(s.conn.caller().allSessions(), s) {
-				s.conn.drop()
-			}
-		}
-	})
 }
 
 // Invite passes an invitation to a terminal, if it listens here. The invitation

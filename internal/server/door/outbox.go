@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -33,6 +34,8 @@ type mail struct {
 	takeOver  bool
 	check     bool
 	window    int32 // if it has changed
+	behind    time.Duration
+	reach     *pb.Reach
 	time      domain.IDTime
 	guess     bool // the time is one
 	responses []response
@@ -247,7 +250,10 @@ func (o *outbox) take(m *mail) bool {
 	}
 	o.last = now
 	m.window = 0
-	if window := o.session.conn.caller().window.Load(); window != o.told {
+	c := o.session.conn.caller()
+	m.behind = c.member.lag.Behind(now)
+	m.reach = o.session.door.reach.Load()
+	if window := int32(admission.Narrow(int(c.window.Load()), c.limits.InFlight, m.behind)); window != o.told {
 		m.window, o.told = window, window
 	}
 	m.time, m.guess = o.session.door.idTime()

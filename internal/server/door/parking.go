@@ -6,12 +6,11 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
-	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
 // parking has the poller see to the calls that wait in callers' windows, a pass's worth at a time.
 type parking struct {
-	task *netpoll.Task
+	wake func() // has tendParked run
 
 	mu  sync.Mutex // taken after any caller's
 	due []*caller  // each at most once
@@ -28,7 +27,7 @@ func (d *Door) tendLater(c *caller, now time.Duration) {
 		d.tendSoon(c)
 	case !c.timing: // a timer that runs already is for a call that has waited longer
 		c.timing = true
-		time.AfterFunc(wait, func() {
+		d.after(wait, func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.timing = false
@@ -42,7 +41,7 @@ func (d *Door) tendSoon(c *caller) {
 	d.parking.mu.Lock()
 	d.parking.due = append(d.parking.due, c)
 	d.parking.mu.Unlock()
-	d.parking.task.Wake()
+	d.parking.wake()
 }
 
 func (d *Door) tendParked() {

@@ -117,6 +117,10 @@ func (s *sender) write(o *outbox, w *scratch) {
 			return
 		}
 	}
+	if clock := o.session.door.clock; clock != nil {
+		clock.After(0, func() { s.send(o) })
+		return
+	}
 	select {
 	case s.work <- o:
 	default:

@@ -39,6 +39,7 @@ type session struct {
 	forMember  bool             // it listens for its member too; fixed once it has begun
 	standbyFor domain.MachineID // or zero; only the reader uses it
 	standbyAt  atomic.Uint32    // the server that has its terminal's standby, or zero
+	listens    atomic.Bool      // its last hello says so
 	paired     atomic.Bool      // it has a standby, or is one
 	deafened   atomic.Bool      // it asked to listen or stand by while it had to wait after a restore
 	invitedAt  atomic.Int64     // when it was first sent an invitation since it last spoke, or zero
@@ -70,6 +71,9 @@ func (s *session) step() (pause time.Duration, _ error) {
 		return 0, err
 	}
 	s.invitedAt.Store(0)
+	if s.begun { // a first batch has waited for its handshake, which the poller does not see
+		s.conn.caller().member.lag.Note(s.unread, s.door.now())
+	}
 	if !s.begun || s.batch.Hello != nil {
 		if p := s.greet(s.batch.Hello); p != nil {
 			return 0, p
@@ -97,6 +101,7 @@ func (s *session) greet(hello *pb.Hello) *domain.Problem {
 		return p
 	}
 	s.standbyAt.Store(hello.StandbyAt)
+	s.listens.Store(hello.Listen)
 	s.paired.Store(hello.StandbyAt != 0 || hello.StandbyFor != 0)
 	if s.begun {
 		s.changeRole(hello)

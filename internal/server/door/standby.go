@@ -172,11 +172,12 @@ func (d *Door) TakeOver(silent domain.MachineID) {
 	}
 	d.Log.Warn("a server has fallen silent; taking its terminals over", "from", silent, "terminals", len(sessions))
 	d.counts.takeOvers.Add(int64(len(sessions)))
-	go func() {
+	d.after(0, func() {
+		slices.SortStableFunc(sessions, byCaller)
 		for _, s := range sessions {
 			s.out.post(func(m *mail) { m.takeOver = true })
 		}
-	}()
+	})
 }
 
 func (b *standbys) takeFor(server domain.MachineID, now time.Duration) (taken []*session) {

@@ -24,9 +24,42 @@ type watch struct {
 	// These are the poller's. Events come only on a change, so a read that left
 	// nothing is not repeated until the next, unless there is an end to be found.
 	readable, ending bool
+	backlog          backlog
 
 	mu sync.RWMutex // shared by whoever uses the file
 	fd int          // -1 once closed
+}
+
+// A socket that had fullSocket bytes, for stalled or more, may have held more back in its sender's kernel. That comes within refill of its being emptied.
+const fullSocket, stalled, refill = 32 << 10, 100 * time.Millisecond, 100 * time.Millisecond
+
+// A backlog is what a socket has held since it was last empty.
+//
+// Invariant (termination): bytes that a full socket kept out are as old as those that filled it. Otherwise:
+// a gateway writes more than the socket takes; the door is behind; the rest passes for new, and is answered late.
+type backlog struct {
+	since time.Time
+	bytes int
+	// What comes before refilledBy may have been written at fullSince.
+	fullSince, refilledBy time.Time
+}
+
+// begin takes the time after which bytes came to an empty socket, and returns when they may have been written.
+func (b *backlog) begin(after time.Time) time.Time {
+	b.since = after
+	b.bytes = 0
+	if after.Before(b.refilledBy) {
+		return b.fullSince
+	}
+	return after
+}
+
+func (b *backlog) note(read int, emptied bool) {
+	b.bytes += read
+	if emptied && b.bytes >= fullSocket && time.Since(b.since) >= stalled {
+		b.fullSince = b.since
+		b.refilledBy = time.Now().Add(refill)
+	}
 }
 
 // Watch has the poller call read whenever c may have something, until read
@@ -41,7 +74,7 @@ func (p *Poller) Watch(c *Conn, rank Rank, read func(*Task) (finished bool)) err
 	if err != nil {
 		return err
 	}
-	w, finished := &watch{conn: c, fd: fd, writable: make(chan struct{}, 1), readable: true}, false
+	w, finished := &watch{conn: c, fd: fd, backlog: backlog{since: time.Now()}, writable: make(chan struct{}, 1), readable: true}, false
 	now := time.Now()
 	w.Task = Task{poller: p, rank: rank, share: cmp.Or(c.Share, new(Share)), unreadSince: now, readSince: now, run: func() {
 		w.got = 0
@@ -102,7 +135,7 @@ func (w *watch) note(events uint32, after time.Time) {
 	}
 	if events != unix.EPOLLOUT {
 		if !w.readable {
-			w.unreadSince = after
+			w.unreadSince = w.backlog.begin(after)
 		}
 		w.readable = true
 		w.queue()
@@ -129,11 +162,13 @@ func (w *watch) read(attempt func(uintptr) bool) error {
 		return ErrWouldBlock
 	case !attempt(uintptr(w.fd)):
 		w.readable = false
+		w.backlog.note(0, true)
 		return ErrWouldBlock
 	}
 	last := &w.conn.read
 	w.readable = last.n == len(last.buf) || w.ending
 	w.got += last.n
+	w.backlog.note(last.n, !w.readable)
 	w.readSince = w.unreadSince
 	return nil
 }

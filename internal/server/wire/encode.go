@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -65,6 +66,14 @@ func (e *Encoder) Signals(leave, takeOver, check bool, window uint32, now domain
 
 // TimeIsGuess sets that flag.
 func (e *Encoder) TimeIsGuess(guess bool) { e.flag(10, guess) }
+
+// Trouble says how far behind the door is, and which shards it misses. It adds nothing if all is well.
+func (e *Encoder) Trouble(behind time.Duration, reach *pb.Reach) {
+	e.uint(11, uint64(millisOut(behind)))
+	if reach != nil {
+		e.generated(12, reach)
+	}
+}
 
 func (e *Encoder) problem(field byte, p *domain.Problem) {
 	defer e.end(e.begin(field))

@@ -47,6 +47,8 @@ export interface RestrictionsInit {
 export interface Config {
   /** Some servers' addresses. The client learns the rest. */
   servers: string[];
+  /** Keeps the client to `servers`. Set it behind a load balancer, or wherever the servers' own addresses are out of reach. */
+  onlyThese?: boolean;
   credentials: Credentials;
   /**
    * Makes the client a participant. It is called once for each invitation, with a signal that aborts
@@ -110,7 +112,7 @@ export class Client {
 
   private constructor(private readonly config: Config) {
     const invited = (invitation: Invitation) => void this.#participate(invitation);
-    this.#session = new Session(config.servers, config.credentials, config.vote && invited);
+    this.#session = new Session(config, config.credentials, config.vote && invited);
     this.#session.forMember = config.forMember === true;
   }
 

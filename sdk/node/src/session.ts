@@ -2,7 +2,7 @@ import { setMaxListeners } from "node:events";
 import { create } from "@bufbuild/protobuf";
 import { Connection, encodeRequest, type Met } from "./connection.js";
 import { Call, noServer, type RequestBody, unanswered } from "./core/call.js";
-import { Core, type Effects } from "./core/core.js";
+import { Core, type Effects, type Settings } from "./core/core.js";
 import type { Stream } from "./core/stream.js";
 import { type Credentials, withdrawalsIn } from "./credentials.js";
 import { TollgateError } from "./errors.js";
@@ -65,7 +65,7 @@ export class Session {
   #failure?: string; // why the last server could not be reached
 
   constructor(
-    servers: string[],
+    { servers, onlyThese }: Pick<Settings, "servers" | "onlyThese">,
     private readonly credentials: Credentials,
     private readonly invited?: (invitation: Invitation) => void,
   ) {
@@ -84,7 +84,7 @@ export class Session {
       close: (s) => this.#disconnect(s),
       wake: (at) => this.#wake(at),
     };
-    this.#core = new Core({ servers, listens: !!invited, standby: !!invited, keepsTime: true, epoch, random: () => Math.random() }, effects);
+    this.#core = new Core({ servers, onlyThese, listens: !!invited, standby: !!invited, keepsTime: true, epoch, random: () => Math.random() }, effects);
   }
 
   /** What the server in use, or used last, first said. */
@@ -196,11 +196,11 @@ export class Session {
   /** Leaves each stream that has earlier credentials, as if its server had asked that: it answers what it has taken. */
   #followRenewal(): void {
     const current = this.#currentCredentials();
-    // The newest goes first, so that a standby has gone before the main stream would move to it.
+    // The newest goes first, so that the second stream has gone before calls would move to it.
     for (const [s, connection] of [...this.#connections].reverse()) {
       if (!s.welcome || connection.credentials === current || !this.#connections.has(s)) continue;
       connection.credentials = current; // so that it is left only once
-      this.#core.heard(performance.now(), s, { leave: true });
+      this.#core.leave(performance.now(), s);
     }
   }
 
@@ -210,12 +210,12 @@ export class Session {
     const connection = new Connection(s.address, this.#currentCredentials(), this.#met, received, ended);
     connection.hello({ ...s.hello(!!this.invited), forMember: this.forMember, knownWithdrawals: withdrawalsIn(connection.credentials) });
     this.#connections.set(s, connection);
-    this.#openingLimits.set(s, setTimeout(() => this.#failed(s, unavailable(`${s.address} did not answer in time`), true), limit));
+    this.#openingLimits.set(s, setTimeout(() => this.#failed(s, unavailable(`${s.address} did not answer in time`)), limit));
   }
 
-  #failed(s: Stream, why: Problem, timedOut = false): void {
+  #failed(s: Stream, why: Problem): void {
     if (!s.standbyFor) this.#failure = why.message;
-    this.#core.failed(performance.now(), s, why, timedOut);
+    this.#core.failed(performance.now(), s, why);
   }
 
   #disconnect(s: Stream): void {
@@ -233,7 +233,7 @@ export class Session {
     job.sentWall = Date.now();
     if (job.request) this.#connections.get(s)!.send(tag, job.message);
     else if (job.asksTime) this.#askTime(s, tag);
-    else queueMicrotask(() => this.#core.answered(performance.now(), s, tag, { offStream: true }));
+    else queueMicrotask(() => this.#core.answered(performance.now(), s, tag, {}));
   }
 
   /** Pings, since every batch from a server has the time. */
@@ -252,18 +252,18 @@ export class Session {
     if (!tags) return;
     this.#askingTime.delete(s);
     const problem = this.#timeIsFresh ? undefined : unavailable(`${s.address} could not give the cluster's time`);
-    for (const tag of tags) this.#core.answered(now, s, tag, { problem, offStream: true });
+    for (const tag of tags) this.#core.answered(now, s, tag, { problem });
   }
 
   #receive(s: Stream, batch: ServerBatch): void {
     const now = performance.now();
     if (batch.welcome?.withdrawals) this.#learn(batch.welcome.withdrawals);
-    if (s.welcome) this.#core.heard(now, s, { ...batch, invited: batch.invitations.length > 0, servers: batch.welcome?.servers });
+    if (s.welcome) this.#core.heard(now, s, { ...batch, invited: batch.invitations.length > 0 });
     else if (!batch.welcome) return this.#failed(s, unavailable(`${s.address} sent no welcome`));
     else {
       this.#endOpening(s);
       this.#failure = batch.leave ? `${s.address} is stopping or draining` : undefined;
-      this.#core.opened(now, s, batch.welcome, batch);
+      this.#core.opened(now, s, batch);
     }
     this.#noteTime(now, s);
     for (const { tag, body, more } of batch.responses) {

@@ -2,11 +2,12 @@
 import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
+import { gunzipSync } from "node:zlib";
 import { create } from "@bufbuild/protobuf";
 import { Call, type RequestBody } from "../src/core/call.js";
 import { Core, type Effects } from "../src/core/core.js";
 import { Stream } from "../src/core/stream.js";
-import { WelcomeSchema } from "../src/gen/tollgate/v1/clearing_pb.js";
+import { ReachSchema, WelcomeSchema } from "../src/gen/tollgate/v1/clearing_pb.js";
 import { Code, Fate, type Problem, ProblemSchema } from "../src/gen/tollgate/v1/types_pb.js";
 
 const folder = new URL("../../../../internal/clientcore/testdata/", import.meta.url);
@@ -59,29 +60,30 @@ class Player implements Effects {
   play([event, subject, kind]: string[], o: Options): void {
     const [core, now, stream, call] = [this.#core, this.#now, this.#streams.get(subject)!, this.#calls.get(subject)!];
     const numbers = (list?: string) => list?.split(",").map(Number);
-    const window = Number(o.window ?? 0);
+    const reach = o.missing ? create(ReachSchema, { missing: numbers(o.missing), instead: o.instead?.split(","), cutOff: "cut_off" in o }) : undefined;
+    const hints = { window: Number(o.window ?? 0), behindMs: Number(o.behind ?? 0), reach, leave: "leave" in o };
+    const welcome = (servers: string[]) =>
+      create(WelcomeSchema, { server: Number(o.server ?? subject.slice(1)), servers, leaders: numbers(o.leaders), standbys: numbers(o.standbys), draining: "draining" in o });
     switch (event) {
       case "random":
         this.#random = Number(subject);
         return;
       case "connect":
         return core.connect(now);
-      case "opened": {
-        const welcome = { server: Number(subject.slice(1)), servers: ["s1", "s2", "s3", "s4"], leaders: numbers(o.leaders), standbys: numbers(o.standbys), draining: "draining" in o };
-        return core.opened(now, stream, create(WelcomeSchema, welcome), { window, leave: "leave" in o });
-      }
+      case "opened":
+        return core.opened(now, stream, { ...hints, welcome: welcome((o.servers ?? "s1,s2,s3,s4").split(",")) });
       case "failed":
-        return core.failed(now, stream, problemOf(o), "timed_out" in o);
+        return core.failed(now, stream, problemOf(o));
       case "heard":
-        return core.heard(now, stream, { window, leave: "leave" in o, takeOver: "take_over" in o, check: "check" in o, invited: "invited" in o, servers: o.servers?.split(",") });
+        return core.heard(now, stream, { ...hints, takeOver: "take_over" in o, check: "check" in o, invited: "invited" in o, welcome: o.servers ? welcome(o.servers.split(",")) : undefined });
       case "broken":
         return core.broken(now, stream);
       case "call":
         return this.#call(subject, new Call(requests[kind]), o);
       case "answer": {
         const { stream, tag } = call;
-        core.heard(now, stream!, {});
-        return core.answered(now, stream!, tag, { problem: problemOf(o), pending: "pending" in o, more: "more" in o, offStream: "off_stream" in o });
+        core.heard(now, stream!, hints);
+        return core.answered(now, stream!, tag, { problem: problemOf(o), pending: "pending" in o, more: "more" in o });
       }
       case "cancel":
         return core.cancel(now, call);
@@ -118,7 +120,7 @@ class Player implements Effects {
       this.#now = Math.max(this.#now, this.#wakeAt);
       this.#wakeAt = Infinity;
       this.#core.tick(this.#now);
-      for (const s of this.#pinged?.splice(0) ?? []) this.#core.heard(this.#now, s, {});
+      for (const s of this.#pinged?.splice(0) ?? []) this.#core.heard(this.#now, s, { reach: s.reach });
     }
     this.#now = until;
   }
@@ -127,10 +129,9 @@ class Player implements Effects {
     this.lines.push(`> ${Math.floor(this.#now)} ${effect}`);
   }
 
-  connect(s: Stream, limit: number): void {
+  connect(s: Stream): void {
     this.#streams.set(s.address, s);
-    const role = s.standbyFor ? ` standby_for=${s.standbyFor}` : s.hello(true).listen ? "" : " aside";
-    this.#say(`connect ${s.address} limit=${Math.floor(limit)}${role}`);
+    this.#say(`connect ${s.address}${s.standbyFor ? ` standby_for=${s.standbyFor}` : ""}`);
   }
 
   send(s: Stream, _: number, call: Call): void {
@@ -168,11 +169,16 @@ function run(script: string[]): string[] {
   return lines;
 }
 
-const names = readdirSync(folder).filter((name) => name.endsWith(".txt"));
+function read(name: string): string {
+  const bytes = readFileSync(new URL(name, folder));
+  return (name.endsWith(".gz") ? gunzipSync(bytes) : bytes).toString();
+}
+
+const names = readdirSync(folder).filter((name) => name.endsWith(".txt") || name.endsWith(".txt.gz"));
 assert.notEqual(names.length, 0, "there are no scripts");
 for (const name of names) {
   test(name, () => {
-    const want = readFileSync(new URL(name, folder), "utf8").split("\n");
+    const want = read(name).split("\n");
     const got = run(want);
     for (let i = 0; i < Math.max(got.length, want.length); i++) assert.equal(got[i], want[i], `${name}:${i + 1}: got "${got[i]}", want "${want[i]}"`);
   });
@@ -182,7 +188,7 @@ test("an id's time counts on from the last that was heard", () => {
   const settings = { servers: ["s1"], listens: false, standby: false, epoch: 10n ** 15n, random: () => 0 };
   const core = new Core(settings, new Player({ servers: "s1" }, []));
   const s = new Stream("s1");
-  core.opened(1000, s, create(WelcomeSchema), { time: 50_000n });
+  core.opened(1000, s, { welcome: create(WelcomeSchema), time: 50_000n });
   assert.equal(core.idTime(3000), 52_000n);
   core.heard(4000, s, {});
   assert.equal(core.idTime(4000), 53_000n, "after a batch with no time");
@@ -196,7 +202,7 @@ test("a guess is taken only for want of better", () => {
   for (const line of readFileSync(new URL("guesses.times", folder), "utf8").trim().split("\n")) {
     const [event, at, sent, kind, want] = line.split(" ");
     const batch = { time: BigInt(sent), timeIsGuess: kind === "guess" };
-    if (event === "opened") core.opened(Number(at), s, create(WelcomeSchema), batch);
+    if (event === "opened") core.opened(Number(at), s, { ...batch, welcome: create(WelcomeSchema) });
     else core.heard(Number(at), s, batch);
     assert.equal(core.idTime(Number(at)), BigInt(want), line);
   }

@@ -76,8 +76,7 @@ export class Call {
   pauses = 0;
   until = Infinity; // when its patience ends
   due = Infinity;
-  refusedBy?: Stream; // the last to give it a server's own "unavailable"
-  refusedAt = 0; // when the first did
+  refusedBy?: Stream; // that gave its last attempt a server's own "unavailable"
   stream?: Stream; // of its latest attempt
   tag = 0;
 
@@ -110,6 +109,10 @@ export class Queue {
 
   get last(): Call | undefined {
     return this.#calls.at(-1);
+  }
+
+  filter(such: (call: Call) => boolean): Call[] {
+    return this.#calls.filter(such);
   }
 
   add(call: Call): void {

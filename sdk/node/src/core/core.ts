@@ -1,10 +1,12 @@
 // This folder is what a client decides: when to repeat a request, hold it back, ping, or move to another
 // server. It has no socket, timer or clock. It is a port of internal/clientcore, with the same names, and
 // runs that package's scripts. Times are milliseconds by a monotonic clock.
-import type { Welcome } from "../gen/tollgate/v1/clearing_pb.js";
+import type { Reach, Welcome } from "../gen/tollgate/v1/clearing_pb.js";
 import { Code, Fate, type Problem } from "../gen/tollgate/v1/types_pb.js";
 import { type Call, heldBack, noServer, passing, Queue, Rank, stillPending, unanswered } from "./call.js";
-import { Stream } from "./stream.js";
+import * as needs from "./needs.js";
+import { Addresses } from "./addresses.js";
+import { promisedWithin, Stream, stepsToSilence } from "./stream.js";
 
 /** What the core asks of its driver. None may tell the core of an event before it returns. */
 export interface Effects {
@@ -18,7 +20,7 @@ export interface Effects {
   done(call: Call): void;
   /** Sends an empty batch. */
   ping(s: Stream): void;
-  /** Sends the stream's hello again, because its role has changed. */
+  /** Sends the stream's hello again, because it has changed. */
   hello(s: Stream): void;
   /** Puts a stream's TCP keepalives this many times further apart than at first. */
   keepAlive(s: Stream, times: number): void;
@@ -32,7 +34,7 @@ export interface Settings {
   /** At least one address. The core learns the rest, unless onlyThese is set. */
   servers: string[];
   onlyThese?: boolean;
-  /** The address to try first, in place of a random one. */
+  /** The address to try first, and to return to, in place of a random one. */
   first?: string;
   /** Keeps a stream open even with nothing to send. */
   listens: boolean;
@@ -51,7 +53,10 @@ export interface Settings {
 
 /** What the core needs to know of a server's batch, apart from its responses. */
 export interface Batch {
+  welcome?: Welcome;
   window?: number;
+  behindMs?: number;
+  reach?: Reach;
   time?: bigint;
   timeIsGuess?: boolean;
   leave?: boolean;
@@ -59,42 +64,6 @@ export interface Batch {
   check?: boolean;
   /** It has an invitation. */
   invited?: boolean;
-  /** The addresses in its welcome, if it has one. */
-  servers?: string[];
-}
-
-/** A search tries one server at a time until one welcomes the client. */
-interface Search {
-  stream?: Stream; // none during a pause
-  at: number; // when the pause ends
-  idle: boolean; // no call has needed it yet
-  forTime?: boolean; // nor does the client listen: it is only for keepsTime
-  failures: number;
-  limit: number; // for the next attempt
-
-  // While a call is urgent, other servers are tried beside a handshake that is slow, each for a short time.
-  // The slow one goes on, since all may be as slow. Otherwise a frozen server would hold a waiter for maxLimit.
-  second?: Stream;
-  secondAt: number; // never, until that is needed
-
-  refusedBy: Map<string, boolean>; // the addresses that were tried before any welcome, and whether each refused the client for good
-  refusal?: Problem; // the last such
-}
-
-/** A side lasts from a server's own "unavailable" until sideFor after the last one. */
-class Side {
-  until = 0;
-
-  stream?: Stream; // none unless one is open or being opened
-  wantedBy?: Call; // whose refusal led to that stream
-  keptUntil = 0;
-
-  tried = ""; // the last address that was taken in turn
-  triedAt = 0;
-  tries = 0;
-  wentBack = false; // the last try was out of turn, so the next is not
-
-  constructor(readonly since = 0) {}
 }
 
 /** The held calls of one rank, oldest first. */
@@ -113,108 +82,65 @@ const usualPatience = 1000;
 // A rank that has been passed over this often goes next, so none can starve another.
 const maxPassedOver = 8;
 
-// A server that owes an answer is pinged after some steps of silence, and left after some more.
-// With a standby, a wrong guess costs little. So the first two steps are half as long, and the second pings the standby.
-const usualSilence = 1000;
-const stepsToPing = 3;
-const stepsToLeave = 7;
-const steps = stepsToPing + stepsToLeave;
-const step = usualSilence / steps;
+// This many halvings take any window down to a few calls.
+const maxStrain = 12;
+
+// Silence is counted in steps. A server that owes an answer is pinged after stepsToPing. It is silent
+// after stepsToSilence more, and another is looked for. If none is found, it is given up after stepsToClose.
+const [silence, step] = [1000, 100];
+const [stepsToPing, stepsToClose] = [3, 57];
 // One that owes nothing, but may have something to push, is pinged after a random
 // time between these. Its steps are longer, since after an outage it may well be slow.
 const [idleFrom, idleUntil] = [3000, 5000];
-const idleStep = 500;
-// One that has a standby, or can have none, is pinged this much later. A standby is pinged calmStandby times as seldom.
+const idleStep = 5;
+// It is pinged calmMore later unless the client lacks its standby, and a standby calmStandby times as seldom. Keepalives follow suit.
 const calmMore = 3000;
-const answerLimit = 4000; // servers promise an answer in 2 s
+const [calmFirst, calmStandby] = [2, 6];
+const answerLimit = 2 * promisedWithin;
 
-// A client that leaves a slow server makes work for the others: a handshake, an arrival at every leader, and every call
-// again. If they are slow too, that keeps them so. So for slowFor after a sign of slowness it bears more silence, in longer steps after the ping:
-// twice what it last left a server for, up to guessStretch times the usual. A late answer to a ping proves that a server is slow and
-// not dead, so then it bears lateMargin times what that took, up to maxStretch times. While a call is urgent, it bears at most urgentStretch times.
-const slowFor = 10_000;
-const lateMargin = 8;
-const unreadMargin = 2;
-const [urgentStretch, guessStretch, maxStretch] = [2, 8, 16];
-// A handshake takes at least two round trips, and a call at least one. But a handshake may have been slow at the door, so no more than this is put down to the path.
-const maxRoundTrip = 400;
-
-// A server that says only its own "unavailable" may be cut off from the others, so the client
-// moves. If a shard is down, moving cures nothing, so each further move waits twice as long.
-// That is not so while a call is urgent: the shard may come back at any moment, and soon drops a waiter that it does not hear.
-const firstDoubt = 1500;
-const maxDoublings = 4;
-
-// The side stream is closed once no call has been refused for this long.
-const sideFor = 30_000;
-// A stream that has answered an urgent call within keptFor may be a waiter's only way to its leader, which hears that
-// server and so counts the waiter's silence. Only an urgent call that has been refused for longer than an election moves it.
-const [keptFor, pastElection] = [3000, 3500];
-// This is how long a leader bears a waiter's silence.
-const backWithin = 6000;
-
-// This spreads out the idle listeners that lose a server together.
-const idleSpread = 200;
-// A few dead servers are no reason to slow down. But a client that finds more is not alone, and all will be back in the
-// same second. So those with nothing to send pause for longer, and all allow a handshake more time, as after a timeout.
-const freeFailures = 3;
-const maxIdlePause = 2000;
-const [secondLimit, queuedLimit, maxLimit] = [1500, 3000, 16_000];
-// A drained server still serves. It is used once all the others have failed, or this many.
-const drainedAfter = 8;
-// A client that wants a server only for its time pauses between these times before each attempt.
-const [timeFrom, timeUntil] = [5000, 15_000];
-
-// The first standby is opened at once. Any other comes between these times after a loss, which may have hit a third of all terminals.
-const [standbyFrom, standbyUntil] = [10_000, 30_000];
-// A swap sends every open call again, so the clients of two overloaded doors must not swap to and fro as fast as they can ping.
+// A swap for slowness sends every open call again, so the clients of two overloaded doors must not swap to and fro as fast as they can ping.
 const swapEvery = 3000;
-// A standby that takes over a step to answer a ping must be this many times faster than the main stream.
+// A second stream that is slow too must be this many times less so.
 const swapMargin = 4;
-// While the client bears over swapStretch times the usual silence, only take_over or a prompt standby makes it swap. Slow doors read their sockets in
-// bursts, so the first answer proves nothing. Otherwise a voter goes to and fro, each time to the back of the line, and hears no invitation.
-const swapStretch = 2;
-// While there is a standby, keepalives are this many times further apart.
-const [calmMain, calmStandby] = [2, 6];
+// A server that has said only its own "unavailable" for this long, and given no reason, is taken to be cut off.
+const doubtFor = 1500;
 
-// A client tries to go home between these times after it moved, and after each failure. By then the rush is over, and it causes no other.
-const [homeFrom, homeUntil] = [90_000, 150_000];
-// A client that has had to settle for a drained server tries any other instead, and sooner.
-const [drainedFrom, drainedUntil] = [10_000, 30_000];
+// A handshake that is given up half done costs as much as one that is finished.
+const [longestPatience, handshakeLimit] = [3000, 16_000];
+// A drained server still serves. It is used once all the others have been tried, or this many.
+const drainedAfter = 8;
+// Attempts are counted afresh after this long without any.
+const forgetAfter = 90_000;
 
 /** One terminal's state. */
 export class Core {
-  /** Of the main stream, or the last one. */
-  welcome?: Welcome;
-
   #closed = false;
   #wakeAt = Infinity; // of the tick that has been asked for
-  #main?: Stream; // takes new attempts
-  readonly #retired = new Set<Stream>(); // take none, but still owe answers
-  #tried = ""; // the address in use, or tried last
-  #used = false; // there has been a main stream
-  #moves = 0; // away from "unavailable", since the last useful answer
-  #search?: Search;
-  #side = new Side();
 
-  // Invariant: a standby exists or is planned only beside a main stream, and stands by for that one.
-  #standby?: Stream;
-  #standbyAt = Infinity;
-  #standbyFailed = false; // the last one never opened
-  #maySwapAt = 0; // when a slow main stream may next be left for the standby
+  // All that are not closed, oldest first. Besides the two in use, at most two are being opened, and any other only answers what it has taken.
+  #streams: Stream[] = [];
+  #first?: Stream;
+  #second?: Stream; // only beside a first
+  #maySwapAt = 0; // when a slow first stream may next give way
 
-  #home = 0; // the first server that it used
-  #shards = 0; // the most leaders that any welcome has named
-  // Invariant: a return is under way or planned only beside a main stream at another server, or a drained one.
-  #returning?: Stream;
-  #returnAt = Infinity;
+  readonly #addresses: Addresses;
+  #wants?: needs.Need;
+  #attempts = 0;
+  #pausedAt = 0; // when a stream was last lost, found or not found
+  #stretch = 0; // of the pause since then
+  #asked = false; // for a stream, with no call to send
+  #barred = true; // it opens none until it is next used
+  #hadStandby = false; // or has tried to
+  #refusedUntil = 0; // a call that was refused for want of a shard will be back by then
+  readonly #refusedBy = new Map<string, boolean>(); // the addresses that failed before any welcome, and whether each refused the client for good
+  #refusal?: Problem; // the last such
 
-  // Invariant: no call is held that the main stream has room for. Callers bound how many there are.
+  // Invariant: no call is held that the first stream has room for. Callers bound how many there are.
   readonly #held = Array.from({ length: Rank.AwaitsVote + 1 }, () => new Held("turn")); // by rank
   readonly #timers = new Queue("due"); // the calls that have something to do at a set time
   #urgent = 0; // how many such calls have not ended
-  #slowness = 0; // until slowUntil, it takes the place of usualSilence if it is longer
-  #slowUntil = 0;
+  #invited = false; // since it was last woken
+  #strain = 0; // how often the room for new work is halved
   #count = 0; // of starts and holds
   #lastSerial = 0n;
 
@@ -224,7 +150,14 @@ export class Core {
   constructor(
     private readonly settings: Settings,
     private readonly out: Effects,
-  ) {}
+  ) {
+    this.#addresses = new Addresses(settings);
+  }
+
+  /** What the first stream's server, or the last one, has said of itself. */
+  get welcome(): Welcome | undefined {
+    return this.#addresses.welcome;
+  }
 
   /** The time for a new payment's id, or 0 if no server has sent one. */
   idTime(now: number): bigint {
@@ -233,7 +166,7 @@ export class Core {
 
   /** When the time that idTime counts on from was heard, or undefined while there is no server to say if it leaps. */
   get idTimeHeardAt(): number | undefined {
-    return this.#main && this.#idClock?.at;
+    return this.#first && this.#idClock?.at;
   }
 
   /** A server that has restarted guesses from its own date, until it hears from a leader. Counting on is better than that. */
@@ -243,44 +176,33 @@ export class Core {
 
   /** Does whatever is due. */
   tick(now: number): void {
-    if (now >= this.#wakeAt) this.#wakeAt = Infinity;
-    for (const s of [...this.#retired]) this.#watch(now, s);
-    if (this.#main) this.#watch(now, this.#main);
-    if (this.#standby) this.#watch(now, this.#standby);
-    if (this.#side.until <= now) this.#endSide(now);
-    if (this.#side.stream) this.#watch(now, this.#side.stream);
+    if (now >= this.#wakeAt) {
+      // A voter that is woken late is short of processor time. Its votes would wait behind its proposals, so it makes fewer.
+      this.#strain = this.#invited && now - this.#wakeAt > step ? Math.min(this.#strain + 1, maxStrain) : this.#strain >> 1;
+      this.#invited = false;
+      this.#wakeAt = Infinity;
+    }
+    for (const s of this.#streams) this.#watch(now, s);
+    this.#arrange(now);
     this.#release(now);
     while (this.#timers.first && this.#timers.first.due <= now) this.#attempt(now, this.#timers.first);
-    if (this.#search && this.#search.at <= now) this.#tryServer(now, this.#nextAddress());
-    if (this.#nextSecondTry <= now) this.#trySecondServer(now, this.#search!);
-    if (this.#standbyAt <= now) this.#connectStandby(now);
-    if (this.#returnAt <= now) this.#connectHome(now);
     this.#settle(now);
   }
 
   /** Ends every stream and every call, for good. */
   close(now: number): void {
     this.#closed = true;
-    this.#dropStandby();
-    this.#endSide(now);
-    this.#endSearch(now);
-    for (const s of this.#retired) this.#closeStream(now, s);
-    if (this.#main) this.#closeStream(now, this.#main);
+    for (const s of this.#streams) this.#closeStream(now, s);
     this.#endHeld(noServer);
     while (this.#timers.first) this.cancel(now, this.#timers.first);
   }
 
-  /** Ends every event. It sends what there is now room for, and asks for the next tick. */
+  /** Ends every event. It does what has become possible or needful, and asks for the next tick. */
   #settle(now: number): void {
-    if (now >= this.#slowUntil) this.#slowness = 0;
-    if (this.#slowness === 0 && this.#main?.steps === 0) this.#main.liftCeiling();
+    this.#arrange(now);
     this.#release(now);
-    if (this.#search?.stream && this.#urgent > 0 && this.#search.secondAt === Infinity) this.#search.secondAt = now + usualSilence;
-    let next = Math.min(this.#standbyAt, this.#returnAt, this.#nextSecondTry, this.#search?.at ?? Infinity, this.#timers.first?.due ?? Infinity);
-    if (this.#side.stream) next = Math.min(next, this.#side.until, this.#nextLook(this.#side.stream));
-    if (this.#main) next = Math.min(next, this.#nextLook(this.#main));
-    if (this.#standby) next = Math.min(next, this.#nextLook(this.#standby));
-    for (const s of this.#retired) next = Math.min(next, this.#nextLook(s));
+    let next = Math.min(this.#seek(now), this.#timers.first?.due ?? Infinity);
+    for (const s of this.#streams) next = Math.min(next, this.#nextLook(s));
     if (next >= this.#wakeAt) return;
     this.#wakeAt = next;
     this.out.wake(next);
@@ -288,16 +210,6 @@ export class Core {
 
   #between(low: number, high: number): number {
     return low + this.settings.random() * (high - low);
-  }
-
-  #pick(addresses: string[]): string {
-    return addresses[Math.floor(this.#between(0, addresses.length))];
-  }
-
-  /** A random pause, which doubles with each pause before it. */
-  #backoff(before: number, longest: number): number {
-    const ceiling = Math.min(firstPause * 2 ** before, longest);
-    return this.#between(ceiling / 2, ceiling);
   }
 
   // Rule 1: repeat a request, after the hint and a random pause, until it has a lasting answer.
@@ -313,7 +225,7 @@ export class Core {
 
   /** Sends a call just once, whatever the window, and says whether the stream took it. */
   startOnce(now: number, s: Stream, call: Call): boolean {
-    if (s !== this.#main) return false;
+    if (s !== this.#first) return false;
     call.once = true;
     this.#send(now, s, call);
     this.#settle(now);
@@ -332,34 +244,35 @@ export class Core {
       case "pausing":
         return this.#end(call, call.problem);
       case "held":
-        if (!this.#main) return this.#end(call, noServer);
+        if (!speaks(this.#first)) return this.#end(call, noServer);
         this.#held[call.rank].patience = Math.min(now - call.since, usualPatience);
         return this.#end(call, heldBack);
     }
   }
 
   /** Takes a response. The driver reports heard for its batch first. */
-  answered(now: number, s: Stream, tag: number, { problem, pending, more, offStream }: { problem?: Problem; pending?: boolean; more?: boolean; offStream?: boolean }): void {
+  answered(now: number, s: Stream, tag: number, { problem, pending, more }: { problem?: Problem; pending?: boolean; more?: boolean }): void {
     const call = s.take(tag);
     if (!call) return;
-    const prompt = !offStream && lateMargin * (now - call.since - s.roundTrip) <= usualSilence;
-    if (!pending && !passing(problem?.code)) s.raiseCeiling(now - call.since, prompt); // a door gives those in time however far behind it is
-    if (!offStream) s.roundTrip = Math.min(s.roundTrip, now - call.since); // an answer that the driver made up shows nothing of the path
     this.#judge(now, s, call, problem);
     if (call.state !== "ended") {
       if (problem) this.#refused(now, call, problem);
       else if (pending && call.follows) this.#follow(now, s, call, more);
       else this.#end(call);
     }
-    this.#closeIfDrained(now, s);
     this.#settle(now);
   }
 
   #attempt(now: number, call: Call): void {
     if (this.#closed || now >= call.until) this.cancel(now, call);
-    else if (this.#goesAside(call)) this.#send(now, this.#side.stream!, call);
-    else if (this.#main?.hasRoom(call.rank)) this.#send(now, this.#main, call);
+    else if (this.#goesSecond(call)) this.#send(now, this.#second!, call);
+    else if (this.#first?.hasRoom(call.rank, this.#strain)) this.#send(now, this.#first, call);
     else this.#hold(now, call);
+  }
+
+  /** Whether the first stream has just refused a call for want of a shard that the second may reach. */
+  #goesSecond(call: Call): boolean {
+    return !!this.#second && call.refusedBy === this.#first && this.#second.reachesBeyond(this.#first!) && this.#second.hasRoom(call.rank, this.#strain);
   }
 
   #send(now: number, s: Stream, call: Call): void {
@@ -372,6 +285,7 @@ export class Core {
     call.state = "sent";
     call.since = now;
     call.stream = s;
+    call.refusedBy = undefined;
     call.tag = s.add(now, call);
     this.out.send(s, call.tag, call);
   }
@@ -383,22 +297,17 @@ export class Core {
     let pause = this.#nextPause(call);
     // Another process with this identity and a faster clock may raise the mark during the pause.
     if (stale) this.#lastSerial = higher(this.#lastSerial, problem.current + 2n * micros(pause));
-    if (!ownOutage(problem) || !this.#hasBetterStream(call)) pause += problem.retryAfterMs;
+    // A server's own outage says nothing of another server.
+    const elsewhere = call.refusedBy && (this.#goesSecond(call) || !this.#inUse(call.stream!));
+    if (!elsewhere) pause += problem.retryAfterMs;
     this.#pause(call, problem, now + pause);
-  }
-
-  /** Whether a call's next attempt goes to a server that may not share the outage of its last. */
-  #hasBetterStream(call: Call): boolean {
-    if (call.stream!.aside) return false;
-    if (call.stream === this.#main) return this.#goesAside(call) && this.#side.stream!.doubtedAt === Infinity;
-    return true;
   }
 
   /** Waits for the outcome of a payment that is pending. */
   #follow(now: number, s: Stream, call: Call, more?: boolean): void {
     call.pending = true;
     call.unknown = true;
-    if (!more || s !== this.#main) return this.#askAgain(now, call);
+    if (!more || !this.#inUse(s)) return this.#askAgain(now, call);
     call.state = "following";
     s.following.set(call.tag, call);
   }
@@ -415,14 +324,24 @@ export class Core {
     this.out.lost?.(s, call);
     if (call.state === "ended") return;
     call.unknown = true;
-    if (s.aside) call.refusedBy = s; // so that the main stream has the next turn
     if (call.once) this.#end(call, unanswered);
     else this.#pause(call, unanswered, now + this.#nextPause(call));
   }
 
+  /** It is random, and doubles with each before it. */
   #nextPause(call: Call): number {
+    const longest = Math.min(firstPause * 2 ** call.pauses, maxPause);
     call.pauses++;
-    return this.#backoff(call.pauses - 1, maxPause);
+    return this.#between(longest / 2, longest);
+  }
+
+  /** Ends the pauses of the calls that another server refused, since there is now a better one. */
+  #hurryRefused(now: number): void {
+    for (const call of this.#timers.filter((call) => call.state === "pausing" && !!call.refusedBy)) {
+      this.#timers.remove(call);
+      call.due = Math.min(call.due, now);
+      this.#timers.add(call);
+    }
   }
 
   #pause(call: Call, why: Problem, until: number): void {
@@ -448,6 +367,7 @@ export class Core {
   // Rule 2: keep within the stream's window.
 
   #hold(now: number, call: Call): void {
+    this.#barred = false;
     this.#unqueue(call);
     const queue = this.#held[call.rank];
     if (!queue.first) {
@@ -463,21 +383,20 @@ export class Core {
     if (call.due < Infinity) this.#timers.add(call);
   }
 
-  /** Sends the held calls that there is room for, or looks for a server for them. */
+  /** Sends the held calls that there is room for. */
   #release(now: number): void {
     for (let queue = this.#takeTurn(); queue; queue = this.#takeTurn()) {
       const oldest = queue.first!;
       const newestFirst = (oldest.rank === Rank.Fresh || oldest.rank === Rank.Reading) && now - oldest.since > queue.patience / 2;
       this.#attempt(now, newestFirst ? queue.last! : oldest);
     }
-    if (this.#held.some((queue) => queue.first)) this.connect(now);
   }
 
   /** The rank whose call goes next, if any can. */
   #takeTurn(): Held | undefined {
     let next: Held | undefined;
     for (const [rank, queue] of this.#held.entries()) {
-      if (!queue.first || !this.#main?.hasRoom(rank)) continue;
+      if (!queue.first || !this.#first?.hasRoom(rank, this.#strain)) continue;
       if (rank === Rank.Finishing) return queue;
       if (!next || (queue.passedOver >= maxPassedOver && queue.passedOver >= next.passedOver)) next = queue;
       queue.passedOver++;
@@ -492,128 +411,89 @@ export class Core {
     }
   }
 
-  // Rule 3: ping a server that owes an answer, and leave it if it stays silent or the standby answers first.
+  // Rule 3: ping a server that owes an answer.
 
-  /** How long a server that owes an answer may now say nothing. */
-  get #silence(): number {
-    return Math.min(Math.max(usualSilence, this.#slowness), this.#stretched(maxStretch));
+  /** Takes each batch after a stream's first, even an empty one. */
+  heard(now: number, s: Stream, batch: Batch): void {
+    if (s.closed) return;
+    const [first, second] = [this.#first, this.#second];
+    // What the second last said may be as far out of date.
+    if (s === first && second && `${batch.reach?.missing ?? ""}` !== `${s.reach?.missing ?? ""}`) this.#ping(now, second);
+    this.#note(now, s, batch);
+    if (batch.welcome?.servers.length) {
+      const { servers, standbys } = batch.welcome;
+      s.welcome = { ...s.welcome!, servers, standbys: standbys.length > 0 ? standbys : s.welcome!.standbys };
+      if (s === first) this.#addresses.learn(s.welcome);
+    }
+    this.#invited ||= !!batch.invited;
+    if (batch.leave) this.#retire(now, s);
+    else if (s === second && batch.takeOver) this.#swap(now, true);
+    else if (s === second && batch.check) {
+      first!.expect(now);
+      first!.unproven = true;
+      this.#ping(now, first!);
+    } else if (s === first && batch.invited && s.standbyAt) {
+      s.unproven = true; // so that it is pinged if the vote takes long, and its server knows that the invitation came
+    }
+    this.#settle(now);
   }
 
-  #stretched(times: number): number {
-    return (this.#urgent > 0 ? urgentStretch : times) * usualSilence;
+  /** Takes what every batch says. */
+  #note(now: number, s: Stream, { window, behindMs, reach, time, timeIsGuess }: Batch): void {
+    if (s.looks > 0) s.roundTrip = now - s.pingedAt;
+    s.quietSince = now;
+    s.unproven = false;
+    s.looks = 0;
+    s.behind = behindMs ?? 0;
+    s.reach = reach;
+    if (window) s.window = window;
+    this.#hearTime(now, time, timeIsGuess);
   }
 
-  /**
-   * Allows for the time that an attempt lies unread at a slow door. Otherwise: each is given up just
-   * before its answer comes, and made again; the door serves only attempts that nobody awaits; so it stays slow.
-   */
-  get #answerLimit(): number {
-    return answerLimit + unreadMargin * (this.#silence - usualSilence);
-  }
-
-  /**
-   * Stretches the wait before a ping. Otherwise: thousands of clients wait for answers; each pings
-   * as soon as its last ping is answered; so their doors have time for little else. One slow stream beside a prompt one is no sign of that.
-   */
-  #pingDelay(usual: number): number {
-    const eitherIsPrompt = this.#standby?.welcome && (this.#main!.prompt || this.#standby.prompt);
-    return this.#urgent > 0 || eitherIsPrompt ? usual : Math.max(usual, (stepsToPing * this.#silence) / steps / 2);
-  }
-
-  /** Heeds only a stream with a window. Without a window, nothing bounds what piles up unread on a slow stream, and only closing it discards that. */
-  #noteSlowness(now: number, s: Stream, silence: number): void {
-    silence = Math.min(silence, maxStretch * usualSilence);
-    if (2 * silence < this.#slowness) return; // a much milder sign does not prolong a worse one, or that might never lapse
-    if (silence <= usualSilence || s.window === 0) return;
-    this.#slowness = Math.max(this.#slowness, silence);
-    this.#slowUntil = now + slowFor;
-  }
-
-  /** Takes how much longer than the round trip a ping has taken. */
-  #notePing(now: number, s: Stream, late: number): void {
-    this.#noteSlowness(now, s, lateMargin * late);
-    s.prompt = late <= step / 2 && (s.prompt || s.open.size === 0); // a call's answer may come just after a ping by chance
-    if (lateMargin * late <= usualSilence) s.liftCeiling();
-  }
-
-  /** When a stream next needs watching. */
+  /** When a stream next needs watching. A server that is behind gets more time, or thousands of clients would ping it, and then leave it. */
   #nextLook(s: Stream): number {
-    if (s === this.#standby) {
-      if (s.steps > 0) return s.lookedAt + Math.max(this.#main!.idleAfter / 5, this.#silence / steps); // at random, since many may be lost together
-      return s.welcome ? s.quietSince + calmStandby * this.#main!.idleAfter : Infinity;
+    if (!s.welcome) return Infinity;
+    const behind = this.#urgent > 0 ? Math.min(s.behind, 2 * step) : s.behind; // a lease or a place would run out first
+    const each = s === this.#first && this.#second && s.looks < 2 ? step / 2 : step; // a wrong guess costs only a ping
+    if (s.looks > 0) {
+      if (s.owes || this.#urgent > 0) return s.lookedAt + each + behind / 2;
+      // The second's are random, since a third of all standbys may be lost together.
+      return s.lookedAt + Math.max(s === this.#second ? s.idleAfter / idleStep : 0, idleStep * each);
     }
-    const paired = s === this.#main && !!this.#standby?.welcome;
-    if (s.owes) {
-      let each = step;
-      if (paired && s.steps < 2) each /= 2;
-      // Two servers are more often slow together than dead together.
-      else if (paired && this.#standby!.steps > 0) each = Math.max(this.#silence, this.#stretched(guessStretch)) / steps;
-      else if (paired && s.swapAt !== Infinity && this.#standby!.prompt) each = step; // the swap will soon be due
-      else if (s.steps > 0) each = this.#silence / steps;
-      return s.steps > 0 ? s.lookedAt + each : s.quietSince + this.#pingDelay(stepsToPing * each);
-    }
-    if (s.aside || (!this.settings.listens && s.following.size === 0)) return Infinity;
-    if (s.steps > 0) return s.lookedAt + idleStep;
-    const calm = paired || (!this.#standby && this.#standbyAt === Infinity && s.following.size === 0);
-    return s.quietSince + s.idleAfter + (calm ? calmMore : 0); // the standby's server should tell of a fault, but may be lost itself
+    if (s.owes) return s.quietSince + stepsToPing * each + 2 * behind;
+    if ((s.following.size > 0 && !this.#second) || this.#wants === needs.forStandby) return s.quietSince + s.idleAfter;
+    if (s.following.size === 0 && !this.settings.listens) return Infinity;
+    return s.quietSince + (s.standbyFor ? calmStandby * s.idleAfter : s.idleAfter + calmMore);
   }
 
   #watch(now: number, s: Stream): void {
     // An attempt is overdue by what has been read since, and not by the clock, for its answer may be unread.
     for (const [tag, call] of s.open) {
-      if (s.quietSince - call.since <= this.#answerLimit) break;
+      if (s.quietSince - call.since <= answerLimit + 2 * Math.max(s.behind, s.roundTrip)) break;
       this.#lose(now, s, tag);
     }
-    this.#closeIfDrained(now, s);
     if (s.closed || now < this.#nextLook(s)) return;
-    if (s === this.#main && this.#swapIsDue(now)) return this.#swap(now, s, this.#standby!);
-    if (s.steps === stepsToLeave) {
-      if (s === this.#main) this.#noteSlowness(now, s, Math.min(2 * this.#silence, guessStretch * usualSilence));
-      return this.#closeStream(now, s);
-    }
-    if (s.steps === 0) {
-      this.out.ping(s);
-      s.pingedAt = now;
-    }
-    const due = s.pingedAt + s.roundTrip;
-    if (s.lookedAt <= due && due < now) s.setCeiling(); // the first look at a ping that is late
-    s.steps++;
+    if (s.looks === 0) return this.#ping(now, s);
+    s.looks++;
     s.lookedAt = now;
-    if (s === this.#main && s.steps === 2 && this.#standby?.welcome && this.#standby.steps === 0) this.#ping(now, this.#standby);
+    if (s === this.#first && this.#second && s.looks === 2) this.#ping(now, this.#second);
+    // The first stream is kept until there is a better one, since its server may only be slow.
+    if (s.looks > (s === this.#first ? stepsToClose : stepsToSilence)) this.#closeStream(now, s);
   }
 
-  /** Starts to watch a stream that was not suspected. */
   #ping(now: number, s: Stream): void {
+    if (s.looks > 0) return;
     this.out.ping(s);
-    s.unproven = true;
-    s.steps = 1;
+    s.looks = 1;
     s.pingedAt = now;
     s.lookedAt = now;
   }
 
-  // Rule 4: move when told to, or when a server says only its own "unavailable".
+  // Rule 4: keep up to two streams, and put the better one first.
 
-  /** Takes each batch after a stream's first, even an empty one. */
-  heard(now: number, s: Stream, { window, time, timeIsGuess, leave, takeOver, check, invited, servers }: Batch): void {
-    const asked = s.steps > 0;
-    // With nothing else to come, this is the ping's own answer.
-    if (asked && s.open.size === 0 && s.following.size === 0 && !invited) s.roundTrip = Math.min(s.roundTrip, now - s.pingedAt);
-    if (asked) this.#notePing(now, s, now - s.pingedAt - s.roundTrip);
-    if (asked && s === this.#standby && this.#main!.steps > 1) this.#planSwap(now, this.#main!, s);
-    s.heard(now);
-    this.#hearTime(now, time, timeIsGuess);
-    if (window) s.window = window;
-    if (servers?.length) this.#learnAddresses(s, servers);
-    if (s === this.#standby && leave) this.#closeStream(now, s);
-    else if (s === this.#standby && (takeOver || this.#swapIsDue(now))) this.#swap(now, this.#main!, s);
-    else if (s === this.#standby && check && this.#main!.steps === 0) this.#ping(now, this.#main!);
-    else if (s === this.#side.stream && leave) this.#retireSide(now);
-    else if (s === this.#main && leave) {
-      this.#retire(now, s);
-      this.#closeIfDrained(now, s);
-    } else if (s === this.#main && invited && this.#standby?.welcome) {
-      s.unproven = true; // so that it is pinged if the vote takes long, and knows that the invitation came
-    }
+  /** Has the client move on from a stream, as if its server had said so. */
+  leave(now: number, s: Stream): void {
+    this.#retire(now, s);
     this.#settle(now);
   }
 
@@ -623,547 +503,319 @@ export class Core {
     this.#settle(now);
   }
 
-  /** Decides, from an answer, whether to stay with the server in use. */
-  #judge(now: number, s: Stream, call: Call, problem?: Problem): void {
-    if (s === this.#side.stream) return this.#judgeSide(now, s, call, problem);
-    if (s !== this.#main || call.once) return;
-    if (ownOutage(problem)) {
-      // A place in a queue, a lease or a vote is running out, and has been since it was sent.
-      const since = call.rank === Rank.Finishing ? Math.max(call.since, s.usefulAt) : now;
-      s.doubtedAt = Math.min(s.doubtedAt, since);
-      if (!this.#mustMove(now, s, call, problem!)) return this.#stranded(now, s, call, problem!);
-      this.#moves++;
-      this.#retire(now, s);
-      if (now >= this.#side.keptUntil) this.#endSide(now); // the main stream does the searching now
-    } else if (useful(problem)) {
-      s.usefulAt = now;
-      s.doubtedAt = Infinity;
-      this.#moves = 0;
-      call.refusedBy = undefined;
+  #inUse(s: Stream): boolean {
+    return s === this.#first || s === this.#second;
+  }
+
+  /** Puts the better stream first, lets go of those that are no use, and tells the servers. */
+  #arrange(now: number): void {
+    if (this.#second?.looks === 0) this.#compare(now, this.#first!, this.#second);
+    if (this.#second && !this.#keepsSecond(this.#first!, this.#second)) this.#retire(now, this.#second);
+    for (const s of [...this.#streams].reverse()) {
+      if (!this.#inUse(s) && s.welcome && s.open.size === 0) this.#closeStream(now, s);
     }
+    if (this.#first && this.settings.listens) this.#announce(this.#first, this.#second);
   }
 
-  #mustMove(now: number, main: Stream, call: Call, problem: Problem): boolean {
-    if (problem.fate === Fate.REFUSED && this.#servedAside(now, call)) return false;
-    return now - main.doubtedAt >= firstDoubt << (this.#urgent > 0 ? 0 : Math.min(this.#moves, maxDoublings));
+  /** Takes no stream for a standby that was opened to reach a shard, or all would stay at that shard's few servers. */
+  #keepsSecond(first: Stream, second: Stream): boolean {
+    const standsBy = this.settings.standby && second.welcome!.standbys.includes(first.welcome!.server) && !needs.isForReach(second.need);
+    return first.silent || second.reachesBeyond(first) || standsBy;
   }
 
-  /** Stops using the main stream, which may still answer what it has taken. */
+  /** Is for a second stream that has answered all its pings. */
+  #compare(now: number, first: Stream, second: Stream): void {
+    const outrun = first.looks >= 2 && now >= first.pingedAt + swapMargin * Math.max(second.roundTrip - step, second.behind);
+    if (outrun && (first.silent || (now >= this.#maySwapAt && !second.cutOff))) this.#swap(now, true);
+    else if (!second.cutOff && (first.cutOff || (first.welcome!.draining && !second.welcome!.draining))) this.#swap(now, false);
+  }
+
+  /** Has the two streams change places. If the first is suspect, its calls are made again. But it stays, since most faults last a second. */
+  #swap(now: number, suspect: boolean): void {
+    const old = this.#first!;
+    this.#putFirst(now, this.#second!);
+    this.#second = old;
+    if (!suspect) return;
+    this.#maySwapAt = now + swapEvery;
+    this.#stopFollowing(now, old);
+    for (const tag of old.open.keys()) this.#lose(now, old, tag);
+    old.unproven = false;
+    old.looks = 0;
+    this.#ping(now, old);
+  }
+
+  #putFirst(now: number, s: Stream): void {
+    this.#first = s;
+    this.#addresses.welcome = s.welcome;
+    s.need = undefined;
+    s.trust();
+    this.#hurryRefused(now);
+  }
+
+  /** Takes a stream out of use. It may still answer what it has taken. */
   #retire(now: number, s: Stream): void {
-    this.#main = undefined;
-    this.#dropReturn();
-    this.#retired.add(s);
-    for (const tag of s.following.keys()) this.#askAgain(now, s.take(tag)!);
-    if (this.#standby?.welcome) return this.#promoteStandby(now, this.#standby);
-    this.#dropStandby();
-    if (this.#closed) return;
-    if (this.settings.listens) {
-      this.#search = { ...this.#newSearch(), at: now + this.#between(0, idleSpread), idle: true };
-    } else if (this.settings.keepsTime) {
-      this.#search = { ...this.#newSearch(), at: now + this.#between(timeFrom, timeUntil), idle: true, forTime: true, limit: queuedLimit };
+    if (!this.#inUse(s)) return;
+    const second = this.#second;
+    this.#second = undefined;
+    if (!second) {
+      this.#first = undefined;
+      if (!s.silent) this.#beginSearch(now, s);
+    } else if (s === second) {
+      this.#first!.expect(now); // or all who lost their standbys together would ping together
+    } else {
+      this.#putFirst(now, second);
+      second.expect(now);
+      second.unproven = true; // its server may have died unnoticed
     }
-  }
-
-  #closeIfDrained(now: number, s: Stream): void {
-    if (s !== this.#main && s !== this.#standby && s !== this.#side.stream && s.open.size === 0) this.#closeStream(now, s);
+    this.#pauseDialling(now);
+    this.#stopFollowing(now, s);
   }
 
   #closeStream(now: number, s: Stream): void {
     if (s.closed) return;
     s.closed = true;
+    this.#streams = this.#streams.filter((other) => other !== s);
     this.out.close(s);
-    if (s === this.#standby) this.#lostStandby(now, s);
-    else if (s === this.#returning) this.#planReturn(now);
-    else if (s === this.#side.stream) this.#forgetSideStream();
-    else if (s === this.#main) this.#retire(now, s);
-    this.#retired.delete(s);
+    this.#retire(now, s);
     for (const tag of s.open.keys()) this.#lose(now, s, tag);
   }
 
-  // A server may be cut off from some shards, and go on serving the others. Moving is no cure: if it is a shard that is
-  // cut off, only its own servers reach it, and they reach no other. So the main stream stays, and a side stream
-  // to another server carries the calls that it refuses. The side stream never listens.
-
-  /** Whether a call's next attempt is for the side stream. One that both streams refuse tries them by turns. */
-  #goesAside(call: Call): boolean {
-    const s = this.#side.stream;
-    return !!s?.welcome && !!call.refusedBy && call.refusedBy !== s && s.hasRoom(call.rank);
+  #stopFollowing(now: number, s: Stream): void {
+    for (const tag of [...s.following.keys()].sort((a, b) => a - b)) this.#askAgain(now, s.take(tag)!);
   }
 
-  /**
-   * Whether the side stream serves a waiter, and has yet to refuse this call.
-   * Then the main stream stays. Otherwise a lull in other calls would let the waiter draw it across the cut.
-   */
-  #servedAside(now: number, call: Call): boolean {
-    return now < this.#side.keptUntil && call.refusedBy !== this.#side.stream;
+  /** Has the second stream stand by, unless it hears invitations that the first does not. */
+  #announce(first: Stream, second?: Stream): void {
+    if (!second) return this.#say(first, 0, 0, 1);
+    const listens = second.reachesBeyond(first) && (second.looks === 0 || !second.standbyFor);
+    this.#say(first, 0, listens ? 0 : second.welcome!.server, calmFirst);
+    this.#say(second, listens ? 0 : first.welcome!.server, 0, listens ? calmFirst : calmStandby);
   }
 
-  /** Takes a server's own "unavailable" that has not moved the main stream. */
-  #stranded(now: number, s: Stream, call: Call, problem: Problem): void {
-    if (!call.refusedBy) call.refusedAt = now;
+  #say(s: Stream, standbyFor: number, standbyAt: number, calm: number): void {
+    if (s.standbyFor !== standbyFor || s.standbyAt !== standbyAt) {
+      s.standbyFor = standbyFor;
+      s.standbyAt = standbyAt;
+      this.out.hello(s);
+    }
+    if (s.calm !== calm) this.out.keepAlive(s, calm);
+    s.calm = calm;
+  }
+
+  /** Notes what an answer shows of its server. */
+  #judge(now: number, s: Stream, call: Call, problem?: Problem): void {
+    if (call.once) return;
+    if (!problem || !passing(problem.code) || problem.fromShard) return s.trust();
+    if (problem.code !== Code.UNAVAILABLE) return;
     call.refusedBy = s;
-    if (problem.fate !== Fate.REFUSED && !call.urgent) return; // it timed out at the door: overload causes that, and handshakes add to it
-    if (this.#side.until <= now && !this.#side.stream) this.#side = new Side(now);
-    this.#side.until = now + sideFor;
-    if (!this.#needsAnotherSide(now, s, call)) return;
-    this.#retireSide(now);
-    this.#connectSide(now, this.#main!, call);
+    this.#refusedUntil = now + answerLimit;
+    if (s.reach) return;
+    s.doubtedAt = Math.min(s.doubtedAt, now);
+    // A lease or a place in a queue has been running out since its call was sent.
+    s.failing = now - s.doubtedAt >= doubtFor || (call.urgent && now - call.since >= doubtFor);
   }
 
-  /** Keeps to the pace at which a client with no other work would move, since the shard may be down for everybody. */
-  #needsAnotherSide(now: number, s: Stream, call: Call): boolean {
-    const side = this.#side;
-    const wait = firstDoubt << (side.tries > 0 && !call.urgent ? Math.min(side.tries - 1, maxDoublings) : 0);
-    if (!this.#main || now < Math.max(side.since, side.triedAt) + wait) return false;
-    if (!side.stream) return this.#mainStays(this.#main);
-    if (s !== side.stream) return false;
-    return now >= side.keptUntil || (call.urgent && now - call.refusedAt >= pastElection);
-  }
+  // Rule 5: open another stream when those are not enough, at the pace of that need.
 
-  /**
-   * Whether something has ended the main stream's doubt during the outage. If not, it will move, and needs no side.
-   * A useful answer does that, and so does a swap: two servers that are cut off from each other both say take_over, every second.
-   */
-  #mainStays(main: Stream): boolean {
-    return Math.max(main.usefulAt, this.#swappedAt) > this.#side.since;
-  }
-
-  /** It is negative until the first swap. */
-  get #swappedAt(): number {
-    return this.#maySwapAt - swapEvery;
-  }
-
-  #connectSide(now: number, main: Stream, call: Call): void {
-    const side = this.#side;
-    side.wentBack = this.#goesBack(now, call);
-    const address = side.wentBack ? this.#standby!.address : this.#nextSideAddress(main);
-    side.tries++;
-    side.triedAt = now;
-    side.wantedBy = call;
-    side.stream = new Stream(address);
-    side.stream.aside = true;
-    side.stream.dialledAt = now;
-    this.out.connect(side.stream, secondLimit + 4 * main.roundTrip);
-  }
-
-  /**
-   * Whether to try the server that a swap has just left. Otherwise: a waiter is at its cut-off shard's door; the standby
-   * takes over across the cut; the leader hears that door, and so drops the waiter before the side stream finds it.
-   */
-  #goesBack(now: number, call: Call): boolean {
-    return call.urgent && !!this.#standby?.welcome && !this.#side.wentBack && this.#swappedAt > Math.max(this.#side.triedAt, now - backWithin);
-  }
-
-  /** Takes the servers in the order of a search, from the one after the main stream's. */
-  #nextSideAddress(main: Stream): string {
-    const side = this.#side;
-    const all = scattered(this.#allAddresses());
-    const after = (address: string) => all[(all.indexOf(address) + 1) % all.length];
-    side.tried = after(side.tried || main.address);
-    if (side.tried === main.address) side.tried = after(side.tried);
-    return side.tried;
-  }
-
-  /** Cuts short the pause of one call, which shows whether the stream is of use. The others come in their own time. */
-  #openedSide(now: number, s: Stream): void {
-    s.quietSince = now;
-    const call = this.#side.wantedBy!;
-    if (call.state === "pausing" && this.#goesAside(call)) this.#attempt(now, call);
-  }
-
-  /** Is judge for an answer on the side stream. */
-  #judgeSide(now: number, s: Stream, call: Call, problem?: Problem): void {
-    if (ownOutage(problem)) {
-      s.doubtedAt = Math.min(s.doubtedAt, now);
-      this.#stranded(now, s, call, problem!);
-    } else if (useful(problem)) {
-      s.doubtedAt = Infinity;
-      if (call.urgent) this.#side.keptUntil = now + keptFor;
-    }
-  }
-
-  /** Stops using the side stream, which may still answer what it has taken. */
-  #retireSide(now: number): void {
-    const s = this.#side.stream;
-    this.#forgetSideStream();
-    if (!s) return;
-    this.#retired.add(s);
-    this.#closeIfDrained(now, s);
-  }
-
-  #forgetSideStream(): void {
-    this.#side.stream = undefined;
-    this.#side.keptUntil = 0;
-  }
-
-  /** Leaves no side stream, and forgets the outage. */
-  #endSide(now: number): void {
-    this.#retireSide(now);
-    this.#side = new Side();
-  }
-
-  // Finding a server.
-
-  /** Starts a search if there is no server, or hurries one that was idle. One that was for the time is too slow for a call. */
+  /** Looks for a server now, if there is none, without waiting for a call to need one. */
   connect(now: number): void {
-    if (this.#main || this.#closed || this.#search?.idle === false) return;
-    if (this.#search?.forTime) {
-      if (this.#search.stream) {
-        this.#search.stream.closed = true;
-        this.out.close(this.#search.stream);
-      }
-      this.#search = undefined;
+    this.#asked = !this.#first;
+    this.#barred = false;
+    this.#settle(now);
+  }
+
+  /** The most pressing reason to open a stream, if there is any. */
+  #need(now: number): needs.Need | undefined {
+    if (this.#closed || this.#barred) return undefined;
+    const first = this.#first;
+    if (!first || (first.silent && !speaks(this.#second))) {
+      if (this.#asked || this.#held.some((queue) => queue.first) || first?.open.size || first?.following.size) return needs.forCall;
+      if (this.settings.listens) return needs.toListen;
+      return this.settings.keepsTime ? needs.forTime : undefined;
     }
-    this.#search ??= this.#newSearch();
-    this.#search.idle = false;
-    if (!this.#search.stream) this.#tryServer(now, this.#nextAddress());
+    if (this.#lacksShard(now, first)) {
+      if (this.#urgent > 0) return needs.forWaiter;
+      return first.reach?.cutOff ? needs.whileCutOff : needs.forShard;
+    }
+    if (first.welcome!.draining) return needs.whileDrained;
+    if (this.settings.standby && !this.#second && this.#addresses.elsewhere.length > 0) return this.#hadStandby ? needs.forStandby : needs.forFirstStandby;
+    const follows = !this.settings.listens && first.following.size > 0; // the outcomes would have to be asked for again
+    return first.address === this.#addresses.home || follows ? undefined : needs.toGoHome;
+  }
+
+  /** Whether another server may reach a shard that the client has use for, and that neither stream reaches. */
+  #lacksShard(now: number, first: Stream): boolean {
+    const refused = now < this.#refusedUntil;
+    if ((!refused && !this.settings.listens) || this.#second?.looks) return false;
+    // Behind a balancer, only a call is worth a blind try.
+    return first.cutOff || this.#instead.some((address) => refused || this.#addresses.mayUse(address));
+  }
+
+  /** The addresses to which both streams' servers would send the client. */
+  get #instead(): string[] {
+    const second = this.#second;
+    return (this.#first!.reach?.instead ?? []).filter((address) => !second || second.cutOff || second.reach?.instead.includes(address));
+  }
+
+  /** Opens a stream if one is needed and due, and returns when one next will be. */
+  #seek(now: number): number {
+    const need = this.#need(now);
+    this.#wants = need;
+    if (!need) {
+      if (speaks(this.#first) || this.#barred) this.#stopDialling(now); // or else a call may be pausing
+      return Infinity;
+    }
+    if (now - this.#pausedAt > forgetAfter) {
+      this.#attempts = 0;
+      this.#addresses.tried = [];
+    }
+    if (now >= this.#dialAt(need)) this.#dial(now, need);
+    return this.#dialAt(need);
+  }
+
+  /** A second attempt starts beside one that is slow, since its server may be frozen. But all may be as slow, so the oldest goes on, and the waits double. */
+  #dialAt(need: needs.Need): number {
+    const stretch = need === needs.forWaiter ? 1 : this.#stretch; // its leader counts on that pace
+    const at = this.#pausedAt + need[Math.min(this.#attempts, need.length - 1)] * stretch;
+    const opening = this.#opening;
+    if (opening.length === 0) return at;
+    if (need.length === 1) return Infinity;
+    const [oldest, newest] = [opening[0].dialledAt, opening.at(-1)!.dialledAt];
+    const patience = need === needs.toListen ? longestPatience : Math.max(silence, Math.min(newest - oldest, longestPatience));
+    return Math.max(at, newest + (this.#urgent > 0 ? silence : patience));
+  }
+
+  #dial(now: number, need: needs.Need): void {
+    this.#hadStandby ||= need === needs.forFirstStandby;
+    this.#pauseDialling(now);
+    if (need === needs.toGoHome && this.#second?.address === this.#addresses.home) {
+      this.#goHome(now);
+      return this.#arrange(now);
+    }
+    if (this.#opening.length > 1) this.#closeStream(now, this.#opening[1]);
+    const first = this.#first;
+    const instead = needs.isForReach(need) && !first!.cutOff ? this.#instead : [];
+    const address = this.#addresses.next(need, this.#attempts, first, instead, this.#streams);
+    const s = new Stream(address, need, now);
+    // Leaders hear of it only if it proves to be of use.
+    if (this.settings.listens && (needs.isForStandby(need) || needs.isForReach(need))) s.standbyFor = first!.welcome!.server;
+    if (need.length > 1) this.#attempts++;
+    this.#streams = [...this.#streams, s];
+    this.out.connect(s, handshakeLimit);
+  }
+
+  #beginSearch(now: number, lost: Stream): void {
+    this.#stopDialling(now);
+    this.#attempts = 0;
+    this.#addresses.tried = [lost.address];
+  }
+
+  get #opening(): Stream[] {
+    return this.#streams.filter((s) => !s.welcome);
+  }
+
+  #stopDialling(now: number): void {
+    for (const s of this.#opening) this.#closeStream(now, s);
+  }
+
+  #pauseDialling(now: number): void {
+    this.#pausedAt = now;
+    this.#stretch = this.#between(1, 3);
   }
 
   /** Takes a stream's first batch, which has a welcome. */
-  opened(now: number, s: Stream, welcome: Welcome, { window = 0, time, timeIsGuess, leave }: Batch): void {
+  opened(now: number, s: Stream, batch: Batch): void {
     if (s.closed) return;
-    if (leave && !this.#settlesFor(s, welcome)) return this.failed(now, s, undefined, false);
+    const [welcome, isNew] = [batch.welcome!, !this.welcome];
     s.welcome = welcome;
-    s.window = window;
-    s.roundTrip = Math.min((now - s.dialledAt) / 2, maxRoundTrip);
-    if (this.#spare(s)) s.roundTrip = Math.max(s.roundTrip, this.#main!.roundTrip); // until it shows otherwise, it is no nearer than the server in use
-    this.#hearTime(now, time, timeIsGuess);
-    if (s === this.#standby) this.#openedStandby(now, s);
-    else if (s === this.#returning) this.#openedHome(now, s);
-    else if (s.aside) this.#openedSide(now, s);
-    else this.#found(now, s, welcome);
-    this.#settle(now);
-  }
-
-  /** Says that a stream could not be opened, and why if that is known. */
-  failed(now: number, s: Stream, problem: Problem | undefined, timedOut: boolean): void {
-    if (s.closed) return;
-    const spare = this.#spare(s);
-    this.#closeStream(now, s);
-    if (!spare && !s.aside) this.#attemptFailed(now, s, problem, timedOut);
-    this.#settle(now);
-  }
-
-  /** Learns the addresses in a welcome that says leave, and says whether to stay all the same. */
-  #settlesFor(s: Stream, welcome: Welcome): boolean {
-    if (this.#spare(s) || s.aside) return false;
-    if (!this.#used) this.welcome = welcome;
-    return welcome.draining && this.#search!.failures >= Math.min(this.#allAddresses().length - 1, drainedAfter);
-  }
-
-  #spare(s: Stream): boolean {
-    return s === this.#standby || s === this.#returning;
-  }
-
-  #newSearch(): Search {
-    return { at: 0, idle: false, failures: 0, limit: Math.min(this.#silence, queuedLimit), secondAt: Infinity, refusedBy: new Map() };
-  }
-
-  /** Gives up every attempt but the one that has succeeded, if any. */
-  #endSearch(now: number, found?: Stream): void {
-    for (const s of [this.#search?.stream, this.#search?.second]) {
-      if (s && s !== found) this.#closeStream(now, s);
-    }
-    this.#search = undefined;
-  }
-
-  get #nextSecondTry(): number {
-    const search = this.#search;
-    return search?.stream && this.#urgent > 0 && !search.second && search.limit > secondLimit ? search.secondAt : Infinity;
-  }
-
-  #trySecondServer(now: number, search: Search): void {
-    this.#tried = this.#nextAddress();
-    if (this.#tried === search.stream!.address) this.#tried = this.#nextAddress();
-    search.second = new Stream(this.#tried);
-    search.second.dialledAt = now;
-    this.out.connect(search.second, secondLimit);
-  }
-
-  #tryServer(now: number, address: string): void {
-    const search = this.#search!;
-    this.#tried = address;
-    search.stream = new Stream(address);
-    search.stream.dialledAt = now;
-    search.at = Infinity;
-    this.out.connect(search.stream, search.limit);
-  }
-
-  /** Starts at a random server, in another site if it can, since whatever was wrong may be wrong with the whole site. Then takes them in turn. */
-  #nextAddress(): string {
-    const { first } = this.settings;
-    const starting = this.#search!.failures === 0;
-    if (starting && first && !this.#tried) return first;
-    if (starting && this.#otherSites().length > 0) return this.#pick(this.#otherSites());
-    const all = scattered(this.#allAddresses());
-    if (starting && all.length > 1) return this.#pick(all.filter((address) => address !== this.#tried));
-    return all[(all.indexOf(this.#tried) + 1) % all.length];
-  }
-
-  /** Those that were given, and then those that were learnt, each once. */
-  #allAddresses(): string[] {
-    const { servers, onlyThese } = this.settings;
-    return [...new Set([...servers, ...(onlyThese ? [] : (this.welcome?.servers ?? []))])];
-  }
-
-  /** Takes the addresses from a stream's later welcome. */
-  #learnAddresses(s: Stream, servers: string[]): void {
-    const updated = { ...s.welcome!, servers };
-    if (this.welcome === s.welcome) this.welcome = updated;
-    s.welcome = updated;
-  }
-
-  /** Those of the last welcome's servers that are wanted, and may be used. */
-  #addresses(wanted: (server: number) => boolean): string[] {
-    const { servers, onlyThese } = this.settings;
-    return (this.welcome?.servers ?? []).filter((address, i) => wanted(i + 1) && (!onlyThese || servers.includes(address)));
-  }
-
-  #otherSites(): string[] {
-    return this.#addresses((server) => this.welcome!.standbys.includes(server));
-  }
-
-  /** Tries a follower if a listener's first server leads, since followers have time to spare. Later on, any server that answers is good enough. */
-  #found(now: number, s: Stream, welcome: Welcome): void {
-    const choosy = !this.welcome && this.settings.listens && s === this.#search!.stream && s.address !== this.settings.first;
-    this.welcome = welcome;
-    const followers = this.#addresses((server) => !welcome.leaders.includes(server));
-    if (choosy && welcome.leaders.includes(welcome.server) && followers.length > 0) {
-      this.#closeStream(now, s);
-      return this.#tryServer(now, this.#pick(followers));
-    }
-    this.#endSearch(now, s);
-    const first = !this.#used;
-    this.#use(now, s);
-    this.#planStandby(now, first);
-  }
-
-  #use(now: number, s: Stream): void {
-    this.#used = true;
-    this.#main = s;
-    this.#tried = s.address;
-    this.welcome = s.welcome;
-    s.quietSince = now;
     s.idleAfter = this.#between(idleFrom, idleUntil);
-    s.doubtedAt = Infinity;
-    this.#planReturn(now);
+    this.#note(now, s, batch);
+    if (!this.#first) this.#addresses.welcome = welcome;
+    const settles = welcome.draining && !speaks(this.#first) && this.#attempts > Math.min(this.#addresses.all.length - 1, drainedAfter);
+    if (batch.leave && !settles) this.#closeStream(now, s);
+    else if (isNew && this.#leavesLeader(s, welcome)) {
+      this.#closeStream(now, s);
+      this.#attempts = 0;
+    } else if (this.#improves(s)) this.#admit(now, s);
+    else this.#closeStream(now, s);
+    this.#pauseDialling(now);
+    this.#settle(now);
   }
 
-  #attemptFailed(now: number, s: Stream, problem: Problem | undefined, timedOut: boolean): void {
-    const search = this.#search!;
-    if (problem?.code === Code.REVOKED || this.#barred(search, s.address, problem)) {
-      this.#endSearch(now);
-      this.#endHeld(problem?.code === Code.REVOKED ? problem : search.refusal!);
-    } else if (s === search.second) {
-      search.second = undefined;
-      search.failures++;
-      search.secondAt = now + this.#backoff(search.failures, maxPause);
-    } else if (search.refusedBy.get(s.address) && search.failures < this.settings.servers.length) {
-      search.failures++; // with no pause, so that wrong credentials are soon reported
-      this.#tryServer(now, this.#nextAddress());
-    } else {
-      this.#searchOn(now, timedOut);
-    }
+  /** Is for a listener's very first server. Leaders carry the log and the links, and followers have time to spare. */
+  #leavesLeader(s: Stream, { server, leaders }: Welcome): boolean {
+    return this.settings.listens && s.address !== this.settings.first && leaders.includes(server) && this.#addresses.followers.length > 0;
   }
 
-  /**
-   * Notes a failure, and says whether trying on is pointless. One server's refusal proves nothing,
-   * since its own certificate may be at fault. So every address must have been tried, and half must have refused.
-   * Once one server has accepted the client's credentials, another's refusal of them is taken for that server's fault.
-   */
-  #barred(search: Search, address: string, problem?: Problem): boolean {
-    if (this.welcome) return false;
-    const refused = !!problem && !passing(problem.code);
-    search.refusedBy.set(address, refused);
-    if (refused) search.refusal = problem;
-    const all = this.#allAddresses();
-    return all.every((each) => search.refusedBy.has(each)) && 2 * all.filter((each) => search.refusedBy.get(each)).length >= all.length;
+  /** Whether a new stream is better than the second, or than none. */
+  #improves(s: Stream): boolean {
+    const [first, second] = [this.#first, this.#second];
+    if (!first || first.silent) return true;
+    if (s.cutOff) return false;
+    if (s.need === needs.toGoHome || s.need === needs.whileDrained) return !first.reachesBeyond(s);
+    return !second || (s.reachesBeyond(second) && s.reachesBeyond(first));
   }
 
-  #searchOn(now: number, timedOut: boolean): void {
-    const search = this.#search!;
-    search.stream = undefined;
-    search.at = now;
-    search.failures++;
-    if (search.forTime) {
-      search.at += this.#between(timeFrom, timeUntil);
-      return;
-    }
-    if (timedOut) search.limit = Math.min(search.limit * 1.5, maxLimit);
-    if (search.failures <= freeFailures) return;
-    search.at += this.#backoff(search.failures - freeFailures - 1, search.idle ? maxIdlePause : maxPause);
-    search.limit = Math.max(search.limit, queuedLimit);
-  }
-
-  // Clients start evenly spread, but faults drive them from whole sites, and after a blackout
-  // they pile up at the doors that open first. So each goes home again, to the first server that it used.
-
-  /** Follows each change of the main stream, and each failure to return. */
-  #planReturn(now: number): void {
-    const { server, leaders, draining } = this.welcome!;
-    if (!draining) this.#home ||= server;
-    this.#shards = Math.max(this.#shards, leaders.length);
-    this.#returning = undefined;
-    if (draining) this.#returnAt = now + this.#between(drainedFrom, drainedUntil);
-    else this.#returnAt = server === this.#home ? Infinity : now + this.#between(homeFrom, homeUntil);
-  }
-
-  #connectHome(now: number): void {
-    this.#returnAt = Infinity;
-    const choices = this.#addresses((server) => server === this.#home || this.welcome!.draining);
-    if (choices.length === 0) return;
-    this.#returning = new Stream(this.#pick(choices));
-    this.#returning.dialledAt = now;
-    this.out.connect(this.#returning, queuedLimit);
+  #admit(now: number, s: Stream): void {
+    this.#stopDialling(now);
+    this.#asked = false;
+    this.#addresses.settle(s);
+    if (!speaks(this.#first)) this.#attempts = 0;
+    if (!this.#first) return this.#putFirst(now, s);
+    if (this.#second) this.#retire(now, this.#second);
+    this.#second = s;
+    this.#first.expect(now);
+    this.#hurryRefused(now);
+    if (s.need === needs.toGoHome) this.#goHome(now);
   }
 
   /** Costs no call a wait: the new stream is open before the old one stops taking calls, and the old one answers what it has. */
-  #openedHome(now: number, s: Stream): void {
-    // A server that is cut off still welcomes. An idle listener that went there would hear no invitation.
-    if (s.welcome!.leaders.length < Math.max(1, this.#shards)) return this.#closeStream(now, s);
-    const old = this.#main!;
-    this.#returning = undefined;
-    this.#dropStandby();
-    this.#retire(now, old);
-    this.#search = undefined;
-    this.#use(now, s);
-    this.#planStandby(now, true);
-    this.#closeIfDrained(now, old);
+  #goHome(now: number): void {
+    if (this.#second!.looks === 0 && !this.#first!.reachesBeyond(this.#second!)) this.#swap(now, false);
   }
 
-  /** Leaves no return, and no plan for one. */
-  #dropReturn(): void {
-    if (this.#returning) {
-      this.#returning.closed = true;
-      this.out.close(this.#returning);
+  /** Says that a stream could not be opened. The problem is the reason, if one is known. */
+  failed(now: number, s: Stream, problem?: Problem): void {
+    if (s.closed) return;
+    this.#closeStream(now, s);
+    this.#pauseDialling(now);
+    const refusal = this.#bar(s.address, problem);
+    if (refusal) {
+      this.#barred = true;
+      this.#asked = false;
+      this.#attempts = 0;
+      this.#refusedBy.clear();
+      this.#endHeld(refusal);
     }
-    this.#returning = undefined;
-    this.#returnAt = Infinity;
+    this.#settle(now);
   }
 
-  // A standby is an idle stream to another site. It takes over when its server says that the one in use has fallen silent,
-  // or when it answers a ping sooner. Most faults last a second, so the two change places and neither is closed.
-
-  /** It is calm unless a fault has forced a move, which others may be making too. */
-  #planStandby(now: number, calm: boolean): void {
-    if (!this.settings.standby || this.#otherSites().length === 0) return;
-    if (calm) this.#connectStandby(now);
-    else this.#standbyAt = now + this.#between(standbyFrom, standbyUntil);
-  }
-
-  #connectStandby(now: number): void {
-    this.#standbyAt = Infinity;
-    if (this.#otherSites().length === 0) return; // they have moved to addresses that may not be used
-    const { server, standbys, leaders } = this.welcome!;
-    const followers = this.#addresses((other) => standbys.includes(other) && !leaders.includes(other)); // leaders have enough to do
-    this.#standby = new Stream(this.#pick(followers.length > 0 && !this.#standbyFailed ? followers : this.#otherSites()), server);
-    this.#standby.dialledAt = now;
-    this.out.connect(this.#standby, maxLimit);
-  }
-
-  #openedStandby(now: number, s: Stream): void {
-    if (!s.welcome!.standbys.includes(this.welcome!.server)) return this.#closeStream(now, s); // it does not watch that server
-    this.#main!.expect(now);
-    s.heard(now);
-    this.#pair(this.#main!, s);
-  }
-
-  /** Tells the main stream's server where the standby is. */
-  #pair(main: Stream, standby: Stream): void {
-    main.standbyFor = 0;
-    main.standbyAt = standby.welcome!.server;
-    this.out.hello(main);
-    this.out.keepAlive(main, calmMain);
-    this.out.keepAlive(standby, calmStandby);
-  }
-
-  /** Follows the standby's answer to a ping, while the main stream's is still awaited. */
-  #planSwap(now: number, main: Stream, standby: Stream): void {
-    const took = now - standby.pingedAt;
-    main.swapAt = took > step ? main.pingedAt + swapMargin * took : now;
-  }
-
-  #swapIsDue(now: number): boolean {
-    if (!this.#standby?.prompt && this.#silence > swapStretch * usualSilence) return false;
-    return !!this.#standby?.welcome && now >= Math.max(this.#main!.swapAt, this.#maySwapAt);
-  }
-
-  /** Makes the standby the main stream, and the main stream the standby, which is closed unless it speaks soon. */
-  #swap(now: number, old: Stream, s: Stream): void {
-    this.#dropReturn();
-    old.swapAt = Infinity;
-    this.#standby = old;
-    this.#use(now, s);
-    this.#maySwapAt = now + swapEvery;
-    this.#pair(s, old);
-    old.standbyFor = s.welcome!.server;
-    old.standbyAt = 0;
-    this.out.hello(old);
-    this.#ping(now, old);
-    for (const tag of old.following.keys()) this.#askAgain(now, old.take(tag)!);
-    for (const tag of old.open.keys()) this.#lose(now, old, tag);
-  }
-
-  /** Watches the new main stream until it speaks, since its server may have died unnoticed. */
-  #promoteStandby(now: number, s: Stream): void {
-    this.#standby = undefined;
-    this.#use(now, s);
-    this.#planStandby(now, false);
-    s.unproven = true;
-    s.standbyFor = 0;
-    this.out.hello(s);
-    this.out.keepAlive(s, 1);
-  }
-
-  #lostStandby(now: number, s: Stream): void {
-    if (s.welcome) {
-      this.out.keepAlive(this.#main!, 1);
-      this.#main!.expect(now); // or all who lost their standbys together would ping together
-      this.#main!.standbyAt = 0;
-      this.out.hello(this.#main!);
+  /**
+   * Notes a failure, and returns why trying on is pointless, if it is. One server's refusal proves nothing, since its own certificate may be at fault.
+   * So every address must have been tried, and half must have refused. Once one server has accepted the client's credentials, only being revoked counts.
+   */
+  #bar(address: string, problem?: Problem): Problem | undefined {
+    if (!this.#first && problem?.code === Code.REVOKED) return problem;
+    if (this.welcome) return undefined;
+    const refused = !!problem && !passing(problem.code);
+    if (refused && !this.#refusedBy.get(address)) {
+      this.#refusal = problem;
+      this.#attempts = 0; // so that wrong credentials are soon reported
     }
-    this.#main!.swapAt = Infinity;
-    this.#standbyFailed = !s.welcome;
-    this.#standby = undefined;
-    this.#planStandby(now, false);
-  }
-
-  /** Leaves no standby, and no plan for one. */
-  #dropStandby(): void {
-    if (this.#standby) {
-      this.#standby.closed = true;
-      this.out.close(this.#standby);
-    }
-    this.#standby = undefined;
-    this.#standbyAt = Infinity;
+    this.#refusedBy.set(address, refused);
+    const verdicts = this.#addresses.all.map((address) => this.#refusedBy.get(address));
+    return !verdicts.includes(undefined) && 2 * verdicts.filter(Boolean).length >= verdicts.length ? this.#refusal : undefined;
   }
 }
 
-/**
- * Takes addresses from each half of a list by turns. Servers are listed by shard, so neighbours fail together, and a
- * search that took them in order would wait for each of a silent shard's. Fewer than six are not two shards, and keep their order.
- */
-function scattered(all: string[]): string[] {
-  if (all.length < 6) return all;
-  const half = Math.ceil(all.length / 2);
-  const [front, back] = [all.slice(0, half), all.slice(half)];
-  if (back.length === half) back.unshift(back.pop()!); // the halves may repeat the same run of sites, so one is shifted
-  return front.flatMap((address, i) => (i < back.length ? [address, back[i]] : [address]));
-}
-
-function ownOutage(problem?: Problem): boolean {
-  return problem?.code === Code.UNAVAILABLE && !problem.fromShard;
-}
-
-/** Whether an answer shows that its server is in touch with a shard. */
-function useful(problem?: Problem): boolean {
-  return !passing(problem?.code) || !!problem?.fromShard;
-}
-
-function micros(ms: number): bigint {
-  return BigInt(Math.round(ms * 1000));
+function speaks(s?: Stream): boolean {
+  return !!s && !s.silent;
 }
 
 function higher(a: bigint, b: bigint): bigint {
   return a > b ? a : b;
+}
+
+function micros(ms: number): bigint {
+  return BigInt(Math.round(ms * 1000));
 }

@@ -1,7 +1,3 @@
-//go:build knownissue
-
-// Known issue: listener-stays-at-a-cut-off-door
-
 package client_test
 
 import (

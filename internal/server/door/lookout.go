@@ -1,0 +1,199 @@
+package door
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/router"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+const (
+	// A shard is said to be missing once the router has not reached it for missingAfter. That is
+	// longer than most elections, and comes before the first call for it runs out of time.
+	missingAfter = 450 * time.Millisecond
+	// toldEachTick is how many idle listeners hear of a change in one tick. Telling all at once would hold up the other shards' payments.
+	toldEachTick = 64
+	// sendAwayGrace is ample for a door to answer all that it has taken.
+	sendAwayGrace = 3 * time.Second
+	// A door that stays cut off sends its listeners away this often, since more may have come.
+	// It is long enough for the servers to find each other after a blackout.
+	sendListenersAwayEvery = 5 * time.Second
+)
+
+// A Lookout tells a door's terminals what its machine knows of the others: which have
+// fallen silent, which shards are out of reach, and where to go instead. It is not safe for concurrent use.
+type Lookout struct {
+	door     *Door
+	mesh     *peer.Mesh
+	router   *router.Router
+	detector *peer.FailureDetector
+
+	unreachedAt map[domain.ShardID]time.Duration
+	untold      []*session // listeners that may not know the door's reach
+	isolated    bool
+	sendAwayAt  time.Duration
+}
+
+// NewLookout returns one whose Tick must follow each of the router's.
+func (d *Door) NewLookout(mesh *peer.Mesh, router *router.Router) *Lookout {
+	return &Lookout{door: d, mesh: mesh, router: router, detector: peer.NewFailureDetector(mesh), sendAwayAt: d.now() + sendListenersAwayEvery}
+}
+
+// Tick does not block.
+func (l *Lookout) Tick() {
+	d, now := l.door, l.door.now()
+	d.Unheard(func(terminal domain.TerminalID, standby domain.MachineID) {
+		l.mesh.Send(standby, &peer.Check{Terminal: terminal})
+		l.mesh.Hurry(standby)
+	})
+	for _, silent := range l.detector.Silent() {
+		d.TakeOver(silent)
+	}
+	l.tellReach(l.findReach(now))
+	l.sendAway(now)
+}
+
+// findReach returns nil if no shard is missing.
+func (l *Lookout) findReach(now time.Duration) *pb.Reach {
+	unreached, before := l.router.Unreached(), l.unreachedAt
+	l.unreachedAt = nil
+	if len(unreached) == 0 {
+		return nil
+	}
+	l.unreachedAt = map[domain.ShardID]time.Duration{}
+	reach, topology := new(pb.Reach), l.door.Topology
+	var unheard []domain.MachineID
+	for _, shard := range unreached {
+		l.unreachedAt[shard] = cmp.Or(before[shard], now)
+		if now-l.unreachedAt[shard] < missingAfter {
+			continue
+		}
+		reach.Missing = append(reach.Missing, uint32(shard))
+		// Any machine that this one hears would pass its packets on. So if it hears most of the shard's, nobody reaches a leader.
+		machines := topology.MachinesOf(shard)
+		if silent := slices.DeleteFunc(slices.Clone(machines), l.hears); 2*len(silent) > len(machines) {
+			unheard = append(unheard, silent...)
+		}
+	}
+	switch {
+	case len(reach.Missing) == 0:
+		return nil
+	case len(unheard) > 0 && len(reach.Missing) == topology.Shards():
+		reach.CutOff = true
+	case len(unheard) > 0:
+		reach.Instead = l.addressesOf(unheard)
+	}
+	return reach
+}
+
+func (l *Lookout) hears(id domain.MachineID) bool { return id == l.door.Server || l.mesh.Alive(id) }
+
+// addressesOf leaves out a machine whose terminals are sent to a door that this one hears.
+func (l *Lookout) addressesOf(machines []domain.MachineID) (addresses []string) {
+	all := l.door.Addresses()
+	var heard []string
+	for _, id := range l.door.Topology.Machines() {
+		if l.hears(id) && int(id) <= len(all) {
+			heard = append(heard, all[id-1])
+		}
+	}
+	for _, id := range machines {
+		if int(id) <= len(all) && !slices.Contains(heard, all[id-1]) && !slices.Contains(addresses, all[id-1]) {
+			addresses = append(addresses, all[id-1])
+		}
+	}
+	return addresses
+}
+
+// tellReach has every batch carry the reach. An idle listener would not know what it misses, so it is sent one, if it can do better elsewhere.
+func (l *Lookout) tellReach(reach *pb.Reach) {
+	d := l.door
+	if before := d.reach.Load(); !proto.Equal(reach, before) {
+		d.reach.Store(reach)
+		if pointsElsewhere(reach) || pointsElsewhere(before) {
+			l.untold = d.sessions(func(s *session) bool { return s.listens.Load() })
+		}
+	}
+	n := min(len(l.untold), toldEachTick)
+	for _, s := range l.untold[:n] {
+		s.out.post(func(*mail) {})
+	}
+	clear(l.untold[:n])
+	l.untold = l.untold[n:]
+}
+
+func pointsElsewhere(reach *pb.Reach) bool { return reach.GetCutOff() || len(reach.GetInstead()) > 0 }
+
+// sendAway acts on a door that has lost every leader at once. Its terminals may come back if the others are no better, and are then told again only now and then.
+func (l *Lookout) sendAway(now time.Duration) {
+	d, isolated := l.door, l.router.Isolated()
+	if isolated && !l.isolated {
+		d.Log.Warn("no leader is within reach; sending terminals elsewhere")
+		d.SendAway(sendAwayGrace, l.router.Isolated)
+	}
+	l.isolated = isolated
+	if !l.router.CutOff() {
+		l.sendAwayAt = now + sendListenersAwayEvery
+	} else if now > l.sendAwayAt {
+		l.sendAwayAt = now + sendListenersAwayEvery
+		d.SendListenersAway()
+	}
+}
+
+// sessions returns those that are wanted, in the order of their callers.
+func (d *Door) sessions(wanted func(*session) bool) (sessions []*session) {
+	for _, c := range d.allCallers() {
+		sessions = append(sessions, slices.DeleteFunc(c.allSessions(), func(s *session) bool { return !wanted(s) })...)
+	}
+	slices.SortStableFunc(sessions, byCaller)
+	return sessions
+}
+
+func byCaller(a, b *session) int { return cmp.Compare(a.conn.caller().id, b.conn.caller().id) }
+
+// SendListenersAway is SayLeave for those that only wait to be told something: listeners and standbys.
+func (d *Door) SendListenersAway() {
+	for _, s := range d.sessions(func(s *session) bool { return s.paired.Load() || s.listens.Load() }) {
+		s.out.post(func(m *mail) { m.leave = true })
+	}
+}
+
+// SendAway is SayLeave for a door that is cut off. A terminal with two streams has swapped them already, and will want
+// this one as its standby if the fault is brief. So it is told only if the door is still cut off after a grace.
+func (d *Door) SendAway(grace time.Duration, stillCutOff func() bool) {
+	var single, paired []*session
+	for _, s := range d.sessions(func(*session) bool { return true }) {
+		if s.paired.Load() {
+			paired = append(paired, s)
+		} else {
+			single = append(single, s)
+		}
+	}
+	d.sendAway(grace, single)
+	d.after(grace, func() {
+		if stillCutOff() {
+			d.sendAway(grace, paired)
+		}
+	})
+}
+
+// sendAway closes the streams that it told after a grace, since their terminals may never hear.
+// Otherwise the door would come back reporting thousands of terminals that have long since gone.
+func (d *Door) sendAway(grace time.Duration, told []*session) {
+	for _, s := range told {
+		s.out.post(func(m *mail) { m.leave = true })
+	}
+	d.after(grace, func() {
+		for _, s := range told {
+			if slices.Contains(s.conn.caller().allSessions(), s) {
+				s.conn.drop()
+			}
+		}
+	})
+}

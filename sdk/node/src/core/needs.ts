@@ -1,0 +1,24 @@
+/**
+ * A reason to open a stream. It is the pauses before each attempt, of which the last repeats.
+ * Each is made up to three times as long, at random, since thousands may have the same need.
+ */
+export type Need = readonly number[];
+
+// No stream speaks, and a call waits. Or none does, so the client lets those go first.
+export const forCall: Need = [0, 0, 0, 0, 10, 40, 170];
+export const toListen: Need = [60, 0, 0, 0, 40, 170, 700];
+export const forTime: Need = [5000];
+// No stream reaches any shard, or none reaches some shard. That shard may be down, and then no attempt helps.
+// But it may come back at any moment, and soon drops a waiter that it does not hear.
+export const whileCutOff: Need = [0, 0, 0, 1000, 2000, 4000];
+export const forShard: Need = [0, 3000, 6000, 12_000, 24_000];
+export const forWaiter: Need = [0, 1500];
+// A loss may have hit a third of all terminals together, so only the first standby is opened at once.
+export const forFirstStandby: Need = [0];
+export const forStandby: Need = [10_000];
+export const whileDrained: Need = [10_000];
+// Faults drive clients from whole sites, and after a blackout they pile up at the doors that open first. So each returns, once the rush is over.
+export const toGoHome: Need = [90_000];
+
+export const isForReach = (need?: Need) => need === forShard || need === forWaiter;
+export const isForStandby = (need: Need) => need === forFirstStandby || need === forStandby;
