@@ -3555,8 +3555,8 @@ func (*Request_SetGuard) isRequest_Body() {}
 
 type ServerBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the first batch. Another follows when a server has moved or been revoked: take
-	// only its servers and withdrawals.
+	// In the first batch. Another follows when a server has come, gone, moved or been
+	// revoked: take only its servers, standbys and withdrawals.
 	Welcome   *Welcome    `protobuf:"bytes,1,opt,name=welcome,proto3" json:"welcome,omitempty"`
 	Responses []*Response `protobuf:"bytes,2,rep,name=responses,proto3" json:"responses,omitempty"`
 	// An invitation may come more than once, and comes again after a
@@ -3582,7 +3582,13 @@ type ServerBatch struct {
 	Check bool `protobuf:"varint,9,opt,name=check,proto3" json:"check,omitempty"`
 	// The server has restarted and has yet to hear from any leader, so its time rests on
 	// its own date. Take it only if you have no other, or only an earlier guess.
-	TimeIsGuess   bool `protobuf:"varint,10,opt,name=time_is_guess,json=timeIsGuess,proto3" json:"time_is_guess,omitempty"`
+	TimeIsGuess bool `protobuf:"varint,10,opt,name=time_is_guess,json=timeIsGuess,proto3" json:"time_is_guess,omitempty"`
+	// How long your member's requests have lately lain unread here. It is in every batch while
+	// that is 100 ms or more. Such a server is slow and not dead, so ping it and leave it later.
+	BehindMs uint32 `protobuf:"varint,11,opt,name=behind_ms,json=behindMs,proto3" json:"behind_ms,omitempty"`
+	// In every batch while some shard is out of this server's reach. A stream that listens
+	// is sent a batch when this changes, so that it need not ask.
+	Reach         *Reach `protobuf:"bytes,12,opt,name=reach,proto3" json:"reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3687,6 +3693,84 @@ func (x *ServerBatch) GetTimeIsGuess() bool {
 	return false
 }
 
+func (x *ServerBatch) GetBehindMs() uint32 {
+	if x != nil {
+		return x.BehindMs
+	}
+	return 0
+}
+
+func (x *ServerBatch) GetReach() *Reach {
+	if x != nil {
+		return x.Reach
+	}
+	return nil
+}
+
+// A Reach says which shards a server has no way to. It passes on neither calls for them nor their invitations.
+type Reach struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In rising order.
+	Missing []uint32 `protobuf:"varint,1,rep,packed,name=missing,proto3" json:"missing,omitempty"`
+	// The addresses of servers that may reach those, and that this one cannot hear. If there are none, no other server would do better.
+	Instead []string `protobuf:"bytes,2,rep,name=instead,proto3" json:"instead,omitempty"`
+	// It reaches no shard, and the fault may be its own: any other server may do better.
+	CutOff        bool `protobuf:"varint,3,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reach) Reset() {
+	*x = Reach{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reach) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reach) ProtoMessage() {}
+
+func (x *Reach) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reach.ProtoReflect.Descriptor instead.
+func (*Reach) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *Reach) GetMissing() []uint32 {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+func (x *Reach) GetInstead() []string {
+	if x != nil {
+		return x.Instead
+	}
+	return nil
+}
+
+func (x *Reach) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
 type Welcome struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	You    *Terminal              `protobuf:"bytes,1,opt,name=you,proto3" json:"you,omitempty"`
@@ -3710,7 +3794,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3806,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +3819,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{48}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Welcome) GetYou() *Terminal {
@@ -3801,7 +3885,7 @@ type Withdrawals struct {
 
 func (x *Withdrawals) Reset() {
 	*x = Withdrawals{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3813,7 +3897,7 @@ func (x *Withdrawals) String() string {
 func (*Withdrawals) ProtoMessage() {}
 
 func (x *Withdrawals) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3826,7 +3910,7 @@ func (x *Withdrawals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawals.ProtoReflect.Descriptor instead.
 func (*Withdrawals) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{49}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Withdrawals) GetText() []byte {
@@ -3873,7 +3957,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[50]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3885,7 +3969,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[50]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3898,7 +3982,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{50}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -4155,7 +4239,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[51]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4167,7 +4251,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[51]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4180,7 +4264,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{51}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Invitation) GetId() *PaymentId {
@@ -4486,7 +4570,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x0fget_confinement\x18\x1f \x01(\v2\".tollgate.v1.GetConfinementRequestH\x00R\x0egetConfinement\x12M\n" +
 	"\x0fset_confinement\x18  \x01(\v2\".tollgate.v1.SetConfinementRequestH\x00R\x0esetConfinement\x12;\n" +
 	"\tset_guard\x18! \x01(\v2\x1c.tollgate.v1.SetGuardRequestH\x00R\bsetGuardB\x06\n" +
-	"\x04body\"\xf8\x02\n" +
+	"\x04body\"\xbf\x03\n" +
 	"\vServerBatch\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.tollgate.v1.WelcomeR\awelcome\x123\n" +
 	"\tresponses\x18\x02 \x03(\v2\x15.tollgate.v1.ResponseR\tresponses\x129\n" +
@@ -4498,7 +4582,13 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x04time\x18\b \x01(\x04R\x04time\x12\x14\n" +
 	"\x05check\x18\t \x01(\bR\x05check\x12\"\n" +
 	"\rtime_is_guess\x18\n" +
-	" \x01(\bR\vtimeIsGuess\"\xf2\x01\n" +
+	" \x01(\bR\vtimeIsGuess\x12\x1b\n" +
+	"\tbehind_ms\x18\v \x01(\rR\bbehindMs\x12(\n" +
+	"\x05reach\x18\f \x01(\v2\x12.tollgate.v1.ReachR\x05reach\"T\n" +
+	"\x05Reach\x12\x18\n" +
+	"\amissing\x18\x01 \x03(\rR\amissing\x12\x18\n" +
+	"\ainstead\x18\x02 \x03(\tR\ainstead\x12\x17\n" +
+	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"\xf2\x01\n" +
 	"\aWelcome\x12'\n" +
 	"\x03you\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\x03you\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12\x18\n" +
@@ -4591,7 +4681,7 @@ func file_tollgate_v1_clearing_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_clearing_proto_rawDescData
 }
 
-var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*NewIdRequest)(nil),          // 0: tollgate.v1.NewIdRequest
 	(*PayRequest)(nil),            // 1: tollgate.v1.PayRequest
@@ -4641,56 +4731,57 @@ var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*Hello)(nil),                 // 45: tollgate.v1.Hello
 	(*Request)(nil),               // 46: tollgate.v1.Request
 	(*ServerBatch)(nil),           // 47: tollgate.v1.ServerBatch
-	(*Welcome)(nil),               // 48: tollgate.v1.Welcome
-	(*Withdrawals)(nil),           // 49: tollgate.v1.Withdrawals
-	(*Response)(nil),              // 50: tollgate.v1.Response
-	(*Invitation)(nil),            // 51: tollgate.v1.Invitation
-	(*PaymentId)(nil),             // 52: tollgate.v1.PaymentId
-	(*Terms)(nil),                 // 53: tollgate.v1.Terms
-	(*Payment)(nil),               // 54: tollgate.v1.Payment
-	(*Leg)(nil),                   // 55: tollgate.v1.Leg
-	(*Terminal)(nil),              // 56: tollgate.v1.Terminal
-	(*Account)(nil),               // 57: tollgate.v1.Account
-	(*Posting)(nil),               // 58: tollgate.v1.Posting
-	(*Resource)(nil),              // 59: tollgate.v1.Resource
-	(*Lease)(nil),                 // 60: tollgate.v1.Lease
-	(*Problem)(nil),               // 61: tollgate.v1.Problem
+	(*Reach)(nil),                 // 48: tollgate.v1.Reach
+	(*Welcome)(nil),               // 49: tollgate.v1.Welcome
+	(*Withdrawals)(nil),           // 50: tollgate.v1.Withdrawals
+	(*Response)(nil),              // 51: tollgate.v1.Response
+	(*Invitation)(nil),            // 52: tollgate.v1.Invitation
+	(*PaymentId)(nil),             // 53: tollgate.v1.PaymentId
+	(*Terms)(nil),                 // 54: tollgate.v1.Terms
+	(*Payment)(nil),               // 55: tollgate.v1.Payment
+	(*Leg)(nil),                   // 56: tollgate.v1.Leg
+	(*Terminal)(nil),              // 57: tollgate.v1.Terminal
+	(*Account)(nil),               // 58: tollgate.v1.Account
+	(*Posting)(nil),               // 59: tollgate.v1.Posting
+	(*Resource)(nil),              // 60: tollgate.v1.Resource
+	(*Lease)(nil),                 // 61: tollgate.v1.Lease
+	(*Problem)(nil),               // 62: tollgate.v1.Problem
 }
 var file_tollgate_v1_clearing_proto_depIdxs = []int32{
-	52,  // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
-	53,  // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
-	51,  // 2: tollgate.v1.Mail.invitations:type_name -> tollgate.v1.Invitation
-	54,  // 3: tollgate.v1.Mail.outcomes:type_name -> tollgate.v1.Payment
-	52,  // 4: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
-	52,  // 5: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
-	52,  // 6: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
-	52,  // 7: tollgate.v1.GetReceiptRequest.id:type_name -> tollgate.v1.PaymentId
-	54,  // 8: tollgate.v1.ReceiptStatement.payment:type_name -> tollgate.v1.Payment
-	55,  // 9: tollgate.v1.ReceiptStatement.posted:type_name -> tollgate.v1.Leg
-	56,  // 10: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
-	56,  // 11: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	53,  // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
+	54,  // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
+	52,  // 2: tollgate.v1.Mail.invitations:type_name -> tollgate.v1.Invitation
+	55,  // 3: tollgate.v1.Mail.outcomes:type_name -> tollgate.v1.Payment
+	53,  // 4: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
+	53,  // 5: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
+	53,  // 6: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
+	53,  // 7: tollgate.v1.GetReceiptRequest.id:type_name -> tollgate.v1.PaymentId
+	55,  // 8: tollgate.v1.ReceiptStatement.payment:type_name -> tollgate.v1.Payment
+	56,  // 9: tollgate.v1.ReceiptStatement.posted:type_name -> tollgate.v1.Leg
+	57,  // 10: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	57,  // 11: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
 	15,  // 12: tollgate.v1.SetConfinementRequest.restrictions:type_name -> tollgate.v1.Restrictions
-	56,  // 13: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
+	57,  // 13: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
 	15,  // 14: tollgate.v1.Confinement.restrictions:type_name -> tollgate.v1.Restrictions
-	57,  // 15: tollgate.v1.AccountPage.accounts:type_name -> tollgate.v1.Account
-	58,  // 16: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
+	58,  // 15: tollgate.v1.AccountPage.accounts:type_name -> tollgate.v1.Account
+	59,  // 16: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
 	28,  // 17: tollgate.v1.Settlement.positions:type_name -> tollgate.v1.Position
-	59,  // 18: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
-	59,  // 19: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
-	60,  // 20: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
-	59,  // 21: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
-	59,  // 22: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
-	59,  // 23: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
-	59,  // 24: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
-	59,  // 25: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
-	60,  // 26: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
-	56,  // 27: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
-	59,  // 28: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
-	59,  // 29: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
-	59,  // 30: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
-	59,  // 31: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
-	59,  // 32: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
-	56,  // 33: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
+	60,  // 18: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
+	60,  // 19: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
+	61,  // 20: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
+	60,  // 21: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
+	60,  // 22: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
+	60,  // 23: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
+	60,  // 24: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
+	60,  // 25: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
+	61,  // 26: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
+	57,  // 27: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
+	60,  // 28: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
+	60,  // 29: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
+	60,  // 30: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
+	60,  // 31: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
+	60,  // 32: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
+	57,  // 33: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
 	45,  // 34: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
 	46,  // 35: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
 	1,   // 36: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
@@ -4721,95 +4812,96 @@ var file_tollgate_v1_clearing_proto_depIdxs = []int32{
 	13,  // 61: tollgate.v1.Request.get_confinement:type_name -> tollgate.v1.GetConfinementRequest
 	14,  // 62: tollgate.v1.Request.set_confinement:type_name -> tollgate.v1.SetConfinementRequest
 	21,  // 63: tollgate.v1.Request.set_guard:type_name -> tollgate.v1.SetGuardRequest
-	48,  // 64: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
-	50,  // 65: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
-	51,  // 66: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
-	54,  // 67: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
-	56,  // 68: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
-	49,  // 69: tollgate.v1.Welcome.withdrawals:type_name -> tollgate.v1.Withdrawals
-	61,  // 70: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
-	54,  // 71: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
-	57,  // 72: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
-	25,  // 73: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
-	31,  // 74: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
-	60,  // 75: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
-	34,  // 76: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
-	37,  // 77: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
-	42,  // 78: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
-	12,  // 79: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
-	16,  // 80: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
-	19,  // 81: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
-	27,  // 82: tollgate.v1.Response.settlement:type_name -> tollgate.v1.Settlement
-	8,   // 83: tollgate.v1.Response.receipt:type_name -> tollgate.v1.Receipt
-	52,  // 84: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
-	53,  // 85: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
-	44,  // 86: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
-	0,   // 87: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
-	1,   // 88: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
-	2,   // 89: tollgate.v1.Clearing.Poll:input_type -> tollgate.v1.PollRequest
-	4,   // 90: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
-	5,   // 91: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
-	6,   // 92: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
-	7,   // 93: tollgate.v1.Clearing.GetReceipt:input_type -> tollgate.v1.GetReceiptRequest
-	10,  // 94: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
-	11,  // 95: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
-	13,  // 96: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
-	14,  // 97: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
-	17,  // 98: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
-	18,  // 99: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
-	20,  // 100: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
-	21,  // 101: tollgate.v1.Clearing.SetGuard:input_type -> tollgate.v1.SetGuardRequest
-	22,  // 102: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
-	23,  // 103: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
-	24,  // 104: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
-	26,  // 105: tollgate.v1.Clearing.GetSettlement:input_type -> tollgate.v1.GetSettlementRequest
-	29,  // 106: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
-	30,  // 107: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
-	32,  // 108: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
-	33,  // 109: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
-	35,  // 110: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
-	36,  // 111: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
-	38,  // 112: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
-	39,  // 113: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
-	40,  // 114: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
-	41,  // 115: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
-	43,  // 116: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
-	47,  // 117: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
-	52,  // 118: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
-	54,  // 119: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
-	3,   // 120: tollgate.v1.Clearing.Poll:output_type -> tollgate.v1.Mail
-	54,  // 121: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
-	54,  // 122: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
-	54,  // 123: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
-	8,   // 124: tollgate.v1.Clearing.GetReceipt:output_type -> tollgate.v1.Receipt
-	12,  // 125: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
-	12,  // 126: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
-	16,  // 127: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
-	16,  // 128: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
-	57,  // 129: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
-	19,  // 130: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
-	57,  // 131: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
-	57,  // 132: tollgate.v1.Clearing.SetGuard:output_type -> tollgate.v1.Account
-	57,  // 133: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
-	25,  // 134: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
-	25,  // 135: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
-	27,  // 136: tollgate.v1.Clearing.GetSettlement:output_type -> tollgate.v1.Settlement
-	31,  // 137: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
-	31,  // 138: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
-	60,  // 139: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
-	34,  // 140: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
-	37,  // 141: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
-	37,  // 142: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
-	37,  // 143: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
-	37,  // 144: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
-	42,  // 145: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
-	42,  // 146: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
-	60,  // 147: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
-	117, // [117:148] is the sub-list for method output_type
-	86,  // [86:117] is the sub-list for method input_type
-	86,  // [86:86] is the sub-list for extension type_name
-	86,  // [86:86] is the sub-list for extension extendee
-	0,   // [0:86] is the sub-list for field type_name
+	49,  // 64: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
+	51,  // 65: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
+	52,  // 66: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
+	55,  // 67: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
+	48,  // 68: tollgate.v1.ServerBatch.reach:type_name -> tollgate.v1.Reach
+	57,  // 69: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
+	50,  // 70: tollgate.v1.Welcome.withdrawals:type_name -> tollgate.v1.Withdrawals
+	62,  // 71: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
+	55,  // 72: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
+	58,  // 73: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
+	25,  // 74: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
+	31,  // 75: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
+	61,  // 76: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
+	34,  // 77: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
+	37,  // 78: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
+	42,  // 79: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
+	12,  // 80: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
+	16,  // 81: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
+	19,  // 82: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
+	27,  // 83: tollgate.v1.Response.settlement:type_name -> tollgate.v1.Settlement
+	8,   // 84: tollgate.v1.Response.receipt:type_name -> tollgate.v1.Receipt
+	53,  // 85: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
+	54,  // 86: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
+	44,  // 87: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
+	0,   // 88: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
+	1,   // 89: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
+	2,   // 90: tollgate.v1.Clearing.Poll:input_type -> tollgate.v1.PollRequest
+	4,   // 91: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
+	5,   // 92: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
+	6,   // 93: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
+	7,   // 94: tollgate.v1.Clearing.GetReceipt:input_type -> tollgate.v1.GetReceiptRequest
+	10,  // 95: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
+	11,  // 96: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
+	13,  // 97: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
+	14,  // 98: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
+	17,  // 99: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
+	18,  // 100: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
+	20,  // 101: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
+	21,  // 102: tollgate.v1.Clearing.SetGuard:input_type -> tollgate.v1.SetGuardRequest
+	22,  // 103: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
+	23,  // 104: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
+	24,  // 105: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
+	26,  // 106: tollgate.v1.Clearing.GetSettlement:input_type -> tollgate.v1.GetSettlementRequest
+	29,  // 107: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
+	30,  // 108: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
+	32,  // 109: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
+	33,  // 110: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
+	35,  // 111: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
+	36,  // 112: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
+	38,  // 113: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
+	39,  // 114: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
+	40,  // 115: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
+	41,  // 116: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
+	43,  // 117: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
+	47,  // 118: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
+	53,  // 119: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
+	55,  // 120: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
+	3,   // 121: tollgate.v1.Clearing.Poll:output_type -> tollgate.v1.Mail
+	55,  // 122: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
+	55,  // 123: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
+	55,  // 124: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
+	8,   // 125: tollgate.v1.Clearing.GetReceipt:output_type -> tollgate.v1.Receipt
+	12,  // 126: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
+	12,  // 127: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
+	16,  // 128: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
+	16,  // 129: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
+	58,  // 130: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
+	19,  // 131: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
+	58,  // 132: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
+	58,  // 133: tollgate.v1.Clearing.SetGuard:output_type -> tollgate.v1.Account
+	58,  // 134: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
+	25,  // 135: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
+	25,  // 136: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
+	27,  // 137: tollgate.v1.Clearing.GetSettlement:output_type -> tollgate.v1.Settlement
+	31,  // 138: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
+	31,  // 139: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
+	61,  // 140: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
+	34,  // 141: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
+	37,  // 142: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
+	37,  // 143: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
+	37,  // 144: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
+	37,  // 145: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
+	42,  // 146: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
+	42,  // 147: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
+	61,  // 148: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
+	118, // [118:149] is the sub-list for method output_type
+	87,  // [87:118] is the sub-list for method input_type
+	87,  // [87:87] is the sub-list for extension type_name
+	87,  // [87:87] is the sub-list for extension extendee
+	0,   // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_clearing_proto_init() }
@@ -4852,7 +4944,7 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Request_SetConfinement)(nil),
 		(*Request_SetGuard)(nil),
 	}
-	file_tollgate_v1_clearing_proto_msgTypes[50].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[51].OneofWrappers = []any{
 		(*Response_Problem)(nil),
 		(*Response_Payment)(nil),
 		(*Response_Account)(nil),
@@ -4874,7 +4966,7 @@ func file_tollgate_v1_clearing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_clearing_proto_rawDesc), len(file_tollgate_v1_clearing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
