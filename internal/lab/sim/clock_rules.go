@@ -65,7 +65,7 @@ func (o *oracle) timingOf(t *truth) timing {
 func (o *oracle) proposing(s *server, entry *shard.Entry) {
 	now := stamping{at: o.world.now}
 	// Until a resumed leader hears its followers' clocks again, it goes by what they read before the snapshot.
-	if past := o.world.resumed; past != nil && past.machine.process == s.process {
+	if past := o.world.resumed; past != nil && s.process != nil && past.program == s.process.program {
 		now.at = min(max(time.Duration(entry.Wall)-epoch, now.at-past.forgotten), now.at)
 		now.behind = o.world.now - now.at
 	}

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
 const (
@@ -48,8 +50,11 @@ func (l *load) crawl() {
 		}
 		l.runFor(200 * time.Millisecond)
 		tooSlow := !disks && by > slowestInTime || slices.ContainsFunc(replicas, func(s *server) bool { return s.writeTime() > slowestInTime })
-		if tooSlow && !l.hasSettledLeader(t) {
-			l.oracle.termination.excuse(replicas) // for the known issue slow-election-misses-the-deadline; crawlStillFor bounds it
+		for _, other := range l.oracle.truths {
+			slowed := other == t || !disks && !l.keepsQuickMajority(other.Self, replicas)
+			if tooSlow && slowed && !l.hasSettledLeader(other) {
+				l.oracle.termination.excuse(l.replicasOf(other.Self)) // for the known issue slow-election-misses-the-deadline; crawlStillFor bounds it
+			}
 		}
 		if t.Progress.Entries > before {
 			movedAt = l.now
@@ -59,6 +64,12 @@ func (l *load) crawl() {
 	}
 	slow(0)
 	l.awaitRecovery()
+}
+
+// keepsQuickMajority reports whether most of a shard's replicas are joined by paths other than those between these servers.
+func (w *world) keepsQuickMajority(shard domain.ShardID, slow []*server) bool {
+	hosts := hostsOf(slow)
+	return count(w.replicasOf(shard), func(s *server) bool { return !slices.Contains(hosts, s.host) })+1 >= w.majority()
 }
 
 // hasSettledLeader reports whether none of a shard's replicas has gone on to a later term than that of its last entry.

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/node"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
 )
 
 // crashAt ends a process inside one of its next few syncs or renames.
@@ -22,12 +24,19 @@ func (n *nemesis) crashInSnapshot(s *server) func() {
 	return n.network.isolate(s)
 }
 
-// loseDisk swaps a disk, unless that would leave its shard without a majority of sound ones, as replicas or as another's witnesses.
+// mayLose reports whether a server's disk can go, and leave every shard a majority of sound ones, of its replicas and of its witnesses.
+func (w *world) mayLose(s *server) bool {
+	return !s.superseded() && !slices.ContainsFunc(w.groupsOf(s), func(group []*server) bool { return !w.othersAreSound(group, s) })
+}
+
+func (w *world) othersAreSound(group []*server, s *server) bool {
+	sound := func(other *server) bool { return !other.forgot && !other.corrupted && !other.forgotAsWitness() }
+	return count(except(group, s), sound) >= w.majority()
+}
+
+// loseDisk ends the machine's processes and swaps one disk, if it may.
 func (n *nemesis) loseDisk(s *server, replacement func() image) func() {
-	sound := func(other *server) bool {
-		return !other.forgot && !other.corrupted && !other.forgotAsWitness
-	}
-	if count(except(n.replicasOf(s.shard), s), sound) < n.majority() {
+	if !n.mayLose(s) {
 		return nil
 	}
 	pick(n.world, s.kill, s.powerOff)()
@@ -104,6 +113,9 @@ func (n *nemesis) corruptDisk(s *server) func() {
 	return n.loseDisk(s, func() image {
 		s.corrupted = true
 		files, pattern := s.disk.image(), pick(n.world, "log/*", "log/*", "state/*.sst", "state/*.rows", "state/MANIFEST-*", "label.json")
+		if s.replica == 0 {
+			pattern = store.WitnessDir + "/*"
+		}
 		paths := files.matching(pattern)
 		which := n.rand.Float64()
 		where := n.rand.Float64()

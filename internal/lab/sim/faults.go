@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node"
 )
 
@@ -20,10 +19,10 @@ var lasting = []fault{
 	{"isolation", func(n *nemesis, s *server) func() { return n.network.isolate(s) }},
 	{"partition from its shard", func(n *nemesis, s *server) func() { return n.network.partition(only(s), n.replicasOf(s.shard)) }},
 	{"partition from other shards", func(n *nemesis, s *server) func() {
-		return n.network.partition(only(s), except(n.servers, n.replicasOf(s.shard)...))
+		return n.network.partition(only(s), n.apartFrom(n.replicasOf(s.shard)...))
 	}},
-	{"deafness", func(n *nemesis, s *server) func() { return n.network.partitionOneWay(n.servers, only(s)) }},
-	{"dumbness", func(n *nemesis, s *server) func() { return n.network.partitionOneWay(only(s), n.servers) }},
+	{"deafness", func(n *nemesis, s *server) func() { return n.network.partitionOneWay(n.hosts, only(s)) }},
+	{"dumbness", func(n *nemesis, s *server) func() { return n.network.partitionOneWay(only(s), n.hosts) }},
 	{"partition between two", func(n *nemesis, s *server) func() { return n.network.partition(only(s), only(n.victim())) }},
 	{"one-way partition between two", func(n *nemesis, s *server) func() { return n.network.partitionOneWay(only(s), only(n.victim())) }},
 	{"pause", func(n *nemesis, s *server) func() { return n.pause(s, false) }},
@@ -40,7 +39,7 @@ var outages = append([]fault{
 	{"partition", (*nemesis).partition},
 	{"suspension", func(n *nemesis, s *server) func() { return n.pause(s, true) }},
 	{"power loss of a shard", func(n *nemesis, s *server) func() { return n.blackout(n.replicasOf(s.shard)) }},
-	{"power loss everywhere", func(n *nemesis, _ *server) func() { return n.blackout(n.servers) }},
+	{"power loss everywhere", func(n *nemesis, _ *server) func() { return n.blackout(n.hosts) }},
 	{"crash in a sync", func(n *nemesis, s *server) func() { return n.crashAt(s, "", 3) }},
 	{"crash in a start", func(n *nemesis, s *server) func() { s.kill(); s.start(); return n.crashAt(s, "", 40) }},
 	{"crash in a snapshot", (*nemesis).crashInSnapshot},
@@ -117,7 +116,7 @@ func (n *nemesis) stop() {
 	for _, undo := range n.undo {
 		undo()
 	}
-	for _, s := range n.servers {
+	for _, s := range n.allDisks() {
 		s.trip = nil
 		s.start()
 	}
@@ -125,6 +124,9 @@ func (n *nemesis) stop() {
 
 // victim returns a server, as likely a leader as not.
 func (n *nemesis) victim() *server {
+	if n.shares() && n.chance(0.3) {
+		return pick(n.world, n.hosts...)
+	}
 	s := pick(n.world, n.servers...)
 	if leader := n.leaderOf(s.shard); leader != nil && n.chance(0.4) {
 		return leader
@@ -140,7 +142,7 @@ func (n *nemesis) badWeather(*server) func() {
 
 func (n *nemesis) slowPaths(s *server) func() {
 	var slowed []*path
-	for _, other := range n.servers {
+	for _, other := range n.hosts {
 		if p := pick(n.world, n.network.path(s, other), n.network.path(other, s), nil); p != nil {
 			p.delay = n.between(0, pick(n.world, 100*time.Millisecond, 2*time.Second))
 			slowed = append(slowed, p)
@@ -154,14 +156,15 @@ func (n *nemesis) slowPaths(s *server) func() {
 }
 
 func (n *nemesis) partition(*server) func() {
-	return n.network.isolate(slices.DeleteFunc(slices.Clone(n.servers), func(*server) bool { return n.chance(0.5) })...)
+	return n.network.isolate(slices.DeleteFunc(slices.Clone(n.hosts), func(*server) bool { return n.chance(0.5) })...)
 }
 
 func (n *nemesis) pause(s *server, stopClock bool) func() {
-	if s.process == nil || s.process.paused {
+	p := s.host.process
+	if p == nil || p.paused {
 		return nil
 	}
-	return s.process.pause(stopClock)
+	return p.pause(stopClock)
 }
 
 func (n *nemesis) blackout(servers []*server) func() {
@@ -182,8 +185,13 @@ func (n *nemesis) clockJump(s *server) func() {
 }
 
 func (n *nemesis) drain(s *server) func() {
-	s.setDrained(true)
-	return func() { s.setDrained(false) }
+	set := func(drained bool) {
+		for _, part := range s.parts {
+			part.setDrained(drained)
+		}
+	}
+	set(true)
+	return func() { set(false) }
 }
 
 // leaveDrained drains none, some or all of the servers, and never undoes it.
@@ -199,7 +207,7 @@ func (n *nemesis) leaveDrained() {
 }
 
 func (n *nemesis) handOver(s *server) func() {
-	transferee := pick(n.world, domain.MachineID(0), pick(n.world, n.replicasOf(s.shard)...).id)
-	s.post(func(n *node.Replica) { _ = n.Raft.HandOver(domain.ReplicaID(transferee)) }) // it may refuse, as it may refuse an operator
+	transferee := pick(n.world, 0, pick(n.world, n.replicasOf(s.shard)...).replica)
+	s.post(func(n *node.Replica) { _ = n.Raft.HandOver(transferee) }) // it may refuse, as it may refuse an operator
 	return func() {}
 }

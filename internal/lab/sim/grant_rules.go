@@ -18,6 +18,7 @@ type grantRules struct {
 // An exchange is the requests that one grant may be the answer to.
 type exchange struct {
 	replica, witness domain.MachineID
+	shard            domain.ShardID
 	tag              uint64
 	mark             domain.SummedPosition // or zero, for a vote
 }
@@ -25,6 +26,7 @@ type exchange struct {
 // A ballot is one vote of one unbroken memory of a witness.
 type ballot struct {
 	witness     domain.MachineID
+	shard       domain.ShardID
 	nonce, term uint64
 }
 
@@ -42,13 +44,13 @@ func (r *grantRules) overhear(_ *server, packet []byte) {
 	c := codec.Reader(packet)
 	h.Fields(c)
 	for len(c.Buffer()) > 0 && c.Err() == nil {
-		var message peer.Message
-		peer.Messages.Fields(c, &message)
-		switch m := message.(type) {
+		var letter peer.Letter
+		letter.Fields(c)
+		switch m := letter.Message.(type) {
 		case *peer.WitnessRequest:
-			r.note(exchange{replica: h.From, witness: h.To, tag: m.Tag}, m)
+			r.note(exchange{replica: h.From, witness: h.To, shard: m.Shard, tag: m.Tag}, m)
 		case *peer.WitnessAnswer:
-			r.check(exchange{replica: h.To, witness: h.From, tag: m.Tag}, m)
+			r.check(exchange{replica: h.To, witness: h.From, shard: m.Shard, tag: m.Tag}, m)
 		}
 	}
 }
@@ -83,7 +85,7 @@ func (r *grantRules) check(e exchange, granted *peer.WitnessAnswer) {
 	if asked.Purpose != peer.Vote {
 		return
 	}
-	b := ballot{e.witness, granted.Nonce, asked.Term}
+	b := ballot{e.witness, e.shard, granted.Nonce, asked.Term}
 	if other := r.votes[b]; other != 0 && other != e.replica {
 		r.world.fail("grants", "server %d votes for servers %d and %d in term %d", e.witness, other, e.replica, asked.Term)
 	}

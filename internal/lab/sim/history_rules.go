@@ -52,19 +52,19 @@ func (l *load) readHistory() {
 	case 5:
 		cursors := l.feedEnds()
 		cursors[home] = pick(l.world, cursors[home], from.Number)
-		l.follow(pick(l.world, l.servers...), t.id.Member(), cursors, func(bool) {})
+		l.follow(pick(l.world, l.hosts...), t.id.Member(), cursors, func(bool) {})
 		return
 	case 1, 2:
 		if len(known) > 0 {
 			request = &call.Status{ID: pick(l.world, known...).id, Detail: l.chance(0.5)}
 		}
 	}
-	t.send(pick(l.world, l.servers...), request, ignore)
+	t.send(pick(l.world, l.hosts...), request, ignore)
 }
 
 // readRange follows a statement's cursors, each at any door, to its end or for a few pages with postings.
 func (l *load) readRange(t *terminal, request call.Statement) {
-	t.send(pick(l.world, l.servers...), &request, func(answer call.Answer) {
+	t.send(pick(l.world, l.hosts...), &request, func(answer call.Answer) {
 		if page, ok := answer.(*domain.Postings); ok && page.More && (len(page.Postings) == 0 || l.chance(0.5)) {
 			next := request
 			next.Cursor = page.Cursor
@@ -75,10 +75,10 @@ func (l *load) readRange(t *terminal, request call.Statement) {
 
 // follow has a door wait for a member's postings. It may skip only those of others, and must not wait for long.
 func (w *world) follow(door *server, member domain.MemberID, from []uint64, then func(more bool)) {
-	if door.node() == nil {
+	p := door.door()
+	if p == nil {
 		return
 	}
-	p := door.process
 	p.whenAwake(func() {
 		cursors, pauses, ended := slices.Clone(from), p.pauses, false
 		end := func(more bool) {
@@ -99,7 +99,7 @@ func (w *world) follow(door *server, member domain.MemberID, from []uint64, then
 			}
 			then(more)
 		}
-		if unread := p.node.Machine.Router.AwaitPostings(member, cursors, 0, end); len(unread) > 0 {
+		if unread := p.core.Router.AwaitPostings(member, cursors, 0, end); len(unread) > 0 {
 			end(true)
 		}
 		p.after(answerWithin, func() {
@@ -309,8 +309,8 @@ func (r *historyRules) readThrough(n *node.Replica) {
 	operator, through := domain.Terminal(0, 1), &call.InHistory{Through: reader.Recent.Count}
 	ask := func(request call.Request) call.Answer {
 		answer, err := reader.Answer(call.Call{Caller: operator, Request: request}, through)
-		if err != nil && !r.world.server(n.Machine.Self).corrupted && store.Collected(view) == uint64(len(reader.Sealed)) {
-			r.world.fail("history", "server %d cannot answer %s: %v", n.Machine.Self, describe(request), err)
+		if err != nil && !r.world.servers[n.ID-1].corrupted && store.Collected(view) == uint64(len(reader.Sealed)) {
+			r.world.fail("history", "replica %d cannot answer %s: %v", n.ID, describe(request), err)
 		}
 		return answer
 	}
@@ -331,7 +331,7 @@ func (r *historyRules) readThrough(n *node.Replica) {
 			r.world.counts["old outcomes read back"]++
 			r.payments.told(said)
 		} else if answer != nil {
-			r.world.fail("durability", "server %d has no outcome for %v, and says %+v", n.Machine.Self, p.id, answer)
+			r.world.fail("durability", "replica %d has no outcome for %v, and says %+v", n.ID, p.id, answer)
 		}
 	}
 }

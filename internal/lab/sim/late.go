@@ -21,7 +21,7 @@ type holding struct {
 // holdBack delivers an attempt to a door some seconds late, or keeps it for deliverHeld.
 func (w *world) holdBack(door *server, a *attempt) {
 	deliver := func() {
-		if p := door.process; door.node() != nil {
+		if p := door.door(); p != nil {
 			w.counts["attempts delivered late"]++
 			p.connect(a)
 			p.whenAwake(func() { p.submit(a, ignore) })

@@ -104,7 +104,7 @@ func (l *load) watch(t *terminal, seen *call.Watch) {
 	if l.stopped {
 		return
 	}
-	t.send(pick(l.world, l.servers...), seen, func(answer call.Answer) {
+	t.send(pick(l.world, l.hosts...), seen, func(answer call.Answer) {
 		if s, ok := answer.(*domain.ResourceState); ok {
 			l.watch(t, &call.Watch{OnResource: seen.OnResource, NewestToken: s.NewestToken, HolderCount: s.HolderCount, Wait: true})
 		} else {

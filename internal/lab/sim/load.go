@@ -119,10 +119,10 @@ func (l *load) listen() {
 
 // roam has a terminal listen, and move now and then.
 func (l *load) roam(t *terminal) {
-	t.listen(pick(l.world, l.servers...))
+	t.listen(pick(l.world, l.hosts...))
 	l.repeat(300*time.Millisecond, func() {
 		if t.listensAt == nil || t.listensAt.dead || l.chance(0.1) {
-			t.listen(pick(l.world, l.servers...))
+			t.listen(pick(l.world, l.hosts...))
 		}
 	})
 }
@@ -148,8 +148,6 @@ func (l *load) ask(t *terminal, request call.Request, then func(call.Answer)) {
 		t.insist(request, 1+l.rand.IntN(6), then)
 	}
 }
-
-func (l *load) soon(within time.Duration, do func()) { l.after(l.between(0, within), do) }
 
 // transfer returns a payment of one to each of the other accounts.
 func (l *load) transfer(t *terminal, from domain.AccountID, to ...domain.AccountID) *call.Pay {
@@ -276,7 +274,7 @@ func (l *load) read(t *terminal) {
 	default:
 		request = &call.GetAccount{OnAccount: call.OnAccount{Account: pick(l.world, l.accounts...)}}
 	}
-	t.send(pick(l.world, l.servers...), request, ignore)
+	t.send(pick(l.world, l.hosts...), request, ignore)
 }
 
 // lie repeats something old, or reuses an id, or uses a token that is stale or another's.

@@ -8,7 +8,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// A network carries packets between servers. In fair weather it keeps them in order, as TCP does.
+// A network carries packets between machines, each named by any of its servers. In fair weather it keeps them in order, as TCP does.
 type network struct {
 	world *world
 	weather
@@ -19,7 +19,7 @@ type network struct {
 // weather is the chance that a packet is lost, repeated, or held up while others pass it.
 type weather struct{ loss, duplication, reordering float64 }
 
-// A path runs one way between two servers.
+// A path runs one way between two machines.
 type path struct {
 	partitions int
 	delay      time.Duration
@@ -77,8 +77,11 @@ func (n *network) partition(these, those []*server) (heal func()) {
 }
 
 func (n *network) isolate(servers ...*server) (heal func()) {
-	return n.partition(servers, except(n.world.servers, servers...))
+	return n.partition(servers, n.world.apartFrom(servers...))
 }
+
+// apartFrom returns the hosts of all machines but these servers'.
+func (w *world) apartFrom(servers ...*server) []*server { return except(w.hosts, hostsOf(servers)...) }
 
 func only(servers ...*server) []*server { return servers }
 

@@ -111,7 +111,7 @@ func (o *oracle) reported(s *server, status replica.Status) {
 	}
 	leaders := o.truths[s.shard].leaders
 	if other := leaders[status.Term]; other != 0 && other != status.Leader {
-		o.world.fail("one leader a term", "servers %d and %d both lead in term %d", other, status.Leader, status.Term)
+		o.world.fail("one leader a term", "replicas %d and %d both lead in term %d", other, status.Leader, status.Term)
 	}
 	if leaders[status.Term] == 0 {
 		o.checkElection(s.shard, status)
@@ -124,7 +124,7 @@ func (o *oracle) reported(s *server, status replica.Status) {
 func (o *oracle) checkReadiness(s *server, status replica.Status) {
 	t := o.truths[s.shard]
 	// Readiness rests on a bare majority, and a resumed machine can make one with those that missed what it forgot.
-	if past := o.world.resumed; past.ofShard(s.shard) && status.Term <= past.term {
+	if past := o.world.resumed; past.ofShard(s.shard) && status.Term <= past.terms[s.shard] {
 		s.process.misledAt = o.world.now
 	}
 	if !s.takesPart() || status.AppliedIndex >= t.last() {
@@ -212,7 +212,7 @@ func (o *oracle) checkRows(n *node.Replica) {
 		})
 		o.world.counts["replicas' rows compared"]++
 		if found.sum != t.at(view.Applied.Index).sum {
-			o.world.fail("replicas agree", "server %d's rows at entry %d are not those that the log gives", n.Machine.Self, view.Applied.Index)
+			o.world.fail("replicas agree", "replica %d's rows at entry %d are not those that the log gives", n.ID, view.Applied.Index)
 		}
 	}
 	view := n.Raft.View()

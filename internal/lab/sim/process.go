@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -27,44 +28,58 @@ const (
 	meshWakeTime = 10 * time.Microsecond
 	// logBytesPerEntry is small enough that a replica which is slow to catch up meets the log's bound.
 	logBytesPerEntry = 8 << 10
+	// markerBytes is the size of a record in a sync marker's file. The replica's comes first, and then a witness's for each shard.
+	markerBytes = 64
 	// epoch is the wall time at which every run starts.
 	epoch = 1_800_000_000 * time.Second
 )
 
-// A process is one life of a node. The door's side runs in the world's events.
-// The replica's side has a goroutine, which takes turns with the world's: it
+// A program is one life of a machine: all that its processes share.
+type program struct {
+	core      *node.Machine // nil until it has opened
+	topology  *domain.Topology
+	followed  int                           // the edition of the machine's file that the topology has
+	unflushed map[domain.MachineID][][]byte // packets
+	meshDue   bool
+
+	startedAt      time.Duration // by which its monotonic clock lags the world's
+	suspended      time.Duration // in all
+	clockResumedAt time.Duration // when it was last woken from a suspension
+	paused         bool
+	pauses         int
+	missed         []func()
+}
+
+func newProgram(m *machine) *program {
+	return &program{topology: topologyOf(m.file), followed: m.edition, startedAt: m.host.world.now, unflushed: map[domain.MachineID][][]byte{}}
+}
+
+// A process is one life of a server. The door's side runs in the world's events.
+// A replica's side has a goroutine, which takes turns with the world's: it
 // stops between two calls of Work, and inside each sync. So time passes while a
 // disk syncs, the door goes on answering, and the power can fail. Saves and
 // flushes take turns likewise, so the replica's side goes on while they do.
 type process struct {
 	*server
-	node      *node.Replica // nil until it has opened
-	status    replica.Status
-	posted    []func(*node.Replica)
-	unflushed map[domain.MachineID][][]byte // packets
+	*program
+	node   *node.Replica // nil until it has opened
+	status replica.Status
+	posted []func(*node.Replica)
 
 	threads
 	witness       witnessThread
 	inDisk, woken bool // of the replica's side
-	meshDue       bool
 	metError      bool // from its disk
 
-	startedAt      time.Duration // by which its monotonic clock lags the world's
-	suspended      time.Duration // in all
-	clockResumedAt time.Duration // when it was last woken from a suspension
-	misledAt       time.Duration // when it last had a leader in a term that a resumed machine was in
-	paused         bool
-	pauses         int
-	missed         []func()
+	misledAt time.Duration // when it last had a leader in a term that a resumed machine was in
 
 	// A dead process runs on to its end, unseen, on a disk that nobody else has.
 	dead    bool
 	drained bool
 }
 
-func newProcess(s *server) *process {
-	p := &process{server: s, status: replica.Status{Role: "opening"}, startedAt: s.world.now, inDisk: true,
-		unflushed: map[domain.MachineID][][]byte{}}
+func newProcess(s *server, in *program) *process {
+	p := &process{server: s, program: in, status: replica.Status{Role: "opening"}, inDisk: true}
 	machine, cfg := p.config()
 	p.main = p.spawn(0, func() {
 		defer p.exit(nil)
@@ -73,19 +88,35 @@ func newProcess(s *server) *process {
 	return p
 }
 
+// startParts opens the replicas that have processes of their own, and do not run.
+func (p *process) startParts() {
+	if p.core == nil || p.followed != p.edition {
+		return
+	}
+	for _, s := range p.parts[1:] {
+		if s.listed && s.process == nil {
+			p.world.note("%v starts", s)
+			s.process = newProcess(s, p.program)
+		}
+	}
+}
+
 func (p *process) config() (node.Config, node.ReplicaConfig) {
 	w, log := p.world, slog.New(slog.DiscardHandler)
 	if w.trace != nil {
 		log = slog.New(slog.NewTextHandler(logWriter{p}, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
 	}
-	disk := p.storeOptions(errorfs.Wrap(cacheFS{p.disk, p}, errorfs.InjectorFunc(p.useDisk)), log)
+	disk := store.Options{FS: errorfs.Wrap(cacheFS{p.disk, p}, errorfs.InjectorFunc(p.useDisk))}
+	if p.replica != 0 {
+		disk = p.storeOptions(disk.FS, log)
+	}
 	disk.Failed = p.exit
 	disk.Scheduler = scheduler{p}
 	limits := domain.DefaultLimits()
 	limits.Shard = w.limits
-	machine := node.Config{Self: p.id, Release: p.release, Topology: w.topology, Limits: limits, Pace: w.pace, Wire: p, Terminals: p, Clock: p, Log: log,
+	machine := node.Config{Self: p.id, Release: p.release, Topology: p.topology, Limits: limits, Pace: w.pace, Wire: p, Terminals: p, Clock: p, Log: log,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), WakeMesh: func() { p.workMeshIn(meshWakeTime) }}
-	return machine, node.ReplicaConfig{ID: p.replica, Store: disk, KeepEntries: w.keepEntries,
+	return machine, node.ReplicaConfig{ID: p.replica, Log: log, Store: disk, KeepEntries: w.keepEntries,
 		LogBytes: int64(w.keepEntries) * logBytesPerEntry, EnoughPending: w.enoughPending, SyncMarker: p.openSyncMarker(), Wake: p.wake,
 		Suspended: func() time.Duration { return p.suspended }, Archive: p.archive(), Keep: w.keep, Backups: p.backups(),
 		Proposing: func(entry *shard.Entry) { p.world.oracle.proposing(p.server, entry) },
@@ -100,29 +131,72 @@ func (p *process) config() (node.Config, node.ReplicaConfig) {
 		}}
 }
 
-// live is what a real server's replica goroutine does.
+// live opens what the server has, and runs it until the process dies.
 func (p *process) live(machine node.Config, cfg node.ReplicaConfig) error {
-	m := node.NewMachine(machine)
-	n, err := m.OpenReplica(cfg)
-	if err != nil {
-		return err
+	m, isHost := p.core, p.server == p.host
+	if isHost {
+		m = node.NewMachine(machine)
 	}
-	defer func() { _ = n.Close() }() // a simulated disk may have failed on purpose
-	if err := m.OpenWitness(node.WitnessConfig{FS: cfg.Store.FS, Dir: dataDir, SyncMarker: cfg.SyncMarker, Wake: p.wakeWitness}); err != nil {
-		return err
+	var n *node.Replica
+	switch {
+	case !isHost && (p.dead || !p.listed): // it has gone before its first turn
+		return nil
+	case p.replica == 0:
+		must(errors.Join(p.disk.MkdirAll(dataDir, 0o700), store.SyncDir(p.disk, "/")))
+	default:
+		var err error
+		n, err = m.OpenReplica(cfg)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = n.Close() }() // a simulated disk may have failed on purpose
+	}
+	if isHost {
+		if err := p.openHost(m, cfg); err != nil {
+			return err
+		}
 	}
 	p.node = n
+	if n != nil {
+		p.work(n)
+		return nil
+	}
+	p.status.Role = "host"
+	p.inDisk = false
+	for !p.dead {
+		p.park()
+	}
+	return nil
+}
+
+// openHost starts the witness, the door, and any replicas that have processes of their own.
+func (p *process) openHost(m *node.Machine, cfg node.ReplicaConfig) error {
+	if !p.doorOnly {
+		if err := m.OpenWitness(node.WitnessConfig{FS: cfg.Store.FS, Dir: dataDir, SyncMarker: cfg.SyncMarker, Wake: p.wakeWitness}); err != nil {
+			return err
+		}
+	}
+	if !p.dead {
+		p.core = m
+		p.tickDoor()
+		p.startWitness()
+		p.followFile()
+	}
+	return nil
+}
+
+// work is what a real server's replica goroutine does.
+func (p *process) work(n *node.Replica) {
+	var err error
 	if end := n.Raft.Store.Log.End(); !p.dead && !p.forgot && !p.corrupted && end.Behind(p.logEnd) {
 		p.world.fail("durability", "%v had synced its log through %+v, and starts on the same disk at %+v", p.server, p.logEnd, end)
 	}
 	p.noteSynced()
-	p.tickDoor()
-	p.startWitness()
 	if !p.abandoned {
 		p.posted = append(p.posted, p.world.oracle.checkRows)
 	}
 	p.abandoned = false
-	for !p.dead {
+	for !p.dead && p.listed {
 		for len(p.posted) > 0 && err == nil {
 			post := p.posted[0]
 			p.posted = p.posted[1:]
@@ -153,18 +227,22 @@ func (p *process) live(machine node.Config, cfg node.ReplicaConfig) error {
 		p.inDisk = false
 		p.sleep(max(wait, workTime))
 	}
-	return nil
 }
 
-// exit ends the process because its disk has failed. A supervisor starts the next.
+// exit ends the process because its disk has failed. A supervisor starts the next. A replica that shares its machine stops alone.
 func (p *process) exit(err error) {
 	if p.dead {
 		return
 	}
 	w := p.world
-	p.die(p.disk.cached())
+	if p.server == p.host || err != nil && p.outOfDate(err) {
+		dead := p.dieTogether(disk.cached)
+		w.after(0, func() { runOut(dead) }) // this may be one of their threads
+	} else {
+		p.die(p.disk.cached())
+	}
 	if err == nil {
-		return // it is panicking
+		return // it is panicking, or its replica has moved
 	}
 	w.note("%v stops: %v", p.server, err)
 	if p.outOfDate(err) {
@@ -183,6 +261,13 @@ func (p *process) exit(err error) {
 	w.after(300*time.Millisecond, p.server.start)
 }
 
+// end stops a replica that has a process of its own, and leaves its machine running.
+func (p *process) end() {
+	p.world.note("%v is closed", p.server)
+	p.die(p.disk.cached())
+	p.runOutIfDead()
+}
+
 func (p *process) die(leaving disk) {
 	if slices.ContainsFunc(p.all, func(t *thread) bool { return t != p.main && t != p.witness.thread }) {
 		p.world.counts["crashes during a save or a flush"]++
@@ -196,6 +281,9 @@ func (p *process) die(leaving disk) {
 	p.dead = true
 	p.server.disk = leaving
 	p.server.process = nil
+	if p.node != nil {
+		p.node.Leave()
+	}
 }
 
 func (p *process) wake() {
@@ -250,7 +338,7 @@ func (p *process) noteSynced() {
 
 func (p *process) tickDoor() {
 	p.after(node.DoorTick, func() {
-		p.node.Machine.TickDoor()
+		p.core.TickDoor()
 		p.tickDoor()
 	})
 }
@@ -263,7 +351,7 @@ func (p *process) workMeshIn(d time.Duration) {
 	p.meshDue = true
 	p.after(d, func() {
 		p.meshDue = false
-		if p.node != nil && p.node.Machine.WorkMesh() {
+		if p.core != nil && p.core.WorkMesh() {
 			p.workMeshIn(p.world.pace / 4)
 		}
 	})
@@ -273,13 +361,13 @@ func (p *process) after(d time.Duration, do func()) { p.world.plan(p, d, func() 
 
 func (p *process) whenAwake(do func()) {
 	if p.paused {
-		p.missed = append(p.missed, do)
+		p.missed = append(p.missed, func() { p.whenAwake(do) })
 	} else if !p.dead {
 		do()
 	}
 }
 
-// pause freezes the process until resume is called. A machine that is suspended stops its monotonic clock too.
+// pause freezes the whole program until resume is called. A machine that is suspended stops its monotonic clock too.
 func (p *process) pause(stopClock bool) (resume func()) {
 	since := p.world.now
 	p.paused = true
@@ -294,7 +382,7 @@ func (p *process) pause(stopClock bool) (resume func()) {
 		p.paused = false
 		p.missed = nil
 		for _, do := range missed {
-			p.whenAwake(do)
+			do()
 		}
 	}
 }
@@ -361,7 +449,7 @@ func (f syncMarkerFile) WriteAt(record []byte, at int64) (int, error) {
 	if at == 0 { // the replica's record
 		f.noteSynced()
 	} else {
-		f.noteRecord()
+		f.noteRecord(domain.ShardID(at/markerBytes - 1))
 	}
 	return len(record), nil
 }

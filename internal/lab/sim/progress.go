@@ -26,7 +26,7 @@ func (w *world) allTakePart() bool {
 			return false
 		}
 	}
-	return true
+	return w.filesOnTheWay == 0
 }
 
 func (w *world) awaitRecovery() {
@@ -61,6 +61,7 @@ func (l *load) finish() {
 	l.awaitPayments()
 	l.oracle.payments.checkBooks(slices.Concat(l.oracle.controls.finish(), l.oracle.guards.accounts(), l.accounts))
 	l.oracle.periods.finish()
+	l.awaitDoors()
 	l.awaitFloors()
 	l.awaitCollection()
 	l.awaitBackups()
@@ -90,7 +91,7 @@ func (l *load) keepPaying(payee func(shard int) int) (committed []bool, stop fun
 	var try func(shard int)
 	try = func(shard int) {
 		pay := l.transfer(l.prober, l.account(shard, accountsPerShard), l.account(payee(shard), accountsPerShard+1))
-		l.prober.send(pick(l.world, l.servers...), pay, func(answer call.Answer) {
+		l.prober.send(pick(l.world, l.hosts...), pay, func(answer call.Answer) {
 			if p, ok := answer.(*domain.Payment); ok && p.State == domain.Committed {
 				committed[shard] = true
 			}

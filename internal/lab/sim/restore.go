@@ -45,8 +45,8 @@ func (old *load) restore() *world {
 	defer w.survive()
 	for _, s := range w.servers {
 		s.formatWith(w.oracle.truths[s.shard].rows.Memory)
-		s.start()
 	}
+	w.startAll()
 	old.moveTo(w).carryOn(old)
 	return w
 }
@@ -90,7 +90,7 @@ func (l *load) carryOn(old *load) {
 		}
 	})
 
-	n := newNemesis(l.world, faults)
+	n := newNemesis(l.world, l.allFaults())
 	n.start(pick(l.world, 400*time.Millisecond, 2*time.Second))
 	l.runFor(restoredFor)
 	n.stop()

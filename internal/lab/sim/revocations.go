@@ -20,6 +20,15 @@ func (l *load) revokeSoon() {
 	})
 }
 
+// awaitDoors checks that every door comes to admit terminals, but not one that every shard has revoked.
+func (w *world) awaitDoors() {
+	revoked := !slices.ContainsFunc(w.oracle.truths, func(t *truth) bool { return !t.IsRevoked(thief) })
+	lags := func(s *server) bool { return s.door() == nil || revoked && !s.door().core.Revoked(thief) }
+	if !w.poll(answerWithin, func() bool { return !slices.ContainsFunc(w.hosts, lags) }) && w.failure == nil {
+		w.fail("revocation", "the faults are over, and %v admits nobody, or admits %v", w.hosts[slices.IndexFunc(w.hosts, lags)], thief)
+	}
+}
+
 // revocationRules check that a shard that has revoked the thief does nothing more for it.
 type revocationRules struct {
 	*oracle

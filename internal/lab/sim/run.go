@@ -33,6 +33,9 @@ const Sealing = 1_000_000_000_000_000
 // Archiving is the first seed whose shards also have an archive, and drop their segments.
 const Archiving = 2 * Sealing
 
+// Sharing is the first seed whose replicas share machines. The ranges above begin again from it.
+const Sharing = 4 * Sealing
+
 // A Result is what came of one seed.
 type Result struct {
 	// Err is the first breach of a promise, if any.
@@ -62,19 +65,26 @@ func Run(seed uint64, trace io.Writer) Result {
 func worldOf(seed uint64, trace io.Writer) *world {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	shape := randomShape(rng)
-	if seed >= Forgetting && seed < Sealing {
+	kind := seed % Sharing
+	if kind >= Forgetting && kind < Sealing {
 		shape.onlyForgets = true
 		shape.shards = 2
 		shape.replicas = [...]int{3, 3, 3, 5}[seed%4]
 	}
-	if seed >= Sealing {
+	if kind >= Sealing {
 		shape.limits.Window = time.Duration(300+rng.IntN(3000)) * time.Millisecond
 		shape.limits.SegmentRows = 1 << rng.IntN(9)
 	}
-	if seed >= Archiving {
+	if kind >= Archiving {
 		shape.archives = true
 		shape.ships = true
 		shape.keep = history.Keep{Bytes: int64(rng.IntN(2)) * 20_000, For: time.Hour}
+	}
+	if seed >= Sharing {
+		if shape.replicas < 5 {
+			shape.shards = [...]int{1, 2, 2, 3, 3, 4, 4, 6}[rng.IntN(8)]
+		}
+		shape.arrangement = randomArrangement(rng, shape)
 	}
 	w := newWorld(rng, shape, trace)
 	w.twinning.replay = func(prepare func(*world)) {
@@ -110,9 +120,15 @@ func randomShape(rng *rand.Rand) shape {
 func (w *world) begin() *load {
 	for _, s := range w.servers {
 		s.format()
+	}
+	w.startAll()
+	return newLoad(w)
+}
+
+func (w *world) startAll() {
+	for _, s := range w.hosts {
 		s.start()
 	}
-	return newLoad(w)
 }
 
 func (w *world) play() (l *load) {
@@ -142,7 +158,7 @@ func (w *world) play() (l *load) {
 		return l
 	}
 
-	n := newNemesis(w, faults)
+	n := newNemesis(w, w.allFaults())
 	n.start(pick(w, 150*time.Millisecond, 400*time.Millisecond, time.Second))
 	w.holding.chance = pick(w, 0, 0, 0.02, 0.2)
 	if w.archives {
@@ -153,6 +169,9 @@ func (w *world) play() (l *load) {
 	n.stop()
 	w.holding.chance = 0
 	w.awaitRecovery()
+	if w.shares() {
+		w.mendDisks()
+	}
 
 	// Faults that come and go can hide a cluster that works only once all are gone.
 	n.leaveDrained()

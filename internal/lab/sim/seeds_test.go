@@ -66,10 +66,8 @@ func TestSeeds(t *testing.T) {
 				next++
 				mu.Unlock()
 				result := Run(seed, nil)
-				if result.Err == nil && seed%2 == 0 && seed < Forgetting {
-					result, seed = withTwin(result, seed+[...]uint64{Sealing, Archiving}[seed/2%2])
-				} else if result.Err == nil && seed%4 == 1 && seed < Forgetting {
-					result, seed = withTwin(result, Forgetting+seed/4)
+				if twin, has := twinOf(seed); has && result.Err == nil {
+					result, seed = withTwin(result, twin)
 				}
 				mu.Lock()
 				for what, n := range result.Counts {
@@ -87,6 +85,20 @@ func TestSeeds(t *testing.T) {
 	for _, what := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%12d  %s", counts[what], what)
 	}
+}
+
+// twinOf returns a seed of another range for an ordinary one, so that a run of those covers every range.
+func twinOf(seed uint64) (_ uint64, has bool) {
+	kind := seed % Sharing
+	switch {
+	case kind >= Forgetting:
+		return 0, false
+	case seed%2 == 0:
+		return seed + [...]uint64{Sealing, Archiving}[seed/2%2], true
+	case seed%4 == 1:
+		return seed - kind + Forgetting + kind/4, true
+	}
+	return Sharing + [...]uint64{0, Forgetting, 0, Archiving}[seed/4%4] + kind/4, seed < Sharing
 }
 
 // withTwin runs a seed of another range, and adds the first run's counts to it.
@@ -111,7 +123,8 @@ func TestASeedThatSealsReplaysExactly(t *testing.T) {
 func TestASeedReplaysExactly(t *testing.T) {
 	shorttest.Skip(t)
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+*seedCount/6; seed++ {
+	for n := range *seedCount / 6 {
+		seed := *firstSeed + n + n%4/3*Sharing
 		if once, again := Run(seed, nil), Run(seed, nil); once.Digest != again.Digest {
 			t.Errorf("seed %d gave packets %x and then %x", seed, once.Digest, again.Digest)
 		}

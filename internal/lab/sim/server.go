@@ -10,28 +10,24 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
-// A server is a machine: it outlasts its processes.
+// A server is one of a machine's disks, and what runs on it: a replica, the door and the witness, or all three. It outlasts its processes.
 type server struct {
+	*machine
 	world   *world
-	id      domain.MachineID
-	replica domain.ReplicaID
-	shard   domain.ShardID
+	replica domain.ReplicaID // or 0
+	shard   domain.ShardID   // the replica's; without one, any that faults at this server may be aimed at
+	listed  bool             // its machine's cluster file has the replica there
 
 	process *process // nil while it is down
-	release version.Release
 	disk    disk
-	boot    uint64 // how often it has lost power
 	// syncMarker is the contents of the marker's file. They outlast a reboot, as they would in a folder that is not in memory.
-	syncMarker  []byte
-	skew        time.Duration // of its wall clock
-	clockJumped bool
+	syncMarker []byte
 	// heavyEntry, if set, says how long the replica takes to apply an entry.
 	heavyEntry func(index uint64) time.Duration
 
@@ -51,10 +47,7 @@ type server struct {
 	trip func(path string)
 
 	logEnd domain.Position // as of its last sync
-	// synced is of its log's ends, and term is the highest that it has ever synced.
-	synced highWater
-	term   uint64
-	witnessTruth
+	*replicaTruth
 	// owed is the last entry that had been applied when its disk was swapped. Stories leave it unset.
 	owed domain.Position
 	// forgot is set from when it loses its disk until it has caught up.
@@ -63,11 +56,25 @@ type server struct {
 	abandoned bool
 }
 
-func (s *server) String() string { return fmt.Sprint("server ", s.id) }
+// A replicaTruth follows a replica from one server to the next. synced is of its log's ends, and term is the highest that it has ever synced.
+type replicaTruth struct {
+	synced highWater
+	term   uint64
+}
+
+func (s *server) String() string {
+	if s == s.host {
+		return fmt.Sprint("server ", s.id)
+	}
+	return fmt.Sprintf("server %d's replica %d of shard %d", s.id, s.replica, s.shard)
+}
+
+// superseded reports whether its replica has been moved to another server.
+func (s *server) superseded() bool { return s.replica != 0 && s.world.servers[s.replica-1] != s }
 
 func (s *server) storeOptions(fs vfs.FS, log *slog.Logger) store.Options {
 	return store.Options{FS: fs, Dir: dataDir, Label: store.LabelOf("sim", s.world.topology, s.replica), Log: log,
-		Simulated: true, SegmentSize: cmp.Or(s.world.logFileBytes, 8<<10), Nonce: uint64(epoch+s.world.now) + uint64(s.id)}
+		Simulated: true, SegmentSize: cmp.Or(s.world.logFileBytes, 8<<10), Nonce: uint64(epoch+s.world.now) + uint64(s.replica)}
 }
 
 func (s *server) format() {
@@ -82,40 +89,68 @@ func (s *server) formatWith(restored rows.Memory) {
 	}))
 }
 
-// start starts a process, unless one runs.
+// start starts whatever does not run on the server's machine.
 func (s *server) start() {
-	if s.process == nil {
-		s.world.note("%v starts", s)
-		s.process = newProcess(s)
+	switch host := s.host; {
+	case s.removed:
+	case host.process == nil:
+		s.world.note("%v starts", host)
+		host.process = newProcess(host, newProgram(s.machine))
+	default:
+		host.process.whenAwake(host.process.startParts)
 	}
 }
 
-// kill ends the process where it stands. What it wrote survives, and so does the sync marker.
+// kill ends all the machine's processes where they stand. What they wrote survives, and so do the sync markers.
 func (s *server) kill() {
-	if p := s.process; p != nil {
-		s.world.note("%v is killed", s)
-		p.die(s.disk.cached())
+	if s.host.process != nil {
+		s.world.note("%v is killed", s.host)
+	}
+	runOut(s.dieTogether(disk.cached))
+}
+
+// dieTogether ends the machine's processes at one moment, and returns them.
+func (m *machine) dieTogether(leaving func(disk) disk) (dead []*process) {
+	for _, s := range m.parts {
+		if p := s.process; p != nil {
+			p.die(leaving(s.disk))
+			dead = append(dead, p)
+		}
+	}
+	return dead
+}
+
+func runOut(dead []*process) {
+	for _, p := range dead {
 		p.runOutIfDead()
 	}
 }
 
 // powerOff also loses all or part of what was not synced, and begins another boot.
 func (s *server) powerOff() {
+	s.world.note("%v loses power", s.host)
+	s.boot++
+	for _, part := range s.parts {
+		part.loseUnsynced()
+	}
+	runOut(s.dieTogether(func(left disk) disk { return left }))
+}
+
+func (s *server) loseUnsynced() {
 	w := s.world
-	w.note("%v loses power", s)
-	part, cachedFloor := w.rand.Float64(), s.floor()
+	part, cachedFloors := w.rand.Float64(), map[domain.ShardID]domain.Position{}
+	for _, shard := range s.witnessed() {
+		cachedFloors[shard] = s.floor(shard)
+	}
 	written := pick(w, [2]float64{0, 0}, [2]float64{0, 0}, [2]float64{0, part}, [2]float64{part, 1}, [2]float64{0, 1})
 	s.disk = s.unwritten.lose(s.disk.torn(written[0], written[1]))
-	s.boot++
-	if floor := s.floor(); !s.forgotAsWitness && !s.corrupted && floor.Behind(s.lastFloor) && floor.Behind(cachedFloor) {
-		w.fail("durability", "%v had synced the floor %+v, and is left with %+v", s, s.lastFloor, floor)
-	}
-	if p := s.process; p != nil {
-		if p.inDisk {
-			w.counts["power losses during a sync"]++
+	for _, shard := range s.witnessed() {
+		if d, floor := s.duties[shard], s.floor(shard); !d.forgot && !s.corrupted && floor.Behind(d.lastFloor) && floor.Behind(cachedFloors[shard]) {
+			w.fail("durability", "%v had synced the floor %+v of shard %d, and is left with %+v", s, d.lastFloor, shard, floor)
 		}
-		p.die(s.disk)
-		p.runOutIfDead()
+	}
+	if s.process != nil && s.process.inDisk {
+		w.counts["power losses during a sync"]++
 	}
 }
 
@@ -140,9 +175,11 @@ func (s *server) tripAt(part string, n int, f func()) {
 func (s *server) swapDisk(files image) {
 	s.disk = files.disk()
 	clear(s.unwritten)
-	s.forgot = true
-	s.forgotAsWitness = s.world.hasWitnesses()
-	s.lastFloor = s.floor()
+	s.forgot = s.replica != 0
+	for _, shard := range s.witnessed() {
+		s.duties[shard].forgot = true
+		s.duties[shard].lastFloor = s.floor(shard)
+	}
 }
 
 // spoilDisk is swapDisk within what the promises allow for.
@@ -152,7 +189,7 @@ func (s *server) spoilDisk(files image) {
 	s.owed = domain.Position{Term: t.at(t.last()).term, Index: t.last()}
 }
 
-// A backup is a copy of a whole machine.
+// A backup is a copy of a whole server.
 type backup struct {
 	files      image
 	syncMarker []byte
@@ -160,7 +197,15 @@ type backup struct {
 
 func (s *server) backUp() backup { return backup{s.disk.synced().image(), s.syncMarker} }
 
-// node returns the running node, or nil.
+// door returns the process that takes terminals' calls on the server's machine, or nil if none does now.
+func (s *server) door() *process {
+	if p := s.host.process; p != nil && p.core != nil && p.core.Informed() {
+		return p
+	}
+	return nil
+}
+
+// node returns the running replica, or nil.
 func (s *server) node() *node.Replica {
 	if s.process == nil {
 		return nil
@@ -182,7 +227,7 @@ func (s *server) takesPart() bool {
 
 // post has f run on the replica's side, if the process lives that long.
 func (s *server) post(f func(*node.Replica)) {
-	if p := s.process; p != nil {
+	if p := s.process; p != nil && s.replica != 0 {
 		p.posted = append(p.posted, f)
 		p.wake()
 	}
@@ -198,9 +243,12 @@ func (s *server) setDrained(drained bool) {
 }
 
 func (s *server) receive(via domain.MachineID, packet []byte) {
-	if n := s.node(); n != nil {
-		s.process.whenAwake(func() {
-			if err := n.Machine.Receive(via, packet); err != nil && !s.outOfDate(err) {
+	if p := s.process; p != nil && p.core != nil {
+		p.whenAwake(func() {
+			if !p.topology.HasMachine(via) {
+				return // its transport would refuse that machine
+			}
+			if err := p.core.Receive(via, packet); err != nil && !s.outOfDate(err) {
 				s.world.fail("packets", "%v: %v", s, err)
 			}
 		})

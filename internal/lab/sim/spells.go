@@ -15,7 +15,7 @@ const spellFor = maxVoteTimeout + decideWithin + 2*time.Second
 
 var spells = append([]fault{
 	{"pause of a shard", func(n *nemesis, s *server) func() { return n.pauseAll(n.replicasOf(s.shard)) }},
-	{"pause everywhere", func(n *nemesis, _ *server) func() { return n.pauseAll(n.servers) }},
+	{"pause everywhere", func(n *nemesis, _ *server) func() { return n.pauseAll(n.hosts) }},
 	{"stall of a disk", func(n *nemesis, s *server) func() { return n.stallAll(only(s)) }},
 	{"stall of a shard's disks", func(n *nemesis, s *server) func() { return n.stallAll(n.replicasOf(s.shard)) }},
 	{"crawling disk", (*nemesis).crawlingDisk},
@@ -140,7 +140,7 @@ func (n *nemesis) crawlingDisk(s *server) func() {
 
 func (n *nemesis) crawlingPaths(s *server) func() {
 	slow := func(by time.Duration) {
-		for _, other := range except(n.servers, s) {
+		for _, other := range n.apartFrom(s) {
 			n.network.path(s, other).delay = by / 2
 			n.network.path(other, s).delay = by / 2
 		}
@@ -152,6 +152,7 @@ func (n *nemesis) crawlingPaths(s *server) func() {
 // partialPartitions cuts some of the paths of a minority of every shard, one way or both. The majorities still reach each other.
 func (n *nemesis) partialPartitions(*server) func() {
 	var heal []func()
+	var cut []*server
 	share := pick(n.world, 0.2, 0.5, 0.8)
 	for shard := range domain.ShardID(n.shards) {
 		replicas := n.replicasOf(shard)
@@ -161,7 +162,11 @@ func (n *nemesis) partialPartitions(*server) func() {
 			minority = append(minority, pick(n.world, replicas...))
 		}
 		for _, s := range slices.Compact(minority) {
-			for _, other := range except(n.servers, s) {
+			if !n.areAMinority(append(cut, s)) {
+				continue
+			}
+			cut = append(cut, s)
+			for _, other := range n.apartFrom(s) {
 				if n.chance(share) {
 					n.note("%v is cut from %v", s, other)
 					heal = append(heal, pick(n.world, n.network.partition, n.network.partition, n.network.partitionOneWay,

@@ -25,7 +25,7 @@ const (
 // A mishap gives every machine a fate.
 type mishap struct {
 	*load
-	fates map[*server]fate
+	fates map[*machine]fate
 	// copies are the old disks, and copiedEnds where their logs end.
 	copies     map[*server]backup
 	copiedEnds map[*server]domain.Position
@@ -44,21 +44,21 @@ func (l *load) spoilDisks() {
 	}
 	heal := all([]func(){l.mayIsolate(lag, laggards), l.mayIsolate(lag, laggingWitnesses)})
 	l.runFor(l.aWhile() / 3)
-	for _, s := range l.servers {
+	for _, s := range l.allDisks() {
 		m.copies[s] = s.backUp()
 		m.copiedEnds[s] = s.logEnd
 	}
 	l.runFor(max(l.aWhile(), l.aWhile()/3))
 
 	m.drawFates(draw)
-	for _, s := range l.servers {
+	for _, s := range l.hosts {
 		m.befall(s)
 	}
 	heal()
 	m.judge()
-	for _, s := range l.servers {
-		if m.fates[s] == keptDown {
-			m.fates[s] = rebooted
+	for _, s := range l.hosts {
+		if m.fates[s.machine] == keptDown {
+			m.fates[s.machine] = rebooted
 			s.start()
 		}
 	}
@@ -68,18 +68,22 @@ func (l *load) spoilDisks() {
 	l.awaitHealth()
 }
 
-// drawFates draws until the fates leave every shard within its promises.
+// drawFates draws until the fates leave every shard within its promises. If shards share machines there may be no such draw, and then all are spared.
 func (m *mishap) drawFates(draw func()) {
-	for m.fates == nil || slices.ContainsFunc(m.oracle.truths, func(t *truth) bool { return !m.losesNothing(t.Self) }) {
-		m.fates = map[*server]fate{}
-		m.deal(m.servers, spared)
-		draw()
+	const mostDraws = 1000
+	loses := func(t *truth) bool { return !m.losesNothing(t.Self) }
+	for draws := 0; m.fates == nil || slices.ContainsFunc(m.oracle.truths, loses); draws++ {
+		m.fates = map[*machine]fate{}
+		m.deal(m.hosts, spared)
+		if draws < mostDraws {
+			draw()
+		}
 	}
 }
 
 func (m *mishap) deal(servers []*server, from ...fate) {
 	for _, s := range servers {
-		m.fates[s] = pick(m.world, from...)
+		m.fates[s.machine] = pick(m.world, from...)
 	}
 }
 
@@ -100,7 +104,7 @@ func (m *mishap) drawWorst(unaware, aware, awareWitnesses []*server) {
 }
 
 func (m *mishap) count(servers []*server, fates ...fate) int {
-	return count(servers, func(s *server) bool { return slices.Contains(fates, m.fates[s]) })
+	return count(servers, func(s *server) bool { return slices.Contains(fates, m.fates[s.machine]) })
 }
 
 // losesNothing reports whether the design promises that a shard goes on with all that it has confirmed, or refuses.
@@ -122,14 +126,14 @@ func (m *mishap) losesNothing(shard domain.ShardID) bool {
 		return true // what no witness was told is on a true disk that answers
 	}
 	unnoticed := func(s *server) bool {
-		return m.fates[s] == shortened || m.fates[s] == sentBack &&
-			slices.ContainsFunc(witnesses, func(w *server) bool { return !m.copiedEnds[s].Behind(w.floor()) })
+		return m.fates[s.machine] == shortened || m.fates[s.machine] == sentBack &&
+			slices.ContainsFunc(witnesses, func(w *server) bool { return !m.copiedEnds[s].Behind(w.floor(shard)) })
 	}
 	return !slices.ContainsFunc(replicas, unnoticed)
 }
 
 func (m *mishap) befall(s *server) {
-	fate, boot := m.fates[s], s.boot
+	fate, boot := m.fates[s.machine], s.boot
 	if fate == spared {
 		return
 	}
@@ -139,24 +143,31 @@ func (m *mishap) befall(s *server) {
 		s.powerOff()
 	}
 	s.kill()
-	switch fate {
-	case emptied:
+	if fate == keptDown {
+		return
+	}
+	for _, part := range s.disks() {
+		m.spoil(part, fate, s.boot != boot)
+	}
+	m.soon(300*time.Millisecond, s.start)
+}
+
+func (m *mishap) spoil(s *server, fate fate, rebooted bool) {
+	switch {
+	case fate == emptied:
 		m.replaceDisk(s, nil)
-	case sentBack:
+	case fate == sentBack:
 		m.replaceDisk(s, m.copies[s].files)
-		if s.boot != boot {
+		if rebooted {
 			s.syncMarker = m.copies[s].syncMarker
 		}
-	case shortened:
+	case fate == shortened && s.replica != 0:
 		files := s.disk.image()
 		logs := files.matching("log/*")
 		last := used(files[logs[len(logs)-1]])
 		clear(last[max(0, len(last)-16-m.rand.IntN(500)):])
 		m.replaceDisk(s, files)
-	case keptDown:
-		return
 	}
-	m.soon(300*time.Millisecond, s.start)
 }
 
 func (m *mishap) replaceDisk(s *server, files image) {
@@ -182,7 +193,7 @@ func (m *mishap) mustGoOn(shard domain.ShardID) bool {
 
 func (m *mishap) aSurvivorReachesTheFloors(shard domain.ShardID) bool {
 	return slices.ContainsFunc(m.replicasOf(shard), func(s *server) bool {
-		above := func(w *server) bool { return m.fates[w] != keptDown && s.logEnd.Behind(w.floor()) }
+		above := func(w *server) bool { return m.fates[w.machine] != keptDown && s.logEnd.Behind(w.floor(shard)) }
 		return m.count(only(s), spared, rebooted) == 1 && !slices.ContainsFunc(m.witnessesOf(shard), above)
 	})
 }
@@ -213,7 +224,7 @@ func (m *mishap) failToGoOn(shard domain.ShardID) {
 	var fates []fate
 	for _, s := range slices.Concat(m.replicasOf(shard), m.witnessesOf(shard)) {
 		m.note("%v: %+v", s, s.status())
-		fates = append(fates, m.fates[s])
+		fates = append(fates, m.fates[s.machine])
 	}
 	m.fail("progress", "shard %d does not go on, with replicas %q and witnesses %q", shard, fates[:m.replicas], fates[m.replicas:])
 }

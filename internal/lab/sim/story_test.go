@@ -151,7 +151,7 @@ func (s *story) says(server *server, problem string) bool {
 func overhear[M peer.Message](s *story, such ...func(M) bool) *int {
 	count := new(int)
 	s.network.tap = func(to *server, packet []byte) {
-		deaf := &process{server: to, dead: true, unflushed: map[domain.MachineID][][]byte{}}
+		deaf := &process{server: to, program: newProgram(to.machine), dead: true}
 		var h peer.Header
 		h.Fields(codec.Reader(packet))
 		peer.NewMesh(to.id, 0, s.topology, deaf, deaf).Receive(h.From, packet, func(d peer.Delivery) {

@@ -44,12 +44,11 @@ func (w *world) terminal(id domain.TerminalID) *terminal {
 // listen moves the terminal's stream to a door.
 func (t *terminal) listen(door *server) {
 	if old := t.listensAt; old != nil {
-		old.whenAwake(func() { old.node.Machine.Announcer.Depart(t.id) })
+		old.whenAwake(func() { old.core.Announcer.Depart(t.id) })
 	}
 	t.listensAt = nil
-	if door.node() != nil {
-		p := door.process
-		p.whenAwake(func() { p.node.Machine.Announcer.Arrive(t.id, t.forMember) })
+	if p := door.door(); p != nil {
+		p.whenAwake(func() { p.core.Announcer.Arrive(t.id, t.forMember) })
 		t.listensAt = p
 	}
 }
@@ -85,7 +84,8 @@ func (t *terminal) send(door *server, request call.Request, then func(call.Answe
 		}
 	}
 	silence := domain.Refuse(domain.Unavailable, "no answer").InDoubt()
-	if door.node() == nil {
+	p := door.door()
+	if p == nil {
 		w.after(w.latency, func() { hear(silence) })
 		return
 	}
@@ -95,7 +95,6 @@ func (t *terminal) send(door *server, request call.Request, then func(call.Answe
 		w.after(w.between(0, patience), func() { hear(silence) })
 		return
 	}
-	p := door.process
 	p.connect(a)
 	p.after(w.between(w.latency, 2*w.latency), func() {
 		p.submit(a, func(answer call.Answer) { w.after(w.latency, func() { hear(answer) }) })
@@ -119,7 +118,7 @@ func (t *terminal) numbered(request call.Request) call.Request {
 }
 
 // connect puts an attempt on a connection that begins now.
-func (p *process) connect(a *attempt) { a.Resumptions = p.node.Machine.Router.Resumptions() }
+func (p *process) connect(a *attempt) { a.Resumptions = p.core.Router.Resumptions() }
 
 func (p *process) submit(a *attempt, done func(call.Answer)) {
 	w := p.world
@@ -131,7 +130,7 @@ func (p *process) submit(a *attempt, done func(call.Answer)) {
 			w.fail("termination", "%v left %s unanswered for %v", p.server, describe(a.Request), answerWithin)
 		}
 	})
-	p.node.Machine.Router.Submit(a.Call, func(answer call.Answer, _ bool) {
+	p.core.Router.Submit(a.Call, func(answer call.Answer, _ bool) {
 		if answered {
 			w.fail("answers", "%v answered %s twice", p.server, describe(a.Request))
 		}
@@ -139,7 +138,7 @@ func (p *process) submit(a *attempt, done func(call.Answer)) {
 		if p.world != w {
 			return // it has been resumed, and this call was made in the twin
 		}
-		w.heard = heardTime{p.node.Machine.IDTime(), w.now}
+		w.heard = heardTime{p.core.IDTime(), w.now}
 		if w.trace != nil {
 			w.note("%v answers %v's %T of %.6f: %s", p.server, a.Caller, a.Request, a.sentAt.Seconds(), describe(answer))
 		}
@@ -152,7 +151,7 @@ func (p *process) submit(a *attempt, done func(call.Answer)) {
 		a.judge(answer)
 		done(answer)
 	})
-	p.node.Machine.Mesh.Flush()
+	p.core.Mesh.Flush()
 }
 
 // isAbout reports whether an answer could be to a call about a payment.
@@ -165,7 +164,7 @@ func isAbout(answer call.Answer, id domain.PaymentID) bool {
 // insist repeats a request, at any door, until it has a lasting answer or the tries are used up.
 func (t *terminal) insist(request call.Request, tries int, then func(call.Answer)) {
 	w := t.world
-	t.send(pick(w, w.servers...), request, func(answer call.Answer) {
+	t.send(pick(w, w.hosts...), request, func(answer call.Answer) {
 		if tries > 1 && unsettled(answer) {
 			w.after(w.between(10*time.Millisecond, 300*time.Millisecond), func() { t.insist(request, tries-1, then) })
 		} else {

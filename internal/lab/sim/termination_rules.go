@@ -19,8 +19,9 @@ const (
 type terminationRules struct {
 	*oracle
 	open []*payment
-	// troubledAt is when a path, by its two ends, was last seen to be at fault. A server's own troubles are those of its path to itself.
-	troubledAt map[[2]*server]time.Duration
+	// troubledAt is when two servers were last seen to be of no use together. A server's own troubles are those with itself.
+	troubledAt     map[[2]*server]time.Duration
+	pathTroubledAt map[[2]domain.MachineID]time.Duration
 	// A witness answers whatever its server's replica is doing, so it has fewer troubles.
 	witnessTroubledAt map[*server]time.Duration
 	seen              map[*server]*process
@@ -29,6 +30,7 @@ type terminationRules struct {
 func (r *terminationRules) start(o *oracle) {
 	r.oracle = o
 	r.troubledAt = map[[2]*server]time.Duration{}
+	r.pathTroubledAt = map[[2]domain.MachineID]time.Duration{}
 	r.witnessTroubledAt = map[*server]time.Duration{}
 	r.seen = map[*server]*process{}
 	r.look()
@@ -37,11 +39,11 @@ func (r *terminationRules) start(o *oracle) {
 func (r *terminationRules) look() {
 	w := r.world
 	w.after(lookEvery, r.look)
-	for _, s := range w.servers {
+	for _, s := range w.allDisks() {
 		if r.seen[s] != s.process || !s.sound() {
 			r.troubledAt[[2]*server{s, s}] = w.now
 		}
-		if r.seen[s] != s.process || !s.works() {
+		if r.seen[s] != s.process || !s.works() || w.filesOnTheWay > 0 {
 			r.witnessTroubledAt[s] = w.now
 		}
 		r.seen[s] = s.process
@@ -53,13 +55,18 @@ func (r *terminationRules) look() {
 	}
 	for ends, p := range w.network.paths {
 		if ends[0] != ends[1] && (p.partitions > 0 || w.network.weather != weather{} || p.clearAt-w.now > slowestSound/2+2*w.latency) {
-			r.troubledAt[[2]*server{w.server(ends[0]), w.server(ends[1])}] = w.now
+			r.pathTroubledAt[ends] = w.now
 		}
 	}
 	r.open = slices.DeleteFunc(r.open, (*payment).finished)
 	for _, p := range r.open {
 		r.check(p)
 	}
+}
+
+// troubled returns when one server was last unable to work with another.
+func (r *terminationRules) troubled(from, to *server) time.Duration {
+	return max(r.troubledAt[[2]*server{from, to}], r.pathTroubledAt[[2]domain.MachineID{from.id, to.id}])
 }
 
 // excuse makes the time count from now for payments that need these servers.
@@ -71,7 +78,7 @@ func (r *terminationRules) excuse(servers []*server) {
 
 // works reports whether a server's process runs, and its disk answers in time.
 func (s *server) works() bool {
-	return s.node() != nil && !s.process.paused && s.diskError == nil && s.stalledTo <= s.world.now && s.writeTime() <= slowestSound
+	return s.process != nil && s.process.core != nil && (s.replica == 0 || s.node() != nil) && !s.process.paused && s.diskError == nil && s.stalledTo <= s.world.now && s.writeTime() <= slowestSound
 }
 
 // sound reports whether a server can do its share for a majority.
@@ -85,7 +92,8 @@ func (s *server) cannotElect(other *server) bool {
 	if s.status().Role != "catching up" || s.status().Leader != 0 || s.node() == nil || other.node() == nil {
 		return false
 	}
-	if other.node().Raft.Sound() && count(s.world.witnessesOf(s.shard), (*server).proven) == s.world.replicas {
+	proven := func(witness *server) bool { return witness.proven(s.shard) }
+	if other.node().Raft.Sound() && count(s.world.witnessesOf(s.shard), proven) == s.world.replicas {
 		return false
 	}
 	return other.node().Raft.Store.Log.End().Behind(s.node().Raft.RecoveryPoint())
@@ -112,7 +120,7 @@ func (r *terminationRules) check(p *payment) {
 	}
 	sound, lacks := r.quorumSince(t.Self), "undecided"
 	if p.outcome.State == domain.Committed {
-		sound, lacks = r.soundSince(r.truths, nil), "not on every shard"
+		sound, lacks = r.soundSince(w.groups(), nil), "not on every shard"
 	}
 	from := max(due, sound)
 	if t.clocks.wrong > 0 { // Clocks that disagree may be unable to tell how long an outage was.
@@ -127,7 +135,7 @@ func (r *terminationRules) check(p *payment) {
 func (r *terminationRules) quorumSince(shard domain.ShardID) time.Duration {
 	w := r.world
 	if !w.hasWitnesses() {
-		return r.soundSince([]*truth{r.truths[shard]}, nil)
+		return r.soundSince([][]*server{w.replicasOf(shard)}, nil)
 	}
 	earliest := w.now
 	for _, replicas := range subsets(w.replicasOf(shard), w.majority()+1) {
@@ -138,7 +146,7 @@ func (r *terminationRules) quorumSince(shard domain.ShardID) time.Duration {
 		for _, witness := range w.witnessesOf(shard) {
 			since := r.witnessTroubledAt[witness]
 			for _, s := range replicas {
-				since = max(since, r.troubledAt[[2]*server{s, witness}], r.troubledAt[[2]*server{witness, s}])
+				since = max(since, r.troubled(s, witness), r.troubled(witness, s))
 			}
 			reached = append(reached, since)
 		}
@@ -148,23 +156,41 @@ func (r *terminationRules) quorumSince(shard domain.ShardID) time.Duration {
 	return earliest
 }
 
-// soundSince returns the earliest time since which a majority of each shard, and those already chosen, have been sound and have all reached each other.
-func (r *terminationRules) soundSince(shards []*truth, chosen []*server) time.Duration {
-	w := r.world
-	var since time.Duration
-	if len(shards) == 0 {
-		for _, from := range chosen {
-			for _, to := range chosen {
-				since = max(since, r.troubledAt[[2]*server{from, to}])
+// groups returns each shard's replicas, and its witnesses unless they are another's replicas.
+func (w *world) groups() (groups [][]*server) {
+	for shard := range domain.ShardID(w.shards) {
+		groups = append(groups, w.replicasOf(shard))
+		if w.shares() && w.hasWitnesses() {
+			groups = append(groups, w.witnessesOf(shard))
+		}
+	}
+	return groups
+}
+
+// soundSince returns the earliest time since which a majority of each group, and those already chosen, have been sound and have all reached each other.
+func (r *terminationRules) soundSince(groups [][]*server, chosen []*server) time.Duration {
+	earliest := r.world.now
+	var choose func(groups [][]*server, chosen, added []*server, since time.Duration)
+	choose = func(groups [][]*server, chosen, added []*server, since time.Duration) {
+		chosen = slices.Concat(chosen, added)
+		for _, s := range added {
+			for _, other := range chosen {
+				since = max(since, r.troubled(s, other), r.troubled(other, s))
 			}
 		}
-		return since
+		if since >= earliest {
+			return
+		}
+		if len(groups) == 0 {
+			earliest = since
+			return
+		}
+		for _, majority := range subsets(groups[0], r.world.majority()) {
+			choose(groups[1:], chosen, majority, since)
+		}
 	}
-	since = w.now
-	for _, majority := range subsets(w.replicasOf(shards[0].Self), w.replicas/2+1) {
-		since = min(since, r.soundSince(shards[1:], slices.Concat(chosen, majority)))
-	}
-	return since
+	choose(groups, nil, chosen, 0)
+	return earliest
 }
 
 func subsets(of []*server, size int) (all [][]*server) {

@@ -29,16 +29,25 @@ type twinning struct {
 
 // A snapshot is a machine with its memory, stopped at some moment.
 type snapshot struct {
-	machine server
+	program *program
+	parts   []server
+	boot    uint64
+	duties  map[domain.ShardID]*duty
+	terms   map[domain.ShardID]uint64 // of its replicas
 	timers  []event
 	at      time.Duration
-	term    uint64
 	// forgotten is how far back it has taken its machine.
 	forgotten time.Duration
 }
 
-// ofShard is false for no snapshot.
-func (s *snapshot) ofShard(shard domain.ShardID) bool { return s != nil && s.machine.shard == shard }
+// ofShard reports whether it has one of a shard's replicas. It is false for no snapshot.
+func (s *snapshot) ofShard(shard domain.ShardID) bool {
+	if s == nil {
+		return false
+	}
+	_, has := s.terms[shard]
+	return has
+}
 
 // snapshot copies a machine whose process runs and is not paused. If it returns nil, the world has ended.
 func (s *server) snapshot() *snapshot {
@@ -47,7 +56,7 @@ func (s *server) snapshot() *snapshot {
 		return nil
 	}
 	w.twinning.taken++
-	w.twinning.lastOf = s
+	w.twinning.lastOf = s.host
 	w.twinning.lastAt = w.now
 	if w.twinning.taken == w.twinning.wanted {
 		w.twinning.kept = s.takeOut()
@@ -72,38 +81,54 @@ func (s *server) snapshot() *snapshot {
 
 // takeOut removes a machine from a world that will run no further.
 func (s *server) takeOut() *snapshot {
-	taken := &snapshot{machine: *s, at: s.world.now, term: s.status().Term}
-	taken.timers = slices.DeleteFunc(slices.Clone(s.world.events), func(e event) bool { return e.owner != s.process })
+	taken := &snapshot{program: s.host.process.program, boot: s.boot, duties: s.duties, terms: map[domain.ShardID]uint64{}, at: s.world.now}
+	taken.timers = slices.DeleteFunc(slices.Clone(s.world.events), func(e event) bool { return e.owner == nil || e.owner.program != taken.program })
 	slices.SortFunc(taken.timers, func(a, b event) int { return cmp.Compare(a.order, b.order) })
-	s.process = nil
-	s.disk = newDisk()
+	for _, part := range s.parts {
+		taken.parts = append(taken.parts, *part)
+		if part.replica != 0 {
+			taken.terms[part.shard] = part.status().Term
+		}
+		part.process = nil
+		part.disk = newDisk()
+	}
 	return taken
 }
 
 // resume replaces a machine by a snapshot of it. Its wall clock is set right at once, and nothing else tells it that time has passed.
 func (s *server) resume(from *snapshot) {
-	w, p := s.world, from.machine.process
+	w := s.world
 	from.forgotten = w.now - from.at
-	w.oracle.truths[s.shard].clocks.excused += from.forgotten
 	s.kill()
-	w.note("%v is resumed from %v ago, as a %s", s, from.forgotten, p.status.Role)
-	w.counts["machines resumed as a "+p.status.Role]++
 	w.resumed = from
-	s.process = p
-	s.disk = from.machine.disk
-	s.unwritten = from.machine.unwritten
-	s.boot = from.machine.boot
-	s.syncMarker = from.machine.syncMarker
-	s.logEnd = from.machine.logEnd
-	s.lastFloor = from.machine.lastFloor
-	s.nonce = from.machine.nonce
-	s.beforeNonce = from.machine.beforeNonce
-
-	p.server = s
-	p.startedAt += from.forgotten
-	p.clockResumedAt = w.now
-	p.posted = nil // they were the twin's
+	s.boot = from.boot
+	for shard, d := range from.duties {
+		s.duties[shard].memory = d.memory
+	}
+	for i, part := range s.parts {
+		part.resumeAs(&from.parts[i], from.forgotten)
+	}
+	from.program.startedAt += from.forgotten
+	from.program.clockResumedAt = w.now
 	for _, timer := range from.timers {
-		w.plan(p, timer.at-from.at, timer.do)
+		w.plan(timer.owner, timer.at-from.at, timer.do)
+	}
+}
+
+func (s *server) resumeAs(past *server, forgotten time.Duration) {
+	w := s.world
+	s.process = past.process
+	s.disk = past.disk
+	s.unwritten = past.unwritten
+	s.syncMarker = past.syncMarker
+	s.logEnd = past.logEnd
+	w.note("%v is resumed from %v ago, as a %s", s, forgotten, s.status().Role)
+	w.counts["servers resumed as a "+s.status().Role]++
+	if s.replica != 0 {
+		w.oracle.truths[s.shard].clocks.excused += forgotten
+	}
+	if p := s.process; p != nil {
+		p.server = s
+		p.posted = nil // they were the twin's
 	}
 }

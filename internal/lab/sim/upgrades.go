@@ -16,7 +16,7 @@ import (
 func (s *server) install(release version.Release) {
 	s.world.note("%v gets release %s", s, release.Name)
 	s.release = release
-	if s.process != nil {
+	if s.host.process != nil {
 		s.kill()
 		s.start()
 	}
@@ -24,7 +24,7 @@ func (s *server) install(release version.Release) {
 
 // upgrade installs the next release everywhere, in any order, and tries to finish the upgrade before, during and after that.
 func (n *nemesis) upgrade(*server) func() {
-	for _, s := range n.servers {
+	for _, s := range n.hosts {
 		if s.release == version.This {
 			n.after(n.between(0, 500*time.Millisecond), func() { n.unlessStopped(func() { s.install(version.This.Next()) }) })
 		}

@@ -8,14 +8,14 @@ type witnessThread struct {
 
 func (p *process) startWitness() {
 	w := &p.witness
-	if p.dead || len(p.world.topology.Witnessed(p.id)) == 0 {
+	if p.doorOnly || !p.world.hasWitnesses() {
 		return
 	}
 	w.thread = p.spawn(0, func() {
-		defer func() { _ = p.node.Machine.Witness.Close() }() // a simulated disk may have failed on purpose
+		defer func() { _ = p.core.Witness.Close() }() // a simulated disk may have failed on purpose
 		for !p.dead {
 			w.asked = false
-			if err := p.node.Machine.WorkAsWitness(); err != nil {
+			if err := p.core.WorkAsWitness(); err != nil {
 				p.exit(err)
 			} else if !w.asked {
 				w.idle = true

@@ -9,17 +9,27 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/witness"
 )
 
-// A witnessTruth is what the oracle knows of a server as a witness.
-type witnessTruth struct {
-	// floors and witnessedTerm are the highest that it has ever synced, and lastFloor and nonce the latest.
-	floors        highWater
-	witnessedTerm uint64
-	lastFloor     domain.Position
-	nonce         uint64
+// A seat is one place among a shard's witnesses. It has the highest floors and term that any machine has synced in that place.
+type seat struct {
+	floors highWater
+	term   uint64
+}
+
+// A duty is what the oracle knows of a machine as a witness of one shard.
+type duty struct {
+	*seat
+	memory
+	// forgot is set from when it loses its disk, or takes over the seat, until it takes a mark.
+	forgot bool
+}
+
+// memory is the part of a duty that goes back with a resumed machine.
+type memory struct {
+	// These are the latest that it has synced.
+	lastFloor domain.Position
+	nonce     uint64
 	// beforeNonce is what the replicas had synced when it drew that nonce, until it takes a mark.
 	beforeNonce highWater
-	// forgotAsWitness is set from when it loses its disk until it takes a mark.
-	forgotAsWitness bool
 }
 
 func (w *world) majority() int { return w.replicas/2 + 1 }
@@ -33,56 +43,56 @@ func (w *world) witnessesOf(shard domain.ShardID) (witnesses []*server) {
 	return witnesses
 }
 
-// witnessedShard is the one shard that a server of a cluster with witnesses keeps a record for.
-func (s *server) witnessedShard() domain.ShardID { return s.world.topology.Witnessed(s.id)[0] }
+// witnessed returns the shards whose records are on the server's disk.
+func (s *server) witnessed() []domain.ShardID {
+	if s != s.host {
+		return nil
+	}
+	return s.world.topology.Witnessed(s.id)
+}
+
+func (s *server) forgotAsWitness() bool {
+	return slices.ContainsFunc(s.witnessed(), func(shard domain.ShardID) bool { return s.duties[shard].forgot })
+}
 
 // record reads the server's record as a witness from its disk.
-func (s *server) record() peer.Testimony {
-	if !s.world.hasWitnesses() {
-		return peer.Testimony{}
-	}
-	testimony, err := witness.Read(s.disk, dataDir, s.witnessedShard())
+func (s *server) record(shard domain.ShardID) peer.Testimony {
+	testimony, err := witness.Read(s.disk, dataDir, shard)
 	must(err)
 	return testimony
 }
 
-func (s *server) floor() domain.Position { return s.record().Floor.Position }
+func (s *server) floor(shard domain.ShardID) domain.Position { return s.record(shard).Floor.Position }
 
 // proven reports whether the server runs, and says that its record as a witness is proven.
-func (s *server) proven() bool {
-	return s.node() != nil && s.node().Machine.Witness.Testimony(s.witnessedShard()).Standing == peer.Proven
+func (s *server) proven(shard domain.ShardID) bool {
+	return s.process != nil && s.process.core != nil && s.process.core.Witness.Testimony(shard).Standing == peer.Proven
 }
 
 // noteRecord follows each sync of a witness's record.
-func (s *server) noteRecord() {
-	w, record := s.world, s.record()
+func (s *server) noteRecord(shard domain.ShardID) {
+	w, d, record := s.world, s.duties[shard], s.record(shard)
 	floor := record.Floor.Position
-	s.witnessedTerm = max(s.witnessedTerm, record.Term)
-	s.floors.add(floor)
-	if record.Nonce != s.nonce {
-		s.noteNonce(record)
+	d.term = max(d.term, record.Term)
+	d.floors.add(floor)
+	if record.Nonce != d.nonce {
+		d.memory = memory{lastFloor: floor, nonce: record.Nonce, beforeNonce: highWater{}} // the floor may be from a sync that a crash cut short
+		for _, r := range w.replicasOf(shard) {
+			d.beforeNonce.add(r.logEnd)
+		}
 	}
-	if floor == s.lastFloor || floor.Index == 0 {
+	if floor == d.lastFloor || floor.Index == 0 {
 		return
 	}
-	if count(w.replicasOf(s.witnessedShard()), func(r *server) bool { return r.synced.reaches(floor) }) < w.majority() {
-		w.fail("floors", "%v has taken the floor %+v, which most replicas have not synced", s, floor)
+	if count(w.replicasOf(shard), func(r *server) bool { return r.synced.reaches(floor) }) < w.majority() {
+		w.fail("floors", "%v has taken the floor %+v of shard %d, which most replicas have not synced", s, floor, shard)
 	}
-	if floor.Index <= s.beforeNonce[floor.Term] && !w.resumed.ofShard(s.witnessedShard()) { // a resumed leader uses indexes again
-		w.fail("floors", "%v has been proved by %+v, which is older than its nonce", s, floor)
+	if floor.Index <= d.beforeNonce[floor.Term] && !w.resumed.ofShard(shard) { // a resumed leader uses indexes again
+		w.fail("floors", "%v has been proved by %+v of shard %d, which is older than its nonce", s, floor, shard)
 	}
-	s.beforeNonce = nil
-	s.lastFloor = floor
-	s.forgotAsWitness = false
-}
-
-func (s *server) noteNonce(record peer.Testimony) {
-	s.nonce = record.Nonce
-	s.lastFloor = record.Floor.Position // it may be from a sync that a crash cut short
-	s.beforeNonce = highWater{}
-	for _, r := range s.world.replicasOf(s.witnessedShard()) {
-		s.beforeNonce.add(r.logEnd)
-	}
+	d.beforeNonce = nil
+	d.lastFloor = floor
+	d.forgot = false
 }
 
 // isQuorum reports whether so many of a shard's replicas and witnesses are more than a majority, or a majority and most witnesses.
@@ -94,7 +104,7 @@ func (w *world) isQuorum(replicas, witnesses int) bool {
 func (o *oracle) checkQuorum(s *server, at domain.Position) {
 	w := o.world
 	replicas := count(w.replicasOf(s.shard), func(r *server) bool { return r.synced.reaches(at) })
-	witnesses := count(w.witnessesOf(s.shard), func(r *server) bool { return r.floors.reaches(at) })
+	witnesses := count(w.witnessesOf(s.shard), func(r *server) bool { return r.duties[s.shard].floors.reaches(at) })
 	if !w.isQuorum(replicas, witnesses) {
 		w.fail("durability", "%v applies entry %d, which only %d replicas and %d witnesses have synced", s, at.Index, replicas, witnesses)
 	}
@@ -104,9 +114,9 @@ func (o *oracle) checkQuorum(s *server, at domain.Position) {
 func (o *oracle) checkElection(shard domain.ShardID, status replica.Status) {
 	w := o.world
 	replicas := count(w.replicasOf(shard), func(r *server) bool { return r.term >= status.Term })
-	witnesses := count(w.witnessesOf(shard), func(r *server) bool { return r.witnessedTerm >= status.Term })
+	witnesses := count(w.witnessesOf(shard), func(r *server) bool { return r.duties[shard].term >= status.Term })
 	if !w.isQuorum(replicas, witnesses) {
-		w.fail("one leader a term", "server %d leads in term %d, which only %d replicas and %d witnesses have synced", status.Leader, status.Term, replicas, witnesses)
+		w.fail("one leader a term", "replica %d leads in term %d, which only %d replicas and %d witnesses have synced", status.Leader, status.Term, replicas, witnesses)
 	}
 }
 
@@ -126,10 +136,12 @@ func (w *world) awaitHealth() {
 		ends = append(ends, t.last())
 	}
 	lags := func(s *server) bool {
-		return s.forgotAsWitness || s.floor().Index <= ends[s.witnessedShard()] || s.status().AppliedIndex <= ends[s.shard]
+		unmarked := func(shard domain.ShardID) bool { return s.duties[shard].forgot || s.floor(shard).Index <= ends[shard] }
+		return slices.ContainsFunc(s.witnessed(), unmarked) || s.replica != 0 && s.status().AppliedIndex <= ends[s.shard]
 	}
-	if !w.poll(recoverWithin, func() bool { return !slices.ContainsFunc(w.servers, lags) }) && w.failure == nil {
-		w.fail("progress", "the faults are over, and %v takes no new entry or no new mark", w.servers[slices.IndexFunc(w.servers, lags)])
+	servers := w.allDisks()
+	if !w.poll(recoverWithin, func() bool { return !slices.ContainsFunc(servers, lags) }) && w.failure == nil {
+		w.fail("progress", "the faults are over, and %v takes no new entry or no new mark", servers[slices.IndexFunc(servers, lags)])
 	}
 	w.awaitRecovery()
 }

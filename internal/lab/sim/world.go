@@ -16,38 +16,45 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
 )
 
 // A shape is what stays the same through a run.
 type shape struct {
 	shards, replicas int
-	keepEntries      uint64
-	logFileBytes     int64         // if not a size that begins new files often
-	latency          time.Duration // of a packet, at least
-	syncTime         time.Duration // of an fsync, at least
-	saveTime         time.Duration // of writing a checkpoint's rows, at most
-	flushTime        time.Duration // of a flush besides its syncs, at most
-	enoughPending    int           // changed rows for an early checkpoint
-	pace             time.Duration
-	limits           domain.ShardLimits
-	onlyForgets      bool
-	archives         bool
-	ships            bool
-	keep             history.Keep
+	arrangement
+	keepEntries   uint64
+	logFileBytes  int64         // if not a size that begins new files often
+	latency       time.Duration // of a packet, at least
+	syncTime      time.Duration // of an fsync, at least
+	saveTime      time.Duration // of writing a checkpoint's rows, at most
+	flushTime     time.Duration // of a flush besides its syncs, at most
+	enoughPending int           // changed rows for an early checkpoint
+	pace          time.Duration
+	limits        domain.ShardLimits
+	onlyForgets   bool
+	archives      bool
+	ships         bool
+	keep          history.Keep
 }
 
 // A world is a cluster, its terminals, and the oracle that watches them.
 type world struct {
 	shape
+	// layout and topology are as the operator last made them.
+	layout   domain.Layout
 	topology *domain.Topology
 	rand     *rand.Rand
 	now      time.Duration
 	events   events
 	planned  uint64
 
-	servers   []*server // by id - 1
+	machines []*machine // by id - 1
+	hosts    []*server  // of those that have not been removed
+	servers  []*server  // by replica - 1
+	// filesOnTheWay counts the machines that have yet to get the latest layout.
+	filesOnTheWay int
+
 	network   network
 	holding   holding
 	terminals []*terminal
@@ -69,29 +76,23 @@ type world struct {
 
 // newWorld returns a world whose servers have empty disks and do not run.
 func newWorld(rng *rand.Rand, s shape, trace io.Writer) *world {
-	var shardOf []domain.ShardID
-	for i := range s.shards * s.replicas {
-		shardOf = append(shardOf, domain.ShardID(i/s.replicas))
-	}
-	w := &world{shape: s, topology: domain.NewTopology(shardOf), rand: rng, trace: trace, digest: fnv.New64a(), counts: map[string]int{}}
+	w := &world{shape: s, rand: rng, trace: trace, digest: fnv.New64a(), counts: map[string]int{}}
+	w.layOut()
 	w.network = newNetwork(w)
 	w.oracle = newOracle(w)
-	for i, shard := range shardOf {
-		w.servers = append(w.servers, &server{world: w, id: domain.MachineID(i + 1), replica: domain.ReplicaID(i + 1), shard: shard, release: version.This, disk: newDisk(),
-			synced: highWater{}, witnessTruth: witnessTruth{floors: highWater{}}, unwritten: unwritten{}})
-	}
 	return w
 }
 
 // close ends every process.
 func (w *world) close() {
 	w.trace = nil
-	for _, s := range w.servers {
-		s.kill()
+	for _, m := range w.machines {
+		m.host.kill()
 	}
 }
 
-func (w *world) server(id domain.MachineID) *server { return w.servers[id-1] }
+// server returns a machine's host.
+func (w *world) server(id domain.MachineID) *server { return w.machines[id-1].host }
 
 func (w *world) replicasOf(shard domain.ShardID) []*server {
 	return w.servers[int(shard)*w.replicas:][:w.replicas]
@@ -108,6 +109,8 @@ func (w *world) leaderOf(shard domain.ShardID) (leader *server) {
 }
 
 func (w *world) after(delay time.Duration, do func()) { w.plan(nil, delay, do) }
+
+func (w *world) soon(within time.Duration, do func()) { w.after(w.between(0, within), do) }
 
 func (w *world) plan(owner *process, delay time.Duration, do func()) {
 	w.planned++
