@@ -139,6 +139,7 @@ func (n state) readHistoryToo(door domain.MachineID, m *peer.HistoryAsk) {
 func (n state) Follow() {
 	n.leader = nil
 	n.leading.Store(false)
+	n.subscribers = subscribers{}
 	n.batch = batch{}
 	n.shipper.Follow()
 	n.Port.Lead(0)

@@ -86,6 +86,7 @@ type Replica struct {
 	encoded       []byte
 	entries       shard.EntryReader
 	batch         batch
+	subscribers   subscribers
 }
 
 // A recovery is how far a shard has come since it was last restored.
@@ -193,6 +194,7 @@ func (n *Replica) work() time.Duration {
 			n.leader.Archive(n.History.Upload(n.Shard))
 		}
 	}
+	wait = min(wait, n.reportPostings())
 	n.flush()
 	if n.leader != nil && n.Raft.CanPropose() {
 		wait = min(wait, n.proposalDue())
@@ -227,6 +229,7 @@ func (n *Replica) receiveAll(deliveries []peer.Delivery) {
 			}
 		}
 		if d.Lost && n.leader != nil {
+			n.subscribe(d.From, &peer.Subscribe{End: true}) // it may have restarted
 			n.leader.Lost(d.From)
 		}
 	}
@@ -239,10 +242,8 @@ func (n *Replica) receiveFromMachine(from domain.MachineID, message peer.Message
 		n.receiveQuery(from, m)
 	case *peer.HistoryAsk:
 		n.askHistory(from, m)
-	case *peer.PostingsQuery:
-		if n.Raft.Sound() { // as in askHistory
-			n.History.ReportPostings(from, m, n.Shard)
-		}
+	case *peer.Subscribe:
+		n.subscribe(from, m)
 	default:
 		if !n.Raft.ReceiveFromWitness(from, m) && n.leader != nil {
 			n.leader.Receive(from, m)

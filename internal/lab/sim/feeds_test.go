@@ -44,6 +44,31 @@ func TestAPostingWakesOnlyItsOwnFollower(t *testing.T) {
 	}
 }
 
+func TestAFollowerIsWokenByANewLeader(t *testing.T) {
+	t.Parallel()
+	s := ageing(t, 2)
+	door, owner := s.servers[0], s.oracle.truths[1].Ledger.Account(s.account(1, 2)).Owner
+	woken := false
+	follow := func() {
+		woken = false
+		s.follow(door, owner, s.feedEnds(), func(more bool) { woken = more })
+	}
+	follow()
+	s.runFor(time.Second)
+	s.leaderOf(1).kill()
+	s.runFor(3 * time.Second)
+	follow()
+	s.runFor(200 * time.Millisecond)
+	if woken {
+		t.Fatal("it was sent to read, with nothing posted")
+	}
+	s.alice.send(door, s.small(), ignore)
+	s.runFor(700 * time.Millisecond)
+	if !woken {
+		t.Fatal("its posting did not wake it")
+	}
+}
+
 // Accounts 0 and 1 have postings in every segment, and account 2 has one at each end.
 func TestOldPostingsAreFoundWithoutReadingNewerOnes(t *testing.T) {
 	t.Parallel()

@@ -59,10 +59,15 @@ func (h *History) Ask(door domain.MachineID, m *peer.HistoryAsk) {
 	h.readers.early = append(h.readers.early, &read{HistoryAsk: m, door: door, arrived: h.Clock.Now()})
 }
 
-// ReportPostings tells a door whose feeds have grown. It reads only memory.
-func (h *History) ReportPostings(door domain.MachineID, m *peer.PostingsQuery, s *shard.Shard) {
+// FeedEnd returns the cursor of a shard's last posting.
+func FeedEnd(s *shard.Shard) uint64 {
+	return domain.CursorAt(s.Catalogue.Lives.Current(), s.Ledger.Recent().Count)
+}
+
+// PostingsAfter says whose feeds have grown since a cursor. It reads only memory.
+func PostingsAfter(cursor uint64, s *shard.Shard) *peer.PostingsReport {
 	recent, life := s.Ledger.Recent(), s.Catalogue.Lives.Current()
-	_, after := domain.SplitCursor(m.After)
+	_, after := domain.SplitCursor(cursor)
 	report := &peer.PostingsReport{After: min(after, recent.Count), Through: recent.Count}
 	if report.After+1 < recent.First() || report.Through-report.After > maxReported {
 		report.After = report.Through
@@ -74,8 +79,7 @@ func (h *History) ReportPostings(door domain.MachineID, m *peer.PostingsQuery, s
 	report.Through = domain.CursorAt(life, report.Through)
 	slices.Sort(report.Owners)
 	report.Owners = slices.Compact(report.Owners)
-	h.Network.Send(door, report)
-	h.Network.Hurry(door)
+	return report
 }
 
 // StartReads gives the calls that were taken to the readers. Work does that too.

@@ -24,7 +24,7 @@ var Messages = codec.NewUnion[Message](
 	&AccountLookup{}, &AccountFound{},
 	&RevocationQuery{}, &RevocationReport{},
 	&Watch{}, &Outcome{}, &HistoryAsk{}, &ReceiptWanted{}, &Receipt{},
-	&PostingsQuery{}, &PostingsReport{},
+	&Subscribe{}, &PostingsReport{},
 	&Check{},
 	&CopiesQuery{}, &CopiesSeen{}, &CopiesMended{},
 	&Revoked{}, &AdmissionQuery{}, &AdmissionReport{},
@@ -143,10 +143,13 @@ type (
 		call.InHistory
 		Call call.Call
 	}
-	// PostingsQuery asks which members have postings with a number above After.
-	PostingsQuery struct{ After uint64 }
+	// Subscribe asks a leader which members have postings with a number above After, now and as more come, or else to End that.
+	Subscribe struct {
+		After uint64
+		End   bool
+	}
 	// PostingsReport lists the owners of the postings that follow After, through the last that the replica
-	// has applied. After is higher than the query's if the replica would have had to look too far back.
+	// has applied. After is higher than the door's if the replica would have had to look too far back.
 	PostingsReport struct {
 		After, Through uint64
 		Owners         []domain.MemberID
@@ -350,7 +353,10 @@ func (m *HistoryAsk) Fields(c *codec.Coder) {
 	m.Call.Fields(c)
 }
 
-func (m *PostingsQuery) Fields(c *codec.Coder) { codec.Uint(c, &m.After) }
+func (m *Subscribe) Fields(c *codec.Coder) {
+	codec.Uint(c, &m.After)
+	c.Bool(&m.End)
+}
 
 func (m *PostingsReport) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.After)

@@ -9,14 +9,12 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 )
 
-// Callers that follow a feed wait at their door. However many they are, it asks each shard one question:
-// whose are the new postings? Replicas keep nothing for it, so nothing is lost when one fails.
+// Callers that follow a feed wait at their door. However many they are, it subscribes once
+// to each shard's leader, which then says whose the new postings are. An idle feed sends nothing.
 
 const (
-	// queryEvery is how often each shard is asked. Its replicas take turns.
-	queryEvery = 50 * time.Millisecond
-	// queryFor is how long the asking goes on after a caller last came.
-	queryFor = 5 * time.Second
+	// subscribeFor is how long the subscriptions last after a caller last came.
+	subscribeFor = 5 * time.Second
 	// trustFor is how long a shard may be silent or leaderless. Then callers read it, and so learn what is wrong.
 	trustFor = time.Second
 )
@@ -27,15 +25,25 @@ type feedState struct {
 	// number above its entry in last. Member 0, the operators, is taken to have them all.
 	since, through uint64
 	last           map[domain.MemberID]uint64
-	heardAt        time.Duration
+
+	subscription subscription
+	askedAt      time.Duration
+	currentAt    time.Duration // when a live leader was last known to be reporting
 }
+
+type subscription uint8
+
+const (
+	unsubscribed subscription = iota
+	asked
+	reporting
+)
 
 type following struct {
 	waiters  []*feedWaiter                     // in order of arrival. The door's windows bound how many there are.
 	byMember map[domain.MemberID][]*feedWaiter // those that still wait, in order
 
-	queryAt, queryUntil time.Duration
-	queries             int
+	until time.Duration // the subscriptions are wanted
 }
 
 // Invariant (no gap): while it waits, its member has no posting after its cursor and up to that shard's through.
@@ -54,11 +62,11 @@ func (r *Router) AwaitPostings(member domain.MemberID, cursors []uint64, waited 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	f, now := &r.following, r.clock.Now()
-	f.queryUntil = now + queryFor
+	f.until = now + subscribeFor
 	for i, cursor := range cursors {
 		s := &r.shards[i]
 		foreign := !domain.SameLife(cursor, s.feeds.through) // only the shard can judge it
-		if foreign || cursor < max(s.feeds.since, s.feeds.last[member]) || now-min(s.feeds.heardAt, s.ledAt) > trustFor {
+		if foreign || cursor < max(s.feeds.since, s.feeds.last[member]) || s.feeds.subscription == unsubscribed || now-s.feeds.currentAt > trustFor {
 			unread = append(unread, domain.ShardID(i))
 		} else {
 			cursors[i] = max(cursor, s.feeds.through)
@@ -77,11 +85,15 @@ func (r *Router) AwaitPostings(member domain.MemberID, cursors []uint64, waited 
 }
 
 // noteReport returns the waiters that may now have postings to read.
-func (r *Router) noteReport(shard domain.ShardID, m *peer.PostingsReport) (woken []*feedWaiter) {
+func (r *Router) noteReport(from domain.ReplicaID, m *peer.PostingsReport) (woken []*feedWaiter) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	s := &r.shards[shard].feeds
-	s.heardAt = r.clock.Now()
+	shard := &r.shards[r.topology.ShardOf(from)]
+	s := &shard.feeds
+	if s.subscription == asked && from == shard.leader.Replica {
+		s.subscription = reporting
+		s.currentAt = r.clock.Now()
+	}
 	if m.Through <= s.through {
 		return nil
 	}
@@ -124,7 +136,7 @@ func wake(waiters []*feedWaiter, more bool) {
 	}
 }
 
-// tendFeeds sends the queries that are due, and returns the waiters that are out of time.
+// tendFeeds begins and ends subscriptions, and returns the waiters that are out of time.
 func (r *Router) tendFeeds() (overdue []*feedWaiter) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -136,23 +148,31 @@ func (r *Router) tendFeeds() (overdue []*feedWaiter) {
 		}
 		return w.released
 	})
-	if f.queryAt <= now && now < f.queryUntil {
-		f.queryAt = max(f.queryAt+queryEvery, now+queryEvery/2) // a tick that is a little early does not skip a turn
-		f.queries++
-		for shard := range r.shards {
-			r.queryPostings(domain.ShardID(shard))
+	for i := range r.shards {
+		s := &r.shards[i]
+		switch wanted := now < f.until; {
+		case !r.led(domain.ShardID(i)):
+		case !wanted && s.feeds.subscription != unsubscribed:
+			s.feeds.subscription = unsubscribed
+			r.mesh.SendToReplica(s.leader.Replica, &peer.Subscribe{End: true})
+		case s.feeds.subscription == reporting:
+			s.feeds.currentAt = now
+		case wanted && (s.feeds.subscription == unsubscribed || now-s.feeds.askedAt > trustFor/2):
+			r.subscribe(s)
 		}
 	}
 	return overdue
 }
 
-func (r *Router) queryPostings(shard domain.ShardID) {
-	replicas := r.topology.Replicas(shard)
-	for i := range replicas {
-		if next := replicas[(r.following.queries+i)%len(replicas)]; r.mesh.ReplicaAlive(next) {
-			r.mesh.SendToReplica(next, &peer.PostingsQuery{After: r.shards[shard].feeds.through})
-			r.mesh.HurryToReplica(next)
-			return
-		}
+func (r *Router) subscribe(s *shardState) {
+	s.feeds.subscription = asked
+	s.feeds.askedAt = r.clock.Now()
+	r.mesh.SendToReplica(s.leader.Replica, &peer.Subscribe{After: s.feeds.through})
+}
+
+// resubscribe is for a leader that may know nothing of this door.
+func (r *Router) resubscribe(s *shardState) {
+	if s.feeds.subscription != unsubscribed {
+		r.subscribe(s)
 	}
 }

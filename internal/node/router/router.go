@@ -211,7 +211,7 @@ func (r *Router) Receive(from domain.ReplicaID, message peer.Message) bool {
 	case *peer.Outcome:
 		r.outcome(&m.Payment)
 	case *peer.PostingsReport:
-		wake(r.noteReport(r.topology.ShardOf(from), m), true)
+		wake(r.noteReport(from, m), true)
 	case *peer.Invite:
 		r.terminals.Invite(m.To, &m.Invitation)
 	case *peer.Notice:
@@ -299,6 +299,7 @@ func (r *Router) Resync(replica domain.ReplicaID) {
 		r.sendCalls(shard, true)
 		r.shards[shard].watches.retell()
 		r.sendSomeWatches(&r.shards[shard])
+		r.resubscribe(&r.shards[shard])
 	}
 	r.mu.Unlock()
 	r.mesh.Flush()

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -25,11 +26,12 @@ type rig struct {
 	inFlight []func()
 	dead     domain.MachineID // sends nothing
 
-	asks     []*peer.Ask
-	watched  map[domain.PaymentID]bool
-	answers  []string
-	receipts []*peer.Receipt    // that the leader owes
-	history  []domain.MachineID // that calls were taken to
+	asks       []*peer.Ask
+	watched    map[domain.PaymentID]bool
+	answers    []string
+	receipts   []*peer.Receipt    // that the leader owes
+	history    []domain.MachineID // that calls were taken to
+	subscribed []string
 }
 
 type port struct {
@@ -66,6 +68,8 @@ func (r *rig) deliver(to domain.MachineID, d peer.Delivery) {
 			r.asks = append(r.asks, m)
 		case *peer.ReceiptWanted:
 			r.receipts = append(r.receipts, &peer.Receipt{Sent: m.Sent})
+		case *peer.Subscribe:
+			r.subscribed = append(r.subscribed, fmt.Sprint(to, *m))
 		case *peer.HistoryAsk:
 			r.history = append(r.history, to)
 		case *peer.Watch:
