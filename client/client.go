@@ -83,7 +83,8 @@ func (c *Client) Self() Terminal { return terminalFrom(c.welcome.Load().You) }
 // Server returns the number of the server in use, or used last.
 func (c *Client) Server() uint32 { return c.welcome.Load().Server }
 
-// Servers returns every server's address. Server n is at index n-1.
+// Servers returns every server's address. Server n is at index n-1. In a cluster that has servers which are
+// only doors, one that is not meant for this caller is listed with the address of one that is.
 func (c *Client) Servers() []string { return slices.Clone(c.welcome.Load().Servers) }
 
 // step tells the core of an event, and then runs what must not run under the lock.

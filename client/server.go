@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -16,9 +18,11 @@ import (
 type Server struct {
 	address string
 	channel *grpc.ClientConn
+	shard   *uint32 // nil unless the line is to one of its replicas
 }
 
-// A ServerState is what a server says of itself.
+// A ServerState is what a server says of itself. If it has exactly one replica, the fields that a ReplicaState
+// has are that replica's. Otherwise Role is "door", "witness", "spare" or "replicas": see ByReplica.
 type ServerState struct {
 	Server uint32 `json:"server"`
 	Shard  uint32 `json:"shard"`
@@ -34,7 +38,12 @@ type ServerState struct {
 	Metrics        map[string]int64 `json:"metrics,omitempty"`
 	Versions       Versions         `json:"versions"`
 	Keys           Keys             `json:"keys"`
-	// Shards is how many the cluster has, and Servers has every server's address, whether or not they are up.
+	// Replicas are in order of shard, as are the shards that it has Witnessed.
+	Replicas  []ReplicaState `json:"replicas,omitempty"`
+	Witnessed []uint32       `json:"witnessed,omitempty"`
+	// A server that is DoorOnly holds neither, and takes no operator's call but Describe and Top.
+	DoorOnly bool `json:"door_only,omitempty"`
+	// Shards is how many the cluster has, and Servers has every server's address, whether or not they are up. A removed one's is empty.
 	Shards  uint32   `json:"-"`
 	Servers []string `json:"-"`
 	// NoFourthParty says why some shard has no witnesses on other machines than its replicas'. It is empty if all have.
@@ -44,6 +53,44 @@ type ServerState struct {
 	Troubles []string `json:"-"`
 	// Deprecated: use Metrics.
 	Figures map[string]int64 `json:"-"`
+}
+
+// A ReplicaState is what a server says of one of its replicas.
+type ReplicaState struct {
+	Shard uint32 `json:"shard"`
+	// Role is as a ServerState's, or "starting", "stuck" or "stopped".
+	Role           string           `json:"role"`
+	Term           uint64           `json:"term"`
+	Leader         uint32           `json:"leader"`
+	LastIndex      uint64           `json:"last_index"`
+	AppliedIndex   uint64           `json:"applied_index"`
+	HealthProblems []string         `json:"health_problems,omitempty"`
+	Metrics        map[string]int64 `json:"metrics,omitempty"`
+}
+
+// ByReplica returns, for each of the server's replicas, the state that it would have if that were its only one.
+func (s ServerState) ByReplica() (states []ServerState) {
+	if len(s.Replicas) == 1 {
+		return []ServerState{s}
+	}
+	for _, r := range s.Replicas {
+		one := s
+		one.Replicas = []ReplicaState{r}
+		one.Shard = r.Shard
+		one.Role = r.Role
+		one.Term = r.Term
+		one.Leader = r.Leader
+		one.LastIndex = r.LastIndex
+		one.AppliedIndex = r.AppliedIndex
+		one.HealthProblems = slices.Concat(r.HealthProblems, s.HealthProblems)
+		one.Troubles = one.HealthProblems
+		one.Metrics = map[string]int64{}
+		maps.Copy(one.Metrics, s.Metrics)
+		maps.Copy(one.Metrics, r.Metrics)
+		one.Figures = one.Metrics
+		states = append(states, one)
+	}
+	return states
 }
 
 // Versions say where a server stands in an upgrade.
@@ -83,32 +130,61 @@ func OpenServer(address string, cfg Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Server{address, channel}, nil
+	return &Server{address: address, channel: channel}, nil
 }
+
+// Shard returns the same line, with Describe, Vouch and HandOver addressed to the server's replica of a shard.
+// Vouch and HandOver need that if it has several.
+func (s *Server) Shard(shard uint32) *Server { return &Server{s.address, s.channel, &shard} }
 
 // Close closes the line.
 func (s *Server) Close() { s.channel.Close() }
 
 // Describe asks the server how it is.
 func (s *Server) Describe(ctx context.Context) (ServerState, error) {
-	m, err := pb.NewOperatorClient(s.channel).Describe(ctx, &pb.DescribeRequest{})
+	m, replica, err := s.describe(ctx)
 	if err != nil {
-		return ServerState{}, s.explain(err)
+		return ServerState{}, err
 	}
 	versions := Versions{m.Versions.GetRelease(), m.Versions.GetNewest(), m.Versions.GetCurrent(), m.Versions.GetOldestNeeded()}
-	return ServerState{
+	state := ServerState{
 		Server: m.Server, Shard: m.Shard, Role: m.Role, Term: m.Term, Leader: m.Leader,
 		LastIndex: m.LastIndex, AppliedIndex: m.AppliedIndex, Versions: versions, Keys: keysFrom(m.Keys),
 		HealthProblems: m.HealthProblems, Metrics: m.Metrics, Shards: m.Shards, Servers: m.Servers, NoFourthParty: m.NoFourthParty,
+		Replicas: each(m.Replicas, replicaFrom), Witnessed: m.Witnessed, DoorOnly: m.DoorOnly,
 		Troubles: m.HealthProblems, Figures: m.Metrics,
-	}, nil
+	}
+	if s.shard != nil {
+		return state.ByReplica()[replica], nil
+	}
+	return state, nil
+}
+
+func replicaFrom(r *pb.ReplicaState) ReplicaState {
+	return ReplicaState{r.Shard, r.Role, r.Term, r.Leader, r.LastIndex, r.AppliedIndex, r.HealthProblems, r.Metrics}
+}
+
+// describe also returns the index of the replica that the line is to, if it is to one.
+func (s *Server) describe(ctx context.Context) (m *pb.ServerState, replica int, _ error) {
+	m, err := pb.NewOperatorClient(s.channel).Describe(ctx, &pb.DescribeRequest{})
+	if err != nil {
+		return nil, 0, s.explain(err)
+	}
+	if s.shard == nil {
+		return m, 0, nil
+	}
+	replica = slices.IndexFunc(m.Replicas, func(r *pb.ReplicaState) bool { return r.Shard == *s.shard })
+	if replica < 0 {
+		return nil, 0, refusal(NotFound, "server %d has no replica of shard %d: see tollgate status", m.Server, *s.shard)
+	}
+	return m, replica, nil
 }
 
 // Vouch tells a replica that waits to rejoin that its disk is the true one.
 // Vouching for an old copy of a disk can lose confirmed payments.
 func (s *Server) Vouch(ctx context.Context) error {
 	return s.act(ctx, func(server pb.OperatorClient, version uint64) (*pb.Done, error) {
-		return server.Vouch(ctx, &pb.VouchRequest{StateVersion: version})
+		return server.Vouch(ctx, &pb.VouchRequest{StateVersion: version, Shard: s.shard})
 	})
 }
 
@@ -116,16 +192,33 @@ func (s *Server) Vouch(ctx context.Context) error {
 // to the most up to date if to is 0.
 func (s *Server) HandOver(ctx context.Context, to uint32) error {
 	return s.act(ctx, func(server pb.OperatorClient, version uint64) (*pb.Done, error) {
-		return server.HandOver(ctx, &pb.HandOverRequest{To: to, StateVersion: version})
+		return server.HandOver(ctx, &pb.HandOverRequest{To: to, StateVersion: version, Shard: s.shard})
 	})
 }
 
-// Drain makes the server give up leadership and send its terminals elsewhere,
-// or, if drain is false, serve again.
+// Drain makes the server give up all leadership and send its terminals elsewhere,
+// or, if drain is false, serve again. For one that is only a door, see DrainDoor.
 func (s *Server) Drain(ctx context.Context, drain bool) error {
-	return s.act(ctx, func(server pb.OperatorClient, version uint64) (*pb.Done, error) {
+	whole := &Server{address: s.address, channel: s.channel}
+	return whole.act(ctx, func(server pb.OperatorClient, version uint64) (*pb.Done, error) {
 		return server.Drain(ctx, &pb.DrainRequest{Undo: !drain, StateVersion: version})
 	})
+}
+
+// DrainDoor has this server drain another that is only a door, and so cannot have an operator's act recorded.
+func (s *Server) DrainDoor(ctx context.Context, door *Server, drain bool) error {
+	m, _, err := door.describe(ctx)
+	if err != nil {
+		return notSent(err)
+	}
+	_, err = pb.NewOperatorClient(s.channel).Drain(ctx, &pb.DrainRequest{Undo: !drain, StateVersion: m.StateVersion, Door: m.Server})
+	return s.explain(err)
+}
+
+func notSent(err error) error {
+	refusal := asError(err)
+	refusal.Unknown = false
+	return refusal
 }
 
 // maxConflicts is how often a call starts again because an election changed the server's state under it.
@@ -136,13 +229,15 @@ const maxConflicts = 4
 func (s *Server) act(ctx context.Context, call func(server pb.OperatorClient, version uint64) (*pb.Done, error)) error {
 	server := pb.NewOperatorClient(s.channel)
 	for conflicts := 0; ; conflicts++ {
-		state, err := server.Describe(ctx, &pb.DescribeRequest{})
+		state, replica, err := s.describe(ctx)
 		if err != nil {
-			refusal := asError(s.explain(err))
-			refusal.Unknown = false // nothing has been sent
-			return refusal
+			return notSent(err)
 		}
-		_, err = call(server, state.StateVersion)
+		version := state.StateVersion
+		if s.shard != nil {
+			version = state.Replicas[replica].StateVersion
+		}
+		_, err = call(server, version)
 		err = s.explain(err)
 		if !errors.Is(err, VersionConflict) || conflicts == maxConflicts {
 			return err

@@ -26,7 +26,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} does not answer. Its shard has less to spare."
+          summary: "{{ $labels.instance }} does not answer. Its shards have less to spare."
           runbook: docs/runbook.md#serverdown
 
       - alert: ReplicaOutOfService
@@ -94,7 +94,7 @@ groups:
           runbook: docs/runbook.md#slowpayments
 
       - alert: Shedding
-        expr: sum(rate(tollgate_shed_total[2m]) + rate(tollgate_leader_shed_total[2m])) / sum(rate(tollgate_requests_total[2m])) > 0.01
+        expr: (sum(rate(tollgate_shed_total[2m])) + sum(rate(tollgate_leader_shed_total[2m]))) / sum(rate(tollgate_requests_total[2m])) > 0.01
         for: 5m
         labels: {severity: page}
         annotations:

@@ -40,10 +40,13 @@ func initCommand() *cobra.Command {
 		Short: "Make a new cluster's file, authority and server bundles",
 		Long: `Make a new cluster's file, its authority, an operator's credentials, and a bundle for each server.
 
-Each shard's replicas are spread over different sites, then different hosts. A server takes three
-ports: its door, its peer port and its monitor. Copy each bundle to its host, and keep the rest:
-no server needs the authority's key.`,
-		Example: `  tollgate init --shards 16 --hosts db1=east,db2=west,db3=north,db4=east,db5=west,db6=north --data /var/lib/tollgate`,
+Each shard's replicas are spread over different sites, then different hosts. With --machines, that many
+servers share all the replicas, which costs far less than a server for each: give one for each host.
+With --door-hosts or --doors, terminals connect to servers that hold nothing.
+
+A server takes three ports: its door, its peer port and its monitor. Copy each bundle to its host,
+and keep the rest: no server needs the authority's key.`,
+		Example: `  tollgate init --shards 16 --machines 6 --hosts db1=east,db2=west,db3=north,db4=east,db5=west,db6=north --door-hosts door1=east,door2=west --data /var/lib/tollgate`,
 		Args:    cobra.NoArgs,
 	}
 	var layout clusterfile.Layout
@@ -51,6 +54,8 @@ no server needs the authority's key.`,
 	hosts := cmd.Flags().StringSlice("hosts", []string{"127.0.0.1"}, "the machines, each as HOST or HOST=SITE")
 	cmd.Flags().IntVar(&layout.Shards, "shards", 4, "how many shards; this cannot change later")
 	cmd.Flags().IntVar(&layout.Replicas, "replicas", 3, "servers for each shard: 1, 3 or 5")
+	machineFlags(cmd, &layout.Machines, &layout.Doors)
+	doorHosts := cmd.Flags().StringSlice("door-hosts", nil, "the machines for servers that are only doors, each as HOST or HOST=SITE (default: --hosts)")
 	cmd.Flags().IntVar(&layout.Port, "port", clusterfile.DefaultPort, "the first port on each host")
 	cmd.Flags().StringVar(&layout.Data, "data", "", "a folder under which each server keeps its data (default: in its bundle)")
 	cmd.Flags().StringVar(&layout.SyncMarker, "sync-marker", "", "a memory-backed folder on each host (default /dev/shm)")
@@ -58,9 +63,8 @@ no server needs the authority's key.`,
 	var restore provision.Restore
 	restoreFlags(cmd, &restore)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		for _, host := range *hosts {
-			layout.Hosts = append(layout.Hosts, clusterfile.ParseHost(host))
-		}
+		layout.Hosts = clusterfile.ParseHosts(*hosts)
+		layout.DoorHosts = clusterfile.ParseHosts(*doorHosts)
 		config, err := clusterfile.New(layout)
 		if err != nil {
 			return err
@@ -84,7 +88,7 @@ no server needs the authority's key.`,
 		fmt.Fprintf(out, "Made cluster %s in %s.\n\n", config.ID, *dir)
 		sayGeneration(out, folder)
 		for _, s := range config.Servers {
-			fmt.Fprintf(out, "  %s  shard %d  %s  %s\n", folder.Bundle(s.ID), s.Shard, s.Door, s.Site)
+			fmt.Fprintf(out, "  %s  %s  %s  %s\n", folder.Bundle(s.ID), holdings(config, s), s.Door, s.Site)
 		}
 		fmt.Fprintf(out, `
 Copy each bundle to its host, and there run:
@@ -102,12 +106,29 @@ An operator's credentials are in %s. Keep the authority folder secret, and backe
 	return cmd
 }
 
+func machineFlags(cmd *cobra.Command, machines, doors *int) {
+	cmd.Flags().IntVar(machines, "machines", 0, "how many servers share the replicas, such as 6 (default: one for each replica)")
+	cmd.Flags().IntVar(doors, "doors", 0, "how many further servers are only doors")
+}
+
+// holdings says in a few words what a server holds.
+func holdings(config *clusterfile.Config, s clusterfile.Server) string {
+	switch replicas := config.ReplicasOn(s.ID); {
+	case s.DoorOnly:
+		return "only a door"
+	case len(replicas) == 1:
+		return fmt.Sprint("shard ", replicas[0].Shard)
+	default:
+		return fmt.Sprint(len(replicas), " replicas")
+	}
+}
+
 func warnOfWeakSpot(cmd *cobra.Command, config *clusterfile.Config) {
 	if spot := config.WeakSpot(); spot != "" {
 		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s.\nThat will do for a trial. For real money, spread each shard over at least three hosts, in three sites.\n", spot)
 	}
 	if lack := config.NoFourthParty(); lack != "" {
-		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s.\nTo rule that out, use two shards or more, and twice as many hosts as a shard has replicas.\n", lack)
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s.\nTo rule that out, use two shards or more, or --machines, and twice as many hosts as a shard has replicas.\n", lack)
 	}
 }
 
@@ -224,40 +245,6 @@ same key and role. To renew only one, or to give it a new key, enrol it again.`,
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), "Renewed. Copy key.pem and cert.pem from each bundle to its host; nothing needs a restart.")
-			return nil
-		})
-	}
-	return cmd
-}
-
-func moveCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "move SERVER HOST[=SITE]",
-		Short: "Give a server a new address",
-		Long: `Give a server a new address in every bundle, and a certificate for it.
-
-This is also how a lost machine is replaced. Its data may come along or not: on an empty folder
-the server catches up from the rest of its shard.`,
-		Example: "  tollgate move 7 db9=west",
-		Args:    cobra.ExactArgs(2),
-	}
-	change := authorityFlags(cmd)
-	port := cmd.Flags().Int("port", clusterfile.DefaultPort, "the first of its three ports")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		id, err := parseServerID(args[0])
-		if err != nil {
-			return err
-		}
-		return change(func(folder *provision.Folder) error {
-			if err := folder.Move(id, clusterfile.ParseHost(args[1]), *port); err != nil {
-				return err
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), `Server %d is now at %s. Next:
-  1. Stop it on the old host, if it still runs.
-  2. Copy %s to every other server's bundle. They need no restart.
-  3. Copy %s to the new host and run "tollgate server" there. Do not format.
-`, id, folder.Config.Server(id).Door, clusterfile.FileName, folder.Bundle(id))
-			warnOfWeakSpot(cmd, folder.Config)
 			return nil
 		})
 	}

@@ -19,7 +19,7 @@ func formatCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "format --bundle DIR",
 		Short: "Create a server's data folder, once, for a new cluster",
-		Long: `Format creates a server's replica of a new, empty shard. Run it once on each
+		Long: `Format creates a server's replicas of new, empty shards. Run it once on each
 server of a new cluster. A server that replaces a lost one needs no format: start
 it on an empty folder, and it copies from the others.`,
 		Example: "  tollgate format --bundle /etc/tollgate",
@@ -44,9 +44,12 @@ func serverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "server --bundle DIR",
 		Short: "Run one server",
-		Long: `Server runs one replica of one shard, and a door for terminals. On SIGTERM or
+		Long: `Server runs a machine's replicas and witnesses, and a door for terminals. On SIGTERM or
 Ctrl-C it hands its leadership and its terminals to others before it stops.
-It reads its cluster file every two seconds, and on SIGHUP, which also logs whether all of it is in force.`,
+It reads its cluster file every two seconds, and on SIGHUP, which also logs whether all of it is in force.
+
+If its only replica's disk fails, it exits. If it has several, only that one stops, and is tried again
+after a pause, or at once on SIGHUP.`,
 		Example: "  tollgate server --bundle /etc/tollgate --data /var/lib/tollgate",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

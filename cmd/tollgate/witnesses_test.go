@@ -33,7 +33,7 @@ func TestAFolderRefusesOtherWitnessesThanItWasFormattedWith(t *testing.T) {
 	t.Parallel()
 	newShell(t).play(`
 $ tollgate init --dir c --shards 3 --hosts 127.0.0.1 >/dev/null 2>&1 && tollgate format --bundle c/servers/1 >/dev/null
-$ echo 'witnesses: {0: 2}' >>c/servers/1/cluster.yaml; tollgate server --bundle c/servers/1 --sync-marker .
+$ echo 'witnesses: {0: [7, 8, 9]}' >>c/servers/1/cluster.yaml; tollgate server --bundle c/servers/1 --sync-marker .
 tollgate: ... belongs to server 1 ..., not to server 1 ..., witnesses [7 8 9]): ...
 [exit 1]
 `)

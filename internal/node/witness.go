@@ -31,10 +31,3 @@ func (m *Machine) WorkAsWitness() error {
 	defer m.Mesh.Witnessing.Stop()
 	return m.Witness.Work()
 }
-
-func (m *Machine) witnessSyncs() int64 {
-	if m.Witness == nil {
-		return 0
-	}
-	return m.Witness.Syncs.Load()
-}

@@ -1,13 +1,11 @@
 package server
 
 import (
-	"context"
 	"fmt"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 	"github.com/tollgate-clearing/tollgate/internal/node/router"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 )
@@ -25,9 +23,13 @@ func (s *server) knowsIDTime() bool                          { return s.node.Mes
 func (s *server) IDTime() domain.IDTime                      { return s.node.IDTime() }
 func (s *server) Revoked(t domain.TerminalID) bool           { return s.node.Revoked(t) }
 
-// KeepsOut says why a restored cluster's door cannot let a caller in yet, or returns nil.
+// KeepsOut says why the door cannot let a caller in yet, or returns nil.
 func (s *server) KeepsOut(who domain.TerminalID, enrolledIn domain.Generation) error {
 	switch first := s.current().FirstGeneration(); {
+	case !s.node.Informed() && !who.Operator():
+		return fmt.Errorf("this server runs no replica and has heard no leader, so it cannot tell whether %s has been revoked", who)
+	case !s.node.Informed():
+		return domain.Refuse(domain.Unavailable, "server %d runs no replica and has heard no leader, so it cannot tell whether %s has been revoked: ask another", s.self.ID, who)
 	case !who.Operator() && s.node.IDTime().Generation() < first:
 		return fmt.Errorf("this server has an empty disk and has heard no other, so it would give %s ids from before the restore", who)
 	case enrolledIn < first && s.node.KeepsOut():
@@ -37,16 +39,17 @@ func (s *server) KeepsOut(who domain.TerminalID, enrolledIn domain.Generation) e
 }
 
 // revokedLister returns what keeps the data folder's list of the revoked, for a restore to repeat.
-func (s *server) revokedLister() func([]domain.TerminalID, bool) {
-	list := &backup.RevokedWriter{Dir: s.Data, Cluster: s.keeper.Cluster()}
+func (h *hosted) revokedLister() func([]domain.TerminalID, bool) {
+	s := h.server
+	list := &backup.RevokedWriter{Dir: h.dir, Cluster: s.keeper.Cluster()}
 	return func(terminals []domain.TerminalID, complete bool) {
-		s.listIsComplete.Store(complete)
+		h.listIsComplete.Store(complete)
 		for _, r := range s.registrars {
 			r.owe(terminals)
 		}
 		list.Complete = complete
 		if err := list.Add(terminals); err != nil {
-			s.Log.Error("could not list the revoked, so a restore must take them from other servers", "error", err)
+			h.log.Error("could not list the revoked, so a restore must take them from other servers", "error", err)
 		}
 	}
 }
@@ -69,57 +72,4 @@ func (s *server) leaders() (ids []uint32) {
 		}
 	}
 	return ids
-}
-
-// postedCallTimeout keeps an operator's call from hanging on a stalled disk.
-const postedCallTimeout = 1500 * time.Millisecond
-
-// onReplica posts f to the replica's goroutine, and waits for its result.
-func onReplica[T any](ctx context.Context, s *server, f func() T) (none T, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, postedCallTimeout)
-	defer cancel()
-	result := make(chan T, 1)
-	stuck := domain.Refuse(domain.Unavailable, "server %d's replica is not responding: check its disk", s.self.ID)
-	select {
-	case s.posted <- func() {
-		if ctx.Err() == nil {
-			result <- f()
-		}
-	}:
-		s.notifier.Notify()
-	case <-ctx.Done():
-		return none, stuck
-	}
-	select {
-	case r := <-result:
-		return r, nil
-	case <-ctx.Done():
-		return none, stuck.InDoubt()
-	}
-}
-
-// resignLeadership gives leadership up for good.
-func (s *server) resignLeadership(ctx context.Context) error {
-	handing, err := onReplica(ctx, s, func() bool { return s.drainReplica(true) })
-	if !handing {
-		return err
-	}
-	return s.awaitSuccessor(ctx)
-}
-
-// drainReplica starts or ends draining, and reports whether a handover has started.
-// If no replica can take over, none starts, and there is nothing to wait for.
-func (s *server) drainReplica(on bool) (handing bool) {
-	s.replica.Raft.SetDraining(on)
-	return on && s.replica.Raft.HandOver(0) == nil
-}
-
-func (s *server) awaitSuccessor(ctx context.Context) error {
-	for deadline := time.Now().Add(postedCallTimeout); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
-		status, err := onReplica[replica.Status](ctx, s, s.replica.Raft.Status)
-		if err != nil || status.Leader != 0 && status.Leader != s.replica.ID {
-			return err
-		}
-	}
-	return domain.Refuse(domain.Unavailable, "no other replica has taken over yet: see tollgate status").InDoubt()
 }

@@ -13,29 +13,29 @@ import (
 // backups is the place of the backups, as the node uses it.
 type backups struct {
 	*backup.Keeper
-	server *server
+	replica *hosted
 }
 
-func (s *server) openBackups() (node.Backups, error) {
-	if s.current().Backups.Address == "" {
+func (h *hosted) openBackups() (node.Backups, error) {
+	if h.server.config.Backups.Address == "" {
 		return nil, nil
 	}
-	keeper, err := backup.NewKeeper(s.current(), s.self.Shard)
-	return backups{keeper, s}, err
+	keeper, err := backup.NewKeeper(h.server.config, h.Shard)
+	return backups{keeper, h}, err
 }
 
 // PutBase reads the view as slowly as an operator's backup would.
 func (b backups) PutBase(ctx context.Context, view node.CutView) error {
-	s, request := b.server, new(pb.ReadCutRequest)
+	h, request := b.replica, new(pb.ReadCutRequest)
 	rows := func() ([]byte, bool, error) {
-		chunk, err := readPaced(ctx, s, view, func(v *pacedView) (*pb.CutChunk, error) { return s.part(v).ReadRows(request, chunkSize), nil })
+		chunk, err := readPaced(ctx, h, view, func(v *pacedView) (*pb.CutChunk, error) { return v.part().ReadRows(request, chunkSize), nil })
 		request.After = store.EachRow(chunk.GetRows(), func(_, _ []byte) {})
 		return chunk.GetRows(), chunk.GetLast(), err
 	}
 	return b.Keeper.PutBase(ctx, rows, func(g *shard.Segment) ([]byte, error) {
 		content, _, err := backup.GatherSegment(g, func(offset uint64) (*pb.SegmentPiece, error) {
-			return readPaced(ctx, s, view, func(v *pacedView) (*pb.SegmentPiece, error) {
-				return s.part(v).ReadSegment(&pb.ReadSegmentRequest{Segment: g.Number, Offset: offset})
+			return readPaced(ctx, h, view, func(v *pacedView) (*pb.SegmentPiece, error) {
+				return v.part().ReadSegment(&pb.ReadSegmentRequest{Segment: g.Number, Offset: offset})
 			})
 		})
 		return content, err

@@ -2,7 +2,6 @@ package server
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,8 +21,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
-	"github.com/tollgate-clearing/tollgate/internal/server/replay"
-	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // Options say which server to be.
@@ -49,6 +46,9 @@ type bundle struct {
 
 	config *clusterfile.Config // as the server started with it
 	read   atomic.Pointer[reading]
+	loader clusterfile.Loader
+	// plainLog does not name the shard of a server's only replica, as Log does.
+	plainLog *slog.Logger
 }
 
 func openBundle(o Options) (*bundle, error) {
@@ -56,47 +56,61 @@ func openBundle(o Options) (*bundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	config, revoked, err := readBundle(o.Bundle)
+	b := &bundle{Options: o, keeper: keeper}
+	b.config, b.revoked, err = b.readBundle()
 	if err != nil {
 		return nil, err
 	}
-	if id := keeper.Server(); keeper.Cluster() != config.ID || int(id) > len(config.Servers) {
+	config, id := b.config, keeper.Server()
+	switch {
+	case keeper.Cluster() != config.ID || int(id) > len(config.Servers):
 		return nil, fmt.Errorf("the certificate in %s is for server %d of cluster %s, which is not in its cluster file: use one bundle as tollgate init made it",
 			o.Bundle, id, keeper.Cluster())
+	case config.Server(id).Removed:
+		return nil, fmt.Errorf("server %d has been removed from the cluster: add another with tollgate machine add", id)
+	case keeper.Post().DoorOnly && !config.Server(id).DoorOnly:
+		return nil, fmt.Errorf("the certificate in %s is only a door's, and its cluster file lets server %d hold replicas: copy the bundle again", o.Bundle, id)
 	}
-	b := &bundle{Options: o, keeper: keeper, config: config, self: config.Server(keeper.Server()), topology: config.Topology(), revoked: revoked}
-	b.read.Store(&reading{config: config})
+	b.self = config.Server(id)
+	b.topology = config.Topology()
+	b.read.Store(newReading(config, id))
 	b.Release = cmp.Or(o.Release, version.This)
 	b.Data = cmp.Or(o.Data, b.self.Data)
 	b.SyncMarker = cmp.Or(o.SyncMarker, b.self.SyncMarker, "/dev/shm")
-	b.Log = o.Log.With("server", b.self.ID, "shard", b.self.Shard)
+	b.plainLog = o.Log.With("server", id)
+	b.Log = b.plainLog
+	if replicas := config.ReplicasOn(id); len(replicas) == 1 {
+		b.Log = b.logOf(replicas[0])
+	}
 	return b, nil
 }
 
+func (b *bundle) logOf(r clusterfile.Replica) *slog.Logger { return b.plainLog.With("shard", r.Shard) }
+
 // readBundle reads all of a bundle but its credentials.
-func readBundle(folder string) (_ *clusterfile.Config, revoked []domain.TerminalID, _ error) {
-	config, err := clusterfile.Load(filepath.Join(folder, clusterfile.FileName))
+func (b *bundle) readBundle() (_ *clusterfile.Config, revoked []domain.TerminalID, _ error) {
+	config, err := b.loader.Load(filepath.Join(b.Bundle, clusterfile.FileName))
 	if err != nil {
 		return nil, nil, err
 	}
-	list, err := backup.ReadRevoked(filepath.Join(folder, backup.RevokedFile))
+	list, err := backup.ReadRevoked(filepath.Join(b.Bundle, backup.RevokedFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, err
 	}
 	return config, list.Terminals, nil
 }
 
-func (b *bundle) storeOptions() store.Options {
-	return store.Options{FS: vfs.Default, Dir: b.Data, Label: store.LabelOf(b.keeper.Cluster(), b.topology, domain.ReplicaID(b.self.ID)), Log: b.Log}
+func (b *bundle) storeOptions(r clusterfile.Replica) store.Options {
+	return store.Options{FS: vfs.Default, Dir: r.Folder(b.Data), Label: store.LabelOf(b.keeper.Cluster(), b.topology, r.ID), Log: b.logOf(r)}
 }
 
 // openArchive returns nil if there is none.
-func (b *bundle) openArchive(life func() domain.Generation) (history.Archive, error) {
-	config := b.current()
+func (b *bundle) openArchive(shard domain.ShardID, life func() domain.Generation) (history.Archive, error) {
+	config := b.config
 	if len(config.Archive.Places) == 0 {
 		return nil, nil
 	}
-	a := &archive.Segments{Cluster: config.ID, Shard: b.self.Shard, Life: life, ByName: map[string]*archive.Place{}, Replicated: map[string]bool{}}
+	a := &archive.Segments{Cluster: config.ID, Shard: shard, Life: life, ByName: map[string]*archive.Place{}, Replicated: map[string]bool{}}
 	for _, p := range config.Archive.Places {
 		place, err := archive.Open(p.Address)
 		if err != nil {
@@ -118,42 +132,4 @@ func listen(address string) (net.Listener, error) {
 		host = ""
 	}
 	return net.Listen("tcp", net.JoinHostPort(host, port))
-}
-
-// Format creates a server's replica of a new, empty shard. Nothing but Format
-// and Restore ever creates a shard.
-func Format(o Options) error {
-	b, err := openBundle(o)
-	if err != nil {
-		return err
-	}
-	if restore := b.config.Restore; restore != nil {
-		return fmt.Errorf("cluster %s is to start from backup %s: use tollgate restore", b.config.ID, restore.Backup)
-	}
-	return b.format(nil)
-}
-
-// Restore creates a server's replica of a new shard from a backup's folder, or from a place. An encrypted one needs a file of keys.
-func Restore(ctx context.Context, o Options, from, keyFile string) error {
-	b, err := openBundle(o)
-	if err != nil {
-		return err
-	}
-	if label, err := store.ReadLabel(b.Data); err == nil && label.Cluster != b.config.ID {
-		return fmt.Errorf("%s is a data folder of cluster %s: move it aside, keep it, and run this again", b.Data, label.Cluster)
-	}
-	keys, err := backup.ReadKeys(keyFile)
-	if err != nil {
-		return err
-	}
-	fill, err := replay.Filler(ctx, from, b.config, b.self.Shard, keys, filepath.Join(b.Data, "replaying"))
-	if err != nil {
-		return err
-	}
-	files := &history.Files{FS: vfs.Default, Dir: filepath.Join(b.Data, history.Folder)}
-	return b.format(func(w rows.Writer) error { return fill(w, files) })
-}
-
-func (b *bundle) format(fill func(rows.Writer) error) error {
-	return store.Supervise(b.storeOptions(), func(disk store.Options) error { return store.Format(disk, fill) })
 }

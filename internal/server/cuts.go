@@ -18,7 +18,7 @@ const (
 	// cutWithin is how far behind its leader a replica may be and still be read.
 	cutWithin = 5 * time.Second
 	// Readers of cuts take turns to work for readSlice, and after each turn all
-	// rest for as long again. So together they use at most half of one core.
+	// rest for as long again. So together they use at most half of one core for each replica.
 	readSlice = 2 * time.Millisecond
 	// chunkSize is roughly how much of the live state one call returns.
 	chunkSize = 2 << 20
@@ -27,64 +27,72 @@ const (
 func (s *server) DescribeCut(number uint64) *pb.Cut {
 	config := s.current()
 	cut := &pb.Cut{Number: number, Cluster: s.keeper.Cluster(), Origin: config.Origin()}
-	for _, server := range config.Servers {
-		cut.Servers = append(cut.Servers, &pb.CutHolder{Shard: uint32(server.Shard), Address: server.Door})
+	for _, r := range config.Replicas {
+		cut.Servers = append(cut.Servers, &pb.CutHolder{Shard: uint32(r.Shard), Server: uint32(r.Machine), Address: config.Server(r.Machine).Door})
 	}
 	return cut
 }
 
 func (s *server) ReadCut(ctx context.Context, in *pb.ReadCutRequest) (*pb.CutChunk, error) {
-	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.CutChunk, error) {
-		return s.part(view).ReadRows(in, chunkSize), nil
+	return readCut(ctx, s, in.Cut, in.Part, func(view *pacedView) (*pb.CutChunk, error) {
+		return view.part().ReadRows(in, chunkSize), nil
 	})
 }
 
 func (s *server) SummariseCut(ctx context.Context, in *pb.SummariseCutRequest) (*pb.CutSummary, error) {
-	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.CutSummary, error) { return s.part(view).Summary(), nil })
+	return readCut(ctx, s, in.Cut, in.Part, func(view *pacedView) (*pb.CutSummary, error) { return view.part().Summary(), nil })
 }
 
 func (s *server) SumCut(ctx context.Context, in *pb.SumCutRequest) (*pb.CutSums, error) {
-	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.CutSums, error) { return s.part(view).Sum(in) })
+	return readCut(ctx, s, in.Cut, in.Part, func(view *pacedView) (*pb.CutSums, error) { return view.part().Sum(in) })
 }
 
 func (s *server) ChecksumCut(ctx context.Context, in *pb.ChecksumCutRequest) (*pb.CutChecksums, error) {
-	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.CutChecksums, error) { return s.part(view).RangeChecksums(in) })
+	return readCut(ctx, s, in.Cut, in.Part, func(view *pacedView) (*pb.CutChecksums, error) { return view.part().RangeChecksums(in) })
 }
 
 func (s *server) CheckSegment(ctx context.Context, in *pb.CheckSegmentRequest) (*pb.SegmentCheck, error) {
-	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.SegmentCheck, error) { return s.part(view).CheckSegment(in) })
+	return readCut(ctx, s, in.Cut, in.Part, func(view *pacedView) (*pb.SegmentCheck, error) { return view.part().CheckSegment(in) })
 }
 
 func (s *server) ReadSegment(ctx context.Context, in *pb.ReadSegmentRequest) (*pb.SegmentPiece, error) {
-	return readCut(ctx, s, in.Cut, func(view *pacedView) (*pb.SegmentPiece, error) { return s.part(view).ReadSegment(in) })
+	return readCut(ctx, s, in.Cut, in.Part, func(view *pacedView) (*pb.SegmentPiece, error) { return view.part().ReadSegment(in) })
 }
 
 func (s *server) ReleaseCut(_ context.Context, in *pb.ReleaseCutRequest) (*pb.Done, error) {
-	s.replica.ReleaseCut(in.Cut)
+	for _, r := range s.node.Replicas() {
+		r.ReleaseCut(in.Cut)
+	}
 	return new(pb.Done), nil
 }
 
-func (s *server) part(view *pacedView) cutpart.Part {
-	return cutpart.Part{Shard: s.self.Shard, Topology: s.topology, Disk: view, Lender: view.Segments, Sources: view.Sources, Pause: view.pause}
+func (v *pacedView) part() cutpart.Part {
+	return cutpart.Part{Shard: v.of.Shard, Topology: v.of.server.topology, Disk: v, Lender: v.Segments, Sources: v.Sources, Pause: v.pause}
 }
 
-// readCut runs read on the caller's goroutine, once this replica has the cut.
-func readCut[T any](ctx context.Context, s *server, number uint64, read func(*pacedView) (*T, error)) (*T, error) {
-	view, err := s.replica.Cut(number)
-	deadline := time.Now().Add(cutWithin)
-	for err != nil {
+// readCut runs read on the caller's goroutine, once the replica has the cut.
+func readCut[T any](ctx context.Context, s *server, number uint64, part *uint32, read func(*pacedView) (*T, error)) (*T, error) {
+	h, problem := s.replicaOf(part)
+	if problem != nil {
+		return nil, problem
+	}
+	for deadline := time.Now().Add(cutWithin); ; time.Sleep(10 * time.Millisecond) {
+		r := h.running.Load()
+		if r == nil {
+			return nil, h.notRunning()
+		}
+		if view, err := r.Cut(number); err == nil {
+			return readPaced(ctx, h, view, read)
+		}
 		if time.Now().After(deadline) || ctx.Err() != nil {
 			return nil, domain.Refuse(domain.NotFound, "server %d does not hold cut %d: it lags, has restarted or has let it go, so take a new one", s.self.ID, number)
 		}
-		time.Sleep(10 * time.Millisecond)
-		view, err = s.replica.Cut(number)
 	}
-	return readPaced(ctx, s, view, read)
 }
 
-func readPaced[T any](ctx context.Context, s *server, view node.CutView, read func(*pacedView) (*T, error)) (_ *T, err error) {
+func readPaced[T any](ctx context.Context, h *hosted, view node.CutView, read func(*pacedView) (*T, error)) (_ *T, err error) {
 	defer store.Recover(&err)
-	paced := &pacedView{CutView: view, ctx: ctx, turn: &s.readingCut}
+	paced := &pacedView{CutView: view, of: h, ctx: ctx, turn: &h.readingCut}
 	paced.begin()
 	defer paced.rest()
 	return read(paced)
@@ -93,6 +101,7 @@ func readPaced[T any](ctx context.Context, s *server, view node.CutView, read fu
 // A pacedView is read slowly, and only while its caller waits.
 type pacedView struct {
 	node.CutView
+	of    *hosted
 	ctx   context.Context
 	turn  *sync.Mutex
 	began time.Time

@@ -1,14 +1,17 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/metric"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -23,35 +26,143 @@ func (s *server) Describe(ctx context.Context) (*pb.ServerState, error) {
 	state.Keys = s.describeKeys()
 	state.Shards = uint32(s.topology.Shards())
 	state.NoFourthParty = s.current().NoFourthParty()
-	state.Servers = s.current().Doors()
+	state.Servers = s.current().Addresses()
 	return state, view.Fill(state)
 }
 
 // Measure returns the server's state, and its metrics apart.
 func (s *server) Measure(ctx context.Context) (*pb.ServerState, metrics.View, error) {
-	type description struct {
-		state    *pb.ServerState
-		readings []metric.Reading
-		rates    []admission.Rate
-	}
-	d, err := onReplica(ctx, s, func() description {
-		status, readings := s.replica.Describe()
-		state := &pb.ServerState{Server: uint32(s.self.ID), Shard: uint32(s.self.Shard), Role: status.Role, Term: status.Term,
-			Leader: uint32(status.Leader), LastIndex: status.LastIndex, AppliedIndex: status.AppliedIndex,
-			HealthProblems: slices.Concat(status.HealthProblems, s.disk.healthProblems(), s.keyProblems(), s.registerProblems(), s.fileProblems()), StateVersion: s.stateVersion(status),
-			Versions: &pb.Versions{Release: s.Release.Name, Newest: uint32(s.Release.Newest),
-				Current: uint32(s.replica.Shard.Version), OldestNeeded: uint32(s.replica.OldestVersion())}}
-		return description{state, readings, s.replica.Rates()}
-	})
+	replicas, err := s.describeReplicas(ctx)
 	if err != nil {
 		return nil, metrics.View{}, err
 	}
-	byMember := memberReadings(append(d.rates, s.door.Rates()...))
-	return d.state, s.registry.View(append(d.readings, byMember...)...), nil
+	state := &pb.ServerState{Server: uint32(s.self.ID), DoorOnly: s.self.DoorOnly, StateVersion: s.stateVersion(nil), Versions: s.versions()}
+	for _, shard := range s.topology.Witnessed(s.self.ID) {
+		state.Witnessed = append(state.Witnessed, uint32(shard))
+	}
+	rejoining := false
+	for _, d := range replicas {
+		state.Replicas = append(state.Replicas, d.state)
+		rejoining = rejoining || d.rejoining
+	}
+	state.HealthProblems = slices.Concat(s.keyProblems(rejoining), s.registerProblems(), s.fileProblems(), s.ownProblems())
+	readings := memberReadings(s.rates(replicas))
+	if len(replicas) == 1 {
+		standFor(state, replicas[0].state)
+		return state, s.registry.View(append(readings, replicas[0].readings...)...), nil
+	}
+	state.Role = roleOf(state)
+	view := s.registry.View(readings...)
+	for _, d := range replicas {
+		view.AddReplica(d.state.Shard, d.readings)
+	}
+	return state, view, nil
+}
+
+// standFor gives a server the state of its only replica.
+func standFor(state *pb.ServerState, r *pb.ReplicaState) {
+	state.Shard = r.Shard
+	state.Role = r.Role
+	state.Term = r.Term
+	state.Leader = r.Leader
+	state.LastIndex = r.LastIndex
+	state.AppliedIndex = r.AppliedIndex
+	state.StateVersion = r.StateVersion
+	state.HealthProblems = slices.Concat(r.HealthProblems, state.HealthProblems)
+}
+
+func roleOf(state *pb.ServerState) string {
+	switch {
+	case len(state.Replicas) > 0:
+		return "replicas"
+	case state.DoorOnly:
+		return "door"
+	case len(state.Witnessed) > 0:
+		return "witness"
+	}
+	return "spare"
+}
+
+func (s *server) ownProblems() (problems []string) {
+	if failure := s.witnessFailure.Load(); failure != nil {
+		problems = append(problems, *failure)
+	}
+	if len(s.replicas()) == 0 && len(s.leaders()) == 0 {
+		problems = append(problems, "it hears no shard's leader, and so serves nobody: give every server the newest cluster file, and let them reach its peer port")
+	}
+	return problems
+}
+
+// versions goes by what the replicas last said, so one that has stopped still holds up the end of an upgrade.
+func (s *server) versions() *pb.Versions {
+	var current, oldest version.Number
+	for _, h := range s.replicas() {
+		if v := h.versions.Load(); v != nil && v[0] != 0 {
+			current = min(cmp.Or(current, v[0]), v[0])
+			oldest = min(cmp.Or(oldest, v[1]), v[1])
+		}
+	}
+	if len(s.replicas()) == 0 && s.node.Informed() {
+		current = s.node.Mesh.Version()
+		oldest = current
+	}
+	return &pb.Versions{Release: s.Release.Name, Newest: uint32(s.Release.Newest), Current: uint32(current), OldestNeeded: uint32(oldest)}
+}
+
+// A description is one replica's.
+type description struct {
+	state     *pb.ReplicaState
+	rejoining bool
+	readings  []metric.Reading
+	rates     []admission.Rate
+}
+
+// describeReplicas fails if a server's only replica does not answer. One of several is shown as stuck.
+func (s *server) describeReplicas(ctx context.Context) ([]description, error) {
+	replicas := s.replicas()
+	descriptions, errs := make([]description, len(replicas)), make([]error, len(replicas))
+	var all sync.WaitGroup
+	for i, h := range replicas {
+		all.Go(func() { descriptions[i], errs[i] = h.describe(ctx) })
+	}
+	all.Wait()
+	if len(replicas) == 1 {
+		return descriptions, errs[0]
+	}
+	return descriptions, nil
+}
+
+func (h *hosted) describe(ctx context.Context) (description, error) {
+	unable := func(role string, problems ...string) description {
+		return description{state: &pb.ReplicaState{Shard: uint32(h.Shard), Role: role, HealthProblems: problems}}
+	}
+	r, failure := h.running.Load(), h.failure.Load()
+	switch {
+	case r == nil && failure != nil:
+		return unable("stopped", *failure), nil
+	case r == nil:
+		return unable("starting"), nil
+	case r.stuck():
+		return unable("stuck", h.notResponding().Message), h.notResponding()
+	}
+	d, err := onReplica(ctx, h, func(r *run) description {
+		status, readings := r.Describe()
+		h.versions.Store(&[2]version.Number{r.Shard.Version, r.OldestVersion()})
+		state := &pb.ReplicaState{Shard: uint32(h.Shard), Role: status.Role, Term: status.Term, Leader: uint32(h.server.topology.MachineOf(status.Leader)),
+			LastIndex: status.LastIndex, AppliedIndex: status.AppliedIndex, StateVersion: h.server.stateVersion(r),
+			HealthProblems: slices.Concat(status.HealthProblems, h.disk.healthProblems())}
+		return description{state, r.Raft.Rejoining(), append(readings, h.disk.readings()...), r.Rates()}
+	})
+	if err != nil {
+		return unable("stuck", h.notResponding().Message), err
+	}
+	return d, nil
 }
 
 func (s *server) declareMetrics(r *metrics.Registry) {
-	s.disk.declareMetrics(r)
+	r.Func("leaders_in_reach", "How many shards have a leader that this server hears.", func() int64 { return int64(len(s.leaders())) })
+	r.Func("poller_hands", "How many threads share the reading and writing of this server's sockets now.", func() int64 { return int64(s.poller.Hands()) })
+	r.Func("witness_syncs_total", "Syncs of the records that this server keeps as a witness of other shards.", func() int64 { return s.node.Witness.Syncs.Load() })
 	r.Func("trust_version", "The version of the ca.pem that this server uses. It rises with every rotation, retirement and revocation of a server.",
 		func() int64 { return int64(s.keeper.OnDisk().Version()) })
 	r.Func("peer_bytes_sent_total", "Bytes that this server has sent to other servers, before encryption.", s.transport.BytesSent.Load)

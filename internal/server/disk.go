@@ -3,12 +3,13 @@ package server
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
+	"github.com/tollgate-clearing/tollgate/internal/base/metric"
 )
 
 const (
@@ -20,8 +21,9 @@ const (
 	noForecast    = -1
 )
 
-// A diskGauge follows the room on the data folder's disk. One goroutine calls note, and any may read the atomics.
+// A diskGauge follows the room on the data folder's disk. Any goroutine may read the atomics.
 type diskGauge struct {
+	mu      sync.Mutex
 	samples []diskSample // oldest first
 
 	free, size, reserve atomic.Int64
@@ -35,6 +37,8 @@ type diskSample struct {
 }
 
 func (g *diskGauge) note(now time.Time, free, size, reserve int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	g.free.Store(free)
 	g.size.Store(size)
 	g.reserve.Store(reserve)
@@ -69,22 +73,24 @@ func (g *diskGauge) healthProblems() []string {
 		"New payments are refused while its shard has no majority with room", g.free.Load()>>20, g.reserve.Load()>>20)}
 }
 
-func (g *diskGauge) declareMetrics(r *metrics.Registry) {
-	g.secondsLeft.Store(noForecast)
-	r.Func("disk_size_bytes", "The size of the data folder's disk.", g.size.Load)
-	r.Func("disk_reserve_bytes", "The room on the data folder's disk that new payments may not take.", g.reserve.Load)
-	r.Func("disk_full_in_seconds", "How long until only the reserve is free, at the rate of the last six hours. It is -1 if the disk is not filling, or that is not yet known.", g.secondsLeft.Load)
+func (g *diskGauge) readings() []metric.Reading {
+	return []metric.Reading{
+		{Name: "disk_size_bytes", Value: g.size.Load(), Help: "The size of the data folder's disk."},
+		{Name: "disk_reserve_bytes", Value: g.reserve.Load(), Help: "The room on the data folder's disk that new payments may not take."},
+		{Name: "disk_full_in_seconds", Value: g.secondsLeft.Load(),
+			Help: "How long until only the reserve is free, at the rate of the last six hours. It is -1 if the disk is not filling, or that is not yet known."},
+	}
 }
 
-// watchDisk tells the node every second whether its disk is nearly full.
-func (s *server) watchDisk(ctx context.Context) {
+// watchDisk tells a replica every second whether its disk is nearly full.
+func (h *hosted) watchDisk(ctx context.Context, r *run) {
 	for ticks := time.Tick(time.Second); ctx.Err() == nil; <-ticks {
-		usage, err := vfs.Default.GetDiskUsage(s.Data)
+		usage, err := vfs.Default.GetDiskUsage(h.dir)
 		if err != nil {
 			continue // disk_free_bytes shows that it is not known
 		}
 		size := int64(usage.TotalBytes)
-		s.disk.note(time.Now(), int64(usage.AvailBytes), size, s.current().DiskReserve(size))
-		s.replica.NoteShortOfRoom(s.disk.short.Load())
+		h.disk.note(time.Now(), int64(usage.AvailBytes), size, h.server.current().DiskReserve(size))
+		r.NoteShortOfRoom(h.disk.short.Load())
 	}
 }

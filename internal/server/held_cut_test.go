@@ -19,9 +19,9 @@ func TestReplicasThatAreNotBeingReadKeepACutThatIsOpen(t *testing.T) {
 	check(t, err)
 	defer taken.Close()
 	for _, id := range c.Servers() {
-		_, err := taken.Server(id).ReadCut(t.Context(), &pb.ReadCutRequest{Cut: taken.Number})
+		_, err := taken.Replica(id, 0).ReadCut(t.Context(), &pb.ReadCutRequest{Cut: taken.Number})
 		check(t, err)
-		_, err = taken.Server(id).ReleaseCut(t.Context(), &pb.ReleaseCutRequest{Cut: taken.Number})
+		_, err = taken.Replica(id, 0).ReleaseCut(t.Context(), &pb.ReleaseCutRequest{Cut: taken.Number})
 		check(t, err)
 	}
 	time.Sleep(7 * time.Second)

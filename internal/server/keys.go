@@ -23,11 +23,11 @@ func (s *server) describeKeys() *pb.Keys {
 	return keys
 }
 
-func (s *server) keyProblems() (problems []string) {
+func (s *server) keyProblems(rejoining bool) (problems []string) {
 	if err := s.keeper.Refused(); err != nil {
 		problems = append(problems, fmt.Sprintf("it keeps its old credentials, and whom they trust: %v: copy ca.pem, cert.pem and key.pem to its bundle again", err))
 	}
-	if s.wary() && !s.replica.Raft.Rejoining() { // which would say itself whom it waits for
+	if s.wary() && !rejoining { // a replica would say itself whom it waits for
 		problems = append(problems, "its ca.pem may be an old copy, and too few servers have shown it theirs: it must reach the peer ports of most replicas of a shard")
 	}
 	return problems

@@ -9,13 +9,14 @@ import (
 )
 
 // markLives tells the archive of each life that may have had another before it, under the same cluster's id, or that has inherited some of its segments.
-func (s *server) markLives(ctx context.Context) {
-	segments, _ := s.replica.Archive.(*archive.Segments)
+func (h *hosted) markLives(ctx context.Context, r *run) {
+	s := h.server
+	segments, _ := r.Archive.(*archive.Segments)
 	marked := s.current().FirstGeneration()
 	if segments == nil {
 		return
 	}
-	inherited := s.current().LeftInArchive(s.self.Shard)
+	inherited := s.current().LeftInArchive(h.Shard)
 	if inherited > 0 {
 		marked = 0
 	}
@@ -26,16 +27,16 @@ func (s *server) markLives(ctx context.Context) {
 			return
 		case <-time.After(pause):
 		}
-		life := s.replica.Life()
+		life := r.Life()
 		if !life.LaterLife(marked) || life.FollowsLoss() { // the first release marked its own accepted losses
 			continue
 		}
-		last, err := onReplica(ctx, s, func() shard.Segment { return shard.SegmentOn(s.replica.Raft.Store.State, inherited) })
+		last, err := onReplica(ctx, h, func(r *run) shard.Segment { return shard.SegmentOn(r.Raft.Store.State, inherited) })
 		if err == nil {
 			err = segments.MarkLife(ctx, life, last)
 		}
 		if err != nil {
-			s.Log.Error("could not tell the archive of the restore", "error", err)
+			h.log.Error("could not tell the archive of the restore", "error", err)
 			pause = min(max(2*pause, time.Second), longest)
 			continue
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 )
 
@@ -43,8 +44,14 @@ type registrar struct {
 }
 
 func (s *server) openRegistrars() error {
+	if s.self.DoorOnly { // it takes no revocation, and need not reach the place
+		return nil
+	}
 	registers, err := backup.Registers(s.current(), ".") // the addresses are resolved already
-	activated := func() bool { return s.listIsComplete.Load() || s.replica.ActivatedAfterRestore() }
+	activated := func() bool {
+		return slices.ContainsFunc(s.replicas(), func(h *hosted) bool { return h.listIsComplete.Load() }) ||
+			slices.ContainsFunc(s.node.Replicas(), (*node.Replica).ActivatedAfterRestore)
+	}
 	for _, r := range registers {
 		s.registrars = append(s.registrars, &registrar{Register: r, activated: activated, due: make(chan struct{}, 1), entered: backup.Entries{}})
 	}

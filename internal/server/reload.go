@@ -7,9 +7,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/archive"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
 const reloadEvery = 2 * time.Second
@@ -18,6 +20,21 @@ const reloadEvery = 2 * time.Second
 type reading struct {
 	config  *clusterfile.Config // the last that could be used
 	problem string              // for an operator to see to, or empty
+
+	// These follow from the file, and are needed for each welcome.
+	doors, standbys            []domain.MachineID
+	forTerminals, forOperators []string
+}
+
+func newReading(config *clusterfile.Config, self domain.MachineID) *reading {
+	terminals := config.Serving(false)
+	r := &reading{config: config, standbys: config.Standbys(self), forTerminals: config.Listed(terminals), forOperators: config.Listed(config.Serving(true))}
+	for _, s := range terminals {
+		if s.DoorOnly {
+			r.doors = append(r.doors, s.ID)
+		}
+	}
+	return r
 }
 
 // current returns the cluster file as it is now, since servers may move. It never touches the disk.
@@ -30,32 +47,51 @@ func (b *bundle) fileProblems() []string {
 	return nil
 }
 
-// keepReloading reads the cluster file again every so often, and when it is told to.
-func (b *bundle) keepReloading(ctx context.Context) {
+// keepReloading reads the cluster file again every so often, and when it is told to, until ctx ends. Replicas that it starts run until running does.
+func (s *server) keepReloading(ctx, running context.Context) {
 	for ticks := time.Tick(reloadEvery); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			b.reload(false)
-		case <-b.Reload:
-			b.reload(true)
+			s.reload(running, false)
+		case <-s.Reload:
+			s.reload(running, true)
+			for _, h := range s.replicas() {
+				h.retrySoon()
+			}
 		}
 	}
 }
 
 // reload logs what it found if that is news, or if someone asked.
-func (b *bundle) reload(asked bool) {
+func (s *server) reload(running context.Context, asked bool) {
+	b, before := s.bundle, s.read.Load()
 	config, waiting, err := b.readChanges()
-	now := &reading{config: config}
+	if err == nil && config.Server(s.self.ID).Removed {
+		s.Log.Info("this server has been removed from the cluster")
+		s.fail(nil)
+		return
+	}
+	now := new(*before)
+	if err == nil && config != before.config {
+		now = newReading(config, s.self.ID)
+		b.read.Store(new(*now)) // first, since the transport asks it for the addresses of new servers
+		if !config.ArrangedLike(before.config) {
+			if err := s.arrange(running, config); err != nil { // readChanges has ruled out all that is known to fail
+				s.fail(err)
+			}
+		}
+	}
 	switch {
 	case err != nil:
-		now.config = b.current()
 		now.problem = "it keeps its old settings, and could not start again until its bundle is mended: " + strings.Join(strings.Fields(err.Error()), " ")
 	case len(waiting) > 0:
 		now.problem = fmt.Sprintf("its cluster file has changes that wait for a restart (%s): restart the servers one at a time, or undo the changes", strings.Join(waiting, ", "))
+	default:
+		now.problem = ""
 	}
-	before := b.read.Swap(now)
+	b.read.Store(now)
 	switch {
 	case now.problem == before.problem && !asked:
 	case now.problem == "":
@@ -67,7 +103,7 @@ func (b *bundle) reload(asked bool) {
 
 // readChanges fails wherever a start would, so that a mistake shows while the server still runs.
 func (b *bundle) readChanges() (_ *clusterfile.Config, waiting []string, _ error) {
-	config, _, err := readBundle(b.Bundle)
+	config, _, err := b.readBundle()
 	if err != nil {
 		return nil, nil, err
 	}
@@ -83,5 +119,11 @@ func (b *bundle) readChanges() (_ *clusterfile.Config, waiting []string, _ error
 		return nil, nil, err
 	}
 	waiting, err = config.ChangesSince(b.config, b.self.ID)
+	if err == nil {
+		err = config.Follows(b.current())
+	}
+	if err == nil {
+		_, err = shareFiles(netpoll.MaxFiles(), len(config.Present()), len(config.ReplicasOn(b.self.ID)))
+	}
 	return config, waiting, err
 }

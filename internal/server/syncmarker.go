@@ -7,14 +7,27 @@ import (
 	"path/filepath"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
-// openSyncMarker opens the file of a replica.SyncMarker, in a memory-backed folder.
-func openSyncMarker(dir, cluster string, id domain.MachineID) (*os.File, error) {
+// openMarker opens the server's own file of sync markers, in a memory-backed folder.
+func (b *bundle) openMarker() (*os.File, error) { return b.openSyncMarker(fmt.Sprint(b.self.ID)) }
+
+// openMarkerOf opens a replica's. Its name changes with each move. Otherwise: the replica is
+// moved away and back; the folder that it left agrees with the marker that it left, and passes for true.
+func (b *bundle) openMarkerOf(r clusterfile.Replica) (*os.File, error) {
+	if r.Moves == 0 && domain.MachineID(r.ID) == b.self.ID {
+		return b.openMarker()
+	}
+	return b.openSyncMarker(fmt.Sprintf("replica-%d-moves-%d", r.ID, r.Moves))
+}
+
+func (b *bundle) openSyncMarker(name string) (*os.File, error) {
+	dir, cluster := b.SyncMarker, b.keeper.Cluster()
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("make the sync marker's folder (choose another with --sync-marker): %w", err)
 	}
-	f, err := os.OpenFile(filepath.Join(dir, fmt.Sprintf("tollgate-%s-%d.sync-marker", cluster, id)), os.O_RDWR|os.O_CREATE, 0o600)
+	f, err := os.OpenFile(filepath.Join(dir, fmt.Sprintf("tollgate-%s-%s.sync-marker", cluster, name)), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("open the sync marker (choose another folder with --sync-marker): %w", err)
 	}

@@ -13,12 +13,20 @@ import (
 
 // Top names those that have cost this server most, as a leader and as a door.
 func (s *server) Top(ctx context.Context, limit int) (*pb.Costs, error) {
-	led, err := onReplica(ctx, s, s.replica.Rates)
+	descriptions, err := s.describeReplicas(ctx)
 	if err != nil {
 		return nil, err
 	}
-	members, terminals := admission.Costliest(append(led, s.door.Rates()...), limit)
+	members, terminals := admission.Costliest(s.rates(descriptions), limit)
 	return &pb.Costs{Members: costsOut(members), Terminals: costsOut(terminals)}, nil
+}
+
+func (s *server) rates(replicas []description) []admission.Rate {
+	rates := s.door.Rates()
+	for _, d := range replicas {
+		rates = append(rates, d.rates...)
+	}
+	return rates
 }
 
 func costsOut(rates []admission.Rate) (costs []*pb.Cost) {

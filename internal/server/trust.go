@@ -62,7 +62,7 @@ func (s *server) shareTrust(ctx context.Context) {
 // since one of the two may trust a thief whom the other knows to be revoked.
 func (s *server) callEveryone(ctx context.Context) {
 	var firstCalls sync.WaitGroup
-	for _, other := range s.current().Servers {
+	for _, other := range s.current().Present() {
 		if other.ID == s.self.ID {
 			continue
 		}
@@ -86,7 +86,7 @@ func (s *server) keepCalling(ctx context.Context, id domain.MachineID) {
 		case <-ctx.Done():
 			return
 		}
-		if s.transport.CallAside(ctx, id, trustProtocol, s.compareTrust) == nil {
+		if s.current().Known(id) != nil || s.transport.CallAside(ctx, id, trustProtocol, s.compareTrust) == nil {
 			return
 		}
 	}
@@ -130,6 +130,9 @@ func (s *server) compareTrust(other *tls.Conn) error {
 	}
 	if err != nil {
 		s.Log.Debug("could not compare ca.pem with another server's", "error", err)
+		return err
+	}
+	if _, err := s.identify(other.ConnectionState()); err != nil { // a door that has been removed gets no keys, and one that is new tries again
 		return err
 	}
 	if !ours.Sure || !theirs.Sure {

@@ -85,8 +85,14 @@ func (s *server) dropUnrecorded(u *unrecordedAct) {
 	}
 }
 
-// needsSecond is false for the sole replica of a shard, whose payments have only one disk too.
-func (s *server) needsSecond() bool { return len(s.topology.MachinesOf(s.self.Shard)) > 1 }
+// needsSecond is false if shards have sole replicas, since payments then have only one disk too.
+func (s *server) needsSecond() bool {
+	shard := domain.ShardID(0)
+	if own := s.replicas(); len(own) > 0 {
+		shard = own[0].Shard
+	}
+	return len(s.topology.Replicas(shard)) > 1
+}
 
 // seconds lists the servers that may second this one's acts, with those that it hears first.
 func (s *server) seconds() []domain.MachineID {
@@ -172,10 +178,7 @@ func (s *server) record(u *unrecordedAct, tried func()) {
 	kind, details := call.Describe(u.act)
 	s.Log.Info("an operator has acted", "operator", u.operator, "act", kind, "details", details)
 
-	first := s.self.Shard
-	if where.Server > 0 && int(where.Server) <= s.topology.ReplicaCount() {
-		first = s.topology.ShardOf(domain.ReplicaID(where.Server))
-	}
+	first := where.To
 	for attempt := 0; ; attempt++ {
 		where.To = domain.ShardID((int(first) + attempt) % s.topology.Shards())
 		answer := make(chan call.Answer, 1)

@@ -12,7 +12,8 @@ import (
 
 // A server whose disk may be an old copy may also have forgotten that a server was revoked, or an authority retired. So it
 // starts wary: its mesh carries only what rejoining needs, and it neither honours session tickets nor swaps their keys.
-// It becomes sure once it has compared its trust with enough other servers, or when an operator vouches for it.
+// It becomes sure once it has compared its trust with enough other servers, when an operator vouches for it, or when
+// a replica's sync marker shows that the machine has not rebooted. So one without replicas always starts wary.
 
 type wariness struct {
 	over chan struct{} // is closed once the server is sure
@@ -36,11 +37,11 @@ func (s *server) wary() bool {
 	}
 }
 
-// beginWary comes after the node is opened, and before anything is sent or received.
+// beginWary comes before any replica is opened, and before anything is sent or received.
 func (s *server) beginWary() {
 	s.wariness = wariness{over: make(chan struct{}), heard: map[domain.MachineID]informant{}}
 	s.node.Mesh.SetWary(true)
-	if !s.replica.Raft.Rejoining() || heardEnough(s.topology, s.self.ID, nil) {
+	if heardEnough(s.topology, s.self.ID, nil) {
 		s.becomeSure()
 	}
 }

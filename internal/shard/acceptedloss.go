@@ -30,7 +30,7 @@ func (s *Shard) Recalls(term uint64) bool {
 
 // noteVouch lets a shard that has forgotten go on. It has a leader, so its replicas had nothing to accept.
 func (s *Shard) noteVouch(r *call.Vouch) {
-	if s.Version == version.First && r.AcceptLoss && s.Catalogue.Forgotten && slices.Contains(s.Topology.Replicas(s.Self), r.Server) {
+	if s.Version == version.First && r.AcceptLoss && s.Catalogue.Forgotten && slices.Contains(s.Topology.Replicas(s.Self), domain.ReplicaID(r.Server)) {
 		s.acceptLoss()
 	}
 }

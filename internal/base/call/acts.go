@@ -66,7 +66,7 @@ func (r *ListActs) Check(caller domain.TerminalID) *domain.Problem {
 // Such a request is answered with a *domain.Done.
 type OnServer struct {
 	OnShard
-	Server domain.ReplicaID
+	Server domain.MachineID
 	// Version is that of the server's state which the act replaced. No two acts share one.
 	Version uint64
 	DoneAt  domain.WallTime // by that server's clock
@@ -92,7 +92,7 @@ type (
 	// HandOver passes a server's leadership on.
 	HandOver struct {
 		OnServer
-		Successor domain.ReplicaID // or 0 for the most up to date
+		Successor domain.MachineID // or 0 for the most up to date
 	}
 	// Vouch says that a server's disk is the true one. Only the first release set AcceptLoss, to let a shard go on without its lost disks.
 	Vouch struct {

@@ -6,9 +6,11 @@ import (
 	"slices"
 )
 
-// A Layout says which machines there are, and what each holds. A machine that holds nothing is only a door.
+// A Layout says which machines there are, and what each holds.
 type Layout struct {
 	Machines []MachineID
+	// Doors are those of the machines that may never hold anything, and are believed only about their own callers.
+	Doors    []MachineID
 	Replicas []Place // by replica - 1
 	// Witnesses has, by shard, the machines that witnessed it when it was founded. It may end early, and a shard may have none.
 	Witnesses    [][]MachineID
@@ -67,6 +69,7 @@ type places struct {
 
 type holdings struct {
 	listed   bool
+	doorOnly bool
 	replicas []ReplicaID
 	mates    []MachineID
 	duties   []Duty
@@ -89,6 +92,7 @@ func (l Layout) index() (*places, error) {
 			return nil, fmt.Errorf("machine %d: machines are numbered from 1, and each is listed once", id)
 		}
 		p.on[id].listed = true
+		p.on[id].doorOnly = slices.Contains(l.Doors, id)
 	}
 	if err := p.placeReplicas(l.Replicas); err != nil {
 		return nil, err

@@ -88,6 +88,9 @@ func (t *Topology) LastMachine() MachineID { return MachineID(len(t.places.Load(
 // HasMachine reports whether a machine is in the cluster.
 func (t *Topology) HasMachine(id MachineID) bool { return t.places.Load().machine(id).listed }
 
+// DoorOnly reports whether a machine is one of the layout's Doors.
+func (t *Topology) DoorOnly(id MachineID) bool { return t.places.Load().machine(id).doorOnly }
+
 // Holders returns the machines that hold replicas, in order.
 func (t *Topology) Holders() []MachineID { return t.places.Load().holders }
 

@@ -44,7 +44,7 @@ func (s *siege) weigh(name string, band []*attack.Member, began time.Time) (most
 // kept returns the size of the rows that each of the members' terminals has made on one replica of a shard.
 func (r *run) kept(c *cut.Cut, shard domain.ShardID, band []*attack.Member) map[domain.TerminalID]int {
 	kept := map[domain.TerminalID]int{}
-	replica := c.Server(c.Topology.MachinesOf(shard)[0])
+	replica := c.Replica(c.Topology.MachinesOf(shard)[0], shard)
 	scan := func(prefix []byte, maker func(rest, value []byte) domain.TerminalID) {
 		for after, more := prefix, true; more; {
 			chunk, err := replica.ReadCut(r.ctx, &pb.ReadCutRequest{Cut: c.Number, After: after})

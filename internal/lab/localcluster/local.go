@@ -222,7 +222,6 @@ func (c *Cluster) newConfig() (*clusterfile.Config, error) {
 	// Servers that share processors gain more from fewer wake-ups than they lose by waiting.
 	crowded := 5 * time.Millisecond * time.Duration(len(config.Servers)) / time.Duration(runtime.GOMAXPROCS(0))
 	config.Pace = cmp.Or(c.options.Pace, min(max(config.Pace, crowded), 8*time.Millisecond))
-	config.SharePackets = c.options.SharePackets
 	config.Backups = c.options.Backups
 	if c.options.Limits != nil {
 		config.Limits = *c.options.Limits

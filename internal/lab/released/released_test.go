@@ -160,7 +160,7 @@ func (f *fixture) data(id domain.MachineID) string {
 func (f *fixture) replay(t *testing.T, server clusterfile.Server) (s *shard.Shard) {
 	topology := f.config.Topology()
 	options := store.Options{FS: vfs.Default, Dir: f.data(server.ID), Label: store.LabelOf(f.config.ID, topology, domain.ReplicaID(server.ID)), Log: slog.New(slog.DiscardHandler)}
-	folder, err := store.Open(options, func(folder *store.Store) { s = shard.Load(server.Shard, topology, folder.State) })
+	folder, err := store.Open(options, func(folder *store.Store) { s = shard.Load(options.Label.Shard, topology, folder.State) })
 	check(t, err)
 	t.Cleanup(func() { folder.Close() })
 	for index := folder.State.Applied().Index + 1; index <= folder.Log.End().Index; index++ {

@@ -234,8 +234,10 @@ func (m *Mesh) Receive(via domain.MachineID, packet []byte, deliver func(Deliver
 	var h Header
 	c, now := codec.Reader(packet), m.clock.Now()
 	h.Fields(c)
-	wary := m.waryOf(via)
+	wary, fromDoor := m.waryOf(via), m.topology.DoorOnly(via) || m.topology.DoorOnly(h.From)
 	switch {
+	case fromDoor && !wary:
+		h.dropClaims()
 	case !wary:
 		m.Raise(h.Version)
 	case h.From != via || h.To != m.self:
@@ -308,6 +310,9 @@ func (m *Mesh) Receive(via domain.MachineID, packet []byte, deliver func(Deliver
 	}
 	if wary {
 		d.dropWhatNeedsTrust()
+	}
+	if fromDoor {
+		d.dropWhatNoDoorSends()
 	}
 	deliver(d)
 	return nil

@@ -24,14 +24,14 @@ func Supervise(o Options, work func(Options) error) error {
 	}
 	o.Failed = end
 	go func() { end(work(o)) }()
-	return explainFull(<-ended)
+	return ExplainFull(<-ended)
 }
 
 // IsFull reports whether an error comes from a want of room on a disk.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-// explainFull gives a full disk one message, whichever write met it.
-func explainFull(err error) error {
+// ExplainFull gives a full disk one message, whichever write met it.
+func ExplainFull(err error) error {
 	if !IsFull(err) {
 		return err
 	}

@@ -29,7 +29,8 @@ func consoleCommand() *cobra.Command {
 		}
 		config := console.Config{TLS: r.config.TLS}
 		for _, server := range s.Servers {
-			config.Servers = append(config.Servers, server.Address)
+			removed := make([]string, int(server.Server)-1-len(config.Servers))
+			config.Servers = append(append(config.Servers, removed...), server.Address)
 		}
 		c, err := console.New(config)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -31,6 +32,9 @@ func onServer(cmd *cobra.Command, do func(*run, *client.Server) error) *cobra.Co
 				return fmt.Errorf("%q is not a server: give a number from 1 to %d, or an address", address, len(addresses))
 			}
 			address = addresses[n-1]
+			if address == "" {
+				return fmt.Errorf("server %d has been removed", n)
+			}
 		}
 		server, err := r.openServer(address)
 		if err != nil {
@@ -47,14 +51,36 @@ func onServer(cmd *cobra.Command, do func(*run, *client.Server) error) *cobra.Co
 	})
 }
 
-// untilLed waits until the server follows another.
+// shardFlag adds --shard, and returns what gives the lines to the replicas that a command is for: that one, or else all.
+func shardFlag(cmd *cobra.Command, usage string) func(*run, *client.Server) (map[uint32]*client.Server, client.ServerState, error) {
+	shard := cmd.Flags().Uint32("shard", 0, usage)
+	return func(r *run, server *client.Server) (map[uint32]*client.Server, client.ServerState, error) {
+		if cmd.Flags().Changed("shard") {
+			server = server.Shard(*shard)
+		}
+		state, err := server.Describe(r.ctx)
+		lines := map[uint32]*client.Server{}
+		for _, replica := range state.Replicas {
+			lines[replica.Shard] = server.Shard(replica.Shard)
+		}
+		if err == nil && len(lines) == 0 {
+			err = fmt.Errorf("server %d has no replica: see tollgate status", state.Server)
+		}
+		return lines, state, err
+	}
+}
+
+// untilLed waits until all of a line's replicas follow others.
 func (r *run) untilLed(server *client.Server) (client.ServerState, error) {
 	for {
 		state, err := server.Describe(r.ctx)
 		if r.ctx.Err() != nil {
 			return state, fmt.Errorf("no other server has taken the lead (%w): see `tollgate status`", context.Cause(r.ctx))
 		}
-		if err != nil || state.Leader != 0 && state.Leader != state.Server {
+		mayLead := func(replica client.ReplicaState) bool {
+			return replica.Role != "stopped" && (replica.Leader == 0 || replica.Leader == state.Server)
+		}
+		if err != nil || !slices.ContainsFunc(state.Replicas, mayLead) {
 			return state, err
 		}
 		time.Sleep(50 * time.Millisecond)
@@ -62,23 +88,31 @@ func (r *run) untilLed(server *client.Server) (client.ServerState, error) {
 }
 
 func handOverCommand() *cobra.Command {
-	var to uint32
-	cmd := onServer(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:     "hand-over SERVER",
 		Short:   "Move a shard's leadership off a server",
-		Example: "  tollgate hand-over 4\n  tollgate hand-over 4 --to 6",
-	}, func(r *run, server *client.Server) error {
-		if err := server.HandOver(r.ctx, to); err != nil {
+		Example: "  tollgate hand-over 4\n  tollgate hand-over 4 --shard 2 --to 6",
+	}
+	to := cmd.Flags().Uint32("to", 0, "the `server` that is to lead (default: the most up to date)")
+	chosen := shardFlag(cmd, "which shard, if the server has replicas of several")
+	return onServer(cmd, func(r *run, server *client.Server) error {
+		lines, state, err := chosen(r, server)
+		if err != nil {
 			return err
 		}
-		state, err := r.untilLed(server)
+		if len(lines) > 1 {
+			return fmt.Errorf("server %d has replicas of shards %s: name one with --shard, or drain it", state.Server, list(slices.Sorted(maps.Keys(lines))))
+		}
+		replica := lines[state.Shard]
+		if err := replica.HandOver(r.ctx, *to); err != nil {
+			return err
+		}
+		state, err = r.untilLed(replica)
 		if err != nil {
 			return err
 		}
 		return r.say(object{"shard": state.Shard, "leader": state.Leader}, "server %d leads shard %d", state.Leader, state.Shard)
 	})
-	cmd.Flags().Uint32Var(&to, "to", 0, "the `server` that is to lead (default: the most up to date)")
-	return cmd
 }
 
 func drainCommand() *cobra.Command {
@@ -88,7 +122,7 @@ func drainCommand() *cobra.Command {
 		Short:   "Send a server's terminals and leadership elsewhere, before work on it",
 		Example: "  tollgate drain 4\n  tollgate drain 4 --undo",
 	}, func(r *run, server *client.Server) error {
-		if err := server.Drain(r.ctx, !undo); err != nil {
+		if err := r.drain(server, !undo); err != nil {
 			return err
 		}
 		if undo {
@@ -99,6 +133,9 @@ func drainCommand() *cobra.Command {
 			return cmp.Or(r.say(object{"draining": true}, "server %s is drained, until --undo or a restart", r.args[0]),
 				error(exit{exitUnknown, fmt.Errorf("it may still lead its shard: %w", err)}))
 		}
+		if len(state.Replicas) != 1 {
+			return r.say(object{"draining": true}, "server %d sends terminals elsewhere, and leads no shard", state.Server)
+		}
 		return r.say(object{"draining": true, "leader": state.Leader},
 			"server %d sends terminals elsewhere, and server %d leads shard %d", state.Server, state.Leader, state.Shard)
 	})
@@ -106,9 +143,31 @@ func drainCommand() *cobra.Command {
 	return cmd
 }
 
+// drain goes through another server if this one is only a door.
+func (r *run) drain(server *client.Server, on bool) error {
+	state, err := server.Describe(r.ctx)
+	if err != nil {
+		return err
+	}
+	if !state.DoorOnly {
+		return server.Drain(r.ctx, on)
+	}
+	reports, _ := r.describeAll(state.Servers)
+	i := slices.IndexFunc(reports, func(other report) bool { return other.Server != 0 && !other.DoorOnly })
+	if i < 0 {
+		return fmt.Errorf("server %d is only a door, and no other kind of server answered, to drain it: stop it instead", state.Server)
+	}
+	other, err := r.openServer(reports[i].Address)
+	if err != nil {
+		return err
+	}
+	defer other.Close()
+	return other.DrainDoor(r.ctx, server, on)
+}
+
 func vouchCommand() *cobra.Command {
 	var acceptLoss bool
-	cmd := onServer(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "vouch SERVER",
 		Short: "Tell a replica that waits to rejoin that its disk is the true one",
 		Long: `After a reboot, a replica waits to hear from the others of its shard, because it
@@ -119,9 +178,26 @@ took part in its shard. Otherwise payments that were confirmed can be lost.
 
 A true vouch loses nothing, so it does not restart a shard whose disks lack confirmed
 payments. For that, see tollgate salvage.`,
-		Example: "  tollgate vouch 4",
-	}, func(r *run, server *client.Server) error {
-		if err := server.Vouch(r.ctx); err != nil {
+		Example: "  tollgate vouch 4\n  tollgate vouch 4 --shard 2",
+	}
+	chosen := shardFlag(cmd, "vouch only for its replica of this shard (default: for each that waits)")
+	onServer(cmd, func(r *run, server *client.Server) error {
+		lines, state, err := chosen(r, server)
+		if err != nil {
+			return err
+		}
+		waiting := slices.DeleteFunc(state.Replicas, func(replica client.ReplicaState) bool { return len(lines) > 1 && replica.Role != "rejoining" })
+		if len(waiting) == 0 {
+			return fmt.Errorf("no replica of server %d waits to rejoin: see tollgate status", state.Server)
+		}
+		for _, replica := range waiting {
+			if refused := lines[replica.Shard].Vouch(r.ctx); refused != nil && len(lines) > 1 {
+				err = errors.Join(err, fmt.Errorf("shard %d: %w", replica.Shard, refused))
+			} else if refused != nil {
+				err = refused
+			}
+		}
+		if err != nil {
 			return err
 		}
 		return r.say(object{"vouched": true}, "vouched for server %s", r.args[0])

@@ -34,14 +34,14 @@ const noBackup = "none"
 
 // A recovery keeps no record of its own. Each run looks at the new folder and the new cluster, and so knows what is left to do.
 type recovery struct {
-	cmd     *cobra.Command
-	dir, as string
-	restore provision.Restore
-	disks   []string
-	hosts   []string
-	layout  clusterfile.Layout
-	revoked []string
-	admit   bool
+	cmd              *cobra.Command
+	dir, as          string
+	restore          provision.Restore
+	disks            []string
+	hosts, doorHosts []string
+	layout           clusterfile.Layout
+	revoked          []string
+	admit            bool
 }
 
 // RecoverCommand returns tollgate recover.
@@ -75,7 +75,10 @@ The exit code is 0 once all is done, and 4 while it waits for you.`,
 	PointFlags(r.cmd, &r.restore.Key, &r.restore.Until, &r.restore.Cluster)
 	CopyHistoryFlag(r.cmd, &r.restore.History)
 	f.StringSliceVar(&r.hosts, "hosts", nil, "other machines than before, each as HOST or HOST=SITE")
-	f.IntVar(&r.layout.Port, "port", clusterfile.DefaultPort, "with --hosts: the first port on each")
+	f.IntVar(&r.layout.Machines, "machines", 0, "how many servers share the replicas (default: as before)")
+	f.IntVar(&r.layout.Doors, "doors", 0, "how many further servers are only doors (default: as before)")
+	f.StringSliceVar(&r.doorHosts, "door-hosts", nil, "other machines than before for those")
+	f.IntVar(&r.layout.Port, "port", clusterfile.DefaultPort, "with other hosts, machines or doors: the first port on each host")
 	f.StringVar(&r.layout.Data, "data", "", "a `folder` under which each server keeps its data (default: where it did before)")
 	f.StringVar(&r.as, "as", "0.1", "an `operator` enrolled in the new folder")
 	f.BoolVar(&r.admit, "admit", false, "at step 4: let the terminals in")
@@ -136,9 +139,8 @@ func (r *recovery) makeCluster() error {
 	if len(running) > 0 {
 		return fmt.Errorf("%d of the old servers still run, such as server %d at %s: stop them all, for good, and run this again", len(running), running[0].ID, running[0].Door)
 	}
-	for _, host := range r.hosts {
-		r.layout.Hosts = append(r.layout.Hosts, clusterfile.ParseHost(host))
-	}
+	r.layout.Hosts = clusterfile.ParseHosts(r.hosts)
+	r.layout.DoorHosts = clusterfile.ParseHosts(r.doorHosts)
 	config, err := old.Config.Successor(r.layout)
 	if err != nil {
 		return err
@@ -193,9 +195,10 @@ func (r *recovery) callRoll(f *provision.Folder, credentials string) (up, down [
 	if err != nil {
 		return nil, nil, err
 	}
-	answers := make([]bool, len(f.Config.Servers))
+	servers := f.Config.Present()
+	answers := make([]bool, len(servers))
 	var calls sync.WaitGroup
-	for i, s := range f.Config.Servers {
+	for i, s := range servers {
 		calls.Go(func() {
 			dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: 5 * time.Second}, Config: config}
 			if conn, err := dialer.DialContext(r.cmd.Context(), "tcp", s.Door); err == nil {
@@ -205,7 +208,7 @@ func (r *recovery) callRoll(f *provision.Folder, credentials string) (up, down [
 		})
 	}
 	calls.Wait()
-	for i, s := range f.Config.Servers {
+	for i, s := range servers {
 		if answers[i] {
 			up = append(up, s)
 		} else {
@@ -273,12 +276,15 @@ func (r *recovery) stage(f *provision.Folder, credentials *tls.Config) (shard.St
 	asker := &run{ctx: ctx, config: client.Config{TLS: credentials}}
 	stages := map[uint32]shard.Stage{}
 	for ctx.Err() == nil {
-		for _, door := range f.Config.Doors() {
-			if state, err := asker.describe(door); err == nil && state.Role == "leader" {
-				stages[state.Shard] = shard.Stage(state.Metrics["restore_stage"])
+		for _, door := range f.Config.ForOperators() {
+			server, _ := asker.describe(door) // one that fails has no replicas
+			for _, state := range server.ByReplica() {
+				if state.Role == "leader" {
+					stages[state.Shard] = shard.Stage(state.Metrics["restore_stage"])
+				}
 			}
 		}
-		if len(stages) == f.Config.Topology().Shards() {
+		if len(stages) == f.Config.Shards() {
 			return slices.Max(slices.Collect(maps.Values(stages))), nil
 		}
 		time.Sleep(200 * time.Millisecond)
@@ -296,7 +302,7 @@ func (r *recovery) activate(f *provision.Folder, operator domain.TerminalID) err
 func (r *recovery) audit(f *provision.Folder, credentials *tls.Config) error {
 	ctx, cancel := context.WithTimeout(r.cmd.Context(), recoveryStep)
 	defer cancel()
-	c, err := cut.Take(ctx, f.Config.Doors(), credentials)
+	c, err := cut.Take(ctx, f.Config.ForOperators(), credentials)
 	if err != nil {
 		return err
 	}

@@ -18,8 +18,8 @@ type backupStatus struct {
 // backups believes each shard's most advanced replica.
 func (s *clusterStatus) backups() (b backupStatus) {
 	furthest := map[int]report{}
-	for _, server := range s.Servers {
-		if shard := int(server.Shard); server.Down == "" && server.AppliedIndex >= furthest[shard].AppliedIndex {
+	for _, server := range s.replicas() {
+		if shard := int(server.Shard); server.AppliedIndex >= furthest[shard].AppliedIndex {
 			furthest[shard] = server
 		}
 		b.Place = b.Place || server.Metrics["backup_place"] > 0

@@ -76,6 +76,7 @@ func (r *run) watchWaits(watch time.Duration) (stages []stageSummary, slowest []
 	if err != nil {
 		return nil, nil, err
 	}
+	addresses = distinct(addresses)
 	waits, errs := make([]client.Waits, len(addresses)), make([]error, len(addresses))
 	var group sync.WaitGroup
 	for i, address := range addresses {

@@ -27,6 +27,37 @@ type report struct {
 	// Lag is how many entries it has yet to apply that its leader has applied.
 	Lag  uint64 `json:"lag"`
 	Down string `json:"down,omitempty"`
+	// Replicas are left out unless it has several.
+	Replicas []replicaReport `json:"replicas,omitempty"`
+}
+
+type replicaReport struct {
+	client.ReplicaState
+	Lag uint64 `json:"lag"`
+}
+
+// holdsNoReplica are the roles of such servers.
+var holdsNoReplica = []string{"down", "door", "witness", "spare"}
+
+// rows returns a report for each of the server's replicas, or itself if it has none.
+func (r report) rows() (rows []report) {
+	if len(r.ServerState.Replicas) <= 1 {
+		return []report{r}
+	}
+	for _, state := range r.ByReplica() {
+		rows = append(rows, report{Address: r.Address, ServerState: state})
+	}
+	return rows
+}
+
+// replicas returns a report for each replica whose server has answered.
+func (s *clusterStatus) replicas() (all []report) {
+	for _, server := range s.Servers {
+		if !slices.Contains(holdsNoReplica, server.Role) {
+			all = append(all, server.rows()...)
+		}
+	}
+	return all
 }
 
 type clusterStatus struct {
@@ -71,10 +102,10 @@ func statusCommand() *cobra.Command {
 	})
 }
 
-// addresses returns every server's address, in order. It asks all the given
+// welcomed returns the addresses at which operators' calls are taken, as a welcome lists them. It asks all the given
 // servers at once, since a silent one would use up the time. If none takes a
 // stream, as when all are down, it makes do with the addresses that were given.
-func (r *run) addresses() ([]string, error) {
+func (r *run) welcomed() ([]string, error) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	type answer struct {
@@ -107,20 +138,57 @@ func (r *run) addresses() ([]string, error) {
 	return r.config.Servers, rejected
 }
 
+// addresses returns every server's address, in order. A removed one's is empty.
+func (r *run) addresses() ([]string, error) {
+	addresses, err := r.welcomed()
+	if err != nil || len(distinct(addresses)) == len(addresses) {
+		return addresses, err
+	}
+	reports, _ := r.describeAll(distinct(addresses))
+	if listed := listedIn(reports); listed != nil {
+		return listed, nil
+	}
+	return nil, errNoServer
+}
+
+// distinct leaves out the addresses that are empty or repeated.
+func distinct(addresses []string) (some []string) {
+	for _, address := range addresses {
+		if address != "" && !slices.Contains(some, address) {
+			some = append(some, address)
+		}
+	}
+	return some
+}
+
+// listedIn returns the longest list of servers that a report has, since a server's file may lack the newest.
+func listedIn(reports []report) (longest []string) {
+	for _, r := range reports {
+		if len(r.Servers) > len(longest) {
+			longest = r.Servers
+		}
+	}
+	return longest
+}
+
 func (r *run) clusterStatus() (*clusterStatus, error) {
-	addresses, err := r.addresses()
+	addresses, err := r.welcomed()
 	if err != nil {
 		return nil, err
 	}
+	addresses = distinct(addresses)
 	reports, errs := r.describeAll(addresses)
-	// A server that takes no stream, as when it drains, still says who the others are.
-	if i := slices.IndexFunc(reports, func(r report) bool { return len(r.Servers) > 0 }); i >= 0 && !slices.Equal(reports[i].Servers, addresses) {
-		reports, errs = r.describeAll(reports[i].Servers)
+	// A welcome leaves out those that are only doors. And a server that takes no stream, as when it drains, still says who the others are.
+	if listed := listedIn(reports); listed != nil && !slices.Equal(listed, addresses) {
+		reports, errs = r.describeAll(listed)
 	}
 	s := &clusterStatus{Servers: reports}
 
 	refusals := 0
 	for i, err := range errs {
+		if reports[i].Address == "" {
+			continue
+		}
 		if found := reports[i].Server; err == nil && int(found) != i+1 {
 			err = fmt.Errorf("server %d has that address: give every server the same cluster file", found)
 			reports[i].ServerState = client.ServerState{}
@@ -142,6 +210,7 @@ func (r *run) clusterStatus() (*clusterStatus, error) {
 			down.Down = e.Message
 		}
 	}
+	s.Servers = slices.DeleteFunc(s.Servers, func(server report) bool { return server.Address == "" })
 	s.summarise(r.chosen.shards())
 	return s, nil
 }
@@ -150,6 +219,9 @@ func (r *run) describeAll(addresses []string) ([]report, []error) {
 	reports, errs := make([]report, len(addresses)), make([]error, len(addresses))
 	var group sync.WaitGroup
 	for i, address := range addresses {
+		if address == "" {
+			continue
+		}
 		group.Go(func() {
 			reports[i].Address = address
 			reports[i].ServerState, errs[i] = r.describe(address)
@@ -181,13 +253,22 @@ func (s *clusterStatus) summarise(shards int) {
 		s.Up++
 		s.NoFourthParty = server.NoFourthParty
 		s.Shards = max(s.Shards, int(server.Shards))
-		if server.Role == "leader" && server.Term >= leaders[server.Shard].Term {
-			leaders[server.Shard] = server
+	}
+	for _, replica := range s.replicas() {
+		if replica.Role == "leader" && replica.Term >= leaders[replica.Shard].Term {
+			leaders[replica.Shard] = replica
 		}
 	}
-	for i, server := range s.Servers {
-		if leader := leaders[server.Shard]; server.Down == "" && leader.AppliedIndex > server.AppliedIndex {
-			s.Servers[i].Lag = leader.AppliedIndex - server.AppliedIndex
+	lag := func(shard uint32, applied uint64) uint64 { return max(leaders[shard].AppliedIndex, applied) - applied }
+	for i := range s.Servers {
+		server := &s.Servers[i]
+		if replicas := server.ServerState.Replicas; len(replicas) > 1 {
+			for _, r := range replicas {
+				server.Replicas = append(server.Replicas, replicaReport{r, lag(r.Shard, r.AppliedIndex)})
+				server.Lag = max(server.Lag, lag(r.Shard, r.AppliedIndex))
+			}
+		} else if !slices.Contains(holdsNoReplica, server.Role) {
+			server.Lag = lag(server.Shard, server.AppliedIndex)
 		}
 	}
 	for shard := range s.Shards {
@@ -206,14 +287,7 @@ func (s *clusterStatus) summarise(shards int) {
 func (s *clusterStatus) write(w io.Writer) {
 	fmt.Fprintln(w, "SERVER\tADDRESS\tSHARD\tROLE\tTERM\tLAG\tSESSIONS\tPENDING\tLEASES\tWAITERS\tDISK FREE\tFULL IN\tRELEASE\tVERSION")
 	for _, server := range s.Servers {
-		if server.Down != "" {
-			fmt.Fprintf(w, "%d\t%s\t\tdown\t\t\t\t\t\t\t\t\t\t\n", server.Server, server.Address)
-			continue
-		}
-		f := server.Metrics
-		fmt.Fprintf(w, "%d\t%s\t%d\t%s\t%d\t%d\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%v\n", server.Server, server.Address, server.Shard, server.Role,
-			server.Term, server.Lag, f["sessions"], f["open_payments"], f["leases"], f["waiters"], gigabytes(f["disk_free_bytes"]), forecast(f["disk_full_in_seconds"]),
-			server.Versions.Release, version.Number(server.Versions.Current))
+		server.writeRows(w)
 	}
 	fmt.Fprintln(w)
 	if s.Up > 0 {
@@ -233,6 +307,32 @@ func (s *clusterStatus) write(w io.Writer) {
 		for _, problem := range server.HealthProblems {
 			fmt.Fprintf(w, "server %d: %s\n", server.Server, problem)
 		}
+		for _, replica := range server.Replicas {
+			for _, problem := range replica.HealthProblems {
+				fmt.Fprintf(w, "server %d, shard %d: %s\n", server.Server, replica.Shard, problem)
+			}
+		}
+	}
+}
+
+func (r report) writeRows(w io.Writer) {
+	sessions, release := fmt.Sprint(r.Metrics["sessions"]), fmt.Sprintf("%s\t%v", r.Versions.Release, version.Number(r.Versions.Current))
+	if r.Down != "" {
+		sessions = ""
+		release = "\t"
+	}
+	if slices.Contains(holdsNoReplica, r.Role) {
+		fmt.Fprintf(w, "%d\t%s\t\t%s\t\t\t%s\t\t\t\t\t\t%s\n", r.Server, r.Address, r.Role, sessions, release)
+		return
+	}
+	for i, row := range r.rows() {
+		f, lag := row.Metrics, r.Lag
+		if r.Replicas != nil {
+			lag = r.Replicas[i].Lag
+		}
+		fmt.Fprintf(w, "%d\t%s\t%d\t%s\t%d\t%d\t%s\t%d\t%d\t%d\t%s\t%s\t%s\n", r.Server, r.Address, row.Shard, row.Role,
+			row.Term, lag, sessions, f["open_payments"], f["leases"], f["waiters"], gigabytes(f["disk_free_bytes"]), forecast(f["disk_full_in_seconds"]), release)
+		sessions = "" // they are the server's
 	}
 }
 

@@ -151,5 +151,5 @@ func (c *Context) shards() int {
 	if err != nil {
 		return 0
 	}
-	return config.Topology().Shards()
+	return config.Shards()
 }

@@ -85,6 +85,7 @@ func (r *run) clusterCosts() (client.Costs, error) {
 	if err != nil {
 		return client.Costs{}, err
 	}
+	addresses = distinct(addresses)
 	costs, errs := make([]client.Costs, len(addresses)), make([]error, len(addresses))
 	var group sync.WaitGroup
 	for i, address := range addresses {

@@ -34,7 +34,7 @@ const (
 
 // A cluster is the console's connections, and what it last saw through them.
 type cluster struct {
-	conns []*grpc.ClientConn
+	conns []*grpc.ClientConn // one for each server of a view
 
 	mu     sync.Mutex
 	last   view
@@ -48,12 +48,16 @@ type view struct {
 }
 
 type serverView struct {
-	Address string  `json:"address"`
-	Shard   *uint32 `json:"shard"` // nil if it has never answered
-	Down    string  `json:"down,omitempty"`
-	State   message `json:"state"`
-	Survey  message `json:"survey"` // a leader's
-	Costs   message `json:"costs"`
+	ID      int      `json:"id"`
+	Address string   `json:"address"`
+	Shards  []uint32 `json:"shards"` // of its replicas when it last answered; nil if it never has
+	Down    string   `json:"down,omitempty"`
+	State   message  `json:"state"`
+	// Surveys are of the shards that it leads.
+	Surveys map[uint32]message `json:"surveys"`
+	Costs   message            `json:"costs"`
+
+	doorOnly bool
 }
 
 // A message is written as protobuf's JSON, with every field.
@@ -69,14 +73,17 @@ func (m message) MarshalJSON() ([]byte, error) {
 func dial(addresses []string, config *tls.Config) (*cluster, error) {
 	c := new(cluster)
 	eager := grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: viewLife, Multiplier: 1, MaxDelay: viewLife}, MinConnectTimeout: findTimeout}
-	for _, address := range addresses {
+	for i, address := range addresses {
+		if address == "" {
+			continue
+		}
 		conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithNoProxy(), grpc.WithTransportCredentials(client.GRPCCredentials(config)), grpc.WithConnectParams(eager))
 		if err != nil {
 			c.close()
 			return nil, fmt.Errorf("reach %s: %w", address, err)
 		}
 		c.conns = append(c.conns, conn)
-		c.last.Servers = append(c.last.Servers, serverView{Address: address})
+		c.last.Servers = append(c.last.Servers, serverView{ID: i + 1, Address: address})
 	}
 	return c, nil
 }
@@ -106,20 +113,30 @@ func (c *cluster) look() view {
 func (s *serverView) refresh(server pb.OperatorClient) {
 	ctx, cancel := context.WithTimeout(context.Background(), lookTimeout)
 	defer cancel()
-	*s = serverView{Address: s.Address, Shard: s.Shard}
+	*s = serverView{ID: s.ID, Address: s.Address, Shards: s.Shards, Surveys: map[uint32]message{}}
 	state, err := server.Describe(ctx, &pb.DescribeRequest{})
 	if err != nil {
 		s.Down = status.Convert(err).Message()
 		return
 	}
-	s.Shard = &state.Shard
+	s.Shards = []uint32{}
+	s.doorOnly = state.DoorOnly
 	s.State = message{state}
 	if costs, err := server.Top(ctx, &pb.TopRequest{Limit: listLength}); err == nil {
 		s.Costs = message{costs}
 	}
-	if state.Role == "leader" {
-		if survey, err := server.Survey(ctx, &pb.SurveyRequest{Shard: state.Shard, Limit: listLength}); err == nil {
-			s.Survey = message{survey}
+	surveys := make([]*pb.ShardSurvey, len(state.Replicas))
+	var all sync.WaitGroup
+	for i, r := range state.Replicas {
+		s.Shards = append(s.Shards, r.Shard)
+		if r.Role == "leader" {
+			all.Go(func() { surveys[i], _ = server.Survey(ctx, &pb.SurveyRequest{Shard: r.Shard, Limit: listLength}) }) // the page does without
+		}
+	}
+	all.Wait()
+	for _, survey := range surveys {
+		if survey != nil {
+			s.Surveys[survey.Shard] = message{survey}
 		}
 	}
 }
@@ -128,7 +145,7 @@ func (s *serverView) refresh(server pb.OperatorClient) {
 func (c *cluster) find(ctx context.Context, query string) (map[string]message, error) {
 	ctx, cancel := context.WithTimeout(ctx, findTimeout)
 	defer cancel()
-	up := slices.IndexFunc(c.look().Servers, func(s serverView) bool { return s.Down == "" })
+	up := slices.IndexFunc(c.look().Servers, func(s serverView) bool { return s.Down == "" && !s.doorOnly })
 	if up < 0 {
 		return nil, errors.New("no server answers")
 	}

@@ -25,7 +25,7 @@ var page embed.FS
 
 // A Config says which cluster a console shows.
 type Config struct {
-	Servers []string    // every door, in the servers' order
+	Servers []string    // every door, in the servers' order; a removed one's is empty
 	TLS     *tls.Config // with an operator's certificate
 	Demo    *Demo       // nil for a real cluster
 }

@@ -96,8 +96,8 @@ func (a *auditor) checkSegments(s *shard) bool {
 		var group sync.WaitGroup
 		for i, id := range replicas {
 			group.Go(func() {
-				check, err := a.Server(id).CheckSegment(a.ctx, &pb.CheckSegmentRequest{Cut: a.Number, Segment: number})
-				if a.answered(id, err) {
+				check, err := a.Replica(id, s.id).CheckSegment(a.ctx, &pb.CheckSegmentRequest{Cut: a.Number, Segment: number})
+				if a.answered(id, s.id, err) {
 					answered[i] = id
 					places[i] = check.Places
 				}
@@ -113,7 +113,7 @@ func (a *auditor) checkSegments(s *shard) bool {
 			if bad[place] == maxBadCopies {
 				continue
 			}
-			if finding := a.checkCopy(replicas, number, place); finding != "" {
+			if finding := a.checkCopy(s, replicas, number, place); finding != "" {
 				bad[place]++
 				if bad[place] == maxBadCopies {
 					finding += "; its later copies were not read"
@@ -128,10 +128,10 @@ func (a *auditor) checkSegments(s *shard) bool {
 }
 
 // checkCopy returns what is wrong with a segment's copy in a place. The replicas take turns, and stand in for one that cannot read it.
-func (a *auditor) checkCopy(replicas []domain.MachineID, number uint64, place string) (finding string) {
+func (a *auditor) checkCopy(s *shard, replicas []domain.MachineID, number uint64, place string) (finding string) {
 	for i := range replicas {
 		id := replicas[(number+uint64(i))%uint64(len(replicas))]
-		check, err := a.Server(id).CheckSegment(a.ctx, &pb.CheckSegmentRequest{Cut: a.Number, Segment: number, Place: place})
+		check, err := a.Replica(id, s.id).CheckSegment(a.ctx, &pb.CheckSegmentRequest{Cut: a.Number, Segment: number, Place: place})
 		if err == nil {
 			return check.Finding
 		}
@@ -188,11 +188,11 @@ func (a *auditor) differ(format string, args ...any) {
 }
 
 // answered reports whether a call succeeded, and notes it if not.
-func (a *auditor) answered(server domain.MachineID, err error) bool {
+func (a *auditor) answered(server domain.MachineID, shard domain.ShardID, err error) bool {
 	if err != nil {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.report.Unchecked = append(a.report.Unchecked, fmt.Sprintf("server %d of shard %d: %v", server, a.Topology.ShardOf(domain.ReplicaID(server)), plain(err)))
+		a.report.Unchecked = append(a.report.Unchecked, fmt.Sprintf("server %d of shard %d: %v", server, shard, plain(err)))
 	}
 	return err == nil
 }
@@ -203,7 +203,7 @@ func (a *auditor) compareReplicas(s *shard) bool {
 	var lists []*list
 	var group sync.WaitGroup
 	for _, id := range a.Topology.MachinesOf(s.id) {
-		l := &list{server: id, name: fmt.Sprint("server ", id), request: &pb.ChecksumCutRequest{Cut: a.Number, List: pb.CutList_CUT_LIST_ROWS}}
+		l := &list{server: id, shard: s.id, name: fmt.Sprint("server ", id), request: &pb.ChecksumCutRequest{Cut: a.Number, List: pb.CutList_CUT_LIST_ROWS}}
 		lists = append(lists, l)
 		group.Go(func() { a.rangeChecksums(l, nil) })
 	}
@@ -238,8 +238,8 @@ func (a *auditor) compareReplicas(s *shard) bool {
 
 func (a *auditor) summary(s *shard) bool {
 	var err error
-	s.summary, err = a.Server(s.speaker).SummariseCut(a.ctx, &pb.SummariseCutRequest{Cut: a.Number})
-	return a.answered(s.speaker, err)
+	s.summary, err = a.Replica(s.speaker, s.id).SummariseCut(a.ctx, &pb.SummariseCutRequest{Cut: a.Number})
+	return a.answered(s.speaker, s.id, err)
 }
 
 func (a *auditor) sum(s *shard) bool {
@@ -256,8 +256,8 @@ func (a *auditor) sum(s *shard) bool {
 		}
 	}
 	ask := func(server domain.MachineID, request *pb.SumCutRequest) *pb.CutSums {
-		sums, err := a.Server(server).SumCut(a.ctx, request)
-		a.answered(server, err)
+		sums, err := a.Replica(server, s.id).SumCut(a.ctx, request)
+		a.answered(server, s.id, err)
 		return sums
 	}
 	var payments *pb.CutSums
@@ -287,8 +287,8 @@ func (a *auditor) checkLosses(s *shard) bool {
 		}
 	}
 	for some := range slices.Chunk(credited, maxCreditedSent) {
-		lost, err := a.Server(s.speaker).SumCut(a.ctx, &pb.SumCutRequest{Cut: a.Number, Delivered: s.request.Delivered, Credited: some})
-		if !a.answered(s.speaker, err) {
+		lost, err := a.Replica(s.speaker, s.id).SumCut(a.ctx, &pb.SumCutRequest{Cut: a.Number, Delivered: s.request.Delivered, Credited: some})
+		if !a.answered(s.speaker, s.id, err) {
 			return false
 		}
 		s.sums.Findings = append(s.sums.Findings, lost.Findings...)
@@ -329,9 +329,9 @@ func (a *auditor) compareOutcomes() {
 			explained++
 			if explained <= maxExplained {
 				why = a.explain(
-					&list{server: from.speaker, name: "the coordinator", request: &pb.ChecksumCutRequest{
+					&list{server: from.speaker, shard: from.id, name: "the coordinator", request: &pb.ChecksumCutRequest{
 						Cut: a.Number, List: pb.CutList_CUT_LIST_LEGS, Shard: uint32(to.id), Delivered: from.request.Delivered, WithSealed: a.withSealed}},
-					&list{server: to.speaker, name: "the ledger", request: &pb.ChecksumCutRequest{
+					&list{server: to.speaker, shard: to.id, name: "the ledger", request: &pb.ChecksumCutRequest{
 						Cut: a.Number, List: pb.CutList_CUT_LIST_POSTINGS, Shard: uint32(from.id), WithSealed: a.withSealed}})
 			}
 			a.differ("shard %d's postings are not what shard %d committed: %s", to.id, from.id, why)

@@ -111,7 +111,7 @@ func (c *Cut) chunks(ctx context.Context, shard domain.ShardID) backup.Chunks {
 	var copied int
 	return func() ([]byte, bool, error) {
 		for ; len(replicas) > 0; replicas = replicas[1:] {
-			chunk, err := c.Server(replicas[0]).ReadCut(ctx, request)
+			chunk, err := c.Replica(replicas[0], shard).ReadCut(ctx, request)
 			if err != nil {
 				failures = append(failures, fmt.Errorf("server %d: %w", replicas[0], plain(err)))
 				continue
@@ -130,13 +130,13 @@ func (c *Cut) fetchSegment(ctx context.Context, shard domain.ShardID, g *machine
 	for round := 1; ; round++ {
 		var failures []error
 		for _, id := range c.Topology.MachinesOf(shard) {
-			content, places, err := c.readSegment(ctx, id, "", g)
+			content, places, err := c.readSegment(ctx, id, shard, "", g)
 			if err == nil {
 				return content, nil
 			}
 			failures = append(failures, fmt.Errorf("server %d: %w", id, err))
 			for _, place := range places {
-				content, _, err := c.readSegment(ctx, id, place, g)
+				content, _, err := c.readSegment(ctx, id, shard, place, g)
 				if err == nil {
 					return content, nil
 				}
@@ -150,9 +150,9 @@ func (c *Cut) fetchSegment(ctx context.Context, shard domain.ShardID, g *machine
 	}
 }
 
-func (c *Cut) readSegment(ctx context.Context, from domain.MachineID, place string, g *machine.Segment) (content []byte, places []string, _ error) {
+func (c *Cut) readSegment(ctx context.Context, from domain.MachineID, shard domain.ShardID, place string, g *machine.Segment) (content []byte, places []string, _ error) {
 	return backup.GatherSegment(g, func(offset uint64) (*pb.SegmentPiece, error) {
-		piece, err := c.Server(from).ReadSegment(ctx, &pb.ReadSegmentRequest{Cut: c.Number, Segment: g.Number, Offset: offset, Place: place})
+		piece, err := c.Replica(from, shard).ReadSegment(ctx, &pb.ReadSegmentRequest{Cut: c.Number, Segment: g.Number, Offset: offset, Place: place})
 		if err != nil {
 			return nil, plain(err)
 		}

@@ -3,6 +3,7 @@
 package cut
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -16,6 +17,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
@@ -28,12 +31,12 @@ type Cut struct {
 	Cluster  string
 	Origin   string
 	Topology *domain.Topology
-	// Server returns the line to a server.
-	Server func(domain.MachineID) pb.OperatorClient
+	// Replica returns the line to a server's replica of a shard.
+	Replica func(domain.MachineID, domain.ShardID) pb.OperatorClient
 	// Progress, if set, is told how far each shard has come. Several goroutines call it.
 	Progress func(shard domain.ShardID, state string)
 
-	conns []*grpc.ClientConn
+	conns map[domain.MachineID]*grpc.ClientConn
 	// letGo ends the holding of the cut, and waits for that.
 	letGo func()
 }
@@ -71,23 +74,48 @@ func takeThrough(ctx context.Context, address string, operator *tls.Config) (*pb
 	return pb.NewOperatorClient(conn).TakeCut(ctx, &pb.TakeCutRequest{})
 }
 
-func open(taken *pb.Cut, operator *tls.Config) (*Cut, error) {
-	c := &Cut{Number: taken.Number, Cluster: taken.Cluster, Origin: taken.Origin}
-	c.Server = func(id domain.MachineID) pb.OperatorClient { return pb.NewOperatorClient(c.conns[id-1]) }
-	var shardOf []domain.ShardID
-	for i, server := range taken.Servers {
+func open(taken *pb.Cut, operator *tls.Config) (_ *Cut, err error) {
+	c := &Cut{Number: taken.Number, Cluster: taken.Cluster, Origin: taken.Origin, conns: map[domain.MachineID]*grpc.ClientConn{}}
+	c.Replica = func(id domain.MachineID, shard domain.ShardID) pb.OperatorClient {
+		return pb.NewOperatorClient(partLine{c.conns[id], shard})
+	}
+	var layout domain.Layout
+	for i, holder := range taken.Servers {
+		id := domain.MachineID(cmp.Or(holder.Server, uint32(i+1)))
+		layout.Replicas = append(layout.Replicas, domain.Place{Shard: domain.ShardID(holder.Shard), Machine: id})
+		if c.conns[id] != nil {
+			continue
+		}
 		// The addresses are from one door's file, which may be old. Otherwise one shard's rows could be saved as another's.
-		conn, err := dial(server.Address, identity.OnlyServer(operator, domain.MachineID(i+1)))
+		conn, err := dial(holder.Address, identity.OnlyServer(operator, id))
 		if err != nil {
 			c.Close()
 			return nil, err
 		}
-		c.conns = append(c.conns, conn)
-		shardOf = append(shardOf, domain.ShardID(server.Shard))
+		c.conns[id] = conn
+		layout.Machines = append(layout.Machines, id)
 	}
-	c.Topology = domain.NewTopology(shardOf)
+	c.Topology, err = domain.TopologyOf(layout)
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
 	c.hold()
 	return c, nil
+}
+
+// A partLine names a shard in each request that reads a part of a cut.
+type partLine struct {
+	*grpc.ClientConn
+	shard domain.ShardID
+}
+
+func (l partLine) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	named := proto.Clone(request.(proto.Message)).ProtoReflect() // several lines may be given one request
+	if part := named.Descriptor().Fields().ByName("part"); part != nil {
+		named.Set(part, protoreflect.ValueOfUint32(uint32(l.shard)))
+	}
+	return l.ClientConn.Invoke(ctx, method, named.Interface(), reply, options...)
 }
 
 // hold reads nothing from each replica, again and again, until the cut is closed. Otherwise those
@@ -99,7 +127,9 @@ func (c *Cut) hold() {
 		cancel()
 		group.Wait()
 	}
-	for _, conn := range c.conns {
+	for i := range c.Topology.ReplicaCount() {
+		id := domain.ReplicaID(i + 1)
+		replica := c.Replica(c.Topology.MachineOf(id), c.Topology.ShardOf(id))
 		group.Go(func() {
 			for {
 				select {
@@ -108,7 +138,7 @@ func (c *Cut) hold() {
 				case <-time.After(holdEvery):
 				}
 				// No table begins with this byte. A server that fails shows that when it is needed.
-				_, _ = pb.NewOperatorClient(conn).ReadCut(ctx, &pb.ReadCutRequest{Cut: c.Number, After: []byte{0xff}})
+				_, _ = replica.ReadCut(ctx, &pb.ReadCutRequest{Cut: c.Number, After: []byte{0xff}})
 			}
 		})
 	}

@@ -16,6 +16,7 @@ const maxExamples = 4
 // A list is on a server, and may be far too long to fetch.
 type list struct {
 	server  domain.MachineID
+	shard   domain.ShardID
 	name    string
 	request *pb.ChecksumCutRequest
 	whole   *pb.CutChecksums // for the empty prefix, once it is known
@@ -29,8 +30,8 @@ func (a *auditor) rangeChecksums(l *list, prefix []byte) *pb.CutChecksums {
 		return l.whole
 	}
 	l.request.Prefix = prefix
-	checksummer, err := a.Server(l.server).ChecksumCut(a.ctx, l.request)
-	if !a.answered(l.server, err) {
+	checksummer, err := a.Replica(l.server, l.shard).ChecksumCut(a.ctx, l.request)
+	if !a.answered(l.server, l.shard, err) {
 		return nil
 	}
 	if len(prefix) == 0 {

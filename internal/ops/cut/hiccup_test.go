@@ -43,12 +43,12 @@ func TestAPassingErrorCostsTheEarlierBackupNothing(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	pass := sync.OnceValue(func() error { return os.Rename(aside, first) })
-	server := c.Server
-	c.Server = func(id domain.MachineID) pb.OperatorClient {
-		if c.Topology.ShardOf(domain.ReplicaID(id)) != 0 {
-			return server(id)
+	replica := c.Replica
+	c.Replica = func(id domain.MachineID, shard domain.ShardID) pb.OperatorClient {
+		if shard != 0 {
+			return replica(id, shard)
 		}
-		return watchedLine{server(id), func(segment uint64) error {
+		return watchedLine{replica(id, shard), func(segment uint64) error {
 			if segment == 1 {
 				return pass()
 			}

@@ -42,7 +42,7 @@ func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (doma
 	if err != nil {
 		return 0, err
 	}
-	c, err := client.Dial(ctx, client.Config{Servers: f.Config.Doors(), TLS: credentials})
+	c, err := client.Dial(ctx, client.Config{Servers: f.Config.ForOperators(), TLS: credentials})
 	if err != nil {
 		return 0, err
 	}

@@ -83,7 +83,8 @@ func (f *Folder) RevokeServer(id domain.MachineID, clusters ...string) (err erro
 		clusters = all
 	}
 	own := slices.Contains(clusters, f.Config.ID)
-	if err := f.known(id); err != nil && (own || id == 0) {
+	removed := id != 0 && int(id) <= len(f.Config.Servers) && f.Config.Server(id).Removed
+	if err := f.Config.Known(id); err != nil && !removed && (own || id == 0) {
 		return err
 	}
 	next := f.Authority
@@ -96,7 +97,7 @@ func (f *Folder) RevokeServer(id domain.MachineID, clusters ...string) (err erro
 			return err
 		}
 	}
-	if err := f.adopt(next.For(f.Config.ID, f.Config.FirstGeneration())); err != nil || !own {
+	if err := f.adopt(next.For(f.Config.ID, f.Config.FirstGeneration())); err != nil || !own || removed {
 		return err
 	}
 	return f.reissue(id)
@@ -122,7 +123,7 @@ func (f *Folder) Distribute(trust *identity.Trust) error {
 // holders returns every bundle and credentials folder.
 func (f *Folder) holders() ([]string, error) {
 	dirs, err := f.enrolled()
-	for _, s := range f.Config.Servers {
+	for _, s := range f.Config.Present() {
 		dirs = append(dirs, f.Bundle(s.ID))
 	}
 	return dirs, err

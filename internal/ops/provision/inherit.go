@@ -135,16 +135,16 @@ func (f *Folder) inheritRevoked(ctx context.Context, old *Folder, m *backup.Mani
 	}
 	admits := taken == 0 && old.has(admitsFile)
 	lists := map[domain.ShardID]int{}
-	for _, s := range old.Config.Servers {
-		list, err := backup.ReadRevoked(filepath.Join(old.dataDir(s), backup.RevokedFile))
+	for _, r := range old.Config.Replicas {
+		list, err := old.revokedAt(r)
 		if err != nil || list.Cluster != old.Config.ID {
 			continue // its disk is lost, or elsewhere
 		}
 		revoked = append(revoked, list.Terminals...)
 		if list.Complete {
-			lists[s.Shard]++
+			lists[r.Shard]++
 		}
-		admits = admits || lists[s.Shard] == len(old.Config.Topology().Replicas(s.Shard))
+		admits = admits || lists[r.Shard] == len(old.Config.MachinesOf(r.Shard))
 	}
 	if found := m.Salvage; found != nil {
 		restored, err := old.lastTaken(endsGap)
@@ -166,8 +166,8 @@ func (f *Folder) inheritRevoked(ctx context.Context, old *Folder, m *backup.Mani
 // SpareOperator returns the first operator or, if the lists on this machine have that one as revoked, a number that nobody has.
 func (f *Folder) SpareOperator() (identity.Identity, error) {
 	revoked, err := f.revoked()
-	for _, s := range f.Config.Servers {
-		list, _ := backup.ReadRevoked(filepath.Join(f.dataDir(s), backup.RevokedFile)) // its disk may be empty
+	for _, r := range f.Config.Replicas {
+		list, _ := f.revokedAt(r) // its disk may be empty
 		revoked = append(revoked, list.Terminals...)
 	}
 	for number := uint32(1); ; number++ {
@@ -178,11 +178,13 @@ func (f *Folder) SpareOperator() (identity.Identity, error) {
 	}
 }
 
-func (f *Folder) dataDir(s clusterfile.Server) string {
-	if filepath.IsAbs(s.Data) {
-		return s.Data
+// revokedAt reads the list in a replica's data folder, as if that were on this machine.
+func (f *Folder) revokedAt(r clusterfile.Replica) (backup.RevokedList, error) {
+	data := f.Config.DataOf(r.ID)
+	if !filepath.IsAbs(data) {
+		data = filepath.Join(f.Bundle(r.Machine), data)
 	}
-	return filepath.Join(f.Bundle(s.ID), s.Data)
+	return backup.ReadRevoked(filepath.Join(data, backup.RevokedFile))
 }
 
 // AddRevoked adds some files' lists to the folder's. It takes the operator's word that no revocation is now missing.

@@ -259,40 +259,19 @@ func (f *Folder) reissue(ids ...domain.MachineID) error {
 }
 
 func (f *Folder) issueServers(by *identity.Authority, ids []domain.MachineID) error {
-	servers := f.Config.Servers
+	servers := f.Config.Present()
 	if len(ids) > 0 {
 		servers = nil
 	}
 	for _, id := range ids {
-		if err := f.known(id); err != nil {
+		if err := f.Config.Known(id); err != nil {
 			return err
 		}
 		servers = append(servers, f.Config.Server(id))
 	}
 	return each(servers, func(s clusterfile.Server) error {
-		return f.issue(by, identity.Server(s.ID), f.Bundle(s.ID), s.Hosts()...)
+		return f.issue(by.Posting(identity.Post{DoorOnly: s.DoorOnly, Moves: s.Moves}), identity.Server(s.ID), f.Bundle(s.ID), s.Hosts()...)
 	})
-}
-
-// Move gives a server new addresses in every bundle, and a certificate for them.
-// An empty site leaves it on the site where it was.
-func (f *Folder) Move(id domain.MachineID, to clusterfile.Host, port int) error {
-	if err := f.known(id); err != nil {
-		return err
-	}
-	if err := f.Config.CheckMove(id, to); err != nil {
-		return err
-	}
-	s := &f.Config.Servers[id-1]
-	s.SetAddresses(to.Name, port)
-	s.Moves++
-	if to.Site != "" {
-		s.Site = to.Site
-	}
-	if err := f.Publish(); err != nil {
-		return err
-	}
-	return f.reissue(id)
 }
 
 // Publish writes the cluster file, and a copy of it in every bundle.
@@ -300,16 +279,9 @@ func (f *Folder) Publish() error {
 	if err := f.Config.Save(filepath.Join(f.Dir, clusterfile.FileName)); err != nil {
 		return err
 	}
-	return each(f.Config.Servers, func(s clusterfile.Server) error {
+	return each(f.bundled(), func(s clusterfile.Server) error {
 		return f.Config.Save(filepath.Join(f.Bundle(s.ID), clusterfile.FileName))
 	})
-}
-
-func (f *Folder) known(id domain.MachineID) error {
-	if id == 0 || int(id) > len(f.Config.Servers) {
-		return fmt.Errorf("there is no server %d: the cluster has servers 1 to %d", id, len(f.Config.Servers))
-	}
-	return nil
 }
 
 func (f *Folder) issue(by *identity.Authority, id identity.Identity, dir string, hosts ...string) error {

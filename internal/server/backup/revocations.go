@@ -19,7 +19,7 @@ import (
 //	revoked/AUTHORITY/CLUSTER-server-7    that server keeps the register here, and has entered all that it knew of before
 //
 // Invariant: a server confirms a revocation only once each of its registers has it, and nothing is ever removed.
-// So one that every server of a cluster keeps lacks none that the cluster confirmed, whatever became of its disks.
+// So one that every server with a replica keeps lacks none that the cluster confirmed, whatever became of its disks.
 type Register struct {
 	place  *archive.Place
 	folder string
@@ -95,9 +95,9 @@ func (entries Entries) Revoked() (revoked []domain.TerminalID) {
 
 // CheckWhole fails unless the entries show that they have every revocation that a cluster confirmed.
 func (entries Entries) CheckWhole(config *clusterfile.Config) error {
-	for _, s := range config.Servers {
-		if !entries[KeeperEntry(config.ID, s.ID)] {
-			return fmt.Errorf("server %d has not kept the register of the revoked", s.ID)
+	for _, r := range config.Replicas {
+		if !entries[KeeperEntry(config.ID, r.Machine)] {
+			return fmt.Errorf("server %d has not kept the register of the revoked", r.Machine)
 		}
 	}
 	return nil

@@ -2,6 +2,8 @@ package clusterfile
 
 import (
 	"errors"
+	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -10,7 +12,7 @@ import (
 )
 
 // takenAtOnce are the settings that a running server reads again. Any other waits for a restart, and so does a new one until it is listed here.
-var takenAtOnce = []string{"no_tickets", "reserve_megabytes", "servers"}
+var takenAtOnce = []string{"no_tickets", "reserve_megabytes", "machines", "replicas", "witness_moves", "its own moves"}
 
 // ChangesSince compares the file with the one that a server started with, and names the settings that wait for its restart.
 // It fails if the file differs in what may never change.
@@ -18,12 +20,37 @@ func (c *Config) ChangesSince(started *Config, self domain.MachineID) (waiting [
 	if c.ID != started.ID {
 		return nil, errors.New("the cluster file has another cluster's id")
 	}
-	if !reflect.DeepEqual(c.Topology(), started.Topology()) {
-		return nil, errors.New("the cluster file has other servers, shards or witnesses than it had, and those may not change")
+	if err := c.Follows(started); err != nil {
+		return nil, err
 	}
-	return slices.Concat(
-		differences("", reflect.ValueOf(*c), reflect.ValueOf(*started)),
-		differences("its own ", reflect.ValueOf(c.Server(self)), reflect.ValueOf(started.Server(self)))), nil
+	waiting = differences("", reflect.ValueOf(*c), reflect.ValueOf(*started))
+	if c.Server(self).Removed {
+		return waiting, nil
+	}
+	for _, r := range c.ReplicasOn(self) {
+		if was := started.Replica(r.ID); r.Moves == was.Moves && r.Data != was.Data {
+			waiting = append(waiting, fmt.Sprint("the data of its replica of shard ", r.Shard))
+		}
+	}
+	return append(waiting, differences("its own ", reflect.ValueOf(c.Server(self)), reflect.ValueOf(started.Server(self)))...), nil
+}
+
+// Follows fails unless an earlier file can have become this one, by moves and by the adding and removing of servers.
+func (c *Config) Follows(earlier *Config) error {
+	sameKind := func(now, was Server) bool { return now.DoorOnly == was.DoorOnly && (now.Removed || !was.Removed) }
+	sameReplica := func(now, was Replica) bool {
+		return now.Shard == was.Shard && (now.Moves > was.Moves || now.Moves == was.Moves && now.Machine == was.Machine)
+	}
+	sameMove := func(now, was WitnessMove) bool { return now == was }
+	if !beginsWith(c.Servers, earlier.Servers, sameKind) || !slices.EqualFunc(c.Replicas, earlier.Replicas, sameReplica) ||
+		!maps.EqualFunc(c.Witnesses, earlier.Witnesses, slices.Equal) || !beginsWith(c.WitnessMoves, earlier.WitnessMoves, sameMove) {
+		return errors.New("the cluster file has other servers, shards or witnesses than it had, and only tollgate move and tollgate machine may change those: copy the newest file")
+	}
+	return nil
+}
+
+func beginsWith[T any](now, was []T, same func(now, was T) bool) bool {
+	return len(now) >= len(was) && slices.EqualFunc(now[:len(was)], was, same)
 }
 
 // differences names, as the file does, the fields in which two structs differ.
@@ -40,4 +67,10 @@ func differences(prefix string, a, b reflect.Value) (names []string) {
 		}
 	}
 	return names
+}
+
+// ArrangedLike reports whether a file that Follows another has the same servers, and all on each that it had.
+func (c *Config) ArrangedLike(earlier *Config) bool {
+	return len(c.Servers) == len(earlier.Servers) && len(c.Present()) == len(earlier.Present()) &&
+		slices.Equal(c.Replicas, earlier.Replicas) && len(c.WitnessMoves) == len(earlier.WitnessMoves)
 }

@@ -26,7 +26,7 @@ func (c *Config) Check() error {
 	if len(c.Servers) == 0 {
 		return errors.New("it lists no servers: make one with `tollgate init`")
 	}
-	for _, check := range []func() error{c.checkShards, c.checkWitnesses, c.checkAddresses, c.checkFolders, c.checkArchive, c.checkBackups} {
+	for _, check := range []func() error{c.checkServers, c.checkReplicas, c.checkWitnesses, c.checkAddresses, c.checkFolders, c.checkArchive, c.checkBackups} {
 		if err := check(); err != nil {
 			return err
 		}
@@ -52,18 +52,32 @@ func (c *Config) Check() error {
 	return checkLimits("limits", reflect.ValueOf(c.Limits))
 }
 
-func (c *Config) checkShards() error {
+func (c *Config) checkServers() error {
 	for i, s := range c.Servers {
 		if int(s.ID) != i+1 {
-			return fmt.Errorf("entry %d of servers has id %d: number the servers 1, 2, 3... in order", i+1, s.ID)
+			return fmt.Errorf("entry %d of the servers has id %d: number the servers 1, 2, 3... in order", i+1, s.ID)
 		}
-		if s.Shard >= domain.Buckets {
-			return fmt.Errorf("server %d is in shard %d: number the shards from 0, below %d", s.ID, s.Shard, domain.Buckets)
+		if s.Removed && !s.DoorOnly {
+			return fmt.Errorf("server %d is marked as removed, which only a door can be: move what it holds, and leave it listed", s.ID)
 		}
 	}
-	topology := c.Topology()
-	for shard := range domain.ShardID(topology.Shards()) {
-		if n := len(topology.MachinesOf(shard)); !validReplicas(n) {
+	return nil
+}
+
+func (c *Config) checkReplicas() error {
+	if len(c.Replicas) == 0 {
+		return errors.New("it lists no replicas: make one with `tollgate init`")
+	}
+	for i, r := range c.Replicas {
+		if int(r.ID) != i+1 {
+			return fmt.Errorf("entry %d of replicas has id %d: number the replicas 1, 2, 3... in order", i+1, r.ID)
+		}
+		if r.Shard >= domain.Buckets {
+			return fmt.Errorf("server %d is in shard %d: number the shards from 0, below %d", r.Machine, r.Shard, domain.Buckets)
+		}
+	}
+	for shard := range domain.ShardID(c.Shards()) {
+		if n := len(c.MachinesOf(shard)); !validReplicas(n) {
 			return fmt.Errorf("shard %d has %d servers: number the shards from 0 without gaps, and give each 1, 3 or 5", shard, n)
 		}
 	}
@@ -74,7 +88,7 @@ func validReplicas(n int) bool { return n == 1 || n == 3 || n == 5 }
 
 func (c *Config) checkAddresses() error {
 	users := map[string]string{}
-	for _, s := range c.Servers {
+	for _, s := range c.Present() {
 		for _, a := range [][2]string{{"door", s.Door}, {"peer", s.Peer}, {"monitor", s.Monitor}} {
 			user, address := fmt.Sprintf("server %d's %s address", s.ID, a[0]), a[1]
 			if !reachable(address) {
@@ -101,23 +115,50 @@ func reachable(address string) bool {
 // checkFolders lets servers share a relative name, since each has its own bundle.
 func (c *Config) checkFolders() error {
 	users := map[[2]string]domain.MachineID{}
-	for _, s := range c.Servers {
+	for _, s := range c.Present() {
 		if s.Data == "" {
 			return fmt.Errorf("server %d has no data folder: add one, as in `data: /var/lib/tollgate`", s.ID)
 		}
 		if err := cmp.Or(localpath.Check(s.Data), localpath.Check(s.SyncMarker)); err != nil {
 			return fmt.Errorf("a folder of server %d: %w", s.ID, err)
 		}
-		if s.SyncMarker != "" {
-			if within, err := filepath.Rel(s.Data, s.SyncMarker); err == nil && filepath.IsLocal(within) {
-				return fmt.Errorf("server %d's sync marker is in its data folder, where it could not tell an old copy: use /dev/shm", s.ID)
-			}
+		if err := s.checkSyncMarker(s.Data); err != nil {
+			return err
 		}
 		place := [2]string{host(s.Peer), filepath.Clean(s.Data)}
 		if other, taken := users[place]; taken && filepath.IsAbs(s.Data) {
 			return fmt.Errorf("servers %d and %d share the data folder %s on %s: give each its own", other, s.ID, s.Data, place[0])
 		}
 		users[place] = s.ID
+	}
+	return c.checkReplicasFolders()
+}
+
+func (c *Config) checkReplicasFolders() error {
+	users := map[[2]string]Replica{}
+	for _, r := range c.Replicas {
+		s, folder := c.Server(r.Machine), c.DataOf(r.ID)
+		if err := localpath.Check(r.Data); err != nil {
+			return fmt.Errorf("the folder of server %d's replica of shard %d: %w", s.ID, r.Shard, err)
+		}
+		if err := s.checkSyncMarker(folder); err != nil {
+			return err
+		}
+		place := [2]string{s.Peer, filepath.Clean(folder)}
+		if filepath.IsAbs(folder) {
+			place[0] = host(s.Peer)
+		}
+		if other, taken := users[place]; taken {
+			return fmt.Errorf("replicas %d and %d share the data folder %s on %s: give each its own", other.ID, r.ID, folder, host(s.Peer))
+		}
+		users[place] = r
+	}
+	return nil
+}
+
+func (s Server) checkSyncMarker(data string) error {
+	if within, err := filepath.Rel(data, s.SyncMarker); s.SyncMarker != "" && err == nil && filepath.IsLocal(within) {
+		return fmt.Errorf("server %d's sync marker is in its data folder, where it could not tell an old copy: use /dev/shm", s.ID)
 	}
 	return nil
 }

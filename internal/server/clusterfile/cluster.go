@@ -1,10 +1,9 @@
 // Package clusterfile reads the cluster file, which says what servers there are,
-// which shard each belongs to, and what limits hold.
+// which replicas and witnesses each holds, and what limits apply.
 package clusterfile
 
 import (
 	"cmp"
-	"net"
 	"slices"
 	"time"
 
@@ -26,11 +25,6 @@ type Config struct {
 	// the time between a door's batches to a busy gateway. A longer one
 	// saves processor time and adds to the wait. An idle leader does not wait for it.
 	Pace time.Duration `yaml:"pace"`
-	// SharePackets makes doors reach other shards through their own leader, which saves most packets. With 400,000 payments a
-	// second through gateways, the servers fell from 58 cores to 45, and the p99 from 93 ms to 79. It is off because it adds two hops
-	// to a call: at the usual peak the p50 was 33 and 35 ms instead of 24 and 26, and under a tenth of the processor time was saved.
-	// Turn it on when traffic is heavy and comes through gateways. journal/wake-ups.md has the runs.
-	SharePackets bool `yaml:"share_packets"`
 	// NoTickets makes doors neither give nor honour TLS session tickets. Then a stolen ticket key lets nobody pose as a terminal,
 	// which is a gain that has no measurement. It is off because a full handshake takes a door 343 µs where a resumed one takes 124, so
 	// terminals come back from a blackout more slowly. Turn it on if every connection must prove its key afresh, or if a server's
@@ -44,9 +38,12 @@ type Config struct {
 	Archive          Archive       `yaml:"archive"`
 	Backups          Backups       `yaml:"backups,omitempty"`
 	Restore          *Restore      `yaml:"restore,omitempty"`
-	Servers          []Server      `yaml:"servers"`
-	// Witnesses gives, for a shard, the one whose servers witness it, if that is not the next. It must never change.
-	Witnesses map[domain.ShardID]domain.ShardID `yaml:"witnesses,flow,omitempty"`
+	// Invariant: server N is at index N-1, and so is replica N. No number is ever given to another.
+	Servers  []Server  `yaml:"machines,omitempty"`
+	Replicas []Replica `yaml:"replicas,omitempty"`
+	// Witnesses has the servers that witnessed each shard when it was founded, and never changes. WitnessMoves only grows.
+	Witnesses    map[domain.ShardID]Machines `yaml:"witnesses,omitempty"`
+	WitnessMoves []WitnessMove               `yaml:"witness_moves,omitempty"`
 }
 
 // A Restore says that a cluster starts from a backup. It is in the cluster file
@@ -143,81 +140,4 @@ func (c *Config) FirstGeneration() domain.Generation {
 		return 0
 	}
 	return c.Restore.FirstGeneration
-}
-
-// A Server is one process: a replica of one shard, and a door.
-type Server struct {
-	ID    domain.MachineID `yaml:"id"`
-	Shard domain.ShardID   `yaml:"shard"`
-	Site  string           `yaml:"site,omitempty"`
-
-	Door    string `yaml:"door"`    // host:port for terminals and operators
-	Peer    string `yaml:"peer"`    // host:port for other servers
-	Monitor string `yaml:"monitor"` // host:port for metrics, health and profiles
-	// Moves is raised by tollgate move. Of two machines that run as this server, the others keep to the one that started with more.
-	Moves uint32 `yaml:"moves,omitempty"`
-
-	Data       string `yaml:"data"`                  // the data folder
-	SyncMarker string `yaml:"sync_marker,omitempty"` // a memory-backed folder; /dev/shm by default
-}
-
-// Server returns the server with the given id, which must exist.
-func (c *Config) Server(id domain.MachineID) Server { return c.Servers[id-1] }
-
-// Topology returns who replicates and witnesses what.
-func (c *Config) Topology() *domain.Topology {
-	shardOf := make([]domain.ShardID, len(c.Servers))
-	for i, s := range c.Servers {
-		shardOf[i] = s.Shard
-	}
-	layout := domain.OneEach(shardOf)
-	machinesOf := domain.NewTopology(shardOf).MachinesOf
-	for shard, by := range c.Witnesses {
-		if by != shard && int(max(shard, by)) < len(layout.Witnesses) && layout.Witnesses[shard] != nil { // checkWitnesses refuses the first two
-			layout.Witnesses[shard] = machinesOf(by)
-		}
-	}
-	topology, err := domain.TopologyOf(layout)
-	if err != nil {
-		panic(err) // no machine holds two replicas
-	}
-	return topology
-}
-
-// Doors returns every server's address for terminals.
-func (c *Config) Doors() []string {
-	doors := make([]string, len(c.Servers))
-	for i, s := range c.Servers {
-		doors[i] = s.Door
-	}
-	return doors
-}
-
-// Standbys returns the servers that are least likely to fail together with one:
-// those in other sites or, if there is only one site, all the others.
-func (c *Config) Standbys(id domain.MachineID) []domain.MachineID {
-	var others, elsewhere []domain.MachineID
-	for _, s := range c.Servers {
-		if s.ID != id {
-			others = append(others, s.ID)
-		}
-		if s.site() != c.Server(id).site() {
-			elsewhere = append(elsewhere, s.ID)
-		}
-	}
-	if elsewhere == nil {
-		return others
-	}
-	return elsewhere
-}
-
-// site takes a host with no site for a site of its own.
-func (s Server) site() string { return cmp.Or(s.Site, host(s.Peer)) }
-
-// Hosts returns the hosts in the server's addresses.
-func (s Server) Hosts() []string { return []string{host(s.Door), host(s.Peer), host(s.Monitor)} }
-
-func host(address string) string {
-	host, _, _ := net.SplitHostPort(address)
-	return host
 }

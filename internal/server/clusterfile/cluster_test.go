@@ -78,7 +78,7 @@ func TestLayoutSpreadsShardsOverSites(t *testing.T) {
 		}
 		places, running := map[string]bool{}, map[string]int{}
 		for _, s := range c.Servers {
-			places[fmt.Sprint(s.Shard, " ", s.Site)] = true
+			places[fmt.Sprint(c.ReplicasOn(s.ID)[0].Shard, " ", s.Site)] = true
 			running[host(s.Door)]++
 		}
 		if len(places) != 48 {
@@ -117,7 +117,8 @@ func TestOnlyTheMovedServerNeedsARestart(t *testing.T) {
 			t.Errorf("server %d waits with %q, and error %v", self, waiting, err)
 		}
 	}
-	now.Servers[0].Shard, now.Servers[1].Shard = now.Servers[1].Shard, now.Servers[0].Shard
+	now.Replicas = []Replica{started.Replicas[0], started.Replicas[1]}
+	now.Replicas[0].Shard, now.Replicas[1].Shard = now.Replicas[1].Shard, now.Replicas[0].Shard
 	if _, err := now.ChangesSince(started, 1); err == nil {
 		t.Error("two servers may swap their shards")
 	}

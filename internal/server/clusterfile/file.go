@@ -19,7 +19,25 @@ const FileName = "cluster.yaml"
 
 // Load reads and checks a cluster file. Folders in it count from the file's own folder.
 func Load(path string) (*Config, error) {
-	c, err := LoadAsWritten(path)
+	return new(Loader).Load(path)
+}
+
+// A Loader is for reading one file again and again.
+type Loader struct {
+	text []byte
+	last *Config
+}
+
+// Load returns the same Config as the last time if the file is the same.
+func (l *Loader) Load(path string) (*Config, error) {
+	text, err := readText(path)
+	if err != nil {
+		return nil, err
+	}
+	if l.last != nil && bytes.Equal(text, l.text) {
+		return l.last, nil
+	}
+	c, err := parseFile(path, text)
 	if err != nil {
 		return nil, err
 	}
@@ -40,15 +58,28 @@ func Load(path string) (*Config, error) {
 	if address := c.Backups.Address; address != "" && (Place{Address: address}).relative() {
 		c.Backups.Address = filepath.Join(base, address)
 	}
+	*l = Loader{text, c}
 	return c, nil
 }
 
 // LoadAsWritten is Load with relative folders left relative, for editing and copying.
 func LoadAsWritten(path string) (*Config, error) {
+	text, err := readText(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseFile(path, text)
+}
+
+func readText(path string) ([]byte, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the cluster file, which `tollgate init` makes: %w", err)
 	}
+	return text, nil
+}
+
+func parseFile(path string, text []byte) (*Config, error) {
 	c, err := parse(text)
 	if err != nil {
 		return nil, fmt.Errorf("cluster file %s: %w", path, err)
@@ -57,15 +88,19 @@ func LoadAsWritten(path string) (*Config, error) {
 }
 
 func parse(text []byte) (*Config, error) {
-	c := &Config{Pace: DefaultPace, Limits: domain.DefaultLimits(), Archive: defaultArchive()}
+	w := &written{Config: Config{Pace: DefaultPace, Limits: domain.DefaultLimits(), Archive: defaultArchive()}}
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
-	if err := decoder.Decode(c); err != nil && !errors.Is(err, io.EOF) {
+	if err := decoder.Decode(w); err != nil && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%w\ncorrect that line, or copy the file from another server", err)
 	}
 	var rest any
 	if err := decoder.Decode(&rest); rest != nil || err != nil && !errors.Is(err, io.EOF) {
 		return nil, errors.New("it goes on after a line of ---, and that part would be ignored: remove the line")
+	}
+	c, err := w.expand()
+	if err != nil {
+		return nil, err
 	}
 	return c, c.Check()
 }
@@ -75,11 +110,33 @@ func (c *Config) Save(path string) error {
 	if err := c.Check(); err != nil {
 		return err
 	}
-	text := bytes.NewBufferString("# A Tollgate cluster. Addresses, folders and limits may change; ids, shards and witnesses may not.\n")
+	text := bytes.NewBufferString("# A Tollgate cluster. Addresses, folders and limits may be edited. Ids and shards never change, and only `tollgate move` moves replicas and witnesses.\n")
 	encoder := yaml.NewEncoder(text)
 	encoder.SetIndent(2)
-	if err := errors.Join(encoder.Encode(c), encoder.Close()); err != nil {
+	if err := errors.Join(encoder.Encode(c.shorten()), encoder.Close()); err != nil {
 		return fmt.Errorf("encode the cluster file: %w", err)
 	}
 	return atomicfile.Write(path, text.Bytes(), 0o644)
+}
+
+// MarshalYAML puts a replica on one line.
+func (r Replica) MarshalYAML() (any, error) {
+	type fields Replica
+	return oneLine(fields(r))
+}
+
+// MarshalYAML puts a move on one line.
+func (m WitnessMove) MarshalYAML() (any, error) {
+	type fields WitnessMove
+	return oneLine(fields(m))
+}
+
+// MarshalYAML puts the list on one line.
+func (m Machines) MarshalYAML() (any, error) { return oneLine([]domain.MachineID(m)) }
+
+func oneLine(fields any) (*yaml.Node, error) {
+	var line yaml.Node
+	err := line.Encode(fields)
+	line.Style = yaml.FlowStyle
+	return &line, err
 }

@@ -42,9 +42,9 @@ func checkHosts(hosts []Host) error {
 	return nil
 }
 
-// CheckMove refuses a new host for a server if another server could not dial it.
-func (c *Config) CheckMove(id domain.MachineID, to Host) error {
-	for _, s := range c.Servers {
+// checkNewHost refuses a host for a server if another server could not dial it, or be dialled from it.
+func (c *Config) checkNewHost(id domain.MachineID, to Host) error {
+	for _, s := range c.Present() {
 		if other := (Host{Name: host(s.Peer)}); s.ID != id && other.remote() {
 			return checkHosts([]Host{other, to})
 		}

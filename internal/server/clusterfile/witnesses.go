@@ -8,35 +8,53 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
+// Machines is a list of servers.
+type Machines []domain.MachineID
+
+// A WitnessMove has one server take over from another as a shard's witness.
+type WitnessMove struct {
+	Shard domain.ShardID   `yaml:"shard"`
+	From  domain.MachineID `yaml:"from"`
+	To    domain.MachineID `yaml:"to"`
+}
+
+// witness gives a shard its first witnesses, unless it has one replica.
+func (c *Config) witness(shard domain.ShardID, by Machines) {
+	if len(by) == 0 || len(c.MachinesOf(shard)) == 1 {
+		return
+	}
+	if c.Witnesses == nil {
+		c.Witnesses = map[domain.ShardID]Machines{}
+	}
+	c.Witnesses[shard] = by
+}
+
 func (c *Config) checkWitnesses() error {
-	shards := c.Topology().Shards()
 	for _, shard := range slices.Sorted(maps.Keys(c.Witnesses)) {
-		if by := c.Witnesses[shard]; by == shard || int(max(shard, by)) >= shards {
-			return fmt.Errorf("witnesses has shard %d witness shard %d: name two different shards, below %d", by, shard, shards)
+		if replicas, n := len(c.MachinesOf(shard)), len(c.Witnesses[shard]); replicas <= 1 || !validReplicas(n) {
+			return fmt.Errorf("witnesses gives %d servers to shard %d, which has %d replicas: give it as many as that, or none if it has one", n, shard, replicas)
+		}
+	}
+	topology, err := domain.TopologyOf(c.Layout())
+	if err != nil {
+		return err
+	}
+	for _, s := range c.Present() {
+		if s.DoorOnly && len(topology.ReplicasOn(s.ID))+len(topology.Witnessed(s.ID)) > 0 {
+			return fmt.Errorf("server %d is only a door, and can hold no replica and no witness: choose another server", s.ID)
 		}
 	}
 	return nil
 }
 
-// chooseWitnesses has each shard witnessed by the first after it that shares no host with it, if there is one.
-func (c *Config) chooseWitnesses() {
-	topology := c.Topology()
-	shards := topology.Shards()
-	for shard := range domain.ShardID(shards) {
-		if !c.shareAHost(topology.MachinesOf(shard), topology.Witnesses(shard)) {
-			continue
-		}
-		for step := 2; step < shards; step++ {
-			by := domain.ShardID((int(shard) + step) % shards)
-			if !c.shareAHost(topology.MachinesOf(shard), topology.MachinesOf(by)) {
-				if c.Witnesses == nil {
-					c.Witnesses = map[domain.ShardID]domain.ShardID{}
-				}
-				c.Witnesses[shard] = by
-				break
-			}
-		}
+// witnessesFor returns the first group of servers after one that shares no host with it or, failing that, the next.
+func (c *Config) witnessesFor(groups [][]domain.MachineID, own int) []domain.MachineID {
+	others := slices.Concat(groups[own+1:], groups[:own])
+	if len(others) == 0 {
+		return nil
 	}
+	apart := slices.IndexFunc(others, func(other []domain.MachineID) bool { return !c.shareAHost(groups[own], other) })
+	return others[max(apart, 0)]
 }
 
 func (c *Config) shareAHost(some, others []domain.MachineID) bool {
@@ -49,28 +67,33 @@ func (c *Config) shareAHost(some, others []domain.MachineID) bool {
 func (c *Config) NoFourthParty() string {
 	const risk = "so one machine that is resumed from a snapshot of its memory can lose confirmed payments"
 	topology := c.Topology()
-	if topology.Shards() == 1 && len(c.Servers) > 1 {
-		return "a cluster of one shard has no witnesses, " + risk
-	}
-	exposed := 0
-	for shard := range domain.ShardID(topology.Shards()) {
-		if c.shareAHost(topology.MachinesOf(shard), topology.Witnesses(shard)) {
+	shards := topology.Shards()
+	var unwitnessed, exposed int
+	for shard := range domain.ShardID(shards) {
+		replicas, witnesses := topology.MachinesOf(shard), topology.Witnesses(shard)
+		if len(replicas) > 1 && witnesses == nil {
+			unwitnessed++
+		} else if c.shareAHost(replicas, witnesses) {
 			exposed++
 		}
 	}
-	if exposed == 0 {
-		return ""
+	switch {
+	case unwitnessed > 0 && shards == 1:
+		return "a cluster of one shard has no witnesses, " + risk
+	case unwitnessed > 0:
+		return fmt.Sprintf("%d of the %d shards have no witnesses, which need machines other than their replicas', %s", unwitnessed, shards, risk)
+	case exposed > 0:
+		return fmt.Sprintf("%d of the %d shards have a witness on the same host as a replica, %s", exposed, shards, risk)
 	}
-	return fmt.Sprintf("%d of the %d shards have a witness on the same host as a replica, %s", exposed, topology.Shards(), risk)
+	return ""
 }
 
-// Apart returns the servers that are on other hosts than one is. If all of its shard is on one host, they are all the others.
+// Apart returns the holders that are on other hosts than one is. If all that it shares a shard with are on its host, they are all the others.
 func (c *Config) Apart(id domain.MachineID) (apart []domain.MachineID) {
-	own := c.Server(id)
-	elsewhere := func(s Server) bool { return host(s.Peer) != host(own.Peer) }
-	spread := slices.ContainsFunc(c.Servers, func(s Server) bool { return s.Shard == own.Shard && elsewhere(s) })
-	for _, s := range c.Servers {
-		if elsewhere(s) || !spread && s.ID != id {
+	elsewhere := func(other domain.MachineID) bool { return host(c.Server(other).Peer) != host(c.Server(id).Peer) }
+	spread := slices.ContainsFunc(c.ReplicasOn(id), func(r Replica) bool { return slices.ContainsFunc(c.MachinesOf(r.Shard), elsewhere) })
+	for _, s := range c.Holders() {
+		if elsewhere(s.ID) || !spread && s.ID != id {
 			apart = append(apart, s.ID)
 		}
 	}

@@ -40,16 +40,16 @@ func TestALayoutSaysIfItHasNoFourthParty(t *testing.T) {
 
 func TestTheNextShardWitnessesUnlessTheFileNamesAnother(t *testing.T) {
 	c, path := onHosts(t, 3, 3, 9), filepath.Join(t.TempDir(), FileName)
-	if got := c.Topology().Witnesses(2); c.Witnesses != nil || !slices.Equal(got, []domain.MachineID{1, 2, 3}) {
+	if got := c.Topology().Witnesses(2); len(c.shorten().Witnesses) > 0 || !slices.Equal(got, []domain.MachineID{1, 2, 3}) {
 		t.Fatalf("the file names %v, and shard 2 has %v", c.Witnesses, got)
 	}
-	for _, bad := range []map[domain.ShardID]domain.ShardID{{1: 1}, {1: 3}, {3: 1}} {
+	for _, bad := range []map[domain.ShardID]Machines{{1: {4, 5, 6}}, {1: {10, 11, 12}}, {3: {4, 5, 6}}, {1: {7, 8}}, {1: {7, 7, 8}}} {
 		c.Witnesses = bad
 		if c.Save(path) == nil {
 			t.Errorf("it takes %v", bad)
 		}
 	}
-	c.Witnesses = map[domain.ShardID]domain.ShardID{2: 1}
+	c.Witnesses = map[domain.ShardID]Machines{0: {4, 5, 6}, 1: {7, 8, 9}, 2: {4, 5, 6}}
 	if err := c.Save(path); err != nil {
 		t.Fatal(err)
 	}

@@ -19,8 +19,12 @@ func hashAddresses(addresses []string) uint64 {
 // server is moved in turn; a terminal stays at the last until that stops; it knows only dead addresses.
 // It also sends one to each terminal that has yet to hear of a withdrawal.
 func (d *Door) tellAddresses() {
-	current, trust := hashAddresses(d.Addresses()), d.Keys.Trust()
+	forTerminals, forOperators, trust := hashAddresses(d.Addresses(false)), hashAddresses(d.Addresses(true)), d.Keys.Trust()
 	for _, c := range d.allCallers() {
+		current := forTerminals
+		if c.id.Operator() {
+			current = forOperators
+		}
 		for _, s := range c.allSessions() {
 			if s.addressesTold.Load() != current || s.withdrawalsKnown.Load() < trust.Withdrawals() {
 				s.welcomeAgain(trust)

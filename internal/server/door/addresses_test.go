@@ -10,7 +10,7 @@ import (
 // movable gives a door one address to tell, which move changes.
 func movable() (configure func(*Config), move func()) {
 	var moved atomic.Bool
-	addresses := func() []string {
+	addresses := func(bool) []string {
 		if moved.Load() {
 			return []string{"new:1"}
 		}

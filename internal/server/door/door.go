@@ -29,8 +29,12 @@ const linger = 250 * time.Millisecond
 type Config struct {
 	Server    domain.MachineID
 	Topology  *domain.Topology
-	Addresses func() []string // of every door
-	Leaders   func() []uint32 // may be nil
+	Addresses func(operator bool) []string // for a welcome
+	Leaders   func() []uint32              // may be nil
+	// Unwanted, if set, reports whether a caller should go to another kind of server, if it finds one.
+	Unwanted func(operator bool) bool
+	// A server that is DoorOnly tells operators how it is, and takes none of their other calls.
+	DoorOnly bool
 	// KnowsIDTime, if set, reports whether the Backend's IDTime is from now on more than a guess.
 	KnowsIDTime func() bool
 	// Date is the wall clock. It is time.Now if nil.
@@ -88,6 +92,7 @@ type Door struct {
 	grpcConns *accept.Handover
 	httpConns *accept.Handover
 	draining  atomic.Bool
+	files     atomic.Int64 // Config.Files, or what has replaced it
 	stopping  context.Context
 	beginStop context.CancelFunc
 
@@ -123,10 +128,11 @@ func newDoor(config Config) *Door {
 		httpConns:  accept.NewHandover(),
 		callers:    make(map[domain.TerminalID]*caller),
 	}
+	d.SetFiles(config.Files)
 	d.holdings.byMember = map[domain.MemberID]*holding{}
 	d.longBatches = netpoll.NewTurns(max(1, netpoll.Threads()/4))
 	d.stopping, d.beginStop = context.WithCancel(context.Background())
-	d.sender = sender{pace: config.Pace, work: make(chan *outbox), stop: d.stopping.Done()}
+	d.sender = sender{pace: config.Pace, poller: config.Poller, work: make(chan *outbox), stop: d.stopping.Done()}
 	d.declareMetrics(config.Registry)
 	return d
 }

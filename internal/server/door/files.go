@@ -11,15 +11,19 @@ import (
 // OperatorFiles is how many connections operators can open at a door that is full for terminals.
 const OperatorFiles = 32
 
+// SetFiles changes Config.Files. Connections that are open stay so.
+func (d *Door) SetFiles(n int) { d.files.Store(int64(n)) }
+
 // takeFile counts a new connection, or reports that there is no file for it. conn.drop gives the file back.
 func (d *Door) takeFile(who domain.TerminalID) bool {
 	// Strangers that came while files were plentiful may hold more than were set aside for them.
-	room := d.Files - max(d.Gate.Strangers()-accept.LeastFiles, 0)
+	files := int(d.files.Load())
+	room := files - max(d.Gate.Strangers()-accept.LeastFiles, 0)
 	if who.Operator() && !d.Backend.Revoked(who) {
 		room += OperatorFiles
 	}
 	open := d.counts.connections.Add(1)
-	if d.Files == 0 || open <= int64(room) {
+	if files == 0 || open <= int64(room) {
 		return true
 	}
 	d.counts.connections.Add(-1)

@@ -96,7 +96,7 @@ func (l *Lookout) hears(id domain.MachineID) bool { return id == l.door.Server |
 
 // addressesOf leaves out a machine whose terminals are sent to a door that this one hears.
 func (l *Lookout) addressesOf(machines []domain.MachineID) (addresses []string) {
-	all := l.door.Addresses()
+	all := l.door.Addresses(false)
 	var heard []string
 	for _, id := range l.door.Topology.Machines() {
 		if l.hears(id) && int(id) <= len(all) {

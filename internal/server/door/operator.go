@@ -3,6 +3,7 @@ package door
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,6 +23,9 @@ func (d *Door) operate(ctx context.Context, c *caller, in proto.Message) (proto.
 func (d *Door) permit(from *conn, method string, request proto.Message) *domain.Problem {
 	if p := from.mustWait(); p != nil && method != "Describe" { // a server with an empty disk cannot tell that the wait is over
 		return p
+	}
+	if d.DoorOnly && from.caller().id.Operator() && !slices.Contains([]string{"Connect", "Describe", "Top"}, method) {
+		return domain.Refuse(domain.Unavailable, "server %d is only a door, and takes no operator's call but Describe and Top: ask one such as %s", d.Server, d.Addresses(true)[0])
 	}
 	p := operator.Permit(from.role, method, request)
 	if p != nil {

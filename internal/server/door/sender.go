@@ -1,6 +1,7 @@
 package door
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,8 +20,9 @@ const (
 // A sender decides when, and on which goroutine, each outbox is written. An
 // outbox is in each list at most once, so the sessions bound them.
 type sender struct {
-	pace  time.Duration
-	pacer *netpoll.Task
+	pace   time.Duration
+	pacer  *netpoll.Task
+	poller *netpoll.Poller // nil in a simulation
 
 	mu       sync.Mutex // taken after any outbox's
 	holders  int
@@ -71,9 +73,7 @@ func (s *sender) writeAndUnlock() {
 	defer scratches.Put(w)
 	w.outboxes, s.gathered = s.gathered, w.outboxes[:0]
 	s.mu.Unlock()
-	for _, o := range w.outboxes {
-		s.write(o, w)
-	}
+	s.writeAll(w.outboxes, w)
 	clear(w.outboxes)
 }
 
@@ -100,12 +100,25 @@ func (s *sender) keepPace() {
 	w.outboxes, s.booked = s.booked, w.outboxes[:0]
 	s.pacerAt = time.Now().Add(s.pace)
 	s.mu.Unlock()
-	for _, o := range w.outboxes {
-		if o.keepBooking() {
+	s.writeAll(slices.DeleteFunc(w.outboxes, func(o *outbox) bool { return !o.keepBooking() }), w)
+	clear(w.outboxes)
+}
+
+// writeAll shares the writing among the poller's hands, if it has several.
+func (s *sender) writeAll(outboxes []*outbox, w *scratch) {
+	if s.poller == nil || s.poller.Hands() == 1 {
+		for _, o := range outboxes {
 			s.write(o, w)
 		}
+		return
 	}
-	clear(w.outboxes)
+	netpoll.Divide(s.poller, outboxes, func(some []*outbox) {
+		own := scratches.Get().(*scratch)
+		defer scratches.Put(own)
+		for _, o := range some {
+			s.write(o, own)
+		}
+	})
 }
 
 // write sends one batch here and now if it can, since waking a writer costs more

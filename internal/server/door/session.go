@@ -136,7 +136,8 @@ func (s *session) begin(hello *pb.Hello) {
 	}
 	s.addWithdrawals(s.out.welcome, d.Keys.Trust())
 	s.out.leave = d.Leaving()
-	if s.deafened.Load() { // another door may know that the wait is over, and an idle voter would never try one
+	// If it is kept out, another door may know that the wait is over, and an idle voter would never try one.
+	if s.deafened.Load() || d.Unwanted != nil && d.Unwanted(s.conn.caller().id.Operator()) {
 		s.out.welcome.Draining = d.stopping.Err() == nil
 		s.out.leave = true
 	}
@@ -156,7 +157,7 @@ func (s *session) end() {
 }
 
 func (d *Door) welcome(id domain.TerminalID) *pb.Welcome {
-	w := &pb.Welcome{You: wire.TerminalOut(id), Server: uint32(d.Server), Servers: d.Addresses()}
+	w := &pb.Welcome{You: wire.TerminalOut(id), Server: uint32(d.Server), Servers: d.Addresses(id.Operator())}
 	w.Draining = d.draining.Load() && d.stopping.Err() == nil
 	if d.Leaders != nil {
 		w.Leaders = d.Leaders()

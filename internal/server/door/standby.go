@@ -89,7 +89,8 @@ func (d *Door) Check(terminal domain.TerminalID, at domain.MachineID) {
 }
 
 func (d *Door) filesOver(share float64) bool {
-	return d.Files > 0 && float64(d.counts.connections.Load()) > share*float64(d.Files)
+	files := d.files.Load()
+	return files > 0 && float64(d.counts.connections.Load()) > share*float64(files)
 }
 
 func (d *Door) checkStandby(hello *pb.Hello) *domain.Problem {

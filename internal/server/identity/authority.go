@@ -33,6 +33,7 @@ type Authority struct {
 
 	trust     *Trust
 	issuedFor lineage
+	post      Post
 	key       *ecdsa.PrivateKey // of trust.Newest
 	signers   *signers
 	follower  *follower // nil but after Following
@@ -103,12 +104,13 @@ func (a *Authority) Certify(id Identity, key *ecdsa.PublicKey, hosts ...string) 
 	if err := id.check(); err != nil {
 		return nil, err
 	}
+	post := a.post
 	a = a.current()
 	own, ownKey := a.trust.Newest(), a.key
 	if a.issuesEarlier {
 		own, ownKey = a.trust.Authorities[0], a.earlier
 	}
-	template := newTemplate(pkix.Name{CommonName: id.String()}, min(a.Validity, time.Until(own.NotAfter)))
+	template := newTemplate(pkix.Name{CommonName: id.String(), OrganizationalUnit: post.units()}, min(a.Validity, time.Until(own.NotAfter)))
 	template.URIs = []*url.URL{a.uriOf(id)}
 	if a.issuedFor.generation > 0 {
 		template.Subject.SerialNumber = fmt.Sprint(a.issuedFor.generation)
@@ -131,7 +133,7 @@ func (a *Authority) Certify(id Identity, key *ecdsa.PublicKey, hosts ...string) 
 	if id.Role == RoleServer {
 		a.signers.add(NumberOf(own), der)
 	}
-	c := &Credentials{Identity: id, Expires: leaf.NotAfter, trust: a.trust, issuedFor: a.issuedFor, issuer: NumberOf(own),
+	c := &Credentials{Identity: id, Expires: leaf.NotAfter, trust: a.trust, issuedFor: a.issuedFor, issuer: NumberOf(own), post: post,
 		pair: tls.Certificate{Certificate: [][]byte{der}, Leaf: leaf}}
 	if a.follower != nil {
 		c.follows = a

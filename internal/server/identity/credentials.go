@@ -33,6 +33,7 @@ type Credentials struct {
 
 	trust     *Trust
 	issuedFor lineage
+	post      Post
 	pair      tls.Certificate
 	issuer    int        // the authority's number
 	follows   *Authority // nil unless it follows its folder
@@ -61,7 +62,7 @@ func load(dir, certificateFile string) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w: have this cluster's authority issue a new one", CertificateFile, err)
 	}
-	return &Credentials{Identity: id, Expires: pair.Leaf.NotAfter, trust: trust, issuedFor: lineageOf(pair.Leaf), pair: pair, issuer: issuerOf(pair.Leaf)}, nil
+	return &Credentials{Identity: id, Expires: pair.Leaf.NotAfter, trust: trust, issuedFor: lineageOf(pair.Leaf), post: PostOf(pair.Leaf), pair: pair, issuer: issuerOf(pair.Leaf)}, nil
 }
 
 // loadPair reads the key's file only once, even if the certificate is to come from it too.

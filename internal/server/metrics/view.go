@@ -18,6 +18,7 @@ import (
 type View struct {
 	instruments *prometheus.Registry
 	readings    []metric.Reading
+	byShard     map[uint32][]metric.Reading // of a server with several replicas
 }
 
 // View returns the registry's metrics together with readings that were taken elsewhere.
@@ -26,8 +27,11 @@ func (r *Registry) View(readings ...metric.Reading) View {
 	for _, read := range r.readers {
 		readings = append(readings, read())
 	}
-	return View{r.instruments, readings}
+	return View{r.instruments, readings, map[uint32][]metric.Reading{}}
 }
+
+// AddReplica adds the readings of one of several replicas. They are labelled with its shard.
+func (v View) AddReplica(shard uint32, readings []metric.Reading) { v.byShard[shard] = readings }
 
 // Describe says nothing, because the readings are not known beforehand.
 func (View) Describe(chan<- *prometheus.Desc) {}
@@ -35,7 +39,15 @@ func (View) Describe(chan<- *prometheus.Desc) {}
 // Collect sends every metric.
 func (v View) Collect(out chan<- prometheus.Metric) {
 	v.instruments.Collect(out)
-	for _, r := range v.readings {
+	collect(out, v.readings)
+	for shard, readings := range v.byShard {
+		labels := prometheus.Labels{"shard": fmt.Sprint(shard)}
+		prometheus.WrapCollectorWith(labels, NewRegistry().View(readings...)).Collect(out)
+	}
+}
+
+func collect(out chan<- prometheus.Metric, readings []metric.Reading) {
+	for _, r := range readings {
 		kind := prometheus.GaugeValue
 		if strings.HasSuffix(r.Name, "_total") {
 			kind = prometheus.CounterValue
@@ -67,6 +79,15 @@ func (v View) Fill(state *pb.ServerState) error {
 	for _, r := range v.readings {
 		state.Metrics[key(r.Name, r.Labels)] = r.Value
 	}
+	for _, replica := range state.Replicas {
+		replica.Metrics = map[string]int64{}
+		for _, r := range v.byShard[replica.Shard] {
+			replica.Metrics[key(r.Name, r.Labels)] = r.Value
+			if strings.HasSuffix(r.Name, "_total") {
+				state.Metrics[key(r.Name, r.Labels)] += r.Value
+			}
+		}
+	}
 	for _, family := range families {
 		for _, m := range family.Metric {
 			labels := map[string]string{}
@@ -83,6 +104,9 @@ func (v View) Fill(state *pb.ServerState) error {
 				state.Histograms[name] = histogramOut(m.Histogram)
 			}
 		}
+	}
+	if len(state.Replicas) == 1 {
+		state.Replicas[0].Metrics = state.Metrics
 	}
 	return nil
 }

@@ -57,37 +57,53 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
 	}
-	labels := prometheus.Labels{"server": strconv.Itoa(int(state.Server)), "shard": strconv.Itoa(int(state.Shard))}
-	for _, v := range []metrics.View{view, metrics.NewRegistry().View(c.readingsOf(state)...)} {
+	labels := prometheus.Labels{"server": strconv.Itoa(int(state.Server))}
+	fields := c.serverReadings(state)
+	if len(state.Replicas) == 1 { // then all is about its shard, and the server's problems include the replica's
+		labels["shard"] = strconv.Itoa(int(state.Shard))
+		fields = append(fields, replicaReadings(state.Replicas[0])...)
+	}
+	fromFields := metrics.NewRegistry().View(fields...)
+	for _, r := range state.Replicas {
+		if len(state.Replicas) > 1 {
+			fromFields.AddReplica(r.Shard, replicaReadings(r))
+		}
+	}
+	for _, v := range []metrics.View{view, fromFields} {
 		prometheus.WrapCollectorWith(labels, prometheus.WrapCollectorWithPrefix("tollgate_", v)).Collect(out)
 	}
 }
 
-// readingsOf returns as metrics what Describe gives as fields.
-func (c collector) readingsOf(state *pb.ServerState) []metric.Reading {
+// serverReadings and replicaReadings return as metrics what Describe gives as fields.
+func (c collector) serverReadings(state *pb.ServerState) []metric.Reading {
 	return []metric.Reading{
-		{Name: "leading", Value: oneIf(state.Role == "leader"),
-			Help: "1 if this replica leads its shard."},
-		{Name: "in_service", Value: oneIf(state.Leader != 0 && (state.Role == "leader" || state.Role == "follower")),
-			Help: "1 if this replica leads, or follows a leader."},
-		{Name: "rejoining", Value: oneIf(state.Role == "rejoining"),
-			Help: "1 if this replica waits to hear from the others before it takes part."},
-		{Name: "health_problems", Value: int64(len(state.HealthProblems)),
-			Help: "How many problems `tollgate status` shows for this server."},
-		{Name: "term", Value: int64(state.Term),
-			Help: "This replica's Raft term. It rises with each election."},
-		{Name: "last_index", Value: int64(state.LastIndex),
-			Help: "The last entry in this replica's log."},
-		{Name: "applied_index", Value: int64(state.AppliedIndex),
-			Help: "The last entry that this replica has applied."},
+		{Name: "health_problems", Value: int64(len(problemsOf(state))),
+			Help: "How many problems `tollgate status` shows for this server and its replicas."},
 		{Name: "version", Value: int64(state.Versions.GetCurrent()),
-			Help: "The version of the rules that this replica applies."},
+			Help: "The version of the rules that this server applies."},
 		{Name: "newest_version", Value: int64(state.Versions.GetNewest()),
 			Help: "The newest version that this server's release has."},
 		{Name: "build_info", Value: 1, Labels: map[string]string{"release": state.Versions.GetRelease()},
 			Help: "Always 1. Its label names this server's release."},
 		{Name: "certificate_expiry_timestamp_seconds", Value: c.monitor.keeper.Current().Expires.Unix(),
 			Help: "When this server's certificate expires."},
+	}
+}
+
+func replicaReadings(r *pb.ReplicaState) []metric.Reading {
+	return []metric.Reading{
+		{Name: "leading", Value: oneIf(r.Role == "leader"),
+			Help: "1 if this replica leads its shard."},
+		{Name: "in_service", Value: oneIf(whyNotInService(r) == ""),
+			Help: "1 if this replica leads, or follows a leader."},
+		{Name: "rejoining", Value: oneIf(r.Role == "rejoining"),
+			Help: "1 if this replica waits to hear from the others before it takes part."},
+		{Name: "term", Value: int64(r.Term),
+			Help: "This replica's Raft term. It rises with each election."},
+		{Name: "last_index", Value: int64(r.LastIndex),
+			Help: "The last entry in this replica's log."},
+		{Name: "applied_index", Value: int64(r.AppliedIndex),
+			Help: "The last entry that this replica has applied."},
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"strings"
 	"time"
 
@@ -98,26 +99,55 @@ func (m *monitor) probe(whyNot func(*pb.ServerState) string) http.HandlerFunc {
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		} else if why := whyNot(state); why != "" {
-			http.Error(w, strings.Join(append([]string{why}, state.HealthProblems...), "\n"), http.StatusServiceUnavailable)
+			http.Error(w, strings.Join(append([]string{why}, problemsOf(state)...), "\n"), http.StatusServiceUnavailable)
 		} else {
 			fmt.Fprintln(w, "ok")
 		}
 	}
 }
 
-// whyNotReady is empty if the replica is up to date with its shard, as its role says, and the door wants terminals and can take them.
+// whyNotReady is empty if every replica is up to date with its shard, as its role says, and the door wants terminals and can take them.
 func (m *monitor) whyNotReady(s *pb.ServerState) string {
 	switch {
 	case time.Now().After(m.keeper.Current().Expires):
 		return "its certificate has expired"
 	case s.Metrics["draining"] != 0:
 		return "draining"
-	case s.Role != "leader" && s.Role != "follower":
-		return s.Role
-	case s.Leader == 0:
+	case len(s.Replicas) == 0 && s.Metrics["leaders_in_reach"] == 0:
+		return "no leader"
+	}
+	for _, r := range s.Replicas {
+		if why := whyNotInService(r); why != "" && len(s.Replicas) == 1 {
+			return why
+		} else if why != "" {
+			return fmt.Sprintf("shard %d: %s", r.Shard, why)
+		}
+	}
+	return ""
+}
+
+func whyNotInService(r *pb.ReplicaState) string {
+	switch {
+	case r.Role != "leader" && r.Role != "follower":
+		return r.Role
+	case r.Leader == 0:
 		return "no leader"
 	}
 	return ""
+}
+
+// problemsOf returns a server's health problems, with those of all its replicas.
+func problemsOf(s *pb.ServerState) []string {
+	if len(s.Replicas) == 1 {
+		return s.HealthProblems
+	}
+	problems := slices.Clone(s.HealthProblems)
+	for _, r := range s.Replicas {
+		for _, problem := range r.HealthProblems {
+			problems = append(problems, fmt.Sprintf("shard %d: %s", r.Shard, problem))
+		}
+	}
+	return problems
 }
 
 func (m *monitor) operatorsOnly(next http.HandlerFunc) http.HandlerFunc {

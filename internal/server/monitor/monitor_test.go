@@ -48,7 +48,9 @@ func (f fixed) Measure(context.Context) (*pb.ServerState, metrics.View, error) {
 	for i := range 9 {
 		waits.Observe(0.002 * float64(i))
 	}
-	return proto.CloneOf(f.state), r.View(), nil
+	s := proto.CloneOf(f.state)
+	s.Replicas = []*pb.ReplicaState{{Shard: s.Shard, Role: s.Role, Term: s.Term, Leader: s.Leader}}
+	return s, r.View(), nil
 }
 
 func (fixed) Revoked(id domain.TerminalID) bool { return id == revoked.Terminal }

@@ -33,9 +33,10 @@ const (
 	behindFor = 100 * time.Millisecond
 )
 
-// A Poller runs tasks on one goroutine, in passes. A quiet one makes a pass as
-// soon as there is a task. A busy one makes one each poll interval.
+// A Poller runs tasks in passes. A quiet one makes a pass as soon as there is a task. A busy one makes one each
+// poll interval. One that cannot keep up takes on more hands, if it may, and its tasks then run at the same time.
 type Poller struct {
+	crew
 	interval time.Duration
 	notifier *Notifier
 	sets     []unix.PollFd // an epoll set for each rank of connection
@@ -53,7 +54,16 @@ type Poller struct {
 	// owed is how long the shares alone must decide, to make up for the last pass that took the oldest first.
 	owed time.Duration
 
+	round    round
 	behindAt atomic.Pointer[time.Time]
+}
+
+// A round is the running of one rank's tasks. It is under the poller's lock.
+type round struct {
+	rank    Rank
+	ran, n  int
+	ends    time.Time
+	sharing bool
 }
 
 // A Task is work for a poller. It must not block.
@@ -147,6 +157,7 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 		release()
 		p.runDue(deferred, time.Hour)
 		sending = time.Since(read)
+		p.notePass(now, read.Add(sending))
 	}
 }
 
@@ -181,6 +192,10 @@ func (p *Poller) runDue(rank Rank, within time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	due := &p.due[rank]
+	if len(*due) == 0 {
+		p.behind = p.behind && rank != Untrusted
+		return
+	}
 	sharing := rank == Untrusted && p.behind
 	if sharing {
 		p.orderByShare(*due)
@@ -190,19 +205,16 @@ func (p *Poller) runDue(rank Rank, within time.Duration) {
 		p.putOldestFirst(*due)
 	}
 	began := time.Now()
-	ran, n := 0, len(*due)
-	for spent := time.Duration(0); ran < n && spent < within; ran++ {
-		task := (*due)[ran]
-		task.due = false
-		p.mu.Unlock()
-		task.run()
-		p.mu.Lock()
-		took := time.Since(began) - spent
-		spent += took
-		if sharing {
-			task.share.used += min(took, maxTurnTime+time.Duration(task.got)*maxTimePerByte)
-		}
+	n := len(*due)
+	p.round = round{rank: rank, n: n, ends: began.Add(within), sharing: sharing}
+	p.mu.Unlock()
+	if hands := min(p.Hands(), n); hands > 1 {
+		together(hands, func(int) { p.runTasks() })
+	} else {
+		p.runTasks()
 	}
+	p.mu.Lock()
+	ran := p.round.ran
 	if byAge {
 		p.owed = time.Since(began)
 	} else if sharing {
@@ -217,6 +229,25 @@ func (p *Poller) runDue(rank Rank, within time.Duration) {
 	left := copy(*due, (*due)[ran:])
 	clear((*due)[left:])
 	*due = (*due)[:left]
+}
+
+// runTasks is one hand's part in a round.
+func (p *Poller) runTasks() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	r := &p.round
+	for now := time.Now(); r.ran < r.n && (r.ran == 0 || now.Before(r.ends)); {
+		task, began := p.due[r.rank][r.ran], now
+		r.ran++
+		task.due = false
+		p.mu.Unlock()
+		task.run()
+		p.mu.Lock()
+		now = time.Now()
+		if r.sharing {
+			task.share.used += min(now.Sub(began), maxTurnTime+time.Duration(task.got)*maxTimePerByte)
+		}
+	}
 }
 
 // orderByShare takes a list that is not empty. Each owner's tasks stay in their order.

@@ -21,32 +21,14 @@ func receive(fd uintptr, b []byte) (int, error) { return syscall.Read(int(fd), b
 func send(fd uintptr, b []byte) (int, error)    { return syscall.Write(int(fd), b) }
 
 // A Notifier wakes one goroutine.
-type Notifier struct{ notified chan struct{} }
+type Notifier = Bell
 
 // NewNotifier returns a notifier.
-func NewNotifier() (*Notifier, error) { return &Notifier{make(chan struct{}, 1)}, nil }
-
-// Notify ends the present Wait, or else the next. It does not block.
-func (n *Notifier) Notify() {
-	select {
-	case n.notified <- struct{}{}:
-	default:
-	}
-}
-
-// Wait returns when Notify is called or d has passed.
-func (n *Notifier) Wait(d time.Duration) {
-	select {
-	case <-n.notified:
-	case <-time.After(d):
-	}
-}
-
-// Close has nothing to give back.
-func (n *Notifier) Close() {}
+func NewNotifier() (*Notifier, error) { return NewBell(), nil }
 
 // A Poller gives each task a goroutine.
 type Poller struct {
+	crew
 	interval time.Duration
 	running  context.Context
 	stop     context.CancelFunc
@@ -58,7 +40,7 @@ type Task struct{ notifier *Notifier }
 // NewPoller returns a poller, which must be Run.
 func NewPoller(interval time.Duration) (*Poller, error) {
 	running, stop := context.WithCancel(context.Background())
-	return &Poller{interval, running, stop}, nil
+	return &Poller{interval: interval, running: running, stop: stop}, nil
 }
 
 // Run waits until ctx ends, and then has the watched connections closed. It makes no passes, so it holds nothing.
@@ -71,8 +53,7 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 func (p *Poller) Behind() bool { return false }
 
 func newTask() *Task {
-	notifier, _ := NewNotifier()
-	return &Task{notifier}
+	return &Task{NewBell()}
 }
 
 // Wake makes the task run once more. It does not block.
@@ -87,7 +68,7 @@ func (p *Poller) Deferred(run func()) *Task {
 	go func() {
 		for {
 			select {
-			case <-task.notifier.notified:
+			case <-task.notifier.rung:
 				run()
 				time.Sleep(p.interval)
 			case <-p.running.Done():
@@ -115,7 +96,7 @@ func (p *Poller) Watch(c *Conn, _ Rank, read func(*Task) (finished bool)) error 
 	forget := context.AfterFunc(p.running, func() { w.Close() })
 	go func() {
 		for !read(w.task) {
-			<-w.task.notifier.notified
+			<-w.task.notifier.rung
 		}
 		forget()
 	}()

@@ -27,8 +27,9 @@ type Backend interface {
 	Top(ctx context.Context, limit int) (*pb.Costs, error)
 	// ConfirmOperator fails unless the cluster, and not only this server's replica, knows of no revocation.
 	ConfirmOperator(context.Context, domain.TerminalID) error
-	// Operate confirms the operator, does the act to this server if the version is current, and has it recorded.
-	Operate(context.Context, domain.TerminalID, call.ServerAct) error
+	// Operate confirms the operator, does the act if the version is current, and has it recorded. The act is on
+	// this server, unless it names a door. The shard names one of its replicas, and may be nil if there is only one.
+	Operate(_ context.Context, operator domain.TerminalID, shard *uint32, _ call.ServerAct) error
 	// RegisterRevoked returns nil once no restore can forget a revocation.
 	RegisterRevoked(context.Context, domain.TerminalID) error
 	Cuts
@@ -101,14 +102,18 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 		if in.AcceptLoss {
 			return nil, domain.Refuse(domain.Malformed, "accept_loss has been removed, and nothing was done: keep every disk that is left, and see tollgate salvage --help")
 		}
-		return done, problemOf(o.Backend.Operate(ctx, c.ID(), &call.Vouch{OnServer: call.OnServer{Version: in.StateVersion}}))
+		return done, problemOf(o.Backend.Operate(ctx, c.ID(), in.Shard, &call.Vouch{OnServer: call.OnServer{Version: in.StateVersion}}))
 	case *pb.HandOverRequest:
-		if in.To > uint32(o.Topology.ReplicaCount()) {
-			return nil, domain.Refuse(domain.Malformed, "there is no server %d: they are numbered from 1 to %d", in.To, o.Topology.ReplicaCount())
+		if in.To > uint32(o.Topology.LastMachine()) {
+			return nil, o.noSuchServer(in.To)
 		}
-		return done, problemOf(o.Backend.Operate(ctx, c.ID(), &call.HandOver{OnServer: call.OnServer{Version: in.StateVersion}, Successor: domain.ReplicaID(in.To)}))
+		return done, problemOf(o.Backend.Operate(ctx, c.ID(), in.Shard, &call.HandOver{OnServer: call.OnServer{Version: in.StateVersion}, Successor: domain.MachineID(in.To)}))
 	case *pb.DrainRequest:
-		return done, problemOf(o.Backend.Operate(ctx, c.ID(), &call.Drain{OnServer: call.OnServer{Version: in.StateVersion}, Undo: in.Undo}))
+		if in.Door > uint32(o.Topology.LastMachine()) {
+			return nil, o.noSuchServer(in.Door)
+		}
+		where := call.OnServer{Server: domain.MachineID(in.Door), Version: in.StateVersion}
+		return done, problemOf(o.Backend.Operate(ctx, c.ID(), nil, &call.Drain{OnServer: where, Undo: in.Undo}))
 	case *pb.TakeCutRequest:
 		return o.takeCut(c)
 	case *pb.ReadCutRequest:
@@ -127,6 +132,10 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 		return readCut(ctx, o, c, o.Backend.ReleaseCut, in)
 	}
 	return c.Forward(ctx, in)
+}
+
+func (o *Service) noSuchServer(id uint32) *domain.Problem {
+	return domain.Refuse(domain.Malformed, "there is no server %d: they are numbered from 1 to %d", id, o.Topology.LastMachine())
 }
 
 // activate needs the folder's warrant.

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"net"
-	"sync/atomic"
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
@@ -11,7 +10,7 @@ import (
 
 func TestAnOldMachineDoesNotDisplaceAMovedServer(t *testing.T) {
 	p := newPair(t)
-	two := &Transport{Config: Config{Self: 2, Servers: 2}, conns: make([]atomic.Pointer[conn], 2)}
+	var l line
 	for i, step := range []struct {
 		moves   uint32
 		adopted bool
@@ -20,13 +19,16 @@ func TestAnOldMachineDoesNotDisplaceAMovedServer(t *testing.T) {
 		{1, true}, // the new machine displaces the old
 		{0, false},
 		{1, true}, // and itself, after a restart
+		{0, false},
 	} {
 		raw := must(net.Dial("tcp", p.listeners[1].Addr().String()))
-		c := &conn{Queue: netpoll.NewQueue(netpoll.Wrap(raw.(*net.TCPConn))), moves: step.moves}
+		c := &conn{Queue: netpoll.NewQueue(netpoll.Wrap(raw.(*net.TCPConn)))}
 		defer c.Close()
-		err := two.adopt(1, c)
-		if (err == nil) != step.adopted || (two.conns[0].Load() == c) != step.adopted {
-			t.Fatalf("connection %d, with %d moves, gave error %v", i, step.moves, err)
+		if adopted := l.adopt(c, step.moves); adopted != step.adopted || (l.conn.Load() == c) != step.adopted {
+			t.Fatalf("connection %d, with %d moves, is adopted: %v", i, step.moves, adopted)
+		}
+		if i == 3 {
+			l.conn.Store(nil) // the new machine goes down
 		}
 	}
 }

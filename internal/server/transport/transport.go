@@ -20,6 +20,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 	"github.com/tollgate-clearing/tollgate/proto/tcp"
 )
@@ -42,20 +43,18 @@ const framing = 6
 
 // Config is what a Transport needs.
 type Config struct {
-	Self    domain.MachineID
-	Servers int
+	Self domain.MachineID
+	// Address is empty for a server that is not in the cluster. Call Expect when it has more.
 	Address func(domain.MachineID) string
-	// Moves is how often this server had been moved when it started.
-	Moves uint32
-	Gate  *accept.Gate
+	Gate    *accept.Gate
 	// AcceptTLS and DialTLS must admit only this cluster's servers, and Identify says which one it is.
 	// It is asked again every second, and a connection is closed once it fails.
 	AcceptTLS *tls.Config
 	DialTLS   func(domain.MachineID) *tls.Config
 	Identify  func(tls.ConnectionState) (domain.MachineID, error)
-	// Poller reads the connections. Those to Mates, the shard's other replicas, do not wait for its poll interval.
+	// Poller reads the connections. Those to servers that are Prompt, when they connect, do not wait for its poll interval.
 	Poller *netpoll.Poller
-	Mates  []domain.MachineID
+	Prompt func(domain.MachineID) bool
 	Log    *slog.Logger
 	// Asides answer CallAside, by protocol.
 	Asides map[string]Aside
@@ -66,22 +65,53 @@ type Config struct {
 type Transport struct {
 	Config
 	receive func(via domain.MachineID, packet []byte) error
-	conns   []atomic.Pointer[conn] // by server - 1
+	lines   atomic.Pointer[[]*line] // by server - 1
+	grown   chan struct{}
 
 	BytesSent, PacketsSent atomic.Int64
 }
 
+// A line is what is kept for another server.
+type line struct {
+	conn atomic.Pointer[conn]
+
+	mu    sync.Mutex // is held to change conn to another
+	moves uint32     // the most that a certificate of that server has shown
+}
+
 // New returns a transport that drops every packet until it runs.
 func New(cfg Config) *Transport {
-	t := &Transport{Config: cfg, conns: make([]atomic.Pointer[conn], cfg.Servers)}
+	t := &Transport{Config: cfg, grown: make(chan struct{}, 1)}
+	t.lines.Store(new([]*line))
 	t.AcceptTLS = cfg.AcceptTLS.Clone()
 	t.AcceptTLS.NextProtos = slices.Collect(maps.Keys(cfg.Asides))
 	return t
 }
 
+// Expect makes room for the servers up to a number. One goroutine at a time may call it.
+func (t *Transport) Expect(last domain.MachineID) {
+	lines := slices.Clip(*t.lines.Load())
+	for len(lines) < int(last) {
+		lines = append(lines, new(line))
+	}
+	t.lines.Store(&lines)
+	select {
+	case t.grown <- struct{}{}:
+	default: // Run has yet to look
+	}
+}
+
+// connTo returns nil if there is none.
+func (t *Transport) connTo(id domain.MachineID) *conn {
+	if lines := *t.lines.Load(); int(id) <= len(lines) {
+		return lines[id-1].conn.Load()
+	}
+	return nil
+}
+
 // Write implements peer.Wire.
 func (t *Transport) Write(to domain.MachineID, head, body []byte) {
-	if c := t.conns[to-1].Load(); c != nil {
+	if c := t.connTo(to); c != nil {
 		c.add(head, body)
 		t.BytesSent.Add(int64(len(head) + len(body)))
 	}
@@ -89,7 +119,7 @@ func (t *Transport) Write(to domain.MachineID, head, body []byte) {
 
 // Flush implements peer.Wire.
 func (t *Transport) Flush(to domain.MachineID) {
-	if c := t.conns[to-1].Load(); c != nil {
+	if c := t.connTo(to); c != nil {
 		c.flush()
 		t.PacketsSent.Add(1)
 	}
@@ -97,8 +127,8 @@ func (t *Transport) Flush(to domain.MachineID) {
 
 // Drop closes at once the connections whose certificates are unwanted.
 func (t *Transport) Drop(unwanted func(*x509.Certificate) bool) {
-	for i := range t.conns {
-		if c := t.conns[i].Load(); c != nil && unwanted(c.secure.ConnectionState().PeerCertificates[0]) {
+	for _, l := range *t.lines.Load() {
+		if c := l.conn.Load(); c != nil && unwanted(c.secure.ConnectionState().PeerCertificates[0]) {
 			c.Close()
 		}
 	}
@@ -109,9 +139,19 @@ func (t *Transport) Run(ctx context.Context, listener net.Listener, receive func
 	t.receive = receive
 	var running sync.WaitGroup
 	defer running.Wait()
-	for id := t.Self + 1; int(id) <= t.Servers; id++ {
-		running.Go(func() { t.keepDialling(ctx, id) })
-	}
+	running.Go(func() {
+		for dialled := t.Self; ctx.Err() == nil; {
+			for int(dialled) < len(*t.lines.Load()) {
+				dialled++
+				id := dialled
+				running.Go(func() { t.keepDialling(ctx, id) })
+			}
+			select {
+			case <-t.grown:
+			case <-ctx.Done():
+			}
+		}
+	})
 	err := t.Gate.Port(accept.Peer).Serve(ctx, listener, func(s *accept.Stranger) { t.answer(ctx, s) })
 	t.report(ctx, "any server that calls", err)
 	<-ctx.Done()
@@ -134,6 +174,9 @@ func (t *Transport) keepDialling(ctx context.Context, id domain.MachineID) {
 	var last string
 	for ; ctx.Err() == nil; sleep(ctx, redialIn) {
 		address := t.Address(id)
+		if address == "" { // it has been removed, for good
+			return
+		}
 		raw, err := tcp.Dial(ctx, &dialer, address)
 		if err == nil {
 			queue := netpoll.NewQueue(netpoll.Wrap(raw))
@@ -174,37 +217,36 @@ func (t *Transport) serve(ctx context.Context, c *conn) error {
 	}
 	c.SetDeadline(time.Time{})
 
-	if err := t.adopt(id, c); err != nil {
-		return err
+	l := (*t.lines.Load())[id-1]
+	if !l.adopt(c, identity.PostOf(c.secure.ConnectionState().PeerCertificates[0]).Moves) {
+		return fmt.Errorf("server %d has been moved, and this is its old machine: stop it there", id)
 	}
-	defer t.conns[id-1].CompareAndSwap(c, nil)
+	defer l.conn.CompareAndSwap(c, nil)
 	if _, err := t.Identify(c.secure.ConnectionState()); err != nil { // again, since a Drop during the greeting has missed it
 		return err
 	}
 	return t.keepReading(id, c)
 }
 
-// adopt makes c the connection to a server, in place of any other, unless that is to a machine to which it has since been moved.
+// adopt makes c the connection, in place of any other, unless it is to a machine whose successor has been seen.
 // Otherwise: a moved server's old machine starts again; the two displace each other for ever; neither counts.
-func (t *Transport) adopt(id domain.MachineID, c *conn) error {
-	for {
-		old := t.conns[id-1].Load()
-		if old != nil && old.moves > c.moves {
-			return fmt.Errorf("server %d has been moved, and this is its old machine: stop it there", id)
-		}
-		if t.conns[id-1].CompareAndSwap(old, c) {
-			if old != nil {
-				old.Close()
-			}
-			return nil
-		}
+func (l *line) adopt(c *conn, moves uint32) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if moves < l.moves {
+		return false
 	}
+	l.moves = moves
+	if old := l.conn.Swap(c); old != nil {
+		old.Close()
+	}
+	return true
 }
 
-// greet exchanges the framing and the count of moves, and returns who is at the other end.
+// greet exchanges the framing, and returns who is at the other end.
 func (t *Transport) greet(c *conn) (domain.MachineID, error) {
 	secure := c.secure
-	if _, err := secure.Write(binary.BigEndian.AppendUint32([]byte{framing}, t.Moves)); err != nil {
+	if _, err := secure.Write([]byte{framing}); err != nil {
 		return 0, err
 	}
 	version := make([]byte, 1)
@@ -215,12 +257,12 @@ func (t *Transport) greet(c *conn) (domain.MachineID, error) {
 	switch {
 	case err != nil:
 		return 0, err
-	case id == 0 || int(id) > t.Servers || id == t.Self:
+	case id == 0 || int(id) > len(*t.lines.Load()) || id == t.Self:
 		return 0, fmt.Errorf("server %d is not a peer in this cluster file: give every server the same list", id)
 	case version[0] != framing:
 		return 0, fmt.Errorf("server %d frames packets in version %d and this one in %d: run the same release on both", id, version[0], framing)
 	}
-	return id, binary.Read(secure, binary.BigEndian, &c.moves)
+	return id, nil
 }
 
 // keepReading has the poller read a connection, and returns when that fails or falls silent.
@@ -229,7 +271,7 @@ func (t *Transport) keepReading(from domain.MachineID, c *conn) error {
 	in := packets{from: c.secure}
 	failed := make(chan error, 1)
 	rank := netpoll.Trusted
-	if slices.Contains(t.Mates, from) {
+	if t.Prompt(from) {
 		rank = netpoll.Prompt
 	}
 	err := t.Poller.Watch(c.Conn, rank, func(*netpoll.Task) (finished bool) {
@@ -312,7 +354,6 @@ func (p *packets) fill(b []byte) error {
 type conn struct {
 	*netpoll.Queue
 	secure *tls.Conn // over the queue
-	moves  uint32    // the other end's Config.Moves
 	// dialled is the address that this end called, or empty if the other end did.
 	dialled string
 

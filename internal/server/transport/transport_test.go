@@ -68,7 +68,7 @@ func (p *pair) address(id domain.MachineID) string {
 func (p *pair) run(id domain.MachineID) *Transport {
 	keeper := p.keepers[id-1]
 	poller := must(netpoll.NewPoller(time.Millisecond))
-	transport := New(Config{Poller: poller, Self: id, Servers: 2, Log: slog.New(slog.NewTextHandler(p, nil)),
+	transport := New(Config{Poller: poller, Self: id, Prompt: func(domain.MachineID) bool { return false }, Log: slog.New(slog.NewTextHandler(p, nil)),
 		Address:   p.address,
 		Gate:      accept.NewGate(netpoll.MaxFiles, slog.New(slog.DiscardHandler)),
 		AcceptTLS: keeper.PeerTLS(), DialTLS: keeper.DialTLS,
@@ -76,6 +76,7 @@ func (p *pair) run(id domain.MachineID) *Transport {
 			who, err := identity.Of(state)
 			return who.Server, err
 		}})
+	transport.Expect(2)
 	ctx, stop := context.WithCancel(context.Background())
 	go poller.Run(ctx, func() {}, func() {})
 	stopped := make(chan struct{})
@@ -113,7 +114,6 @@ func TestTransportCarriesPacketsBothWays(t *testing.T) {
 	long := strings.Repeat("long", 1<<18)
 	p.await(p.packets, "1 says hello", func() { one.Write(2, []byte("hel"), []byte("lo")); one.Flush(2) })
 	p.await(p.packets, "2 says "+long, func() { two.Write(1, nil, []byte(long)); two.Flush(1) })
-	p.await(p.packets, "2 says self", func() { two.Write(2, nil, []byte("self")); two.Flush(2) })
 }
 
 func TestAPacketMayTakeLongToArrive(t *testing.T) {
@@ -123,7 +123,7 @@ func TestAPacketMayTakeLongToArrive(t *testing.T) {
 	conn := must(tls.Dial("tcp", p.listeners[1].Addr().String(), p.keepers[0].DialTLS(2)))
 	defer conn.Close()
 	const size = 100
-	must(conn.Write([]byte{framing, 0, 0, 0, 0, 0, 0, 0, size}))
+	must(conn.Write([]byte{framing, 0, 0, 0, size}))
 	for range size {
 		time.Sleep(deadAfter * 3 / 2 / size)
 		if _, err := conn.Write([]byte("x")); err != nil {

@@ -121,7 +121,7 @@ type Cut struct {
 	// Cuts are counted from 1.
 	Number  uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Cluster string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// Every server, in order.
+	// One for each replica, in order.
 	Servers []*CutHolder `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`
 	// The id of the cluster of generation 0 from which this one descends.
 	Origin        string `protobuf:"bytes,10,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -191,6 +191,7 @@ type CutHolder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Server        uint32                 `protobuf:"varint,3,opt,name=server,proto3" json:"server,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,11 +240,19 @@ func (x *CutHolder) GetAddress() string {
 	return ""
 }
 
+func (x *CutHolder) GetServer() uint32 {
+	if x != nil {
+		return x.Server
+	}
+	return 0
+}
+
 type ReadCutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cut   uint64                 `protobuf:"varint,1,opt,name=cut,proto3" json:"cut,omitempty"`
 	// The last key of the previous chunk, which may be another replica's.
-	After         []byte `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	After         []byte  `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Part          *uint32 `protobuf:"varint,15,opt,name=part,proto3,oneof" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +299,13 @@ func (x *ReadCutRequest) GetAfter() []byte {
 		return x.After
 	}
 	return nil
+}
+
+func (x *ReadCutRequest) GetPart() uint32 {
+	if x != nil && x.Part != nil {
+		return *x.Part
+	}
+	return 0
 }
 
 type CutChunk struct {
@@ -392,6 +408,7 @@ func (x *ReleaseCutRequest) GetCut() uint64 {
 type SummariseCutRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cut           uint64                 `protobuf:"varint,1,opt,name=cut,proto3" json:"cut,omitempty"`
+	Part          *uint32                `protobuf:"varint,15,opt,name=part,proto3,oneof" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +446,13 @@ func (*SummariseCutRequest) Descriptor() ([]byte, []int) {
 func (x *SummariseCutRequest) GetCut() uint64 {
 	if x != nil {
 		return x.Cut
+	}
+	return 0
+}
+
+func (x *SummariseCutRequest) GetPart() uint32 {
+	if x != nil && x.Part != nil {
+		return *x.Part
 	}
 	return 0
 }
@@ -694,6 +718,7 @@ type SumCutRequest struct {
 	Ledger bool `protobuf:"varint,5,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// If there are any, nothing is summed, and the findings are those that this shard lacks.
 	Credited      []*CreditedAccount `protobuf:"bytes,6,rep,name=credited,proto3" json:"credited,omitempty"`
+	Part          *uint32            `protobuf:"varint,15,opt,name=part,proto3,oneof" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +793,13 @@ func (x *SumCutRequest) GetCredited() []*CreditedAccount {
 		return x.Credited
 	}
 	return nil
+}
+
+func (x *SumCutRequest) GetPart() uint32 {
+	if x != nil && x.Part != nil {
+		return *x.Part
+	}
+	return 0
 }
 
 type CutSums struct {
@@ -1066,7 +1098,8 @@ type ChecksumCutRequest struct {
 	// Only items whose hashes start with these bytes, of which there are at most 7.
 	Prefix []byte `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// As in SumCutRequest.
-	WithSealed    bool `protobuf:"varint,6,opt,name=with_sealed,json=withSealed,proto3" json:"with_sealed,omitempty"`
+	WithSealed    bool    `protobuf:"varint,6,opt,name=with_sealed,json=withSealed,proto3" json:"with_sealed,omitempty"`
+	Part          *uint32 `protobuf:"varint,15,opt,name=part,proto3,oneof" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1141,6 +1174,13 @@ func (x *ChecksumCutRequest) GetWithSealed() bool {
 		return x.WithSealed
 	}
 	return false
+}
+
+func (x *ChecksumCutRequest) GetPart() uint32 {
+	if x != nil && x.Part != nil {
+		return *x.Part
+	}
+	return 0
 }
 
 type CutChecksums struct {
@@ -1262,7 +1302,8 @@ type CheckSegmentRequest struct {
 	Cut     uint64                 `protobuf:"varint,1,opt,name=cut,proto3" json:"cut,omitempty"`
 	Segment uint64                 `protobuf:"varint,2,opt,name=segment,proto3" json:"segment,omitempty"`
 	// The place of the archive whose copy is to be checked. Without one, it is the replica's own, if it has kept that.
-	Place         string `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
+	Place         string  `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
+	Part          *uint32 `protobuf:"varint,15,opt,name=part,proto3,oneof" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1316,6 +1357,13 @@ func (x *CheckSegmentRequest) GetPlace() string {
 		return x.Place
 	}
 	return ""
+}
+
+func (x *CheckSegmentRequest) GetPart() uint32 {
+	if x != nil && x.Part != nil {
+		return *x.Part
+	}
+	return 0
 }
 
 type SegmentCheck struct {
@@ -1379,7 +1427,8 @@ type ReadSegmentRequest struct {
 	// Replicas' files may differ, so take all of one from the same replica.
 	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// The place of the archive to read. Without one, it is the replica's own file, or else any place.
-	Place         string `protobuf:"bytes,4,opt,name=place,proto3" json:"place,omitempty"`
+	Place         string  `protobuf:"bytes,4,opt,name=place,proto3" json:"place,omitempty"`
+	Part          *uint32 `protobuf:"varint,15,opt,name=part,proto3,oneof" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1440,6 +1489,13 @@ func (x *ReadSegmentRequest) GetPlace() string {
 		return x.Place
 	}
 	return ""
+}
+
+func (x *ReadSegmentRequest) GetPart() uint32 {
+	if x != nil && x.Part != nil {
+		return *x.Part
+	}
+	return 0
 }
 
 type SegmentPiece struct {
@@ -1514,20 +1570,25 @@ const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x120\n" +
 	"\aservers\x18\x04 \x03(\v2\x16.tollgate.v1.CutHolderR\aservers\x12\x16\n" +
 	"\x06origin\x18\n" +
-	" \x01(\tR\x06origin\";\n" +
+	" \x01(\tR\x06origin\"S\n" +
 	"\tCutHolder\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"8\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06server\x18\x03 \x01(\rR\x06server\"Z\n" +
 	"\x0eReadCutRequest\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\fR\x05after\"2\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\x12\x17\n" +
+	"\x04part\x18\x0f \x01(\rH\x00R\x04part\x88\x01\x01B\a\n" +
+	"\x05_part\"2\n" +
 	"\bCutChunk\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\"%\n" +
 	"\x11ReleaseCutRequest\x12\x10\n" +
-	"\x03cut\x18\x01 \x01(\x04R\x03cut\"'\n" +
+	"\x03cut\x18\x01 \x01(\x04R\x03cut\"I\n" +
 	"\x13SummariseCutRequest\x12\x10\n" +
-	"\x03cut\x18\x01 \x01(\x04R\x03cut\"\xbd\x01\n" +
+	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x17\n" +
+	"\x04part\x18\x0f \x01(\rH\x00R\x04part\x88\x01\x01B\a\n" +
+	"\x05_part\"\xbd\x01\n" +
 	"\n" +
 	"CutSummary\x12.\n" +
 	"\x05links\x18\x01 \x03(\v2\x18.tollgate.v1.LinkCursorsR\x05links\x12'\n" +
@@ -1545,7 +1606,7 @@ const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"appliedSum\"6\n" +
 	"\x04Hold\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\apayment\x18\x02 \x01(\fR\apayment\"\xdb\x01\n" +
+	"\apayment\x18\x02 \x01(\fR\apayment\"\xfd\x01\n" +
 	"\rSumCutRequest\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x1c\n" +
 	"\tdelivered\x18\x02 \x03(\x04R\tdelivered\x12'\n" +
@@ -1553,7 +1614,9 @@ const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"\vwith_sealed\x18\x04 \x01(\bR\n" +
 	"withSealed\x12\x16\n" +
 	"\x06ledger\x18\x05 \x01(\bR\x06ledger\x128\n" +
-	"\bcredited\x18\x06 \x03(\v2\x1c.tollgate.v1.CreditedAccountR\bcredited\"\x96\x03\n" +
+	"\bcredited\x18\x06 \x03(\v2\x1c.tollgate.v1.CreditedAccountR\bcredited\x12\x17\n" +
+	"\x04part\x18\x0f \x01(\rH\x00R\x04part\x88\x01\x01B\a\n" +
+	"\x05_part\"\x96\x03\n" +
 	"\aCutSums\x12\x1a\n" +
 	"\baccounts\x18\x01 \x01(\x04R\baccounts\x12\x1a\n" +
 	"\bpayments\x18\x02 \x01(\x04R\bpayments\x12\x1c\n" +
@@ -1580,7 +1643,7 @@ const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"\boperator\x18\x01 \x01(\rR\boperator\x12\x1a\n" +
 	"\baccounts\x18\x02 \x01(\x04R\baccounts\x12\x18\n" +
 	"\aopening\x18\x03 \x01(\tR\aopening\x12\x1c\n" +
-	"\toverdraft\x18\x04 \x01(\tR\toverdraft\"\xbd\x01\n" +
+	"\toverdraft\x18\x04 \x01(\tR\toverdraft\"\xdf\x01\n" +
 	"\x12ChecksumCutRequest\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12(\n" +
 	"\x04list\x18\x02 \x01(\x0e2\x14.tollgate.v1.CutListR\x04list\x12\x14\n" +
@@ -1588,26 +1651,32 @@ const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"\tdelivered\x18\x04 \x03(\x04R\tdelivered\x12\x16\n" +
 	"\x06prefix\x18\x05 \x01(\fR\x06prefix\x12\x1f\n" +
 	"\vwith_sealed\x18\x06 \x01(\bR\n" +
-	"withSealed\"j\n" +
+	"withSealed\x12\x17\n" +
+	"\x04part\x18\x0f \x01(\rH\x00R\x04part\x88\x01\x01B\a\n" +
+	"\x05_part\"j\n" +
 	"\fCutChecksums\x12\x18\n" +
 	"\abuckets\x18\x01 \x03(\x06R\abuckets\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12*\n" +
 	"\x05items\x18\x03 \x03(\v2\x14.tollgate.v1.CutItemR\x05items\"1\n" +
 	"\aCutItem\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"W\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"y\n" +
 	"\x13CheckSegmentRequest\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x14\n" +
-	"\x05place\x18\x03 \x01(\tR\x05place\"@\n" +
+	"\x05place\x18\x03 \x01(\tR\x05place\x12\x17\n" +
+	"\x04part\x18\x0f \x01(\rH\x00R\x04part\x88\x01\x01B\a\n" +
+	"\x05_part\"@\n" +
 	"\fSegmentCheck\x12\x18\n" +
 	"\afinding\x18\x01 \x01(\tR\afinding\x12\x16\n" +
-	"\x06places\x18\x02 \x03(\tR\x06places\"n\n" +
+	"\x06places\x18\x02 \x03(\tR\x06places\"\x90\x01\n" +
 	"\x12ReadSegmentRequest\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05place\x18\x04 \x01(\tR\x05place\"T\n" +
+	"\x05place\x18\x04 \x01(\tR\x05place\x12\x17\n" +
+	"\x04part\x18\x0f \x01(\rH\x00R\x04part\x88\x01\x01B\a\n" +
+	"\x05_part\"T\n" +
 	"\fSegmentPiece\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\x12\x16\n" +
@@ -1680,6 +1749,12 @@ func file_tollgate_v1_cut_proto_init() {
 	if File_tollgate_v1_cut_proto != nil {
 		return
 	}
+	file_tollgate_v1_cut_proto_msgTypes[3].OneofWrappers = []any{}
+	file_tollgate_v1_cut_proto_msgTypes[6].OneofWrappers = []any{}
+	file_tollgate_v1_cut_proto_msgTypes[11].OneofWrappers = []any{}
+	file_tollgate_v1_cut_proto_msgTypes[15].OneofWrappers = []any{}
+	file_tollgate_v1_cut_proto_msgTypes[18].OneofWrappers = []any{}
+	file_tollgate_v1_cut_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1571,6 +1571,9 @@ func (x *Versions) GetOldestNeeded() uint32 {
 	return 0
 }
 
+// A ServerState describes one machine. If that has exactly one replica, the fields that a ReplicaState has are
+// that replica's. Otherwise the role is "door", "witness", "spare" or "replicas", the health problems are
+// the machine's own, and the metrics are its own and the sums of its replicas' that end in _total.
 type ServerState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Server uint32                 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
@@ -1600,10 +1603,17 @@ type ServerState struct {
 	Keys         *Keys          `protobuf:"bytes,14,opt,name=keys,proto3" json:"keys,omitempty"`
 	// How many shards the cluster has, whether or not they are up.
 	Shards uint32 `protobuf:"varint,15,opt,name=shards,proto3" json:"shards,omitempty"`
-	// Every server's address for terminals, in order.
+	// Every server's address, in order. That of one which has been removed is empty.
 	Servers []string `protobuf:"bytes,16,rep,name=servers,proto3" json:"servers,omitempty"`
 	// Why some shard has no witnesses on other machines than its replicas'. Empty if all have.
 	NoFourthParty string `protobuf:"bytes,17,opt,name=no_fourth_party,json=noFourthParty,proto3" json:"no_fourth_party,omitempty"`
+	// In order of shard.
+	Replicas []*ReplicaState `protobuf:"bytes,18,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The shards that it witnesses.
+	Witnessed []uint32 `protobuf:"varint,19,rep,packed,name=witnessed,proto3" json:"witnessed,omitempty"`
+	// It holds nothing, and its certificate allows only what a door does. It takes no
+	// operator's call but Describe, Top and, through another server, Drain.
+	DoorOnly      bool `protobuf:"varint,20,opt,name=door_only,json=doorOnly,proto3" json:"door_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1757,6 +1767,138 @@ func (x *ServerState) GetNoFourthParty() string {
 	return ""
 }
 
+func (x *ServerState) GetReplicas() []*ReplicaState {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *ServerState) GetWitnessed() []uint32 {
+	if x != nil {
+		return x.Witnessed
+	}
+	return nil
+}
+
+func (x *ServerState) GetDoorOnly() bool {
+	if x != nil {
+		return x.DoorOnly
+	}
+	return false
+}
+
+// A ReplicaState has the fields of a ServerState that differ between a server's replicas.
+type ReplicaState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// As a server's, or "starting", "stuck" or "stopped".
+	Role           string           `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Term           uint64           `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Leader         uint32           `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	LastIndex      uint64           `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	AppliedIndex   uint64           `protobuf:"varint,6,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	HealthProblems []string         `protobuf:"bytes,7,rep,name=health_problems,json=healthProblems,proto3" json:"health_problems,omitempty"`
+	Metrics        map[string]int64 `protobuf:"bytes,8,rep,name=metrics,proto3" json:"metrics,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// For Vouch and HandOver.
+	StateVersion  uint64 `protobuf:"varint,9,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaState) Reset() {
+	*x = ReplicaState{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaState) ProtoMessage() {}
+
+func (x *ReplicaState) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
+func (*ReplicaState) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ReplicaState) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *ReplicaState) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetLeader() uint32 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetHealthProblems() []string {
+	if x != nil {
+		return x.HealthProblems
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetMetrics() map[string]int64 {
+	if x != nil {
+		return x.Metrics
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetStateVersion() uint64 {
+	if x != nil {
+		return x.StateVersion
+	}
+	return 0
+}
+
 // Keys say where a server stands in a rotation of the authority. Authorities are numbered from 1.
 type Keys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1777,7 +1919,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1931,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[27]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1944,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Keys) GetTrustVersion() uint32 {
@@ -1865,7 +2007,7 @@ type SlowPayment struct {
 
 func (x *SlowPayment) Reset() {
 	*x = SlowPayment{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2019,7 @@ func (x *SlowPayment) String() string {
 func (*SlowPayment) ProtoMessage() {}
 
 func (x *SlowPayment) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[28]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2032,7 @@ func (x *SlowPayment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowPayment.ProtoReflect.Descriptor instead.
 func (*SlowPayment) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SlowPayment) GetId() *PaymentId {
@@ -1947,7 +2089,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[29]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2101,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[29]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2114,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Histogram) GetBuckets() []*Bucket {
@@ -2007,7 +2149,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[30]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2161,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[30]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2174,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Bucket) GetUpperBound() float64 {
@@ -2053,14 +2195,16 @@ type VouchRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	StateVersion uint64                 `protobuf:"varint,1,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	// A call that sets this is refused. tollgate salvage has replaced it.
-	AcceptLoss    bool `protobuf:"varint,2,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	AcceptLoss bool `protobuf:"varint,2,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	// Names the replica. It may be left out at a server that has only one.
+	Shard         *uint32 `protobuf:"varint,3,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[31]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2216,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[31]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2229,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VouchRequest) GetStateVersion() uint64 {
@@ -2102,18 +2246,27 @@ func (x *VouchRequest) GetAcceptLoss() bool {
 	return false
 }
 
+func (x *VouchRequest) GetShard() uint32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
+}
+
 type HandOverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A server of the same shard, or 0 for the most up to date.
-	To            uint32 `protobuf:"varint,1,opt,name=to,proto3" json:"to,omitempty"`
-	StateVersion  uint64 `protobuf:"varint,2,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	To           uint32 `protobuf:"varint,1,opt,name=to,proto3" json:"to,omitempty"`
+	StateVersion uint64 `protobuf:"varint,2,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	// As in VouchRequest.
+	Shard         *uint32 `protobuf:"varint,3,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[32]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2278,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[32]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2291,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{32}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HandOverRequest) GetTo() uint32 {
@@ -2155,17 +2308,26 @@ func (x *HandOverRequest) GetStateVersion() uint64 {
 	return 0
 }
 
+func (x *HandOverRequest) GetShard() uint32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
+}
+
 type DrainRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Undo          bool                   `protobuf:"varint,1,opt,name=undo,proto3" json:"undo,omitempty"`
-	StateVersion  uint64                 `protobuf:"varint,2,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Undo         bool                   `protobuf:"varint,1,opt,name=undo,proto3" json:"undo,omitempty"`
+	StateVersion uint64                 `protobuf:"varint,2,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	// If set, a server that is only a door, which the one that is called drains. The version is then the door's.
+	Door          uint32 `protobuf:"varint,3,opt,name=door,proto3" json:"door,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[33]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2339,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[33]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2352,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{33}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DrainRequest) GetUndo() bool {
@@ -2203,6 +2365,13 @@ func (x *DrainRequest) GetUndo() bool {
 func (x *DrainRequest) GetStateVersion() uint64 {
 	if x != nil {
 		return x.StateVersion
+	}
+	return 0
+}
+
+func (x *DrainRequest) GetDoor() uint32 {
+	if x != nil {
+		return x.Door
 	}
 	return 0
 }
@@ -2319,7 +2488,7 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\rR\x06newest\x12\x18\n" +
 	"\acurrent\x18\x03 \x01(\rR\acurrent\x12#\n" +
-	"\roldest_needed\x18\x04 \x01(\rR\foldestNeeded\"\x9e\x06\n" +
+	"\roldest_needed\x18\x04 \x01(\rR\foldestNeeded\"\x90\a\n" +
 	"\vServerState\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
@@ -2341,13 +2510,30 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\x04keys\x18\x0e \x01(\v2\x11.tollgate.v1.KeysR\x04keys\x12\x16\n" +
 	"\x06shards\x18\x0f \x01(\rR\x06shards\x12\x18\n" +
 	"\aservers\x18\x10 \x03(\tR\aservers\x12&\n" +
-	"\x0fno_fourth_party\x18\x11 \x01(\tR\rnoFourthParty\x1a:\n" +
+	"\x0fno_fourth_party\x18\x11 \x01(\tR\rnoFourthParty\x125\n" +
+	"\breplicas\x18\x12 \x03(\v2\x19.tollgate.v1.ReplicaStateR\breplicas\x12\x1c\n" +
+	"\twitnessed\x18\x13 \x03(\rR\twitnessed\x12\x1b\n" +
+	"\tdoor_only\x18\x14 \x01(\bR\bdoorOnly\x1a:\n" +
 	"\fMetricsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aU\n" +
 	"\x0fHistogramsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.tollgate.v1.HistogramR\x05value:\x028\x01\"\xce\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.tollgate.v1.HistogramR\x05value:\x028\x01\"\xf4\x02\n" +
+	"\fReplicaState\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06leader\x18\x04 \x01(\rR\x06leader\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12#\n" +
+	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12'\n" +
+	"\x0fhealth_problems\x18\a \x03(\tR\x0ehealthProblems\x12@\n" +
+	"\ametrics\x18\b \x03(\v2&.tollgate.v1.ReplicaState.MetricsEntryR\ametrics\x12#\n" +
+	"\rstate_version\x18\t \x01(\x04R\fstateVersion\x1a:\n" +
+	"\fMetricsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xce\x01\n" +
 	"\x04Keys\x12#\n" +
 	"\rtrust_version\x18\x01 \x01(\rR\ftrustVersion\x12\x18\n" +
 	"\atrusted\x18\x02 \x03(\rR\atrusted\x12\x16\n" +
@@ -2374,17 +2560,22 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\x06Bucket\x12\x1f\n" +
 	"\vupper_bound\x18\x01 \x01(\x01R\n" +
 	"upperBound\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"T\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"y\n" +
 	"\fVouchRequest\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12\x1f\n" +
 	"\vaccept_loss\x18\x02 \x01(\bR\n" +
-	"acceptLoss\"F\n" +
+	"acceptLoss\x12\x19\n" +
+	"\x05shard\x18\x03 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
+	"\x06_shard\"k\n" +
 	"\x0fHandOverRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\rR\x02to\x12#\n" +
-	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\"G\n" +
+	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\x12\x19\n" +
+	"\x05shard\x18\x03 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
+	"\x06_shard\"[\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04undo\x18\x01 \x01(\bR\x04undo\x12#\n" +
-	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion2\x9b\f\n" +
+	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\x12\x12\n" +
+	"\x04door\x18\x03 \x01(\rR\x04door2\x9b\f\n" +
 	"\bOperator\x12S\n" +
 	"\fOpenAccounts\x12 .tollgate.v1.OpenAccountsRequest\x1a!.tollgate.v1.OpenAccountsResponse\x127\n" +
 	"\x06Revoke\x12\x1a.tollgate.v1.RevokeRequest\x1a\x11.tollgate.v1.Done\x12?\n" +
@@ -2425,7 +2616,7 @@ func file_tollgate_v1_operator_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_operator_proto_rawDescData
 }
 
-var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*Done)(nil),                 // 0: tollgate.v1.Done
 	(*AccountRun)(nil),           // 1: tollgate.v1.AccountRun
@@ -2454,122 +2645,126 @@ var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*DescribeRequest)(nil),      // 24: tollgate.v1.DescribeRequest
 	(*Versions)(nil),             // 25: tollgate.v1.Versions
 	(*ServerState)(nil),          // 26: tollgate.v1.ServerState
-	(*Keys)(nil),                 // 27: tollgate.v1.Keys
-	(*SlowPayment)(nil),          // 28: tollgate.v1.SlowPayment
-	(*Histogram)(nil),            // 29: tollgate.v1.Histogram
-	(*Bucket)(nil),               // 30: tollgate.v1.Bucket
-	(*VouchRequest)(nil),         // 31: tollgate.v1.VouchRequest
-	(*HandOverRequest)(nil),      // 32: tollgate.v1.HandOverRequest
-	(*DrainRequest)(nil),         // 33: tollgate.v1.DrainRequest
-	nil,                          // 34: tollgate.v1.Act.DetailsEntry
-	nil,                          // 35: tollgate.v1.ServerState.MetricsEntry
-	nil,                          // 36: tollgate.v1.ServerState.HistogramsEntry
-	nil,                          // 37: tollgate.v1.SlowPayment.StagesUsEntry
-	(*Terminal)(nil),             // 38: tollgate.v1.Terminal
-	(*Resource)(nil),             // 39: tollgate.v1.Resource
-	(*Payment)(nil),              // 40: tollgate.v1.Payment
-	(*ResourceState)(nil),        // 41: tollgate.v1.ResourceState
-	(*PaymentId)(nil),            // 42: tollgate.v1.PaymentId
-	(*TakeCutRequest)(nil),       // 43: tollgate.v1.TakeCutRequest
-	(*ReadCutRequest)(nil),       // 44: tollgate.v1.ReadCutRequest
-	(*SummariseCutRequest)(nil),  // 45: tollgate.v1.SummariseCutRequest
-	(*SumCutRequest)(nil),        // 46: tollgate.v1.SumCutRequest
-	(*ChecksumCutRequest)(nil),   // 47: tollgate.v1.ChecksumCutRequest
-	(*CheckSegmentRequest)(nil),  // 48: tollgate.v1.CheckSegmentRequest
-	(*ReadSegmentRequest)(nil),   // 49: tollgate.v1.ReadSegmentRequest
-	(*ReleaseCutRequest)(nil),    // 50: tollgate.v1.ReleaseCutRequest
-	(*Released)(nil),             // 51: tollgate.v1.Released
-	(*Cut)(nil),                  // 52: tollgate.v1.Cut
-	(*CutChunk)(nil),             // 53: tollgate.v1.CutChunk
-	(*CutSummary)(nil),           // 54: tollgate.v1.CutSummary
-	(*CutSums)(nil),              // 55: tollgate.v1.CutSums
-	(*CutChecksums)(nil),         // 56: tollgate.v1.CutChecksums
-	(*SegmentCheck)(nil),         // 57: tollgate.v1.SegmentCheck
-	(*SegmentPiece)(nil),         // 58: tollgate.v1.SegmentPiece
+	(*ReplicaState)(nil),         // 27: tollgate.v1.ReplicaState
+	(*Keys)(nil),                 // 28: tollgate.v1.Keys
+	(*SlowPayment)(nil),          // 29: tollgate.v1.SlowPayment
+	(*Histogram)(nil),            // 30: tollgate.v1.Histogram
+	(*Bucket)(nil),               // 31: tollgate.v1.Bucket
+	(*VouchRequest)(nil),         // 32: tollgate.v1.VouchRequest
+	(*HandOverRequest)(nil),      // 33: tollgate.v1.HandOverRequest
+	(*DrainRequest)(nil),         // 34: tollgate.v1.DrainRequest
+	nil,                          // 35: tollgate.v1.Act.DetailsEntry
+	nil,                          // 36: tollgate.v1.ServerState.MetricsEntry
+	nil,                          // 37: tollgate.v1.ServerState.HistogramsEntry
+	nil,                          // 38: tollgate.v1.ReplicaState.MetricsEntry
+	nil,                          // 39: tollgate.v1.SlowPayment.StagesUsEntry
+	(*Terminal)(nil),             // 40: tollgate.v1.Terminal
+	(*Resource)(nil),             // 41: tollgate.v1.Resource
+	(*Payment)(nil),              // 42: tollgate.v1.Payment
+	(*ResourceState)(nil),        // 43: tollgate.v1.ResourceState
+	(*PaymentId)(nil),            // 44: tollgate.v1.PaymentId
+	(*TakeCutRequest)(nil),       // 45: tollgate.v1.TakeCutRequest
+	(*ReadCutRequest)(nil),       // 46: tollgate.v1.ReadCutRequest
+	(*SummariseCutRequest)(nil),  // 47: tollgate.v1.SummariseCutRequest
+	(*SumCutRequest)(nil),        // 48: tollgate.v1.SumCutRequest
+	(*ChecksumCutRequest)(nil),   // 49: tollgate.v1.ChecksumCutRequest
+	(*CheckSegmentRequest)(nil),  // 50: tollgate.v1.CheckSegmentRequest
+	(*ReadSegmentRequest)(nil),   // 51: tollgate.v1.ReadSegmentRequest
+	(*ReleaseCutRequest)(nil),    // 52: tollgate.v1.ReleaseCutRequest
+	(*Released)(nil),             // 53: tollgate.v1.Released
+	(*Cut)(nil),                  // 54: tollgate.v1.Cut
+	(*CutChunk)(nil),             // 55: tollgate.v1.CutChunk
+	(*CutSummary)(nil),           // 56: tollgate.v1.CutSummary
+	(*CutSums)(nil),              // 57: tollgate.v1.CutSums
+	(*CutChecksums)(nil),         // 58: tollgate.v1.CutChecksums
+	(*SegmentCheck)(nil),         // 59: tollgate.v1.SegmentCheck
+	(*SegmentPiece)(nil),         // 60: tollgate.v1.SegmentPiece
 }
 var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.OpenAccountsRequest.runs:type_name -> tollgate.v1.AccountRun
-	38, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
-	39, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
-	38, // 3: tollgate.v1.SurveyRequest.authorised_by:type_name -> tollgate.v1.Terminal
-	40, // 4: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
-	41, // 5: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
+	40, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
+	41, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
+	40, // 3: tollgate.v1.SurveyRequest.authorised_by:type_name -> tollgate.v1.Terminal
+	42, // 4: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
+	43, // 5: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
 	10, // 6: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
-	38, // 7: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
-	42, // 8: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
+	40, // 7: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
+	44, // 8: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
 	13, // 9: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
-	38, // 10: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
-	34, // 11: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
+	40, // 10: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
+	35, // 11: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
 	18, // 12: tollgate.v1.Budgets.budgets:type_name -> tollgate.v1.ScopedBudget
 	15, // 13: tollgate.v1.ScopedBudget.set:type_name -> tollgate.v1.Budget
 	15, // 14: tollgate.v1.ScopedBudget.in_effect:type_name -> tollgate.v1.Budget
 	15, // 15: tollgate.v1.SetBudgetRequest.budget:type_name -> tollgate.v1.Budget
 	22, // 16: tollgate.v1.Costs.members:type_name -> tollgate.v1.Cost
 	22, // 17: tollgate.v1.Costs.terminals:type_name -> tollgate.v1.Cost
-	35, // 18: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
+	36, // 18: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
 	25, // 19: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
-	36, // 20: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
-	28, // 21: tollgate.v1.ServerState.slow_payments:type_name -> tollgate.v1.SlowPayment
-	27, // 22: tollgate.v1.ServerState.keys:type_name -> tollgate.v1.Keys
-	38, // 23: tollgate.v1.Keys.behind:type_name -> tollgate.v1.Terminal
-	42, // 24: tollgate.v1.SlowPayment.id:type_name -> tollgate.v1.PaymentId
-	37, // 25: tollgate.v1.SlowPayment.stages_us:type_name -> tollgate.v1.SlowPayment.StagesUsEntry
-	38, // 26: tollgate.v1.SlowPayment.last_voter:type_name -> tollgate.v1.Terminal
-	30, // 27: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
-	29, // 28: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
-	2,  // 29: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
-	6,  // 30: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
-	7,  // 31: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
-	8,  // 32: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
-	11, // 33: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
-	43, // 34: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
-	14, // 35: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
-	23, // 36: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
-	4,  // 37: tollgate.v1.Operator.CloseGap:input_type -> tollgate.v1.CloseGapRequest
-	5,  // 38: tollgate.v1.Operator.ClosePeriod:input_type -> tollgate.v1.ClosePeriodRequest
-	16, // 39: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
-	19, // 40: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
-	24, // 41: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
-	20, // 42: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
-	31, // 43: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
-	32, // 44: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
-	33, // 45: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
-	44, // 46: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
-	45, // 47: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
-	46, // 48: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
-	47, // 49: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
-	48, // 50: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
-	49, // 51: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
-	50, // 52: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
-	3,  // 53: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.OpenAccountsResponse
-	0,  // 54: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
-	51, // 55: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
-	9,  // 56: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
-	12, // 57: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
-	52, // 58: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
-	0,  // 59: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
-	0,  // 60: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
-	0,  // 61: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
-	0,  // 62: tollgate.v1.Operator.ClosePeriod:output_type -> tollgate.v1.Done
-	17, // 63: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
-	0,  // 64: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
-	26, // 65: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
-	21, // 66: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
-	0,  // 67: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
-	0,  // 68: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
-	0,  // 69: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
-	53, // 70: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
-	54, // 71: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
-	55, // 72: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
-	56, // 73: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
-	57, // 74: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
-	58, // 75: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
-	0,  // 76: tollgate.v1.Operator.ReleaseCut:output_type -> tollgate.v1.Done
-	53, // [53:77] is the sub-list for method output_type
-	29, // [29:53] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	37, // 20: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
+	29, // 21: tollgate.v1.ServerState.slow_payments:type_name -> tollgate.v1.SlowPayment
+	28, // 22: tollgate.v1.ServerState.keys:type_name -> tollgate.v1.Keys
+	27, // 23: tollgate.v1.ServerState.replicas:type_name -> tollgate.v1.ReplicaState
+	38, // 24: tollgate.v1.ReplicaState.metrics:type_name -> tollgate.v1.ReplicaState.MetricsEntry
+	40, // 25: tollgate.v1.Keys.behind:type_name -> tollgate.v1.Terminal
+	44, // 26: tollgate.v1.SlowPayment.id:type_name -> tollgate.v1.PaymentId
+	39, // 27: tollgate.v1.SlowPayment.stages_us:type_name -> tollgate.v1.SlowPayment.StagesUsEntry
+	40, // 28: tollgate.v1.SlowPayment.last_voter:type_name -> tollgate.v1.Terminal
+	31, // 29: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
+	30, // 30: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
+	2,  // 31: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
+	6,  // 32: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
+	7,  // 33: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
+	8,  // 34: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
+	11, // 35: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
+	45, // 36: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
+	14, // 37: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
+	23, // 38: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
+	4,  // 39: tollgate.v1.Operator.CloseGap:input_type -> tollgate.v1.CloseGapRequest
+	5,  // 40: tollgate.v1.Operator.ClosePeriod:input_type -> tollgate.v1.ClosePeriodRequest
+	16, // 41: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
+	19, // 42: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
+	24, // 43: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
+	20, // 44: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
+	32, // 45: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
+	33, // 46: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
+	34, // 47: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
+	46, // 48: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
+	47, // 49: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
+	48, // 50: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
+	49, // 51: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
+	50, // 52: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
+	51, // 53: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
+	52, // 54: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
+	3,  // 55: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.OpenAccountsResponse
+	0,  // 56: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
+	53, // 57: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
+	9,  // 58: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
+	12, // 59: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
+	54, // 60: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
+	0,  // 61: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
+	0,  // 62: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
+	0,  // 63: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
+	0,  // 64: tollgate.v1.Operator.ClosePeriod:output_type -> tollgate.v1.Done
+	17, // 65: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
+	0,  // 66: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
+	26, // 67: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
+	21, // 68: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
+	0,  // 69: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
+	0,  // 70: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
+	0,  // 71: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
+	55, // 72: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
+	56, // 73: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
+	57, // 74: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
+	58, // 75: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
+	59, // 76: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
+	60, // 77: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
+	0,  // 78: tollgate.v1.Operator.ReleaseCut:output_type -> tollgate.v1.Done
+	55, // [55:79] is the sub-list for method output_type
+	31, // [31:55] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_operator_proto_init() }
@@ -2580,13 +2775,15 @@ func file_tollgate_v1_operator_proto_init() {
 	file_tollgate_v1_clearing_proto_init()
 	file_tollgate_v1_cut_proto_init()
 	file_tollgate_v1_types_proto_init()
+	file_tollgate_v1_operator_proto_msgTypes[32].OneofWrappers = []any{}
+	file_tollgate_v1_operator_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_operator_proto_rawDesc), len(file_tollgate_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

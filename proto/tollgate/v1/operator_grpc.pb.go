@@ -94,7 +94,7 @@ type OperatorClient interface {
 	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*Done, error)
 	// HandOver asks a leader to pass leadership to another replica.
 	HandOver(ctx context.Context, in *HandOverRequest, opts ...grpc.CallOption) (*Done, error)
-	// Drain gives up leadership and sends terminals elsewhere, or ends that.
+	// Drain gives up all leadership and sends terminals elsewhere, or ends that.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*Done, error)
 	// ReadCut returns the next rows of the live state.
 	ReadCut(ctx context.Context, in *ReadCutRequest, opts ...grpc.CallOption) (*CutChunk, error)
@@ -410,7 +410,7 @@ type OperatorServer interface {
 	Vouch(context.Context, *VouchRequest) (*Done, error)
 	// HandOver asks a leader to pass leadership to another replica.
 	HandOver(context.Context, *HandOverRequest) (*Done, error)
-	// Drain gives up leadership and sends terminals elsewhere, or ends that.
+	// Drain gives up all leadership and sends terminals elsewhere, or ends that.
 	Drain(context.Context, *DrainRequest) (*Done, error)
 	// ReadCut returns the next rows of the live state.
 	ReadCut(context.Context, *ReadCutRequest) (*CutChunk, error)

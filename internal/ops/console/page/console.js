@@ -3,7 +3,7 @@
 import {drawChart, span} from './chart.js';
 import {showFound} from './found.js';
 import {amount, awaited, count, duration, html, link, meter, paymentLink, pill, resource, soft, table, terminal} from './parts.js';
-import {metric, sample, sum} from './rates.js';
+import {metric, replicasOf, sample, sum} from './rates.js';
 
 const $ = id => document.getElementById(id);
 const show = (id, ...children) => $(id).replaceChildren(...children.flat());
@@ -17,12 +17,13 @@ async function api(path, method = 'GET') {
   return response.json();
 }
 
-// shardsOf groups the servers. Those that have never answered come last, under null.
+// shardsOf groups the replicas. Servers that hold none come after, under 'none', and those that have never answered last, under null.
 function shardsOf(servers) {
-  return [...Map.groupBy(servers, server => server.shard)].map(([id, replicas]) => ({
+  const order = id => id === null ? 2 ** 17 : id === 'none' ? 2 ** 16 : id;
+  return [...Map.groupBy(replicasOf(servers), server => server.shard)].map(([id, replicas]) => ({
     id, replicas,
     leader: replicas.filter(s => s.state?.role === 'leader').sort((a, b) => b.state.term - a.state.term)[0],
-  })).sort((a, b) => (a.id ?? Infinity) - (b.id ?? Infinity));
+  })).sort((a, b) => order(a.id) - order(b.id));
 }
 
 function setHealth(tone, text) {
@@ -31,7 +32,7 @@ function setHealth(tone, text) {
 }
 
 function drawHealth(shards) {
-  const known = shards.filter(shard => shard.id !== null), up = view.servers.filter(s => s.state).length;
+  const known = shards.filter(shard => Number.isInteger(shard.id)), up = view.servers.filter(s => s.state).length;
   // A shard none of whose servers has ever answered is known only by the count that the others give.
   const count = Math.max(0, ...view.servers.map(s => s.state?.shards ?? 0));
   const leaderless = [...Array(count).keys()].filter(id => !known.some(shard => shard.id === id && shard.leader));
@@ -41,6 +42,8 @@ function drawHealth(shards) {
   else setHealth(up < view.servers.length ? 'warn' : 'good', `${known.length} of ${known.length} shards serving · ${servers}`);
 
   const problems = view.servers.flatMap(s => s.state?.health_problems.map(text => html('li', {}, `Server ${s.id}: ${text}`)) ?? []);
+  const several = replicasOf(view.servers.filter(s => s.state?.replicas.length > 1));
+  problems.push(...several.flatMap(r => r.state.health_problems.map(text => html('li', {}, `Server ${r.id}, shard ${r.shard}: ${text}`))));
   problems.push(...keyNotes().map(text => html('li', {}, text)));
   $('problems').hidden = !problems.length;
   show('problems', problems);
@@ -73,7 +76,7 @@ function drawFigures(leaders, last) {
 
 function replicaRow(server, leader) {
   const role = !server.state ? 'down' : metric(server, 'draining') ? 'draining' : server.state.role;
-  const tone = {leader: 'good', follower: '', down: 'bad'}[role] ?? 'warn';
+  const tone = {leader: 'good', follower: '', door: '', witness: '', spare: '', down: 'bad', stopped: 'bad'}[role] ?? 'warn';
   const lag = server.state && leader && server !== leader && Math.max(leader.state.applied_index - server.state.applied_index, 0);
   const cells = [
     html('span', {title: server.down ?? server.address}, `Server ${server.id}`),
@@ -88,9 +91,9 @@ function replicaRow(server, leader) {
 }
 
 function drawShards(shards, last) {
-  show('shards', shards.map(({id, replicas, leader}) => html('section', {class: leader ? '' : 'bad'},
-    html('h2', {}, id === null ? 'Not heard from' : `Shard ${id}`,
-      html('small', {}, leader ? `${count(last?.committedOn(id) ?? 0)} a second · ${count(metric(leader, 'open_payments'))} open` : 'no leader')),
+  show('shards', shards.map(({id, replicas, leader}) => html('section', {class: leader || id === 'none' ? '' : 'bad'},
+    html('h2', {}, id === null ? 'Not heard from' : id === 'none' ? 'Without replicas' : `Shard ${id}`,
+      html('small', {}, leader ? `${count(last?.committedOn(id) ?? 0)} a second · ${count(metric(leader, 'open_payments'))} open` : id === 'none' ? '' : 'no leader')),
     table(null, replicas.map(server => replicaRow(server, leader))))));
 }
 
@@ -184,7 +187,6 @@ function keepFocus(redraw) {
 async function refresh() {
   try {
     const next = await api('view');
-    next.servers.forEach((server, i) => server.id = i + 1);
     if (view && next.at_ms > view.at_ms) samples = [...samples, sample(view, next)].filter(s => next.at_ms - s.at <= span);
     view = next;
     if (!pressed) keepFocus(draw);

@@ -3,6 +3,13 @@
 export const metric = (server, name) => Number(server.state?.metrics[name] ?? 0);
 export const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
 
+// replicasOf returns an entry for each replica, shaped like a server's. A server that has none, or has never answered, gets one with no shard.
+export const replicasOf = servers => servers.flatMap(server => !server.shards?.length ? [{...server, shard: server.shards ? 'none' : null}] :
+  server.shards.map((shard, i) => {
+    const own = server.state?.replicas[i];
+    return {...server, shard, survey: server.surveys[shard], state: own && {...own, metrics: {...server.state.metrics, ...own.metrics}}};
+  }));
+
 // sample describes the time between two views. A server counts only if it ran throughout.
 export function sample(before, after) {
   const seconds = (after.at_ms - before.at_ms) / 1000;
@@ -23,8 +30,13 @@ export function sample(before, after) {
     shed: (growth('shed_total') + growth('leader_shed_total')) / seconds,
     p50: quantile(buckets, 0.5 * waits),
     p99: quantile(buckets, 0.99 * waits),
-    committedOn: shard => growth('committed_total', pairs.filter(([, is]) => is.shard === shard)) / seconds,
+    committedOn: shard => growth('committed_total', pairs.map(pair => pair.map(server => replicaOn(server, shard))).filter(pair => pair.every(Boolean))) / seconds,
   };
+}
+
+function replicaOn(server, shard) {
+  const state = server.state.replicas.find(replica => replica.shard === shard);
+  return state && {state};
 }
 
 // quantile finds the wait of the given rank in cumulative buckets, as Prometheus does.

@@ -50,7 +50,7 @@ func New(shards []rows.Memory, replicas int) (*cut.Cut, []*Server) {
 		servers = append(servers, &Server{Rows: disk, Files: files, CallsLeft: -1, part: part})
 	}
 	return &cut.Cut{Number: 1, Cluster: "test", Topology: topology,
-		Server: func(id domain.MachineID) pb.OperatorClient { return servers[id-1] }}, servers
+		Replica: func(id domain.MachineID, _ domain.ShardID) pb.OperatorClient { return servers[id-1] }}, servers
 }
 
 func answer[T any](s *Server, work func() (*T, error)) (_ *T, err error) {

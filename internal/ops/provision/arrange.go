@@ -1,0 +1,73 @@
+package provision
+
+import (
+	"os"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+)
+
+// These change the cluster file in every bundle. Running servers follow it.
+
+// Move gives a server new addresses, and a certificate for them, which outranks its old machine's.
+// An empty site leaves it on the site where it was.
+func (f *Folder) Move(id domain.MachineID, to clusterfile.Host, port int) error {
+	if err := f.publishAfter(f.Config.Move(id, to, port)); err != nil {
+		return err
+	}
+	return f.reissue(id)
+}
+
+// MoveReplica has a shard's replica begin again on another server, and copy from the others.
+func (f *Folder) MoveReplica(shard domain.ShardID, from, to domain.MachineID) error {
+	return f.publishAfter(f.Config.MoveReplica(shard, from, to))
+}
+
+// MoveWitness has another server witness a shard, in place of one that does.
+func (f *Folder) MoveWitness(shard domain.ShardID, from, to domain.MachineID) error {
+	return f.publishAfter(f.Config.MoveWitness(shard, from, to))
+}
+
+// AddDoor makes the bundle of a new server that is only a door. With port 0 it takes the next that are free on its host.
+func (f *Folder) AddDoor(on clusterfile.Host, port int) (domain.MachineID, error) {
+	return f.add(on, port, true)
+}
+
+// AddServer is AddDoor for one to which replicas and witnesses can be moved.
+func (f *Folder) AddServer(on clusterfile.Host, port int) (domain.MachineID, error) {
+	return f.add(on, port, false)
+}
+
+// add makes the bundle first. So if it is cut short before the file has the server, it can be repeated.
+func (f *Folder) add(on clusterfile.Host, port int, doorOnly bool) (domain.MachineID, error) {
+	id, err := f.Config.Add(on, port, doorOnly)
+	if err == nil {
+		err = f.reissue(id)
+	}
+	if err := f.publishAfter(err); err != nil {
+		return 0, err
+	}
+	return id, f.noteRevoked(nil) // which gives the bundle its copy
+}
+
+// RemoveDoor has the other servers refuse one that is only a door, and it stop. Its certificate still vouches for its receipts.
+func (f *Folder) RemoveDoor(id domain.MachineID) error {
+	return f.publishAfter(f.Config.Remove(id))
+}
+
+func (f *Folder) publishAfter(err error) error {
+	if err != nil {
+		return err
+	}
+	return f.Publish()
+}
+
+// bundled returns the servers that have bundles. A removed door's may have been deleted.
+func (f *Folder) bundled() (servers []clusterfile.Server) {
+	for _, s := range f.Config.Servers {
+		if _, err := os.Stat(f.Bundle(s.ID)); err == nil || !s.Removed {
+			servers = append(servers, s)
+		}
+	}
+	return servers
+}

@@ -1,0 +1,130 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/replay"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// A server's folder has what is no one replica's: the witness's records, the keys of tickets, and acts that are yet to be recorded.
+// Its replicas have folders inside it or elsewhere, or one has the whole of it.
+
+// claimFolder locks the server's folder, and checks that it is this server's. A replica that has the whole of it does both itself, and then nil is returned.
+func (b *bundle) claimFolder() (_ *os.File, err error) {
+	if slices.ContainsFunc(b.config.ReplicasOn(b.self.ID), func(r clusterfile.Replica) bool { return r.Folder(b.Data) == filepath.Clean(b.Data) }) {
+		return nil, nil
+	}
+	defer func() { err = store.ExplainFull(err) }()
+	if err := atomicfile.MakeFolder(b.Data); err != nil {
+		return nil, err
+	}
+	// The name says it all, so that no damage to a file can make the folder seem another's.
+	name := fmt.Sprintf("server-%d-of-cluster-%s", b.self.ID, b.keeper.Cluster())
+	names, _ := fs.Glob(os.DirFS(b.Data), "server-*-of-cluster-*") // only a bad pattern fails
+	if label, err := store.ReadLabel(b.Data); err == nil && label.Cluster != b.keeper.Cluster() {
+		names = append(names, "a replica of cluster "+label.Cluster)
+	}
+	for _, found := range names {
+		if found != name {
+			return nil, fmt.Errorf("%s belongs to %s: give this server its own folder, or move that one aside and keep it", b.Data, found)
+		}
+	}
+	claim, err := os.OpenFile(filepath.Join(b.Data, name), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(claim.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s (is another server using it?): %w", b.Data, err), claim.Close())
+	}
+	return claim, nil
+}
+
+// Format creates a server's replicas of new, empty shards. Nothing but Format
+// and Restore ever creates a shard.
+func Format(o Options) error {
+	b, err := openBundle(o)
+	if err != nil {
+		return err
+	}
+	if restore := b.config.Restore; restore != nil {
+		return fmt.Errorf("cluster %s is to start from backup %s: use tollgate restore", b.config.ID, restore.Backup)
+	}
+	return b.format(func(clusterfile.Replica) (func(rows.Writer) error, error) { return nil, nil })
+}
+
+// Restore creates a server's replicas of new shards from a backup's folder, or from a place. An encrypted one needs a file of keys.
+func Restore(ctx context.Context, o Options, from, keyFile string) error {
+	b, err := openBundle(o)
+	if err != nil {
+		return err
+	}
+	for _, r := range b.config.ReplicasOn(b.self.ID) {
+		if label, err := store.ReadLabel(r.Folder(b.Data)); err == nil && label.Cluster != b.config.ID {
+			return fmt.Errorf("%s is a data folder of cluster %s: move it aside, keep it, and run this again", r.Folder(b.Data), label.Cluster)
+		}
+	}
+	keys, err := backup.ReadKeys(keyFile)
+	if err != nil {
+		return err
+	}
+	return b.format(func(r clusterfile.Replica) (func(rows.Writer) error, error) {
+		dir := r.Folder(b.Data)
+		fill, err := replay.Filler(ctx, from, b.config, r.Shard, keys, filepath.Join(dir, "replaying"))
+		return func(w rows.Writer) error {
+			return fill(w, &history.Files{FS: vfs.Default, Dir: filepath.Join(dir, history.Folder)})
+		}, err
+	})
+}
+
+// formatsAtOnce bounds the memory that a restore takes.
+const formatsAtOnce = 4
+
+// format finishes the work of one that was cut short, and fails if there is none left.
+func (b *bundle) format(filler func(clusterfile.Replica) (func(rows.Writer) error, error)) error {
+	claim, err := b.claimFolder()
+	if err != nil {
+		return err
+	}
+	defer claim.Close()
+	all := b.config.ReplicasOn(b.self.ID)
+	left := slices.DeleteFunc(slices.Clone(all), func(r clusterfile.Replica) bool {
+		label, err := store.ReadLabel(r.Folder(b.Data))
+		return err == nil && label.String() == b.storeOptions(r).Label.String()
+	})
+	if len(left) == 0 {
+		left = all[:min(len(all), 1)] // whose store says why not
+	} else if len(left) < len(all) {
+		b.Log.Warn("some replicas have been made already, and are left as they are", "made", len(all)-len(left), "left", len(left))
+	}
+	var group errgroup.Group
+	group.SetLimit(formatsAtOnce)
+	for _, r := range left {
+		group.Go(func() error {
+			fill, err := filler(r)
+			if err != nil {
+				return err
+			}
+			return store.Supervise(b.storeOptions(r), func(disk store.Options) error { return store.Format(disk, fill) })
+		})
+	}
+	if err := group.Wait(); err != nil || len(all) == 0 || len(left) < len(all) {
+		return err
+	}
+	return os.RemoveAll(filepath.Join(b.Data, store.WitnessDir)) // they are of an earlier life
+}
