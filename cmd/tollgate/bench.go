@@ -25,7 +25,7 @@ func benchCommand() *cobra.Command {
 unless given one, and fails if a promise broke. docs/workloads.md explains the
 file and the figures.`,
 		Example: `  tollgate bench workloads/small.yaml
-  tollgate bench workloads/peak.yaml --rate 10000 --terminals 20000 --json
+  tollgate bench workloads/peak.yaml --rate 10000 --terminals 20000 --machines 6 --doors 4 --json
   tollgate bench workloads/peak.yaml --cluster prod-test --listen :7000`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -41,14 +41,16 @@ file and the figures.`,
 	flags.StringVar(&options.Profiles, "profiles", "", "save a CPU profile of each server and local part in this folder")
 	flags.StringVar(&options.Listen, "listen", "", "collect from parts on other machines at this address, instead of starting any")
 	flags.DurationVar(&options.Fresh.Pace, "pace", 0, "least time between a busy leader's log entries, in a fresh cluster")
+	machineFlags(cmd, &options.Fresh.Machines, &options.Fresh.Doors)
 	flags.DurationVar(&options.Window, "window", 0, windowUsage)
 	flags.BoolVar(&options.Fresh.SharePackets, "share-packets", false, "make a fresh cluster's doors reach other shards through their own leader")
 	flags.StringArrayVar(&options.Fresh.Env, "server-env", nil, "set NAME=VALUE for a fresh cluster's servers, such as GOMAXPROCS=2")
 	flags.IntVar(&options.Parts, "parts", 0, "processes to share the terminals (default: as few as will do)")
 	flags.DurationVar(&options.Check.ClockError, "clock-error", 0, "the most that two load machines' clocks differ (default 50ms)")
 	flags.BoolVar(&options.Followers, "followers", false, "connect terminals only to servers that do not lead")
-	cmd.MarkFlagsMutuallyExclusive("cluster", "backups")
-	cmd.MarkFlagsMutuallyExclusive("cluster", "window")
+	for _, ofFresh := range []string{"backups", "window", "machines", "doors"} {
+		cmd.MarkFlagsMutuallyExclusive("cluster", ofFresh)
+	}
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		options.Workload, err = loadWorkload(args[0])

@@ -35,6 +35,7 @@ The drills:`,
 	cmd.Flags().BoolVar(&options.Untimed, "untimed", false, "leave out the promises about time, on a machine that is too busy to keep it")
 	cmd.Flags().Uint64Var(&options.Seed, "seed", 1, "chooses the traffic and the random faults")
 	cmd.Flags().Float64Var(&options.Rate, "rate", 0, "payments a second, in place of the drill's own")
+	machineFlags(cmd, &options.Machines, &options.Doors)
 	cmd.Flags().DurationVar(&options.Window, "window", 0, windowUsage)
 	cmd.Flags().StringVar(&options.Dir, "dir", "", "a new folder in which to keep data, logs and history")
 	cmd.Flags().StringVar(&options.OldBinary, "old-binary", "", "for upgrade: an earlier release's `program`, to upgrade from")

@@ -36,7 +36,7 @@ func accountRuns(w *workload.Workload, limit int) (runs []*pb.AccountRun) {
 
 // openAccounts opens the accounts, and says so in the history.
 func (l *Load) openAccounts(ctx context.Context) error {
-	l.log("opening %d accounts on %d servers", l.plan.Size.Accounts, len(l.target.Conns))
+	l.log("opening %d accounts on %d servers", l.plan.Size.Accounts, len(l.target.Holders))
 	if err := OpenAccounts(ctx, l.target, l.plan.Workload); err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func OpenAccounts(ctx context.Context, target *load.Target, w *workload.Workload
 // tryServers tries a call on one server after another, for up to a minute, while the failure is a passing one.
 func tryServers(ctx context.Context, target *load.Target, server int, call func(*grpc.ClientConn) error) error {
 	for start := time.Now(); ; server++ {
-		err := call(target.Conns[server%len(target.Conns)])
+		err := call(target.Holders[server%len(target.Holders)])
 		switch status.Code(err) {
 		case codes.Unavailable, codes.ResourceExhausted, codes.DeadlineExceeded:
 			if ctx.Err() == nil && time.Since(start) < time.Minute {

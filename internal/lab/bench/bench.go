@@ -220,7 +220,7 @@ func (l *Load) Finish(ctx context.Context) (*Result, error) {
 func (l *Load) settleAndCheck(ctx context.Context) (*check.Report, error) {
 	l.log("reading the final state")
 	var doors []pb.ClearingClient
-	for _, conn := range l.target.Conns {
+	for _, conn := range l.target.Holders {
 		doors = append(doors, pb.NewClearingClient(conn))
 	}
 	timed := l.options.Faults != nil || l.options.Check.Stall > 0

@@ -25,7 +25,7 @@ func (l *Load) profile(ctx context.Context) error {
 	transport := &http.Transport{TLSClientConfig: target.Operator.ClientTLS()}
 	defer transport.CloseIdleConnections()
 	var group errgroup.Group
-	for _, server := range target.Config.Servers {
+	for _, server := range target.Config.Present() {
 		group.Go(func() error {
 			url := fmt.Sprintf("https://%s/debug/pprof/profile?seconds=%d", server.Monitor, seconds)
 			return download(ctx, &http.Client{Transport: transport}, url, filepath.Join(dir, fmt.Sprintf("server-%d.pprof", server.ID)))

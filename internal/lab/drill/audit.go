@@ -9,7 +9,7 @@ import (
 func (r *run) takeCut() *cut.Cut {
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
-	c, err := cut.Take(ctx, r.cluster.Config.Doors(), r.cluster.Operator.ClientTLS())
+	c, err := cut.Take(ctx, r.cluster.Config.ForOperators(), r.cluster.Operator.ClientTLS())
 	r.must(err)
 	r.cleanups = append(r.cleanups, func() error { c.Close(); return nil })
 	return c

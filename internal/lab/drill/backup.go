@@ -76,7 +76,7 @@ func backupRestore(r *run) {
 	}
 	credentials, err := r.cluster.Authority.Issue(identity.Gateway(domain.Terminal(ownMember, 1)))
 	r.must(err)
-	r.probe = &prober{Client: r.dial(client.Config{Servers: r.cluster.Config.Doors(), TLS: credentials.ClientTLS()}), accounts: p.accounts}
+	r.probe = &prober{Client: r.dial(client.Config{Servers: r.cluster.Config.ForTerminals(), TLS: credentials.ClientTLS()}), accounts: p.accounts}
 	r.awaitOldLeases(leases, limits.Shard.MaxLease)
 	for _, shard := range r.shards() {
 		r.compareWithPast(shard, pasts[shard])

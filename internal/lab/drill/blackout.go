@@ -54,7 +54,7 @@ func (r *run) stampede(callers int) {
 	n, err := theirs.Read(greeting)
 	r.must(errors.Join(err, theirs.Close()))
 
-	doors := r.cluster.Config.Doors()
+	doors := r.cluster.Config.ForTerminals()
 	var greeted atomic.Int64
 	r.each(callers, min(callers, netpoll.MaxFiles()*3/4), func(i int) {
 		conn, err := net.DialTimeout("tcp", doors[i%len(doors)], patience)

@@ -46,7 +46,7 @@ func (d *day) openOffice(bank domain.MemberID) *bankOffice {
 func (o *bankOffice) start(i int, id domain.TerminalID) {
 	credentials, err := client.LoadCredentials(o.cluster.TerminalDir(id))
 	o.must(err)
-	o.gateways[i] = o.dial(client.Config{Servers: o.cluster.Config.Doors(), TLS: credentials, Observer: o.history().Observer(name(id).Proto()), ForMember: true,
+	o.gateways[i] = o.dial(client.Config{Servers: o.cluster.Config.ForTerminals(), TLS: credentials, Observer: o.history().Observer(name(id).Proto()), ForMember: true,
 		Vote: func(ctx context.Context, invitation client.Invitation) (bool, error) {
 			return o.vote(ctx, i, invitation)
 		},

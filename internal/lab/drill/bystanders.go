@@ -42,11 +42,11 @@ func (r *run) certificate(id identity.Identity) *tls.Config {
 func (r *run) startBystanders() *bystanders {
 	b := &bystanders{r: r, accounts: map[*client.Client][][]uint64{}}
 	b.terminal = r.dial(client.Config{
-		Servers: r.cluster.Config.Doors(), TLS: r.certificate(identity.Terminal(victim)),
+		Servers: r.cluster.Config.ForTerminals(), TLS: r.certificate(identity.Terminal(victim)),
 		Vote:      func(context.Context, client.Invitation) (bool, error) { return true, nil },
 		Overruled: func(client.Invitation, error) {},
 	})
-	b.gateway = r.dial(client.Config{Servers: r.cluster.Config.Doors(), TLS: r.certificate(identity.Gateway(partner))})
+	b.gateway = r.dial(client.Config{Servers: r.cluster.Config.ForTerminals(), TLS: r.certificate(identity.Gateway(partner))})
 	_, b.accounts[b.terminal] = r.openUnrecorded(victim.Member(), 3)
 	_, b.accounts[b.gateway] = r.openUnrecorded(partner.Member(), 2)
 	b.savings = b.accounts[b.terminal][0][2]

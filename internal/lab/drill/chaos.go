@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -31,23 +32,30 @@ func chaos(r *run) {
 	r.figure("decide_overrun_max_ms", ms(report.DecideOverrunMax))
 }
 
-// strikeFor runs several lanes of faults at once, each over its own shards. A lane
-// lets a shard recover before striking again, so that no two disks are lost together.
+// strikeFor runs several lanes of faults at once, each over its own groups of machines and its own doors.
+// A lane lets a group recover before striking again, so that no shard loses two disks together.
 func (r *run) strikeFor(length time.Duration, lanes int) {
+	groups, doors := r.groups(), r.cluster.Doors()
+	lanes = min(lanes, len(groups))
 	end, earlier := r.now()+length, r.lanes
 	r.lanes += lanes
 	r.crowd(lanes, func(lane int) {
 		random := rand.New(rand.NewPCG(r.Seed, uint64(earlier+lane)))
+		own := slices.DeleteFunc(slices.Clone(doors), func(id domain.MachineID) bool { return int(id)%lanes != lane })
 		for r.now() < end {
-			r.strike(domain.ShardID(lane+lanes*random.IntN(len(r.shards())/lanes)), random)
+			r.strike(groups[lane+lanes*random.IntN(len(groups)/lanes)], own, random)
 			r.sleep(time.Duration(random.Int64N(int64(2 * time.Second))))
 		}
 	})()
 }
 
-// strike deals one fault to a shard's leader or a follower, and half the time a
-// second to another replica. It undoes them, and waits for the shard to recover.
-func (r *run) strike(shard domain.ShardID, random *rand.Rand) {
+// strike deals one fault to the machine of a shard's leader or a follower, half the time a second to another
+// of its machines, and half the time one to a door. It undoes them, and waits for the group's shards to recover.
+func (r *run) strike(group []domain.ShardID, doors []domain.MachineID, random *rand.Rand) {
+	shard := group[0]
+	if len(group) > 1 {
+		shard = group[random.IntN(len(group))]
+	}
 	a, b, c := r.replicas(shard)
 	if random.IntN(2) == 0 {
 		a, b = b, a
@@ -61,6 +69,9 @@ func (r *run) strike(shard domain.ShardID, random *rand.Rand) {
 		to domain.MachineID
 	}
 	hand := []dealt{{all[random.IntN(len(all))], a}, {passing[random.IntN(len(passing))], b}}[:1+random.IntN(2)]
+	if len(doors) > 0 && random.IntN(2) == 0 {
+		hand = append(hand, dealt{passing[random.IntN(len(passing))], doors[random.IntN(len(doors))]})
+	}
 	for _, d := range hand {
 		r.must(d.deal(d.to))
 		r.inject("shard %d, server %d: %s", shard, d.to, d.told)
@@ -71,8 +82,8 @@ func (r *run) strike(shard domain.ShardID, random *rand.Rand) {
 		r.must(d.undo(d.to))
 		pause()
 	}
-	if err := r.cluster.WaitShard(r.ctx, shard); err != nil {
-		r.must(fmt.Errorf("shard %d did not recover: %w", shard, err))
+	if err := r.cluster.WaitShard(r.ctx, group...); err != nil {
+		r.must(fmt.Errorf("shards %v did not recover: %w", group, err))
 	}
 }
 

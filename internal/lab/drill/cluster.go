@@ -3,6 +3,7 @@ package drill
 import (
 	"cmp"
 	"path/filepath"
+	"slices"
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -15,6 +16,7 @@ import (
 func (r *run) startCluster(options localcluster.Options) {
 	r.must(nil)
 	options.Binary = cmp.Or(options.Binary, r.Binary)
+	options.Spread = r.Spread
 	if r.Window != 0 {
 		options.Limits = bench.Sealing(options.Limits, r.Window, r.workload())
 	}
@@ -25,8 +27,8 @@ func (r *run) startCluster(options localcluster.Options) {
 	r.cluster, err = localcluster.Start(r.ctx, options)
 	r.must(err)
 	r.cleanups = append(r.cleanups, r.cluster.Close)
-	r.figure("servers", float64(r.cluster.Topology.ReplicaCount()))
-	r.say("%d shards on %d servers are up", r.cluster.Topology.Shards(), r.cluster.Topology.ReplicaCount())
+	r.figure("servers", float64(len(r.cluster.Servers())))
+	r.say("%d shards on %d servers are up", r.cluster.Topology.Shards(), len(r.cluster.Servers()))
 }
 
 // ready waits until every shard has a leader, and every awake server has caught up.
@@ -57,6 +59,20 @@ func (r *run) replicas(shard domain.ShardID) (leader, second, third domain.Machi
 		}
 	}
 	return leader, followers[0], followers[1]
+}
+
+// groups returns the shards that share each group of machines. If every replica has its own, each shard is alone.
+func (r *run) groups() (groups [][]domain.ShardID) {
+	places := map[domain.MachineID]int{}
+	for _, shard := range r.shards() {
+		first := slices.Min(r.cluster.Topology.MachinesOf(shard))
+		if _, known := places[first]; !known {
+			places[first] = len(groups)
+			groups = append(groups, nil)
+		}
+		groups[places[first]] = append(groups[places[first]], shard)
+	}
+	return groups
 }
 
 // busiest returns the shard that the most of a workload's legs are on.

@@ -113,7 +113,7 @@ func (d *disasters) restore(from string) time.Duration {
 func (d *disasters) salvage() (report salvage.Report, dir string) {
 	dir = filepath.Join(d.cluster.Dir, "salvaged")
 	args := []string{"salvage", "--json", "--from", d.place, "--dir", d.cluster.Dir, "--to", dir}
-	for _, id := range d.cluster.Servers() {
+	for _, id := range d.cluster.Holders() {
 		if _, err := os.Stat(d.cluster.DataDir(id)); err == nil {
 			args = append(args, d.cluster.DataDir(id))
 		}
@@ -129,8 +129,8 @@ func (d *disasters) salvage() (report salvage.Report, dir string) {
 
 func (d *disasters) loseEachLeader() {
 	d.strike(func() (survivors []domain.MachineID) {
-		for _, shard := range d.shards() {
-			_, second, third := d.replicas(shard)
+		for _, group := range d.groups() { // of shards that share machines, only the first is sure to lose its leader
+			_, second, third := d.replicas(group[0])
 			survivors = append(survivors, second, third)
 		}
 		return survivors

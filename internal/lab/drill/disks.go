@@ -98,7 +98,7 @@ func (r *run) loseTheSecondCopy(shard domain.ShardID, told string, fault diskFau
 	cluster.Reconnect(c, slices.DeleteFunc(cluster.Servers(), func(id domain.MachineID) bool { return id == a })...)
 	r.must(cluster.Restart(b, c))
 	r.inject("only servers %d and %d had a payment; %d is cut off, and %d is back on %s", a, b, a, b, told)
-	r.expectWaiting(b)
+	r.expectWaiting(b, shard)
 	r.expectRefusal(shard, payment, r.refusalTime())
 
 	cluster.Heal()
@@ -128,10 +128,10 @@ func (r *run) rebootWithASiteDown(shard domain.ShardID) {
 	cluster.Kill(a, b, c, witness)
 	r.must(errors.Join(cluster.DropSyncMarker(b), cluster.DropSyncMarker(c), cluster.Restart(b, c)))
 	r.inject("server %d and the witness on server %d are down, and servers %d and %d have rebooted", a, witness, b, c)
-	r.expectWaiting(b)
+	r.expectWaiting(b, shard)
 	r.expectRefusal(shard, payment, r.refusalTime())
 
-	r.vouch(b)
+	r.vouch(b, shard)
 	began := time.Now()
 	r.commitOn(shard)
 	r.figure("resumed_when_vouched_s", time.Since(began).Seconds())
@@ -152,7 +152,7 @@ func (r *run) loseTwoDisks(shard domain.ShardID) {
 	wipe := r.rebooted(cluster.WipeDisk)
 	r.must(errors.Join(wipe(b), wipe(c), cluster.Restart(b, c)))
 	r.inject("server %d is down, and %d and %d are back on empty disks", a, b, c)
-	r.expectWaiting(b)
+	r.expectWaiting(b, shard)
 	r.expectRefusal(shard, payment, r.refusalTime())
 
 	r.must(cluster.Restart(a))
@@ -160,19 +160,17 @@ func (r *run) loseTwoDisks(shard domain.ShardID) {
 	r.expectCommitted(payment)
 }
 
-func (r *run) vouch(id domain.MachineID) {
-	r.must(localcluster.Poll(r.ctx, func() error {
-		return r.cluster.Vouch(r.ctx, id)
-	}))
+func (r *run) vouch(id domain.MachineID, shard domain.ShardID) {
+	r.must(localcluster.Poll(r.ctx, func() error { return r.cluster.Vouch(r.ctx, id, shard) }))
 	r.say("an operator vouches for server %d", id)
 }
 
 // expectWaiting waits until a server says that it is rejoining, and what it waits for.
-func (r *run) expectWaiting(id domain.MachineID) {
+func (r *run) expectWaiting(id domain.MachineID, shard domain.ShardID) {
 	var state *pb.ServerState
 	r.must(localcluster.Poll(r.ctx, func() (err error) {
-		state, err = r.cluster.Describe(r.ctx, id)
-		if err == nil && state.Role == "rejoining" && len(state.HealthProblems) == 0 {
+		state, err = r.cluster.DescribeReplica(r.ctx, id, shard)
+		if err == nil && (state.Role == "starting" || state.Role == "rejoining" && len(state.HealthProblems) == 0) {
 			return fmt.Errorf("server %d does not say what it waits for", id)
 		}
 		return err

@@ -16,6 +16,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 )
 
 // A Drill is one script.
@@ -69,6 +71,8 @@ type Options struct {
 	Rate float64
 	// Window, if set, is the cluster's id window, so that it seals history during the run.
 	Window time.Duration
+	// Spread is for the drills that can share machines.
+	localcluster.Spread
 	// Untimed leaves out the promises about time, for a machine too busy to keep time.
 	Untimed bool
 	// Dir is a new folder in which to keep data, logs and history. If empty, nothing is kept.
@@ -104,6 +108,12 @@ type Result struct {
 // ownWindow names the drills whose scripts depend on a window of their own.
 var ownWindow = []string{"backup-restore", "long-life"}
 
+// Sharing names the drills that take a Spread. The rest count on a server's being one replica, or on its being where terminals connect.
+var Sharing = []string{"liars", "failover", "lost-site", "blackout", "old-disk", "empty-disk", "lost-disks", "disaster", "chaos", "melee"}
+
+// needWitnesses names the drills whose shards must have witnesses, and so a second group of machines.
+var needWitnesses = []string{"old-disk", "empty-disk", "lost-disks"}
+
 // Find returns the named drill, or says why it cannot be run with the options.
 func Find(name string, options Options) (Drill, error) {
 	i := slices.IndexFunc(All, func(d Drill) bool { return d.Name == name })
@@ -112,6 +122,10 @@ func Find(name string, options Options) (Drill, error) {
 		return Drill{}, fmt.Errorf("no drill is called %q: `tollgate drill --help` lists them", name)
 	case options.Window != 0 && slices.Contains(ownWindow, name):
 		return Drill{}, fmt.Errorf("drill %s chooses its own window: leave out --window", name)
+	case options.Spread != localcluster.Spread{} && !slices.Contains(Sharing, name):
+		return Drill{}, fmt.Errorf("drill %s needs a machine for each replica, and no others: --machines and --doors are for %s", name, strings.Join(Sharing, ", "))
+	case options.Machines != 0 && options.Machines < 6 && slices.Contains(needWitnesses, name):
+		return Drill{}, fmt.Errorf("drill %s needs witnesses, which are on other machines than their shard: give --machines 6 or more", name)
 	}
 	return All[i], nil
 }

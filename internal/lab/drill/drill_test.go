@@ -2,11 +2,13 @@ package drill
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/check"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 )
@@ -23,17 +25,36 @@ func TestDrills(t *testing.T) {
 		if slices.Contains(Greedy, d.Name) || slices.Contains(tagged, d.Name) {
 			continue
 		}
-		t.Run(d.Name, func(t *testing.T) {
-			t.Parallel()
-			result, err := Run(t.Context(), d.Name, Options{Seed: 1, Untimed: true, Binary: localtest.Binary(t), Log: t.Output()})
-			if err != nil {
-				t.Fatal(err)
-			}
-			t.Logf("\n%s", result)
-			if err := result.Err(); err != nil {
-				t.Error(err)
-			}
-		})
+		t.Run(d.Name, func(t *testing.T) { runSmall(t, d.Name, localcluster.Spread{}) })
+	}
+	t.Run("chaos on shared machines", func(t *testing.T) { runSmall(t, "chaos", localcluster.Spread{Machines: 6, Doors: 2}) })
+}
+
+func runSmall(t *testing.T, name string, spread localcluster.Spread) {
+	t.Parallel()
+	result, err := Run(t.Context(), name, Options{Seed: 1, Untimed: true, Spread: spread, Binary: localtest.Binary(t), Log: t.Output()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("\n%s", result)
+	if err := result.Err(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADrillRefusesALayoutThatItCannotWorkIn(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		spread localcluster.Spread
+		says   string
+	}{
+		{"chaos", localcluster.Spread{Machines: 3, Doors: 1}, ""},
+		{"upgrade", localcluster.Spread{Doors: 1}, "a machine for each replica"},
+		{"lost-disks", localcluster.Spread{Machines: 3}, "needs witnesses"},
+	} {
+		if _, err := Find(c.name, Options{Spread: c.spread}); (err == nil) != (c.says == "") || err != nil && !strings.Contains(err.Error(), c.says) {
+			t.Errorf("%s on %+v: %v", c.name, c.spread, err)
+		}
 	}
 }
 
@@ -103,7 +124,7 @@ func TestOnlyALostMajorityAndASilentDoorAreExcused(t *testing.T) {
 		{}: 0, {down: 1}: 0, {cutOff: 1}: 0, {restarted: 1}: 0, {down: 1, cutOff: 1}: 0,
 		{down: 1, cutOff: 2}: 1, {down: 1, restarted: 2}: 1,
 	} {
-		o := &outages{silent: map[uint32][]check.Span{}, joined: map[domain.MachineID]int{1: 1, 2: 1, 3: 1}}
+		o := &outages{silent: map[uint32][]check.Span{}, joined: map[domain.ReplicaID]int{1: 1, 2: 1, 3: 1}}
 		for _, now := range []stage{s, s, {}} {
 			o.look(topology, now)
 		}

@@ -58,11 +58,8 @@ func failover(r *run) {
 	}
 
 	rolling := span{from: r.now()}
-	for replica := range w.Size.Replicas { // a site at a time
-		var site []domain.MachineID
-		for _, shard := range r.shards() {
-			site = append(site, r.cluster.Topology.MachinesOf(shard)[replica])
-		}
+	for _, first := range r.cluster.Topology.MachinesOf(0) {
+		site := r.siteOf(first)
 		r.must(r.cluster.Stop(site...))
 		r.must(r.cluster.Restart(site...))
 		r.inject("stopped and restarted servers %v", site)

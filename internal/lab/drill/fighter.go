@@ -23,7 +23,7 @@ type fighter struct {
 
 func (a *arena) newFighter(number uint32) *fighter {
 	config := a.config(identity.Gateway(domain.Terminal(lessor, number)))
-	f := &fighter{arena: a, Client: a.dial(config), doors: make([]atomic.Pointer[client.Conn], a.cluster.Topology.ReplicaCount())}
+	f := &fighter{arena: a, Client: a.dial(config), doors: make([]atomic.Pointer[client.Conn], len(config.Servers))}
 	for i, address := range config.Servers {
 		stop := a.repeat(200*time.Millisecond, func() {
 			if conn := f.doors[i].Load(); conn == nil || conn.Err() != nil {

@@ -66,7 +66,7 @@ type remembered struct {
 // newFiller opens the accounts, which must divide evenly among the payers and among the payees, and connects.
 func (r *run) newFiller(accounts, payers, payees int, keepEvery uint64) *filler {
 	f := &filler{run: r, payees: payees, keepEvery: keepEvery, moved: make([]atomic.Int64, accounts)}
-	operator := r.dial(client.Config{Servers: r.cluster.Config.Doors(), TLS: r.cluster.Operator.ClientTLS()})
+	operator := r.dial(client.Config{Servers: r.cluster.Config.ForOperators(), TLS: r.cluster.Operator.ClientTLS()})
 	open := func(first uint64, owner domain.MemberID, owners int) {
 		count := uint64(accounts / 2 / owners)
 		r.must(operator.OpenInBulk(r.ctx, func(yield func(client.AccountRun) bool) {
@@ -101,7 +101,7 @@ func (r *run) newFiller(accounts, payers, payees int, keepEvery uint64) *filler 
 func (r *run) unrecorded(id identity.Identity) client.Config {
 	credentials, err := r.cluster.Authority.Issue(id)
 	r.must(err)
-	return client.Config{Servers: r.cluster.Config.Doors(), TLS: credentials.ClientTLS()}
+	return client.Config{Servers: r.cluster.Config.ForTerminals(), TLS: credentials.ClientTLS()}
 }
 
 // pay makes so many payments a second, until the function that it returns is called. That waits for every outcome.
@@ -215,7 +215,7 @@ func (f *filler) checkBalances() {
 		}
 		p.mu.Unlock()
 	}
-	operator := f.dial(client.Config{Servers: f.cluster.Config.Doors(), TLS: f.cluster.Operator.ClientTLS()})
+	operator := f.dial(client.Config{Servers: f.cluster.Config.ForOperators(), TLS: f.cluster.Operator.ClientTLS()})
 	f.each(len(accounts), 32, func(i int) {
 		ctx, cancel := context.WithTimeout(f.ctx, patience)
 		defer cancel()

@@ -50,7 +50,7 @@ func (h *hostile) attack() (stop func() int) {
 			}
 		})
 	}
-	for _, door := range h.r.cluster.Config.Doors() {
+	for _, door := range h.r.cluster.Config.ForTerminals() {
 		keep(func() { h.flood(ctx, door, true) })
 		keep(func() { h.flood(ctx, door, false) })
 		for range 20 {

@@ -35,7 +35,7 @@ func lateCalls(r *run) {
 	w := r.workload()
 	w.Size.Shards = sized(r, 2, w.Size.Shards)
 	r.start(w, localcluster.Options{Partitionable: true}, electionStall+5*time.Second)
-	operator := r.dial(client.Config{Servers: r.cluster.Config.Doors(), TLS: r.cluster.Operator.ClientTLS()})
+	operator := r.dial(client.Config{Servers: r.cluster.Config.ForOperators(), TLS: r.cluster.Operator.ClientTLS()})
 
 	late := map[string]bool{} // by story
 	cast := 0

@@ -123,9 +123,9 @@ func (d *diskLosses) expectToGoOn(earlier client.PaymentID) {
 // expectToRefuse also wants one of the spoilt servers to say why, and the shard to go on after bringBack.
 func (d *diskLosses) expectToRefuse(earlier client.PaymentID, spoilt domain.MachineID, bringBack func()) {
 	before := d.violations()
-	d.expectWaiting(spoilt)
+	d.expectWaiting(spoilt, d.shard)
 	d.expectRefusal(d.shard, earlier, d.refusalTime())
-	d.expectWaiting(spoilt)
+	d.expectWaiting(spoilt, d.shard)
 	if d.violations() == before {
 		d.refused++
 		d.say("shard %d refused", d.shard)

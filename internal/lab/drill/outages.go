@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/check"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 )
 
@@ -20,8 +22,8 @@ type outages struct {
 	lookedAt   recording.Time
 	silent     map[uint32][]check.Span
 	noMajority []check.Span
-	// joined has, for each server, the last of its processes that was seen to take part in its shard.
-	joined map[domain.MachineID]int
+	// joined has, for each replica, the last of its server's processes in which it was seen to take part in its shard.
+	joined map[domain.ReplicaID]int
 }
 
 func wallClock() recording.Time { return recording.Time(time.Now().UnixNano()) }
@@ -29,34 +31,46 @@ func wallClock() recording.Time { return recording.Time(time.Now().UnixNano()) }
 // watchOutages watches the cluster until the function that it returns is called.
 func (r *run) watchOutages() (o *outages, stop func()) {
 	c := r.cluster
-	o = &outages{lookedAt: wallClock(), silent: map[uint32][]check.Span{}, joined: map[domain.MachineID]int{}}
-	for _, id := range c.Servers() {
-		o.joined[id] = c.Pid(id)
+	o = &outages{lookedAt: wallClock(), silent: map[uint32][]check.Span{}, joined: map[domain.ReplicaID]int{}}
+	for id := range domain.ReplicaID(c.Topology.ReplicaCount()) {
+		o.joined[id+1] = c.Pid(c.Topology.MachineOf(id + 1))
 	}
 	stopLooking := r.repeat(lookInterval, func() { o.look(c.Topology, c) })
-	// A process that is still opening its disk, may not trust it, or is filling it, is no part of a majority.
 	stopAsking := r.repeat(5*lookInterval, func() {
-		ids := c.Servers()
-		r.each(len(ids), len(ids), func(i int) {
-			id, pid := ids[i], c.Pid(ids[i])
-			if pid == 0 || o.hasJoined(id, pid) {
-				return
-			}
-			if state, err := c.Describe(r.ctx, id); err == nil && state.Role != "rejoining" && state.Role != "catching up" {
-				o.join(id, pid)
-			}
-		})
+		ids := c.Topology.Holders()
+		r.each(len(ids), len(ids), func(i int) { o.ask(r.ctx, c, ids[i]) })
 	})
 	return o, func() { stopLooking(); stopAsking() }
 }
 
-func (o *outages) hasJoined(id domain.MachineID, pid int) bool {
+// ask finds out which of a server's replicas take part. One that is still opening its disk, may not trust it, or is filling it, is no part
+// of a majority. A replica that shares its server can stop and begin again in the same process.
+func (o *outages) ask(ctx context.Context, c *localcluster.Cluster, id domain.MachineID) {
+	pid, replicas := c.Pid(id), c.Topology.ReplicasOn(id)
+	if pid == 0 || len(replicas) == 1 && o.hasJoined(replicas[0], pid) {
+		return
+	}
+	state, err := c.Describe(ctx, id)
+	if err != nil {
+		return
+	}
+	for _, replica := range replicas {
+		switch localcluster.Narrow(state, c.Topology.ShardOf(replica)).Role {
+		case "stopped", "starting", "rejoining":
+			o.join(replica, 0)
+		case "leader", "follower", "candidate":
+			o.join(replica, pid)
+		}
+	}
+}
+
+func (o *outages) hasJoined(id domain.ReplicaID, pid int) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.joined[id] == pid
 }
 
-func (o *outages) join(id domain.MachineID, pid int) {
+func (o *outages) join(id domain.ReplicaID, pid int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.joined[id] = pid
@@ -73,12 +87,14 @@ type watched interface {
 func (o *outages) look(topology *domain.Topology, c watched) {
 	now := wallClock()
 	silent, majorities := map[domain.MachineID]bool{}, true
+	for _, id := range topology.Machines() {
+		silent[id] = !c.Awake(id)
+	}
 	for shard := range domain.ShardID(topology.Shards()) {
 		replicas := topology.MachinesOf(shard)
 		var sound []domain.MachineID
 		for _, id := range replicas {
-			silent[id] = !c.Awake(id)
-			if !silent[id] && o.hasJoined(id, c.Pid(id)) {
+			if !silent[id] && o.hasJoined(topology.ReplicaOn(id, shard), c.Pid(id)) {
 				sound = append(sound, id)
 			}
 		}

@@ -41,7 +41,7 @@ func (r *run) newPaybook() *paybook {
 func (b *paybook) dial() *client.Client {
 	credentials, err := b.r.cluster.Authority.Issue(identity.Gateway(domain.Terminal(ownMember, 1)))
 	b.r.must(err)
-	return b.r.dial(client.Config{Servers: b.r.cluster.Config.Doors(), TLS: credentials.ClientTLS()})
+	return b.r.dial(client.Config{Servers: b.r.cluster.Config.ForTerminals(), TLS: credentials.ClientTLS()})
 }
 
 // keepPaying makes payments of three legs, on one, two or three shards. Some wait for a vote, so that they are open at any cut.

@@ -196,7 +196,7 @@ func surge(s span, low, high float64) workload.Rate {
 func (r *run) terms() (sum uint64) {
 	for _, shard := range r.shards() {
 		var terms []uint64
-		for _, state := range r.cluster.States(r.ctx, r.cluster.Topology.MachinesOf(shard)...) {
+		for _, state := range r.cluster.ShardStates(r.ctx, shard) {
 			terms = append(terms, state.GetTerm())
 		}
 		sum += slices.Max(terms)

@@ -29,7 +29,7 @@ const (
 func (r *run) config(id identity.Identity) client.Config {
 	credentials, err := r.cluster.Authority.Issue(id)
 	r.must(err)
-	return client.Config{Servers: r.cluster.Config.Doors(), TLS: credentials.ClientTLS(), Observer: r.history().Observer(name(id.Terminal).Proto())}
+	return client.Config{Servers: r.cluster.Config.ForTerminals(), TLS: credentials.ClientTLS(), Observer: r.history().Observer(name(id.Terminal).Proto())}
 }
 
 func name(id domain.TerminalID) client.Terminal {
@@ -98,7 +98,7 @@ func (r *run) openUnrecorded(owner domain.MemberID, perShard int) (*pb.AccountRu
 
 	var door domain.MachineID
 	r.must(localcluster.Poll(r.ctx, func() error {
-		door = door%domain.MachineID(r.cluster.Topology.ReplicaCount()) + 1
+		door = door%domain.MachineID(len(r.cluster.Holders())) + 1
 		ctx, cancel := context.WithTimeout(r.ctx, 5*time.Second)
 		defer cancel()
 		_, err := r.cluster.Operate(door).OpenAccounts(ctx, &pb.OpenAccountsRequest{Runs: []*pb.AccountRun{run}})

@@ -80,7 +80,7 @@ type Host struct {
 // Connect issues a certificate to each of the part's terminals, connects it, and
 // declares the pools. The caller must Close the host.
 func Connect(ctx context.Context, options Options) (_ *Host, err error) {
-	h := &Host{plan: workload.NewPlan(options.Workload), part: options.Part, doors: options.Target.Config.Doors(), finished: make(chan struct{})}
+	h := &Host{plan: workload.NewPlan(options.Workload), part: options.Part, doors: options.Target.Config.ForTerminals(), finished: make(chan struct{})}
 	if h.part.Count > h.plan.Size.Parties() {
 		return nil, fmt.Errorf("%d parts are too many for %d terminals and gateways", h.part.Count, h.plan.Size.Parties())
 	}

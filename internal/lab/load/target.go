@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -23,6 +24,8 @@ type Target struct {
 	Operator  *identity.Credentials
 	// Conns are the operator's, one for each server in order. They connect when first used.
 	Conns []*grpc.ClientConn
+	// Holders are those of the Conns that take operators' calls.
+	Holders []*grpc.ClientConn
 }
 
 // OpenTarget reads a cluster's folder, of which it needs only the cluster file and the authority.
@@ -43,28 +46,31 @@ func OpenTarget(dir string) (t *Target, err error) {
 	}
 	// A restarted server should be seen again at once.
 	eager := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, MaxDelay: 500 * time.Millisecond}
-	for _, door := range t.Config.Doors() {
-		conn, err := grpc.NewClient("passthrough:///"+door,
+	for _, server := range t.Config.Present() {
+		conn, err := grpc.NewClient("passthrough:///"+server.Door,
 			grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(t.Operator.ClientTLS())),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: eager, MinConnectTimeout: 5 * time.Second}))
 		if err != nil {
 			return nil, errors.Join(err, t.Close())
 		}
 		t.Conns = append(t.Conns, conn)
+		if !server.DoorOnly {
+			t.Holders = append(t.Holders, conn)
+		}
 	}
 	return t, nil
 }
 
-// followers returns the doors of the servers that do not lead now.
+// followers returns the doors for terminals of the servers that lead no shard now.
 func (t *Target) followers(ctx context.Context) ([]string, error) {
-	var doors []string
-	for i, conn := range t.Conns {
-		state, err := pb.NewOperatorClient(conn).Describe(ctx, &pb.DescribeRequest{})
+	doors := t.Config.ForTerminals()
+	for i, server := range t.Config.Present() {
+		state, err := pb.NewOperatorClient(t.Conns[i]).Describe(ctx, &pb.DescribeRequest{})
 		if err != nil {
-			return nil, fmt.Errorf("ask server %d whether it leads: %w", i+1, err)
+			return nil, fmt.Errorf("ask server %d whether it leads: %w", server.ID, err)
 		}
-		if state.Role != "leader" {
-			doors = append(doors, t.Config.Servers[i].Door)
+		if slices.ContainsFunc(state.Replicas, func(r *pb.ReplicaState) bool { return r.Role == "leader" }) {
+			doors = slices.DeleteFunc(doors, func(door string) bool { return door == server.Door })
 		}
 	}
 	if len(doors) == 0 {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,12 +24,19 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
+// A Spread says how many processes a cluster has. Each is a machine, and fails as one. The zero value gives each replica its own.
+type Spread struct {
+	// Machines is how many share the replicas, and Doors how many further ones hold nothing.
+	Machines, Doors int
+}
+
 // Options say what cluster to start. The zero value is one shard of three replicas.
 type Options struct {
 	Shards, Replicas int
-	SharePackets     bool           // as in clusterfile.Config, which says when it pays
-	Pace             time.Duration  // 0 for one that suits the machine
-	Limits           *domain.Limits // nil for the defaults
+	Spread
+	SharePackets bool           // as in clusterfile.Config, which says when it pays
+	Pace         time.Duration  // 0 for one that suits the machine
+	Limits       *domain.Limits // nil for the defaults
 	// Archive, if set, replaces the default settings. Without places it keeps the default one, a folder in the cluster's.
 	Archive *clusterfile.Archive
 	// Backups, if it has an address, is where a new cluster keeps its backups and ships its logs. A folder must exist.
@@ -210,6 +218,8 @@ func (c *Cluster) newConfig() (*clusterfile.Config, error) {
 	config, err := clusterfile.New(clusterfile.Layout{
 		Shards:   cmp.Or(c.options.Shards, 1),
 		Replicas: cmp.Or(c.options.Replicas, 3),
+		Machines: c.options.Machines,
+		Doors:    c.options.Doors,
 		Hosts:    []clusterfile.Host{{Name: loopback}},
 		Port:     cmp.Or(c.options.Port, clusterfile.DefaultPort),
 	})
@@ -219,8 +229,8 @@ func (c *Cluster) newConfig() (*clusterfile.Config, error) {
 	for i := range config.Servers { // a site is one replica of every shard
 		config.Servers[i].Site = fmt.Sprint("site", i%cmp.Or(c.options.Replicas, 3)+1)
 	}
-	// Servers that share processors gain more from fewer wake-ups than they lose by waiting.
-	crowded := 5 * time.Millisecond * time.Duration(len(config.Servers)) / time.Duration(runtime.GOMAXPROCS(0))
+	// Replicas that share processors gain more from fewer wake-ups than they lose by waiting.
+	crowded := 5 * time.Millisecond * time.Duration(len(config.Replicas)) / time.Duration(runtime.GOMAXPROCS(0))
 	config.Pace = cmp.Or(c.options.Pace, min(max(config.Pace, crowded), 8*time.Millisecond))
 	config.Backups = c.options.Backups
 	if c.options.Limits != nil {
@@ -293,6 +303,16 @@ func (c *Cluster) Servers() []domain.MachineID {
 	}
 	return ids
 }
+
+// Holders returns the ids of the servers that are not only doors. They take operators' calls.
+func (c *Cluster) Holders() []domain.MachineID { return slices.DeleteFunc(c.Servers(), c.isDoor) }
+
+// Doors returns the ids of the rest.
+func (c *Cluster) Doors() []domain.MachineID {
+	return slices.DeleteFunc(c.Servers(), func(id domain.MachineID) bool { return !c.isDoor(id) })
+}
+
+func (c *Cluster) isDoor(id domain.MachineID) bool { return c.Config.Server(id).DoorOnly }
 
 // Close ends every server. It stops a lasting cluster gracefully, and removes a
 // temporary one. It may be called more than once.

@@ -108,7 +108,11 @@ func (c *Cluster) spawn(id domain.MachineID) (*Process, error) {
 	}
 	// Go would give each server threads for the whole machine, and they would spin against each other.
 	cores := runtime.GOMAXPROCS(0)
-	threads := max(2, min(cores, 2*cores/len(c.servers)))
+	alike := c.Holders()
+	if c.isDoor(id) {
+		alike = c.Doors()
+	}
+	threads := max(2, min(cores, 2*cores/len(alike)))
 
 	release := c.servers[id-1].release
 	cmd := exec.Command(release.Binary, "server", "--bundle", c.Bundle(id), "--sync-marker", c.syncMarker(id))

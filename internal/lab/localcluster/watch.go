@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -56,20 +57,19 @@ func (c *Cluster) Drain(ctx context.Context, id domain.MachineID, on bool) error
 	return err
 }
 
-// Vouch vouches for a server's disk, in one attempt.
-func (c *Cluster) Vouch(ctx context.Context, id domain.MachineID) error {
-	state, err := c.Describe(ctx, id)
+// Vouch vouches for a server's replica of a shard, in one attempt.
+func (c *Cluster) Vouch(ctx context.Context, id domain.MachineID, shard domain.ShardID) error {
+	state, err := c.DescribeReplica(ctx, id, shard)
 	if err == nil {
-		_, err = c.Operate(id).Vouch(ctx, &pb.VouchRequest{StateVersion: state.StateVersion})
+		_, err = c.Operate(id).Vouch(ctx, &pb.VouchRequest{StateVersion: state.StateVersion, Shard: new(uint32(shard))})
 	}
 	return err
 }
 
-// Clearing returns the terminals' calls on each server, made as an operator.
-func (c *Cluster) Clearing() []pb.ClearingClient {
-	clients := make([]pb.ClearingClient, len(c.servers))
-	for i, s := range c.servers {
-		clients[i] = pb.NewClearingClient(s.conn)
+// Clearing returns the terminals' calls on each of the Holders, made as an operator.
+func (c *Cluster) Clearing() (clients []pb.ClearingClient) {
+	for _, id := range c.Holders() {
+		clients = append(clients, pb.NewClearingClient(c.Conn(id)))
 	}
 	return clients
 }
@@ -99,10 +99,47 @@ func (c *Cluster) States(ctx context.Context, ids ...domain.MachineID) []*pb.Ser
 	return states
 }
 
+// DescribeReplica is Describe, as if the server had no replica but that of one shard.
+func (c *Cluster) DescribeReplica(ctx context.Context, id domain.MachineID, shard domain.ShardID) (*pb.ServerState, error) {
+	state, err := c.Describe(ctx, id)
+	return Narrow(state, shard), err
+}
+
+// ShardStates is DescribeReplica for all of a shard's replicas at once. One that does not answer is nil.
+func (c *Cluster) ShardStates(ctx context.Context, shard domain.ShardID) []*pb.ServerState {
+	states := c.States(ctx, c.Topology.MachinesOf(shard)...)
+	for i, state := range states {
+		states[i] = Narrow(state, shard)
+	}
+	return states
+}
+
+// Narrow returns a server's state as if it had no replica but that of one shard.
+func Narrow(s *pb.ServerState, shard domain.ShardID) *pb.ServerState {
+	i := slices.IndexFunc(s.GetReplicas(), func(r *pb.ReplicaState) bool { return r.Shard == uint32(shard) })
+	if i < 0 || len(s.Replicas) == 1 {
+		return s
+	}
+	r := s.Replicas[i]
+	return &pb.ServerState{Server: s.Server, Shard: r.Shard, Role: r.Role, Term: r.Term, Leader: r.Leader, LastIndex: r.LastIndex, AppliedIndex: r.AppliedIndex,
+		HealthProblems: r.HealthProblems, Metrics: r.Metrics, StateVersion: r.StateVersion}
+}
+
 // Sum adds up a metric over the servers that answer.
 func (c *Cluster) Sum(ctx context.Context, metric string) (sum int64) {
 	for _, state := range c.States(ctx, c.Servers()...) {
-		sum += state.GetMetrics()[metric]
+		sum += Metric(state, metric)
+	}
+	return sum
+}
+
+// Metric returns one of a server's own metrics, or else the sum of its replicas'.
+func Metric(state *pb.ServerState, name string) int64 {
+	sum, own := state.GetMetrics()[name]
+	if !own {
+		for _, r := range state.GetReplicas() {
+			sum += r.Metrics[name]
+		}
 	}
 	return sum
 }
@@ -110,7 +147,7 @@ func (c *Cluster) Sum(ctx context.Context, metric string) (sum int64) {
 // Leader waits until a shard has a leader that a majority follows, and returns it.
 func (c *Cluster) Leader(ctx context.Context, shard domain.ShardID) (leader domain.MachineID, err error) {
 	err = Poll(ctx, func() error {
-		leader = leaderOf(c.States(ctx, c.Topology.MachinesOf(shard)...))
+		leader = leaderOf(c.ShardStates(ctx, shard))
 		if leader == 0 {
 			return fmt.Errorf("shard %d has no leader", shard)
 		}
@@ -134,45 +171,75 @@ func leaderOf(replicas []*pb.ServerState) domain.MachineID {
 	return 0
 }
 
-// WaitReady is WaitShard for every shard.
+// WaitReady is WaitShard for every shard. It also waits until every door that is awake hears every leader.
 func (c *Cluster) WaitReady(ctx context.Context) error {
-	for shard := range domain.ShardID(c.Topology.Shards()) {
-		if err := c.WaitShard(ctx, shard); err != nil {
-			return err
-		}
+	shards := make([]domain.ShardID, c.Topology.Shards())
+	for i := range shards {
+		shards[i] = domain.ShardID(i)
 	}
-	return nil
+	if err := c.WaitShard(ctx, shards...); err != nil {
+		return err
+	}
+	return c.await(ctx, c.Doors(), func(states map[domain.MachineID]*pb.ServerState) error {
+		for id, state := range states {
+			if state.Metrics["leaders_in_reach"] < int64(len(shards)) {
+				return fmt.Errorf("door %d does not hear every leader: %q", id, state.HealthProblems)
+			}
+		}
+		return nil
+	})
 }
 
-// WaitShard waits until a shard has a leader, and each replica that is awake
-// leads or follows. It gives up at once if one has crashed.
-func (c *Cluster) WaitShard(ctx context.Context, shard domain.ShardID) error {
+// WaitShard waits until each shard has had a leader, while each of its replicas that is awake
+// led or followed. It gives up at once if one's server has crashed.
+func (c *Cluster) WaitShard(ctx context.Context, shards ...domain.ShardID) error {
+	var ids []domain.MachineID
+	for _, shard := range shards {
+		ids = append(ids, c.Topology.MachinesOf(shard)...)
+	}
+	slices.Sort(ids)
+	shards = slices.Clone(shards)
+	return c.await(ctx, slices.Compact(ids), func(states map[domain.MachineID]*pb.ServerState) error {
+		shards = slices.DeleteFunc(shards, func(shard domain.ShardID) bool { return c.ready(shard, states) == nil })
+		if len(shards) > 0 {
+			return c.ready(shards[0], states)
+		}
+		return nil
+	})
+}
+
+// await polls until those of the servers that are awake all answer, and their states pass a check.
+func (c *Cluster) await(ctx context.Context, ids []domain.MachineID, check func(map[domain.MachineID]*pb.ServerState) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	return Poll(ctx, func() error {
-		for _, id := range c.Topology.MachinesOf(shard) {
+		states := map[domain.MachineID]*pb.ServerState{}
+		for i, state := range c.States(ctx, ids...) {
+			id := ids[i]
 			if err := c.down(id); err != nil {
 				cancel()
 				return err
 			}
+			if state != nil {
+				states[id] = state
+			} else if c.Awake(id) {
+				return fmt.Errorf("server %d does not answer:\n%s", id, c.LogTail(id))
+			}
 		}
-		return c.ready(ctx, shard)
+		return check(states)
 	})
 }
 
-func (c *Cluster) ready(ctx context.Context, shard domain.ShardID) error {
-	replicas := c.Topology.MachinesOf(shard)
-	states := c.States(ctx, replicas...)
-	for i, state := range states {
-		switch id := replicas[i]; {
-		case !c.Awake(id):
-		case state == nil:
-			return fmt.Errorf("server %d does not answer:\n%s", id, c.LogTail(id))
-		case state.Role != "leader" && state.Role != "follower":
-			return fmt.Errorf("server %d is %s: %q", id, state.Role, state.HealthProblems)
+func (c *Cluster) ready(shard domain.ShardID, states map[domain.MachineID]*pb.ServerState) error {
+	var replicas []*pb.ServerState
+	for _, id := range c.Topology.MachinesOf(shard) {
+		state := Narrow(states[id], shard)
+		if state != nil && state.Role != "leader" && state.Role != "follower" {
+			return fmt.Errorf("server %d is %s in shard %d: %q", id, state.Role, shard, state.HealthProblems)
 		}
+		replicas = append(replicas, state)
 	}
-	if leaderOf(states) == 0 {
+	if leaderOf(replicas) == 0 {
 		return fmt.Errorf("shard %d has no leader", shard)
 	}
 	return nil

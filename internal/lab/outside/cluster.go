@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,10 +25,12 @@ const clients = 254
 // replicas is how many servers each shard has, each in a site of its own.
 var replicas uint32 = 3
 
-func host(n uint32) string    { return fmt.Sprintf("10.77.0.%d", n) }
-func door(n uint32) string    { return host(n) + ":7100" }
+func host(n uint32) string   { return fmt.Sprintf("10.77.0.%d", n) }
+func door(n uint32) string   { return host(n) + ":7100" }
+func siteOf(n uint32) uint32 { return (n - 1) % replicas }
+
+// shardOf returns the first shard that a server holds. All that it holds are on the same servers.
 func shardOf(n uint32) uint32 { return (n - 1) / replicas }
-func siteOf(n uint32) uint32  { return (n - 1) % replicas }
 
 // A cluster is real server processes, each in a network namespace of its own, joined by a bridge.
 type cluster struct {
@@ -35,8 +38,10 @@ type cluster struct {
 	work     string // holds everything
 	dir      string // the cluster's folder
 	shards   int
-	settings map[string]string // of the cluster file
-	rec      *recorder
+	// machines is how many servers share the replicas, or 0 if each has its own. onlyDoors is how many more hold nothing.
+	machines, onlyDoors int
+	settings            map[string]string // of the cluster file
+	rec                 *recorder
 
 	devices map[uint32]*device // nil unless syncs are to be slow or to fail
 	spaces  map[uint32]int     // the process that holds each server's namespace
@@ -50,15 +55,30 @@ type process struct {
 	stopping bool // guarded by the cluster's lock
 }
 
-func (c *cluster) servers() (all []uint32) {
-	for n := range uint32(c.shards) * replicas {
+func firstServers(count int) (all []uint32) {
+	for n := range uint32(count) {
 		all = append(all, n+1)
 	}
 	return all
 }
 
-func (c *cluster) doors() (all []string) {
-	for _, n := range c.servers() {
+// holders returns the servers that are not only doors.
+func (c *cluster) holders() []uint32 { return firstServers(cmp.Or(c.machines, c.shards*int(replicas))) }
+func (c *cluster) servers() []uint32 { return firstServers(len(c.holders()) + c.onlyDoors) }
+
+// ofShard returns the servers that have a shard's replicas.
+func (c *cluster) ofShard(shard uint32) []uint32 {
+	holders := c.holders()
+	return holders[int(shard*replicas)%len(holders):][:replicas]
+}
+
+// doors returns the addresses that are meant for a terminal, or for an operator.
+func (c *cluster) doors(who terminal) (all []string) {
+	servers := c.holders()
+	if who.Member != 0 && c.onlyDoors > 0 {
+		servers = c.servers()[len(servers):]
+	}
+	for _, n := range servers {
 		all = append(all, door(n))
 	}
 	return all
@@ -133,7 +153,14 @@ func (c *cluster) create(name string, initFlags []string, disk ...string) {
 	for _, n := range c.servers() {
 		hosts = append(hosts, fmt.Sprintf("%s=site%d", host(n), siteOf(n)))
 	}
-	c.mustRun(append([]string{"init", "--dir", c.dir, "--shards", fmt.Sprint(c.shards), "--replicas", fmt.Sprint(replicas), "--hosts", strings.Join(hosts, ",")}, initFlags...)...)
+	holders := len(c.holders())
+	if c.machines > 0 {
+		initFlags = append(initFlags, "--machines", fmt.Sprint(c.machines))
+	}
+	if c.onlyDoors > 0 {
+		initFlags = append(initFlags, "--door-hosts", strings.Join(hosts[holders:], ","))
+	}
+	c.mustRun(append([]string{"init", "--dir", c.dir, "--shards", fmt.Sprint(c.shards), "--replicas", fmt.Sprint(replicas), "--hosts", strings.Join(hosts[:holders], ",")}, initFlags...)...)
 	file, err := os.ReadFile(filepath.Join(c.dir, "cluster.yaml"))
 	must(err)
 	for key, value := range c.settings {
@@ -154,8 +181,8 @@ func (c *cluster) create(name string, initFlags []string, disk ...string) {
 	}
 	must(os.WriteFile(filepath.Join(c.dir, "cluster.yaml"), file, 0o644))
 	for _, n := range c.servers() {
-		if !bytes.Contains(file, fmt.Appendf(nil, "id: %d\n    shard: %d\n    site: site%d\n    door: %s\n", n, shardOf(n), siteOf(n), door(n))) {
-			must(fmt.Errorf("init did not put server %d at %s, in shard %d", n, door(n), shardOf(n)))
+		if !regexp.MustCompile(fmt.Sprintf(`id: %d\n(    .*\n)*?    site: site%d\n    door: %s\n`, n, siteOf(n), door(n))).Match(file) {
+			must(fmt.Errorf("init did not put server %d at %s, in site %d", n, door(n), siteOf(n)))
 		}
 		must(os.WriteFile(filepath.Join(c.bundle(n), "cluster.yaml"), file, 0o644))
 		must(os.MkdirAll(c.marker(n), 0o755))

@@ -111,6 +111,9 @@ var faultKinds = map[string]func(*episode){
 	"bad-segment": func(e *episode) {
 		e.replaceDisk(func(n uint32) {
 			files, _ := filepath.Glob(filepath.Join(e.data(n), "history", "*.seg"))
+			if e.machines > 0 {
+				files, _ = filepath.Glob(filepath.Join(oneOf(e.rng, e.replicaFolders(n)...), "history", "*.seg"))
+			}
 			if len(files) > 0 {
 				name := files[len(files)-1-e.rng.IntN(min(len(files), 3))]
 				b, err := os.ReadFile(name)
@@ -126,6 +129,15 @@ var faultKinds = map[string]func(*episode){
 			}
 		})
 	},
+	// These need -machines.
+	"one-empty-disk": func(e *episode) {
+		e.replaceDisk(func(n uint32) { must(os.RemoveAll(oneOf(e.rng, e.replicaFolders(n)...))) })
+	},
+	// These need -doors.
+	"door-kill":    func(e *episode) { e.kill(e.someDoor()) },
+	"door-pause":   func(e *episode) { e.pause(e.someDoor()) },
+	"door-cut-off": func(e *episode) { e.isolate(true, true, e.someDoor()) },
+	"door-deaf":    func(e *episode) { e.isolate(true, false, e.someDoor()) },
 	"archive-down": func(e *episode) {
 		for _, place := range [][]string{{"east"}, {"west"}, {"east", "west"}}[e.rng.IntN(3)] {
 			path := e.path("archive", place)
@@ -216,9 +228,10 @@ var faultKinds = map[string]func(*episode){
 	},
 	"hand-over": func(e *episode) {
 		for range 3 {
-			n := e.leader(uint32(e.rng.IntN(e.shards)))
+			shard := uint32(e.rng.IntN(e.shards))
+			n := e.leader(shard)
 			e.say("%d", n)
-			e.onServer(n, func(ctx context.Context, s *client.Server) { _ = s.HandOver(ctx, 0) })
+			e.onServer(n, func(ctx context.Context, s *client.Server) { _ = s.Shard(shard).HandOver(ctx, 0) })
 		}
 	},
 }
@@ -245,10 +258,6 @@ func (e *episode) pick(keep func(uint32) bool) []uint32 {
 	return slices.DeleteFunc(e.servers(), func(n uint32) bool { return !keep(n) })
 }
 
-func (e *episode) ofShard(s uint32) []uint32 {
-	return e.pick(func(n uint32) bool { return shardOf(n) == s })
-}
-
 func (e *episode) others(these ...uint32) []uint32 {
 	return e.pick(func(n uint32) bool { return !slices.Contains(these, n) })
 }
@@ -264,13 +273,16 @@ func (e *episode) victim() uint32 {
 	if e.rng.IntN(3) > 0 {
 		return e.leader(shard)
 	}
-	return shard*replicas + replica + 1
+	return e.ofShard(shard)[replica]
 }
+
+// someDoor returns a server that is only a door.
+func (e *episode) someDoor() uint32 { return oneOf(e.rng, e.servers()[len(e.holders()):]...) }
 
 // most returns a bare majority of one shard.
 func (e *episode) most() []uint32 {
 	n := e.victim()
-	rest := e.pick(func(m uint32) bool { return m != n && shardOf(m) == shardOf(n) })
+	rest := slices.DeleteFunc(e.ofShard(shardOf(n)), func(m uint32) bool { return m == n })
 	e.rng.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
 	return append(rest[:replicas/2], n)
 }
@@ -278,6 +290,16 @@ func (e *episode) most() []uint32 {
 // someOfAShard returns one of a shard's servers, most of them, or all.
 func (e *episode) someOfAShard() []uint32 {
 	return oneOf(e.rng, []uint32{e.victim()}, e.most(), e.ofShard(shardOf(e.victim())))
+}
+
+// replicaFolders is for a server whose replicas share it.
+func (e *episode) replicaFolders(n uint32) (folders []string) {
+	for shard := range uint32(e.shards) {
+		if slices.Contains(e.ofShard(shard), n) {
+			folders = append(folders, filepath.Join(e.data(n), fmt.Sprint("shard-", shard)))
+		}
+	}
+	return folders
 }
 
 func (e *episode) oldDisk(n uint32) string { return e.path("old", fmt.Sprint(n)) }
@@ -290,7 +312,7 @@ func (e *episode) kill(servers ...uint32) {
 		all.Go(func() { e.signal(n, syscall.SIGKILL) })
 	}
 	all.Wait()
-	if n := servers[0]; e.rng.IntN(2) == 0 && !e.damaged[shardOf(n)] {
+	if n := servers[0]; e.rng.IntN(2) == 0 && !e.damaged[shardOf(n)] && slices.Contains(e.holders(), n) {
 		e.keepOldDisk(n)
 	}
 }
@@ -373,9 +395,14 @@ func (e *episode) isolate(in, out bool, servers ...uint32) {
 	}
 }
 
+// canHave reports whether the flags ask for a cluster in which a kind of fault has a meaning.
+func canHave(kind string) bool {
+	return faultKinds[kind] != nil && (*machines > 0 || kind != "one-empty-disk") && (*onlyDoors > 0 || !strings.HasPrefix(kind, "door-"))
+}
+
 // usualFaults has the likeliest kinds more than once. It leaves out step-clock, which needs a build of its own.
 func usualFaults() []string {
-	kinds := slices.DeleteFunc(slices.Sorted(maps.Keys(faultKinds)), func(kind string) bool { return kind == "step-clock" })
+	kinds := slices.DeleteFunc(slices.Sorted(maps.Keys(faultKinds)), func(kind string) bool { return kind == "step-clock" || !canHave(kind) })
 	return append(kinds, "empty-disk", "old-disk", "old-disk", "kill", "restart")
 }
 
@@ -383,7 +410,7 @@ func usualFaults() []string {
 func (w *world) makeFaults(ctx context.Context, kinds []string) {
 	rng := w.random("faults")
 	first := &episode{world: w}
-	for _, n := range w.servers() { // a frozen server's disk is as a crash would leave it
+	for _, n := range w.holders() { // a frozen server's disk is as a crash would leave it
 		w.signal(n, syscall.SIGSTOP)
 		time.Sleep(20 * time.Millisecond)
 		first.keepOldDisk(n)
@@ -449,7 +476,7 @@ func (e *episode) heal() {
 	e.Stuck = e.awaitWhole()
 	e.Whole = e.rec.now()
 	for s := range uint32(e.shards) {
-		e.Majority = e.Majority || len(e.pick(func(n uint32) bool { return shardOf(n) == s && e.hurt[n] })) > int(replicas/2)
+		e.Majority = e.Majority || len(slices.DeleteFunc(e.ofShard(s), func(n uint32) bool { return !e.hurt[n] })) > int(replicas/2)
 	}
 	e.Text = strings.TrimSpace(e.Text)
 	e.rec.with(func() { e.rec.Faults = append(e.rec.Faults, e.Fault) })

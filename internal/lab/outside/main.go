@@ -24,6 +24,8 @@ var (
 	duration  = flag.Duration("duration", 90*time.Second, "how long the load and the faults go on")
 	rate      = flag.Float64("rate", 200, "stories begun each second; each makes about ten requests")
 	shards    = flag.Int("shards", 3, "how many shards, at least 2")
+	machines  = flag.Int("machines", 0, "how many servers share the replicas, such as 6 (default: one for each replica)")
+	onlyDoors = flag.Int("doors", 0, "how many further servers are only doors; terminals then use no other")
 	faults    = flag.String("faults", "", `only these kinds of fault, with commas between, or "none" (default: all in faults.go but step-clock)`)
 	sceneName = flag.String("scene", "", "play this scene of scenes.go, in place of random faults")
 	window    = flag.Duration("window", 0, "the cluster's window (default: the scene's, or 2 to 6 s by the seed); some of the load's stories last that long")
@@ -86,8 +88,8 @@ func chosenFaults() []string {
 		return usualFaults()
 	}
 	kinds := strings.Split(*faults, ",")
-	if i := slices.IndexFunc(kinds, func(k string) bool { return faultKinds[k] == nil }); i >= 0 {
-		must(fmt.Errorf("there is no fault %q", kinds[i]))
+	if i := slices.IndexFunc(kinds, func(k string) bool { return !canHave(k) }); i >= 0 {
+		must(fmt.Errorf("there is no fault %q, or it needs -machines or -doors", kinds[i]))
 	}
 	return kinds
 }
@@ -95,7 +97,10 @@ func chosenFaults() []string {
 // prepare chooses the settings, and makes what the faults need. It starts no server.
 func prepare(work string, s scene, kinds []string) *world {
 	replicas = cmp.Or(s.replicas, replicas)
-	w := newWorld(*seed, &cluster{tollgate: *tollgate, work: work, shards: cmp.Or(s.shards, *shards)})
+	w := newWorld(*seed, &cluster{tollgate: *tollgate, work: work, shards: cmp.Or(s.shards, *shards), machines: *machines, onlyDoors: *onlyDoors})
+	if w.machines > w.shards*int(replicas) {
+		must(fmt.Errorf("%d machines are more than there are replicas", w.machines))
+	}
 	if s.clocks || slices.Contains(kinds, "step-clock") {
 		w.buildWithSteppedClock(*checkout)
 	}
@@ -112,7 +117,6 @@ func prepare(work string, s scene, kinds []string) *world {
 	w.settings = map[string]string{
 		"window": w.rec.Window.String(), "segment_rows": oneOf(rng, "150", "500", "2000"), "keep_bytes": oneOf(rng, "0", "0", "150000"),
 		"log_megabytes": "256", "terminal_kept_bytes": "800000", "max_hold": maxHold.String(), "max_lease": "2s",
-		"share_packets": oneOf(rng, "false", "false", "true"),
 	}
 	maps.Copy(w.settings, s.settings)
 	progress("seed %d: %v", *seed, w.settings)

@@ -243,7 +243,7 @@ func (w *world) beginRestored() (lost formerLife) {
 	w.mustRun("enrol", "--dir", w.dir, term(bystander, 2).String())
 	keys, err := client.LoadCredentials(filepath.Join(w.dir, "terminals", term(bystander, 2).String()))
 	must(err)
-	c, err := client.Dial(patiently(), client.Config{Servers: w.doors(), TLS: keys})
+	c, err := client.Dial(patiently(), client.Config{Servers: w.doors(term(bystander, 2)), TLS: keys})
 	must(err)
 	lost.payments = map[client.PaymentID]client.Terms{}
 	for a := range uint64(12) {

@@ -130,7 +130,7 @@ func (w *world) config(who terminal, tag string) client.Config {
 		must(err)
 		w.keys[who] = keys
 	}
-	return client.Config{Servers: w.doors(), TLS: w.keys[who], Observer: w.rec.observer(who, tag)}
+	return client.Config{Servers: w.doors(who), TLS: w.keys[who], Observer: w.rec.observer(who, tag)}
 }
 
 var errSilent = errors.New("this voter has vanished")
@@ -208,7 +208,7 @@ func (w *world) disconnect() {
 
 // once sends a request just once, at a random door, whatever state that is in.
 func (w *world) once(rng *rand.Rand, who terminal, request *pb.Request) *pb.Response {
-	address := oneOf(rng, w.doors()...)
+	address := oneOf(rng, w.doors(who)...)
 	key := who.String() + address
 	w.lock.Lock()
 	conn := w.conns[key]
@@ -266,24 +266,32 @@ func (w *world) leader(shard uint32) uint32 {
 	if n, ok := w.leaders.Load(shard); ok {
 		return n.(uint32)
 	}
-	return shard*replicas + 1
+	return w.ofShard(shard)[0]
 }
 
-// describe notes whether a server leads, and whether it has diverged.
+// describe notes which shards a server leads, and whether it has diverged.
 func (w *world) describe(n uint32) {
 	w.onServer(n, func(ctx context.Context, line *client.Server) {
 		start := w.rec.now()
-		s, err := line.Describe(ctx)
+		state, err := line.Describe(ctx)
 		if err != nil {
 			return
 		}
-		if s.Role == "leader" {
-			w.leaders.Store(s.Shard, n)
-		}
-		if s.Metrics["diverged"]+s.Metrics["tollgate_diverged"] > 0 || slices.ContainsFunc(s.HealthProblems, func(p string) bool {
-			return strings.Contains(p, "diverge") || strings.Contains(p, "differ") || strings.Contains(p, "has stopped")
-		}) {
-			err = fmt.Errorf("server %d says %q", n, s.HealthProblems)
+		for _, s := range state.ByReplica() {
+			if !slices.Contains(w.ofShard(s.Shard), n) {
+				must(fmt.Errorf("init put shard %d on server %d, and not on %v", s.Shard, n, w.ofShard(s.Shard)))
+			}
+			if s.Role == "leader" {
+				w.leaders.Store(s.Shard, n)
+			}
+			if d := w.devices[n]; s.Role == "stopped" && d != nil && d.failed.Load() {
+				continue // a failed sync is meant to stop it
+			}
+			if s.Role == "stopped" || s.Metrics["diverged"]+s.Metrics["tollgate_diverged"] > 0 || slices.ContainsFunc(s.HealthProblems, func(p string) bool {
+				return strings.Contains(p, "diverge") || strings.Contains(p, "differ") || strings.Contains(p, "has stopped")
+			}) {
+				err = fmt.Errorf("server %d says %q", n, s.HealthProblems)
+			}
 		}
 		w.rec.op(Op{Kind: "describe", N: uint64(n)}, start, err)
 	})
