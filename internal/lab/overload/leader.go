@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/leader"
@@ -69,7 +70,18 @@ func (l *leaderLoop) Send(to domain.MachineID, message peer.Message) {
 			l.spend(refusalCost)
 		}
 	}
-	l.outbox[to-1] = append(l.outbox[to-1], message)
+	l.outbox[to-1] = append(l.outbox[to-1], copyOf(message))
+}
+
+// copyOf keeps a message as the mesh would, since the leader uses its memory again.
+func copyOf(message peer.Message) peer.Message {
+	written := codec.Writer(nil)
+	written.Version = version.This.Newest
+	peer.Messages.Fields(written, &message)
+	read := codec.Reader(written.Buffer())
+	read.Version = written.Version
+	peer.Messages.Fields(read, &message)
+	return message
 }
 
 // turn is a node's loop: it receives, proposes, and then applies all that has been replicated.

@@ -18,7 +18,7 @@ func (l *Leader) enqueue(a *ask, class call.Class) { l.enqueueFor(a.call.Caller.
 
 func (l *Leader) enqueueFor(member domain.MemberID, a *ask, class call.Class) {
 	a.guest = member != a.call.Caller.Member()
-	cost, now := l.cost(a.call)*l.endingPrice(a), l.Clock.Now()
+	cost, now := l.cost(a.call)*l.endingPrice(a), l.moment
 	a.cost = int32(cost)
 	var queued bool
 	switch {
@@ -37,7 +37,7 @@ func (l *Leader) enqueueFor(member domain.MemberID, a *ask, class call.Class) {
 // enqueueWithDeposit is enqueue for a call that may leave bytes on the disk.
 func (l *Leader) enqueueWithDeposit(a *ask, class call.Class) {
 	if bytes := depositFor(a.call); bytes > 0 {
-		wait := l.queue.Deposit(a.call.Caller, a.call.Gateway, bytes, l.Clock.Now())
+		wait := l.queue.Deposit(a.call.Caller, a.call.Gateway, bytes, l.moment)
 		if wait > 0 {
 			l.Tally.OverBudget++
 			l.forgetClaim(a)
@@ -142,6 +142,9 @@ func (l *Leader) cost(c call.Call) int {
 
 // endingPrice is the price of the links down which a vote or a cancel may send prepares or a decision. For any other ask it is 1.
 func (l *Leader) endingPrice(a *ask) int {
+	if !l.linksBackedUp {
+		return 1
+	}
 	var p *commit.Payment
 	switch r := a.call.Request.(type) {
 	case *call.Vote:
@@ -159,7 +162,9 @@ func (l *Leader) endingPrice(a *ask) int {
 func (l *Leader) reprice(a *ask) int {
 	switch a.call.Request.(type) {
 	case *call.Pay, *call.Vote, *call.Cancel:
-		a.cost = max(a.cost, int32(l.cost(a.call)*l.endingPrice(a)))
+		if l.linksBackedUp {
+			a.cost = max(a.cost, int32(l.cost(a.call)*l.endingPrice(a)))
+		}
 	}
 	return int(a.cost)
 }

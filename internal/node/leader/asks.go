@@ -22,6 +22,7 @@ type ask struct {
 	arrived       domain.LeaseTime
 	reached       time.Duration // this server, on the Clock
 	read          bool          // it waits for an entry, but is not in it
+	waits         bool          // for a payment's outcome
 	answered      bool
 	marked        bool // its door is to slow its caller down
 	guest         bool // it waits in another member's turn, so its wait is no reason to mark it
@@ -39,8 +40,14 @@ type ask struct {
 
 func (l *Leader) receiveAsk(door domain.MachineID, m *peer.Ask) {
 	l.arrivals++
-	a := &ask{door: door, tag: m.Tag, call: m.Call, arrived: l.now(), read: call.Reads(m.Call.Request)}
+	a := l.spareAsks.Get()
+	a.door = door
+	a.tag = m.Tag
+	a.call = m.Call
+	a.read = call.Reads(m.Call.Request)
+	a.waits = call.Waits(m.Call.Request)
 	a.reached = l.tracer.message
+	a.arrived = domain.LeaseTime(l.moment + l.offset)
 	a.Timer = timers.Timer{Due: a.arrived.Add(m.Hold), Arrival: l.arrivals}
 	if problem := l.shard.Barred(a.call); problem != nil {
 		l.reply(a, problem)
@@ -82,6 +89,15 @@ func (l *Leader) receiveAsk(door domain.MachineID, m *peer.Ask) {
 	default:
 		l.enqueueWithDeposit(a, call.Other)
 	}
+}
+
+// reuseAsks takes back the memory of those that have had their payments' answers. No round that is in flight has one.
+func (l *Leader) reuseAsks() {
+	for _, a := range l.spent {
+		l.spareAsks.Put(a)
+	}
+	clear(l.spent)
+	l.spent = l.spent[:0]
 }
 
 // receiveUpgrade lets a new version into the log only if every server in the cluster can follow.
@@ -133,17 +149,17 @@ func claimOf(c call.Call) claim {
 // claim returns Finishing if the shard bears an ask's claim out, and no other copy is on its way to the log.
 func (l *Leader) claim(a *ask, borneOut bool) call.Class {
 	claimed := claimOf(a.call).fingerprint()
-	if !borneOut || l.claims[claimed] {
+	if !borneOut || l.claims.Get(claimed) {
 		return call.Other
 	}
-	l.claims[claimed] = true
+	*l.claims.At(claimed) = true
 	a.claimed = claimed
 	return call.Finishing
 }
 
 func (l *Leader) forgetClaim(a *ask) {
 	if a.claimed != 0 {
-		delete(l.claims, a.claimed)
+		l.claims.Delete(a.claimed)
 		a.claimed = 0
 	}
 }
@@ -157,7 +173,8 @@ func (l *Leader) reply(a *ask, answer call.Answer) {
 	}
 	a.answered = true
 	l.held.Stop(a)
-	l.Network.Send(a.door, &peer.Reply{Tag: a.tag, Marked: a.marked, Held: l.Clock.Now() - a.reached, Answer: answer})
+	l.out.reply = peer.Reply{Tag: a.tag, Marked: a.marked, Held: l.moment - a.reached, Answer: answer}
+	l.Network.Send(a.door, &l.out.reply)
 	if h, left := answer.(*call.InHistory); left && l.LeftToHistory != nil {
 		l.LeftToHistory(a.door, &peer.HistoryAsk{Tag: a.tag, InHistory: *h, Call: a.call})
 	}

@@ -58,7 +58,7 @@ func (l *Leader) timeVote(p *commit.Payment, voter domain.TerminalID) {
 	if open < fewInvitations {
 		return
 	}
-	now, b := l.now(), l.backlogs[voter]
+	now, b := domain.LeaseTime(l.moment+l.offset), l.backlogs[voter]
 	if b == nil {
 		b = &backlog{sample: sample{began: now, open: open}}
 		l.backlogs[voter] = b

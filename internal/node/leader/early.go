@@ -29,6 +29,7 @@ func (l *Leader) EarlyAnswers() func() {
 }
 
 func (l *Leader) answerEarly(r *round) {
+	l.moment = l.Clock.Now()
 	var rest []*ask
 	for _, a := range r.reads {
 		if l.needsNoStamp(a) {

@@ -55,6 +55,9 @@ func (n rigNetwork) Send(to domain.MachineID, message peer.Message) {
 			panic("a call was answered twice")
 		}
 		n.answers[m.Tag] = m.Answer
+		if p, lent := m.Answer.(*domain.Payment); lent {
+			n.answers[m.Tag] = new(*p)
+		}
 		if m.Marked {
 			n.marks++
 		}
@@ -298,8 +301,8 @@ func TestAWatchedOutcomeIsSentOnceWheneverItIsAskedFor(t *testing.T) {
 	r.pass(time.Minute)
 	decided := r.outcomes
 	r.Receive(2, watch)
-	if before != 0 || decided != 1 || r.outcomes != 2 || len(r.watched) > 0 {
-		t.Errorf("outcomes sent: %d while pending, %d once decided, %d after a late watch; %d watches are left", before, decided, r.outcomes, len(r.watched))
+	if before != 0 || decided != 1 || r.outcomes != 2 || r.following.len() > 0 {
+		t.Errorf("outcomes sent: %d while pending, %d once decided, %d after a late watch; %d watches are left", before, decided, r.outcomes, r.following.len())
 	}
 }
 
@@ -362,15 +365,15 @@ func TestCallsHeldForOnePaymentAreEachAnsweredOnce(t *testing.T) {
 	if len(r.answers) != early {
 		t.Fatalf("%d calls were answered, and %d were due", len(r.answers), early)
 	}
-	for a := r.onPayment[r.shard.Coordinator.FindOpen(id)]; a != nil; a = a.next {
+	for a := r.following.find(r.shard.Coordinator.FindOpen(id)).asks; a != nil; a = a.next {
 		if a.answered || a.next != nil && a.next.prev != a {
 			t.Fatal("the chain is broken")
 		}
 	}
 	r.ask(call.Call{Caller: hostile, Request: &call.Cancel{ID: id}}, time.Second)
 	r.pass(0)
-	if len(r.answers) != int(r.tags) || len(r.onPayment) > 0 {
-		t.Errorf("%d of %d calls were answered, and %d payments have chains", len(r.answers), r.tags, len(r.onPayment))
+	if len(r.answers) != int(r.tags) || r.following.len() > 0 {
+		t.Errorf("%d of %d calls were answered, and %d payments have chains", len(r.answers), r.tags, r.following.len())
 	}
 }
 

@@ -110,10 +110,11 @@ func (l *Leader) sendInvitation(p *commit.Payment, to domain.TerminalID, forMemb
 			continue
 		}
 		l.Tally.Messages++
-		invitation := l.shard.Coordinator.Invitation(p)
-		invitation.AsOf = l.shard.IDClock
-		invitation.ForMember = forMember
-		l.Network.Send(door, &peer.Invite{To: to, Invitation: invitation})
+		m := &l.out.invite
+		*m = peer.Invite{To: to, Invitation: l.shard.Coordinator.Invitation(p)}
+		m.Invitation.AsOf = l.shard.IDClock
+		m.Invitation.ForMember = forMember
+		l.Network.Send(door, m)
 	}
 	return len(doors)
 }
@@ -122,7 +123,8 @@ func (l *Leader) sendInvitation(p *commit.Payment, to domain.TerminalID, forMemb
 func (l *Leader) notify(to domain.TerminalID, outcome *domain.Payment) (copies int64) {
 	for _, door := range l.doorsOf(to) {
 		if !l.turnsAway(to, door) {
-			l.Network.Send(door, &peer.Notice{To: to, Payment: *outcome})
+			l.out.notice = peer.Notice{To: to, Payment: *outcome}
+			l.Network.Send(door, &l.out.notice)
 			copies++
 		}
 	}

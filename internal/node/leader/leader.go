@@ -11,10 +11,13 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/intmap"
+	"github.com/tollgate-clearing/tollgate/internal/base/spare"
 	"github.com/tollgate-clearing/tollgate/internal/base/timers"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
@@ -44,7 +47,7 @@ const (
 	maxCost, maxThreads = 256, 4
 )
 
-// Network is the mesh as a leader uses it.
+// Network is the mesh as a leader uses it. It keeps nothing of a message's memory.
 type Network interface {
 	Send(door domain.MachineID, m peer.Message)
 	SendToReplica(to domain.ReplicaID, m peer.Message)
@@ -127,7 +130,7 @@ type Leader struct {
 	meter    *admission.Meter
 	// Invariant (termination): a claim is here only while its call is queued or in flight.
 	// A vote's that was left behind would keep it out of the log for the rest of the term.
-	claims map[fingerprint]bool
+	claims intmap.Map[fingerprint, bool]
 
 	loggingForgotten bool // an entry that says Forgotten has yet to be applied
 
@@ -137,14 +140,29 @@ type Leader struct {
 	known    knowledge
 	tracer   tracer
 	calendar calendar
-	warming  []call.Call // scratch space
+
+	// linksBackedUp is false only while every link's price is 1.
+	linksBackedUp bool
+	// moment is the Clock as the present message or entry was taken up. Reading it at each step would cost a tenth of a payment.
+	moment time.Duration
+
+	spareAsks spare.Pool[ask]
+	spent     []*ask // answered, and soon to be spare
+
+	// Scratch space.
+	warming []call.Call
+	out     struct {
+		reply  peer.Reply
+		view   domain.Payment
+		invite peer.Invite
+		notice peer.Notice
+	}
 
 	// Invariant (termination): between calls of the Leader's methods, every ask in
-	// onPayment, onLease, onHolders, onClosing or onPeriod has its timer in held, so it is answered even if nothing happens.
+	// following, onLease, onHolders, onClosing or onPeriod has its timer in held, so it is answered even if nothing happens.
 	held      timers.Queue[*ask]
 	arrivals  uint64
-	onPayment map[*commit.Payment]*ask                // held asks, chained; a settled payment is never waited for
-	watched   map[domain.PaymentID][]domain.MachineID // open payments, and the doors that wait for their outcomes
+	following following
 	onLease   map[lease.Key]*ask
 	onHolders map[domain.Resource][]*ask // each has been through the queue, so budgets bound them
 	onClosing map[domain.AccountID][]heldClosing
@@ -174,7 +192,7 @@ type round struct {
 func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l := &Leader{Config: cfg, shard: s, term: term,
 		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease, pace: pacer{least: cfg.Pace},
-		claims: map[fingerprint]bool{}, watched: map[domain.PaymentID][]domain.MachineID{}, onPayment: map[*commit.Payment]*ask{},
+		moment:  cfg.Clock.Now(),
 		onLease: map[lease.Key]*ask{}, onHolders: map[domain.Resource][]*ask{}, onClosing: map[domain.AccountID][]heldClosing{},
 		waiters: map[lease.Key]lastHeard{}, silence: silenceClock{appliedAt: s.Now.Lease}}
 	l.queue = admission.NewQueue[*ask](budgets{s, &l.Limits})
@@ -192,7 +210,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	}
 	l.version = cmp.Or(s.Version, cfg.Network.Version(), cfg.Newest)
 	l.Trace = cmp.Or(cfg.Trace, new(trace.Recorder))
-	l.tracer = tracer{open: map[*commit.Payment]*milestones{}, message: cfg.Clock.Now()}
+	l.tracer = tracer{message: cfg.Clock.Now()}
 	l.initVoters()
 	l.initLinks()
 	for waiter := range s.Leases.Waiters() {
@@ -214,6 +232,7 @@ func (l *Leader) entryCost() int { return maxCost * min(max(l.Threads, 1), maxTh
 
 // Receive takes a message from a door.
 func (l *Leader) Receive(from domain.MachineID, message peer.Message) {
+	l.moment = l.Clock.Now()
 	switch m := message.(type) {
 	case *peer.Ask:
 		if m.Term == l.term {
@@ -232,6 +251,7 @@ func (l *Leader) Receive(from domain.MachineID, message peer.Message) {
 
 // ReceiveFromLeader takes a message from another shard's leader.
 func (l *Leader) ReceiveFromLeader(from domain.ReplicaID, message peer.Message) {
+	l.moment = l.Clock.Now()
 	switch m := message.(type) {
 	case *peer.Link:
 		l.receiveLink(l.shard.Topology.ShardOf(from), m)
@@ -348,7 +368,11 @@ func (l *Leader) Propose() *shard.Entry {
 	r.entry.CutOff = l.silence.cutOff
 	r.entry.Acks = l.takeAcks()
 	r.entry.ExtraSlices = l.pace.extraSlices()
-	l.queue.Take(l.Clock.Now(), l.entryCost(), func(a *ask, verdict admission.Verdict) { l.take(r, a, verdict) })
+	l.moment = l.Clock.Now()
+	most := min(l.queue.Len(), l.entryCost())
+	r.asks = make([]*ask, 0, most)
+	r.entry.Calls = make([]call.Call, 0, most)
+	l.queue.Take(l.moment, l.entryCost(), func(a *ask, verdict admission.Verdict) { l.take(r, a, verdict) })
 	l.queueReinvitations()
 	l.version = max(l.version, l.Network.Version())
 	r.entry.Version = l.version
@@ -420,12 +444,18 @@ func (l *Leader) Applied(results []shard.Result) {
 	due, timing := l.shard.NextDue()
 	l.pace.noteApplied(r, l.now(), timing && due <= l.shard.Now.Lease)
 	l.noteListening(l.now())
-	l.traceEntry(r, results)
+	l.moment = l.Clock.Now()
+	l.noteBacklogs()
+	l.traceEntry(r)
 	l.loggingForgotten = l.loggingForgotten && !r.entry.Forgotten
 
 	// Calls about payments are held first, so that a party whose call decided
 	// its payment is not also sent a notice.
 	for i, a := range r.asks {
+		if i%commit.WarmAtOnce == 0 {
+			l.warmResults(r.asks[i:min(i+commit.WarmAtOnce, len(r.asks))], results[i:])
+		}
+		l.traceCall(a, results[i])
 		l.takeResult(a, results[i])
 	}
 	for _, m := range l.shard.NewlyClosing {
@@ -443,8 +473,11 @@ func (l *Leader) Applied(results []shard.Result) {
 			l.announce(p)
 		}
 	}
-	for _, p := range l.shard.Coordinator.Decided {
-		l.decided(p)
+	for payments := range slices.Chunk(l.shard.Coordinator.Decided, commit.WarmAtOnce) {
+		l.moment = l.Clock.Now()
+		for _, p := range payments {
+			l.decided(p)
+		}
 	}
 	for _, a := range r.asks {
 		l.answerIfReady(a)
@@ -461,11 +494,13 @@ func (l *Leader) Applied(results []shard.Result) {
 	for _, f := range r.after {
 		f()
 	}
+	l.reuseAsks()
 }
 
 // Tend sends what the links have, and sees to whatever has waited long enough.
 // Call it after each burst of work, and at least every tickEvery.
 func (l *Leader) Tend() {
+	l.moment = l.Clock.Now()
 	now := l.now()
 	l.tendLinks(now)
 	for a, ok := l.held.First(); ok && a.Due <= now; a, ok = l.held.First() {
@@ -473,5 +508,6 @@ func (l *Leader) Tend() {
 	}
 	l.dropSilentWaiters(now)
 	l.tendVoters(now)
-	l.meter.Age(l.Clock.Now())
+	l.meter.Age(l.moment)
+	l.reuseAsks()
 }

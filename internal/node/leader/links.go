@@ -70,6 +70,7 @@ func (l *Leader) initLinks() {
 		trimmed := ends.Trimmed(other)
 		l.links[i] = linkState{sent: trimmed, acked: trimmed, ackLogged: trimmed, logged: ends.Applied(other), loggedSum: ends.AppliedSum(other)}
 	}
+	l.noteBacklogs()
 }
 
 func (l *Leader) acknowledged(shard domain.ShardID) uint64 { return l.links[shard].acked }
@@ -139,10 +140,13 @@ func (l *Leader) acknowledge(from domain.ShardID, through uint64) {
 	k.sent = max(k.sent, through)
 	k.movedAt = l.now()
 	l.tracer.acker = from
-	for p := range l.shard.Coordinator.Owed(from, before, through) {
-		l.Tally.Messages++
-		if p.Delivered(l.acknowledged) {
-			l.delivered(p)
+	for payments := range l.shard.Coordinator.Owed(from, before, through) {
+		l.following.warm(payments)
+		for _, p := range payments {
+			l.Tally.Messages++
+			if p.Delivered(l.acknowledged) {
+				l.delivered(p)
+			}
 		}
 	}
 }
@@ -444,11 +448,25 @@ func (l *Leader) shardsOf(t *domain.Terms) iter.Seq[domain.ShardID] {
 // linkPrice multiplies the cost of a payment that needs a link whose window is full. A link is first come, first
 // served. So payments must wait for it in the queue, where members take turns, and not in its outbox.
 func (l *Leader) linkPrice(t *domain.Terms) int {
-	const unsentPerStep, highest = window / 8, 16
-	price := uint64(1)
-	for to := range l.shardsOf(t) {
-		unacknowledged := l.shard.Ends.Last(to) - l.links[to].acked
-		price = max(price, 1+(max(unacknowledged, window)-window)/unsentPerStep)
+	price := 1
+	if l.linksBackedUp {
+		for to := range l.shardsOf(t) {
+			price = max(price, l.priceOfLink(to))
+		}
 	}
-	return int(min(price, highest))
+	return price
+}
+
+func (l *Leader) priceOfLink(to domain.ShardID) int {
+	const unsentPerStep, highest = window / 8, 16
+	unacknowledged := l.shard.Ends.Last(to) - l.links[to].acked
+	return int(min(1+(max(unacknowledged, window)-window)/unsentPerStep, highest))
+}
+
+// noteBacklogs follows each entry that is applied, since only those add to the outboxes.
+func (l *Leader) noteBacklogs() {
+	l.linksBackedUp = false
+	for to := range domain.ShardID(len(l.links)) {
+		l.linksBackedUp = l.linksBackedUp || l.priceOfLink(to) > 1
+	}
 }

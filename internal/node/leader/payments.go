@@ -21,8 +21,8 @@ func (l *Leader) receivePay(a *ask, r *call.Pay) {
 	class := call.Proposal
 	if crowded(r) {
 		class = call.Other
-	} else if len(r.Terms.Fences) > 0 && !l.claims[claimOf(a.call).fingerprint()] {
-		expedited := l.queue.Expedite(a.call.Caller.Member(), admission.PaymentCost(&r.Terms), l.Clock.Now())
+	} else if len(r.Terms.Fences) > 0 && !l.claims.Get(claimOf(a.call).fingerprint()) {
+		expedited := l.queue.Expedite(a.call.Caller.Member(), admission.PaymentCost(&r.Terms), l.moment)
 		if expedited {
 			class = l.claim(a, true)
 		}
@@ -86,45 +86,47 @@ func (l *Leader) tellable(p *commit.Payment) bool {
 }
 
 // view returns a payment as terminals are shown it. Every outcome that is told comes through here.
+// Without its detail, it is good until the next view.
 func (l *Leader) view(p *commit.Payment, detail bool) *domain.Payment {
 	if p.Final() && !l.tellable(p) {
 		panic(fmt.Sprintf("leader: payment %s would be told as committed before shards %v have applied it", p.ID, p.Detail(l.acknowledged).AwaitedShards))
 	}
-	v := p.View()
-	if detail {
-		v.Detail = p.Detail(l.acknowledged)
+	if !detail {
+		return p.ViewIn(&l.out.view)
 	}
+	v := p.View()
+	v.Detail = p.Detail(l.acknowledged)
 	return v
 }
 
 func (l *Leader) holdForPayment(a *ask, p *commit.Payment) {
+	one := l.following.follow(p)
 	a.payment = p
-	a.next = l.onPayment[p]
+	a.next = one.asks
 	if a.next != nil {
 		a.next.prev = a
 	}
-	l.onPayment[p] = a
+	one.asks = a
 }
 
 func (l *Leader) stopHolding(a *ask) {
 	if a.next != nil {
 		a.next.prev = a.prev
 	}
-	switch {
-	case a.prev != nil:
+	if a.prev != nil {
 		a.prev.next = a.next
-	case a.next != nil:
-		l.onPayment[a.payment] = a.next
-	default:
-		delete(l.onPayment, a.payment)
+		return
 	}
+	one := l.following.find(a.payment)
+	one.asks = a.next
+	l.following.forgetIfIdle(one)
 }
 
 // answerIfReady answers an ask that has just been held, or starts its timer.
 func (l *Leader) answerIfReady(a *ask) {
 	switch {
 	case a.answered, a.payment == nil: // or it is held for a closing
-	case l.tellable(a.payment), !a.payment.Final() && !call.Waits(a.call.Request):
+	case l.tellable(a.payment), !a.payment.Final() && !a.waits:
 		l.answerAboutPayment(a)
 	default:
 		l.held.Set(a, a.Due)
@@ -140,6 +142,7 @@ func wantsDetail(a *ask) bool {
 func (l *Leader) answerAboutPayment(a *ask) {
 	p := a.payment
 	l.stopHolding(a)
+	l.spent = append(l.spent, a)
 	if p.Final() && !l.tellable(p) { // it is not pending, and "committed" would be too early
 		l.reply(a, domain.Refuse(domain.Unavailable, "payment %s waits for shards %v to answer: ask again with the same id",
 			p.ID, p.Detail(l.acknowledged).AwaitedShards).InDoubt())
@@ -149,6 +152,7 @@ func (l *Leader) answerAboutPayment(a *ask) {
 }
 
 func (l *Leader) decided(p *commit.Payment) {
+	l.traceDecision(p)
 	if p.State == domain.Aborted {
 		l.Tally.Aborted++
 		l.meter.Add(p.Terms.Proposer, admission.KeptBytes, paymentBytes(&p.Terms))
@@ -182,8 +186,10 @@ func (l *Leader) receiveWatch(door domain.MachineID, m *peer.Watch) {
 			l.Network.Send(door, &peer.Outcome{Payment: domain.Payment{ID: id}})
 		case l.tellable(p):
 			l.Network.Send(door, &peer.Outcome{Payment: *l.view(p, false)})
-		case !slices.Contains(l.watched[id], door):
-			l.watched[id] = append(l.watched[id], door)
+		default:
+			if one := l.following.follow(p); !slices.Contains(one.watchers, door) {
+				one.watchers = append(one.watchers, door)
+			}
 		}
 	}
 }
@@ -191,18 +197,21 @@ func (l *Leader) receiveWatch(door domain.MachineID, m *peer.Watch) {
 // announce tells an outcome, or that a payment is authorised, to whoever waits for it, and sends a notice to the
 // parties that do not.
 func (l *Leader) announce(p *commit.Payment) {
-	outcome, held := l.view(p, false), l.onPayment[p]
+	outcome, one := l.view(p, false), l.following.follow(p)
+	held := one.asks
 	for a := held; a != nil; a = a.next {
 		if wantsDetail(a) {
 			l.reply(a, l.view(p, true))
 		} else {
 			l.reply(a, outcome)
 		}
+		l.spent = append(l.spent, a)
 	}
-	delete(l.onPayment, p)
-	for _, door := range l.watched[p.ID] {
+	for _, door := range one.watchers {
 		l.Network.Send(door, &peer.Outcome{Payment: *outcome})
 	}
-	delete(l.watched, p.ID)
+	one.asks = nil
+	one.watchers = nil
+	l.following.forgetIfIdle(one)
 	l.notifyParties(p, outcome, held)
 }

@@ -10,17 +10,18 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
-// maxTraced bounds the open payments whose times are noted. When it is reached, the older half is
-// forgotten, so that payments which stay open, as authorisations do, never keep new ones out.
+// maxTraced bounds the open payments whose times are noted. When it is reached, each new one takes the place
+// of another, in turn. So payments which stay open, as authorisations do, never keep new ones out.
 const maxTraced = 1 << 15
 
 // A tracer notes the times that package trace is told. All are on the Clock.
 type tracer struct {
-	// Invariant: each is open, was proposed under this leader, and is removed when it is delivered.
-	open, older map[*commit.Payment]*milestones
-	message     time.Duration  // when the one in hand reached this server
-	acker       domain.ShardID // that sent the latest acknowledgement
-	entry       passage        // of the one that is being applied
+	// Invariant: this many followed payments are traced. Each is open, and was proposed under this leader.
+	open    int
+	hand    int            // the place of the last that had to make room
+	message time.Duration  // when the one in hand reached this server
+	acker   domain.ShardID // that sent the latest acknowledgement
+	entry   passage        // of the one that is being applied
 }
 
 // A passage is a call's way through the log.
@@ -34,19 +35,22 @@ type milestones struct {
 	decided            time.Duration
 }
 
-func (t *tracer) begin(p *commit.Payment, m *milestones) {
-	if len(t.open) >= maxTraced/2 {
-		t.older = t.open
-		t.open = map[*commit.Payment]*milestones{}
+func (l *Leader) beginTrace(one *followed) {
+	t, places := &l.tracer, l.following.places
+	for t.open >= maxTraced {
+		t.hand = (t.hand + 1) % len(places)
+		if places[t.hand].traced {
+			l.endTrace(&places[t.hand])
+		}
 	}
-	t.open[p] = m
+	one.traced = true
+	t.open++
 }
 
-func (t *tracer) find(p *commit.Payment) *milestones {
-	if m := t.open[p]; m != nil {
-		return m
-	}
-	return t.older[p]
+func (l *Leader) endTrace(one *followed) {
+	one.traced = false
+	l.tracer.open--
+	l.following.forgetIfIdle(one)
 }
 
 // NoteArrival says when the messages that follow reached this server. They may have waited since.
@@ -58,34 +62,32 @@ func (l *Leader) NoteReplicated() {
 	l.pace.applyingSince = l.now()
 }
 
-// traceEntry must see an entry's results before any payment is delivered.
-func (l *Leader) traceEntry(r *round, results []shard.Result) {
+// traceEntry comes before an entry's results are taken.
+func (l *Leader) traceEntry(r *round) {
 	t := &l.tracer
 	t.entry.proposed = time.Duration(r.entry.Lease) - l.offset
-	t.entry.applied = l.Clock.Now()
-	for i, a := range r.asks {
-		t.noteCall(a, results[i])
-	}
-	for _, p := range l.shard.Coordinator.Decided {
-		if m := t.find(p); m != nil {
-			m.decided = t.entry.applied
-		}
-	}
+	t.entry.applied = l.moment
 	for _, arrived := range r.batchArrivals {
 		l.Trace.Observe(trace.OtherShard, t.entry.applied-arrived)
 	}
 }
 
-func (t *tracer) noteCall(a *ask, result shard.Result) {
-	passed := t.entry
+// traceCall must see all of an entry's calls before any payment is delivered.
+func (l *Leader) traceCall(a *ask, result shard.Result) {
+	if result.Payment == nil {
+		return
+	}
+	passed := l.tracer.entry
 	passed.arrived = a.reached
 	switch a.call.Request.(type) {
 	case *call.Pay:
-		if result.Payment != nil && !result.Repeat {
-			t.begin(result.Payment, &milestones{proposal: passed, preparing: result.Payment.Preparing()})
+		if !result.Repeat {
+			one := l.following.follow(result.Payment)
+			one.milestones = milestones{proposal: passed, preparing: result.Payment.Preparing()}
+			l.beginTrace(one)
 		}
 	case *call.Vote:
-		if m := t.find(result.Payment); m != nil && m.decided == 0 && passed.arrived >= m.lastVote.arrived {
+		if m := l.following.find(result.Payment); m != nil && m.traced && m.decided == 0 && passed.arrived >= m.lastVote.arrived {
 			m.lastVote = passed
 			m.voter = a.call.Caller
 			m.preparing = result.Payment.Preparing()
@@ -93,15 +95,26 @@ func (t *tracer) noteCall(a *ask, result shard.Result) {
 	}
 }
 
+func (l *Leader) traceDecision(p *commit.Payment) {
+	if m := l.following.find(p); m != nil {
+		m.decided = l.tracer.entry.applied
+	}
+}
+
 // traceDelivery records a payment that every shard has applied, if it committed.
 func (l *Leader) traceDelivery(p *commit.Payment) {
-	m := l.tracer.find(p)
-	delete(l.tracer.open, p)
-	delete(l.tracer.older, p)
-	if m == nil || p.State != domain.Committed {
+	one := l.following.find(p)
+	if one == nil || !one.traced {
 		return
 	}
-	traced := trace.Payment{ID: p.ID, Ended: l.Clock.Now(), Voter: m.voter}
+	if p.State == domain.Committed {
+		l.record(p, &one.milestones)
+	}
+	l.endTrace(one)
+}
+
+func (l *Leader) record(p *commit.Payment, m *milestones) {
+	traced := trace.Payment{ID: p.ID, Ended: l.moment, Voter: m.voter}
 	reached := m.proposal.arrived
 	spend := func(stage trace.Stage, until time.Duration) {
 		if until > reached {

@@ -32,7 +32,7 @@ func (n *linkedNetwork) Send(_ domain.MachineID, message peer.Message) {
 	case *peer.Link:
 		n.links = append(n.links, m)
 	case *peer.Reply:
-		n.replies = append(n.replies, m)
+		n.replies = append(n.replies, new(*m))
 	}
 }
 
@@ -113,7 +113,7 @@ func TestEachStageOfAPaymentIsTimed(t *testing.T) {
 	if held := replies[len(replies)-1].Held; held != 267*ms {
 		t.Errorf("the door is told that the proposal was held for %v", held)
 	}
-	if len(here.tracer.open) > 0 {
+	if here.tracer.open+here.following.len() > 0 {
 		t.Error("the payment's times are still kept")
 	}
 }
@@ -123,7 +123,7 @@ func TestAnAbortedPaymentLeavesNoTrace(t *testing.T) {
 	r.ask(shardtest.Transfer(hostile, 1, 1, 2, 1, honest), time.Second)
 	r.pass(time.Millisecond)
 	r.pass(time.Minute)
-	if slowest := r.Trace.Slowest(r.time); r.Tally.Aborted != 1 || len(r.tracer.open)+len(slowest) > 0 {
+	if slowest := r.Trace.Slowest(r.time); r.Tally.Aborted != 1 || r.tracer.open+r.following.len()+len(slowest) > 0 {
 		t.Errorf("after %d aborts, it keeps %v and %v", r.Tally.Aborted, r.tracer.open, slowest)
 	}
 }

@@ -1,7 +1,9 @@
 package leader
 
 import (
+	"github.com/tollgate-clearing/tollgate/internal/base/spare"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
@@ -24,4 +26,16 @@ func (l *Leader) Warm(next []peer.Letter, later []peer.Delivery) (covered int) {
 	clear(l.warming)
 	l.warming = l.warming[:0]
 	return covered
+}
+
+// warmResults reads some asks, and the payments that their calls found.
+func (l *Leader) warmResults(asks []*ask, results []shard.Result) {
+	payments := make([]*commit.Payment, 0, commit.WarmAtOnce)
+	for i, a := range asks {
+		l.following.warmed += spare.Warm(a)
+		if p := results[i].Payment; p != nil {
+			payments = append(payments, p)
+		}
+	}
+	l.following.warm(payments)
 }

@@ -320,6 +320,8 @@ func (m *Mesh) Receive(via domain.MachineID, packet []byte, deliver func(Deliver
 
 // readLetters leaves out those of replicas that the topology does not put on the sender.
 func (m *Mesh) readLetters(sender domain.MachineID, c *codec.Coder) (letters []Letter) {
+	const usualSize, most = 80, 256 // one of Raft's may take the whole packet
+	letters = slices.Grow(letters, min(len(c.Buffer())/usualSize, most))
 	for len(c.Buffer()) > 0 {
 		letters = append(letters, Letter{})
 		last := &letters[len(letters)-1]

@@ -44,7 +44,7 @@ func (m *Mesh) send(to domain.MachineID, l Letter) {
 	}
 	if len(p.body.Buffer()) >= fullPacket {
 		m.pack(to, m.clock.Now())
-	} else {
+	} else if !p.queued.Load() { // a store would wait for all of this core's earlier ones
 		p.queued.Store(true)
 	}
 }

@@ -60,6 +60,7 @@ type Router struct {
 
 	historyAsks []historyAsk // those of the last askNextAfter, in order
 	following   following
+	ask         peer.Ask // scratch space
 }
 
 type pending struct {

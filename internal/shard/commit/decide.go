@@ -75,17 +75,19 @@ func (c *Coordinator) sortOwed() {
 	}
 }
 
-// Owed visits the payments whose decisions to a shard are numbered above after, through last.
-func (c *Coordinator) Owed(to domain.ShardID, after, last uint64) iter.Seq[*Payment] {
-	return func(yield func(*Payment) bool) {
+// Owed visits the payments whose decisions to a shard are numbered above after, through last. It lends WarmAtOnce at a time.
+func (c *Coordinator) Owed(to domain.ShardID, after, last uint64) iter.Seq[[]*Payment] {
+	return func(yield func([]*Payment) bool) {
 		queue := c.owed[to]
 		byNumber := func(o owed, n uint64) int { return cmp.Compare(o.number, n) }
 		first, _ := slices.BinarySearchFunc(queue, after+1, byNumber)
 		end, _ := slices.BinarySearchFunc(queue, last+1, byNumber)
-		queue = queue[first:end]
-		for i, o := range queue {
-			c.warmOwed(ToWarm(queue, i))
-			if !yield(o.payment) {
+		for some := range slices.Chunk(queue[first:end], WarmAtOnce) {
+			payments := make([]*Payment, 0, WarmAtOnce)
+			for _, o := range some {
+				payments = append(payments, o.payment)
+			}
+			if !yield(payments) {
 				return
 			}
 		}

@@ -1,6 +1,8 @@
 package commit
 
 import (
+	"slices"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/spare"
@@ -15,14 +17,6 @@ import (
 // WarmAtOnce is how many fit in the nearest caches together.
 const WarmAtOnce = 32
 
-// ToWarm returns the piece of a list that is to be warmed before item i is taken, if any.
-func ToWarm[T any](list []T, i int) []T {
-	if i%WarmAtOnce != 0 {
-		return nil
-	}
-	return list[i:min(i+WarmAtOnce, len(list))]
-}
-
 // warming is what has yet to be read. Its lists are empty between two uses.
 type warming struct {
 	hashes   []uint32 // of the ids of payments
@@ -35,14 +29,14 @@ type warming struct {
 
 // forEach visits payments that were gathered in c.batch.
 func (c *Coordinator) forEach(batch []*Payment, visit func(*Payment)) {
-	for i, p := range batch {
-		if ahead := ToWarm(batch, i); ahead != nil {
-			c.warm(ahead)
-			for _, p := range ahead {
-				c.warming.sum += c.open.warm(hashOf(&p.ID)) + c.settled.warm(&p.ID)
-			}
+	for some := range slices.Chunk(batch, WarmAtOnce) {
+		c.warm(some)
+		for _, p := range some {
+			c.warming.sum += c.open.warm(hashOf(&p.ID)) + c.settled.warm(&p.ID)
 		}
-		visit(p)
+		for _, p := range some {
+			visit(p)
+		}
 	}
 	clear(batch)
 	c.batch = batch
@@ -54,12 +48,6 @@ func (c *Coordinator) warm(payments []*Payment) {
 		sum += spare.Warm(p)
 	}
 	c.warming.sum += sum
-}
-
-func (c *Coordinator) warmOwed(queue []owed) {
-	for _, o := range queue {
-		c.warming.sum += spare.Warm(o.payment)
-	}
 }
 
 // Warm reads the proposals and votes among some calls, and the payments that they name.
