@@ -38,8 +38,8 @@ func (c *Coordinator) Authorisations() int { return c.authorisations }
 // places returns how much of its room a payment takes: one for each other shard that its abort may have
 // to tell, and at least one. So the rooms bound the work that can fall due at one moment.
 func (c *Coordinator) places(p *Payment) (places int32) {
-	for i, shard := range p.shards {
-		if shard != c.Self && !slices.Contains(p.shards[:i], shard) {
+	for i, shard := range p.shards() {
+		if shard != c.Self && !slices.Contains(p.shards()[:i], shard) {
 			places++
 		}
 	}

@@ -230,7 +230,7 @@ func (c *Coordinator) admit(p *Payment) *domain.Problem {
 			p.Terms.VoteTimeout, c.Limits.MaxVoteTimeout)
 	}
 	member := p.ID.Member()
-	for _, voter := range p.parties[1:] {
+	for _, voter := range p.Parties()[1:] {
 		if voter.WholeMember() && c.Version < version.Second {
 			return domain.Refuse(domain.NotPermitted, "in version %v a member cannot vote: name one of its terminals, or ask an operator to run tollgate upgrade finish", c.Version)
 		}
@@ -241,12 +241,12 @@ func (c *Coordinator) admit(p *Payment) *domain.Problem {
 	if !c.rooms.admit(member, p.Terms.Authorisation(), &c.Limits) {
 		return domain.Refuse(domain.Quota, "member %d has its share of shard %d's room for such payments: finish or cancel some", member, c.Self).After(retryAfter)
 	}
-	for _, voter := range p.parties[1:] {
+	for _, voter := range p.Parties()[1:] {
 		if !c.invited.admits(voter, member, c.Limits.InvitationsPerVoter) {
 			return domain.Refuse(domain.Quota, "member %d has its share of voter %s's invitations: wait for its votes", member, voter).After(retryAfter)
 		}
 	}
-	for _, shard := range p.shards {
+	for _, shard := range p.shards() {
 		if out := c.Links.Stalled(shard); out > 0 {
 			return domain.Refuse(domain.Unavailable, "shard %d is not answering: ask again with the same id", shard).After(domain.OutageRetry(out))
 		}
@@ -312,7 +312,7 @@ func (c *Coordinator) Vote(voter domain.TerminalID, v *call.Vote) (*Payment, *do
 		if bit == p.sharedSeat() {
 			p.standIn = voter
 		}
-		c.invited.answered(p, p.parties[bits.TrailingZeros32(bit)])
+		c.invited.answered(p, p.Parties()[bits.TrailingZeros32(bit)])
 		c.agree(p, voter)
 	default:
 		c.abort(p, domain.Outcome{Reason: domain.Declined, Culprit: voter})
@@ -403,8 +403,8 @@ func (c *Coordinator) advance(p *Payment) {
 		return
 	}
 	// Otherwise a thief could leave payments open, for an accomplice to finish after the revocation.
-	if i := slices.IndexFunc(p.parties, c.IsRevoked); i >= 0 {
-		c.abort(p, domain.Outcome{Reason: domain.Revoked, Culprit: p.parties[i]})
+	if i := slices.IndexFunc(p.Parties(), c.IsRevoked); i >= 0 {
+		c.abort(p, domain.Outcome{Reason: domain.Revoked, Culprit: p.Parties()[i]})
 	} else if i := slices.IndexFunc(p.CastBy(), c.IsRevoked); i >= 0 {
 		c.abort(p, domain.Outcome{Reason: domain.Revoked, Culprit: p.CastBy()[i]})
 	} else if p.standIn != 0 && c.IsRevoked(p.standIn) {

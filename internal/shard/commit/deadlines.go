@@ -28,8 +28,8 @@ func (c *Coordinator) expireIfDue(p *Payment) {
 	if p.Terms.Authorisation() && p.State == domain.Pending { // its payee could not yet have captured it
 		excused |= proposerBit
 	}
-	if silent := bits.TrailingZeros32(^excused); silent < len(p.parties) {
-		why.Culprit = p.parties[silent]
+	if silent := bits.TrailingZeros32(^excused); silent < len(p.Parties()) {
+		why.Culprit = p.Parties()[silent]
 	}
 	c.abort(p, why)
 }

@@ -60,7 +60,7 @@ func (c *Coordinator) decision(p *Payment, shard domain.ShardID, part items) *De
 // else's, so only a third shard can be behind.
 func (c *Coordinator) keepsPins(p *Payment, shard domain.ShardID, part items) bool {
 	return p.State == domain.Committed && part&p.fences() != 0 &&
-		slices.ContainsFunc(p.shards, func(other domain.ShardID) bool { return other != shard && other != c.Self })
+		slices.ContainsFunc(p.shards(), func(other domain.ShardID) bool { return other != shard && other != c.Self })
 }
 
 func (c *Coordinator) noteOwed(p *Payment) {

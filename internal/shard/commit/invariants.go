@@ -45,7 +45,7 @@ func (c *Coordinator) CheckInvariants(inOutbox func(to domain.ShardID, number ui
 			}
 		}
 		counted.of(p.Terms.Authorisation()).Add(p.ID.Member(), c.places(p))
-		for _, voter := range p.parties[1:] {
+		for _, voter := range p.Parties()[1:] {
 			if !p.Final() && p.Yes&p.bit(voter) == 0 {
 				invited[voter] = cmp.Or(invited[voter], new(quota.Tally[domain.MemberID]))
 				invited[voter].Add(p.ID.Member(), 1)
@@ -77,7 +77,7 @@ func (p *Payment) checkProgress() error {
 	switch {
 	case p.asked&^p.signed() != 0:
 		wrong = "asked for what is not signed"
-	case slices.ContainsFunc(p.parties, p.castByNobody):
+	case slices.ContainsFunc(p.Parties(), p.castByNobody):
 		wrong = "a member's vote that no gateway cast"
 	case p.prepared&^p.asked != 0:
 		wrong = "prepared what was not asked for"

@@ -64,12 +64,11 @@ func (l *invitationList) note(p *Payment, change int32) {
 }
 
 func (v *invitations) add(p *Payment) {
-	p.invitations = append(p.inline.invitations[:0], make([]invitation, len(p.parties)-1)...)
-	for i, voter := range p.parties[1:] {
+	for i, voter := range p.Parties()[1:] {
 		if p.Yes&p.bit(voter) != 0 {
 			continue
 		}
-		list, added := v.byVoter.At(voter), &p.invitations[i]
+		list, added := v.byVoter.At(voter), &p.invitations()[i]
 		*added = invitation{payment: p, older: list.newest}
 		if list.newest != nil {
 			list.newest.newer = added
@@ -80,11 +79,11 @@ func (v *invitations) add(p *Payment) {
 }
 
 func (v *invitations) answered(p *Payment, voter domain.TerminalID) {
-	i := slices.Index(p.parties[1:], voter)
-	if i < 0 || p.invitations[i].payment == nil {
+	i := slices.Index(p.Parties()[1:], voter)
+	if i < 0 || p.invitations()[i].payment == nil {
 		return
 	}
-	list, gone := v.byVoter.Find(voter), &p.invitations[i]
+	list, gone := v.byVoter.Find(voter), &p.invitations()[i]
 	if gone.older != nil {
 		gone.older.newer = gone.newer
 	}
@@ -101,7 +100,7 @@ func (v *invitations) answered(p *Payment, voter domain.TerminalID) {
 }
 
 func (v *invitations) remove(p *Payment) {
-	for _, voter := range p.parties[1:] {
+	for _, voter := range p.Parties()[1:] {
 		v.answered(p, voter)
 	}
 }

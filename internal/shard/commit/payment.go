@@ -67,20 +67,25 @@ type Payment struct {
 	parts *part // the first of those on this shard
 
 	// The rest follows from the terms.
-	digest      domain.Digest // zero until it is needed
-	parties     []domain.TerminalID
-	shards      []domain.ShardID // of each item
-	invitations []invitation     // one for each party but the proposer
+	digest domain.Digest // zero until it is needed
+	long   *lists        // nil if inline has room for them
 
-	// inline holds the lists above, and the terms', while they are short, as most are. So a payment is one piece of memory, and not seven.
+	// inline holds a payment's lists while they are short, as most are. So it is one piece of memory, and not seven.
 	inline struct {
 		legs        [3]domain.Leg
 		voters      [1]domain.TerminalID
 		owed        [1]decisionSent
-		parties     [2]domain.TerminalID
+		parties     [2]domain.TerminalID // the second may be zero
 		shards      [4]domain.ShardID
 		invitations [1]invitation
 	}
+}
+
+// lists are what Parties, shards and invitations return.
+type lists struct {
+	parties     []domain.TerminalID
+	shards      []domain.ShardID
+	invitations []invitation
 }
 
 // A Ref points to a payment that may be settled before it is next looked at.
@@ -133,15 +138,44 @@ func (p *Payment) Fields(c *codec.Coder) {
 }
 
 func (p *Payment) derive(topology *domain.Topology) *Payment {
-	p.parties = p.Terms.PartiesIn(p.inline.parties[:])
-	p.shards = p.inline.shards[:0]
+	parties, shards := p.Terms.PartiesIn(p.inline.parties[:]), p.inline.shards[:0]
 	for _, leg := range p.Terms.Legs {
-		p.shards = append(p.shards, topology.ShardOfAccount(leg.Account))
+		shards = append(shards, topology.ShardOfAccount(leg.Account))
 	}
 	for _, fence := range p.Terms.Fences {
-		p.shards = append(p.shards, topology.ShardOfResource(fence.Resource))
+		shards = append(shards, topology.ShardOfResource(fence.Resource))
+	}
+	if len(parties) > len(p.inline.parties) || len(shards) > len(p.inline.shards) {
+		p.long = &lists{parties, shards, make([]invitation, len(parties)-1)}
 	}
 	return p
+}
+
+// Parties returns everyone who must say yes, the proposer first.
+func (p *Payment) Parties() []domain.TerminalID {
+	switch {
+	case p.long != nil:
+		return p.long.parties
+	case p.inline.parties[1] == 0:
+		return p.inline.parties[:1]
+	}
+	return p.inline.parties[:]
+}
+
+// shards returns the shard of each item.
+func (p *Payment) shards() []domain.ShardID {
+	if p.long != nil {
+		return p.long.shards
+	}
+	return p.inline.shards[:len(p.Terms.Legs)+len(p.Terms.Fences)]
+}
+
+// invitations has one for each party but the proposer, in their order.
+func (p *Payment) invitations() []invitation {
+	if p.long != nil {
+		return p.long.invitations
+	}
+	return p.inline.invitations[:]
 }
 
 // Digest returns the digest of the terms. Followers never need that of a payment without voters.
@@ -155,8 +189,8 @@ func (p *Payment) Digest() domain.Digest {
 // Final reports whether the outcome is fixed.
 func (p *Payment) Final() bool { return p.State.Final() }
 
-func (p *Payment) allItems() items  { return 1<<len(p.shards) - 1 }
-func (p *Payment) allSaidYes() bool { return p.Yes == 1<<len(p.parties)-1 }
+func (p *Payment) allItems() items  { return 1<<(len(p.Terms.Legs)+len(p.Terms.Fences)) - 1 }
+func (p *Payment) allSaidYes() bool { return p.Yes == 1<<len(p.Parties())-1 }
 
 func (p *Payment) mayCommit() bool { return p.allSaidYes() && p.prepared|p.certain == p.allItems() }
 
@@ -166,17 +200,17 @@ func (p *Payment) agreed() bool {
 	if p.Terms.Authorisation() {
 		yes |= proposerBit
 	}
-	return yes == 1<<len(p.parties)-1 && p.prepared|p.certain == p.allItems()
+	return yes == 1<<len(p.Parties())-1 && p.prepared|p.certain == p.allItems()
 }
 
 func (p *Payment) progress() string {
 	return fmt.Sprintf("yes %b and no %b of %d parties; asked %b, prepared %b and certain %b of %d items",
-		p.Yes, p.No, len(p.parties), p.asked, p.prepared, p.certain, len(p.shards))
+		p.Yes, p.No, len(p.Parties()), p.asked, p.prepared, p.certain, len(p.shards()))
 }
 
 // bit returns a terminal's bit among the parties, or 0 for a stranger.
 func (p *Payment) bit(terminal domain.TerminalID) uint32 {
-	if i := slices.Index(p.parties, terminal); i >= 0 {
+	if i := slices.Index(p.Parties(), terminal); i >= 0 {
 		return 1 << i
 	}
 	return 0
@@ -226,11 +260,12 @@ func (p *Payment) fences() items { return p.allItems() &^ (1<<len(p.Terms.Legs) 
 // byShard splits a set of items by the shard that holds them.
 func (p *Payment) byShard(set items) iter.Seq2[domain.ShardID, items] {
 	return func(yield func(domain.ShardID, items) bool) {
+		shards := p.shards()
 		for left := set & p.allItems(); left != 0; {
 			first := bits.TrailingZeros32(uint32(left))
-			shard, here := p.shards[first], items(0)
-			for i := first; i < len(p.shards); i++ {
-				if p.shards[i] == shard {
+			shard, here := shards[first], items(0)
+			for i := first; i < len(shards); i++ {
+				if shards[i] == shard {
 					here |= left & (1 << i)
 				}
 			}
@@ -270,9 +305,6 @@ func (p *Payment) describe(m *Prepare, part items, room []domain.Leg) {
 	}
 }
 
-// Parties returns everyone who must say yes, the proposer first.
-func (p *Payment) Parties() []domain.TerminalID { return p.parties }
-
 // Preparing returns the shards that have been asked to prepare something, and have yet to say yes.
 func (p *Payment) Preparing() (shards []domain.ShardID) {
 	for shard := range p.byShard(p.asked &^ p.prepared) {
@@ -284,7 +316,7 @@ func (p *Payment) Preparing() (shards []domain.ShardID) {
 // readable reports whether a caller may see the payment.
 func (p *Payment) readable(caller domain.TerminalID) bool {
 	return caller.Operator() ||
-		slices.ContainsFunc(p.parties, func(party domain.TerminalID) bool { return party.Member() == caller.Member() })
+		slices.ContainsFunc(p.Parties(), func(party domain.TerminalID) bool { return party.Member() == caller.Member() })
 }
 
 // Delivered reports whether every shard has applied the decision, given how far
@@ -315,7 +347,7 @@ func (p *Payment) Detail(acknowledged func(domain.ShardID) uint64) *domain.Payme
 	d := &domain.PaymentDetail{Terms: p.Terms, Digest: p.Digest(), CastBy: p.CastBy(), PaymentTimes: p.PaymentTimes}
 	d.Terms.Legs = slices.Clone(p.Terms.Legs)
 	d.Terms.Voters = slices.Clone(p.Terms.Voters)
-	for i, party := range p.parties {
+	for i, party := range p.Parties() {
 		if p.Yes&(1<<i) == 0 {
 			d.AwaitedVoters = append(d.AwaitedVoters, party)
 		}

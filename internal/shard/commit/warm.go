@@ -143,7 +143,7 @@ func (s *Participant) warmRest() {
 			w.parts = append(w.parts, p.parts)
 		}
 		for i, leg := range p.Terms.Legs {
-			if !p.asked.has(i) && p.shards[i] == s.Self {
+			if !p.asked.has(i) && p.shards()[i] == s.Self {
 				w.ids = append(w.ids, leg.Account)
 			}
 		}
