@@ -3,8 +3,6 @@ package server
 import (
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/tollgate-clearing/tollgate/internal/node/trace"
 	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
@@ -12,9 +10,9 @@ import (
 )
 
 func newRecorder(r *metrics.Registry) *trace.Recorder {
-	bounds := prometheus.ExponentialBucketsRange(0.000_125, 4.096, 31) // two for each doubling
-	stages := r.Histogram("stage_seconds", "The time that payments spent in each stage, which tollgate slow --help explains.", bounds, "stage")
-	return trace.NewRecorder(func(stage string) trace.Observer { return stages.WithLabelValues(stage) })
+	recorder := new(trace.Recorder)
+	r.Histograms("stage_seconds", "The time that payments spent in each stage, which tollgate slow --help explains.", "stage", recorder.Histograms)
+	return recorder
 }
 
 func (s *server) slowPayments() (slow []*pb.SlowPayment) {

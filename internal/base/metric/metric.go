@@ -12,3 +12,10 @@ type Reading struct {
 	// Labels tell apart the readings that share a name. They may be nil.
 	Labels map[string]string
 }
+
+// A Histogram is a distribution of times, in seconds.
+type Histogram struct {
+	Count  uint64
+	Sum    float64
+	AtMost map[float64]uint64 // how many were within each bound
+}

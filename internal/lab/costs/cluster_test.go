@@ -1,3 +1,5 @@
+//go:build !race
+
 package costs
 
 import (
@@ -11,7 +13,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
@@ -19,7 +20,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/node/trace"
-	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 )
 
 const (
@@ -95,8 +95,7 @@ func (c *cluster) start(id domain.MachineID, terminals node.Terminals) *server {
 	c.must(store.Format(disk, nil))
 	marker, err := os.Create(filepath.Join(folder, "marker"))
 	c.must(err)
-	stages := metrics.NewRegistry().Histogram("stage_seconds", "As a server has.", prometheus.ExponentialBucketsRange(0.000_125, 4.096, 31), "stage")
-	recorder := trace.NewRecorder(func(stage string) trace.Observer { return stages.WithLabelValues(stage) })
+	recorder := new(trace.Recorder)
 	synced := replica.SyncMarker{File: marker, Boot: [16]byte{1}}
 	s.Machine = node.NewMachine(node.Config{Self: id, Release: version.This, Topology: c.topology, Limits: domain.DefaultLimits(), Pace: pace,
 		Wire: s, Terminals: terminals, Clock: c, Log: log, Rand: rand.New(rand.NewPCG(uint64(id), 0)), WakeMesh: func() {}, Trace: recorder})

@@ -1,17 +1,21 @@
+//go:build !race
+
 package costs
 
 import (
 	"runtime"
 	"testing"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 )
 
 // A bill is what each commit cost, over all servers.
 type bill map[string]float64
 
-// measure pays at a rate a second, after a quarter of a second to warm up.
+// measure makes payments at a rate a second, after a quarter of a second of them to warm up.
 func (l *load) measure(payments, rate int, begin func()) bill {
-	l.plan(rate/4, rate)
+	l.plan(min(rate/4, payments), rate)
 	l.run()
 	l.plan(payments, rate)
 	l.counts = counts{}
@@ -36,19 +40,50 @@ func (l *load) measure(payments, rate int, begin func()) bill {
 // measured marks what counts in a profile.
 func (l *load) measured() { l.run() }
 
+// The limits are a fifth or so above what is measured. The clock is the test's own, so a crowded machine changes no packet or
+// sync. Only Pebble's flushes and compactions run by themselves, and these runs are too short to need many. Lower a limit with each gain.
+func TestACommitStaysWithinItsCounts(t *testing.T) {
+	shorttest.Skip(t)
+	for _, c := range []struct {
+		name         string
+		shards, rate int
+		limits       bill
+	}{
+		{"one busy shard", 1, 40_000, bill{"allocations": 28, "heap-B": 17_000, "packets": 0.31, "packet-B": 680, "syncs": 0.068, "log-B": 950}},
+		{"four shards at the peak", 4, 10_000, bill{"allocations": 125, "heap-B": 20_000, "packets": 6.1, "packet-B": 1400, "syncs": 0.95, "log-B": 1750}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			costs := newLoad(t, c.shards, 25_000, reference).measure(c.rate, c.rate, func() {})
+			t.Log(costs)
+			for unit, limit := range c.limits {
+				if cost := costs[unit]; cost == 0 || cost > limit {
+					t.Errorf("a commit costs %.4g %s, and should cost at most %v: see go test -bench Commit -benchtime 250000x -memprofile", cost, unit, limit)
+				}
+			}
+		})
+	}
+}
+
 // BenchmarkCommit reports the time of each of the servers' goroutines for a commit, and the counts. Both followers' time is added up.
 // Give it a number of payments, such as -benchtime 300000x.
 func BenchmarkCommit(b *testing.B) {
 	for _, c := range []struct {
-		name   string
-		shards int
-		mix    mix
-	}{{"reference", 1, reference}, {"simple", 1, simple}, {"one-vote", 1, oneVote}, {"four-shards", 4, reference}} {
+		name         string
+		shards, rate int
+		mix          mix
+	}{
+		{"reference", 1, 100_000, reference},
+		{"simple", 1, 100_000, simple},
+		{"one-vote", 1, 100_000, oneVote},
+		{"four-shards", 4, 100_000, reference},
+		{"peak", 4, 10_000, reference},
+	} {
 		b.Run(c.name, func(b *testing.B) {
-			if b.N == 1 {
-				return
+			accounts := 1_250_000
+			if b.N == 1 { // as it first is, and in CI
+				accounts = 25_000
 			}
-			for unit, cost := range newLoad(b, c.shards, 1_250_000, c.mix).measure(b.N, 100_000, b.ResetTimer) {
+			for unit, cost := range newLoad(b, c.shards, accounts, c.mix).measure(b.N, c.rate, b.ResetTimer) {
 				b.ReportMetric(cost, unit+"/op")
 			}
 		})

@@ -142,9 +142,6 @@ func (l *Leader) cost(c call.Call) int {
 
 // endingPrice is the price of the links down which a vote or a cancel may send prepares or a decision. For any other ask it is 1.
 func (l *Leader) endingPrice(a *ask) int {
-	if !l.linksBackedUp {
-		return 1
-	}
 	var p *commit.Payment
 	switch r := a.call.Request.(type) {
 	case *call.Vote:
@@ -160,11 +157,12 @@ func (l *Leader) endingPrice(a *ask) int {
 
 // reprice looks at the links again when an ask's turn comes. Otherwise a burst that was queued while they were empty would fill them cheaply.
 func (l *Leader) reprice(a *ask) int {
+	if !l.outlook.backedUp {
+		return 0
+	}
 	switch a.call.Request.(type) {
 	case *call.Pay, *call.Vote, *call.Cancel:
-		if l.linksBackedUp {
-			a.cost = max(a.cost, int32(l.cost(a.call)*l.endingPrice(a)))
-		}
+		a.cost = max(a.cost, int32(l.cost(a.call)*l.endingPrice(a)))
 	}
 	return int(a.cost)
 }

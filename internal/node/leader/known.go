@@ -81,9 +81,9 @@ func (l *Leader) markCertain(r *call.Pay) {
 		// A commit cannot be told until its shards have it, and an abort can. So
 		// a shard that seems to be down is asked first.
 		shard := l.shard.Topology.ShardOfAccount(leg.Account)
-		owner := l.Network.Leader(shard).Replica
+		owner := l.prospect(shard).leader
 		switch {
-		case shard == l.shard.Self || owner == 0 || !l.Network.ReplicaAlive(owner):
+		case shard == l.shard.Self || owner == 0:
 		case l.known.has(fact{blockOf(leg.Account), shard, leg.Currency, true}, leg.Account), l.known.has(fact{leg.Account, shard, leg.Currency, false}, leg.Account):
 			r.Certain |= 1 << i
 		default:

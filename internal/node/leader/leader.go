@@ -141,8 +141,7 @@ type Leader struct {
 	tracer   tracer
 	calendar calendar
 
-	// linksBackedUp is false only while every link's price is 1.
-	linksBackedUp bool
+	outlook outlook
 	// moment is the Clock as the present message or entry was taken up. Reading it at each step would cost a tenth of a payment.
 	moment time.Duration
 
@@ -369,6 +368,7 @@ func (l *Leader) Propose() *shard.Entry {
 	r.entry.Acks = l.takeAcks()
 	r.entry.ExtraSlices = l.pace.extraSlices()
 	l.moment = l.Clock.Now()
+	l.lookOut()
 	most := min(l.queue.Len(), l.entryCost())
 	r.asks = make([]*ask, 0, most)
 	r.entry.Calls = make([]call.Call, 0, most)
@@ -445,7 +445,6 @@ func (l *Leader) Applied(results []shard.Result) {
 	l.pace.noteApplied(r, l.now(), timing && due <= l.shard.Now.Lease)
 	l.noteListening(l.now())
 	l.moment = l.Clock.Now()
-	l.noteBacklogs()
 	l.traceEntry(r)
 	l.loggingForgotten = l.loggingForgotten && !r.entry.Forgotten
 

@@ -70,7 +70,6 @@ func (l *Leader) initLinks() {
 		trimmed := ends.Trimmed(other)
 		l.links[i] = linkState{sent: trimmed, acked: trimmed, ackLogged: trimmed, logged: ends.Applied(other), loggedSum: ends.AppliedSum(other)}
 	}
-	l.noteBacklogs()
 }
 
 func (l *Leader) acknowledged(shard domain.ShardID) uint64 { return l.links[shard].acked }
@@ -331,6 +330,9 @@ func (l *Leader) stopped(to domain.ShardID) bool {
 // checkLinks refuses what would begin, and never end, because it needs a stopped link. A repeat is answered as ever.
 // A payment would take the payer's money. After a closing nobody could read the account, and after a period's close no settlement.
 func (l *Leader) checkLinks(request call.Request) *domain.Problem {
+	if !l.outlook.stopped {
+		return nil
+	}
 	switch r := request.(type) {
 	case *call.Pay:
 		for other := range l.shardsOf(&r.Terms) {
@@ -449,10 +451,8 @@ func (l *Leader) shardsOf(t *domain.Terms) iter.Seq[domain.ShardID] {
 // served. So payments must wait for it in the queue, where members take turns, and not in its outbox.
 func (l *Leader) linkPrice(t *domain.Terms) int {
 	price := 1
-	if l.linksBackedUp {
-		for to := range l.shardsOf(t) {
-			price = max(price, l.priceOfLink(to))
-		}
+	for to := range l.shardsOf(t) {
+		price = max(price, l.priceOfLink(to))
 	}
 	return price
 }
@@ -461,12 +461,4 @@ func (l *Leader) priceOfLink(to domain.ShardID) int {
 	const unsentPerStep, highest = window / 8, 16
 	unacknowledged := l.shard.Ends.Last(to) - l.links[to].acked
 	return int(min(1+(max(unacknowledged, window)-window)/unsentPerStep, highest))
-}
-
-// noteBacklogs follows each entry that is applied, since only those add to the outboxes.
-func (l *Leader) noteBacklogs() {
-	l.linksBackedUp = false
-	for to := range domain.ShardID(len(l.links)) {
-		l.linksBackedUp = l.linksBackedUp || l.priceOfLink(to) > 1
-	}
 }

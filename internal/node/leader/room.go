@@ -17,10 +17,10 @@ func (l *Leader) checkRoom(request call.Request) *domain.Problem {
 	if !ok {
 		return nil
 	}
-	full, short := l.shard.Self, l.Network.ShortOfRoom(l.shard.Self)
+	full, short := l.shard.Self, l.prospect(l.shard.Self).shortOfRoom
 	for i := 0; !short && i < len(pay.Terms.Legs); i++ {
 		full = l.shard.Topology.ShardOfAccount(pay.Terms.Legs[i].Account)
-		short = l.Network.ShortOfRoom(full)
+		short = l.prospect(full).shortOfRoom
 	}
 	if !short || l.shard.InHistory(pay) || l.shard.Coordinator.Find(pay.ID) != nil { // a repeat gets its outcome as ever
 		return nil

@@ -128,21 +128,11 @@ func TestAnAbortedPaymentLeavesNoTrace(t *testing.T) {
 	}
 }
 
-type countedWaits int
-
-func (c *countedWaits) Observe(float64) { *c++ }
-
 // Authorisations stay open for days. However many there are, ordinary payments must go on being timed.
 func TestOpenAuthorisationsDoNotStopPaymentsBeingTimed(t *testing.T) {
 	r := newRig()
 	r.shard.Ledger.Open(3, shardtest.Euros(1, 0), nil, 1, 0)
-	var timed, others countedWaits
-	r.Trace = trace.NewRecorder(func(stage string) trace.Observer {
-		if stage == "leader" {
-			return &timed
-		}
-		return &others
-	})
+	timed := func() uint64 { return r.Trace.Histograms()["leader"].Count }
 	n := uint64(0)
 	pay := func(count int, captureWithin time.Duration) {
 		for range count {
@@ -155,10 +145,10 @@ func TestOpenAuthorisationsDoNotStopPaymentsBeingTimed(t *testing.T) {
 		}
 	}
 	pay(100, 0)
-	before := timed
+	before := timed()
 	pay(40_000, domain.MaxCaptureWithin)
 	pay(100, 0)
-	if timed == before {
+	if timed() == before {
 		t.Errorf("%d of 100 payments were timed, and with %d authorisations open none of 100 is", before, r.shard.Coordinator.Authorisations())
 	}
 }

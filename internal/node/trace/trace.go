@@ -64,41 +64,27 @@ type Payment struct {
 // Wait is the time that the cluster, and no voter, is to blame for.
 func (p *Payment) Wait() time.Duration { return p.Stages[Door] + p.Stages[Leader] }
 
-// An Observer is a histogram of seconds.
-type Observer interface{ Observe(float64) }
-
-// A Recorder keeps one server's histograms and slowest payments. Its zero value keeps only the latter.
-// It is safe for concurrent use.
+// A Recorder keeps one server's histograms and slowest payments. Its zero value is ready, and it is safe for concurrent use.
 type Recorder struct {
-	histograms [stages]Observer
-
 	mu               sync.Mutex
+	histograms       [stages]histogram
 	byWait, byVoters ranking
 }
 
-// NewRecorder returns a recorder that has a histogram for each stage.
-func NewRecorder(histogram func(stage string) Observer) *Recorder {
-	r := new(Recorder)
-	for s := range stages {
-		r.histograms[s] = histogram(Stages[s].Name)
-	}
-	return r
-}
-
-// Observe counts one passage through a stage. One that took no time did not happen.
+// Observe counts one passage through a stage.
 func (r *Recorder) Observe(s Stage, took time.Duration) {
-	if took > 0 && r.histograms[s] != nil {
-		r.histograms[s].Observe(took.Seconds())
-	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.histograms[s].observe(took)
 }
 
 // Record counts a payment's stages, and keeps it if it is among the slowest. Only then is shards called.
 func (r *Recorder) Record(p *Payment, shards func() []domain.ShardID) {
-	for s, took := range p.Stages {
-		r.Observe(Stage(s), took)
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for s, took := range &p.Stages {
+		r.histograms[s].observe(took)
+	}
 	r.byWait.offer(p, p.Wait(), shards)
 	r.byVoters.offer(p, p.Stages[Voters], shards)
 }

@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -29,5 +30,22 @@ func TestTheSlowestAreKeptForAWhileAndSlowVotersHideNone(t *testing.T) {
 	}
 	if old := r.Slowest(2 * period); len(old) > 0 {
 		t.Errorf("it still has %v", old)
+	}
+}
+
+func TestAHistogramCountsEachTimeWithinEveryBoundThatItMeets(t *testing.T) {
+	r, times := new(Recorder), []time.Duration{1, 125_000, 125_001, 176_776, 176_777, 250_000, 250_001, time.Second, 4096 * time.Millisecond, time.Hour, math.MaxInt64}
+	r.Observe(Log, 0)
+	for _, took := range times {
+		r.Observe(Log, took)
+	}
+	h := r.Histograms()["log"]
+	if h.Count != uint64(len(times)) || len(h.AtMost) != 31 || h.Sum < time.Duration(math.MaxInt64).Seconds() {
+		t.Errorf("%+v", h)
+	}
+	for bound, count := range h.AtMost {
+		if want := slices.IndexFunc(times, func(took time.Duration) bool { return took.Seconds() > bound }); count != uint64(want) {
+			t.Errorf("%d took at most %v s, want %d", count, bound, want)
+		}
 	}
 }

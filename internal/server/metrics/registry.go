@@ -51,6 +51,17 @@ func (r *Registry) Histogram(name, help string, bounds []float64, labels ...stri
 	return histogram
 }
 
+// Histograms declares distributions that are kept elsewhere, one for each value of a label. Any goroutine may call read.
+func (r *Registry) Histograms(name, help, label string, read func() map[string]metric.Histogram) {
+	check(name, help, []string{label})
+	described := prometheus.NewDesc(name, help, []string{label}, nil)
+	r.instruments.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		for value, h := range read() {
+			out <- prometheus.MustNewConstHistogram(described, h.Count, h.Sum, h.AtMost, value)
+		}
+	}))
+}
+
 // Func declares a value that is kept elsewhere. Any goroutine may call read.
 func (r *Registry) Func(name, help string, read func() int64) {
 	check(name, help, nil)
