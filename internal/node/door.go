@@ -9,7 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/router"
 )
 
-// DoorTick is how often TickDoor must be called.
+// DoorTick is how often TickDoor must be called. UntilTick says when.
 const DoorTick = 25 * time.Millisecond
 
 // Terminals is the door, as the node pushes to it. No method may block.
@@ -55,6 +55,9 @@ func (m *Machine) receiveFromReplica(from domain.ReplicaID, message peer.Message
 		}
 	}
 }
+
+// UntilTick returns how long to wait for the next TickDoor, so that all machines tick together.
+func (m *Machine) UntilTick() time.Duration { return m.Mesh.UntilTick(DoorTick) }
 
 // TickDoor keeps the paths alive and the callers answered.
 func (m *Machine) TickDoor() {

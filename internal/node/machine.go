@@ -69,6 +69,7 @@ func NewMachine(cfg Config) *Machine {
 	m.Mesh = peer.NewMesh(m.Self, m.Rand.Uint32(), m.Topology, m.Clock, m.Wire)
 	m.Mesh.Release = m.Release
 	m.Mesh.Wake = m.WakeMesh
+	m.Mesh.Gap = m.Pace
 	m.Router = router.New(m.Topology, m.Clock, m.Mesh, m.Terminals, m.Rand.Uint64()>>16)
 	m.Router.Trace = m.Trace
 	m.admission.nonce = m.Rand.Uint64()

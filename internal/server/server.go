@@ -233,7 +233,7 @@ func (s *server) serve(ctx context.Context) error {
 func (s *server) tickDoor(ctx context.Context) {
 	lookout := s.door.NewLookout(s.node.Mesh, s.node.Router)
 	last := time.Now()
-	for ticks := time.Tick(node.DoorTick); ctx.Err() == nil; <-ticks {
+	for ; ctx.Err() == nil; time.Sleep(s.node.UntilTick()) {
 		notePause(s.Log, "door", time.Since(last)-node.DoorTick)
 		last = time.Now()
 		s.door.Hold()

@@ -128,6 +128,7 @@ func twoLives(t *testing.T, cluster shape, generations [2]domain.Generation) (*s
 	for _, server := range s.servers {
 		server.powerOff()
 		kept[server] = server.disk.image()
+		server.logEnd = domain.Position{} // or the rule about nonces would take it for an entry of the next life
 	}
 
 	s = beginLife(t, w, generations[1])

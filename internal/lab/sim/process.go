@@ -337,7 +337,7 @@ func (p *process) noteSynced() {
 }
 
 func (p *process) tickDoor() {
-	p.after(node.DoorTick, func() {
+	p.after(p.core.UntilTick(), func() {
 		p.core.TickDoor()
 		p.tickDoor()
 	})

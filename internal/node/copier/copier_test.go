@@ -19,6 +19,7 @@ type link struct {
 	delay         time.Duration // each way
 	loss          float64
 	unreadable    bool
+	sharers       int
 	// during, if set, is called at every step. The receiver stands still while it reports true.
 	during func(*link) (paused bool)
 
@@ -36,6 +37,8 @@ type arrival[M any] struct {
 	at      time.Duration
 	message M
 }
+
+func (l *link) CopyFrom(domain.ReplicaID) int { return max(l.sharers, 1) }
 
 func (l *link) HurryToReplica(domain.ReplicaID) {}
 
@@ -69,7 +72,7 @@ func (l *link) copies(size int, within time.Duration) bool {
 		return Burst{item[from:to], binary.AppendVarint(nil, int64(to)), to == len(item)}, nil
 	}
 	donor := &Donor{Network: l, Go: func(work func()) { work() }, MaxPiece: 256 << 10}
-	var receiver Receiver
+	receiver := Receiver{Sharers: l.CopyFrom}
 	var got, next []byte
 	receiver.Begin(0, 1, peer.Item{}, nil)
 	for ; l.now < within; l.now += time.Millisecond {
@@ -164,5 +167,13 @@ func TestADonorThatIsSilentOrCannotReadIsGivenUp(t *testing.T) {
 func TestAnEmptyItemIsCopied(t *testing.T) {
 	if l := (&link{bitsPerSecond: 1e6}); !l.copies(0, time.Second) {
 		t.Error("it did not arrive")
+	}
+}
+
+func TestACopyThatSharesALinkQueuesOnlyItsShare(t *testing.T) {
+	const size, sharers = 4 << 20, 8
+	l := &link{bitsPerSecond: 3e6, delay: time.Millisecond, sharers: sharers}
+	if !l.copies(size, l.timeFor(size)*3/2) || l.carried != size || l.longestQueue > 2*burstTime/sharers {
+		t.Errorf("by %v the link has carried %d bytes for %d, and queued for up to %v", l.now, l.carried, size, l.longestQueue)
 	}
 }

@@ -16,10 +16,12 @@ const maxPieces, minPiece = 8, 512
 // A Source reads an item from a place in it: at least size bytes, unless it ends sooner, and not many more.
 type Source func(at []byte, size int) (Burst, error)
 
-// Network is the mesh as a donor uses it, from any goroutine.
+// Network is the mesh as a copy uses it, from any goroutine.
 type Network interface {
 	SendToReplica(to domain.ReplicaID, m peer.Message)
 	HurryToReplica(to domain.ReplicaID)
+	// CopyFrom serves as a Receiver's Sharers.
+	CopyFrom(donor domain.ReplicaID) (sharers int)
 }
 
 // A Donor answers requests.

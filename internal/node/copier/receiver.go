@@ -1,7 +1,8 @@
 // Package copier moves a snapshot's rows, or a segment's file, from one replica to another at the speed of their link.
 //
 // The receiver asks for one burst at a time, and sizes each by how fast the last one arrived. So little is ever
-// queued on the link, and a heartbeat waits behind at most one burst. The donor keeps no state about a copy.
+// queued on the link, and a heartbeat waits behind at most one burst. Receivers that share a link each ask for their share of one.
+// The donor keeps no state about a copy.
 package copier
 
 import (
@@ -51,12 +52,17 @@ const (
 // for nothing. A link keeps packets in order, so an answer to that shows that all before it has arrived or is lost.
 // Otherwise: a burst is late, so it is sent twice; that makes the next one late; the link fills with repeats.
 type Receiver struct {
+	// Sharers, if set, notes that this receiver copies from a donor, and returns how many on its machine copy from that donor's machine.
+	Sharers func(donor domain.ReplicaID) int
+
 	donor  domain.ReplicaID
 	wanted peer.BurstWanted
 	phase  phase
 	burst  Burst // so far
 
-	size     int // of the next burst, or 0 for firstBurst
+	size     int // of a burst that fills the link, or 0 for firstBurst
+	share    int // of that, for the burst under way
+	sharers  int // when that was chosen
 	patience int
 
 	probeAt time.Duration
@@ -91,7 +97,10 @@ func (r *Receiver) Ask(now time.Duration) *peer.BurstWanted {
 		r.phase = awaiting
 		r.wanted.Request++
 		r.wanted.Offset = len(r.burst.Bytes)
-		r.wanted.Size = cmp.Or(r.size, firstBurst)
+		if r.wanted.Offset == 0 { // the rest of a burst is of the same burst
+			r.chooseShare()
+		}
+		r.wanted.Size = r.share
 	case r.phase == awaiting && now >= r.probeAt:
 		r.wanted.Size = 0
 	default:
@@ -100,6 +109,14 @@ func (r *Receiver) Ask(now time.Duration) *peer.BurstWanted {
 	r.asks++
 	r.probeAt = now + probeAfter
 	return new(r.wanted)
+}
+
+func (r *Receiver) chooseShare() {
+	r.sharers = 1
+	if r.Sharers != nil {
+		r.sharers = r.Sharers(r.donor)
+	}
+	r.share = max(cmp.Or(r.size, firstBurst)/r.sharers, minBurst)
 }
 
 // Receive takes a piece, and reports whether it answers the last request.
@@ -145,7 +162,7 @@ func (r *Receiver) resize(took time.Duration) {
 		return
 	}
 	fitting := int64(size-r.firstSize) * int64(burstTime) / int64(max(took, 1))
-	r.size = max(int(min(fitting, 2*int64(size))), minBurst)
+	r.size = max(int(min(fitting, 2*int64(size*r.sharers))), minBurst)
 }
 
 // Take returns the burst that has arrived, if one has. No other is asked for until then, so a slow disk slows the copy.

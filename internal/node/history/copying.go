@@ -38,6 +38,7 @@ func (h *History) turnToDonor(c *copying) {
 }
 
 func (h *History) askDonor() {
+	h.mender.receiver.Sharers = h.Network.CopyFrom
 	wanted := h.mender.receiver.Ask(h.Clock.Now())
 	if wanted != nil {
 		h.Network.SendToReplica(h.Others[h.mender.donor], wanted)

@@ -33,6 +33,7 @@ type copyRig struct {
 func (r *copyRig) Now() time.Duration                 { return r.now }
 func (r *copyRig) Wall() domain.WallTime              { return 0 }
 func (*copyRig) Send(domain.MachineID, peer.Message)  {}
+func (*copyRig) CopyFrom(domain.ReplicaID) int        { return 1 }
 func (*copyRig) Hurry(domain.MachineID)               {}
 func (r *copyRig) HurryToReplica(domain.ReplicaID)    {}
 func (r *copyRig) Go(work func())                     { work() }

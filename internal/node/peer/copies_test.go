@@ -150,7 +150,7 @@ func TestSlowDoorsDoNotMakeALeaderSeemUnfit(t *testing.T) {
 	for id := domain.MachineID(1); id <= 12; id++ {
 		n.bootIn(topology, id, 1)
 		if id%3 == 1 {
-			n.replicas[id].Lead(1)
+			n.replicas[domain.ReplicaID(id)].Lead(1)
 		}
 	}
 	doors := []domain.MachineID{5, 6, 8, 9, 11, 12}

@@ -40,6 +40,33 @@ func (c *idClock) raise(to domain.IDTime, now time.Duration) {
 // IDTime returns the id clock, or 0 if this machine has yet to hear of it.
 func (m *Mesh) IDTime() domain.IDTime { return m.idClock.read(m.clock.Now()) }
 
+// phase returns a time that all machines read alike, to about a millisecond and their distance, and that may jump ahead.
+// They tick and ping at its round numbers. So pings come together, and an idle machine is seldom woken.
+func (m *Mesh) phase(now time.Duration) time.Duration {
+	last := m.idClock.last.Load()
+	if last == nil {
+		return now
+	}
+	const wraps = 3_600_000 // milliseconds, so that the generation's bits do not overflow it
+	return time.Duration(last.time%wraps)*time.Millisecond + now - last.at
+}
+
+// UntilTick returns how long to wait for the next Tick, if they are a period apart.
+func (m *Mesh) UntilTick(period time.Duration) time.Duration {
+	return untilRound(m.phase(m.clock.Now()), period)
+}
+
+// UntilRound returns how long a replica should wait for periodic work. It is the same moment for all on a machine,
+// so their heartbeats and marks share packets. It differs between machines, so a shard's replicas do not act in step.
+func (m *Mesh) UntilRound(period time.Duration) time.Duration {
+	return untilRound(m.clock.Now()+time.Duration(m.boot), period)
+}
+
+// untilRound returns from a half to one and a half periods, so that a caller that is a little early repeats nothing.
+func untilRound(now, period time.Duration) time.Duration {
+	return period + period/2 - (now+period/2)%period
+}
+
 // IDTimeIsCurrent reports whether IDTime, if it is called afterwards, is more than what disks remember.
 func (m *Mesh) IDTimeIsCurrent() bool { return m.idClock.current.Load() }
 

@@ -138,6 +138,7 @@ type Mesh struct {
 
 	// These belong to Tick. It has been called on time ever since awakeSince.
 	tickedAt, awakeSince time.Duration
+	beat                 time.Duration   // how often pingEvery had passed in the phase
 	delays               []time.Duration // scratch space
 }
 

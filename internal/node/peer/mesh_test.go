@@ -15,7 +15,7 @@ type network struct {
 	t        *testing.T
 	now      time.Duration
 	meshes   map[domain.MachineID]*Mesh
-	replicas map[domain.MachineID]*Port // the one on each machine
+	replicas map[domain.ReplicaID]*Port
 	inFlight []flight
 	blocked  map[[2]domain.MachineID]bool // one way
 	heard    []string                     // by server 4, from server 1
@@ -59,11 +59,11 @@ func (n *network) boot(id domain.MachineID, boot uint32) {
 func (n *network) bootIn(topology *domain.Topology, id domain.MachineID, boot uint32) {
 	n.meshes[id] = NewMesh(id, boot, topology, n, port{n, id})
 	if n.replicas == nil {
-		n.replicas = map[domain.MachineID]*Port{}
+		n.replicas = map[domain.ReplicaID]*Port{}
 	}
 	for _, replica := range topology.ReplicasOn(id) {
-		n.replicas[id] = n.meshes[id].NewPort(replica)
-		n.replicas[id].Open()
+		n.replicas[replica] = n.meshes[id].NewPort(replica)
+		n.replicas[replica].Open()
 	}
 }
 
@@ -207,7 +207,7 @@ func TestASilentServerIsNotAlive(t *testing.T) {
 func TestTheHighestTermLeads(t *testing.T) {
 	n := newNetwork(t)
 	for _, step := range []struct {
-		server domain.MachineID
+		server domain.ReplicaID
 		term   uint64
 		want   Leader
 	}{{1, 5, Leader{1, 5}}, {2, 6, Leader{2, 6}}, {2, 0, Leader{0, 6}}, {1, 0, Leader{0, 6}}, {1, 7, Leader{1, 7}}} {

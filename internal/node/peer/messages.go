@@ -88,6 +88,17 @@ func ForReplica(m Message) bool {
 	return false
 }
 
+// leavesAtOnce reports whether an entry or an election may be waiting for a message.
+func leavesAtOnce(m Message) bool {
+	if raft, ok := m.(*Raft); ok {
+		switch raft.Message.GetType() {
+		case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
+			return false
+		}
+	}
+	return ForReplica(m)
+}
+
 // An Incarnation is one unbroken memory of a replica.
 type Incarnation = rejoin.Incarnation
 

@@ -13,6 +13,9 @@ import (
 // leader; so nobody syncs; so all seem quick, and hold an election that is too hasty for their disks.
 const syncRemembered = 15 * time.Second
 
+// copyLasts is how long after its last request a copy still has a share of its path.
+const copyLasts = 2 * time.Second
+
 // A Port is the mesh as one replica uses it. What it sends names that replica. It is safe for concurrent use.
 type Port struct {
 	*Mesh
@@ -23,6 +26,8 @@ type Port struct {
 	closed atomic.Bool
 	report ReplicaReport // under the mesh's reporting
 
+	copies map[domain.MachineID]time.Duration // when it last asked each for a burst; under the mesh's reporting
+
 	sync atomic.Int64 // how long the disk takes, smoothed
 	// Its last sync took lastSync, and ended at syncedAt.
 	lastSync, syncedAt atomic.Int64
@@ -30,7 +35,7 @@ type Port struct {
 
 // NewPort returns a port for a replica. Other machines take that for stopped until Open.
 func (m *Mesh) NewPort(id domain.ReplicaID) *Port {
-	p := &Port{Mesh: m, id: id, report: ReplicaReport{ID: id}}
+	p := &Port{Mesh: m, id: id, report: ReplicaReport{ID: id}, copies: map[domain.MachineID]time.Duration{}}
 	p.Working.clock = m.clock
 	p.Applying.clock = m.clock
 	return p
@@ -83,6 +88,20 @@ func (p *Port) ReplicaHealth(id domain.ReplicaID) Health {
 		h.Round = p.round(p.clock.Now())
 	}
 	return h
+}
+
+// CopyFrom notes that the replica is copying in bulk from another. It returns how many of this machine's replicas have lately copied over the same path.
+func (p *Port) CopyFrom(donor domain.ReplicaID) (sharers int) {
+	from, now := p.topology.MachineOf(donor), p.clock.Now()
+	p.reporting.Lock()
+	defer p.reporting.Unlock()
+	p.copies[from] = now
+	for _, other := range p.ports {
+		if at, copied := other.copies[from]; other != p && copied && now-at < copyLasts {
+			sharers++
+		}
+	}
+	return sharers + 1
 }
 
 // NoteSync takes the time that the replica's disk took. Only one goroutine may call it.

@@ -39,7 +39,7 @@ func (m *Mesh) send(to domain.MachineID, l Letter) {
 	if _, isPiece := l.Message.(*Piece); isPiece {
 		p.kept.nextHasPiece = true
 	}
-	if ForReplica(l.Message) {
+	if leavesAtOnce(l.Message) {
 		p.urgent.Store(true)
 	}
 	if len(p.body.Buffer()) >= fullPacket {
@@ -143,8 +143,11 @@ func (m *Mesh) Tick() {
 		m.awakeSince = now
 	}
 	m.delays = m.delays[:0]
+	beat := m.phase(now) / pingEvery
+	onBeat := beat != m.beat
+	m.beat = beat
 	for _, id := range m.topology.Machines() {
-		m.tickPath(id, now)
+		m.tickPath(id, now, onBeat)
 	}
 	if news := m.measure(now, elapsed); news {
 		m.tellAll()
@@ -172,11 +175,11 @@ func (m *Mesh) measure(now, elapsed time.Duration) (news bool) {
 	return news
 }
 
-func (m *Mesh) tickPath(to domain.MachineID, now time.Duration) {
+func (m *Mesh) tickPath(to domain.MachineID, now time.Duration, onBeat bool) {
 	p := m.path(to)
 	p.sending.Lock()
 	defer p.sending.Unlock()
-	if now-p.sentAt >= pingEvery || p.receipt.due(now) {
+	if quiet := now - p.sentAt; quiet >= pingEvery || onBeat && quiet >= pingEvery/2 || p.receipt.due(now) {
 		p.queued.Store(true)
 	}
 	if to == m.self {

@@ -52,6 +52,8 @@ type Config struct {
 	Log                       Log
 	// FirstRound must be random, so that answers to an earlier process are not taken for answers to this one.
 	FirstRound uint64
+	// UntilRound, if set, shortens or lengthens a period so that many shards' marks share a witness's sync.
+	UntilRound func(period time.Duration) time.Duration
 }
 
 // A Gate is one replica's count of who stands behind it.
@@ -143,7 +145,7 @@ func (g *Gate) Ask(now time.Duration, send func(witness int, request peer.Witnes
 			request.Tag = g.round
 			w.asked = request
 			w.awaited = true
-			w.askAt = now + AskEvery
+			w.askAt = now + g.untilNextAsk()
 			if g.role == Trying || g.role == Campaigning {
 				w.askAt = Never
 			}
@@ -155,6 +157,13 @@ func (g *Gate) Ask(now time.Duration, send func(witness int, request peer.Witnes
 		due = min(due, g.lead.markAt)
 	}
 	return due
+}
+
+func (g *Gate) untilNextAsk() time.Duration {
+	if g.UntilRound == nil {
+		return AskEvery
+	}
+	return g.UntilRound(AskEvery)
 }
 
 func (g *Gate) request(w *witness, now time.Duration) (_ peer.WitnessRequest, urgent bool) {

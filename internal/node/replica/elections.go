@@ -200,8 +200,7 @@ func (r *Replica) noteForElections(m *raftpb.Message) {
 
 func (r *Replica) tickElections(now time.Duration) {
 	e, status := &r.elections, r.raft.BasicStatus()
-	missed := (now - e.tickAt) / tick
-	e.tickAt += (missed + 1) * tick
+	e.tickAt = now + r.Network.UntilRound(tick)
 	e.timeout = max(r.neededTimeout(), e.timeout-e.timeout/timeoutFall)
 	e.majorityRound = r.quickestMajority(r.round)
 	e.distantFor += tick

@@ -34,6 +34,9 @@ func (r *Replica) alignGate(status raft.BasicStatus, sent []*raftpb.Message) {
 	triesAgain := slices.ContainsFunc(sent, func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgPreVote })
 	if triesAgain || !r.gate.Is(role, term) {
 		r.gate.Become(role, term, r.Clock.Now())
+		if role == quorum.Leading {
+			r.readiness.electedAt = r.Clock.Now()
+		}
 	}
 }
 

@@ -17,7 +17,8 @@ const (
 )
 
 type readiness struct {
-	askAt time.Duration
+	askAt     time.Duration
+	electedAt time.Duration // when it last won an election
 	// life marks this process's questions, since another's were timed by another clock.
 	life uint64
 	// reads is the count in the last heartbeat that had one.
@@ -41,7 +42,7 @@ func (r *Replica) askForCommit(now time.Duration) {
 	if now < r.readiness.askAt || r.raft.BasicStatus().Lead == raft.None {
 		return
 	}
-	r.readiness.askAt = now + askCommitEvery
+	r.readiness.askAt = now + r.Network.UntilRound(askCommitEvery) - tick/2 // so at that tick, even if it is a little early
 	r.ask(now)
 }
 
@@ -81,6 +82,10 @@ func (r *Replica) noteCommits(answers []raft.ReadState) {
 		r.checkReadiness()
 	}
 }
+
+// noteLeading is for a leader that has applied its first entry, and so all that was committed before its election.
+// Otherwise: its last answer was from the old leader; that runs out just after it has taken over; it says that it is catching up.
+func (d *readiness) noteLeading() { d.readyUntil = max(d.readyUntil, d.electedAt+readyFor) }
 
 func (r *Replica) checkReadiness() {
 	if d := &r.readiness; d.next.index != 0 && d.next.index <= r.applied.Index {

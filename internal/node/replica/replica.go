@@ -58,6 +58,8 @@ type Network interface {
 	Send(to domain.MachineID, m peer.Message)
 	Hurry(to domain.MachineID)
 	Flush()
+	// UntilRound says when periodic work is next due, so that it falls together with that of other replicas.
+	UntilRound(period time.Duration) time.Duration
 	ReplicaHealth(domain.ReplicaID) peer.Health
 	WitnessHealth(domain.MachineID) peer.Health
 	Applying() *peer.Stopwatch
@@ -69,6 +71,7 @@ type Config struct {
 	Self       domain.ReplicaID
 	Replicas   []domain.ReplicaID // with Self
 	Witnesses  []domain.MachineID // as the shard was founded, until MoveWitnesses; may be none
+	Neighbours int                // how many replicas its machine holds, with it
 	Store      *store.Store
 	SyncMarker SyncMarker
 	Machine    Machine
@@ -142,8 +145,10 @@ func Start(cfg Config) *Replica {
 	}
 	r.snapshots.sending = map[domain.ReplicaID]*sending{}
 	r.snapshots.donor = &copier.Donor{Network: r.Network, Go: r.Store.Scheduler.Go, MaxPiece: r.Store.ChunkSize()}
+	r.snapshots.receiver.Sharers = r.Network.CopyFrom
 	r.readiness.life = r.Rand.Uint64()
-	r.gate = quorum.New(quorum.Config{Self: r.rank(r.Self), Replicas: len(r.Replicas), Witnesses: len(r.Witnesses), Log: r.Store.Log, FirstRound: r.readiness.life})
+	r.gate = quorum.New(quorum.Config{Self: r.rank(r.Self), Replicas: len(r.Replicas), Witnesses: len(r.Witnesses), Log: r.Store.Log, FirstRound: r.readiness.life,
+		UntilRound: r.Network.UntilRound})
 	r.witnessing = witnessing{provenAt: map[domain.MachineID]time.Duration{}, foreign: map[domain.MachineID]bool{}}
 	if len(r.Witnesses) > 0 {
 		r.witnessing.founder = r.Witnesses[0]
@@ -154,6 +159,10 @@ func Start(cfg Config) *Replica {
 	}
 	return r
 }
+
+// A machine's leaders together send one follower's machine at most maxInFlight that it has not acknowledged,
+// unless they are so many that each has only maxMessage. Their heartbeats wait behind all of it.
+const maxInFlight, maxMessage = 8 << 20, 512 << 10
 
 func (r *Replica) startRaft() {
 	var err error
@@ -166,10 +175,10 @@ func (r *Replica) startRaft() {
 		PreVote:                   true,
 		CheckQuorum:               true,
 		DisableProposalForwarding: true,
-		MaxSizePerMsg:             512 << 10,
+		MaxSizePerMsg:             maxMessage,
 		MaxCommittedSizePerReady:  512 << 10,
 		MaxInflightMsgs:           256,
-		MaxInflightBytes:          8 << 20,
+		MaxInflightBytes:          uint64(max(maxInFlight/max(r.Neighbours, 1), maxMessage)),
 		Logger:                    raftLogger{r.Log},
 	})
 	if err != nil {

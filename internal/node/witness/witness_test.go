@@ -59,11 +59,15 @@ func (m *machine) check(err error) {
 	}
 }
 
-func (m *machine) restart() {
+func (m *machine) layout() domain.Layout {
 	layout := domain.OneEach([]domain.ShardID{0, 0, 0, 1, 1, 1, 2, 2, 2})
 	layout.Witnesses[2] = layout.Witnesses[0]
 	layout.WitnessMoves = m.moves
-	topology, err := domain.TopologyOf(layout)
+	return layout
+}
+
+func (m *machine) restart() {
+	topology, err := domain.TopologyOf(m.layout())
 	m.check(err)
 	disk := errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSyncData {
@@ -309,4 +313,42 @@ func TestAFolderIsReadOffline(t *testing.T) {
 	if said, err := Read(disk, dir, 1); err != nil || said.Standing != peer.Blank || said.Floor != at(0, 0) {
 		t.Errorf("with no record it reads %+v, %v", said, err)
 	}
+}
+
+func TestItsShardsShareASync(t *testing.T) {
+	m := provenMachine(t)
+	other := mark(at(4, 40), at(0, 0))
+	other.Shard = 2
+	m.Receive(1, mark(at(2, 11), at(2, 10)))
+	m.Receive(7, m.withNonce(other))
+	before := m.Syncs.Load()
+	m.check(m.Work())
+	syncs := m.Syncs.Load() - before
+	m.restartOn(m.copyOfDisk())
+	if syncs != 1 || m.Testimony(0).Floor != at(2, 11) || m.Testimony(2).Floor != at(4, 40) {
+		t.Errorf("after %d syncs it has %+v and %+v", syncs, m.Testimony(0), m.Testimony(2))
+	}
+}
+
+func TestAWitnessThatMovesAwayAndBackIsBlank(t *testing.T) {
+	away, back := domain.WitnessMove{From: 4, To: 7}, domain.WitnessMove{From: 7, To: 4}
+	m := provenMachine(t)
+	m.moves = []domain.WitnessMove{away, back}
+	m.restart() // it was down meanwhile
+	m.shows(peer.Blank, at(0, 0))
+
+	m = provenMachine(t)
+	m.answers = nil
+	m.Receive(1, mark(at(2, 11), at(2, 10)))
+	m.moves = []domain.WitnessMove{away}
+	m.check(errors.Join(m.Topology.Rearrange(m.layout()), m.Work()))
+	if len(m.answers) > 0 {
+		t.Fatalf("it has moved away, and answers %+v", m.answers[0])
+	}
+	m.moves = []domain.WitnessMove{away, back}
+	m.check(errors.Join(m.Topology.Rearrange(m.layout()), m.Work()))
+	m.shows(peer.Blank, at(0, 0))
+	m.grants(1, m.withNonce(mark(at(2, 30), at(0, 0))))
+	m.restart()
+	m.shows(peer.Proven, at(2, 30))
 }

@@ -11,14 +11,21 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
 )
 
 // A Notifier wakes one goroutine, more cheaply than a channel. A channel wakes the goroutine's
 // thread and then a second thread, which looks for work. A goroutine that waits on a
-// Notifier keeps a processor of its own, so only its thread wakes.
+// Notifier keeps a processor of its own, so only its thread wakes. But the runtime interrupts such
+// a goroutine a hundred times a second, so one that is seldom woken parks like any other.
 type Notifier struct {
 	state atomic.Int32
 	files []unix.PollFd // the eventfd comes first
+
+	made    time.Time
+	waits   ratelimit.Bucket
+	parking *parking // nil until it is first needed
 
 	closing sync.RWMutex
 	fd      int // -1 once closed
@@ -37,7 +44,7 @@ func NewNotifier() (*Notifier, error) {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
 	reserve(+1)
-	return &Notifier{fd: fd, files: []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}}, nil
+	return &Notifier{fd: fd, made: time.Now(), files: []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}}, nil
 }
 
 // Notify ends the present Wait, or else the next. It does not block.
@@ -50,7 +57,9 @@ func (n *Notifier) Notify() {
 // Wait returns when Notify is called or d has passed, and sometimes sooner.
 func (n *Notifier) Wait(d time.Duration) {
 	if d > 0 && n.state.CompareAndSwap(awake, asleep) {
-		sleepOn(n.files, d)
+		if !n.quiet() || !n.park(d) {
+			sleepOn(n.files, d)
+		}
 		if n.files[0].Revents != 0 {
 			n.count(unix.SYS_READ)
 		}
@@ -70,6 +79,9 @@ func (n *Notifier) count(trap uintptr) {
 func (n *Notifier) Close() {
 	n.closing.Lock()
 	defer n.closing.Unlock()
+	if n.parking != nil {
+		n.parking.file.Close()
+	}
 	unix.Close(n.fd)
 	n.fd = -1
 	reserve(-1)
