@@ -39,6 +39,8 @@ func TestTypeScriptClient(t *testing.T) {
 	limits.Shard.Window = 15 * time.Second // so that an id can expire
 	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 3, Limits: &limits})
 	localtest.Enrol(t, c, "1.1", "1.2", "2.1", "2.2", "9.9")
+	localtest.EnrolGateway(t, c, "1.7")
+	localtest.EnrolGateway(t, c, "1.8")
 	localtest.Open(t, c,
 		client.AccountRun{First: 1, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: 1_000_000},
 		client.AccountRun{First: 2, Count: 1, Owner: 2, Currency: "EUR"},

@@ -647,3 +647,20 @@ test("no call is lost while a server is revoked and a company's authority takes 
   assert.throws(() => verifyReceipt(receipt, String(caNow()).replace(/^# retired signer: .*$/gm, "")), /not known to have certified/);
   assert.ok(!verifyReceipt(await client.receipt(sale.id!), caNow()).retiredAuthority);
 });
+
+test("a member votes while any of its gateways lives, and only within their consent", async (t) => {
+  const byTheBank = (amount: bigint) => {
+    const { legs } = transfer(1n, 2n, amount, "EUR");
+    return { legs: [{ ...legs[0], signer: { member: 1 } }, legs[1]], voteTimeoutMs: 60_000 };
+  };
+  const [shop, asked] = [await connect(t, "2.1"), deferred<void>()];
+  const doomed = await connect(t, "1.7", { forMember: true, vote: () => (asked.resolve(), deferred<boolean>().promise) });
+  const id = shop.newId(byTheBank(10n));
+  const paid = shop.pay(id, byTheBank(10n));
+  await asked.promise;
+  doomed.close();
+  await connect(t, "1.8", { forMember: true, vote: ({ forMember }) => forMember, consent: () => upTo(10n), error: () => {} });
+  assert.equal((await paid).state, State.COMMITTED);
+  assert.deepEqual((await shop.status(id)).detail!.castBy.map(({ number }) => number), [8]);
+  assert.equal((await shop.pay(shop.newId(byTheBank(11n)), byTheBank(11n))).reason, Code.DECLINED);
+});

@@ -17,10 +17,21 @@ import (
 // Enrol gives credentials to terminals such as "12.3", and returns the last one's folder.
 func Enrol(t testing.TB, c *localcluster.Cluster, names ...string) (folder string) {
 	t.Helper()
+	return enrol(t, c, identity.Terminal, names)
+}
+
+// EnrolGateway is Enrol for a gateway.
+func EnrolGateway(t testing.TB, c *localcluster.Cluster, name string) (folder string) {
+	t.Helper()
+	return enrol(t, c, identity.Gateway, []string{name})
+}
+
+func enrol(t testing.TB, c *localcluster.Cluster, as func(domain.TerminalID) identity.Identity, names []string) (folder string) {
+	t.Helper()
 	terminals, err := provision.ParseTerminals(names)
 	check(t, err)
 	for _, terminal := range terminals {
-		check(t, c.Enrol(identity.Terminal(terminal)))
+		check(t, c.Enrol(as(terminal)))
 		folder = c.TerminalDir(terminal)
 	}
 	return folder
@@ -42,6 +53,12 @@ func Foreign(t testing.TB) string {
 func Dial(t testing.TB, c *localcluster.Cluster, name string, cfg client.Config) *client.Client {
 	t.Helper()
 	return dial(t, c, Enrol(t, c, name), cfg)
+}
+
+// DialGateway is Dial for a gateway.
+func DialGateway(t testing.TB, c *localcluster.Cluster, name string, cfg client.Config) *client.Client {
+	t.Helper()
+	return dial(t, c, EnrolGateway(t, c, name), cfg)
 }
 
 // Operator connects as the cluster's operator, until the test ends.

@@ -1,0 +1,455 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyStore;
+import java.security.cert.CertPathValidatorException;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.PKIXCertPathChecker;
+import java.security.cert.TrustAnchor;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.CertPathTrustManagerParameters;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/**
+ * A bank's voting gateway, on the plain API and the standard library of Java 17.
+ *
+ * <pre>java Gateway.java CREDENTIALS RECORDS HOST:PORT...</pre>
+ *
+ * <p>A shop names the bank as the signer of a customer's debit, and the customer's order as the reference.
+ * The gateway says yes only to an order that the bank has approved, and to one payment for each.
+ * Run several, and the bank votes while any of them lives. gateway.py is the same program.
+ *
+ * <p>RECORDS is a folder that stands for the bank's database, which all its gateways share:
+ *
+ * <pre>
+ * orders/REFERENCE    what the bank has approved: "PAYER PAYEE AMOUNT CURRENCY"
+ * claims/REFERENCE    the digest of the one payment that may use the order
+ * doubts/DIGEST       a payment that may have a yes, until its outcome is recorded
+ * outcomes/REFERENCE  "committed" or "aborted"
+ * </pre>
+ */
+public final class Gateway {
+    private static final int WORKERS = 16;
+    private static final Duration ANSWER_WITHIN = Duration.ofSeconds(3); // a door answers every call within 2 s
+    private static final long PAUSE_MS = 100; // after a failure
+    private static final Logger LOG = Logger.getLogger("gateway");
+
+    private final ThreadLocal<Door> door;
+    private final Bank bank;
+
+    private Gateway(ThreadLocal<Door> door, Bank bank) {
+        this.door = door;
+        this.bank = bank;
+    }
+
+    public static void main(String[] args) {
+        if (args.length < 3) {
+            System.err.println("usage: java Gateway.java CREDENTIALS RECORDS HOST:PORT...");
+            System.exit(2);
+        }
+        Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
+            LOG.log(Level.SEVERE, "stopping", error);
+            System.exit(1);
+        });
+        var door = ThreadLocal.withInitial(() -> new Door(Path.of(args[0]), List.of(args).subList(2, args.length)));
+        try {
+            var id = door.get().call("NewId", "{\"anchor\":1}", nowMs() + 20_000); // an id says who made it
+            var member = id.get("proposer").get("member").text();
+            LOG.info("listening for member " + member);
+            var gateway = new Gateway(door, new Bank(Path.of(args[1]), member));
+            new Thread(gateway::recover).start();
+            gateway.listen();
+        } catch (IOException | InterruptedException error) {
+            throw new IllegalStateException(error);
+        }
+    }
+
+    private static long nowMs() {
+        return System.nanoTime() / 1_000_000;
+    }
+
+    /** Polls for ever. This thread makes no other call, so its connection is always listening. */
+    private void listen() throws IOException, InterruptedException {
+        var workers = Executors.newFixedThreadPool(WORKERS);
+        var freeWorkers = new Semaphore(WORKERS);
+        while (true) {
+            var mail = door.get().call("Poll", "{\"for_member\":true}", Long.MAX_VALUE);
+            long received = nowMs();
+            for (var invitation : mail.get("invitations").items()) {
+                freeWorkers.acquire();
+                workers.execute(() -> {
+                    vote(invitation, received + invitation.get("remaining_ms").number());
+                    freeWorkers.release();
+                });
+            }
+            for (var payment : mail.get("outcomes").items()) {
+                if (payment.has("digest")) {
+                    bank.finish(payment.get("digest").hex(), payment);
+                }
+            }
+            if (mail.has("leave")) {
+                door.get().leave();
+                Thread.sleep(PAUSE_MS);
+            }
+        }
+    }
+
+    private void vote(Json invitation, long deadline) {
+        try {
+            if (nowMs() < deadline) {
+                boolean forMember = invitation.has("for_member");
+                boolean yes = forMember && bank.prepare(invitation);
+                door.get().call("Vote", "{\"id\":%s,\"digest\":%s,\"yes\":%b,\"for_member\":%b}"
+                        .formatted(invitation.get("id"), invitation.get("digest"), yes, forMember), deadline);
+            }
+        } catch (IOException | InterruptedException error) {
+            LOG.warning("no vote on " + invitation.get("id") + ": " + error);
+        }
+    }
+
+    /** Asks about what is still in doubt, for ever. Outcomes can be lost, and so can the gateway that waited for one. */
+    private void recover() {
+        try {
+            while (true) {
+                Thread.sleep(1000);
+                for (var doubt : bank.inDoubt().entrySet()) {
+                    try {
+                        bank.finish(doubt.getKey(), door.get().call("Status", "{\"id\":%s}".formatted(doubt.getValue()), nowMs()));
+                    } catch (IOException error) {
+                        LOG.warning(doubt.getValue() + " is still in doubt: " + error);
+                    }
+                }
+            }
+        } catch (IOException | InterruptedException error) {
+            throw new IllegalStateException(error);
+        }
+    }
+
+    /** The bank's own rules and records. Replace this class with yours. */
+    private record Bank(Path records, String member) {
+        Bank {
+            for (var table : List.of("orders", "claims", "doubts", "outcomes")) {
+                var folder = records.resolve(table).toFile();
+                if (!folder.mkdirs() && !folder.isDirectory()) {
+                    throw new IllegalArgumentException("cannot make " + folder);
+                }
+            }
+        }
+
+        /** Says yes only once that is on disk. Any gateway that is asked again gives the same answer. */
+        boolean prepare(Json invitation) throws IOException {
+            var terms = invitation.get("terms");
+            var reference = terms.get("reference").text();
+            if (!reference.matches("[A-Za-z0-9-]+") || !approved(reference, terms)) {
+                return false;
+            }
+            var digest = invitation.get("digest").hex();
+            writeOnce("doubts", digest, "{\"id\":%s,\"reference\":\"%s\"}".formatted(invitation.get("id"), reference));
+            return writeOnce("claims", reference, digest).equals(digest);
+        }
+
+        /** A yes signs every debit that names the bank, and anyone may write such terms. So this reads them all. */
+        boolean approved(String reference, Json terms) throws IOException {
+            var order = read("orders", reference).strip().split("\\s+");
+            if (order.length != 4 || terms.has("capture_within_ms")) {
+                return false;
+            }
+            var signed = new ArrayList<List<String>>();
+            boolean paid = false;
+            for (var leg : terms.get("legs").items()) {
+                var signer = leg.get("signer");
+                if (signer.get("member").text().equals(member) && !signer.has("number")) {
+                    signed.add(List.of(leg.get("account").text(), leg.get("amount").text(), leg.get("currency").text()));
+                }
+                paid |= leg.get("account").text().equals(order[1]) && leg.get("amount").number() > 0;
+            }
+            return signed.equals(List.of(List.of(order[0], "-" + order[2], order[3]))) && paid;
+        }
+
+        /** Goes by the outcome and never by the vote, since another gateway's may have counted. */
+        void finish(String digest, Json payment) throws IOException {
+            var doubt = read("doubts", digest);
+            var state = payment.get("state").text();
+            if (doubt.isEmpty() || !Set.of("STATE_COMMITTED", "STATE_ABORTED").contains(state)) {
+                return;
+            }
+            // After a restore an id may have other terms, and then ours can never commit.
+            boolean committed = state.equals("STATE_COMMITTED") && payment.get("digest").hex().equals(digest);
+            var reference = Json.parse(doubt).get("reference").text();
+            if (writeOnce("claims", reference, digest).equals(digest)) { // its gateway may have yet to claim it
+                writeOnce("outcomes", reference, committed ? "committed" : "aborted");
+            }
+            Files.deleteIfExists(records.resolve("doubts").resolve(digest));
+        }
+
+        /** Returns the payments' ids, by digest. */
+        Map<String, Json> inDoubt() throws IOException {
+            var ids = new HashMap<String, Json>();
+            try (var paths = Files.newDirectoryStream(records.resolve("doubts"))) {
+                for (var path : paths) {
+                    var digest = path.getFileName().toString();
+                    var doubt = read("doubts", digest);
+                    if (!doubt.isEmpty()) {
+                        ids.put(digest, Json.parse(doubt).get("id"));
+                    }
+                }
+            }
+            return ids;
+        }
+
+        String read(String table, String key) throws IOException {
+            try {
+                return Files.readString(records.resolve(table).resolve(key));
+            } catch (NoSuchFileException absent) {
+                return "";
+            }
+        }
+
+        /** Returns what the row holds, which is the first value that any gateway wrote. */
+        String writeOnce(String table, String key, String value) throws IOException {
+            var draft = Files.createTempFile(records, "draft", "");
+            var held = value;
+            try {
+                Files.writeString(draft, value, StandardOpenOption.SYNC);
+                Files.createLink(records.resolve(table).resolve(key), draft);
+            } catch (FileAlreadyExistsException taken) {
+                held = read(table, key);
+            } finally {
+                Files.delete(draft);
+            }
+            try (var folder = FileChannel.open(records.resolve(table))) {
+                folder.force(true);
+            }
+            return held;
+        }
+    }
+
+    /** One thread's one connection, which moves to the next door after any failure. */
+    private static final class Door {
+        private final Path credentials;
+        private final List<String> addresses;
+        private HttpClient http;
+
+        Door(Path credentials, List<String> addresses) {
+            this.credentials = credentials;
+            this.addresses = new ArrayList<>(addresses);
+            Collections.shuffle(this.addresses);
+        }
+
+        /** Repeats a call until it is answered, or nowMs passes the deadline. Every call may be repeated. */
+        Json call(String method, String request, long deadline) throws IOException, InterruptedException {
+            while (true) {
+                long pause = PAUSE_MS;
+                boolean passing = true;
+                String failure;
+                try {
+                    var response = post(method, request);
+                    var answer = Json.parse(response.body());
+                    if (response.statusCode() == 200) {
+                        return answer;
+                    }
+                    passing = response.statusCode() == 429 || response.statusCode() == 503;
+                    failure = answer.toString();
+                    pause += answer.get("retry_after_ms").number();
+                } catch (IOException | GeneralSecurityException error) {
+                    failure = error.toString();
+                }
+                if (passing) {
+                    leave();
+                }
+                if (!passing || nowMs() + pause > deadline) {
+                    throw new IOException(method + ": " + failure);
+                }
+                Thread.sleep(pause);
+            }
+        }
+
+        void leave() {
+            http = null; // its connection closes when it is collected, and stops listening sooner
+            Collections.rotate(addresses, 1);
+        }
+
+        private HttpResponse<String> post(String method, String request) throws IOException, GeneralSecurityException, InterruptedException {
+            if (http == null) {
+                http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(tls()).build();
+            }
+            var uri = URI.create("https://" + addresses.get(0) + "/tollgate.v1.Clearing/" + method);
+            var post = HttpRequest.newBuilder(uri).timeout(ANSWER_WITHIN).POST(HttpRequest.BodyPublishers.ofString(request));
+            return http.send(post.build(), HttpResponse.BodyHandlers.ofString());
+        }
+
+        /** Reads the credentials again, since renewals replace them. */
+        private SSLContext tls() throws IOException, GeneralSecurityException {
+            var key = new PKCS8EncodedKeySpec(blocks("key.pem", "PRIVATE KEY").get(0));
+            var own = KeyStore.getInstance("PKCS12");
+            own.load(null, null);
+            own.setKeyEntry("gateway", KeyFactory.getInstance("EC").generatePrivate(key), new char[0], certificates("cert.pem").toArray(Certificate[]::new));
+            var keys = KeyManagerFactory.getInstance("SunX509");
+            keys.init(own, new char[0]);
+
+            var anchors = new HashSet<TrustAnchor>();
+            certificates("ca.pem").forEach(authority -> anchors.add(new TrustAnchor(authority, null)));
+            var rules = new PKIXBuilderParameters(anchors, null);
+            rules.setRevocationEnabled(false); // revocations are lines of ca.pem
+            rules.addCertPathChecker(new RevokedServers(Files.readAllLines(credentials.resolve("ca.pem"))));
+            var trust = TrustManagerFactory.getInstance("PKIX");
+            trust.init(new CertPathTrustManagerParameters(rules));
+
+            var tls = SSLContext.getInstance("TLSv1.3");
+            tls.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+            return tls;
+        }
+
+        private List<X509Certificate> certificates(String file) throws IOException, GeneralSecurityException {
+            var all = new ArrayList<X509Certificate>();
+            for (var der : blocks(file, "CERTIFICATE")) {
+                all.add((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(der)));
+            }
+            return all;
+        }
+
+        private List<byte[]> blocks(String file, String kind) throws IOException {
+            var pem = Pattern.compile("-----BEGIN " + kind + "-----([^-]*)-----END").matcher(Files.readString(credentials.resolve(file), UTF_8));
+            var blocks = pem.results().map(block -> Base64.getMimeDecoder().decode(block.group(1))).toList();
+            if (blocks.isEmpty()) {
+                throw new IOException(file + " has no " + kind);
+            }
+            return blocks;
+        }
+    }
+
+    private static final class RevokedServers extends PKIXCertPathChecker {
+        private final List<String> lines;
+
+        RevokedServers(List<String> lines) {
+            this.lines = lines;
+        }
+
+        @Override
+        public void check(Certificate certificate, Collection<String> unresolved) throws CertPathValidatorException {
+            try {
+                Collection<List<?>> names = ((X509Certificate) certificate).getSubjectAlternativeNames();
+                for (var name : Objects.requireNonNullElse(names, List.<List<?>>of())) {
+                    if (lines.contains("# revoked server: " + name.get(1))) {
+                        throw new CertPathValidatorException(name.get(1) + " has been revoked");
+                    }
+                }
+            } catch (CertificateParsingException error) {
+                throw new CertPathValidatorException(error);
+            }
+        }
+
+        @Override
+        public void init(boolean forward) {}
+
+        @Override
+        public boolean isForwardCheckingSupported() {
+            return true;
+        }
+
+        @Override
+        public Set<String> getSupportedExtensions() {
+            return Set.of();
+        }
+    }
+
+    /**
+     * Enough JSON for a door's answers, since Java has none of its own. Use your usual library instead. A field that is zero, false or
+     * empty is absent. Text keeps its escapes, which is safe because all that is used here must match a pattern that has none.
+     */
+    private record Json(String source, Map<String, Json> fields, List<Json> items) {
+        private static final Json ABSENT = new Json("", Map.of(), List.of());
+        private static final Pattern TOKEN = Pattern.compile("\\G[\\s,:]*+(\"(?:[^\"\\\\]++|\\\\.)*+\"|[{}\\[\\]]|[\\w.+-]++)");
+
+        static Json parse(String text) throws IOException {
+            var tokens = TOKEN.matcher(text);
+            next(tokens);
+            return value(text, tokens);
+        }
+
+        private static String next(Matcher tokens) throws IOException {
+            if (!tokens.find()) {
+                throw new IOException("the answer is not JSON");
+            }
+            return tokens.group(1);
+        }
+
+        private static Json value(String text, Matcher tokens) throws IOException {
+            int start = tokens.start(1);
+            var first = tokens.group(1);
+            var fields = new HashMap<String, Json>();
+            var items = new ArrayList<Json>();
+            while (first.equals("{") && !next(tokens).equals("}")) {
+                var name = value(text, tokens).text();
+                next(tokens);
+                fields.put(name, value(text, tokens));
+            }
+            while (first.equals("[") && !next(tokens).equals("]")) {
+                items.add(value(text, tokens));
+            }
+            return new Json(text.substring(start, tokens.end(1)), fields, items);
+        }
+
+        boolean has(String name) {
+            return fields.containsKey(name);
+        }
+
+        Json get(String name) {
+            return fields.getOrDefault(name, ABSENT);
+        }
+
+        String text() {
+            return source.startsWith("\"") ? source.substring(1, source.length() - 1) : source;
+        }
+
+        long number() {
+            return source.isEmpty() ? 0 : Long.parseLong(text());
+        }
+
+        String hex() {
+            return HexFormat.of().formatHex(Base64.getDecoder().decode(text()));
+        }
+
+        @Override
+        public String toString() {
+            return source;
+        }
+    }
+}

@@ -1,0 +1,229 @@
+"""A bank's voting gateway, on the plain API and the standard library.
+
+    python3 gateway.py CREDENTIALS RECORDS HOST:PORT...
+
+A shop names the bank as the signer of a customer's debit, and the customer's order as the reference.
+The gateway says yes only to an order that the bank has approved, and to one payment for each.
+Run several, and the bank votes while any of them lives. Gateway.java is the same program.
+
+RECORDS is a folder that stands for the bank's database, which all its gateways share:
+
+    orders/REFERENCE    what the bank has approved: "PAYER PAYEE AMOUNT CURRENCY"
+    claims/REFERENCE    the digest of the one payment that may use the order
+    doubts/DIGEST       a payment that may have a yes, until its outcome is recorded
+    outcomes/REFERENCE  "committed" or "aborted"
+"""
+
+import base64
+import http.client
+import itertools
+import json
+import logging
+import os
+import random
+import re
+import ssl
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+WORKERS = 16
+ANSWER_WITHIN = 3  # seconds; a door answers every call within 2
+PAUSE = 0.1  # seconds, after a failure
+
+
+class Problem(Exception):
+    """An answer that asking again would not change."""
+
+
+class Door(threading.local):
+    """Each thread's one connection, which moves to the next door after any failure."""
+
+    def __init__(self, credentials: Path, addresses: list[str]) -> None:
+        self.credentials = credentials
+        self.addresses = itertools.cycle(random.sample(addresses, len(addresses)))
+        self.connection: http.client.HTTPSConnection | None = None
+
+    def call(self, method: str, request: Json, deadline: float) -> Json:
+        """Repeats a call until it is answered, or time.monotonic() passes the deadline. Every call may be repeated."""
+        while True:
+            pause = PAUSE
+            try:
+                status, answer = self.post(method, request)
+                if status == 200:
+                    return answer
+                if status not in (429, 503):
+                    raise Problem(f"{method}: {answer}")
+                failure = str(answer)
+                pause += answer.get("retry_after_ms", 0) / 1000
+            except (OSError, http.client.HTTPException, ValueError) as error:
+                failure = repr(error)
+            self.leave()
+            if time.monotonic() + pause > deadline:
+                raise TimeoutError(f"{method}: {failure}")
+            time.sleep(pause)
+
+    def post(self, method: str, request: Json) -> tuple[int, Json]:
+        self.connection = self.connection or self.connect()
+        self.connection.request("POST", f"/tollgate.v1.Clearing/{method}", json.dumps(request).encode())
+        response = self.connection.getresponse()
+        return response.status, json.load(response)
+
+    def connect(self) -> http.client.HTTPSConnection:
+        """Reads the credentials again, since renewals replace them."""
+        trusted = (self.credentials / "ca.pem").read_text()
+        tls = ssl.create_default_context(cafile=self.credentials / "ca.pem")
+        tls.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+        tls.load_cert_chain(self.credentials / "cert.pem", self.credentials / "key.pem")
+        connection = http.client.HTTPSConnection(next(self.addresses), timeout=ANSWER_WITHIN, context=tls)
+        connection.connect()
+        connection.auto_open = 0  # or it would reconnect without this check
+        certificate: Any = connection.sock.getpeercert()
+        for _, name in certificate["subjectAltName"]:
+            if f"# revoked server: {name}" in trusted.splitlines():
+                connection.close()
+                raise ssl.SSLError(f"{name} has been revoked")
+        return connection
+
+    def leave(self) -> None:
+        if self.connection:
+            self.connection.close()
+        self.connection = None
+
+
+class Bank:
+    """The bank's own rules and records. Replace this class with yours."""
+
+    def __init__(self, records: Path, member: int) -> None:
+        self.records = records
+        self.member = member
+        for table in ("orders", "claims", "doubts", "outcomes"):
+            (records / table).mkdir(parents=True, exist_ok=True)
+
+    def prepare(self, invitation: Json) -> bool:
+        """Says yes only once that is on disk. Any gateway that is asked again gives the same answer."""
+        terms = invitation["terms"]
+        reference = terms.get("reference", "")
+        if not re.fullmatch(r"[A-Za-z0-9-]+", reference) or not self.approved(reference, terms):
+            return False
+        digest = base64.b64decode(invitation["digest"]).hex()
+        self.write_once("doubts", digest, json.dumps({"id": invitation["id"], "reference": reference}))
+        return self.write_once("claims", reference, digest) == digest
+
+    def approved(self, reference: str, terms: Json) -> bool:
+        """A yes signs every debit that names the bank, and anyone may write such terms. So this reads them all."""
+        order = self.read("orders", reference).split()
+        if len(order) != 4 or "capture_within_ms" in terms:
+            return False
+        payer, payee, amount, currency = order
+        legs = terms["legs"]
+        signed = [(leg["account"], leg["amount"], leg["currency"]) for leg in legs if leg.get("signer") == {"member": self.member}]
+        paid = any(leg["account"] == payee and int(leg["amount"]) > 0 for leg in legs)
+        return signed == [(payer, f"-{amount}", currency)] and paid
+
+    def finish(self, digest: str, payment: Json) -> None:
+        """Goes by the outcome and never by the vote, since another gateway's may have counted."""
+        doubt = self.read("doubts", digest)
+        state = payment["state"]
+        if not doubt or state not in ("STATE_COMMITTED", "STATE_ABORTED"):
+            return
+        # After a restore an id may have other terms, and then ours can never commit.
+        committed = state == "STATE_COMMITTED" and base64.b64decode(payment["digest"]).hex() == digest
+        reference = json.loads(doubt)["reference"]
+        if self.write_once("claims", reference, digest) == digest:  # its gateway may have yet to claim it
+            self.write_once("outcomes", reference, "committed" if committed else "aborted")
+        (self.records / "doubts" / digest).unlink(missing_ok=True)
+
+    def in_doubt(self) -> dict[str, Json]:
+        """Returns the payments' ids, by digest."""
+        doubts = {path.name: self.read("doubts", path.name) for path in (self.records / "doubts").iterdir()}
+        return {digest: json.loads(doubt)["id"] for digest, doubt in doubts.items() if doubt}
+
+    def read(self, table: str, key: str) -> str:
+        try:
+            return (self.records / table / key).read_text()
+        except FileNotFoundError:
+            return ""
+
+    def write_once(self, table: str, key: str, value: str) -> str:
+        """Returns what the row holds, which is the first value that any gateway wrote."""
+        with tempfile.NamedTemporaryFile("w", dir=self.records) as draft:
+            draft.write(value)
+            draft.flush()
+            os.fsync(draft.fileno())
+            try:
+                os.link(draft.name, self.records / table / key)
+            except FileExistsError:
+                value = self.read(table, key)
+        folder = os.open(self.records / table, os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)
+        return value
+
+
+class Gateway:
+    def __init__(self, door: Door, bank: Bank) -> None:
+        self.door = door
+        self.bank = bank
+        self.free_workers = threading.Semaphore(WORKERS)
+
+    def listen(self) -> None:
+        """Polls for ever. This thread makes no other call, so its connection is always listening."""
+        with ThreadPoolExecutor(WORKERS) as workers:
+            while True:
+                mail = self.door.call("Poll", {"for_member": True}, float("inf"))
+                received = time.monotonic()
+                for invitation in mail.get("invitations", []):
+                    self.free_workers.acquire()
+                    workers.submit(self.vote, invitation, received + invitation.get("remaining_ms", 0) / 1000)
+                for payment in mail.get("outcomes", []):
+                    if "digest" in payment:
+                        self.bank.finish(base64.b64decode(payment["digest"]).hex(), payment)
+                if mail.get("leave"):
+                    self.door.leave()
+                    time.sleep(PAUSE)
+
+    def vote(self, invitation: Json, deadline: float) -> None:
+        try:
+            if time.monotonic() < deadline:
+                for_member = invitation.get("for_member", False)
+                yes = for_member and self.bank.prepare(invitation)
+                self.door.call("Vote", {"id": invitation["id"], "digest": invitation["digest"], "yes": yes, "for_member": for_member}, deadline)
+        except Exception:
+            logging.exception("no vote on %s", invitation["id"])
+        finally:
+            self.free_workers.release()
+
+    def recover(self) -> None:
+        """Asks about what is still in doubt, for ever. Outcomes can be lost, and so can the gateway that waited for one."""
+        while True:
+            time.sleep(1)
+            for digest, payment_id in self.bank.in_doubt().items():
+                try:
+                    self.bank.finish(digest, self.door.call("Status", {"id": payment_id}, time.monotonic()))
+                except (Problem, OSError) as error:
+                    logging.warning("%s is still in doubt: %s", payment_id, error)
+
+
+def main() -> None:
+    if len(sys.argv) < 4:
+        sys.exit("usage: gateway.py CREDENTIALS RECORDS HOST:PORT...")
+    logging.basicConfig(level=logging.INFO)
+    door = Door(Path(sys.argv[1]), sys.argv[3:])
+    me = door.call("NewId", {"anchor": 1}, time.monotonic() + 20)["proposer"]  # an id says who made it
+    logging.info("listening for member %d", me["member"])
+    gateway = Gateway(door, Bank(Path(sys.argv[2]), me["member"]))
+    threading.Thread(target=gateway.recover, daemon=True).start()
+    gateway.listen()
+
+
+if __name__ == "__main__":
+    main()
