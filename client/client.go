@@ -31,6 +31,7 @@ type Client struct {
 	timeHeard time.Time // when the core last took the time from a server
 
 	voteStates voteStates
+	starter    starter
 }
 
 // Dial connects to a cluster. It tries the servers in turn until one answers,

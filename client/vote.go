@@ -115,7 +115,9 @@ func (c *Client) invited(m *pb.Invitation) {
 		go func() { _, _ = c.Do(c.ctx, vote) }() // if the vote is lost, the invitation comes again or the payment times out
 	default:
 		deadline := now.Add(time.Duration(m.RemainingMs) * time.Millisecond)
-		go c.participate(key, Invitation{ID: id, Terms: termsFrom(m.Terms), Digest: []byte(key.digest), Deadline: deadline, ForMember: m.ForMember}, m)
+		c.starter.start(func() {
+			c.participate(key, Invitation{ID: id, Terms: termsFrom(m.Terms), Digest: []byte(key.digest), Deadline: deadline, ForMember: m.ForMember}, m)
+		})
 	}
 }
 
