@@ -132,4 +132,9 @@ amounts with two readings
 files of accounts
 exact JSON
 guards
-strangers during an outage`, "\n")
+strangers during an outage
+a member's first vote
+who votes for a member
+a lost gateway
+polling
+a voter that is behind`, "\n")
