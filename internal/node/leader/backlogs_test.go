@@ -98,6 +98,7 @@ func (m *market) lognormal(median time.Duration) func(*domain.Invitation) time.D
 }
 
 func TestAnOverloadedVoterKeepsNineTenthsOfItsRateAndRecovers(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		capacity, load float64
 		members        int
@@ -124,6 +125,7 @@ func TestAnOverloadedVoterKeepsNineTenthsOfItsRateAndRecovers(t *testing.T) {
 }
 
 func TestAVoterThatThinksForLongIsNotBehind(t *testing.T) {
+	t.Parallel()
 	for name, think := range map[string]func(*market) time.Duration{
 		"always 8 s":             func(*market) time.Duration { return 8 * time.Second },
 		"1 to 9 s":               func(m *market) time.Duration { return time.Second + time.Duration(m.random.Int64N(8e9)) },
@@ -148,6 +150,7 @@ func TestAVoterThatThinksForLongIsNotBehind(t *testing.T) {
 
 // Member 10 is honest, and member 11 is not.
 func TestOneMemberCannotGetAnothersPaymentsRefused(t *testing.T) {
+	t.Parallel()
 	attackers := func(i *domain.Invitation) bool { return i.ID.Member() == 11 }
 	for name, attack := range map[string]func(*market) (honest, hostile float64){
 		"it floods the voter": func(m *market) (float64, float64) {

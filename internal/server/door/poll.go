@@ -20,12 +20,15 @@ const (
 	pollWait = time.Second
 	// pollAgainWithin is how long a connection goes on listening after a poll.
 	pollAgainWithin = 3 * time.Second
+	// A poller stays for tryDoorFor at a door that misses some shards. Every door may miss them, and it must still vote on the others.
+	tryDoorFor = 5 * time.Second
 )
 
 // A mailbox is the carrier of a connection's polls.
 type mailbox struct {
 	conn      *conn
 	forMember bool
+	opened    time.Duration
 	alive     context.Context
 	close     context.CancelFunc
 	idle      *time.Timer
@@ -52,13 +55,18 @@ func (d *Door) poll(ctx context.Context, from *conn, request *pb.PollRequest) (p
 		if len(mail.Invitations)+len(mail.Outcomes) > 0 { // the work of reading them is paid for by whoever caused them
 			ctx.Value(visitKey{}).(*visit).submitted = true
 		}
+		mail.Leave = mail.Leave || d.betterElsewhere(m)
 		return mail, nil
 	case <-time.After(pollWait):
 	case <-m.alive.Done():
 	case <-ctx.Done(): // an answer that left now would be lost, so the next poll starts afresh
 		m.close()
 	}
-	return &pb.Mail{Leave: d.Leaving()}, nil
+	return &pb.Mail{Leave: d.betterElsewhere(m)}, nil
+}
+
+func (d *Door) betterElsewhere(m *mailbox) bool {
+	return d.Leaving() || pointsElsewhere(d.reach.Load()) && d.now()-m.opened > tryDoorFor
 }
 
 // mailboxOf returns a connection's mailbox, and opens one if it has none.
@@ -79,7 +87,7 @@ func (d *Door) mailboxOf(from *conn, forMember bool) (*mailbox, *domain.Problem)
 	if p != nil {
 		return nil, p
 	}
-	m := &mailbox{conn: from, forMember: forMember, polling: make(chan struct{}, 1), mail: make(chan *pb.Mail)}
+	m := &mailbox{conn: from, forMember: forMember, opened: d.now(), polling: make(chan struct{}, 1), mail: make(chan *pb.Mail)}
 	m.alive, m.close = context.WithCancel(from.alive)
 	m.idle = time.AfterFunc(pollAgainWithin, m.close)
 	s := d.newSession(from, m)
@@ -108,7 +116,8 @@ func (m *mailbox) send(e *encoder) error {
 	if err := proto.Unmarshal(e.Bytes(), batch); err != nil {
 		return err
 	}
-	if len(batch.Invitations)+len(batch.Outcomes) == 0 && !batch.Leave {
+	// A poll at a drained door waits as usual, and only then says leave. Otherwise a poller that found no other would get no invitation.
+	if len(batch.Invitations)+len(batch.Outcomes) == 0 && (!batch.Leave || m.conn.under.door.draining.Load()) {
 		return nil
 	}
 	held := 4 * len(e.Bytes())

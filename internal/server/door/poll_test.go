@@ -51,6 +51,7 @@ func TestAPollerGetsWhatCameBetweenItsPollsAndIsMissedWhenItHangsUp(t *testing.T
 }
 
 func TestAConnectionThatStopsPollingStopsListeningAndHoldsNothing(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	c := r.clearing(bob)
 	must(c.Poll(t.Context(), &pb.PollRequest{}))
@@ -95,5 +96,16 @@ func TestOnlyAGatewayThatAsksIsInvitedForItsMember(t *testing.T) {
 	}
 	if len(got) != 1 || got[0].ForMember {
 		t.Errorf("it was sent %v", got)
+	}
+}
+
+func TestAPollerLeavesADoorThatMissesAShardOnlyOnceItHasHadItsInvitations(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.door.reach.Store(&pb.Reach{Missing: []uint32{1}, Instead: []string{"elsewhere:7100"}})
+	c, began := r.clearing(bob), time.Now()
+	r.eventually("it is told to leave", func() bool { return must(c.Poll(t.Context(), &pb.PollRequest{})).Leave })
+	if stayed := time.Since(began); stayed < tryDoorFor {
+		t.Errorf("it was told after %v", stayed)
 	}
 }
