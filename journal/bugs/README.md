@@ -255,7 +255,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [blackout-and-one-disk](blackout-and-one-disk.md) | fixed | `TestReplicasThatWaitForALostLeaderGoOn` |
 | [client-stranded-by-moves](client-stranded-by-moves.md) | fixed | `TestADoorTellsItsTerminalsOfAMove` |
 | [closing-stalls-other-shards](closing-stalls-other-shards.md) | fixed | `TestAClosingPreparesItsPaymentsInSlices` |
-| [dead-waiter-keeps-a-lock-for-an-outage](dead-waiter-keeps-a-lock-for-an-outage.md) | **partly fixed** | `TestADeadCrowdSharesOneBoundOnProlonging` |
+| [dead-waiter-keeps-a-lock-for-an-outage](dead-waiter-keeps-a-lock-for-an-outage.md) | **partly fixed** | `TestADeadCrowdSharesOneBoundOnItsTurns` |
 | [delegates-of-a-closing-account-crash-leaders](delegates-of-a-closing-account-crash-leaders.md) | fixed | `TestAChangeOfDelegatesThatWaitsForAClosingEndsInDoubt` |
 | [drained-doors-stop-everything](drained-doors-stop-everything.md) | fixed | `TestDrainingAnySetOfServersStopsNoPayment` |
 | [dropped-before-the-rows-were-flushed](dropped-before-the-rows-were-flushed.md) | fixed | `TestAPowerCutDoesNotBringBackRowsThatNeedADroppedFile` |
