@@ -131,7 +131,8 @@ func (c *Client) stillAwaited(key voteKey) bool {
 }
 
 func (c *Client) participate(key voteKey, invitation Invitation, m *pb.Invitation) {
-	if c.voteStates.mayHaveForgotten(m.AsOf) && !c.stillAwaited(key) {
+	// A client that is so short of time that it comes to an invitation too late must spend that time on the others.
+	if time.Now().After(invitation.Deadline) || c.voteStates.mayHaveForgotten(m.AsOf) && !c.stillAwaited(key) {
 		c.voteStates.forget(key)
 		return
 	}

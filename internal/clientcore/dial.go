@@ -290,7 +290,7 @@ func (c *Client) admit(now Time, s *Stream) {
 	c.stopDialling(now)
 	c.asked = false
 	c.refusedBy = nil
-	if !c.first.speaks() {
+	if !c.first.speaks() || c.first.reach.GetCutOff() {
 		c.attempts = 0
 	}
 	if !slices.Contains(s.welcome.Servers, s.Address) {

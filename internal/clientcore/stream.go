@@ -112,8 +112,11 @@ func (c *Client) Heard(now Time, s *Stream, b Batch) {
 	if s.closed {
 		return
 	}
-	if s == c.first && c.second != nil && !slices.Equal(b.Reach.GetMissing(), s.reach.GetMissing()) {
-		c.ping(now, c.second) // what it last said may be as far out of date
+	if s == c.first && !slices.Equal(b.Reach.GetMissing(), s.reach.GetMissing()) {
+		c.attempts = 0 // they were for another fault
+		if c.second != nil {
+			c.ping(now, c.second) // what it last said may be as far out of date
+		}
 	}
 	c.note(now, s, b)
 	if len(b.Welcome.GetServers()) > 0 {

@@ -87,6 +87,9 @@ func (c *Client) watch(now Time, s *Stream) {
 	limit := max(AnswerLimit, c.config.Silence) + 2*max(s.behind, s.roundTrip)
 	for len(s.open) > 0 && s.quietSince-s.open[0].since > limit {
 		c.lose(now, s, s.take(s.answeredTo+1))
+		if s.window == 0 { // nothing bounds what piles up unread there, and only closing discards it
+			c.closeStream(now, s)
+		}
 	}
 	switch {
 	case s.closed || now < c.nextLook(s):

@@ -167,7 +167,7 @@ func (s *session) readBatch(batch []byte) (b clientcore.Batch) {
 		switch {
 		case field == serverWelcome:
 			b.Welcome = readWelcome(v.bytes)
-		case field == serverBehind:
+		case field == serverBehind && !s.line.config.Impolite:
 			b.BehindMs = uint32(v.number)
 		case field == serverReach:
 			b.Reach = new(pb.Reach)

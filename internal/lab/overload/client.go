@@ -1,20 +1,20 @@
 package overload
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/clientcore"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	api "github.com/tollgate-clearing/tollgate/internal/server/wire"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// patience is how long a payment may wait to be sent.
-const patience = 2 * time.Second
-
-var addresses = []string{"1", "2", "3"}
+// usualPatience is how long a payment may wait to be sent.
+const usualPatience = 2 * time.Second
 
 var euro = domain.CurrencyOf("EUR")
 
@@ -23,34 +23,31 @@ type stream = *clientcore.Stream
 // A client drives the real core. Its own processor is never short.
 type client struct {
 	*world
-	crowd  *Crowd
-	seen   *Seen
-	id     domain.TerminalID
-	limits domain.CallerLimits
-	voter  domain.TerminalID // that it names, when it names one
-	core   *clientcore.Client
-	keys   uint64
+	crowd    *Crowd
+	seen     *Seen
+	identity identity.Identity
+	voter    domain.TerminalID // that it names, when it names one
+	from, to domain.AccountID  // its own
+	core     *clientcore.Client
+	keys     uint64
 }
 
 // An errand is one of a client's calls.
 type errand struct {
 	clientcore.Call
 	due, sent time.Duration
-	request   call.Request // a payment's is made when it is first sent
+	request   *pb.Request // a payment's is made when it is first sent
 	outcome   domain.State
 }
 
-// Each client pays from an account of its own into the next.
-func (c *client) account() domain.AccountID { return 2 * domain.AccountID(c.id) }
-
-func (c *client) start(door int) {
-	for account := range domain.AccountID(2) {
-		settings := domain.AccountSettings{Owner: c.id.Member(), Currency: euro, Opening: 1 << 40}
-		c.leader.shard.Ledger.Open(c.account()+account, settings, nil, 1, 0)
-	}
-	c.core = clientcore.New(clientcore.Config{Servers: addresses, First: addresses[door], Listens: true, Random: c.random.Float64}, c)
+func (c *client) start(door domain.MachineID) {
+	c.from = c.openAccount(c.crowd.Shard, c.crowd.Member)
+	c.to = c.openAccount(c.crowd.Shard, c.crowd.Member)
+	c.core = clientcore.New(clientcore.Config{Servers: c.addresses, First: c.addresses[door-1], Listens: true, Standby: c.crowd.Standby, Random: c.random.Float64}, c)
 	c.core.Connect(c.now)
-	c.at(c.crowd.During.From, c.arrive)
+	if c.crowd.PerSecond > 0 {
+		c.at(c.crowd.During.From, c.arrive)
+	}
 }
 
 // arrive starts a call, and draws the time of the next.
@@ -58,108 +55,123 @@ func (c *client) arrive() {
 	if c.now >= c.crowd.During.To {
 		return
 	}
-	e := &errand{due: c.now}
-	e.Patience = patience
-	e.Follows = true
-	e.Data = e
-	c.core.Start(c.now, &e.Call)
+	if c.now > c.crowd.During.From || !c.crowd.Staggered {
+		e := &errand{due: c.now}
+		e.Patience = cmp.Or(c.crowd.Patience, usualPatience)
+		e.Follows = true
+		e.Data = e
+		c.seen.Hanging++
+		c.core.Start(c.now, &e.Call)
+	}
 	mean := float64(time.Second) * float64(c.crowd.Clients) / c.crowd.PerSecond
 	c.at(c.now+time.Duration(c.random.ExpFloat64()*mean), c.arrive)
 }
 
 // newPayment names a voter in one of four, or in each if voters think.
-func (c *client) newPayment() *call.Pay {
+func (c *client) newPayment() *pb.Request {
 	c.keys++
-	pay := &call.Pay{ID: domain.PaymentID{Time: idTime(c.now), Maker: c.id, Anchor: c.account()}, Wait: true}
-	binary.BigEndian.PutUint64(pay.ID.Key[8:], c.keys)
+	id := domain.PaymentID{Time: idTime(c.now), Maker: c.identity.Terminal, Anchor: c.from}
+	binary.BigEndian.PutUint64(id.Key[8:], c.keys)
 	amount := int64(1)
 	if c.random.Float64() < c.crowd.Aborts {
 		amount = 1 << 41
 	}
-	pay.Terms.Proposer = c.id
-	pay.Terms.VoteTimeout = domain.DefaultVoteTimeout
-	pay.Terms.Legs = []domain.Leg{
-		{Account: c.account(), Amount: -amount, Currency: euro, Signer: c.id},
-		{Account: c.account() + 1, Amount: amount, Currency: euro},
+	terms := &pb.Terms{Legs: []*pb.Leg{{Account: uint64(c.from), Amount: -amount, Currency: "EUR"}, {Account: uint64(c.to), Amount: amount, Currency: "EUR"}}}
+	if (c.keys%4 == 0 || c.crowd.Think > 0) && c.voter != c.identity.Terminal {
+		terms.Voters = []*pb.Terminal{api.TerminalOut(c.voter)}
 	}
-	if (c.keys%4 == 0 || c.crowd.Think > 0) && c.voter != c.id {
-		pay.Terms.Voters = []domain.TerminalID{c.voter}
-	}
-	return pay
+	return &pb.Request{Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: api.IDOut(&id), Terms: terms, Wait: true}}}
 }
 
 // consider votes, after as long as its crowd thinks.
-func (c *client) consider(invitation *domain.Invitation) {
-	if c.crowd.Think == 0 {
-		c.vote(invitation)
-		return
-	}
+func (c *client) consider(invitation *pb.Invitation) {
 	thought := time.Duration(c.random.ExpFloat64() * float64(c.crowd.Think))
-	c.at(c.now+thought, func() { c.vote(invitation) })
+	c.at(c.now+thought, func() {
+		e := &errand{request: &pb.Request{Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Id: invitation.Id, Digest: invitation.Digest, Yes: true}}}}
+		e.Kind = clientcore.KindOf(e.request)
+		e.Data = e
+		c.core.Start(c.now, &e.Call)
+	})
 }
 
-func (c *client) vote(invitation *domain.Invitation) {
-	e := &errand{request: &call.Vote{ID: invitation.ID, Digest: invitation.Digest, Yes: true}}
-	e.Finishing = true
-	e.Data = e
-	c.core.Start(c.now, &e.Call)
-}
-
-func (c *client) opened(conn *connection, window int) {
-	conn.stream.Data = conn
-	c.core.Opened(c.now, conn.stream, clientcore.Batch{Welcome: &pb.Welcome{Server: uint32(conn.door.id), Servers: addresses}, Window: c.heed(window)})
-}
-
-// heed returns a window or a hint as the client takes it.
-func (c *client) heed(advice int) uint32 {
-	if c.crowd.Impolite {
-		return 0
-	}
-	return uint32(advice)
-}
-
-func (c *client) receive(conn *connection, b batch) {
+func (c *client) receive(conn *connection, batch *pb.ServerBatch) {
 	if conn.closed {
 		return
 	}
-	c.core.Heard(c.now, conn.stream, clientcore.Batch{Window: c.heed(b.window)})
-	for _, invitation := range b.invitations {
+	hints := clientcore.BatchOf(batch)
+	if c.crowd.Impolite {
+		hints.Window = 0
+	}
+	if c.crowd.Impolite || c.crowd.Deaf {
+		hints.BehindMs = 0
+		hints.Reach = nil
+	}
+	if conn.open {
+		c.core.Heard(c.now, conn.stream, hints)
+	} else {
+		conn.open = true
+		c.core.Opened(c.now, conn.stream, hints)
+	}
+	for _, invitation := range batch.Invitations {
 		c.consider(invitation)
 	}
-	for _, r := range b.answered {
-		pending, _ := conn.stream.Call(r.tag)
-		if pending == nil {
-			continue
-		}
-		e := pending.Data.(*errand)
-		c.seen.SlowestAnswer = max(c.seen.SlowestAnswer, c.now-e.sent)
-		var answer clientcore.Answer
-		switch a := r.answer.(type) {
-		case *domain.Payment:
-			e.outcome = a.State
-			answer.Pending = a.State == domain.Pending
-		case *domain.Problem:
-			c.seen.Refusals++
-			answer.Problem = c.problem(a)
-		}
-		c.core.Answered(c.now, conn.stream, r.tag, answer)
+	for _, r := range batch.Responses {
+		c.answer(conn.stream, r)
 	}
 }
 
-func (c *client) problem(p *domain.Problem) *pb.Problem {
-	problem := &pb.Problem{Code: pb.Code(p.Reason), Fate: pb.Fate_FATE_REFUSED, RetryAfterMs: c.heed(int(p.RetryAfter.Milliseconds()))}
-	if p.Unknown {
-		problem.Fate = pb.Fate_FATE_UNKNOWN
+func (c *client) answer(s stream, r *pb.Response) {
+	call, first := s.Call(r.Tag)
+	if call == nil {
+		return
 	}
-	return problem
+	e, problem := call.Data.(*errand), r.GetProblem()
+	if first {
+		c.seen.SlowestAnswer = max(c.seen.SlowestAnswer, c.now-e.sent)
+	}
+	e.outcome = domain.State(r.GetPayment().GetState())
+	if problem != nil {
+		c.seen.Refusals++
+		if c.crowd.Impolite {
+			problem.RetryAfterMs = 0
+		}
+	}
+	c.core.Answered(c.now, s, r.Tag, clientcore.Answer{Problem: problem, Pending: e.outcome == domain.Pending, More: r.More})
+}
+
+// ended takes the end of a connection that the client did not close.
+func (c *client) ended(conn *connection) {
+	if conn.open {
+		c.core.Broken(c.now, conn.stream)
+	} else {
+		c.core.Failed(c.now, conn.stream, nil)
+	}
 }
 
 // The rest are the core's effects.
 
-func (c *client) Connect(s stream, _ time.Duration) {
-	c.seen.Handshakes++
-	d := c.doors[slices.Index(addresses, s.Address)]
-	c.at(c.now+latency, d.newTask(func() { d.accept(c, s) }).wake)
+func (c *client) Connect(s stream, limit time.Duration) {
+	server := c.servers[slices.Index(c.addresses, s.Address)]
+	conn := &connection{server: server, client: c, stream: s}
+	s.Data = conn
+	if c.scene.lightAgain(server.id, c.now) > c.now+clientcore.DialLimit {
+		limit = clientcore.DialLimit
+	}
+	c.at(c.now+limit, func() {
+		if !conn.open {
+			c.ended(conn)
+		}
+	})
+	conn.carry(c.now, func() {
+		if server.dead {
+			conn.reset()
+			return
+		}
+		c.seen.handshakes = append(c.seen.handshakes, c.now)
+		server.strangers = append(server.strangers, conn)
+		server.greeter.wake()
+	})
+	c.Hello(s)
 }
 
 func (c *client) Send(s stream, tag uint64, attempt *clientcore.Call) {
@@ -168,29 +180,29 @@ func (c *client) Send(s stream, tag uint64, attempt *clientcore.Call) {
 	if e.request == nil {
 		e.request = c.newPayment()
 	}
-	asked := e.request
+	request := &pb.Request{Tag: tag, Body: e.request.Body}
 	if e.Pending {
-		asked = &call.Status{ID: e.request.(*call.Pay).ID, Wait: true}
+		request.Body = &pb.Request_Status{Status: &pb.StatusRequest{Id: e.request.GetPay().Id, Wait: true}}
 	}
-	conn := s.Data.(*connection)
-	conn.unread = append(conn.unread, &request{on: conn, tag: tag, call: call.Call{Caller: c.id, Gateway: c.crowd.Gateways, Request: asked}})
-	conn.reader.wakeAt(c.now + latency)
+	connectionOf(s).write(&pb.ClientBatch{Requests: []*pb.Request{request}})
 }
 
 func (c *client) Ping(s stream) {
-	conn := s.Data.(*connection)
-	conn.pinged = true
-	conn.reader.wakeAt(c.now + latency)
+	c.seen.Pings++
+	connectionOf(s).write(new(pb.ClientBatch))
 }
 
 func (c *client) Done(ended *clientcore.Call) {
 	if e := ended.Data.(*errand); !e.Finishing {
+		c.seen.Hanging--
 		c.seen.add(e.due, c.now, e.outcome)
 	}
 }
 
+func connectionOf(s stream) *connection { return s.Data.(*connection) }
+
+func (c *client) Hello(s stream)                { connectionOf(s).write(&pb.ClientBatch{Hello: s.Hello(true)}) }
 func (c *client) Lost(stream, *clientcore.Call) { c.seen.Unanswered++ }
-func (c *client) Close(s stream)                { s.Data.(*connection).closed = true }
+func (c *client) Close(s stream)                { connectionOf(s).hangUp() }
 func (c *client) Wake(at time.Duration)         { c.at(at, func() { c.core.Tick(c.now) }) }
-func (c *client) Hello(stream)                  {}
 func (c *client) KeepAlive(stream, int)         {}

@@ -4,9 +4,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // A Span is a stretch of virtual time.
@@ -14,11 +18,15 @@ type Span struct{ From, To time.Duration }
 
 func (s Span) holds(at time.Duration) bool { return at >= s.From && at < s.To }
 
-// A Scene is what happens to one shard.
+// A Scene is what happens to a cluster.
 type Scene struct {
 	Seed   uint64
 	Length time.Duration
+	Shards int // at least one
 	Limits domain.Limits
+	Faults []Fault
+	// Reset, unless zero, is when every terminal loses its connections.
+	Reset  time.Duration
 	Crowds []Crowd
 	// Stalled is when the log replicates nothing.
 	Stalled Span
@@ -30,6 +38,16 @@ type Crowd struct {
 	Member   domain.MemberID
 	Clients  int
 	Gateways bool
+	Standby  bool
+	// Shard has its accounts. Doors are where its clients start, if not at all of them.
+	Shard domain.ShardID
+	Doors []domain.MachineID
+	// Patience, if set, is how long a payment may wait to be sent.
+	Patience time.Duration
+	// Staggered clients do not all make a payment at the first instant.
+	Staggered bool
+	// Deaf clients keep within the window, but do not hear how far behind a door is, or what it reaches.
+	Deaf bool
 	// Impolite clients ignore the window and every retry hint.
 	Impolite  bool
 	PerSecond float64 // of all its clients together
@@ -45,9 +63,12 @@ type Seen struct {
 	// These count attempts.
 	Refusals, Unanswered int
 	SlowestAnswer        time.Duration
-	Handshakes           int
+	Pings                int
+	// Hanging counts the payments that had not ended when the scene did.
+	Hanging int
 
-	payments []payment
+	handshakes []time.Duration
+	payments   []payment
 }
 
 type payment struct {
@@ -57,25 +78,52 @@ type payment struct {
 
 // Run plays a scene, and returns what each crowd saw. The same scene always gives the same result.
 func (s Scene) Run() []*Seen {
-	w := &world{random: rand.New(rand.NewPCG(s.Seed, 0))}
-	for id := range domain.MachineID(servers) {
-		w.doors = append(w.doors, newDoor(w, id+1))
+	w := &world{scene: &s, now: -head, random: rand.New(rand.NewPCG(s.Seed, 0))}
+	var shardOf []domain.ShardID
+	for i := range max(s.Shards, 1) * replicas {
+		shardOf = append(shardOf, domain.ShardID(i/replicas))
+		w.addresses = append(w.addresses, strconv.Itoa(i+1))
 	}
-	w.leader = newLeaderLoop(w.doors[0].processor, s.Limits, s.Stalled)
+	w.topology = domain.NewTopology(shardOf)
+	w.servers = make([]*server, len(shardOf))
+	for id := range domain.ShardID(w.topology.Shards()) {
+		w.shards = append(w.shards, shard.Load(id, w.topology, rows.Memory{}))
+	}
+	for _, id := range w.topology.Machines() {
+		w.boot(id, 0)
+	}
+	for _, f := range s.Faults {
+		w.plan(f)
+	}
+	if s.Reset != 0 {
+		w.at(s.Reset, func() {
+			for _, server := range w.servers {
+				for _, c := range server.connections {
+					c.reset()
+				}
+			}
+		})
+	}
+
+	w.runUntil(0)
+	w.now = 0
 
 	var seen []*Seen
 	first := 1
 	for i := range s.Crowds {
 		crowd := &s.Crowds[i]
 		seen = append(seen, new(Seen))
+		doors := crowd.Doors
+		if doors == nil {
+			doors = w.topology.Machines()
+		}
 		for n := range crowd.Clients {
-			c := &client{world: w, crowd: crowd, seen: seen[i], limits: s.Limits.Terminal}
-			c.id = domain.Terminal(crowd.Member, uint32(first+n))
+			c := &client{world: w, crowd: crowd, seen: seen[i], identity: identity.Terminal(domain.Terminal(crowd.Member, uint32(first+n)))}
 			c.voter = domain.Terminal(crowd.Member, uint32(first+(n+1)%crowd.Clients))
 			if crowd.Gateways {
-				c.limits = s.Limits.Gateway
+				c.identity.Role = identity.RoleGateway
 			}
-			c.start((first + n) % servers)
+			c.start(doors[(first+n)%len(doors)])
 		}
 		first += crowd.Clients
 	}
@@ -93,11 +141,33 @@ func Together(crowds ...*Seen) *Seen {
 	for _, s := range crowds {
 		all.Refusals += s.Refusals
 		all.Unanswered += s.Unanswered
-		all.Handshakes += s.Handshakes
+		all.Pings += s.Pings
+		all.Hanging += s.Hanging
+		all.handshakes = append(all.handshakes, s.handshakes...)
 		all.SlowestAnswer = max(all.SlowestAnswer, s.SlowestAnswer)
 		all.payments = append(all.payments, s.payments...)
 	}
 	return all
+}
+
+// Handshakes returns how many connections reached a server during a span.
+func (s *Seen) Handshakes(during Span) (n int) {
+	for _, at := range s.handshakes {
+		if during.holds(at) {
+			n++
+		}
+	}
+	return n
+}
+
+// Failed returns how many payments ended without committing.
+func (s *Seen) Failed() (n int) {
+	for _, p := range s.payments {
+		if p.outcome != domain.Committed {
+			n++
+		}
+	}
+	return n
 }
 
 // Rate returns how many payments a second were told to have an outcome, during a span.

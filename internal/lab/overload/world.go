@@ -1,8 +1,8 @@
-// Package overload is the yardstick for admission: a seeded simulation of the whole loop
-// from clients through doors to a leader and back, in virtual time and with no socket.
+// Package overload is the yardstick for admission and for failing over: a seeded simulation of the whole
+// loop from clients through doors to leaders and back, in virtual time and with no socket.
 //
-// The client core, the windows, the leader, its queue and its shard are the real ones. The
-// processors, the network, the log and the door's bookkeeping around its windows are modelled.
+// The client core, the door, the router, the mesh, the leader and its shard are the real ones. The processors, the
+// poller, the network and the log are modelled, and a shard's first replica always leads it.
 // Everything that a server does costs it processor time, so that refusing can crowd out serving.
 package overload
 
@@ -10,6 +10,9 @@ import (
 	"container/heap"
 	"math/rand/v2"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
 // What things cost a server's one processor. They are of the order of the real costs, and
@@ -18,7 +21,7 @@ const (
 	packetCost    = 8 * time.Microsecond // to read or to write one, however much it holds
 	handshakeCost = 500 * time.Microsecond
 	requestCost   = 6 * time.Microsecond // at a door, whether it is passed on or refused
-	refusalCost   = 3 * time.Microsecond // more, at a door or at a leader
+	refusalCost   = 3 * time.Microsecond // more, at a leader
 	askCost       = 4 * time.Microsecond // at a leader, to take a call and to answer it
 	applyCost     = 30 * time.Microsecond
 	entryCost     = 100 * time.Microsecond
@@ -29,8 +32,10 @@ const (
 	latency = 250 * time.Microsecond
 	// replication is the time from proposing an entry until it may be applied.
 	replication = 3 * time.Millisecond
-	// servers are the replicas of the one shard. Each has a door, and the first leads.
-	servers = 3
+	// The servers start so long before a scene does.
+	head = time.Second
+	// Each shard has so many replicas, on a server each.
+	replicas = 3
 )
 
 // A world is one run of a scene.
@@ -40,8 +45,13 @@ type world struct {
 	events events
 	serial uint64
 
-	doors  []*door
-	leader *leaderLoop
+	scene       *Scene
+	topology    *domain.Topology
+	addresses   []string
+	servers     []*server // the latest run of each
+	shards      []*shard.Shard
+	term        uint64
+	lastAccount domain.AccountID
 }
 
 type event struct {
@@ -72,11 +82,14 @@ func (w *world) at(when time.Duration, do func()) {
 	heap.Push(&w.events, &event{max(when, w.now), w.serial, do})
 }
 
-func (w *world) every(interval time.Duration, do func()) {
-	w.at(w.now+interval, func() {
-		do()
-		w.every(interval, do)
-	})
+// openAccount returns a new one on a shard.
+func (w *world) openAccount(on domain.ShardID, owner domain.MemberID) domain.AccountID {
+	w.lastAccount++
+	for w.topology.ShardOfAccount(w.lastAccount) != on {
+		w.lastAccount++
+	}
+	w.shards[on].Ledger.Open(w.lastAccount, domain.AccountSettings{Owner: owner, Currency: euro, Opening: 1 << 40}, nil, 1, 0)
+	return w.lastAccount
 }
 
 func (w *world) runUntil(end time.Duration) {
@@ -92,9 +105,9 @@ func (w *world) runUntil(end time.Duration) {
 type processor struct {
 	world *world
 	// now is the server's clock. While a task runs, it is ahead of the world's by what that has cost.
-	now           time.Duration
-	door, replica thread
-	running       bool
+	now                 time.Duration
+	door, replica       thread
+	running, slow, dead bool
 }
 
 // mostOwed keeps a thread from saving up its share while it is idle.
@@ -117,16 +130,21 @@ type task struct {
 // newTask returns one of the door's.
 func (p *processor) newTask(run func()) *task { return &task{on: p, thread: &p.door, run: run} }
 
-func (p *processor) spend(cost time.Duration) { p.now += cost }
-
-// send pays for a packet, and has it arrive.
-func (p *processor) send(arrive func()) {
-	p.spend(packetCost)
-	p.world.at(p.now+latency, arrive)
+func (p *processor) spend(cost time.Duration) {
+	if p.slow {
+		cost *= slowBy
+	}
+	p.now += cost
 }
 
+func (p *processor) Now() time.Duration    { return head + p.now }
+func (p *processor) Wall() domain.WallTime { return domain.WallTime(head + p.now) }
+
+// After runs f as a task of the door's.
+func (p *processor) After(wait time.Duration, f func()) { p.newTask(f).wakeAt(p.now + wait) }
+
 func (t *task) wake() {
-	if t.woken {
+	if t.woken || t.on.dead {
 		return
 	}
 	t.woken = true
@@ -153,6 +171,9 @@ func (t *task) wakeAt(when time.Duration) {
 }
 
 func (p *processor) runNext() {
+	if p.dead {
+		return
+	}
 	next, other := &p.door, &p.replica
 	if len(next.ready) == 0 || len(other.ready) > 0 && other.owed > next.owed {
 		next, other = other, next
@@ -170,26 +191,4 @@ func (p *processor) runNext() {
 	if p.running {
 		p.world.at(p.now, p.runNext)
 	}
-}
-
-// A mailbox carries messages to a task, in one packet for all that are sent together.
-type mailbox[T any] struct {
-	reader  *task
-	arrived []T
-}
-
-func (m *mailbox[T]) post(from *processor, messages []T) {
-	from.send(func() {
-		m.arrived = append(m.arrived, messages...)
-		m.reader.wake()
-	})
-}
-
-func (m *mailbox[T]) take() []T {
-	messages := m.arrived
-	m.arrived = nil
-	if len(messages) > 0 {
-		m.reader.on.spend(packetCost)
-	}
-	return messages
 }

@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// A door is behind once all that it has read for lagFor had lain unread for lagStep or more. So one pause does not count.
-	lagFor, lagStep = 200 * time.Millisecond, 100 * time.Millisecond
+	// lagStep is the least lag that counts.
+	lagStep = 100 * time.Millisecond
+	// A door is behind once all that it has read for lagFor had lain unread for that long. So one pause does not count.
+	lagFor = 200 * time.Millisecond
 	// The first step leaves a caller one part in 2^firstHalvings of its limit, and each further step halves that, up to mostHalvings.
 	firstHalvings, mostHalvings = 5, 11
 	// A lag is forgotten if nothing has been read for so much longer than that.

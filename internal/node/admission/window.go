@@ -112,7 +112,7 @@ func (w *Window[T]) Answered(marked bool) {
 // Delay is Answered for a call that a leader refused for want of room or budget. It keeps its
 // place until ParkFor after it arrived, or else its caller could ask again at once, for ever.
 func (w *Window[T]) Delay(item T, arrived time.Duration) {
-	w.resize(true)
+	w.size = max(w.size-1, 1) // there was no room for it, so none must take its place
 	w.delayed.push(waiting[T]{item: item, until: arrived + ParkFor})
 }
 

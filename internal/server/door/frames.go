@@ -53,6 +53,7 @@ func (d *Door) serveFrames(c *conn) {
 	f.done, p = c.caller().open(true)
 	if p == nil {
 		f.session = d.newSession(c, f)
+		raw.Waiting = f.session.out.apologise
 	} else {
 		d.counts.overQuota.Add(1)
 		f.refuse(p)

@@ -2,6 +2,7 @@ package door
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -49,7 +50,8 @@ type mail struct {
 // An outbox collects what a session has to send. Whatever arrives before the
 // sender comes goes into one batch, so batches grow with the load.
 type outbox struct {
-	session *session
+	session     *session
+	unreadSince atomic.Int64 // while the stream is known to wait for the poller, and otherwise zero
 
 	mu      sync.Mutex
 	changed sync.Cond // for the reader
@@ -108,6 +110,17 @@ func (o *outbox) keepBooking() bool {
 func (o *outbox) post(change func(*mail)) {
 	o.mu.Lock()
 	change(&o.mail)
+	o.unlockAndSend()
+}
+
+// apologise tells a terminal that it has yet to be read, since it would otherwise take the silence for death.
+func (o *outbox) apologise(unread time.Duration) {
+	o.mu.Lock()
+	if o.told == 0 { // a stream begins with its welcome
+		o.mu.Unlock()
+		return
+	}
+	o.unreadSince.Store(int64(o.session.door.now() - unread))
 	o.unlockAndSend()
 }
 
@@ -252,6 +265,9 @@ func (o *outbox) take(m *mail) bool {
 	m.window = 0
 	c := o.session.conn.caller()
 	m.behind = c.member.lag.Behind(now)
+	if since := o.unreadSince.Load(); since != 0 {
+		m.behind = max(m.behind, now-time.Duration(since))
+	}
 	m.reach = o.session.door.reach.Load()
 	if window := int32(admission.Narrow(int(c.window.Load()), c.limits.InFlight, m.behind)); window != o.told {
 		m.window, o.told = window, window

@@ -71,6 +71,7 @@ func (s *session) step() (pause time.Duration, _ error) {
 		return 0, err
 	}
 	s.invitedAt.Store(0)
+	s.out.unreadSince.Store(0)
 	if s.begun { // a first batch has waited for its handshake, which the poller does not see
 		s.conn.caller().member.lag.Note(s.unread, s.door.now())
 	}

@@ -56,6 +56,9 @@ func (a *Attached) Take(batch []byte, unread time.Duration) (pause time.Duration
 	return max(pause, debt), err
 }
 
+// Waiting is netpoll.Conn's.
+func (a *Attached) Waiting(unread time.Duration) { a.session.out.apologise(unread) }
+
 // CreditWait returns how long it may be until the stream is read again, for want of its member's credit.
 func (a *Attached) CreditWait() time.Duration {
 	return a.session.door.creditWait(a.session.conn.caller())

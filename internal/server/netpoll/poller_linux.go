@@ -26,9 +26,8 @@ const (
 	// loses its processor for 300 ms while it reads one owner; that owner is not read again until each
 	// of twenty others has had as long; its votes lie unread until their payments have timed out.
 	maxTurnTime, maxTimePerByte = 50 * time.Microsecond, time.Microsecond
-	// What has lain unread for longWait goes ahead of the shares, for up to half of the reading time. Otherwise: the poller is
-	// a little behind; one owner's gateway has much to say; all the delay falls on that owner, whose calls lie unread for seconds.
-	longWait = 500 * time.Millisecond
+	// toldEachPass bounds the time that a pass spends on connections that it does not read.
+	toldEachPass = 32
 	// A poller counts as behind for behindFor after such a pass.
 	behindFor = 100 * time.Millisecond
 )
@@ -79,6 +78,9 @@ type Task struct {
 	// Invariant (termination): bytes keep their age once they are read. Otherwise: TLS reads two batches and empties
 	// the socket; the door rests after the first; a third comes; the second passes for as young, and is answered late.
 	unreadSince, readSince time.Time
+
+	waiting func(unread time.Duration) // its connection's
+	told    bool                       // since it was last read
 }
 
 // Unread returns how long ago, at most, the bytes that were last read from a watched connection came. Only the task itself may ask.
@@ -229,6 +231,25 @@ func (p *Poller) runDue(rank Rank, within time.Duration) {
 	left := copy(*due, (*due)[ran:])
 	clear((*due)[left:])
 	*due = (*due)[:left]
+	if rank == Untrusted {
+		p.tellWaiting(*due)
+	}
+}
+
+// tellWaiting is for the connections that a pass has left unread. It lets go of the poller's lock meanwhile.
+func (p *Poller) tellWaiting(left []*Task) {
+	var waiting []*Task
+	for _, task := range left {
+		if len(waiting) < toldEachPass && task.waiting != nil && !task.told && p.collected.Sub(task.unreadSince) >= LongWait {
+			task.told = true
+			waiting = append(waiting, task)
+		}
+	}
+	p.mu.Unlock()
+	defer p.mu.Lock()
+	for _, task := range waiting {
+		task.waiting(time.Since(task.unreadSince))
+	}
 }
 
 // runTasks is one hand's part in a round.
@@ -261,7 +282,7 @@ func (p *Poller) orderByShare(due []*Task) {
 
 // putOldestFirst moves only the tasks that have waited long.
 func (p *Poller) putOldestFirst(due []*Task) {
-	waited := func(t *Task) time.Duration { return max(p.collected.Sub(t.unreadSince), longWait) }
+	waited := func(t *Task) time.Duration { return max(p.collected.Sub(t.unreadSince), LongWait) }
 	slices.SortStableFunc(due, func(a, b *Task) int { return cmp.Compare(waited(b), waited(a)) })
 }
 

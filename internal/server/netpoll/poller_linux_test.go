@@ -175,9 +175,9 @@ func TestWhatHasLongLainUnreadGoesFirstForHalfOfTheTime(t *testing.T) {
 		}
 		task.queue()
 	}
-	queue("c", heavy, longWait)
-	queue("b", heavy, 2*longWait)
-	queue("a", heavy, 3*longWait)
+	queue("c", heavy, LongWait)
+	queue("b", heavy, 2*LongWait)
+	queue("a", heavy, 3*LongWait)
 	for range 3 {
 		queue("-", light, 0)
 	}
@@ -190,5 +190,23 @@ func TestWhatHasLongLainUnreadGoesFirstForHalfOfTheTime(t *testing.T) {
 	p.runDue(Untrusted, time.Hour)
 	if want := "a-b--c"; order != want {
 		t.Errorf("the order was %s, want %s", order, want)
+	}
+}
+
+func TestAConnectionThatHasLongLainUnreadIsToldSoOnce(t *testing.T) {
+	p := &Poller{collected: time.Now()}
+	told := map[string][]time.Duration{}
+	for _, c := range []struct {
+		name   string
+		unread time.Duration
+	}{{"read", 3 * LongWait}, {"read next", 3 * LongWait}, {"old", 2 * LongWait}, {"young", LongWait / 2}} {
+		task := &Task{poller: p, rank: Untrusted, share: new(Share), unreadSince: p.collected.Add(-c.unread), run: func() { time.Sleep(time.Microsecond) }}
+		task.waiting = func(unread time.Duration) { told[c.name] = append(told[c.name], unread) }
+		task.queue()
+	}
+	p.runDue(Untrusted, 1) // one turn
+	p.runDue(Untrusted, 1)
+	if len(told["read"])+len(told["young"]) > 0 || len(told["old"]) != 1 || told["old"][0] < 2*LongWait {
+		t.Errorf("they were told %v", told)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/proto/tcp"
 )
@@ -33,6 +34,8 @@ type Conn struct {
 	net.Conn
 	// Share may be set before the connection is watched. Otherwise it has one to itself.
 	Share *Share
+	// Waiting, if set before Watch, is called once when the connection has lain unread for LongWait. It must not block.
+	Waiting func(unread time.Duration)
 
 	read, write transfer
 	lab         labState

@@ -274,7 +274,10 @@ export class Session {
       const pending = body.case === "payment" && body.value.state === State.PENDING;
       this.#core.answered(now, s, Number(tag), { problem, pending, more });
     }
-    for (const invitation of batch.invitations) this.invited?.(invitation);
+    // A client that is so short of time that it comes to an invitation too late must spend that time on the others.
+    for (const invitation of batch.invitations) {
+      if (performance.now() - now <= (invitation.remainingMs || Infinity)) this.invited?.(invitation);
+    }
   }
 
   #wake(at: number): void {

@@ -417,8 +417,10 @@ export class Core {
   heard(now: number, s: Stream, batch: Batch): void {
     if (s.closed) return;
     const [first, second] = [this.#first, this.#second];
-    // What the second last said may be as far out of date.
-    if (s === first && second && `${batch.reach?.missing ?? ""}` !== `${s.reach?.missing ?? ""}`) this.#ping(now, second);
+    if (s === first && `${batch.reach?.missing ?? ""}` !== `${s.reach?.missing ?? ""}`) {
+      this.#attempts = 0; // they were for another fault
+      if (second) this.#ping(now, second); // what it last said may be as far out of date
+    }
     this.#note(now, s, batch);
     if (batch.welcome?.servers.length) {
       const { servers, standbys } = batch.welcome;
@@ -471,6 +473,7 @@ export class Core {
     for (const [tag, call] of s.open) {
       if (s.quietSince - call.since <= answerLimit + 2 * Math.max(s.behind, s.roundTrip)) break;
       this.#lose(now, s, tag);
+      if (s.window === 0) this.#closeStream(now, s); // nothing bounds what piles up unread there, and only closing discards it
     }
     if (s.closed || now < this.#nextLook(s)) return;
     if (s.looks === 0) return this.#ping(now, s);
@@ -760,7 +763,7 @@ export class Core {
     this.#stopDialling(now);
     this.#asked = false;
     this.#addresses.settle(s);
-    if (!speaks(this.#first)) this.#attempts = 0;
+    if (!speaks(this.#first) || this.#first!.reach?.cutOff) this.#attempts = 0;
     if (!this.#first) return this.#putFirst(now, s);
     if (this.#second) this.#retire(now, this.#second);
     this.#second = s;
