@@ -3584,7 +3584,8 @@ type ServerBatch struct {
 	// its own date. Take it only if you have no other, or only an earlier guess.
 	TimeIsGuess bool `protobuf:"varint,10,opt,name=time_is_guess,json=timeIsGuess,proto3" json:"time_is_guess,omitempty"`
 	// How long your member's requests have lately lain unread here. It is in every batch while
-	// that is 100 ms or more. Such a server is slow and not dead, so ping it and leave it later.
+	// that is 100 ms or more, and a stream that has waited 500 ms is sent a batch to say so.
+	// Such a server is slow and not dead, so ping it and leave it later.
 	BehindMs uint32 `protobuf:"varint,11,opt,name=behind_ms,json=behindMs,proto3" json:"behind_ms,omitempty"`
 	// In every batch while some shard is out of this server's reach. A stream that listens
 	// is sent a batch when this changes, so that it need not ask.

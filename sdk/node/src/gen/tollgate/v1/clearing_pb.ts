@@ -1857,7 +1857,8 @@ export type ServerBatch = Message<"tollgate.v1.ServerBatch"> & {
 
   /**
    * How long your member's requests have lately lain unread here. It is in every batch while
-   * that is 100 ms or more. Such a server is slow and not dead, so ping it and leave it later.
+   * that is 100 ms or more, and a stream that has waited 500 ms is sent a batch to say so.
+   * Such a server is slow and not dead, so ping it and leave it later.
    *
    * @generated from field: uint32 behind_ms = 11;
    */
