@@ -22,9 +22,11 @@ func (s *story) restartOn(server *server, files image) {
 	s.within(time.Second, "it has opened its disk", func() bool { return server.status().Role != "opening" })
 }
 
-// isolateWithTail leaves a leader cut off, with entries that nobody else has.
+// isolateWithTail leaves a leader cut off, with entries that nobody else has, and with no successor yet.
 func (s *story) isolateWithTail(leader *server) (heal func()) {
 	heal = s.network.isolate(leader)
+	followers := except(s.replicasOf(leader.shard), leader)
+	defer s.network.partition(followers, followers)() // they can find it dark within this time
 	for range 12 {
 		s.alice.send(leader, s.transfer(s.alice, s.account(0, 0), s.account(0, 1)), ignore)
 		s.runFor(10 * time.Millisecond)

@@ -49,7 +49,7 @@ func (r *Replica) applySlice(status raft.BasicStatus) {
 	})
 	if r.leading == 0 && status.RaftState == raft.StateLeader && r.applied.Term == status.GetTerm() {
 		r.leading = status.GetTerm()
-		r.readiness.noteLeading()
+		r.readiness.noteLeading(r.Clock.Now())
 		r.handovers.ledSince = r.Clock.Now()
 		r.Log.Info("leading", "term", r.leading)
 		r.Machine.Lead(r.leading)

@@ -40,6 +40,7 @@ func (r *Replica) accept(id domain.ReplicaID, incarnation peer.Incarnation) {
 	r.gate.Forget(r.rank(id), r.Clock.Now())
 	r.memory.Known[r.rank(id)] = incarnation
 	r.remember()
+	r.others[id].question = nil
 	r.stopSending(id)
 	if r.raft != nil && r.raft.BasicStatus().RaftState == raft.StateLeader {
 		// The library never lowers Match, and a heartbeat commits up to Match with

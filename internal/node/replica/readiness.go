@@ -2,9 +2,11 @@ package replica
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Operators stop the next replica when this one says that it is ready, so it must be sure.
@@ -39,11 +41,34 @@ type commitAnswer struct {
 }
 
 func (r *Replica) askForCommit(now time.Duration) {
-	if now < r.readiness.askAt || r.raft.BasicStatus().Lead == raft.None {
+	status := r.raft.BasicStatus()
+	if r.gathersQuestions(status) && !r.raft.HasReady() { // so this tick has no heartbeats
+		return
+	}
+	for _, id := range r.Replicas {
+		if o := r.others[id]; o != nil && o.question != nil {
+			r.stepRaft(o.question)
+			o.question = nil
+		}
+	}
+	if now < r.readiness.askAt || status.Lead == raft.None {
 		return
 	}
 	r.readiness.askAt = now + r.Network.UntilRound(askCommitEvery) - tick/2 // so at that tick, even if it is a little early
 	r.ask(now)
+}
+
+// gathersQuestions reports whether a leader keeps questions for its next round of heartbeats. Each would
+// start a round of its own, and those were most of an idle shard's work. A slow shard has no time to spare.
+func (r *Replica) gathersQuestions(status raft.BasicStatus) bool {
+	return r.stillLeads(status) && len(r.others) > 0 && r.elections.timeout == electionTimeout
+}
+
+// superseded reports whether a heartbeat is followed by another to the same replica, which says all that it does.
+func superseded(heartbeat *raftpb.Message, later []*raftpb.Message) bool {
+	return slices.ContainsFunc(later, func(m *raftpb.Message) bool {
+		return m.GetType() == raftpb.MsgHeartbeat && m.GetTo() == heartbeat.GetTo()
+	})
 }
 
 func (r *Replica) ask(now time.Duration) {
@@ -83,9 +108,13 @@ func (r *Replica) noteCommits(answers []raft.ReadState) {
 	}
 }
 
-// noteLeading is for a leader that has applied its first entry, and so all that was committed before its election.
+// noteLeading keeps a new leader ready. It has applied its first entry, and so all that was committed before its election.
 // Otherwise: its last answer was from the old leader; that runs out just after it has taken over; it says that it is catching up.
-func (d *readiness) noteLeading() { d.readyUntil = max(d.readyUntil, d.electedAt+readyFor) }
+func (d *readiness) noteLeading(now time.Duration) {
+	if now < d.readyUntil {
+		d.readyUntil = max(d.readyUntil, d.electedAt+readyFor)
+	}
+}
 
 func (r *Replica) checkReadiness() {
 	if d := &r.readiness; d.next.index != 0 && d.next.index <= r.applied.Index {

@@ -123,9 +123,10 @@ type Replica struct {
 
 // other is soft state about another replica.
 type other struct {
-	heardAt time.Duration
-	clocks  reading
-	willing bool
+	heardAt  time.Duration
+	clocks   reading
+	willing  bool
+	question *raftpb.Message // its last ReadIndex, if that waits for the next heartbeats
 	// probed is set when it has answered a heartbeat, after which even an empty append matters.
 	probed bool
 	// probeAt is the uptime at which Raft was last let probe its log.
@@ -264,6 +265,11 @@ func (r *Replica) receiveRaft(from domain.ReplicaID, envelope *peer.Raft) {
 		o.probed = true
 	case raftpb.MsgApp:
 		r.announced = max(r.announced, m.GetCommit())
+	case raftpb.MsgReadIndex:
+		if r.gathersQuestions(r.raft.BasicStatus()) {
+			o.question = m
+			return
+		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.doubtLeader(m)
 	case raftpb.MsgPreVoteResp:
@@ -409,10 +415,10 @@ func (r *Replica) send(messages []*raftpb.Message) {
 	if r.mayLeaveOneUnasked() {
 		known = r.memory.Known
 	}
-	for _, m := range messages {
+	for i, m := range messages {
 		to := domain.ReplicaID(m.GetTo())
 		switch {
-		case r.onlyAnnouncesCommit(m):
+		case r.onlyAnnouncesCommit(m), m.GetType() == raftpb.MsgHeartbeat && superseded(m, messages[i+1:]):
 			continue
 		case m.GetType() == raftpb.MsgHeartbeat:
 			r.addRound(m)
