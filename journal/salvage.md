@@ -46,4 +46,6 @@ At that rate, six hours of the peak would take over 20 minutes in each of the tw
 - That a new cluster could always inherit the archive. A local cluster's lies in its own folder, which its owner may delete, and a disaster may take a place of any. So `init` lists the archive, and leaves there only the segments that have enough copies.
 
 **At full size, the drills have shown nothing yet.** Each ran three times at 20cf0de, on one 32-core machine whose host kept its processors waiting for 220 to 1,428 s a run.
-`drill disaster --full` had not ended when each run was stopped, at 200 s. `drill lost-disks --full` was invalid each time, since its own load ran late. It had 610, 3,347 and 0 violations, all of them answers that took over 2 s.
+`drill lost-disks --full` was invalid each time, since its own load ran late. It had 610, 3,347 and 0 violations, all of them answers that took over 2 s.
+`drill disaster --full` had not ended when each run was stopped, at 200 s. I guessed that a replay hung, but the drill is only longer than that. At 0473d051, with `--rate 500 --untimed` on four crowded cores,
+it ended with no violation. Each of its four rounds took 63 to 100 s: about 30 to open two million accounts and connect the terminals, 22 to 25 of load, and 17 to 28 to restore 48 servers.

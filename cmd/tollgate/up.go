@@ -26,19 +26,20 @@ If the first is cut short, the next finishes its work.
 
 With --restore alone it is a rehearsal, which grants no leases. With --replaces
 or --generation too, the restored cluster is activated.`,
-		Example: "  tollgate up\n  tollgate up --dir big --shards 16 --port 8100",
+		Example: "  tollgate up\n  tollgate up --dir big --shards 16 --machines 6 --port 8100",
 		Args:    cobra.NoArgs,
 	}
 	var options localcluster.Options
 	dir := folderFlag(cmd)
 	cmd.Flags().IntVar(&options.Shards, "shards", 4, "how many shards")
 	cmd.Flags().IntVar(&options.Replicas, "replicas", 3, "servers for each shard: 1, 3 or 5")
+	machineFlags(cmd, &options.Machines, &options.Doors)
 	cmd.Flags().IntVar(&options.Port, "port", clusterfile.DefaultPort, "the first port, or 0 for any that are free")
 	backups := backupFlags(cmd.Flags())
 	restoreFlags(cmd, &options.Restore)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		options.Dir = *dir
-		for _, flag := range []string{"shards", "replicas", "port", "backups", "encrypt-to", "restore", "replaces", "generation", "authority", "new-authority", "until", "cluster-id", "copy-history"} {
+		for _, flag := range []string{"shards", "replicas", "machines", "doors", "port", "backups", "encrypt-to", "restore", "replaces", "generation", "authority", "new-authority", "until", "cluster-id", "copy-history"} {
 			if cmd.Flags().Changed(flag) && provision.Exists(*dir) && !localcluster.Unfinished(*dir) {
 				return fmt.Errorf("%s holds a cluster already: leave out --%s to restart it, or name another --dir", *dir, flag)
 			}
@@ -58,7 +59,7 @@ or --generation too, the restored cluster is activated.`,
 		}
 		c.HangUp()
 		out := cmd.OutOrStdout()
-		fmt.Fprintf(out, "%d shards on %d servers are up, with their data and logs in %s.\n", c.Topology.Shards(), c.Topology.ReplicaCount(), c.Dir)
+		fmt.Fprintf(out, "%d shards on %d servers are up, with their data and logs in %s.\n", c.Topology.Shards(), len(c.Servers()), c.Dir)
 		sayGeneration(out, c.Folder)
 		context := "local"
 		if c.Config.Rehearsal() {

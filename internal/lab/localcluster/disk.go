@@ -10,11 +10,19 @@ import (
 
 // DataDir returns a server's data folder.
 func (c *Cluster) DataDir(id domain.MachineID) string {
-	data := c.Config.Server(id).Data
-	if filepath.IsAbs(data) {
-		return data
+	return c.fromBundle(id, c.Config.Server(id).Data)
+}
+
+// ReplicaDir returns a replica's folder, which is its server's or lies in that.
+func (c *Cluster) ReplicaDir(id domain.ReplicaID) string {
+	return c.fromBundle(c.Config.Replica(id).Machine, c.Config.DataOf(id))
+}
+
+func (c *Cluster) fromBundle(id domain.MachineID, path string) string {
+	if filepath.IsAbs(path) {
+		return path
 	}
-	return filepath.Join(c.Bundle(id), data)
+	return filepath.Join(c.Bundle(id), path)
 }
 
 func (c *Cluster) syncMarker(id domain.MachineID) string {

@@ -165,10 +165,10 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 // avoidRevoked chooses the operator again, once a restored server has listed whom its backup has as revoked.
 func (c *Cluster) avoidRevoked(ctx context.Context, was identity.Identity) (identity.Identity, error) {
 	if err := Poll(ctx, func() error {
-		if c.down(1) != nil {
+		if c.down(c.Topology.MachineOf(1)) != nil {
 			return nil // WaitReady says why
 		}
-		_, err := os.Stat(filepath.Join(c.DataDir(1), backup.RevokedFile))
+		_, err := os.Stat(filepath.Join(c.ReplicaDir(1), backup.RevokedFile))
 		return err
 	}); err != nil {
 		return was, err

@@ -181,7 +181,7 @@ func (c *cluster) create(name string, initFlags []string, disk ...string) {
 	}
 	must(os.WriteFile(filepath.Join(c.dir, "cluster.yaml"), file, 0o644))
 	for _, n := range c.servers() {
-		if !regexp.MustCompile(fmt.Sprintf(`id: %d\n(    .*\n)*?    site: site%d\n    door: %s\n`, n, siteOf(n), door(n))).Match(file) {
+		if !regexp.MustCompile(fmt.Sprintf(`id: %d\n(    .*\n)*?    site: site%d\n(    .*\n)*?    door: %s\n`, n, siteOf(n), door(n))).Match(file) {
 			must(fmt.Errorf("init did not put server %d at %s, in site %d", n, door(n), siteOf(n)))
 		}
 		must(os.WriteFile(filepath.Join(c.bundle(n), "cluster.yaml"), file, 0o644))

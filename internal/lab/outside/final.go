@@ -164,6 +164,8 @@ func (w *world) rollBackMostDisks() {
 func (w *world) restoreAs(name string) (activate []string, err error) {
 	w.stopAll()
 	lists, _ := filepath.Glob(filepath.Join(w.dir, "servers", "*", "data", "revoked.txt"))
+	shared, _ := filepath.Glob(filepath.Join(w.dir, "servers", "*", "data", "shard-*", "revoked.txt"))
+	lists = append(lists, shared...)
 	w.create(name, []string{"--restore", w.path("backup"), "--replaces", w.dir}, "restore", "--from", w.path("backup"))
 	if stuck := w.awaitWhole(); stuck != "" {
 		return nil, errors.New(stuck)

@@ -29,29 +29,23 @@ type machine struct {
 	duties      map[domain.ShardID]*duty // as a witness, now or earlier
 }
 
-// An arrangement is how a cluster is laid out when it is founded. The zero value gives each replica a machine.
-type arrangement struct {
-	domain.Layout
-	doors int // the last so many machines are only doors
-}
-
 // shares reports whether replicas share machines.
-func (a arrangement) shares() bool { return a.Machines != nil }
+func (s shape) shares() bool { return s.founding.Machines != nil }
 
-// randomArrangement puts the shards on groups of machines, or scatters them. It may leave machines that only witness, or hold nothing.
-func randomArrangement(rng *rand.Rand, s shape) arrangement {
+// randomLayout puts the shards on groups of machines, or scatters them. It may leave machines that only witness, or hold nothing.
+func randomLayout(rng *rand.Rand, s shape) (l domain.Layout) {
 	witnessed := s.replicas > 1 && (s.onlyForgets || rng.IntN(6) > 0)
 	holders := s.replicas + rng.IntN(2)
 	if witnessed {
 		holders += s.replicas
 	}
-	a := arrangement{doors: rng.IntN(3)}
-	for id := range domain.MachineID(holders + a.doors) {
-		a.Machines = append(a.Machines, id+1)
+	for id := range domain.MachineID(holders + rng.IntN(3)) {
+		l.Machines = append(l.Machines, id+1)
 	}
+	l.Doors = l.Machines[holders:]
 	style := rng.IntN(4)
 	for shard := range domain.ShardID(s.shards) {
-		order := slices.Clone(a.Machines[:holders])
+		order := slices.Clone(l.Machines[:holders])
 		switch {
 		case style == 0:
 			rng.Shuffle(holders, func(i, j int) { order[i], order[j] = order[j], order[i] })
@@ -60,18 +54,18 @@ func randomArrangement(rng *rand.Rand, s shape) arrangement {
 		}
 		turn := int(shard) / 2 % s.replicas
 		for _, id := range slices.Concat(order[turn:s.replicas], order[:turn]) {
-			a.Replicas = append(a.Replicas, domain.Place{Shard: shard, Machine: id})
+			l.Replicas = append(l.Replicas, domain.Place{Shard: shard, Machine: id})
 		}
 		if witnessed {
-			a.Witnesses = append(a.Witnesses, order[s.replicas:2*s.replicas])
+			l.Witnesses = append(l.Witnesses, order[s.replicas:2*s.replicas])
 		}
 	}
-	return a
+	return l
 }
 
 // layOut makes the machines and their servers.
 func (w *world) layOut() {
-	w.layout = w.arrangement.Layout
+	w.layout = w.founding
 	if !w.shares() {
 		var shardOf []domain.ShardID
 		for i := range w.shards * w.replicas {
@@ -80,8 +74,8 @@ func (w *world) layOut() {
 		w.layout = domain.OneEach(shardOf)
 	}
 	w.topology = topologyOf(w.layout)
-	for i := range w.layout.Machines {
-		w.addMachine().doorOnly = i >= len(w.layout.Machines)-w.doors
+	for range w.layout.Machines {
+		w.addMachine()
 	}
 	for i, place := range w.layout.Replicas {
 		s := w.server(place.Machine)
@@ -112,6 +106,7 @@ func topologyOf(layout domain.Layout) *domain.Topology {
 // addMachine returns the host of a machine with the next number.
 func (w *world) addMachine() *server {
 	m := &machine{id: domain.MachineID(len(w.machines) + 1), file: w.layout, release: version.This, duties: map[domain.ShardID]*duty{}}
+	m.doorOnly = w.topology.DoorOnly(m.id)
 	m.host = w.addPart(m)
 	w.machines = append(w.machines, m)
 	w.hosts = append(w.hosts, m.host)

@@ -94,11 +94,12 @@ func (n *nemesis) moveReplica(s *server) func() {
 		return nil
 	}
 	s.moveTo(to.machine)
+	n.sendFile(n.hosts...)
 	return func() {}
 }
 
-// moveTo has a replica begin again on another machine, and returns its new server. The old one runs until its machine has the new file.
-func (s *server) moveTo(m *machine) *server {
+// moveTo has a replica begin again on another machine. The old one runs until its machine has the new file.
+func (s *server) moveTo(m *machine) {
 	w := s.world
 	w.note("%v moves to machine %d", s, m.id)
 	next := w.addPart(m)
@@ -108,8 +109,6 @@ func (s *server) moveTo(m *machine) *server {
 	next.spoilDisk(nil)
 	w.servers[s.replica-1] = next
 	w.rearrange(func(l *domain.Layout) { l.Replicas[s.replica-1].Machine = m.id })
-	w.sendFile(w.hosts...)
-	return next
 }
 
 func (n *nemesis) moveWitness(s *server) func() {
@@ -154,32 +153,38 @@ func (n *nemesis) replaceDoor(*server) func() {
 	added := n.addDoor()
 	if len(doors) >= 2 {
 		n.removeDoor(doors[0])
+		n.soon(fileTakes, doors[0].kill)
 	}
 	n.sendFile(n.hosts...)
 	return added.start
 }
 
 func (w *world) addDoor() *server {
-	w.rearrange(func(l *domain.Layout) { l.Machines = append(l.Machines, domain.MachineID(len(w.machines)+1)) })
+	id := domain.MachineID(len(w.machines) + 1)
+	w.rearrange(func(l *domain.Layout) {
+		l.Machines = append(l.Machines, id)
+		l.Doors = append(l.Doors, id)
+	})
 	door := w.addMachine()
-	door.doorOnly = true
 	door.release = w.hosts[0].release
 	return door
 }
 
-// removeDoor lets the door run until it has the new file.
+// removeDoor leaves the door running, but it never starts again.
 func (w *world) removeDoor(door *server) {
+	isIt := func(id domain.MachineID) bool { return id == door.id }
 	w.rearrange(func(l *domain.Layout) {
-		l.Machines = slices.DeleteFunc(l.Machines, func(id domain.MachineID) bool { return id == door.id })
+		l.Machines = slices.DeleteFunc(l.Machines, isIt)
+		l.Doors = slices.DeleteFunc(l.Doors, isIt)
 	})
 	w.hosts = except(w.hosts, door)
 	door.removed = true
-	w.soon(fileTakes, door.kill)
 }
 
 // rearrange changes the operator's cluster file. No machine has the new one yet.
 func (w *world) rearrange(change func(*domain.Layout)) {
 	w.layout.Machines = slices.Clone(w.layout.Machines)
+	w.layout.Doors = slices.Clone(w.layout.Doors)
 	w.layout.Replicas = slices.Clone(w.layout.Replicas)
 	w.layout.WitnessMoves = slices.Clone(w.layout.WitnessMoves)
 	change(&w.layout)

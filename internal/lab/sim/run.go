@@ -84,7 +84,7 @@ func worldOf(seed uint64, trace io.Writer) *world {
 		if shape.replicas < 5 {
 			shape.shards = [...]int{1, 2, 2, 3, 3, 4, 4, 6}[rng.IntN(8)]
 		}
-		shape.arrangement = randomArrangement(rng, shape)
+		shape.founding = randomLayout(rng, shape)
 	}
 	w := newWorld(rng, shape, trace)
 	w.twinning.replay = func(prepare func(*world)) {

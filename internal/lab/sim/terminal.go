@@ -64,6 +64,9 @@ type attempt struct {
 // send makes one attempt. then is called once: with the door's answer, or with "unknown" if none comes.
 func (t *terminal) send(door *server, request call.Request, then func(call.Answer)) {
 	w := t.world
+	if door.doorOnly && t.id.Operator() { // which it would refuse
+		door = pick(w, w.servers...)
+	}
 	request = t.numbered(request)
 	a := &attempt{Call: call.Call{Caller: t.id, Request: request}, sentAt: w.now}
 	if vote, ok := request.(*call.Vote); ok {

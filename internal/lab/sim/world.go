@@ -22,20 +22,20 @@ import (
 // A shape is what stays the same through a run.
 type shape struct {
 	shards, replicas int
-	arrangement
-	keepEntries   uint64
-	logFileBytes  int64         // if not a size that begins new files often
-	latency       time.Duration // of a packet, at least
-	syncTime      time.Duration // of an fsync, at least
-	saveTime      time.Duration // of writing a checkpoint's rows, at most
-	flushTime     time.Duration // of a flush besides its syncs, at most
-	enoughPending int           // changed rows for an early checkpoint
-	pace          time.Duration
-	limits        domain.ShardLimits
-	onlyForgets   bool
-	archives      bool
-	ships         bool
-	keep          history.Keep
+	founding         domain.Layout // or none, for a machine for each replica
+	keepEntries      uint64
+	logFileBytes     int64         // if not a size that begins new files often
+	latency          time.Duration // of a packet, at least
+	syncTime         time.Duration // of an fsync, at least
+	saveTime         time.Duration // of writing a checkpoint's rows, at most
+	flushTime        time.Duration // of a flush besides its syncs, at most
+	enoughPending    int           // changed rows for an early checkpoint
+	pace             time.Duration
+	limits           domain.ShardLimits
+	onlyForgets      bool
+	archives         bool
+	ships            bool
+	keep             history.Keep
 }
 
 // A world is a cluster, its terminals, and the oracle that watches them.
