@@ -13,12 +13,18 @@ import (
 
 // This file tells the queue what each call costs, and who pays.
 
+// strayVoteCost is the price of a vote that no open payment awaits, since its payment is then sought on the disk.
+const strayVoteCost = 4
+
 // enqueue queues an ask for an entry, at its caller's expense.
 func (l *Leader) enqueue(a *ask, class call.Class) { l.enqueueFor(a.call.Caller.Member(), a, class) }
 
 func (l *Leader) enqueueFor(member domain.MemberID, a *ask, class call.Class) {
 	a.guest = member != a.call.Caller.Member()
 	cost, now := l.cost(a.call)*l.endingPrice(a), l.moment
+	if _, vote := a.call.Request.(*call.Vote); vote && class == call.Other {
+		cost *= strayVoteCost
+	}
 	a.cost = int32(cost)
 	var queued bool
 	switch {

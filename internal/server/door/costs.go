@@ -16,8 +16,10 @@ const (
 	pingCost        = 2
 	// libraryCost is for a request to gRPC's health or reflection.
 	libraryCost = 32
-	// plainCost is for a call over gRPC or JSON that asks no leader, so that no budget pays for it.
-	plainCost = 4
+	// plainCost is for a call over gRPC or JSON, besides its request. It is given back if a leader serves that.
+	plainCost = 24
+	// A leader that turns a call away has done as much as for leaderRefusalCost requests at a door, and all doors send to it.
+	leaderRefusalCost = 8
 	// Decoding is free up to freeDecoding for each request, and then costs one for each decodingPerRequest.
 	freeDecoding, decodingPerRequest = 25 * time.Microsecond, 4 * time.Microsecond
 	// Decoding time is capped at maxDecodeTimePerByte, so that a pause of ours is not charged to the caller.
@@ -42,13 +44,20 @@ const (
 //
 // The caller's budget is what keeps one stolen terminal from using up its member's credit.
 func (d *Door) spend(c *caller, cost int, now time.Duration) time.Duration {
+	d.chargeMember(c, cost, now)
 	c.mu.Lock()
-	wait, beyond := c.spendOwn(cost, now), c.drawAllowance(cost, now)
+	defer c.mu.Unlock()
+	return c.spendOwn(cost, now)
+}
+
+// chargeMember is for a cost that the caller's budget counts in its own way.
+func (d *Door) chargeMember(c *caller, cost int, now time.Duration) {
+	c.mu.Lock()
+	beyond := c.drawAllowance(cost, now)
 	c.mu.Unlock()
 	if beyond > 0 {
 		d.chargeCredit(c, beyond, now)
 	}
-	return wait
 }
 
 // spendOwn is called with the lock held.

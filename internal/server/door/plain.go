@@ -67,6 +67,7 @@ func (d *Door) admit(from *conn, stream bool) (func(), *domain.Problem) {
 	if p := d.checkRevoked(c); p != nil {
 		return nil, p
 	}
+	d.chargeMember(c, plainCost, d.now())
 	if from.crowded() {
 		d.counts.overQuota.Add(1)
 		return nil, domain.Refuse(domain.Quota, "your member's open calls and unread answers fill its part of this server: let some end first").After(admission.RetryAfter)
@@ -78,18 +79,13 @@ func (d *Door) admit(from *conn, stream bool) (func(), *domain.Problem) {
 	return vacate, p
 }
 
-// settle charges for a call that asked no leader. The debt slows the connection's reads.
+// settle gives back what a served call cost, or charges for a refusal that asked no leader. The debt slows the connection's reads.
 func (d *Door) settle(v *visit, refused bool) {
-	c, now := v.conn.caller(), d.now()
-	if v.submitted {
-		if !refused {
-			d.refundCredit(c, plainCost, nil) // for its headers, and the call that made its id
-		}
-		return
-	}
-	d.chargeCredit(c, plainCost, now)
-	if refused {
-		c.chargeRequests(refusalCost, now)
+	switch c := v.conn.caller(); {
+	case v.submitted && !refused:
+		d.refundCredit(c, plainCost, nil) // twice over, which pays for the call that made its id
+	case !v.submitted && refused:
+		c.chargeRequests(refusalCost, d.now())
 		d.addRefusal(c)
 	}
 }

@@ -162,6 +162,10 @@ func (r *request) answered(answer call.Answer, marked bool) {
 	if marked {
 		c.member.pressure.Marked(now)
 	}
+	// Payments are spared, since what a storm of them leaves unread would outlast it.
+	if _, pays := r.call.(*call.Pay); delay && !pays {
+		d.chargeCredit(c, leaderRefusalCost, now)
+	}
 
 	c.mu.Lock()
 	if delay {

@@ -195,7 +195,7 @@ func (s *session) take() (pause time.Duration) {
 		if s.batch.Hello == nil {
 			s.out.post(func(*mail) {})
 		}
-		d.spend(c, pingCost, now)
+		d.chargeMember(c, pingCost, now)
 		return c.chargeRequests(refusalCost, now)
 	}
 
