@@ -3,6 +3,7 @@ package server
 import (
 	"crypto/tls"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -57,11 +58,17 @@ func (s *server) keepsToDoors() bool {
 
 // listedFor returns the addresses for a welcome. The caller must not change them.
 func (s *server) listedFor(operator bool) []string {
-	if read := s.read.Load(); !operator && s.keepsToDoors() {
+	switch read := s.read.Load(); {
+	case operator:
+		return read.forOperators
+	case s.keepsToDoors():
 		return read.forTerminals
+	default:
+		return read.withoutDoors
 	}
-	return s.read.Load().forOperators
 }
+
+func (s *server) isProxy(address netip.Addr) bool { return s.read.Load().proxies.Has(address) }
 
 // unwanted reports whether a caller would do better at another kind of server.
 func (s *server) unwanted(operator bool) bool {

@@ -24,11 +24,14 @@ type reading struct {
 	// These follow from the file, and are needed for each welcome.
 	doors, standbys            []domain.MachineID
 	forTerminals, forOperators []string
+	withoutDoors               []string // for terminals, while no server that is only a door is alive
+	proxies                    clusterfile.ProxyList
 }
 
 func newReading(config *clusterfile.Config, self domain.MachineID) *reading {
 	terminals := config.Serving(false)
-	r := &reading{config: config, standbys: config.Standbys(self), forTerminals: config.Listed(terminals), forOperators: config.Listed(config.Serving(true))}
+	r := &reading{config: config, standbys: config.Standbys(self), forTerminals: config.Listed(terminals, false), forOperators: config.Listed(config.Serving(true), true),
+		withoutDoors: config.Listed(config.Holders(), false), proxies: config.ProxyList()}
 	for _, s := range terminals {
 		if s.DoorOnly {
 			r.doors = append(r.doors, s.ID)

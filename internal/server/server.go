@@ -162,7 +162,7 @@ func assemble(b *bundle) (s *server, err error) {
 		},
 	})
 	s.door = door.New(door.Config{Server: s.self.ID, DoorOnly: s.self.DoorOnly, Topology: s.topology, Limits: s.config.Limits, Pace: s.config.Pace, Keys: s.tickets,
-		Addresses: s.listedFor, Unwanted: s.unwanted, Leaders: s.leaders, KnowsIDTime: s.knowsIDTime, Warranted: s.keeper.Warranted, KeepsOut: s.KeepsOut,
+		Addresses: s.listedFor, IsProxy: s.isProxy, Unwanted: s.unwanted, Leaders: s.leaders, KnowsIDTime: s.knowsIDTime, Warranted: s.keeper.Warranted, KeepsOut: s.KeepsOut,
 		Standbys: s.standbys, Gate: s.gate, Poller: s.poller, Backend: s, Log: s.Log, Registry: s.registry})
 	s.flush = s.poller.Deferred(func() {
 		if s.node.WorkMesh() {

@@ -18,22 +18,27 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 )
 
-func TestTypeScriptClient(t *testing.T) {
-	run := func(name string, args ...string) {
-		t.Helper()
-		out, err := exec.CommandContext(t.Context(), name, args...).CombinedOutput()
-		t.Logf("%s", out)
-		if err != nil {
-			t.Fatal(name, args, err)
-		}
+func run(t *testing.T, name string, args ...string) {
+	t.Helper()
+	out, err := exec.CommandContext(t.Context(), name, args...).CombinedOutput()
+	t.Logf("%s", out)
+	if err != nil {
+		t.Fatal(name, args, err)
 	}
+}
+
+func build(t *testing.T) {
 	dependOn(t, "src", "test", "package-lock.json", "../../internal/clientcore/testdata")
 	if _, err := os.Stat("node_modules"); err != nil {
-		run("npm", "ci", "--ignore-scripts")
+		run(t, "npm", "ci", "--ignore-scripts")
 	}
-	run("npm", "run", "build")
-	run("node", "--test-reporter=spec", "dist/test/scripts.test.js")
-	run("node", "--test-reporter=spec", "dist/test/offline.test.js")
+	run(t, "npm", "run", "build")
+}
+
+func TestTypeScriptClient(t *testing.T) {
+	build(t)
+	run(t, "node", "--test-reporter=spec", "dist/test/scripts.test.js")
+	run(t, "node", "--test-reporter=spec", "dist/test/offline.test.js")
 
 	limits := domain.DefaultLimits()
 	limits.Shard.Window = 15 * time.Second // so that an id can expire
@@ -56,7 +61,7 @@ func TestTypeScriptClient(t *testing.T) {
 	described, _ := json.Marshal(map[string]any{
 		"id": c.Config.ID, "binary": c.Binary, "dir": c.Dir, "servers": c.Config.Doors(), "pids": pids, "foreign": localtest.Foreign(t)})
 	t.Setenv("TEST_CLUSTER", string(described))
-	run("node", "--test-reporter=spec", "dist/test/cluster.test.js")
+	run(t, "node", "--test-reporter=spec", "dist/test/cluster.test.js")
 }
 
 // dependOn tells Go's cache of test results about files that only Node reads. Otherwise a change to them reruns nothing.

@@ -18,6 +18,14 @@ func (f *Folder) Move(id domain.MachineID, to clusterfile.Host, port int) error 
 	return f.reissue(id)
 }
 
+// SetFront changes how terminals reach the doors. The certificates come first, so that no address is advertised without one.
+func (f *Folder) SetFront(front clusterfile.Front) error {
+	if err := f.Config.SetFront(front); err != nil {
+		return err
+	}
+	return f.publishAfter(f.reissue())
+}
+
 // MoveReplica has a shard's replica begin again on another server, and copy from the others.
 func (f *Folder) MoveReplica(shard domain.ShardID, from, to domain.MachineID) error {
 	return f.publishAfter(f.Config.MoveReplica(shard, from, to))

@@ -270,7 +270,7 @@ func (f *Folder) issueServers(by *identity.Authority, ids []domain.MachineID) er
 		servers = append(servers, f.Config.Server(id))
 	}
 	return each(servers, func(s clusterfile.Server) error {
-		return f.issue(by.Posting(identity.Post{DoorOnly: s.DoorOnly, Moves: s.Moves}), identity.Server(s.ID), f.Bundle(s.ID), s.Hosts()...)
+		return f.issue(by.Posting(identity.Post{DoorOnly: s.DoorOnly, Moves: s.Moves}), identity.Server(s.ID), f.Bundle(s.ID), f.Config.NamesOf(s)...)
 	})
 }
 

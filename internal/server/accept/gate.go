@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,6 +85,7 @@ type Port struct {
 	turns   *netpoll.Turns
 	refused atomic.Int64
 	behind  func() bool
+	isProxy func(netip.Addr) bool // or nil
 
 	mu sync.Mutex
 	// Invariant: every accepted connection is here until it is admitted or closed,
@@ -132,7 +134,11 @@ func (p *Port) Serve(ctx context.Context, l net.Listener, greet func(*Stranger))
 			time.Sleep(5 * time.Millisecond)
 		}
 		s.SetDeadline(time.Now().Add(Timeout))
-		go greet(s)
+		go func() {
+			if s.introduce() {
+				greet(s)
+			}
+		}()
 	}
 }
 

@@ -34,6 +34,9 @@ type Stranger struct {
 	place *list.Element // guarded by the port's lock
 	turn  netpoll.Turn
 
+	from  net.Addr // as its proxy says, or nil
+	ahead []byte   // that was read with the proxy's header
+
 	bytes, reads int
 	// waited is how long the server has waited for the caller. The time
 	// that the caller has waited for the server is never held against it.
@@ -83,6 +86,13 @@ func (s *Stranger) Close() error {
 }
 
 func (s *Stranger) Read(b []byte) (int, error) {
+	if len(s.ahead) > 0 {
+		n := copy(b, s.ahead)
+		s.ahead = s.ahead[n:]
+		s.Rest()
+		s.turn.Take()
+		return n, nil
+	}
 	if s.bytes == maxBytes || s.reads == maxReads {
 		return 0, errTooMuch
 	}

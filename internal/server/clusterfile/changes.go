@@ -12,7 +12,7 @@ import (
 )
 
 // takenAtOnce are the settings that a running server reads again. Any other waits for a restart, and so does a new one until it is listed here.
-var takenAtOnce = []string{"no_tickets", "reserve_megabytes", "machines", "replicas", "witness_moves", "its own moves"}
+var takenAtOnce = []string{"no_tickets", "reserve_megabytes", "machines", "replicas", "witness_moves", "its own moves", "its own advertise", "names", "proxies"}
 
 // ChangesSince compares the file with the one that a server started with, and names the settings that wait for its restart.
 // It fails if the file differs in what may never change.

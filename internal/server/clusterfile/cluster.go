@@ -30,6 +30,10 @@ type Config struct {
 	// terminals come back from a blackout more slowly. Turn it on if every connection must prove its key afresh, or if a server's
 	// ticket keys may have leaked. A change needs no restart. journal/handshakes.md has the runs.
 	NoTickets bool `yaml:"no_tickets,omitempty"`
+	// Names are further hosts for every server's certificate.
+	Names []string `yaml:"names,flow,omitempty"`
+	// Proxies are the IP addresses and networks whose connections to a door begin with a PROXY header. A change needs no restart.
+	Proxies []string `yaml:"proxies,flow,omitempty"`
 	// LogMegabytes bounds each replica's log. It is reached only while another replica catches up.
 	LogMegabytes int `yaml:"log_megabytes,omitempty"`
 	// ReserveMegabytes is the room on each disk that new payments may not take. A change needs no restart.

@@ -37,13 +37,17 @@ func (c *Config) Serving(operators bool) []Server {
 
 // Listed returns the addresses for a welcome, which has one for each server's number. A server that
 // is not among those that are to be used has the address of one that is, so a client finds no other.
-func (c *Config) Listed(used []Server) []string {
+func (c *Config) Listed(used []Server, operators bool) []string {
+	address := Server.Advertised
+	if operators {
+		address = func(s Server) string { return s.Door }
+	}
 	listed := make([]string, len(c.Servers))
 	for i := range listed {
-		listed[i] = used[i%len(used)].Door
+		listed[i] = address(used[i%len(used)])
 	}
 	for _, s := range used {
-		listed[s.ID-1] = s.Door
+		listed[s.ID-1] = address(s)
 	}
 	return listed
 }

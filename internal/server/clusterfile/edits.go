@@ -81,6 +81,7 @@ func (c *Config) Add(on Host, port int, doorOnly bool) (domain.MachineID, error)
 	s := c.like(domain.MachineID(len(c.Servers) + 1))
 	s.Site = on.Site
 	s.DoorOnly = doorOnly
+	s.Advertise = c.sharedAdvertise()
 	s.SetAddresses(on.Name, cmp.Or(port, c.freePort(on.Name)))
 	return s.ID, c.edit(func(c *Config) error {
 		c.Servers = append(c.Servers, s)

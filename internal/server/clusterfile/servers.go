@@ -22,6 +22,8 @@ type Server struct {
 	Door    string `yaml:"door,omitempty"`    // host:port for terminals and operators
 	Peer    string `yaml:"peer,omitempty"`    // host:port for other servers
 	Monitor string `yaml:"monitor,omitempty"` // host:port for metrics, health and profiles
+	// Advertise, if set, is the host:port that terminals are told in place of Door.
+	Advertise string `yaml:"advertise,omitempty"`
 	// Moves is raised by tollgate move, and goes into the server's certificate. The others keep to the machine whose certificate has most.
 	Moves uint32 `yaml:"moves,omitempty"`
 

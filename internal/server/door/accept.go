@@ -27,7 +27,7 @@ const (
 // greet learns who is calling, and hands the connection to whatever speaks its protocol.
 func (d *Door) greet(stranger *accept.Stranger) {
 	noticeDeath(stranger.Conn.Conn.(*net.TCPConn))
-	s := &metered{Conn: stranger.Conn, door: d}
+	s := &metered{Conn: stranger.Conn, door: d, from: stranger.RemoteAddr()}
 	trust, resumptions := d.Keys.Trust(), d.Backend.Resumptions()
 	secure, err := stranger.Handshake(d.settings(), s)
 	if err != nil {
@@ -127,6 +127,7 @@ func forgetCertificates(state tls.ConnectionState) { clear(state.PeerCertificate
 type metered struct {
 	net.Conn
 	door   *Door
+	from   net.Addr       // the caller's, and not its proxy's
 	caller *caller        // set before the first read
 	queue  *netpoll.Queue // takes the writes, if the connection carries frames
 	debt   time.Duration  // for the last read
@@ -177,6 +178,8 @@ func (s *metered) repay() {
 }
 
 func (s *metered) nap(d time.Duration) { sleep(s.alive, d) }
+
+func (s *metered) RemoteAddr() net.Addr { return s.from }
 
 func (s *metered) Close() error {
 	s.closed.Store(true)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,8 @@ type Config struct {
 	// Warranted is identity.Keeper's. If it is nil, no warrant is good.
 	Warranted func(warrant []byte) (statement []byte, ok bool)
 	Gate      *accept.Gate
+	// IsProxy, if set, reports whether connections from an address begin with a PROXY header.
+	IsProxy func(netip.Addr) bool
 	// Poller reads the connections that carry frames. It must run until Stop has returned.
 	Poller  *netpoll.Poller
 	Backend Backend
@@ -168,6 +171,7 @@ func (d *Door) dateAt(at time.Duration) time.Time {
 func (d *Door) Serve(l net.Listener) error {
 	go func() { _ = d.grpc.Serve(d.grpcConns) }() // returns only when we close its listener
 	go func() { _ = d.http.Serve(d.httpConns) }() // returns only when we close its listener
+	d.port.ExpectProxies(d.IsProxy)
 	go d.sweep()
 	go d.watchIDTime()
 	return d.port.Serve(d.stopping, l, d.greet)
