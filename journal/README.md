@@ -28,6 +28,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Handovers and readiness](handovers-and-readiness.md) | Asking first, and resting between attempts; ReadIndex for readiness | Trusting peers; the commit index in heartbeats |
 | [The record of acts](acts.md) | Keeping the calls themselves; asking a majority about an operator | An event for each kind; trusting the local replica |
 | [What a yes signs](consent.md) | Only the debits and leases that the application names | Trusting it to read the terms; a check in the server |
+| [A member as a voter](members-as-voters.md) | The first vote of any gateway that says it is the member's; polling as a session | Inferring it from the terms; asking every gateway; a mailbox with a cursor |
 | [Forgetting](history.md) | A time in each id, from a clock of its own, and a floor | Sequence numbers; filters; wall clocks |
 | [Consistent cuts](consistent-cuts.md) | A number on every link packet | Pausing the cluster |
 | [Shipping logs](shipping.md) | Each leader ships its own log and base, and the id clock gives the cuts | One backup of the whole cluster; ages by the date |
@@ -45,6 +46,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Wake-ups, batching and packets](wake-ups.md) | A batch interval of 2 ms; doors straight to leaders | Other intervals; sharing the links' packets; gateways that route by shard |
 | [Reading at a poll interval](poll-interval.md) | One goroutine reads every connection | A goroutine for each; rationed threads |
 | [The worst ten seconds](stalls.md) | Silent paths and CPU steal, found by watching each machine | Three wrong guesses about the servers |
+| [Where terminals listen](presence.md) | One table on each machine | One for each leader, sent again at every election |
 | [Which payer anchors](anchors.md) | The one who signs later | The first |
 | [A second path](second-paths.md) | Acknowledged packets, copied through a relay when late; clients that swap their two streams | Shorter timeouts; more pings; a second copy of each call |
 | [Which replica should lead](fitness.md) | The median round trip and a sync, with a memory | Steal time and slow syncs; judging one's mates |
@@ -70,6 +72,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 |---|---|---|
 | [Admission](admission.md) | One queue at the leader, with deposits, and a window for each caller | Doors that infer a queue; passes; a throttle in the client |
 | [Which overload rules earn their place](overload-rules.md) | A test for each that stays; a mark cuts only a window that is mostly idle | Marking a share of calls; more entries in flight |
+| [Voters that are behind](voters-that-are-behind.md) | A limit on open invitations, once even the quickest votes slow down | Asking the voter; the mean wait; time-outs |
 | [A hot leader](hot-leader.md) | Short keys, fewer allocations, and reading ahead | A profile-guided build; overlapping replication with applying |
 | [Floods](floods.md) | A credit for each member at each door, charged on reading and refunded on serving | A plain rate; a smaller total |
 | [A door's memory](door-memory.md) | One account by member, fed by following HTTP/2's frames | A counting buffer pool; smaller windows; deadlines alone |

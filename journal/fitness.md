@@ -31,7 +31,7 @@ And a replica that had just won an election handed over at once, so the doors to
 ## A handover cost too much
 
 With 250,000 terminals, a second with a handover had a p99 of 245 to 267 ms. Every door tells a new leader who is there, and filing them all in a map stopped it for 190 ms, as it did after every election.
-Now it searches the doors' sorted lists as they came, and files a few hundred between entries (`4de4952`): 79 to 89 ms, among seconds of 55 to 80.
+Now it searches the doors' sorted lists as they came, and files a few hundred between entries (`4de4952`): 79 to 89 ms, among seconds of 55 to 80. Later [the table moved to the machine](presence.md), and an election sends nothing.
 
 A new leader also knows of no account, so it looks accounts up for each payment of its backlog, and each answer looked through a block of 4,096. After every server had restarted, that stopped leaders for up to a second, and four shards
 held ten elections. The answer is now remembered (`6e4b6ed`), and they hold four. I had taken it for the handshakes, until a trace showed where the replica's time went.
