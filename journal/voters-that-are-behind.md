@@ -40,7 +40,3 @@ and 6,416 payments timed out. The client began a goroutine for each invitation. 
 The client now begins 32 for each thread, and then yields. With only that change it kept 1.07, and none timed out. Each is one run on a busy machine.
 
 A client of the first release still behaves in the old way. No leader can tell a voter that answers its newest first from one whose customers are some quick and some slow.
-
-## What it gains
-
-RESULTS

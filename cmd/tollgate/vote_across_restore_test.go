@@ -50,6 +50,45 @@ $ grep -c '^committed' said || true
 `)
 }
 
+// The backup has one gateway's yes to the first payment, and lacks its yes to the second. Its sibling is all that comes back.
+func TestAMembersVoteOutlivesARestoreOrIsAskedForAgain(t *testing.T) {
+	t.Parallel()
+	old := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	localtest.Enrol(t, old, "2.1")
+	localtest.EnrolGateway(t, old, "1.1")
+	localtest.Open(t, old, client.AccountRun{First: 1, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: 10_000},
+		client.AccountRun{First: 2, Count: 1, Owner: 2, Currency: "EUR"})
+	backup := filepath.Join(t.TempDir(), "backup")
+	sh := newShell(t, "TOLLGATE_CLUSTER="+old.Dir, "BACKUP="+backup)
+	sh.play(`
+$ kept=$(tollgate payment new-id 1 --as 2.1) lost=$(tollgate payment new-id 1 --as 2.1)
+$ sell="tollgate pay --as 2.1 --from 1 --signer 1 --to 2 --amount 1.00 --currency EUR --vote-timeout 5m"
+$ $sell --id $kept --vote-later && $sell --id $lost --no-wait
+pending ...
+pending ...
+$ tollgate vote $kept yes --debit 1:1.00:EUR --for-member --as 1.1 --no-wait
+pending ...
+$ tollgate backup "$BACKUP" >/dev/null 2>&1
+$ tollgate vote $lost yes --debit 1:1.00:EUR --for-member --as 1.1
+committed ...
+`)
+	old.Kill(old.Servers()...)
+
+	restored := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1, Restore: provision.Restore{Backup: backup, Replaces: old.Dir}})
+	localtest.Enrol(t, restored, "2.2")
+	localtest.EnrolGateway(t, restored, "1.2")
+	sh.play(`
+$ export TOLLGATE_CLUSTER="` + restored.Dir + `"
+$ { tollgate listen --for-member --vote yes --debit 1:1.00:EUR --as 1.2 >/dev/null 2>&1 & } 2>/dev/null
+$ eventually 'tollgate payment why $lost | grep ^committed'
+$ tollgate capture $kept --as 2.2
+committed ...
+$ for id in $kept $lost; do tollgate payment why $id | grep 'cast by'; done; kill $!
+cast by 1.1
+cast by 1.2
+`)
+}
+
 // The status of an id says nothing of its terms. Terminal 3.1 never votes, so the command gives up.
 func TestAVoteThatGivesUpDoesNotAdviseAskingByTheIDAlone(t *testing.T) {
 	t.Parallel()
