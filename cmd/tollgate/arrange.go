@@ -105,7 +105,7 @@ func (m move) run(cmd *cobra.Command, as string) error {
 		return err
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), `Shard %d's %s moves from server %d to server %d. Next:
-  1. Copy %s to server %[3]d's bundle, and then to every other's. They need no restart.
+  1. Copy %s to every server's bundle. They need no restart.
   2. Wait until tollgate status shows no lag and no problem. %[6]s.
 `, m.shard, what, m.from, m.to, clusterfile.FileName, left)
 	return nil

@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/syncmarker"
 	"github.com/tollgate-clearing/tollgate/internal/node/witness"
 )
@@ -13,6 +14,8 @@ type WitnessConfig struct {
 	Dir string // which exists, and which the caller has locked
 	// SyncMarker may share its file with one replica's.
 	SyncMarker syncmarker.Marker
+	// Withheld is as in witness.Config.
+	Withheld func(domain.Duty) bool
 	// Wake asks for WorkAsWitness to be called soon. It must not block.
 	Wake func()
 }
@@ -20,7 +23,7 @@ type WitnessConfig struct {
 // OpenWitness reads the records of the shards that this machine witnesses. Call it once, before any packet is received or any replica works.
 func (m *Machine) OpenWitness(cfg WitnessConfig) (err error) {
 	m.Witness, err = witness.Open(witness.Config{Self: m.Self, Topology: m.Topology, FS: cfg.FS, Dir: cfg.Dir,
-		SyncMarker: cfg.SyncMarker, Network: m.Mesh, Log: m.Log, Wake: cfg.Wake}, m.newRand())
+		SyncMarker: cfg.SyncMarker, Network: m.Mesh, Log: m.Log, Withheld: cfg.Withheld, Wake: cfg.Wake}, m.newRand())
 	return err
 }
 

@@ -42,12 +42,14 @@ func (s *server) arrange(ctx context.Context, config *clusterfile.Config) error 
 	wanted := config.ReplicasOn(s.self.ID)
 	same := func(h *hosted, r clusterfile.Replica) bool { return h.ID == r.ID && h.Moves == r.Moves }
 	var kept, gone []*hosted
+	var left []string
 	for _, h := range s.replicas() {
 		if slices.ContainsFunc(wanted, func(r clusterfile.Replica) bool { return same(h, r) }) {
 			kept = append(kept, h)
 		} else {
 			h.log.Info("the replica has been moved to another server, and its files here are of no more use", "data", h.dir)
 			gone = append(gone, h)
+			left = append(left, h.dir)
 		}
 	}
 	resignAll(gone)
@@ -59,6 +61,8 @@ func (s *server) arrange(ctx context.Context, config *clusterfile.Config) error 
 	if err := s.topology.Rearrange(config.Layout()); err != nil {
 		return err
 	}
+	s.witnessMoves.Store(uint32(len(config.WitnessMoves)))
+	s.markLeftovers(config, left)
 	s.transport.Expect(domain.MachineID(len(config.Servers)))
 	if err := s.shareFiles(len(config.Present()), len(wanted)); err != nil {
 		return err

@@ -45,7 +45,7 @@ func (s *server) Measure(ctx context.Context) (*pb.ServerState, metrics.View, er
 		state.Replicas = append(state.Replicas, d.state)
 		rejoining = rejoining || d.rejoining
 	}
-	state.HealthProblems = slices.Concat(s.keyProblems(rejoining), s.registerProblems(), s.fileProblems(), s.ownProblems())
+	state.HealthProblems = slices.Concat(s.keyProblems(rejoining), s.registerProblems(), s.fileProblems(), s.witnessProblems(), s.reachProblems())
 	readings := memberReadings(s.rates(replicas))
 	if len(replicas) == 1 {
 		standFor(state, replicas[0].state)
@@ -83,10 +83,7 @@ func roleOf(state *pb.ServerState) string {
 	return "spare"
 }
 
-func (s *server) ownProblems() (problems []string) {
-	if failure := s.witnessFailure.Load(); failure != nil {
-		problems = append(problems, *failure)
-	}
+func (s *server) reachProblems() (problems []string) {
 	if len(s.replicas()) == 0 && len(s.leaders()) == 0 {
 		problems = append(problems, "it hears no shard's leader, and so serves nobody: give every server the newest cluster file, and let them reach its peer port")
 	}

@@ -1,10 +1,10 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
@@ -34,18 +35,15 @@ func (b *bundle) claimFolder() (_ *os.File, err error) {
 	if err := atomicfile.MakeFolder(b.Data); err != nil {
 		return nil, err
 	}
-	// The name says it all, so that no damage to a file can make the folder seem another's.
-	name := fmt.Sprintf("server-%d-of-cluster-%s", b.self.ID, b.keeper.Cluster())
-	names, _ := fs.Glob(os.DirFS(b.Data), "server-*-of-cluster-*") // only a bad pattern fails
-	if label, err := store.ReadLabel(b.Data); err == nil && label.Cluster != b.keeper.Cluster() {
-		names = append(names, "a replica of cluster "+label.Cluster)
+	own := clusterfile.Claim{Server: b.self.ID, Cluster: b.keeper.Cluster()}
+	found := cmp.Or(clusterfile.ClaimOn(b.Data), own)
+	if label, err := store.ReadLabel(b.Data); err == nil && label.Cluster != own.Cluster {
+		found = clusterfile.Claim{Server: domain.MachineID(label.Server), Cluster: label.Cluster}
 	}
-	for _, found := range names {
-		if found != name {
-			return nil, fmt.Errorf("%s belongs to %s: give this server its own folder, or move that one aside and keep it", b.Data, found)
-		}
+	if found != own {
+		return nil, fmt.Errorf("%s belongs to server %d of cluster %s: give this server its own folder, or move that one aside and keep it", b.Data, found.Server, found.Cluster)
 	}
-	claim, err := os.OpenFile(filepath.Join(b.Data, name), os.O_RDWR|os.O_CREATE, 0o600)
+	claim, err := os.OpenFile(filepath.Join(b.Data, own.File()), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -53,6 +51,38 @@ func (b *bundle) claimFolder() (_ *os.File, err error) {
 		return nil, errors.Join(fmt.Errorf("lock %s (is another server using it?): %w", b.Data, err), claim.Close())
 	}
 	return claim, nil
+}
+
+// markLeftovers marks what moves have left in the server's folder, and in some others. A salvage would otherwise take that as proof of what a shard has confirmed.
+func (s *server) markLeftovers(config *clusterfile.Config, folders []string) {
+	for _, dir := range slices.Concat(folders, clusterfile.ReplicasIn(s.Data), []string{s.Data}) {
+		label, err := store.ReadLabel(dir)
+		if err != nil || label.Cluster != config.ID || label.Server == 0 || int(label.Server) > len(config.Replicas) {
+			continue
+		}
+		r := config.Replica(label.Server)
+		s.mark(dir, clusterfile.MovedFile, r.Moves > 0 && (r.Machine != s.self.ID || r.Folder(s.Data) != filepath.Clean(dir)))
+	}
+	for _, move := range config.WitnessMoves {
+		if move.From == s.self.ID {
+			s.mark(s.Data, clusterfile.WitnessLeftFile(move.Shard), !slices.Contains(s.topology.Witnessed(s.self.ID), move.Shard))
+		}
+	}
+}
+
+// mark makes an empty file, or removes it.
+func (s *server) mark(dir, name string, on bool) {
+	var err error
+	switch path := filepath.Join(dir, name); {
+	case clusterfile.Marked(dir, name) == on:
+	case on:
+		err = atomicfile.Write(path, nil, 0o600)
+	default:
+		err = os.Remove(path)
+	}
+	if err != nil {
+		s.Log.Warn("cannot note a move in the data folder", "error", err)
+	}
 }
 
 // Format creates a server's replicas of new, empty shards. Nothing but Format

@@ -196,6 +196,7 @@ func (h *hosted) open(disk store.Options, marker replica.SyncMarker) (_ *run, er
 			return nil, err
 		}
 	}
+	disk.Replicas = replicas
 	disk.OpenTables = s.files.Load().tablesEach
 	r.Replica, err = s.node.OpenReplica(node.ReplicaConfig{ID: h.ID, Threads: netpoll.Threads(), Store: disk, SyncMarker: marker, Log: h.log,
 		Suspended: watchSuspensions(), KeepEntries: keepEntries, LogBytes: config.LogBytes(), NoteRevoked: h.revokedLister(),

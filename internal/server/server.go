@@ -64,6 +64,8 @@ type server struct {
 
 	asked          chan struct{}          // wakes the witness
 	witnessFailure atomic.Pointer[string] // a health problem
+	witnessMoves   atomic.Uint32          // how many the topology has
+	takenUp        sync.Map               // of the domain.Duty that have come by a move, once it may answer for them
 
 	draining   atomic.Bool
 	acting     sync.Mutex    // is held while an operator's act is carried out
@@ -113,6 +115,7 @@ func Run(ctx context.Context, o Options) error {
 		s.keepReloading(reloading, running)
 	}()
 	go s.tickDoor(running)
+	go s.takeUpDuties(running)
 	go s.spreadLeaders(reloading)
 	go s.shareTrust(running)
 	for _, r := range s.registrars {
@@ -155,7 +158,8 @@ func assemble(b *bundle) (s *server, err error) {
 	s.transport = transport.New(transport.Config{
 		Self: s.self.ID, Log: s.Log, Poller: s.poller, Prompt: s.isMate, Address: s.peerAddress,
 		AcceptTLS: s.keeper.PeerTLS(), DialTLS: s.keeper.DialTLS, Gate: s.gate,
-		Asides: map[string]transport.Aside{trustProtocol: s.compareTrust, secondProtocol: s.notForDoors(s.second), drainProtocol: s.notForDoors(s.beDrained)},
+		Asides: map[string]transport.Aside{trustProtocol: s.compareTrust, secondProtocol: s.notForDoors(s.second),
+			drainProtocol: s.notForDoors(s.beDrained), movesProtocol: s.tellWitnessMoves},
 		Identify: func(state tls.ConnectionState) (domain.MachineID, error) {
 			<-s.informed
 			return s.identify(state)
@@ -198,7 +202,7 @@ waiting:
 			return err
 		}
 	}
-	if err := s.node.OpenWitness(node.WitnessConfig{FS: vfs.Default, Dir: s.Data, SyncMarker: syncmarker.Marker{File: syncMarker, Boot: bootID()}, Wake: s.wakeWitness}); err != nil {
+	if err := s.node.OpenWitness(node.WitnessConfig{FS: vfs.Default, Dir: s.Data, SyncMarker: syncmarker.Marker{File: syncMarker, Boot: bootID()}, Withheld: s.withheld, Wake: s.wakeWitness}); err != nil {
 		return err
 	}
 	if err := s.serve(ctx); err != nil {

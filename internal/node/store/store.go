@@ -44,8 +44,13 @@ const (
 	WitnessDir = "witness"
 )
 
-// cacheSize includes the memtables, which Pebble charges to its cache.
-const cacheSize = 96 << 20
+// A store's cache includes its memtables, which Pebble charges to it. The stores of one
+// process divide cacheForAll among them, within these bounds. A memtable is a sixth of that.
+const mostCache, leastCache, cacheForAll = 96 << 20, 24 << 20, 1536 << 20
+
+func (o Options) cacheSize() int64 {
+	return min(max(cacheForAll/int64(max(o.Replicas, 1)), leastCache), mostCache)
+}
 
 // Origin is where the log of a newly formatted shard starts. An empty folder is
 // before it, so it can only ever be filled from another replica.
@@ -69,6 +74,8 @@ type Options struct {
 	SegmentSize int64
 	// OpenTables is how many files Pebble may keep open, if fewer than MaxOpenTables.
 	OpenTables int
+	// Replicas is how many stores the process has, if it has several.
+	Replicas int
 	// Nonce, if set, stands in for the random number that Format gives the log.
 	Nonce uint64
 }
@@ -153,7 +160,7 @@ func lockStore(o Options) (*Store, error) {
 	if o.Scheduler == nil {
 		o.Scheduler = goScheduler{}
 	}
-	return &Store{Options: o, lock: lock, cache: pebble.NewCache(cacheSize)}, nil
+	return &Store{Options: o, lock: lock, cache: pebble.NewCache(o.cacheSize())}, nil
 }
 
 func (s *Store) open(load func(*Store)) (err error) {
@@ -233,7 +240,7 @@ func (s *Store) setAside() {
 }
 
 func (s *Store) openRows(dir string, beforeTable func() error) *pebble.DB {
-	o := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
+	o := &pebble.Options{DisableWAL: true, MemTableSize: uint64(s.cacheSize() / 6), MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
 	// Each flush overlaps the last, and open work leaves tombstones. Compacting as soon as Pebble would rewrites the accounts many times.
 	o.L0CompactionThreshold = 12
 	o.Experimental.TombstoneDenseCompactionThreshold = -1

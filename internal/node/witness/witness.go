@@ -38,6 +38,8 @@ type Config struct {
 	SyncMarker syncmarker.Marker
 	Network    Network
 	Log        *slog.Logger
+	// Withheld, if set, reports whether the witness must not answer for a shard yet. It must not block.
+	Withheld func(domain.Duty) bool
 	// Wake asks for Work to be called soon. It must not block.
 	Wake func()
 }
@@ -207,7 +209,10 @@ func (w *Witness) Work() error {
 			return err
 		}
 	}
-	questions = slices.DeleteFunc(questions, func(q question) bool { return w.find(q.shard) == nil })
+	questions = slices.DeleteFunc(questions, func(q question) bool {
+		s := w.find(q.shard)
+		return s == nil || w.Withheld != nil && w.Withheld(s.Duty)
+	})
 	for _, s := range *w.shards.Load() {
 		w.followHost(s)
 	}

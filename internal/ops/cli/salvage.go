@@ -53,8 +53,8 @@ func SalvageCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "salvage [FOLDER...] --to FOLDER",
 		Short: "Make a backup from the data folders, the backup and the logs that survive",
-		Long: `Make an ordinary backup from whatever survives of a stopped cluster: its servers' data folders,
-which are only read, and a backup or the place of its backups and logs. tollgate recover runs this for you.
+		Long: `Make an ordinary backup from whatever survives of a stopped cluster: its servers' data folders
+(and those of replicas that are outside them), which are only read, and a backup or the place of its backups and logs. tollgate recover runs this for you.
 
 Every shard is taken as far as anything knows its log. If those ends do not belong together, all shards
 go back to the newest time that they share. The payments and acts after it are then listed, in order, in later.jsonl.

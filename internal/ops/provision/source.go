@@ -54,7 +54,7 @@ func Inform(o *salvage.Options, dir string) error {
 	if err != nil {
 		return err
 	}
-	o.Last = salvage.Last{Origin: f.Config.Origin(), Archive: f.Config.Archive, Bundle: f.Bundle(1)}
+	o.Last = salvage.Last{Cluster: f.Config.ID, Topology: f.Config.Topology(), Origin: f.Config.Origin(), Archive: f.Config.Archive, Bundle: f.Bundle(1)}
 	o.Last.Restored, err = f.lastTaken(endsGap)
 	return err
 }

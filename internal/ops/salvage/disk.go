@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/rejoin"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/replay"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
@@ -37,32 +38,78 @@ var errEmpty = errors.New("it is empty, or too damaged to be opened")
 
 func (s *salvage) openDisks() error {
 	for _, dir := range s.Disks {
-		if files, err := os.ReadDir(dir); err == nil && len(files) == 0 {
-			s.note("%s is left out: it is empty.", dir)
-			continue
-		}
-		label, err := store.ReadLabel(dir)
-		if errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%s is not a data folder, since it has no label.json: name each server's own folder", dir)
-		} else if err != nil {
-			s.note("%s is left out: %v.", dir, err)
-			continue
-		}
-		if err := errors.Join(checkStopped(dir), s.adopt(dir, label.Cluster, label.Shards)); err != nil {
+		if err := s.openFolder(dir); err != nil {
 			return err
 		}
-		if other := s.servers[label.Server]; other != "" { // or one server would count twice towards a quorum
-			return fmt.Errorf("%s and %s are both server %d's: name only the one that it used last", other, dir, label.Server)
+	}
+	return nil
+}
+
+// openFolder takes a server's folder with the replicas in it, or one replica's.
+func (s *salvage) openFolder(dir string) error {
+	if files, err := os.ReadDir(dir); err == nil && len(files) == 0 {
+		s.note("%s is left out: it is empty.", dir)
+		return nil
+	}
+	owner := clusterfile.ClaimOn(dir)
+	label, err := store.ReadLabel(dir)
+	unlabelled := errors.Is(err, fs.ErrNotExist)
+	switch {
+	case unlabelled && owner.Server == 0:
+		return fmt.Errorf("%s is not a data folder, since it has no label.json: name each server's own folder", dir)
+	case err == nil && owner.Server == 0 && clusterfile.Marked(dir, store.WitnessDir):
+		owner = clusterfile.Claim{Server: domain.MachineID(label.Server), Cluster: label.Cluster}
+	}
+	folders := clusterfile.ReplicasIn(dir)
+	if !unlabelled {
+		folders = append(folders, dir)
+	}
+	for _, folder := range folders {
+		if err := s.openReplica(folder, owner); err != nil {
+			return err
 		}
-		s.servers[label.Server] = dir
-		switch d, err := s.openDisk(dir, label); {
-		case errors.Is(err, errEmpty):
-			s.note("%s is left out: %v.", dir, err)
-		case err != nil:
-			return fmt.Errorf("read %s: %w. If that disk is failing, leave it out", dir, err)
-		default:
-			s.disks = append(s.disks, d)
-		}
+	}
+	if other := s.servers[owner]; other != "" { // or one witness would count twice
+		return fmt.Errorf("%s and %s are both server %d's: name only the one that it used last", other, dir, owner.Server)
+	} else if owner.Server != 0 {
+		s.servers[owner] = dir
+	}
+	return nil
+}
+
+// topologyFor returns nil unless the cluster's folder is at hand, and is that of a server's cluster.
+func (s *salvage) topologyFor(owner clusterfile.Claim) *domain.Topology {
+	if owner.Server == 0 || owner.Cluster != s.Last.Cluster {
+		return nil
+	}
+	return s.Last.Topology
+}
+
+func (s *salvage) openReplica(dir string, owner clusterfile.Claim) error {
+	label, err := store.ReadLabel(dir)
+	if err != nil {
+		s.note("%s is left out: %v.", dir, err)
+		return nil
+	}
+	if err := errors.Join(checkStopped(dir), s.adopt(dir, label.Cluster, label.Shards)); err != nil {
+		return err
+	}
+	topology := s.topologyFor(owner)
+	if clusterfile.Marked(dir, clusterfile.MovedFile) || topology != nil && topology.MachineOf(label.Server) != owner.Server {
+		s.note("%s is left out: its replica has been moved to another server.", dir)
+		return nil
+	}
+	if other := s.replicas[label.Server]; other != "" { // or one replica would count twice towards a quorum
+		return fmt.Errorf("%s and %s are both server %d's: name only the one that it used last", other, dir, cmp.Or(owner.Server, domain.MachineID(label.Server)))
+	}
+	s.replicas[label.Server] = dir
+	switch d, err := s.openDisk(dir, label); {
+	case errors.Is(err, errEmpty):
+		s.note("%s is left out: %v.", dir, err)
+	case err != nil:
+		return fmt.Errorf("read %s: %w. If that disk is failing, leave it out", dir, err)
+	default:
+		s.disks = append(s.disks, d)
 	}
 	return nil
 }

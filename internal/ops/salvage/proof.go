@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/node/witness"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
 // Links that agree cannot reveal a missing payment within one shard. So a shard is said to have lost nothing only if the
@@ -24,7 +25,11 @@ type floor struct {
 
 // witnessesOf needs the shard to have a disk. A witness counts even if the replica that shares its folder is damaged.
 func (s *salvage) witnessesOf(r *remains) (floors []floor) {
-	for _, dir := range s.servers {
+	for owner, dir := range s.servers {
+		topology := s.topologyFor(owner)
+		if clusterfile.Marked(dir, clusterfile.WitnessLeftFile(r.id)) || topology != nil && !slices.Contains(topology.Witnesses(r.id), owner.Server) {
+			continue
+		}
 		t, err := witness.Read(vfs.Default, dir, r.id)
 		if err == nil && !t.Life.Differs(r.disks[0].memory.Life) {
 			floors = append(floors, floor{t.Floor, t.Standing != peer.Blank && !store.WasSetAside(dir)})

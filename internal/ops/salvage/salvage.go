@@ -61,7 +61,9 @@ type Options struct {
 
 // Last is what a cluster's folder knows.
 type Last struct {
-	Origin string
+	Cluster, Origin string
+	// Topology shows what a server that was down during a move has left behind.
+	Topology *domain.Topology
 	// Restored is the generation that followed its last restore, or 0.
 	Restored domain.Generation
 	// Archive is as the cluster file is written, and its relative addresses count from Bundle.
@@ -111,7 +113,7 @@ var errForked = errors.New("the logs do not agree at any late time")
 
 func attempt(ctx context.Context, o Options, learnt lessons) (report *Report, _ error) {
 	err := replay.InScratch(o.Scratch, func(scratch replay.Scratch) (err error) {
-		s := &salvage{Options: o, ctx: ctx, scratch: scratch, lessons: learnt, servers: map[domain.ReplicaID]string{}}
+		s := &salvage{Options: o, ctx: ctx, scratch: scratch, lessons: learnt, servers: map[clusterfile.Claim]string{}, replicas: map[domain.ReplicaID]string{}}
 		defer func() { err = errors.Join(err, s.close()) }()
 		report, err = s.run()
 		return err
@@ -129,7 +131,8 @@ type salvage struct {
 	shards   []*remains
 	disks    []*disk
 	// servers has the folder of each survivor, even if its replica cannot be used.
-	servers map[domain.ReplicaID]string
+	servers  map[clusterfile.Claim]string
+	replicas map[domain.ReplicaID]string
 	// planned is the id clock of the cut that the backup has by itself. It is 0 if that is just its bases.
 	planned domain.IDTime
 	later   *later
