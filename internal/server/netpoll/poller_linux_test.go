@@ -210,3 +210,45 @@ func TestAConnectionThatHasLongLainUnreadIsToldSoOnce(t *testing.T) {
 		t.Errorf("they were told %v", told)
 	}
 }
+
+func TestAPollerThatCannotKeepUpTakesOnHandsAndLetsThemGo(t *testing.T) {
+	shorttest.Skip(t)
+	p, _ := runPoller(t, time.Millisecond)
+	p.AllowHands(4)
+	var running, most atomic.Int64
+	var rest atomic.Bool
+	tasks := make([]*Task, 8)
+	for i := range tasks {
+		var mine atomic.Int64
+		tasks[i] = p.Deferred(func() {
+			if mine.Add(1) > 1 {
+				t.Error("a task runs twice at once")
+			}
+			now := running.Add(1)
+			time.Sleep(time.Millisecond)
+			most.Store(max(most.Load(), now))
+			running.Add(-1)
+			mine.Add(-1)
+			if !rest.Load() {
+				tasks[i].Wake()
+			}
+		})
+	}
+	for _, task := range tasks {
+		task.Wake()
+	}
+	await := func(what string, done func() bool) {
+		for began := time.Now(); !done(); time.Sleep(shift) {
+			p.Deferred(func() {}).Wake()
+			if time.Since(began) > time.Minute {
+				t.Fatalf("%s: it has %d hands", what, p.Hands())
+			}
+		}
+	}
+	await("four tasks never ran at once", func() bool { return most.Load() >= 4 })
+	rest.Store(true)
+	await("it is idle", func() bool { return p.Hands() == 1 })
+	if most.Load() > 4 {
+		t.Errorf("%d ran at once", most.Load())
+	}
+}
