@@ -145,7 +145,7 @@ $ tollgate status --json | jq -c '[.up, .serving, (.servers[0] | .role, [.replic
 $ leader() { tollgate status --json | jq ".servers[] | select(any(.replicas[]?; .shard == $1 and .role == \"leader\")) | .server"; }
 $ tollgate hand-over 1; tollgate hand-over 1 --shard 1; tollgate hand-over 7; tollgate vouch 1
 tollgate: server 1 has replicas of shards 0, 2: name one with --shard, or drain it
-tollgate: server 1 has no replica of shard 1: see tollgate status
+tollgate: refused (not_found): server 1 has no replica of shard 1: see tollgate status
 tollgate: server 7 has no replica: see tollgate status
 tollgate: no replica of server 1 waits to rejoin: see tollgate status
 [exit 1]

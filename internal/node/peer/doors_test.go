@@ -28,7 +28,7 @@ func TestADoorIsBelievedOnlyAboutItsTerminals(t *testing.T) {
 	door, holder := n.meshes[7], n.meshes[2]
 	future := domain.IDTimeAt(5, 0)
 	door.RecallIDTime(future)
-	n.replicas[7].Lead(9)
+	n.replicas[1].Lead(9)
 	by := func(member domain.MemberID) call.Call {
 		return call.Call{Caller: domain.Terminal(member, 1), Request: &call.Revoke{Terminal: domain.Terminal(2, 2)}}
 	}
@@ -37,7 +37,7 @@ func TestADoorIsBelievedOnlyAboutItsTerminals(t *testing.T) {
 	for _, m := range forbidden {
 		door.Send(2, m)
 		door.SendToReplica(2, m)
-		n.replicas[7].SendToReplica(2, m)
+		n.replicas[1].SendToReplica(2, m)
 	}
 	door.SendToReplica(2, &Ask{Tag: 12, Call: by(1)})
 	var heard []string

@@ -20,8 +20,8 @@ import (
 // withCut runs a command on a new cut. Only taking the cut is bound by --timeout.
 func withCut(cmd *cobra.Command, do func(*run, *cut.Cut) error) *cobra.Command {
 	return configured(cmd, func(r *run) error {
-		welcomed, _ := r.welcomed() // those that were given may be only doors; if it fails, so does taking the cut
-		c, err := cut.Take(r.ctx, distinct(slices.Concat(r.config.Servers, welcomed)), r.config.TLS)
+		listed, _ := r.addresses() // those that were given may be only doors; if it fails, so does taking the cut
+		c, err := cut.Take(r.ctx, distinct(slices.Concat(r.config.Servers, listed)), r.config.TLS)
 		if err != nil {
 			return err
 		}

@@ -104,7 +104,7 @@ func statusCommand() *cobra.Command {
 
 // welcomed returns the addresses at which operators' calls are taken, as a welcome lists them. It asks all the given
 // servers at once, since a silent one would use up the time. If none takes a
-// stream, as when all are down, it makes do with the addresses that were given.
+// stream, as when all are down, it returns none.
 func (r *run) welcomed() ([]string, error) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
@@ -135,20 +135,20 @@ func (r *run) welcomed() ([]string, error) {
 			rejected = a.err
 		}
 	}
-	return r.config.Servers, rejected
+	return nil, rejected
 }
 
 // addresses returns every server's address, in order. A removed one's is empty.
 func (r *run) addresses() ([]string, error) {
 	addresses, err := r.welcomed()
-	if err != nil || len(distinct(addresses)) == len(addresses) {
+	if err != nil || addresses != nil && len(distinct(addresses)) == len(addresses) { // it repeats some if there are servers that are only doors
 		return addresses, err
 	}
-	reports, _ := r.describeAll(distinct(addresses))
+	reports, _ := r.describeAll(distinct(slices.Concat(addresses, r.config.Servers)))
 	if listed := listedIn(reports); listed != nil {
 		return listed, nil
 	}
-	return nil, errNoServer
+	return r.config.Servers, nil
 }
 
 // distinct leaves out the addresses that are empty or repeated.
@@ -175,6 +175,9 @@ func (r *run) clusterStatus() (*clusterStatus, error) {
 	addresses, err := r.welcomed()
 	if err != nil {
 		return nil, err
+	}
+	if addresses == nil {
+		addresses = r.config.Servers
 	}
 	addresses = distinct(addresses)
 	reports, errs := r.describeAll(addresses)
