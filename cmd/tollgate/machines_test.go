@@ -205,14 +205,21 @@ func TestTerminalsKeepToDoorsThatComeAndGo(t *testing.T) {
 			return err
 		})
 	}
-	holder := c.Config.Server(1).Door
-	payer := localtest.Dial(t, c, "1.1", client.Config{Servers: []string{holder}, First: holder})
+	throughAHolder := func(name string, onlyThese bool) *client.Client {
+		credentials, err := client.LoadCredentials(localtest.Enrol(t, c, name))
+		noError(t, err)
+		terminal, err := client.Dial(t.Context(), client.Config{Servers: []string{c.Config.Server(1).Door}, OnlyThese: onlyThese, TLS: credentials})
+		noError(t, err)
+		t.Cleanup(terminal.Close)
+		return terminal
+	}
+	payer := throughAHolder("1.1", false)
 	tr := startTraffic(t, payer)
 	at(payer, 7)
 	if known := slices.Compact(payer.Servers()); !slices.Equal(known, c.Config.ForTerminals()) {
 		t.Errorf("it is told of %v", known)
 	}
-	at(localtest.Dial(t, c, "1.2", client.Config{Servers: []string{holder}, OnlyThese: true}), 1)
+	at(throughAHolder("1.2", true), 1)
 
 	stolen, err := client.LoadCredentials(localtest.Enrol(t, c, "1.3"))
 	noError(t, err)
