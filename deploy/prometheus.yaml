@@ -1,4 +1,4 @@
-# List every server's monitor address from the cluster file. The rules expect
+# List every server's monitor address from the cluster file, the doors' too. The rules expect
 # this job name, and one cluster to a Prometheus.
 global:
   scrape_interval: 10s

@@ -57,6 +57,8 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Copying to a replica](snapshots.md) | Segments first, listed in each offer; the old leader keeps serving; bursts sized to the link | Listing once; beginning again with each leader; reconciling by checksums; asking again after a timeout |
 | [The terminals' transport](terminal-transport.md) | Plain frames beside gRPC | gRPC alone |
 | [Protobuf by hand](protobuf.md) | Hand-written code for the common messages | vtprotobuf, which took twice as long |
+| [Machines that are only doors](doors.md) | A mark in the certificate, and a list of what a door may say | A role of its own; a new field in the welcome |
+| [Moving a replica or a witness](moves.md) | The same number on an empty folder | Raft's changes of membership |
 | [The servers' transport](peer-transport.md) | Plain frames | gRPC, at twice the processor time |
 | [Handshakes](handshakes.md) | X25519 or P-256, and session tickets whose keys the servers make and share | A post-quantum key exchange; ticket keys derived from a lasting secret |
 | [Authorities](authorities.md) | One public file says whom to trust; a company signs an authority that is ours alone | Trust in the replicated log; trusting the company's root |

@@ -195,6 +195,11 @@ every server is at version 2, ...
 func TestTerminalsKeepToDoorsThatComeAndGo(t *testing.T) {
 	t.Parallel()
 	c, sh := sharedCluster(t, 1)
+	c.Kill(7) // since it is to stop by itself
+	door := runServer(t, c, c.Bundle(7))
+	sh.play(`
+$ eventually 'curl -sf $MONITOR7/readyz'
+`)
 	at := func(terminal *client.Client, id uint32) {
 		t.Helper()
 		localtest.Eventually(t, func(ctx context.Context) error {
@@ -259,6 +264,7 @@ tollgate: server 7 has been removed
 tollgate: server 7 has been removed from the cluster: ...
 [exit 1]
 `)
+	noError(t, door.Wait())
 	at(payer, 8)
 	tr.check()
 }

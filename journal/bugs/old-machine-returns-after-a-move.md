@@ -18,4 +18,6 @@ The first waits until the old machine answers, and fails if it stops.
 **Tried and dropped.** On paper: having `move` revoke the old certificates, which would void every receipt that the server has signed. Refusing a peer that calls from another address than the cluster file's would shut out sound servers behind address translation.
 Refusing every count below the cluster file's would shut out a server that is the only one of its number, if it had not been restarted since a move.
 
+The count has since gone from the greeting into the certificate, which mends the first and the last of those.
+
 **Cost.** A field in the cluster file, and four bytes in the greeting. So the framing is 5, and servers of earlier builds cannot connect to these.
