@@ -143,12 +143,12 @@ func TestAWelcomeListsOnlyTheServersThatAreMeantForItsCaller(t *testing.T) {
 		t.Fatal(err)
 	}
 	for operators, want := range map[bool][]string{false: c.ForTerminals(), true: c.ForOperators()} {
-		listed := c.Listed(c.Serving(operators))
+		listed := c.Listed(c.Serving(operators), operators)
 		if got := slices.Compact(slices.Sorted(slices.Values(listed))); len(listed) != 9 || !slices.Equal(got, slices.Sorted(slices.Values(want))) {
 			t.Errorf("it lists %v for %v", listed, want)
 		}
 	}
-	if got := c.Listed(c.Serving(false)); got[6] != "door1:7100" || got[8] != "door3:7100" || c.Standbys(1) != nil || !slices.Equal(c.Standbys(7), []domain.MachineID{9}) {
+	if got := c.Listed(c.Serving(false), false); got[6] != "door1:7100" || got[8] != "door3:7100" || c.Standbys(1) != nil || !slices.Equal(c.Standbys(7), []domain.MachineID{9}) {
 		t.Errorf("it lists %v, with standbys %v and %v", got, c.Standbys(1), c.Standbys(7))
 	}
 }
