@@ -191,14 +191,14 @@ func (d *day) enrol(id identity.Identity) *client.Client {
 	d.must(d.cluster.Enrol(id))
 	credentials, err := client.LoadCredentials(d.cluster.TerminalDir(id.Terminal))
 	d.must(err)
-	return d.dial(client.Config{Servers: d.cluster.Config.ForTerminals(), TLS: credentials, Observer: d.history().Observer(name(id.Terminal).Proto())})
+	return d.dial(client.Config{Servers: d.doorsFor(id), TLS: credentials, Observer: d.history().Observer(name(id.Terminal).Proto())})
 }
 
 // connect is for a client that comes after the history has been checked.
 func (d *day) connect(id identity.Identity) *client.Client {
 	credentials, err := d.cluster.Authority.Issue(id)
 	d.must(err)
-	return d.dial(client.Config{Servers: d.cluster.Config.ForTerminals(), TLS: credentials.ClientTLS()})
+	return d.dial(client.Config{Servers: d.doorsFor(id), TLS: credentials.ClientTLS()})
 }
 
 func (d *day) openAccount(owner domain.MemberID, currency string, balance int64) uint64 {

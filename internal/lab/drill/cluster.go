@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/bench"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // startCluster starts the run's cluster.
@@ -47,6 +48,11 @@ func (r *run) leader(shard domain.ShardID) domain.MachineID {
 	leader, err := r.cluster.Leader(r.ctx, shard)
 	r.must(err)
 	return leader
+}
+
+// stateOf describes a server's replica of a shard, or returns nil if the server does not answer.
+func (r *run) stateOf(id domain.MachineID, shard domain.ShardID) *pb.ServerState {
+	return localcluster.Narrow(r.cluster.States(r.ctx, id)[0], shard)
 }
 
 // replicas returns the three servers of a shard, the leader first.

@@ -66,7 +66,7 @@ func (r *run) setDrained(drain bool, ids ...domain.MachineID) {
 // comeBackBehind keeps a follower down for a while, and sees how far behind it is when it first says that it is ready.
 func (r *run) comeBackBehind(shard domain.ShardID, absence time.Duration) {
 	leader, follower, _ := r.replicas(shard)
-	leadersIndex := func() uint64 { return r.cluster.States(r.ctx, leader)[0].GetAppliedIndex() }
+	leadersIndex := func() uint64 { return r.stateOf(leader, shard).GetAppliedIndex() }
 	r.cluster.Kill(follower)
 	r.inject("shard %d: server %d is down for %v", shard, follower, absence)
 	r.sleep(absence)
@@ -76,7 +76,7 @@ func (r *run) comeBackBehind(shard domain.ShardID, absence time.Duration) {
 	var wanted, applied uint64
 	r.must(localcluster.Poll(r.ctx, func() error {
 		wanted = leadersIndex()
-		state := r.cluster.States(r.ctx, follower)[0]
+		state := r.stateOf(follower, shard)
 		applied = state.GetAppliedIndex()
 		if role := state.GetRole(); role != "follower" && role != "leader" {
 			return fmt.Errorf("server %d is not ready: %v", follower, state)

@@ -109,7 +109,8 @@ type Result struct {
 var ownWindow = []string{"backup-restore", "long-life"}
 
 // Sharing names the drills that take a Spread. The rest count on a server's being one replica, or on its being where terminals connect.
-var Sharing = []string{"liars", "failover", "lost-site", "blackout", "old-disk", "empty-disk", "lost-disks", "disaster", "chaos", "melee"}
+var Sharing = []string{"liars", "failover", "drained", "lost-site", "blackout", "cut-site", "old-disk", "empty-disk", "lost-disks", "disaster",
+	"chaos", "hot-account", "paused-holder", "pools", "melee", "business-day"}
 
 // needWitnesses names the drills whose shards must have witnesses, and so a second group of machines.
 var needWitnesses = []string{"old-disk", "empty-disk", "lost-disks"}

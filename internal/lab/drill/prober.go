@@ -73,6 +73,9 @@ func (r *run) ask(server domain.MachineID, requests ...*pb.Request) []*pb.Respon
 func (r *run) expectRefusal(shard domain.ShardID, earlier client.PaymentID, length time.Duration) {
 	p, other := r.prober(), (shard+1)%domain.ShardID(len(r.shards()))
 	doors := append([]domain.MachineID{r.cluster.Topology.MachinesOf(other)[0]}, r.cluster.Topology.MachinesOf(shard)...)
+	if only := r.cluster.Doors(); len(only) > 0 {
+		doors = append(doors, only[0])
+	}
 	ask := func(door domain.MachineID) {
 		within, inward := p.transfer(shard, shard), p.transfer(other, shard)
 		answers := r.ask(door, statusRequest(earlier), accountRequest(p.accounts[shard][0]),

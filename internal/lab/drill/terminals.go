@@ -29,7 +29,15 @@ const (
 func (r *run) config(id identity.Identity) client.Config {
 	credentials, err := r.cluster.Authority.Issue(id)
 	r.must(err)
-	return client.Config{Servers: r.cluster.Config.ForTerminals(), TLS: credentials.ClientTLS(), Observer: r.history().Observer(name(id.Terminal).Proto())}
+	return client.Config{Servers: r.doorsFor(id), TLS: credentials.ClientTLS(), Observer: r.history().Observer(name(id.Terminal).Proto())}
+}
+
+// doorsFor leaves an operator out of the servers that are only doors, and a terminal out of the rest.
+func (r *run) doorsFor(id identity.Identity) []string {
+	if id.Terminal.Operator() {
+		return r.cluster.Config.ForOperators()
+	}
+	return r.cluster.Config.ForTerminals()
 }
 
 func name(id domain.TerminalID) client.Terminal {

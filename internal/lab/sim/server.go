@@ -248,8 +248,12 @@ func (s *server) receive(via domain.MachineID, packet []byte) {
 			if !p.topology.HasMachine(via) {
 				return // its transport would refuse that machine
 			}
-			if err := p.core.Receive(via, packet); err != nil && !s.outOfDate(err) {
+			switch err := p.core.Receive(via, packet); {
+			case err == nil:
+			case !s.outOfDate(err):
 				s.world.fail("packets", "%v: %v", s, err)
+			case len(p.topology.ReplicasOn(s.id)) == 0: // so none will stop it: a real one logs this, and its operator installs the release
+				p.exit(err)
 			}
 		})
 	}
