@@ -140,9 +140,11 @@ func (h *History) seal(s *state, turn time.Duration) (err error) {
 
 	written := s.written.Load()
 	if written == nil || written.Number != number {
-		var tally shard.Tally
-		postings, payments := Tallied(&tally, s.postings(view, its), s.payments(view, its))
-		postings, payments = h.newPacer(turn).spread(last, g, postings, payments)
+		tally := g.Tally
+		postings, payments := h.newPacer(turn).spread(last, g, s.postings(view, its), s.payments(view, its))
+		if !sealed { // otherwise the log has the tally, as it usually does by a follower's turn, and the hash covers the same rows
+			postings, payments = Tallied(&tally, postings, payments)
+		}
 		hash, err := h.Files.Create(number, func(w io.Writer) (segment.Hash, error) {
 			summary, err := segment.Write(w, g.Version, postings, payments)
 			return summary.Hash, err
