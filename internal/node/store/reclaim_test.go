@@ -13,25 +13,27 @@ import (
 )
 
 func TestDeletedRowsGiveBackTheirSpaceOnceNoViewShowsThem(t *testing.T) {
-	t.Run("at once", func(t *testing.T) { testReclaiming(t, false) })
-	// That leaves the rows and their deletion together at the last level, where Compact does not look.
-	t.Run("after a compaction while a view showed them", func(t *testing.T) { testReclaiming(t, true) })
+	for where, table := range map[string]rows.Table{"in files": rows.Postings, "in Pebble": rows.Owners} {
+		t.Run(where+", at once", func(t *testing.T) { testReclaiming(t, table, false) })
+		// That leaves the rows and their deletion together at the last level, where Compact does not look.
+		t.Run(where+", after a compaction while a view showed them", func(t *testing.T) { testReclaiming(t, table, true) })
+	}
 }
 
-func testReclaiming(t *testing.T, compactEarly bool) {
+func testReclaiming(t *testing.T, table rows.Table, compactEarly bool) {
 	const count, size = 1000, 1000
 	sealed := rows.Memory{}
 	for n := range uint64(count) {
 		value := make([]byte, size)
 		rand.Read(value)
-		sealed.Set(rows.Postings.Key(n), value)
+		sealed.Set(table.Key(n), value)
 	}
 	fs := formatted(t, sealed)
 	o := on(fs)
 	o.Simulated = false
 	s, err := store.Open(o, func(*store.Store) {})
 	check(t, err)
-	ranges := []rows.Range{{From: rows.Postings.Key(0), To: rows.Postings.Key(count)}}
+	ranges := []rows.Range{{From: table.Key(0), To: table.Key(count)}}
 
 	before := s.State.Current()
 	before.Collect(1, ranges)
@@ -90,4 +92,27 @@ func bytesIn(t *testing.T, fs vfs.FS, dir string) (bytes int64) {
 		bytes += info.Size()
 	}
 	return bytes
+}
+
+// Each sealing adds a row to the catalogue, and Pebble never merges files that do not overlap.
+func TestALongLifeLeavesFewFiles(t *testing.T) {
+	const segments = 150
+	l, fs := newLedger(1), formatted(t, nil)
+	o := on(fs)
+	o.Simulated = false
+	s, err := store.Open(o, func(*store.Store) {})
+	check(t, err)
+	for number := range uint64(segments) {
+		s.State.Save(s.State.Applied(), func(w rows.Writer) {
+			w.Set(rows.Segments.Key(number), make([]byte, 100))
+			w.Set(rows.Archivals.Key(number), make([]byte, 100))
+		})
+		l.now += 1000
+		l.save(s, 50)
+		reclaim(s, l.seal(s))
+	}
+	check(t, s.Close())
+	if names, err := fs.List("/data/state"); err != nil || len(names) > segments/4 {
+		t.Errorf("after %d segments it has %d files; error %v", segments, len(names), err)
+	}
 }
