@@ -4,7 +4,7 @@
 
 **The shape,** from the start: the Raft log is the only write-ahead log. Accounts and open work are in memory. Once a second what has changed goes to Pebble in one unsynced batch
 with the applied index, and the log is compacted behind Pebble's flushes. Most open payments come and go between two batches and never reach the disk. Replicas have identical rows
-at the same index, which is what lets `tollgate audit` compare them.
+at the same index, which is what lets `tollgate audit` compare them. Postings and outcomes have since [moved to files of their own](history-once.md).
 
 Each change below followed a profile. The machine was shared with other work, so compare only figures that were taken in turn.
 
