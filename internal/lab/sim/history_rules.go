@@ -303,13 +303,14 @@ func (r *historyRules) readThrough(n *node.Replica) {
 	view := n.Raft.View()
 	defer view.Close()
 	reader.Rows = view
+	reader.Undeleted = history.Undeleted(view)
 	for number := range n.Shard.Catalogue.Sealed.Number {
 		reader.Sealed = append(reader.Sealed, shard.SegmentOn(view, number+1))
 	}
 	operator, through := domain.Terminal(0, 1), &call.InHistory{Through: reader.Recent.Count}
 	ask := func(request call.Request) call.Answer {
 		answer, err := reader.Answer(call.Call{Caller: operator, Request: request}, through)
-		if err != nil && !r.world.servers[n.ID-1].corrupted && store.Collected(view) == uint64(len(reader.Sealed)) {
+		if err != nil && !r.world.servers[n.ID-1].corrupted {
 			r.world.fail("history", "replica %d cannot answer %s: %v", n.ID, describe(request), err)
 		}
 		return answer

@@ -99,8 +99,10 @@ func (s *State) close() error {
 func (s *State) Applied() domain.Position { return s.applied.Position }
 
 func (s *State) Get(key []byte) []byte {
-	s.reads.RLock()
-	defer s.reads.RUnlock()
+	if isAppended(key) {
+		s.reads.RLock()
+		defer s.reads.RUnlock()
+	}
 	return s.store.getRow(s.db, key)
 }
 
@@ -117,7 +119,7 @@ func (s *State) Scan(prefix []byte, visit func(key, value []byte)) {
 	})
 }
 
-// ScanWhile is Scan, until visit returns false. Once the shard is loaded, a visit must not read the state itself.
+// ScanWhile is Scan, until visit returns false. Once the shard is loaded, a visit must not scan, or get a posting or an outcome.
 func (s *State) ScanWhile(prefix []byte, visit func(key, value []byte) bool) {
 	s.reads.RLock()
 	defer s.reads.RUnlock()

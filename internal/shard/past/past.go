@@ -40,11 +40,14 @@ type Reader struct {
 	// Sealed lists the segments, from the first: at least those that Rows has as sealed.
 	Sealed   []shard.Segment
 	Segments Segments
+	// Undeleted is how many of the last that are sealed are read from Rows, which still has them. A replica writes its files in its turn.
+	Undeleted uint64
 	// Hurried is set if segments are slow to read. Once it reports true, a page ends with what it has.
 	Hurried func() bool
 
 	catalogue *shard.Catalogue
-	page      ledger.Page // the last that was read
+	lastFile  shard.Segment // the last that is read from Segments
+	page      ledger.Page   // the last that was read
 	rowsRead  int
 }
 
@@ -55,6 +58,10 @@ func (r *Reader) Answer(c call.Call, h *call.InHistory) (call.Answer, error) {
 		return nil, ErrBehind
 	}
 	r.Sealed = r.Sealed[:r.catalogue.Sealed.Number]
+	r.lastFile = shard.Segment{}
+	if files := r.catalogue.Sealed.Number - r.Undeleted; files > 0 {
+		r.lastFile = r.Sealed[files-1]
+	}
 	switch request := c.Request.(type) {
 	case *call.Statement:
 		return r.statement(request, h.Through, h.Life)
@@ -115,10 +122,10 @@ func (r *Reader) acts(after, count uint64, life domain.Generation) (call.Answer,
 
 // actRow returns nil if this replica has yet to save the act.
 func (r *Reader) actRow(number uint64) ([]byte, error) {
-	i := sort.Search(len(r.Sealed), func(i int) bool { return r.Sealed[i].Acts >= number })
-	if i == len(r.Sealed) {
+	if number > r.lastFile.Acts {
 		return r.Rows.Get(shard.MemberActKey(number)), nil
 	}
+	i := sort.Search(len(r.Sealed), func(i int) bool { return r.Sealed[i].Acts >= number })
 	return r.Segments.Payment(&r.Sealed[i], shard.SealedActKey(number))
 }
 
@@ -156,9 +163,9 @@ func (r *Reader) record(id domain.PaymentID) (*commit.Record, error) {
 		var value []byte
 		var err error
 		switch {
-		case number > k.Sealed.Number && number == home:
+		case number > r.lastFile.Number && number == home:
 			value = r.Rows.Get(append(rows.Settled.Key(), key...))
-		case number > k.Sealed.Number:
+		case number > r.lastFile.Number:
 			value = r.Rows.Get(append(rows.Late.Key(number), key...))
 		case r.Sealed[number-1].Tally.Earliest <= id.Time:
 			value, err = r.Segments.Payment(&r.Sealed[number-1], key)

@@ -26,7 +26,7 @@ func (r *Reader) posting(number uint64) (domain.Posting, error) {
 	if number >= r.Recent.First() && number <= r.Recent.Count { // a segment may have later ones
 		return *r.Recent.At(number), nil
 	}
-	if number <= r.catalogue.Sealed.Postings {
+	if number <= r.lastFile.Postings {
 		r.rowsRead++
 		return r.Segments.Posting(r.segmentOf(number), number)
 	}
@@ -69,7 +69,7 @@ func (r *Reader) feed(owner domain.MemberID, request *call.Feed, through uint64,
 	segments, spans := 0, 0
 	for f.Cursor < through && f.room() > 0 && segments < maxSegments && spans < max(minSpans, f.limit) {
 		var err error
-		if f.Cursor < r.catalogue.Sealed.Postings {
+		if f.Cursor < r.lastFile.Postings {
 			segments++
 			err = r.feedFromSegment(f)
 		} else {

@@ -108,6 +108,7 @@ func (r *Reader) skip(s *statement) (bool, error) {
 	case s.missed < walkFirst,
 		s.Cursor >= r.Recent.First(), // the catalogue may not know these yet
 		s.Cursor > sealed && s.mayWant(r.catalogue.UnsealedDates()),
+		s.Cursor <= sealed && s.Cursor > r.lastFile.Postings, // rows have no index
 		s.Cursor <= sealed && r.segmentOf(s.Cursor).Number == s.searched:
 		return false, nil
 	case s.Cursor > sealed:

@@ -1,7 +1,9 @@
 package past_test
 
 import (
+	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -101,6 +103,78 @@ func TestAStatementStopsSoonAfterItsRange(t *testing.T) {
 		}
 		if got, pages := l.statement(2, l.wall, l.wall+1, 200); len(got) != 100 || pages > 1 {
 			t.Errorf("%s, the last second's statement has %d postings, in %d pages", what, len(got), pages)
+		}
+	}
+}
+
+// olderSegments is a replica's files, of which it has yet to write those after one.
+type olderSegments struct {
+	*longLife
+	last uint64
+}
+
+func (o olderSegments) check(g *shard.Segment) {
+	if g.Number > o.last {
+		o.Fatalf("segment %d is read, and only %d have been written", g.Number, o.last)
+	}
+}
+
+func (o olderSegments) Payment(g *shard.Segment, key []byte) ([]byte, error) {
+	o.check(g)
+	return o.longLife.Payment(g, key)
+}
+
+func (o olderSegments) Posting(g *shard.Segment, number uint64) (domain.Posting, error) {
+	o.check(g)
+	return o.longLife.Posting(g, number)
+}
+
+func (o olderSegments) LastBefore(g *shard.Segment, account domain.AccountID, t domain.WallTime) (uint64, error) {
+	o.check(g)
+	return o.longLife.LastBefore(g, account, t)
+}
+
+// A follower writes a segment's file well after its leader has sealed it.
+func TestAReplicaAnswersFromItsRowsUntilItHasWrittenTheirFile(t *testing.T) {
+	l := newLongLife(t)
+	l.shard.Limits.SegmentRows = 500
+	propose, late := l.authorisation(1)
+	l.second(propose)
+	for second := range 30 {
+		l.transfers(100, 2)
+		if second == 15 {
+			l.second(capture(late))
+		}
+	}
+	all := l.postings()
+	requests := []call.Request{&call.Status{ID: late}}
+	for i := 10; i < len(all)*3/4; i += 300 {
+		requests = append(requests, &call.Status{ID: all[i].Payment},
+			&call.Statement{OnAccount: call.OnAccount{Account: 2}, From: all[i].At, Until: all[i].At + 1, Limit: 20})
+	}
+	answers := func(files int) (found []call.Answer) {
+		disk := maps.Clone(l.disk.Memory)
+		for _, r := range shard.RowsBetween(shard.Segment{}, shard.SegmentOn(disk, uint64(files))).All() {
+			maps.DeleteFunc(disk, func(key string, _ []byte) bool { return r.Has([]byte(key)) })
+		}
+		for _, request := range requests {
+			reader := past.Reader{Topology: l.shard.Topology, Recent: l.shard.Ledger.Recent(), Rows: disk, Sealed: l.sealed,
+				Segments: olderSegments{l, uint64(files)}, Undeleted: uint64(len(l.sealed) - files)}
+			answer, err := reader.Answer(call.Call{Caller: payer, Request: request}, &call.InHistory{Through: l.shard.Ledger.LastPosting(2)})
+			if err != nil {
+				t.Fatalf("with %d files, %+v: %v", files, request, err)
+			}
+			found = append(found, answer)
+		}
+		return found
+	}
+	want := answers(len(l.sealed))
+	if len(l.sealed) < 10 {
+		t.Fatalf("only %d segments are sealed", len(l.sealed))
+	}
+	for files := range len(l.sealed) {
+		if !reflect.DeepEqual(answers(files), want) {
+			t.Errorf("with %d files of %d, the answers differ", files, len(l.sealed))
 		}
 	}
 }
