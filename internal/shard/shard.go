@@ -203,9 +203,9 @@ func (s *Shard) Checkpoint(w rows.Writer) {
 	s.dirty.Checkpoint(w)
 }
 
-// Pending returns roughly how many rows the next checkpoint will look at. Each new account
-// counts as one, since it takes about as much memory until then, though many share a row.
-func (s *Shard) Pending() int { return s.dirty.Pending() + s.Ledger.Opened() }
+// Pending weighs what the next checkpoint will write. Each new account
+// counts as a row, since it takes about as much memory until then, though many share a row.
+func (s *Shard) Pending() int { return s.dirty.Pending() + rows.RowWeight*s.Ledger.Opened() }
 
 // Apply applies an entry and returns a result for each of its calls. The
 // results, their payments, and the lists of what the entry did, are good until the next Apply.

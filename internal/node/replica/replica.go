@@ -86,7 +86,7 @@ type Config struct {
 	Unshipped func() (after uint64, kept bool)
 	// LogBytes bounds the log, even while a replica that is catching up holds it back.
 	LogBytes int64
-	// EnoughPending is how many changed rows call for an early checkpoint, if not the usual number.
+	// EnoughPending is the weight of changes that calls for an early checkpoint, if not the usual.
 	EnoughPending int
 	// Suspended, if set, says for how long the machine has been suspended, which the Clock leaves out.
 	Suspended func() time.Duration

@@ -5,15 +5,16 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // Checkpoints copy the machine's changes into the store, flushes make them
 // durable, and the log is compacted behind the flushes. None of it is waited for by any answer.
 const (
 	checkpointEvery = time.Second
-	// A checkpoint is due early after Config.EnoughPending changes. At maxPendingFactor
-	// times as many, the replica stops until the last one is written.
-	defaultEnoughPending = 16_384
+	// A checkpoint is due early once the changes weigh Config.EnoughPending. At maxPendingFactor
+	// times as much, the replica stops until the last one is written.
+	defaultEnoughPending = 16_384 * rows.RowWeight
 	maxPendingFactor     = 8
 	// In an overload entries are few and large, and open work alone is over EnoughPending.
 	// Each checkpoint would write all of it, and the next delete it. So one waits for

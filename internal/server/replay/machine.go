@@ -21,7 +21,7 @@ import (
 )
 
 // maxPending bounds the changed rows that a Machine has in memory.
-const maxPending = 64 << 10
+const maxPending = 64 << 10 * rows.RowWeight
 
 // A Scratch is a temporary folder for stores.
 type Scratch struct {

@@ -177,14 +177,15 @@ func (d *DirtySet) Checkpoint(w Writer) {
 	d.fresh, d.saving = d.saving, d.fresh
 }
 
-// Pending weighs what the next checkpoint will write, in rows that go to the store one by one.
-//
-// Outcomes and pages go in bulk, and count by their size. Live rows count for less than they cost, since most are open
-// work, which an earlier checkpoint would only write more often: each writes all that is open, and the next deletes it.
+// RowWeight is what Pending counts for a row that is kept, and goes to the store by itself.
+const RowWeight = 4
+
+// Pending weighs what the next checkpoint will write. Outcomes and pages go in bulk, and count by their size. A live row counts only 1,
+// since most are open work, which an earlier checkpoint would only write more often: each writes all that is open, and the next deletes it.
 func (d *DirtySet) Pending() int {
-	const bytesPerRow, livePerRow = 1024, 4
+	const bulkBytes = 256 // weigh 1
 	bulk, live := len(d.fresh.outcomes.bytes)+len(d.fresh.pages.bytes), len(d.live)-d.passed+len(d.droppedEnds)
-	return len(d.fresh.others.rows) + bulk/bytesPerRow + live/livePerRow
+	return RowWeight*len(d.fresh.others.rows) + bulk/bulkBytes + live
 }
 
 // Changes returns a number that rises with every Touch, Drop, Put and Delete.
