@@ -96,7 +96,7 @@ type Delivery struct {
 type Mesh struct {
 	// Set the exported fields before use.
 
-	// Gap is how often a busy path may send, apart from Raft's messages. If it is zero, nothing is held back.
+	// Gap is how often a busy path to or from a door may send. Raft's appends and votes wait for no gap. If it is zero, nothing is held back.
 	Gap time.Duration
 	// Release is this machine's.
 	Release version.Release

@@ -49,7 +49,7 @@ func (m *Mesh) send(to domain.MachineID, l Letter) {
 	}
 }
 
-// Flush sends what is queued. A path that has lately been flushed more often than once a Gap
+// Flush sends what is queued. A path that has lately been flushed more often than its gap allows
 // is left to gather more, unless it has a message of Raft's. Work sees to it later.
 func (m *Mesh) Flush() {
 	if left, local := m.flush(m.order(), true); left || local {
@@ -78,7 +78,7 @@ func (m *Mesh) flush(machines []domain.MachineID, paced bool) (left, local bool)
 		if !p.queued.Load() && !p.written.Load() {
 			continue
 		}
-		if !p.takeTurn(now, m.Gap, paced) {
+		if !p.takeTurn(now, m.gap(to), paced) {
 			left = true
 			continue
 		}
@@ -100,6 +100,17 @@ func (m *Mesh) flush(machines []domain.MachineID, paced bool) (left, local bool)
 		local = local || more
 	}
 	return left, local
+}
+
+// gap is how often a busy path may send. Doors have most of the paths, so waiting saves most there. Within a machine it would save no packet.
+func (m *Mesh) gap(to domain.MachineID) time.Duration {
+	switch {
+	case to == m.self:
+		return 0
+	case m.topology.DoorOnly(to) || m.topology.DoorOnly(m.self):
+		return m.Gap
+	}
+	return m.Gap / 2
 }
 
 // takeTurn reports whether a path may be flushed now, and counts that if so.
