@@ -288,10 +288,11 @@ func (t *Transport) keepReading(from domain.MachineID, c *conn) error {
 			}
 		}
 	})
-	for quiet, ticks := 0, time.Tick(deadAfter/3); err == nil; {
+	const every = deadAfter / 3
+	for quiet := 0; err == nil; {
 		select {
 		case err = <-failed:
-		case <-ticks:
+		case <-time.After(every - time.Duration(time.Now().UnixNano())%every): // all connections together, so that they wake the process once
 			_, err = t.Identify(handshake)
 			if c.dialled != "" && c.dialled != t.Address(from) { // or else an old machine that still runs would keep the new one out
 				err = errors.New("it has been moved")
