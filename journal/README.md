@@ -78,6 +78,8 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Voters that are behind](voters-that-are-behind.md) | A limit on open invitations, once even the quickest votes slow down | Asking the voter; the mean wait; time-outs |
 | [A hot leader](hot-leader.md) | Short keys, fewer allocations, and reading ahead | A profile-guided build; overlapping replication with applying |
 | [Floods](floods.md) | A credit for each member at each door, charged on reading and refunded on serving | A plain rate; a smaller total |
+| [A door's costs](door-costs.md) | One price list; an allowance for each caller, and its member's credit for the rest | No budget for each caller; handshakes as a debt, or at a fixed rate |
+| [Load balancers](balancers.md) | The cluster advertises an address for each server; a named proxy must send its header | Only a setting in each terminal; an optional header |
 | [A door's memory](door-memory.md) | One account by member, fed by following HTTP/2's frames | A counting buffer pool; smaller windows; deadlines alone |
 | [Making an overload cheaper](overload-costs.md) | Fewer and larger reads and writes | Other priorities for polls and fenced payments |
 | [Compaction](late-compaction.md) | Leaving it as it is | Putting it off |
@@ -101,7 +103,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Authorisations](authorisations.md) | A pause before a payment's last vote; only the payee's credit shrinks | Escrow accounts; holds as objects of their own |
 | [Settlement](settlement.md) | Markers on the links end a period, and positions come from balances | Periods by date; reading an audit's cut; a running total for each member |
 | [Receipts](receipts.md) | A door signs the answer to a status, with its server's own key | Signing every outcome; a key for the cluster; a proof from the chain of segments |
-| [Following a feed](following.md) | Followers wait at the door, which asks whose postings are new | Pushing postings; holding calls at a replica |
+| [Following a feed](following.md) | Followers wait at the door, which each leader tells whose postings are new | Pushing postings; holding calls at a replica; polling by the door |
 | [Reading history](reading.md) | Followers read after the leader checks; two levels of owners; each posting says how far its date is set back | An index row for each posting; dates that never fall |
 | [Guarding an account](guards.md) | An owner opts out of strangers' authorisations | Opting in; refusing all strangers' credits; a list of members |
 | [Amounts](amounts.md) | Refusing whatever has two readings; strings only for integers that would be rounded | Changing what `20` means; warnings; strings for every 64-bit field |

@@ -22,8 +22,10 @@ door that has followers, shared between the replicas, whether it has one followe
 
 ## The choice
 
-Followers wait at the door. The door polls, and is not told, so a replica keeps nothing for it. There is no subscription to renew after an election or a lost packet, and a replica
-that is stalled costs one turn. The price is up to 50 ms more for each posting.
+Followers wait at the door. At first the door polled, so that a replica kept nothing for it. But that is doors times shards times 20 queries a second, and as many answers, with nothing posted: 15,360 for 48 doors and 16 shards.
+
+Now the door subscribes, once, at each leader. An idle feed sends nothing, and a leader makes one report for all doors, at once if it has made none for 50 ms. The leader was chosen over a follower because it applies first, and because doors already tell it
+everything afresh after an election or a lost packet, so a subscription needs no renewal. The price is that a leader's goroutine looks at each of its postings once more.
 
 A call that is woken does not go on to read. It may have waited 1.2 s, and a read may take 1.5 s. It is answered with an empty page that says there is more, and the client asks again.
 That costs one round trip, and keeps the promise of 2 s with no second kind of deadline.
@@ -35,5 +37,5 @@ A leader cannot know how many postings a page from far back will have. For a whi
 as a long one. Then 1,000 readers got only about 400 pages a second. Now an index bounds a page's work by its limit, and it is charged for that. A follower's cursor is near the end, where the leader counts its postings in memory.
 
 `go test ./client -run - -bench Follow` times the way from a commit to its follower, and counts the reads that 1,000 idle followers cause.
-In one run of 200 payments, on one shard of a machine with more work than cores, the median was 76 ms and the 99th percentile 153 ms. There was one read for each posting, so the idle followers caused none.
+While doors still polled, in one run of 200 payments, on one shard of a machine with more work than cores, the median was 76 ms and the 99th percentile 153 ms. There was one read for each posting, so the idle followers caused none.
 The polling alone explains a median of 25 ms. We have not found where the rest goes. A replica that does not lead may learn late that a quiet shard's last entry is replicated.

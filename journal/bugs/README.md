@@ -214,7 +214,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [half-frames-pass-a-gibibyte](half-frames-pass-a-gibibyte.md) | fixed | `TestADroppedConnectionFreesItsFrameWithoutThePoller` |
 | [half-sent-grpc-exhausts-memory](half-sent-grpc-exhausts-memory.md) | fixed | `TestEveryTransportDrawsOnOneAccount` |
 | [health-watches-hold-gigabytes](health-watches-hold-gigabytes.md) | fixed | `TestOnlyTheWholeServersHealthCanBeWatched` |
-| [health-watches-starve-payments](health-watches-starve-payments.md) | **open** | `TestAFloodOfHealthWatchesFailsNoHonestPayment` |
+| [health-watches-starve-payments](health-watches-starve-payments.md) | fixed | `TestAFloodOfHealthWatchesFailsNoHonestPayment` |
+| [impatient-drill-times-itself](impatient-drill-times-itself.md) | fixed | `TestOnlyATimedRunFailsForBeingSlow` |
 | [http2-control-frames](http2-control-frames.md) | fixed | `TestWhatAsksNoLeaderIsChargedAsRequests` |
 | [kept-out-operator-takes-profiles](kept-out-operator-takes-profiles.md) | fixed | `TestAnOperatorWhoIsKeptOutGetsNoProfile` |
 | [later-payment-in-an-earlier-period](later-payment-in-an-earlier-period.md) | a limit | `TestMoneyIsNeverSpentInAnEarlierPeriodThanItArrivedIn` |

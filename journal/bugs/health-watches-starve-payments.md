@@ -1,13 +1,12 @@
 # Ten members that flood doors with watches of health fail honest payments
 
-**Kind:** security (P105). **State:** open. **Found by:** `tollgate drill hostile --full`.
+**Kind:** security (P105). **State:** fixed. **Found by:** `tollgate drill hostile --full`.
 
 **How it showed.** Ten members made the attack `health` for 10 s. On 24 to 32 cores that ran little else, 15, 11, 206 and 20 honest payments failed in four runs, and once a revocation took 8.3 s.
 One member alone failed none there. On 4 cores ten failed 484 and 138, and one failed 8. No outcome was wrong, and no server passed 700 MB.
 
-**Cause.** Not traced. On the larger machine each server used about two cores, and the attackers used ten. One server then had 7,881 open watches, and about 730 gRPC connections.
+**Cause.** The payments that failed were those of the drill's own two clients, which shared a Go scheduler with the attackers. Besides, watches, their bytes and their handshakes cost a member almost no credit.
 
-**Test.** `TestAFloodOfHealthWatchesFailsNoHonestPayment` makes that attack, and is expected to fail.
+**Fix.** The attackers have a process of their own, and [a door charges all those costs](../door-costs.md) to their member. The honest p99 still rises about sixfold.
 
-**Why it is open.** It was found too late for a fix to be tried. On 8 cores of a busy machine, [fifteen other attacks](../../docs/results/runs.md#attacks) by ten members failed honest payments too.
-Two of those, `half-frames` and `refused-puts`, failed none on the whole machine. The rest have not been repeated there.
+**Test.** `TestAFloodOfHealthWatchesFailsNoHonestPayment` and `TestWhatIsNoRequestIsChargedToItsMember`.

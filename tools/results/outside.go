@@ -120,7 +120,6 @@ type promise struct {
 var breaks = map[string]string{
 	"dead-waiter-keeps-a-lock-for-an-outage": "P14 P16 P92 P96 P117",
 	"listener-stays-at-a-cut-off-door":       "P117",
-	"health-watches-starve-payments":         "P105",
 	"pushes-keep-a-ceiling":                  "P117",
 	"late-answers-after-a-blackout":          "P9",
 	"slow-door-reconnect-storm":              "P105",

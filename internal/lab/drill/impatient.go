@@ -56,13 +56,15 @@ func impatient(r *run) {
 	r.must(nil)
 
 	var busy timeline
-	abandoned := 0
+	abandoned, lag := 0, time.Duration(0)
 	for _, t := range terminals {
 		busy = append(busy, t.payments...)
 		abandoned += t.abandoned
+		lag = max(lag, t.lag)
 	}
 	r.count(abandoned)
 	report := r.finish().Report
+	r.validUpTo("busy_lag_max_ms", ms(lag), 500) // as for the load: this process may have read as late an answer that came in time
 	r.figure("busy_payments", float64(len(busy)))
 	r.figure("busy_aborted", float64(busy.failed()))
 	r.figure("unanswered", float64(report.Unanswered+report.LateAnswers))
@@ -90,7 +92,8 @@ type busyTerminal struct {
 
 	mu        sync.Mutex
 	payments  timeline
-	abandoned int // calls
+	abandoned int           // calls
+	lag       time.Duration // the most that it was late in giving one up
 }
 
 // busyTerminals each have a member of their own. Every payment of theirs needs the
@@ -129,6 +132,7 @@ func (t *busyTerminal) pay(storm context.Context, terms client.Terms, due time.D
 	var outcome client.Payment
 	for turn := 0; !outcome.Decided() && storm.Err() == nil; turn++ {
 		ctx, cancel := context.WithTimeout(t.ctx, impatience)
+		began := time.Now()
 		var err error
 		if turn%2 == 0 {
 			outcome, err = t.client.Pay(ctx, id, terms)
@@ -139,6 +143,7 @@ func (t *busyTerminal) pay(storm context.Context, terms client.Terms, due time.D
 		if errors.Is(err, context.DeadlineExceeded) {
 			t.mu.Lock()
 			t.abandoned++
+			t.lag = max(t.lag, time.Since(began)-impatience)
 			t.mu.Unlock()
 		} else if !errors.Is(err, client.NotFound) {
 			t.must(err)

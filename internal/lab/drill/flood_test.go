@@ -1,6 +1,4 @@
-//go:build knownissue
-
-// Known issue: health-watches-starve-payments
+//go:build heavy
 
 package drill
 
