@@ -34,7 +34,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "Server {{ $labels.server }} runs, but does not count towards its shard's majority."
+          summary: "Server {{ $labels.server }} runs, but does not count towards the majority of shard {{ $labels.shard }}."
           runbook: docs/runbook.md#replicaoutofservice
 
       - alert: WitnessMissing

@@ -314,7 +314,7 @@ $ tollgate machine add 127.0.0.1 --port %d --dir $C | head -1; move 1 --shard 0 
 Server 7 is added, at ...
 tollgate: nothing was moved: start the server that is to have it: ...
 `, sparePort(t)))
-	runServer(t, c, c.Bundle(7))
+	added := runServer(t, c, c.Bundle(7))
 	sh.play(`
 $ well() { tollgate status --json | jq -e '.up == 7 and .serving and ([.servers[] | .health_problems[]?, .replicas[]?.health_problems[]?] == [])'; }
 $ eventually well; eventually 'tollgate move --dir $C 1 --shard 0 --to 7'
@@ -347,6 +347,15 @@ tollgate: nothing was moved: most of shard 0's replicas must stay in service mea
 $ eventually well; eventually 'tollgate audit'
 `)
 	tr.check()
+
+	// What the moves have left behind proves nothing.
+	c.Kill(c.Servers()...)
+	added.Kill()
+	sh.play(`
+$ tollgate salvage $C/servers/*/data --to salvaged | grep -o 'servers/1/data/shard-0 is left out\|Nothing is lost' | sort
+Nothing is lost
+servers/1/data/shard-0 is left out
+`)
 }
 
 func TestAFailedDiskStopsOnlyItsReplica(t *testing.T) {
@@ -389,6 +398,26 @@ func TestAServerStartsWithoutAReplicaThatCannotBeOpened(t *testing.T) {
 	sh.play(`
 $ eventually 'tollgate status --json | jq -e "[.servers[0].replicas[].role] | . == [\"stopped\", \"follower\"] or . == [\"stopped\", \"leader\"]"'
 $ rm $C/servers/1/data/shard-0; eventually 'curl -sf $MONITOR1/readyz'
+`)
+	tr.check()
+}
+
+func TestAdviceNamesServersAndAVouchNamesAShard(t *testing.T) {
+	t.Parallel()
+	c, sh := sharedCluster(t, 0)
+	tr := startTraffic(t, localtest.Dial(t, c, "1.1", client.Config{}))
+	tr.goesOn()
+	// After a blackout, a site stays down. Shard 2's replicas are numbered 7 to 9.
+	c.Kill(c.Servers()...)
+	for _, id := range c.Servers() {
+		noError(t, c.DropSyncMarker(id))
+	}
+	noError(t, c.Restart(1, 2, 4, 5))
+	sh.play(`
+$ eventually 'tollgate status | grep "server 1, shard 2: .*hear from servers \[3\].*tollgate vouch 1$"'
+$ eventually 'tollgate vouch 1 --shard 2'
+$ eventually 'tollgate status --json | jq -e "[.servers[0].replicas[].role == \"rejoining\"] == [true, false]"'
+$ vouchForAll() { for n in 1 2 4 5; do tollgate vouch $n; done; tollgate status; }; eventually vouchForAll
 `)
 	tr.check()
 }

@@ -112,7 +112,7 @@ func (m *Machine) OpenReplica(cfg ReplicaConfig) (*Replica, error) {
 			Others: n.others, Place: n.placeAfterLeader, Wake: n.Wake, Archive: n.Archive, Keep: n.Keep})
 		n.shipper = n.newShipper()
 		state{n}.Load(s.State)
-		n.Raft = replica.Start(replica.Config{Self: n.ID, Replicas: replicas, Neighbours: len(m.Topology.ReplicasOn(m.Self)), Witnesses: m.Topology.FoundingWitnesses(n.ShardID),
+		n.Raft = replica.Start(replica.Config{Self: n.ID, Replicas: replicas, MachineOf: m.Topology.MachineOf, Neighbours: len(m.Topology.ReplicasOn(m.Self)), Witnesses: m.Topology.FoundingWitnesses(n.ShardID),
 			Store: s, SyncMarker: n.SyncMarker, Machine: state{n}, History: n.History, Network: network{n.Port, n},
 			Clock: m.Clock, Suspended: n.Suspended, Rand: random, Log: n.Log, KeepEntries: n.KeepEntries, LogBytes: n.LogBytes, Unshipped: n.unshipped, EnoughPending: n.EnoughPending, Observe: n.Observe})
 		n.recallLastIDTime()

@@ -20,7 +20,10 @@ func (h *hosted) markLives(ctx context.Context, r *run) {
 	if inherited > 0 {
 		marked = 0
 	}
-	const usual, longest = 100 * time.Millisecond, 5 * time.Minute
+	usual, longest := 100*time.Millisecond, 5*time.Minute
+	if s.current().Restore == nil { // no new life is expected, and each of many idle replicas would wake for it
+		usual = 2 * time.Second
+	}
 	for pause := usual; ; {
 		select {
 		case <-ctx.Done():

@@ -84,6 +84,9 @@ func (s *server) reload(running context.Context, asked bool) {
 			if err := s.arrange(running, config); err != nil { // readChanges has ruled out all that is known to fail
 				s.fail(err)
 			}
+			for _, added := range config.Servers[len(before.config.Servers):] { // it may have been refused the keys of tickets
+				go s.keepCalling(running, added.ID)
+			}
 		}
 	}
 	switch {

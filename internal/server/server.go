@@ -224,7 +224,7 @@ func (s *server) serve(ctx context.Context) error {
 	}
 	s.resumeRecording() // before a new act can have a file
 	go s.poller.Run(ctx, s.door.Hold, s.door.Release)
-	go s.transport.Run(ctx, listeners[0], s.node.Receive)
+	go s.transport.Run(ctx, listeners[0], s.receive)
 	go func() {
 		s.barRegistered(ctx)
 		<-s.informed
@@ -232,6 +232,18 @@ func (s *server) serve(ctx context.Context) error {
 	}()
 	go func() { _ = monitor.Serve(ctx, listeners[2], s.gate, s, s.keeper) }() // returns only when we close its listener
 	return nil
+}
+
+// receive ends a server whose release the cluster has left behind. It may have no replica that would.
+func (s *server) receive(via domain.MachineID, packet []byte) error {
+	err := s.node.Receive(via, packet)
+	if err == nil {
+		return nil
+	}
+	if tooOld := s.Release.Check("the cluster", s.node.Mesh.Version()); tooOld != nil {
+		s.fail(tooOld)
+	}
+	return err
 }
 
 func (s *server) tickDoor(ctx context.Context) {

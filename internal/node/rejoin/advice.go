@@ -17,7 +17,7 @@ const (
 
 // CheckVouch says why an operator's word that this is the true disk cannot stand in for the sync marker, or returns nil.
 func (v *Verdict) CheckVouch(m *Memory) *domain.Problem {
-	self := v.Replicas[v.Self]
+	self := v.ownMachine()
 	switch {
 	case v.Finding > GoOn, m.Phase() == CatchingUp, m.Lost:
 		return domain.Refuse(domain.NotPermitted, "vouching for server %d's disk cannot help: %s", self, v.Advice(m))
@@ -26,6 +26,8 @@ func (v *Verdict) CheckVouch(m *Memory) *domain.Problem {
 	}
 	return nil
 }
+
+func (v *Verdict) ownMachine() domain.MachineID { return v.Machines(v.Replicas[v.Self])[0] }
 
 func (v *Verdict) mayVouch() bool {
 	return v.life != 0 && !v.isLost(v.Self) && !v.Abandoned() && !v.best.Behind(v.floor) && v.widelyKnown()
@@ -77,7 +79,7 @@ func (v *Verdict) explainAsking(m *Memory) string {
 		return fmt.Sprintf("%s %s: %s", unproven, awaited, startThem)
 	default:
 		return fmt.Sprintf("%s %s: start them or, if its disk has certainly not been restored, copied or replaced since it last took part, run: tollgate vouch %d",
-			unproven, awaited, v.Replicas[v.Self])
+			unproven, awaited, v.ownMachine())
 	}
 }
 
@@ -85,7 +87,7 @@ func (v *Verdict) explainAsking(m *Memory) string {
 func (v *Verdict) awaited() string {
 	var groups []string
 	if silent := v.silent(); len(silent) > 0 {
-		groups = append(groups, fmt.Sprint("servers ", silent))
+		groups = append(groups, fmt.Sprint("servers ", v.Machines(silent...)))
 	}
 	if len(v.silentWitnesses) > 0 {
 		groups = append(groups, fmt.Sprint("its witnesses on servers ", v.silentWitnesses))
@@ -101,7 +103,7 @@ func (v *Verdict) explainLoss() string {
 	anew, missed := v.servers(isNew), v.servers(func(r *Report) bool { return !isNew(r) })
 	switch {
 	case len(anew) > len(missed):
-		return refusal + fmt.Sprintf(". Servers %v have been restored or formatted anew, but not servers %v: if all were meant to be, empty those and do the same", anew, missed)
+		return refusal + fmt.Sprintf(". Servers %v have been restored or formatted anew, but not servers %v: if all were meant to be, empty those and do the same", v.Machines(anew...), v.Machines(missed...))
 	case v.best.Index == 0:
 		return refusal + ". Only a cluster that has never run needs tollgate format"
 	}
@@ -112,7 +114,7 @@ func (v *Verdict) explainLoss() string {
 func (v *Verdict) explainLives() string {
 	var groups []string
 	for _, p := range v.parties() {
-		group := fmt.Sprintf("servers %v have logged %d entries", p.servers, max(p.lastIndex, 1)-1)
+		group := fmt.Sprintf("servers %v have logged %d entries", v.Machines(p.servers...), max(p.lastIndex, 1)-1)
 		if p.activated != 0 {
 			group += fmt.Sprint(" and were activated in generation ", p.activated)
 		}

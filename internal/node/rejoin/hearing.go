@@ -101,6 +101,20 @@ type Shard struct {
 	Self      int // the replica's place in Replicas
 	Replicas  []domain.ReplicaID
 	Witnesses []domain.MachineID
+	// MachineOf is for advice, since operators know only machines. If it is nil, each has its replica's number.
+	MachineOf func(domain.ReplicaID) domain.MachineID
+}
+
+// Machines returns those of some replicas.
+func (s Shard) Machines(replicas ...domain.ReplicaID) (machines []domain.MachineID) {
+	for _, id := range replicas {
+		machine := domain.MachineID(id)
+		if s.MachineOf != nil {
+			machine = s.MachineOf(id)
+		}
+		machines = append(machines, machine)
+	}
+	return machines
 }
 
 // A Hearing holds the answers to one incarnation, from the servers that have accepted it. The zero value has none.

@@ -72,14 +72,14 @@ func (r *Replica) noteWilling(id domain.ReplicaID, willing bool) {
 // HandOver starts passing leadership to a replica or, given 0, to the best that is willing.
 func (r *Replica) HandOver(to domain.ReplicaID) *domain.Problem {
 	if r.raft == nil || r.raft.BasicStatus().RaftState != raft.StateLeader {
-		return domain.Refuse(domain.NotFound, "server %d does not lead its shard: ask the one that does", r.Self)
+		return domain.Refuse(domain.NotFound, "server %d does not lead its shard: ask the one that does", r.server(r.Self))
 	}
 	h, status := &r.handovers, r.raft.BasicStatus()
 	if status.LeadTransferee != raft.None && (to == 0 || uint64(to) == status.LeadTransferee) {
 		return nil
 	}
 	if h.term == status.GetTerm() && h.worked < minRest {
-		return domain.Refuse(domain.Unavailable, "server %d has just tried to hand over: ask again in a second", r.Self)
+		return domain.Refuse(domain.Unavailable, "server %d has just tried to hand over: ask again in a second", r.server(r.Self))
 	}
 	var best domain.ReplicaID
 	for _, i := range r.Rand.Perm(len(r.Replicas)) { // at random among equals, since one may fail every time

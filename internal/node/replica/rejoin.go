@@ -39,8 +39,15 @@ func (r *Replica) describeLog() rejoin.Log {
 func (r *Replica) report() *rejoin.Report { return r.memory.Report(r.describeLog()) }
 
 func (r *Replica) verdict() *rejoin.Verdict {
-	return r.rejoining.Judge(rejoin.Shard{Self: r.rank(r.Self), Replicas: r.Replicas, Witnesses: r.Witnesses}, r.report())
+	return r.rejoining.Judge(r.shard(), r.report())
 }
+
+func (r *Replica) shard() rejoin.Shard {
+	return rejoin.Shard{Self: r.rank(r.Self), Replicas: r.Replicas, Witnesses: r.Witnesses, MachineOf: r.MachineOf}
+}
+
+// server names a replica to an operator.
+func (r *Replica) server(id domain.ReplicaID) domain.MachineID { return r.shard().Machines(id)[0] }
 
 // checkDisk reports whether the sync marker proves that the disk has forgotten nothing, so that
 // the replica may carry on as the same incarnation. If it does not, checkDisk begins a rejoin.

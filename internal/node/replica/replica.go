@@ -72,6 +72,8 @@ type Config struct {
 	Replicas   []domain.ReplicaID // with Self
 	Witnesses  []domain.MachineID // as the shard was founded, until MoveWitnesses; may be none
 	Neighbours int                // how many replicas its machine holds, with it
+	// MachineOf is as in rejoin.Shard.
+	MachineOf  func(domain.ReplicaID) domain.MachineID
 	Store      *store.Store
 	SyncMarker SyncMarker
 	Machine    Machine

@@ -58,7 +58,7 @@ func (r *Replica) Status() Status {
 }
 
 func (r *Replica) explainNoLeader() string {
-	text := fmt.Sprintf("its shard has no leader: most of servers %v must be up and reach each other", r.Replicas)
+	text := fmt.Sprintf("its shard has no leader: most of servers %v must be up and reach each other", r.shard().Machines(r.Replicas...))
 	if len(r.Witnesses) == 0 {
 		return text
 	}

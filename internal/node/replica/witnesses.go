@@ -95,7 +95,7 @@ func (r *Replica) describeWitnesses(s *Status) {
 	}
 	s.WitnessWaits = w.waits
 	if w.disagrees != 0 {
-		problem("server %d's cluster file gives this shard other witnesses, so each ignores the other: copy the true file to the one that lacks it, and start that on an empty folder", w.disagrees)
+		problem("server %d's cluster file gives this shard other witnesses, so each ignores the other: copy the true file to the one that lacks it, and start that on an empty folder", r.server(w.disagrees))
 	}
 	if !r.hasLeader() && r.Sound() && r.gate.BelowFloor() {
 		problem("its log lacks entries that most of its witnesses have recorded, so it cannot lead: start the other replicas on their true disks")

@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
 // A target is the flags that say which cluster to call, and as whom. A flag
@@ -102,6 +103,10 @@ func (c *Context) resolve() error {
 				return err
 			}
 			c.Servers = config.Doors()
+			// A client that had tried enough doors would settle for one.
+			if who, err := identity.Load(c.Credentials); err == nil && who.Terminal.Operator() {
+				c.Servers = config.ForOperators()
+			}
 		}
 	}
 	if len(c.Servers) == 0 || c.Credentials == "" {

@@ -197,3 +197,25 @@ func TestARotationAndFailedAuthenticationsAreShown(t *testing.T) {
 	}
 	b.shows("problems", `rotated to number 2\. Terminals behind: 2\. Servers behind: 1\..*Failed authentications.*: 1\.`)
 }
+
+func TestServersWithSeveralReplicasOrNoneInABrowser(t *testing.T) {
+	cluster := localtest.Start(t, localcluster.Options{Shards: 2, Spread: localcluster.Spread{Machines: 3, Doors: 1}})
+	localtest.Open(t, cluster, client.AccountRun{First: 1, Count: 4, Owner: 1, Currency: "EUR", OpeningBalance: 1e6})
+	payer := localtest.Dial(t, cluster, "1.1", client.Config{})
+	go func() {
+		for terms := client.Transfer(3, 4, 1, "EUR"); t.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
+			payer.Pay(t.Context(), payer.NewID(terms), terms)
+		}
+	}()
+	c := must(console.New(console.Config{Servers: cluster.Config.Addresses(), TLS: cluster.Operator.ClientTLS()}))
+	server := httptest.NewServer(c)
+	t.Cleanup(func() { server.Close(); c.Close() })
+	b := newBrowser(t)
+	b.do(chromedp.Navigate(c.URL(server.Listener.Addr())))
+	b.shows("health", "2 of 2 shards serving · 4 of 4 servers up")
+	b.shows("figures", `Committed\s+[1-9].*Accounts\s+4`)
+	b.shows("shards", `Shard 0.*Server 1.*Server 3.*Shard 1.*Server 1.*Server 3.*Without replicas.*Server 4\s+door`)
+	b.shows("shards", `[1-9]\d* a second`)
+	cluster.Kill(2)
+	b.shows("shards", `Shard 0.*Server 2\s+down.*Shard 1.*Server 2\s+down`)
+}

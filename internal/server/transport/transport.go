@@ -52,7 +52,7 @@ type Config struct {
 	AcceptTLS *tls.Config
 	DialTLS   func(domain.MachineID) *tls.Config
 	Identify  func(tls.ConnectionState) (domain.MachineID, error)
-	// Poller reads the connections. Those to servers that are Prompt, when they connect, do not wait for its poll interval.
+	// Poller reads the connections. Those to servers that are Prompt do not wait for its poll interval.
 	Poller *netpoll.Poller
 	Prompt func(domain.MachineID) bool
 	Log    *slog.Logger
@@ -296,6 +296,9 @@ func (t *Transport) keepReading(from domain.MachineID, c *conn) error {
 			_, err = t.Identify(handshake)
 			if c.dialled != "" && c.dialled != t.Address(from) { // or else an old machine that still runs would keep the new one out
 				err = errors.New("it has been moved")
+			}
+			if err == nil && t.Prompt(from) != (rank == netpoll.Prompt) {
+				err = errors.New("a replica has moved, so it is to be read at another rank")
 			}
 			quiet++
 			wasHeard := in.heard.Swap(false)
