@@ -29,6 +29,7 @@ const (
 type settled struct {
 	dirty  *rows.DirtySet
 	recent [ranges]keyRange
+	newest uint64 // the highest range in which a payment has been put
 	key    []byte
 }
 
@@ -65,7 +66,9 @@ func (r *keyRange) note(id *domain.PaymentID, record []byte) {
 
 func (s *settled) put(record *Record) {
 	value := s.dirty.Put(s.keyOf(record.ID), record)
-	if n := rangeOf(record.ID); s.recent[n%ranges].number == n {
+	n := rangeOf(record.ID)
+	s.newest = max(s.newest, n)
+	if s.recent[n%ranges].number == n {
 		s.recent[n%ranges].note(&record.ID, value)
 	}
 }
@@ -83,8 +86,12 @@ func (s *settled) begin(r *keyRange, id domain.PaymentID) {
 	r.whole = true
 	r.records = slices.Grow(r.records[:0], len(s.recent[(r.number-1)%ranges].records)) // as many as the range before
 	r.fingerprints.Clear()
+	scan := s.dirty.Keys
+	if r.number > s.newest { // as is usual
+		scan = s.dirty.KeysOnDisk
+	}
 	// A liar may have filled this range in advance, so the scan must be able to stop.
-	s.dirty.Keys(s.keyOf(id)[:1+rangeBytes], func(key []byte) bool {
+	scan(s.keyOf(id)[:1+rangeBytes], func(key []byte) bool {
 		r.whole = r.fingerprints.Len() < maxScanned
 		r.note(new(domain.PaymentIDOfKey(key[1:])), nil)
 		return r.whole

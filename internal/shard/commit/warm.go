@@ -47,6 +47,20 @@ func (c *Coordinator) warm(payments []*Payment) {
 	for _, p := range payments {
 		sum += spare.Warm(p)
 	}
+	for _, p := range payments { // and the lists of the few that have long ones
+		sum += uint64(p.Terms.Legs[0].Account)
+		if p.long != nil {
+			sum += spare.Warm(p.long)
+		}
+	}
+	for _, p := range payments {
+		if p.long != nil {
+			sum += uint64(p.long.parties[0]) + uint64(p.long.shards[0])
+			for i := range p.long.invitations {
+				sum += spare.Warm(&p.long.invitations[i])
+			}
+		}
+	}
 	c.warming.sum += sum
 }
 

@@ -128,6 +128,11 @@ func (d *DirtySet) Keys(prefix []byte, visit func(key []byte) bool) {
 			}
 		}
 	}
+	d.KeysOnDisk(prefix, visit)
+}
+
+// KeysOnDisk is Keys, for a prefix with which no row has been put.
+func (d *DirtySet) KeysOnDisk(prefix []byte, visit func(key []byte) bool) {
 	d.disk.(HaltingDisk).ScanWhile(prefix, func(key, _ []byte) bool { return visit(key) })
 }
 
