@@ -5,6 +5,7 @@
 package codec
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -32,13 +33,13 @@ type Coder struct {
 	failed  bool // once set, every read yields zero
 }
 
-// Writer returns a Coder that appends to b. It may overwrite any of b's spare capacity.
+// Writer returns a Coder that appends to b.
 func Writer(b []byte) *Coder { return &Coder{buf: b} }
 
 // Reader returns a Coder that reads b. Byte slices that it reads point into b.
 func Reader(b []byte) *Coder { return &Coder{buf: b, reading: true} }
 
-// Append appends v's encoding to b, as a Writer does.
+// Append appends v's encoding to b.
 func Append(b []byte, v Value) []byte {
 	c := Writer(b)
 	v.Fields(c)
@@ -63,7 +64,7 @@ func (c *Coder) Begin(v *version.Number) {
 	if c.reading { // not by Uint, with which callers in other packages would put both arguments on the heap
 		*v = version.Number(c.readUint())
 	} else {
-		c.writeUint(uint64(*v))
+		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
 	}
 	c.Version = *v
 }
@@ -97,6 +98,21 @@ func (c *Coder) Fail() {
 	c.failed = true
 }
 
+func (c *Coder) readUint() uint64 {
+	b := c.Buffer()
+	if len(b) > 0 && b[0] < 0x80 { // most numbers take one byte
+		c.read++
+		return uint64(b[0])
+	}
+	v, n := binary.Uvarint(b)
+	if n <= 0 {
+		c.Fail()
+		return 0
+	}
+	c.read += n
+	return v
+}
+
 // length codes a count of things that each take at least a byte, so a corrupt
 // count cannot make a reader allocate much more than its input.
 func (c *Coder) length(n int) int {
@@ -116,14 +132,12 @@ type unsigned interface {
 // Uint codes an unsigned integer in as few bytes as it needs.
 func Uint[T unsigned](c *Coder, v *T) {
 	switch {
-	case c.reading && c.shortIsNext():
-		*v = T(c.readShort())
 	case c.reading:
 		*v = T(c.readUint())
-	case uint64(*v) < more:
+	case uint64(*v) < 0x80:
 		c.buf = append(c.buf, byte(*v))
 	default:
-		c.writeUint(uint64(*v))
+		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
 	}
 }
 
@@ -136,7 +150,7 @@ func Int[T ~int | ~int64](c *Coder, v *T) {
 	case *v == 0:
 		c.buf = append(c.buf, 0)
 	default:
-		c.writeUint(uint64(*v)<<1 ^ uint64(int64(*v)>>63))
+		c.buf = binary.AppendVarint(c.buf, int64(*v))
 	}
 }
 

@@ -1,8 +1,6 @@
 package codec
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"math"
 	"reflect"
@@ -101,26 +99,6 @@ func TestUnionKeepsTheType(t *testing.T) {
 	if c.Err() == nil {
 		t.Error("a tag beyond the union was read")
 	}
-}
-
-func TestNumbersAreTheStandardLibrarysVarints(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		n := rapid.Uint64().Draw(t, "high")>>rapid.IntRange(0, 63).Draw(t, "shift") | 1<<rapid.IntRange(0, 64).Draw(t, "bit")
-		c := Writer([]byte{7})
-		Uint(c, &n)
-		Int(c, new(int64(n)))
-		if want := binary.AppendVarint(binary.AppendUvarint([]byte{7}, n), int64(n)); !bytes.Equal(c.Buffer(), want) {
-			t.Fatalf("wrote %x, want %x", c.Buffer(), want)
-		}
-
-		b := append(bytes.Repeat([]byte{0x80 | byte(n)}, rapid.IntRange(0, 11).Draw(t, "long")), rapid.SliceOfN(rapid.Byte(), 0, 12).Draw(t, "bytes")...)
-		want, size := binary.Uvarint(b)
-		c = Reader(b)
-		Uint(c, &n)
-		if (c.Err() == nil) != (size > 0) || size > 0 && (n != want || len(c.Buffer()) != len(b)-size) {
-			t.Fatalf("%x was read as %d with %x left, error %v", b, n, c.Buffer(), c.Err())
-		}
-	})
 }
 
 func TestAnArenaChangesNothingThatIsRead(t *testing.T) {

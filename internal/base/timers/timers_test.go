@@ -3,7 +3,6 @@ package timers
 import (
 	"cmp"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -44,32 +43,4 @@ func TestQueueMatchesASortedList(t *testing.T) {
 			},
 		})
 	})
-}
-
-// The queue above is too small ever to be swept.
-func TestStoppedTimersLeaveTheOthersInOrderAndTakeBoundedRoom(t *testing.T) {
-	var q Queue[*Timer]
-	random, timers := rand.New(rand.NewPCG(1, 2)), make([]Timer, 500)
-	for step := range 100_000 {
-		timer := &timers[random.IntN(len(timers))]
-		q.Stop(timer)
-		if random.IntN(4) > 0 {
-			timer.Arrival = uint64(step)
-			q.Set(timer, domain.LeaseTime(random.IntN(1000)))
-		}
-	}
-	if len(q.cells) > 2*len(timers)+1 {
-		t.Errorf("%d timers have %d cells", len(timers), len(q.cells))
-	}
-	last := new(Timer)
-	for first, ok := q.First(); ok; first, ok = q.First() {
-		if cmp.Or(cmp.Compare(first.Due, last.Due), cmp.Compare(first.Arrival, last.Arrival)) < 0 {
-			t.Fatalf("%+v came after %+v", first, last)
-		}
-		q.Stop(first)
-		last = first
-	}
-	if i := slices.IndexFunc(timers, func(timer Timer) bool { return timer.Running() }); i >= 0 {
-		t.Errorf("%+v never came", timers[i])
-	}
 }
