@@ -39,4 +39,4 @@ from an empty cache, building the tests and their server took 685 s of processor
 - We expected admission's maps and meter to be dear. They are about 3% of the profile. The dear maps were those whose keys held a whole id, or had padding.
 - Reading ahead within one packet missed most calls, since a door's packet has only a few. It now spans packets, which was not timed.
 
-What is left is flat: no function has over 6% of the profile. Allocation is a tenth in all, and tracing 7%. A large gain now needs a second core for a shard, to encode answers and checkpoints.
+What was left was flat: no function had over 6% of the profile. [The serial core](serial-core.md) went on from there.

@@ -14,11 +14,11 @@ import (
 // hugeHeap is how much of the heap's address space is offered huge pages.
 const hugeHeap = 1 << 30
 
-// useHugePages asks for the heap to be backed by huge pages. A shard touches
+// UseHugePages asks for the heap to be backed by huge pages. A shard touches
 // memory all over, and translating the addresses costs more than reading it,
 // above all in a virtual machine. Go has no setting for this, so the advice is
 // given on a block that is never touched, whose addresses the heap then reuses.
-func useHugePages() {
+func UseHugePages() {
 	// A Builder's memory is not cleared. With make, a block that begins on a page which has been
 	// freed is cleared whole, so the start takes a gibibyte, and many seconds on a busy machine.
 	var uncleared strings.Builder

@@ -2,4 +2,5 @@
 
 package server
 
-func useHugePages() {}
+// UseHugePages does nothing here.
+func UseHugePages() {}

@@ -82,7 +82,7 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	useHugePages()
+	UseHugePages()
 	claim, err := b.claimFolder()
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
@@ -90,5 +91,64 @@ func BenchmarkMemory(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// Otherwise a voter that is being invited again would be sent a stranger's payment.
+func TestARefToASettledPaymentDoesNotLeadToTheNextInItsMemory(t *testing.T) {
+	c, payer, voter := shardtest.New(t, 1), domain.Terminal(1, 1), domain.Terminal(2, 1)
+	c.Open(1, shardtest.Euros(1, 100))
+	c.Open(2, shardtest.Euros(1, 0))
+	propose := func(n uint64) *commit.Payment {
+		id := c.Call(shardtest.Transfer(payer, n, 1, 2, 1, voter)).(*domain.Payment).ID
+		return c.Shard(0).Coordinator.FindOpen(id)
+	}
+	first := propose(1)
+	ref := first.Ref()
+	if ref.Undecided() != first {
+		t.Fatal("an open payment is not found")
+	}
+	c.Call(call.Call{Caller: payer, Request: &call.Cancel{ID: first.ID}})
+	decided := ref.Undecided()
+	c.Advance(time.Millisecond)
+	wiped := ref.Undecided()
+	if second := propose(2); second != first || decided != nil || wiped != nil || ref.Undecided() != nil {
+		t.Errorf("it leads to %p, %p and %p, as the memory at %p goes to %p", decided, wiped, ref.Undecided(), first, second)
+	}
+}
+
+type poolCountingDisk struct {
+	rows.Memory
+	reads int
+}
+
+func (d *poolCountingDisk) Get(key []byte) []byte {
+	if rows.Table(key[0]) == rows.Pools {
+		d.reads++
+	}
+	return d.Memory.Get(key)
+}
+
+func TestIdleLocksAndPoolsAreTakenWithoutReadingTheDiskEachTime(t *testing.T) {
+	disk, holder := &poolCountingDisk{Memory: rows.Memory{}}, domain.Terminal(1, 1)
+	named := func(name string) call.OnResource {
+		return call.OnResource{Resource: domain.Resource{Owner: 1, Name: name}}
+	}
+	s := shard.Load(0, domain.Unreplicated(1), disk)
+	s.Apply(&shard.Entry{Limits: new(domain.DefaultLimits().Shard), Calls: []call.Call{{Caller: holder, Request: &call.DeclarePool{OnResource: named("pool"), Slots: 3}}}})
+	s.Checkpoint(disk)
+	s = shard.Load(0, s.Topology, disk)
+	for n := range domain.Serial(100) {
+		on := named([]string{"pool", "lock"}[n%2])
+		granted := s.Apply(&shard.Entry{Calls: []call.Call{
+			{Caller: holder, Request: &call.Acquire{OnResource: on, Ticket: 1, Serial: n + 1, TTL: time.Second}},
+			{Caller: holder, Request: &call.Release{OnResource: on, Ticket: 1}},
+		}})[0].Answer
+		if standing, ok := granted.(*domain.Standing); !ok || standing.Lease == nil {
+			t.Fatalf("%v: %+v", on.Resource, granted)
+		}
+	}
+	if slots := s.Leases.Summary(named("pool").Resource).Slots; slots != 3 || disk.reads > 2 { // the lock's hash may be the pool's
+		t.Errorf("the pool has %d slots, after %d reads of the disk", slots, disk.reads)
 	}
 }

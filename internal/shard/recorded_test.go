@@ -114,17 +114,18 @@ func (l recordedLogs) replay(hashes layout) string {
 	for id, entries := range l {
 		disk := &hashedRows{Memory: rows.Memory{}, tables: map[byte]uint64{}}
 		o := observer{out: &behaviour, sent: make([]uint64, len(l)), accounts: map[domain.AccountID]domain.Account{}}
+		var reader shard.EntryReader
 		for i, data := range entries {
 			if i%5 == 0 {
 				o.Shard = shard.Load(domain.ShardID(id), topologyOf(len(l)), disk)
 			}
 			fmt.Fprintf(&behaviour, "entry %d of shard %d\n", i+1, id)
-			var entry shard.Entry
-			if err := codec.Decode(data, &entry); err != nil {
+			entry, err := reader.Read(data)
+			if err != nil {
 				o.note("does not decode:", err.Error())
 				break
 			}
-			o.apply(&entry)
+			o.apply(entry)
 			o.Checkpoint(disk)
 			hashes.add("the checksums that replicas compare", o.Progress.Checksum)
 			for table, hash := range disk.tables {

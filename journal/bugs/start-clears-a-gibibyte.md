@@ -2,7 +2,7 @@
 
 **Kind:** slow start, and tests that failed by chance. **State:** fixed. **Found by:** a tester of the tests.
 
-**How it showed.** On four crowded cores, the two `TestStaleMarker…` tests each failed with a restarted server that had logged nothing for 15 s. The stacks of such servers were in `useHugePages`, some in `memclrNoHeapPointers`.
+**How it showed.** On four crowded cores, the two `TestStaleMarker…` tests each failed with a restarted server that had logged nothing for 15 s. The stacks of such servers were in `UseHugePages`, some in `memclrNoHeapPointers`.
 
 **Cause.** The advice for huge pages is given on a block of 1 GiB that is meant never to be touched. Go does not clear fresh pages, but if a block begins on one that has been freed, it clears all of it. That depends on whether a collection has run by then.
 

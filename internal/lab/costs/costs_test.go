@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
+	process "github.com/tollgate-clearing/tollgate/internal/server"
 )
 
 // A bill is what each commit cost, over all servers.
@@ -49,8 +50,8 @@ func TestACommitStaysWithinItsCounts(t *testing.T) {
 		shards, rate int
 		limits       bill
 	}{
-		{"one busy shard", 1, 40_000, bill{"allocations": 28, "heap-B": 17_000, "packets": 0.31, "packet-B": 680, "syncs": 0.068, "log-B": 950}},
-		{"four shards at the peak", 4, 10_000, bill{"allocations": 125, "heap-B": 20_000, "packets": 6.1, "packet-B": 1400, "syncs": 0.95, "log-B": 1750}},
+		{"one busy shard", 1, 40_000, bill{"allocations": 28, "heap-B": 17_000, "packets": 0.19, "packet-B": 680, "syncs": 0.068, "log-B": 950}},
+		{"four shards at the peak", 4, 10_000, bill{"allocations": 125, "heap-B": 20_000, "packets": 5.2, "packet-B": 1400, "syncs": 0.95, "log-B": 1750}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			costs := newLoad(t, c.shards, 25_000, reference).measure(c.rate, c.rate, func() {})
@@ -67,6 +68,7 @@ func TestACommitStaysWithinItsCounts(t *testing.T) {
 // BenchmarkCommit reports the time of each of the servers' goroutines for a commit, and the counts. Both followers' time is added up.
 // Give it a number of payments, such as -benchtime 300000x.
 func BenchmarkCommit(b *testing.B) {
+	process.UseHugePages()
 	for _, c := range []struct {
 		name         string
 		shards, rate int

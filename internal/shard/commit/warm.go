@@ -48,7 +48,9 @@ func (c *Coordinator) warm(payments []*Payment) {
 		sum += spare.Warm(p)
 	}
 	for _, p := range payments { // and the lists of the few that have long ones
-		sum += uint64(p.Terms.Legs[0].Account)
+		if len(p.Terms.Legs) > len(p.inline.legs) {
+			sum += uint64(p.Terms.Legs[0].Account)
+		}
 		if p.long != nil {
 			sum += spare.Warm(p.long)
 		}
