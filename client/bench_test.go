@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"path/filepath"
 	"runtime"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -35,4 +38,23 @@ func BenchmarkIdleClient(b *testing.B) {
 	b.StopTimer()
 	b.ReportMetric((inUse()-memory)/float64(b.N)/1024, "KiB/client")
 	b.ReportMetric(float64(runtime.NumGoroutine()-goroutines)/float64(b.N), "goroutines/client")
+}
+
+// BenchmarkReconnect resumes a session and is welcomed. Its cpu-µs are the client's own.
+func BenchmarkReconnect(b *testing.B) {
+	c := realCluster(b)
+	localtest.Enrol(b, c, "1.1")
+	settings := must(client.LoadCredentials(filepath.Join(c.Dir, "terminals", "1.1")))
+	terminal := must(client.Dial(b.Context(), client.Config{Servers: c.Config.Doors(), TLS: settings}))
+	defer terminal.Close()
+	used := func() time.Duration {
+		var usage syscall.Rusage
+		must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	before := used()
+	for b.Loop() {
+		must(terminal.Conn(b.Context())).Close()
+	}
+	b.ReportMetric(float64((used()-before).Microseconds())/float64(b.N), "cpu-µs/op")
 }

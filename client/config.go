@@ -46,7 +46,7 @@ type Config struct {
 	// Listen has invitations and outcomes pushed here even though Vote is not set.
 	// Of a terminal's streams that listen, the newest at each server gets them.
 	Listen bool
-	// NoStandby keeps a client that listens to one connection. By default it has a
+	// NoStandby keeps a client that listens to one connection, unless its server misses a shard. By default it has a
 	// second, idle one in another site, where it carries on within a second of its
 	// server falling silent, and it pings while it waits for one. With NoStandby, an idle
 	// client takes 8 s to notice a server without power, and about 11 s to notice one that is frozen.
@@ -63,7 +63,7 @@ type Config struct {
 	//
 	// It spares the client attempts on addresses that it cannot reach, a gain that was not measured. It is off because a client
 	// that learns every address outlives the loss of those that it was given. Set it if the servers' own addresses are out of
-	// reach or forbidden. It has no journal entry of its own: journal/client.md has the rules for moving.
+	// reach or forbidden. It has no journal entry of its own: docs/writing-a-client.md has the rules for moving.
 	OnlyThese bool
 	// Pace is the least time between two batches. A busy gateway that sets a
 	// millisecond or so costs its server less, by an amount that was not measured alone. By default nothing is
@@ -71,11 +71,11 @@ type Config struct {
 	Pace time.Duration
 	// Silence is how long a server that owes an answer may say nothing before it is
 	// taken for dead. It is pinged after three tenths of that. The default is 1 s.
-	// While servers have lately been slow, the client bears up to sixteen times as long, and holds new work back.
+	// A server that has said that it is behind gets more time, and is kept until another has been found.
 	Silence time.Duration
 	// KeepAlive is the time between an idle connection's TCP keepalives. The
 	// default is 5 s, and a negative value sends none. While there is a standby
-	// they are twice as far apart, and the standby's own twelve times.
+	// they are twice as far apart, and the standby's own six times.
 	KeepAlive time.Duration
 	// GRPC makes the stream use gRPC. By default it uses plain frames if the server
 	// offers them, which costs both ends less.

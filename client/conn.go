@@ -75,7 +75,7 @@ func (c *Conn) greet(ctx context.Context) (stream, *pb.ServerBatch, *Error) {
 	hello := c.state.Hello(cfg.listens())
 	hello.ForMember = cfg.ForMember
 	if folder := folderBehind(cfg.TLS); folder != nil {
-		hello.KnownWithdrawals = new(uint32(folder.withdrawals()))
+		hello.KnownWithdrawals = new(uint32(folder.withdrawals(c.edition)))
 	}
 	var first *pb.ServerBatch
 	stream, err := cfg.openStream(ctx, address)

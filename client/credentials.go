@@ -155,7 +155,7 @@ func (k *keyring) settings() *tls.Config {
 	if k.folder != nil || settings.ClientSessionCache == nil {
 		settings.ClientSessionCache = k.ticket
 	}
-	settings.ClientSessionCache = clientcore.SafeTickets{ClientSessionCache: settings.ClientSessionCache, Withdrawals: folderBehind(k.given).withdrawals()}
+	settings.ClientSessionCache = clientcore.SafeTickets{ClientSessionCache: settings.ClientSessionCache, Withdrawals: folderBehind(k.given).withdrawals(k.edition)}
 	return settings
 }
 

@@ -1,6 +1,6 @@
 // Package client pays, votes and locks on a Tollgate cluster.
 //
-// A [Client] keeps one stream to one server. It finds the other servers, moves
+// A [Client] sends its calls on one stream to one server. It finds the other servers, moves
 // when its server fails, and repeats requests until they are answered or their
 // context ends. Repeating is always safe, because every request names what it
 // is about: a payment's id, a waiter's ticket, a lease's token. When its

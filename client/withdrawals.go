@@ -68,10 +68,13 @@ func folderBehind(settings *tls.Config) *credentialsFolder {
 	return folder
 }
 
-// withdrawals counts those that the folder knows of. It and learn may be called on nil.
-func (f *credentialsFolder) withdrawals() int {
-	if f == nil {
+// withdrawals counts those that the folder knows of. It reads no file if it is given what has just been read. It and learn may be called on nil.
+func (f *credentialsFolder) withdrawals(justRead *edition) int {
+	switch {
+	case f == nil:
 		return 0
+	case justRead != nil:
+		return justRead.withdrawals()
 	}
 	return f.read().withdrawals()
 }

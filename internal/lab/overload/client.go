@@ -26,8 +26,8 @@ type client struct {
 	crowd    *Crowd
 	seen     *Seen
 	identity identity.Identity
-	voter    domain.TerminalID // that it names, when it names one
-	from, to domain.AccountID  // its own
+	voter    domain.TerminalID            // that it names, when it names one
+	accounts map[bool][2]domain.AccountID // its own, by whether they are aside
 	core     *clientcore.Client
 	keys     uint64
 }
@@ -38,11 +38,17 @@ type errand struct {
 	due, sent time.Duration
 	request   *pb.Request // a payment's is made when it is first sent
 	outcome   domain.State
+	aside     bool
 }
 
 func (c *client) start(door domain.MachineID) {
-	c.from = c.openAccount(c.crowd.Shard, c.crowd.Member)
-	c.to = c.openAccount(c.crowd.Shard, c.crowd.Member)
+	open := func(on domain.ShardID) [2]domain.AccountID {
+		return [2]domain.AccountID{c.openAccount(on, c.crowd.Member), c.openAccount(on, c.crowd.Member)}
+	}
+	c.accounts = map[bool][2]domain.AccountID{false: open(c.crowd.Shard)}
+	if c.crowd.Aside > 0 {
+		c.accounts[true] = open(domain.ShardID(len(c.shards) - 1))
+	}
 	c.core = clientcore.New(clientcore.Config{Servers: c.addresses, First: c.addresses[door-1], Listens: true, Standby: c.crowd.Standby, Random: c.random.Float64}, c)
 	c.core.Connect(c.now)
 	if c.crowd.PerSecond > 0 {
@@ -56,11 +62,13 @@ func (c *client) arrive() {
 		return
 	}
 	if c.now > c.crowd.During.From || !c.crowd.Staggered {
-		e := &errand{due: c.now}
+		e := &errand{due: c.now, aside: c.crowd.Aside > 0 && c.random.Float64() < c.crowd.Aside}
 		e.Patience = cmp.Or(c.crowd.Patience, usualPatience)
 		e.Follows = true
 		e.Data = e
-		c.seen.Hanging++
+		if !e.aside {
+			c.seen.Hanging++
+		}
 		c.core.Start(c.now, &e.Call)
 	}
 	mean := float64(time.Second) * float64(c.crowd.Clients) / c.crowd.PerSecond
@@ -68,15 +76,15 @@ func (c *client) arrive() {
 }
 
 // newPayment names a voter in one of four, or in each if voters think.
-func (c *client) newPayment() *pb.Request {
+func (c *client) newPayment(accounts [2]domain.AccountID) *pb.Request {
 	c.keys++
-	id := domain.PaymentID{Time: idTime(c.now), Maker: c.identity.Terminal, Anchor: c.from}
+	id := domain.PaymentID{Time: idTime(c.now), Maker: c.identity.Terminal, Anchor: accounts[0]}
 	binary.BigEndian.PutUint64(id.Key[8:], c.keys)
 	amount := int64(1)
 	if c.random.Float64() < c.crowd.Aborts {
 		amount = 1 << 41
 	}
-	terms := &pb.Terms{Legs: []*pb.Leg{{Account: uint64(c.from), Amount: -amount, Currency: "EUR"}, {Account: uint64(c.to), Amount: amount, Currency: "EUR"}}}
+	terms := &pb.Terms{Legs: []*pb.Leg{{Account: uint64(accounts[0]), Amount: -amount, Currency: "EUR"}, {Account: uint64(accounts[1]), Amount: amount, Currency: "EUR"}}}
 	if (c.keys%4 == 0 || c.crowd.Think > 0) && c.voter != c.identity.Terminal {
 		terms.Voters = []*pb.Terminal{api.TerminalOut(c.voter)}
 	}
@@ -178,7 +186,7 @@ func (c *client) Send(s stream, tag uint64, attempt *clientcore.Call) {
 	e := attempt.Data.(*errand)
 	e.sent = c.now
 	if e.request == nil {
-		e.request = c.newPayment()
+		e.request = c.newPayment(c.accounts[e.aside])
 	}
 	request := &pb.Request{Tag: tag, Body: e.request.Body}
 	if e.Pending {
@@ -193,7 +201,7 @@ func (c *client) Ping(s stream) {
 }
 
 func (c *client) Done(ended *clientcore.Call) {
-	if e := ended.Data.(*errand); !e.Finishing {
+	if e := ended.Data.(*errand); !e.Finishing && !e.aside {
 		c.seen.Hanging--
 		c.seen.add(e.due, c.now, e.outcome)
 	}

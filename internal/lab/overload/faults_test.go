@@ -168,3 +168,15 @@ func TestAShardThatIsOutCostsTheOthersPaymentsNothing(t *testing.T) {
 		})
 	}
 }
+
+// A gateway has one window for all shards, and its calls for the one that dies are held for a while, and then repeated.
+func TestCallsForADeadShardHoldBackNoneOfAGatewaysOthers(t *testing.T) {
+	t.Parallel()
+	out, paying := Span{2 * second, 8 * second}, Span{second, 8 * second}
+	all := run(t, Scene{Shards: 2, Length: out.To + second, Faults: []Fault{{Killed, servers(4, 5, 6), out}}, Crowds: []Crowd{
+		{Member: 1, Clients: 1, Gateways: true, Doors: servers(2), Aside: 0.5, Patience: time.Minute, PerSecond: 6000, During: paying}}})
+	wantTermination(t, all)
+	if wait := all.Wait(1, paying); wait > calmWait {
+		t.Errorf("a payment on the sound shard waited %v", wait)
+	}
+}

@@ -42,6 +42,8 @@ type Crowd struct {
 	// Shard has its accounts. Doors are where its clients start, if not at all of them.
 	Shard domain.ShardID
 	Doors []domain.MachineID
+	// Aside is the share of its payments that are on the last shard instead. Seen has none of their waits.
+	Aside float64
 	// Patience, if set, is how long a payment may wait to be sent.
 	Patience time.Duration
 	// Staggered clients do not all make a payment at the first instant.

@@ -47,7 +47,7 @@ type caller struct {
 	gateway   bool
 	limits    domain.CallerLimits
 	receiving chan struct{}
-	window    atomic.Int32 // the size of newWork, for its streams to be told
+	window    atomic.Int32 // of new calls, for its streams to be told
 
 	// resumptions is the backend's count when it was made. Once that changes, it is only hung up on, until it is forgotten.
 	resumptions uint32
@@ -71,7 +71,9 @@ type caller struct {
 
 	// Finishing calls have a window of their own, so that they never wait behind new work. Awaits have a third.
 	newWork, finishing, awaits admission.Window[*request]
-	due, timing                bool // they are in the parking's list; a timer will put them there
+	// So do new calls that need a shard which is in trouble, or they would fill the first and hold back those for the others.
+	stranded    admission.Window[*request]
+	due, timing bool // they are in the parking's list; a timer will put them there
 }
 
 // asGoodAsNoLimit caps a caller's limits, so that their multiples do not overflow.
@@ -92,9 +94,11 @@ func (d *Door) newCaller(who identity.Identity) *caller {
 	c.newWork = admission.NewWindow[*request](c.limits.InFlight, admission.Unproven)
 	c.finishing = admission.NewWindow[*request](c.backlog(), admission.UnprovenFinishing)
 	c.awaits = admission.NewWindow[*request](c.backlog(), c.backlog()) // a gateway's waiters all come back at once
+	c.stranded = admission.NewWindow[*request](c.limits.InFlight/2, c.limits.InFlight/2)
+	c.stranded.Roomy = true
 	c.finishing.Roomy = true
 	c.awaits.Roomy = true
-	c.window.Store(int32(c.newWork.Size()))
+	c.noteWindow()
 	return c
 }
 
@@ -103,7 +107,7 @@ func (c *caller) start(now time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.newWork.Start(&c.member.pressure, now)
-	c.window.Store(int32(c.newWork.Size()))
+	c.noteWindow()
 }
 
 // backlog bounds what others can make a caller have: its finishing calls, its watches of one member's payments,
@@ -283,7 +287,7 @@ func (d *Door) forgetIdle(now time.Duration) {
 	maps.DeleteFunc(d.callers, func(_ domain.TerminalID, c *caller) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return len(c.conns)+c.streams+c.calls+c.watches.Total()+c.newWork.Held()+c.finishing.Held()+c.awaits.Held() == 0 && c.budget.Used(now)+c.allowance.Used(now) == 0
+		return len(c.conns)+c.streams+c.calls+c.watches.Total()+c.newWork.Held()+c.finishing.Held()+c.awaits.Held()+c.stranded.Held() == 0 && c.budget.Used(now)+c.allowance.Used(now) == 0
 	})
 }
 

@@ -78,8 +78,9 @@ type Door struct {
 	credit   credit
 	sender   sender
 	standbys standbys
-	reach    atomic.Pointer[pb.Reach] // nil while it reaches every shard
-	signing  chan struct{}            // is full while a receipt is signed, so that receipts take at most one core
+	reach    atomic.Pointer[pb.Reach]         // nil while it reaches every shard
+	troubled atomic.Pointer[[]domain.ShardID] // those with no leader, or a dark one; nil if there are none
+	signing  chan struct{}                    // is full while a receipt is signed, so that receipts take at most one core
 
 	longBatches *netpoll.Turns
 	entrances   sync.Map // to those, by member

@@ -55,8 +55,25 @@ func (l *Lookout) Tick() {
 	for _, silent := range l.detector.Silent() {
 		d.TakeOver(silent)
 	}
+	l.findTroubled()
 	l.tellReach(l.findReach(now))
 	l.sendAway(now)
+}
+
+// findTroubled is quick to suspect a shard, since a wrong guess only widens some windows for a moment.
+func (l *Lookout) findTroubled() {
+	var troubled []domain.ShardID
+	for shard := range domain.ShardID(l.door.Topology.Shards()) {
+		leader := l.mesh.Leader(shard).Replica
+		if leader == 0 || !l.mesh.ReplicaAlive(leader) || l.mesh.ReplicaHealth(leader).Lateness >= peer.Dark {
+			troubled = append(troubled, shard)
+		}
+	}
+	if len(troubled) == 0 || len(troubled) == l.door.Topology.Shards() { // then no call would gain, and more would pile up
+		l.door.troubled.Store(nil)
+	} else {
+		l.door.troubled.Store(new(troubled))
+	}
 }
 
 // findReach returns nil if no shard is missing.

@@ -21,8 +21,9 @@ func (d *Door) tendLater(c *caller, now time.Duration) {
 	first, waits := c.newWork.Due(now)
 	second, finishingWaits := c.finishing.Due(now)
 	third, awaitsWait := c.awaits.Due(now)
-	switch wait := min(first, second, third) - now; {
-	case !waits && !finishingWaits && !awaitsWait, c.due:
+	fourth, strandedWait := c.stranded.Due(now)
+	switch wait := min(first, second, third, fourth) - now; {
+	case !waits && !finishingWaits && !awaitsWait && !strandedWait, c.due:
 	case wait <= 0:
 		d.tendSoon(c)
 	case !c.timing: // a timer that runs already is for a call that has waited longer
@@ -54,8 +55,10 @@ func (d *Door) tendParked() {
 	for _, c := range due {
 		d.tend(c, &c.finishing)
 		d.tend(c, &c.awaits)
+		d.tend(c, &c.stranded)
 		d.tend(c, &c.newWork)
 		c.mu.Lock()
+		c.noteWindow()
 		c.due = false
 		d.tendLater(c, d.now())
 		c.mu.Unlock()

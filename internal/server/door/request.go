@@ -65,6 +65,27 @@ func (c *caller) windowFor(r call.Request) *admission.Window[*request] {
 	return &c.finishing
 }
 
+// noteWindow adds the stranded calls, since a client cannot tell which those are. The caller's lock is held.
+func (c *caller) noteWindow() { c.window.Store(int32(c.newWork.Size() + c.stranded.Held())) }
+
+// needsTroubledShard reports whether a call about a payment will be held for a shard that does not answer.
+func (d *Door) needsTroubledShard(r call.Request) bool {
+	troubled := d.troubled.Load()
+	if troubled == nil {
+		return false
+	}
+	isThere := func(account domain.AccountID) bool {
+		return slices.Contains(*troubled, d.Topology.ShardOfAccount(account))
+	}
+	switch r := r.(type) {
+	case *call.Pay:
+		return isThere(r.ID.Anchor) || slices.ContainsFunc(r.Terms.Legs, func(l domain.Leg) bool { return isThere(l.Account) })
+	case *call.Status:
+		return isThere(r.ID.Anchor)
+	}
+	return false
+}
+
 // submit takes a request, which is then no longer the caller's, and sees that it is
 // answered. The backend must be flushed afterwards.
 func (r *request) submit(now time.Duration) {
@@ -84,9 +105,16 @@ func (r *request) submit(now time.Duration) {
 		return
 	}
 	r.window = c.windowFor(r.call)
+	stranded := r.window == &c.newWork && d.needsTroubledShard(r.call)
 
 	c.mu.Lock()
+	if stranded && c.stranded.Held() < c.stranded.Size() {
+		r.window = &c.stranded
+	}
 	step := r.window.OfferLate(r, r.unread, now)
+	if stranded {
+		c.noteWindow()
+	}
 	if step == admission.None {
 		d.counts.parked.Add(1)
 		d.tendLater(c, now)
@@ -174,7 +202,7 @@ func (r *request) answered(answer call.Answer, marked bool) {
 	} else {
 		r.window.Answered(marked || r.window == &c.newWork && c.hasty(now))
 	}
-	c.window.Store(int32(c.newWork.Size()))
+	c.noteWindow()
 	d.tendLater(c, now)
 	c.mu.Unlock()
 
