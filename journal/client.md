@@ -30,7 +30,7 @@ and the throttle could not be written from the documents, since it needed the se
 ## The choice
 
 `internal/clientcore` takes events and the time, and returns effects. The Go client drives it with goroutines, and the load generator from one heap of timers.
-[Scripts](../internal/clientcore/testdata/README.md) in plain text pin it, and the Node client's port of it runs the same files. [The API](../docs/api.md#writing-a-client) has the rules.
+[Scripts](../internal/clientcore/testdata/README.md) in plain text pin it, and the Node client's port of it runs the same files. [The API](../docs/writing-a-client.md) has the rules.
 
 - An abandoned attempt keeps its room in the window until it is answered, so impatience adds no load.
 - Silence is counted in the client's own wake-ups, not by the clock. A late client gets seven chances to read its socket.
@@ -42,6 +42,8 @@ and the throttle could not be written from the documents, since it needed the se
 | Rules | 15, most of them written twice | 12, of which only the pace between batches is written twice |
 | Named constants | 40 | 20 |
 | Lines in the client, its core and the load's client | 5,150 | 4,972 |
+
+[Hints from doors](hints.md) have since replaced the rules for moving.
 
 The load generator takes the same processor time, and 3% more memory. These runs were taken in turn, on a busy machine.
 

@@ -29,7 +29,7 @@ a second is asked about again, as after any move. A voter is invited again when 
 A server that is cut off from the others still welcomes terminals, and an idle voter that returned to one would hear no invitation. So a welcome names only the leaders that its server can
 reach, and a client stays away while that list is shorter than the longest that it has seen.
 
-[A script](../internal/clientcore/testdata/home.txt) pins all of this for both clients.
+[Doors now say what they miss](hints.md), which replaced the count of leaders, and the pause is 90 to 270 s. [A script](../internal/clientcore/testdata/moving.txt) holds both clients to it.
 
 ## What it leaves
 

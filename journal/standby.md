@@ -20,7 +20,7 @@ All but the last were judged by arithmetic only.
 ## The choice
 
 Each listening terminal keeps a second, idle connection to a server in another site. Servers notice a failure once, for thousands of terminals. At first they waited for 700 ms of silence, and the terminal closed its old connection. Now [they take about 100 ms, and the two connections change places](second-paths.md). The figures here are from before that.
-[The API](../docs/api.md#standbys) has the protocol.
+[The API](../docs/writing-a-client.md#keep-two-streams) has the protocol.
 
 A door must not mistake its own isolation for another server's silence, or a lost site would call terminals to itself. So the failure detector blames a server only if it heard from a majority throughout that server's 700 ms of silence.
 It is not enough that a majority is alive now, because after a partition servers fall silent one by one, and after a freeze they come back one by one. A wrong verdict costs a move, and breaks no promise.

@@ -5,6 +5,6 @@
 **What was suspected.** With 80 ms to every door, the main stream's ping is still unanswered when the standby is pinged too.
 
 **Why it is no bug.** The standby is pinged 50 ms after the main stream, so on a path as long it answers later. In a script with round trips of 80 and 160 ms, and invitations from 110 to 980 ms apart, the client never swapped.
-If the main stream's answer is more than 50 ms slower than the standby's, a swap is [what the page asks for](../../docs/api.md#standbys).
+If the main stream's answer is more than 50 ms slower than the standby's, a swap is [what the page asks for](../../docs/writing-a-client.md#keep-two-streams).
 
 **Test.** `TestAFarVoterThatThinksKeepsItsStreams` in `internal/clientcore`.

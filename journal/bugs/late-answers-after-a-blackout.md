@@ -1,6 +1,6 @@
 # Answers take over 2 s after a blackout
 
-**Kind:** broken promise (Termination), and a fault of the load. **State:** partly fixed. **Found by:** `drill blackout --full`.
+**Kind:** broken promise (Termination), and a fault of the load. **State:** fixed. **Found by:** `drill blackout --full`.
 
 **How it showed.** `drill blackout --full` counted 60 to 3,811 answers over 2 s in six runs. The load ran late too. Once it kept time, there were still up to 1,626, on 32 cores that ran nothing else.
 
@@ -55,9 +55,9 @@ The threads take processor time from the servers in the rush: doors greeted 4,05
 **That did not cure it.** Three valid runs of `0b91479` at full size had 440, 14 and 0 late answers, with 376, 5 and 0 violations. They were not stamped, so it is not known whether the sixth cause accounts for them all.
 A second reader found the drill as strict as before. In those runs doors greeted 43,191 to 48,172 of the stampede in time, against 61,204 and 62,500, and they skip the handshake of a caller that has hung up.
 
-**Still open.** The sixth cause. A gateway that has written more than its socket takes, at a door that is about half a second behind, may be answered late. `TestACallThatAFullSocketHeldBackKeepsItsAge` is expected to fail.
-Two fixes were dropped on paper. Giving such calls the age of those before them overstates it, and the router gives a call that seems older than 1.5 s the usual time, so some that are now in time would be late.
-Larger sockets would let any caller take more of the kernel's memory.
+**The sixth cause.** When a door empties a socket that had 32 KiB for 100 ms or more, whatever comes in the next 100 ms is taken to be as old: `TestACallThatAFullSocketHeldBackKeepsItsAge`. That overstates the age of a few calls, which are then held for less time.
+We had dropped it on paper for that reason. Larger sockets would let any caller take more of the kernel's memory.
+Besides, [a door that is behind now says so](../hints.md), so clients keep their new work and make fewer handshakes. That entry has the runs.
 
 **What it leaves.** A door so short of processor time that a call lies unread for over 1.5 s may still answer it late, as [the promises say](../../docs/promises.md). Only streams of frames on Linux know how long a call lay unread.
 Calls that a door puts together from several shards, and a feed's wait, still count from when they were read.
