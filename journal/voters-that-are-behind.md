@@ -40,3 +40,18 @@ and 6,416 payments timed out. The client began a goroutine for each invitation. 
 The client now begins 32 for each thread, and then yields. With only that change it kept 1.07, and none timed out. Each is one run on a busy machine.
 
 A client of the first release still behaves in the old way. No leader can tell a voter that answers its newest first from one whose customers are some quick and some slow.
+
+## What it gains
+
+A real Go gateway is offered three times its best for 20 s, beside a second shop that sends a tenth of it. One run each at `9e93d55d`, on four cores of a busy machine:
+
+    go test -tags heavy ./client -run TestAGatewayThatIsOfferedThrice -v
+
+| The gateway is short of | Refusals | Its best, a second | Kept | Timed out | The second shop's that failed |
+|---|---|---|---|---|---|
+| Processor time | Taken out of the leader | 375 | 0.72 | 17,270 | 574 |
+| | As built | 383 | 0.97 | 0 | 0 |
+| Database connections | Taken out of the leader | 191 | 0.75 | 8,723 | 289 |
+| | As built | 191 | 1.00 | 0 | 0 |
+
+Without refusals the first 15 s still commit, until the queue is as long as the time to vote, so a longer storm would keep less. The run of 100,000 a second has not been repeated.
