@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
@@ -85,23 +84,25 @@ func (s Scratch) Load(id domain.ShardID, shards int, start backup.Part) (*Machin
 func (m *Machine) Close() error { return m.store.Close() }
 
 // Decode reads an entry that this release can apply.
-func Decode(data []byte) (*shard.Entry, error) {
-	e := new(shard.Entry)
-	err := codec.Decode(data, e)
+func Decode(data []byte) (*shard.Entry, error) { return decodeWith(new(shard.EntryReader), data) }
+
+func decodeWith(reader *shard.EntryReader, data []byte) (*shard.Entry, error) {
+	e, err := reader.Read(data)
 	if tooNew := version.This.Check("the log", e.Version); tooNew != nil {
 		return nil, tooNew
 	}
 	return e, err
 }
 
-// Follow hands step each entry in turn, for it to apply. It ends early once step returns false.
+// Follow hands step each entry in turn, for it to apply and not to keep. It ends early once step returns false.
 // Each entry has its leader's checksum of all that went before, so it fails unless this machine has done what the cluster did.
 func (m *Machine) Follow(ctx context.Context, entries Entries, step func(*shard.Entry) (more bool)) error {
+	var reader shard.EntryReader
 	for data, err := range entries {
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		e, err := Decode(data)
+		e, err := decodeWith(&reader, data)
 		if err != nil {
 			return err
 		}
