@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -99,7 +100,11 @@ func (m move) run(cmd *cobra.Command, as string) error {
 	left := "Nothing need be deleted"
 	if !isWitness {
 		replica := m.Config.Topology().ReplicaOn(m.from, m.shard)
-		left = fmt.Sprintf("Then the replica's old files in %s can go", m.Config.DataOf(replica))
+		folder := m.Config.DataOf(replica)
+		left = fmt.Sprintf("Then its old folder, %s, can go", folder)
+		if folder == filepath.Clean(m.Config.Server(m.from).Data) {
+			left = fmt.Sprintf("Then log, state and history in %s can go. Keep all else there, which is the server's own", folder)
+		}
 	}
 	if err := do(m.shard, m.from, m.to); err != nil {
 		return err
