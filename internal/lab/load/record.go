@@ -60,11 +60,29 @@ const (
 	Unsent
 )
 
+const (
+	chunkBytes = 1 << 16
+	// mostChunks may wait for the disk, which is over a minute of a part's records. Beyond that, Add waits too.
+	mostChunks = 256
+)
+
 // A Recorder appends to one file of records. It is safe for concurrent use.
+//
+// A goroutine of its own writes the file, since connections' readers add records. Otherwise: the
+// disk stalls; they read their next answers late; the history counts that against the doors.
 type Recorder struct {
-	mu   sync.Mutex
-	file *os.File
-	out  *bufio.Writer // keeps its first error for Close
+	file   io.WriteCloser
+	chunks chan chunk
+
+	mu     sync.Mutex
+	buffer []byte
+	closed bool
+}
+
+// A chunk is some records. If written is set, it is given the file's first error once they are in the file.
+type chunk struct {
+	records []byte
+	written chan<- error
 }
 
 // NewRecorder adds a file of records to dir.
@@ -73,30 +91,71 @@ func NewRecorder(dir string) (*Recorder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create records: %w", err)
 	}
-	return &Recorder{file: file, out: bufio.NewWriterSize(file, 1<<16)}, nil
+	return recorderOf(file), nil
+}
+
+func recorderOf(file io.WriteCloser) *Recorder {
+	w := &Recorder{file: file, chunks: make(chan chunk, mostChunks)}
+	go func() {
+		var err error
+		for c := range w.chunks {
+			if err == nil {
+				_, err = file.Write(c.records)
+			}
+			if c.written != nil {
+				c.written <- err
+			}
+		}
+	}()
+	return w
 }
 
 // Add appends a record.
 func (w *Recorder) Add(r Record) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	b := append(w.out.AvailableBuffer(), byte(r.Kind)<<4|byte(r.Result))
+	w.buffer = append(w.buffer, byte(r.Kind)<<4|byte(r.Result))
 	for _, n := range [...]int64{int64(r.Number), r.Due.Microseconds(),
 		(r.Sent - r.Due).Microseconds(), (r.Done - r.Due).Microseconds(), r.Leased.Microseconds()} {
-		b = binary.AppendVarint(b, n)
+		w.buffer = binary.AppendVarint(w.buffer, n)
 	}
-	_, _ = w.out.Write(b) // Flush reports the error
+	if len(w.buffer) >= chunkBytes {
+		w.handOver(nil)
+	}
+}
+
+// handOver needs the lock. It reports false if the recorder is closed, and the records are lost.
+func (w *Recorder) handOver(written chan<- error) bool {
+	if !w.closed {
+		w.chunks <- chunk{w.buffer, written}
+	}
+	w.buffer = make([]byte, 0, chunkBytes+64)
+	return !w.closed
 }
 
 // Flush writes what has been added, so that it survives the process.
 func (w *Recorder) Flush() error {
+	written := make(chan error, 1)
 	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.out.Flush()
+	open := w.handOver(written)
+	w.mu.Unlock()
+	if !open {
+		return os.ErrClosed
+	}
+	return <-written
 }
 
 // Close flushes and closes the file.
-func (w *Recorder) Close() error { return errors.Join(w.Flush(), w.file.Close()) }
+func (w *Recorder) Close() error {
+	err := w.Flush()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.closed {
+		w.closed = true
+		close(w.chunks)
+	}
+	return errors.Join(err, w.file.Close())
+}
 
 // RecordFiles lists the files of records in dir.
 func RecordFiles(dir string) ([]string, error) {
