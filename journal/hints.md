@@ -22,13 +22,14 @@ Those without figures were judged by reasoning.
 | | Count a late read as a mark, and let the window shrink | One pause of the server would shut a gateway's window for seconds, [as the ceiling did](bugs/ceiling-outlasts-a-short-pause.md) |
 | | One measure for the whole door | A flood would narrow honest gateways, which the poller's shares still read promptly |
 | | The least wait of each member's batches over 200 ms, sent in every batch | In the simulated burst, 3,000 tills still made 3,691 handshakes, against 4,188 if they ignored it. Those in the queue had heard nothing |
-| | **That, and a batch to any stream that has waited 500 ms** | Chosen. No handshake and no repeat, against 4,219 and 8,788. Pings fell from 21,234 to 3,581 |
+| | That, and a batch to any stream that has waited 500 ms | No handshake and no repeat, against 4,219 and 8,788. Pings fell from 21,234 to 3,581. But the real poller reads a member's sockets together, so the least wait says too little |
+| | **The same, with the mean wait of two spells running** | Chosen. No handshake and no repeat, against 4,188 and 8,996, and 4,172 pings against 21,204 |
 | Say what a door misses | Forward calls for it | The mesh does that already. What is left is what no server that the door hears can reach |
 | | Name the shard in each refusal | A listener has no refusal to read |
 | | Send a change once | The door would keep what each stream knows |
 | | **The missing shards and their unheard servers, in every batch while any is missing** | Chosen. Idle listeners are told 64 in a tick, and only if they could do better |
 | Keep one shard's trouble from the others | A window for each shard | Clients would need the servers' hash of accounts |
-| | **Keep calls for a dark shard in a window of their own, and add them to the one that is told** | Chosen. A simulated gateway with half of 6,000 payments a second on a shard that died made the others wait 2.9 s, and now 13 ms |
+| | **Keep calls for a dark shard in a window of their own, and add them to the one that is told** | Chosen. A simulated gateway with half of 6,000 payments a second on a shard that died made the others wait 2.9 s, and with this 13 ms |
 | Use two streams | Listen on both | Twice the invitations, for every payment |
 | | **Either can do anything, and the second listens only while it reaches more** | Chosen. The messages are the first release's, so its clients need no other code at the door |
 | Spread terminals again | Doors send their surplus away | They would have to tell each other their counts. [Going home](going-home.md) is now one row of a table |

@@ -31,8 +31,17 @@ Each pair ran side by side, on a crowded machine, with busy loops on the servers
 | 6 | 9,592, and no recovery | 21,780 | 7 | 6,251 | 123 ms |
 | 6 | 16,890, and no recovery | 19,989 | 103 | 6,476 | 1.5 s |
 
-**Test.** `slowness.txt` in `internal/clientcore/testdata`, which both clients run, and `TestAPauseOfThePollerIsNotChargedToTheOwnerThatItWasReading`.
-In `silence.txt`, the server that ignores an attempt now answers its pings at once, and the attempt is made again after 4.3 s. It answered them 600 ms late, and that case is now in `slowness.txt`.
+**Since then** [doors say how far behind they are](../hints.md), and narrow the windows themselves. That replaced all of the clients' guesses above, and the cost below. On a very crowded machine it passed both runs with no busy loop.
+With busy loops, runs there vary too much to rank the two designs. All but the first ran side by side:
+
+| Busy loops | Failed at `67a36917` | Failed with hints |
+|---|---|---|
+| 3 | Not run | 723 |
+| 3 | 0 | 0 |
+| 8 | 10 | 627 |
+| 8, with the cores exchanged, and hints by the mean wait | 2,052, in 154,922 attempts | 1,649, in 100,298 |
+
+**Test.** `TestABurstAtSlowDoorsFailsNoPaymentAndCausesNoHandshake` in the simulation, `slowness.txt` in `internal/clientcore/testdata`, which both clients run, and `TestAPauseOfThePollerIsNotChargedToTheOwnerThatItWasReading`.
 `TestABriefBurstFailsNoPayment` is the burst itself, and is expected to fail.
 
 **Still open.** Three runs with no busy loop, on that crowded machine, failed 0, 0 and 137. The last had a median wait of 2.6 s ten seconds later.

@@ -32,8 +32,8 @@ func TestALagNarrowsWindowsOnlyWhileItLasts(t *testing.T) {
 	for _, c := range []struct {
 		unread            time.Duration
 		terminal, gateway int
-	}{{50 * time.Millisecond, 512, 1024}, {150 * time.Millisecond, 16, 1024}, {550 * time.Millisecond, 1, 64}, {time.Minute, 1, 16}} {
-		l.readFor(&now, 3*lagFor, c.unread)
+	}{{50 * time.Millisecond, 512, 1024}, {150 * time.Millisecond, 16, 1024}, {550 * time.Millisecond, 1, 64}, {2 * time.Second, 1, 16}} {
+		l.readFor(&now, 4*lagFor, c.unread)
 		if terminal, gateway := Narrow(512, 512, l.Behind(now)), Narrow(1024, 32_768, l.Behind(now)); terminal != c.terminal || gateway != c.gateway {
 			t.Errorf("%v behind, the windows are %d and %d", c.unread, terminal, gateway)
 		}
@@ -41,8 +41,20 @@ func TestALagNarrowsWindowsOnlyWhileItLasts(t *testing.T) {
 	if forgotten := l.Behind(now + 2*time.Minute); forgotten != 0 {
 		t.Errorf("with nothing read since, it is still %v behind", forgotten)
 	}
-	l.Note(0, now)
+	l.readFor(&now, 7*lagFor, 0)
 	if l.Behind(now) != 0 {
-		t.Error("it is behind, though it has just read a batch at once")
+		t.Error("it is behind, though it has long read every batch at once")
+	}
+}
+
+func TestOnePromptReadAmongLateOnesEndsNoLag(t *testing.T) {
+	var l Lag
+	now := time.Hour
+	for range 10 {
+		l.readFor(&now, 90*time.Millisecond, time.Second)
+		l.readFor(&now, 10*time.Millisecond, 0)
+	}
+	if behind := l.Behind(now); behind < 800*time.Millisecond {
+		t.Errorf("it is only %v behind", behind)
 	}
 }

@@ -48,10 +48,14 @@ func (d *Door) NewLookout(mesh *peer.Mesh, router *router.Router) *Lookout {
 // Tick does not block.
 func (l *Lookout) Tick() {
 	d, now := l.door, l.door.now()
+	asked := false
 	d.Unheard(func(terminal domain.TerminalID, standby domain.MachineID) {
 		l.mesh.Send(standby, &peer.Check{Terminal: terminal})
-		l.mesh.Hurry(standby)
+		asked = true
 	})
+	if asked {
+		l.mesh.Flush()
+	}
 	for _, silent := range l.detector.Silent() {
 		d.TakeOver(silent)
 	}
