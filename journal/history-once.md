@@ -55,14 +55,21 @@ Their profiles say where it came from. These are medians, in µs a commit over a
 | Sealing and uploading | 18.7 | 17.4 | A radix sort for the index by account; no second decompression |
 | All | 85 | 32 | |
 
+The waits are those of both changes together. Sealing in turns has not been timed by itself: c204bdf5 has only the files, and e283928a adds the turns.
+
 The aim was about 10, and is missed. Over half of what is left is sealing, which has no single cost: decoding, encoding, SHA-256 and Snappy, on each replica and again in the leader's check before it uploads.
 Since those runs a follower takes no tally, which was a fifth of its sealing. The next step would be for followers to hash their rows as they are stored, and copy the leader's file.
 
 ## What it costs
 
-- **Disk.** The rows are not compressed: about 330 bytes a payment, or 3 GB for an hour of one shard at the peak, where Pebble took 1.5.
+- **Disk.** The rows are not compressed: about 330 bytes a payment, or 3 GB for an hour of one shard at the peak, where Pebble took 1.5. The scratch folder of a restore, which keeps all that it replays, grows likewise.
 - **A new id that is over 14 s old** is not in the cache of recent ones, and now costs a seek in the index besides Pebble's look-up, which a little more than doubles it. Younger ids never reach the store.
   With 9 million outcomes, on a crowded machine, `BenchmarkWindow` took 19 µs for an absent id, 79 µs for a present one, and 26 ms to open the folder, after which Go's heap had under 1 MB.
+
+## Power cuts
+
+On 295db3ff and ext4, with a minute for each random test, `TestPowerCuts`, `TestFullDisks` and `TestFailingDisks` made 175 cuts of a machine. Nothing was lost, and no folder was set aside.
+The tests of backups, interrupted formats and an unsynced manifest passed too.
 
 ## Wrong guesses
 
