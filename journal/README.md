@@ -58,6 +58,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Copying to a replica](snapshots.md) | Segments first, listed in each offer; the old leader keeps serving; bursts sized to the link | Listing once; beginning again with each leader; reconciling by checksums; asking again after a timeout |
 | [The terminals' transport](terminal-transport.md) | Plain frames beside gRPC | gRPC alone |
 | [Protobuf by hand](protobuf.md) | Hand-written code for the common messages | vtprotobuf, which took twice as long |
+| [More than one thread for the sockets](pollers.md) | One poller that takes on hands | A poller for each core |
 | [Machines that are only doors](doors.md) | A mark in the certificate, and a list of what a door may say | A role of its own; a new field in the welcome |
 | [Moving a replica or a witness](moves.md) | The same number on an empty folder | Raft's changes of membership |
 | [The servers' transport](peer-transport.md) | Plain frames | gRPC, at twice the processor time |

@@ -15,7 +15,7 @@ const (
 )
 
 // A crew is how many goroutines share a poller's passes. Pollers with connections of their own would each wake
-// and flush for a fraction of the traffic, at any load. journal/pollers.md has the figures.
+// and flush for a fraction of the traffic, at any load. See journal/pollers.md.
 type crew struct {
 	most, extra atomic.Int32
 
