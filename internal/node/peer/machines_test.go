@@ -180,3 +180,14 @@ func TestCopiesOverOnePathKnowOfEachOther(t *testing.T) {
 		t.Errorf("they counted %d, %d, %d and %d", alone, sharing, elsewhere, later)
 	}
 }
+
+func TestATickAddsNoPacketToABusyPath(t *testing.T) {
+	n := newSharedNetwork(t)
+	n.meshes[1].Gap = time.Millisecond
+	for number := range uint64(burst + 1) {
+		n.send(number)
+	}
+	n.meshes[1].Tick()
+	n.arrive(n.take()...)
+	n.expect("0 1 2 3")
+}

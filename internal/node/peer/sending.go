@@ -163,9 +163,7 @@ func (m *Mesh) Tick() {
 	if news := m.measure(now, elapsed); news {
 		m.tellAll()
 	}
-	if _, local := m.flush(m.order(), false); local {
-		m.Wake()
-	}
+	m.Flush()
 }
 
 // measure makes a new report, and says whether the other machines should have it at once.
