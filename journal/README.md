@@ -50,6 +50,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Which payer anchors](anchors.md) | The one who signs later | The first |
 | [A second path](second-paths.md) | Acknowledged packets, copied through a relay when late; clients that swap their two streams | Shorter timeouts; more pings; a second copy of each call |
 | [Which replica should lead](fitness.md) | The median round trip and a sync, with a memory | Steal time and slow syncs; judging one's mates |
+| [Machines, replicas and doors](machines.md) | One path for each pair of machines, paced; reports; one file for a machine's witness | A process for each replica; routing through leaders; passing pointers within a machine |
 | [From 4 shards to 64](scale.md) | What limits a large cluster | A grid of leaders |
 | [Storage](storage.md) | Segment files for the log; accounts in pages | Pebble for the log; a row for each account |
 | [Writing history once](history-once.md) | Postings and outcomes appended to files, with their index in Pebble; sealing in turns | Writing segments directly; an index in memory; a sync in each save |

@@ -16,6 +16,31 @@ reuse their messages, and a field that the cluster's version does not encode wou
 The design called for a boot number for each replica, so that its restart could be reported as a loss. Nothing needs one. Only doors and leaders act on losses, and a replica that starts again can lead only in a new term, of which every door hears.
 What helps is the opposite: a machine stops listing a replica at once, and its followers elect another without a timeout.
 
+## What leaves when
+
+Raft's appends, acknowledgements and votes leave at once, and take along whatever else is queued. All else, heartbeats too, leaves at once on a quiet path. A busy path sends once in a pace
+if a door is at one end, and twice if not. Otherwise eight leaders would each flush every path. In `internal/lab/costs`, which counts on a simulated clock with a machine for each replica, the pace alone took
+its busy case from 0.252 packets a commit to 0.187, and its thin one from 5.04 to 4.94.
+
+`share_packets` sent a door's calls through its own shard's leader, to thicken paths. Machines do that without the further hop, so it is gone. `099b1170` has it.
+
+## At rest
+
+These are single runs on four cores of a crowded machine, so only large differences mean anything.
+
+| | Cores | Switches a second |
+|---|---|---|
+| 48 machines, at `e7a07ab3` | 2.0 | 47,000 |
+| And a goroutine that is seldom woken parks | 1.8 | 46,000 |
+| And all machines tick and ping at the same moments | 1.4, 1.7 | 37,000, 39,000 |
+| 256 shards on 12 machines, at `6b2309b6` | 2.5 | 34,000 |
+
+We expected most from parking, since the runtime signals a goroutine that keeps its processor a hundred times a second. But each ping still woke the poller by itself. Half of the time is the scheduler's,
+and an eighth is sending 9,000 pings a second. Pinging other shards' followers less often would save two fifths of those, but a door that is cut off would then believe in a majority for longer, and blame the leaders.
+
+A machine's replicas tick and mark at the same moments, so they share packets and their witnesses' syncs. At first all machines did so in step. Then each heartbeat reached its follower just after the tick at which it applies entries, and feeds were late.
+Each replica's question about readiness used to begin a round of heartbeats. Those now wait for the next round, which leaves 10 a second of 25. Reading the witnesses is about half of the messages that remain.
+
 ## Reports, and one table of health
 
 Every header used to say whether its sender led, how long it synced, and whom it reached. For 64 replicas that would be about 700 bytes in each packet. It is now a *report*, which travels only

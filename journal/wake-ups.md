@@ -47,8 +47,8 @@ A leader may log four entries at once, so a lone payment waits for nothing. Beyo
 | 48 machines of 8 cores, `gateways.yaml` at 400,000/s | 49 / 93, 58 cores | 46 / 79, 45 cores |
 | One machine, `gateways.yaml` at 80,000/s, batch interval 8 ms | 78 / 225, 282 µs | 63 / 170, 236 µs |
 
-We expected it to save a third of the processor time and on `peak.yaml` it saves under a tenth: the terminals' own packets, which it cannot touch, are more of the cost than we had counted. Direct is the default. Shared stays as a setting because
-it wins on both counts when the traffic is heavy and comes through gateways.
+We expected it to save a third of the processor time and on `peak.yaml` it saves under a tenth: the terminals' own packets, which it cannot touch, are more of the cost than we had counted. Direct is all that remains, since [machines](machines.md) thicken the paths. Until then shared was a setting, because
+it won on both counts when the traffic was heavy and came through gateways.
 
 Keeping terminals off leaders gained about 2 ms of p50 on 48 machines (23.9 and 26.1 against 25.8 and 27.7). A door's welcome names the leaders, and a listening Go client moves off one when it first connects.
 The load generator does the same with `--followers`.
