@@ -27,7 +27,8 @@ And if two shards have damaged disks on different machines, no machine's fault i
 
 ## What it found
 
-- A leader panicked when a door that had been added in its term reported a terminal, since presence was an array by machine. Two of the first sixteen seeds showed it.
+- A leader panicked when a door that had been added in its term reported a terminal, since presence was an array by machine. At least two of the first sixteen seeds showed it.
+- A machine with no replica that was started on the old release, after an upgrade had finished, ran on and answered nobody. A restored shard waited for such witnesses for ever. Four of 46 seeds showed it.
 - The rules of grants had stopped reading packets when messages got addresses, and passed in silence.
 
 A witness is moved here as the node requires: its old machine has the new file, or is dead, before any other machine has it.

@@ -71,18 +71,12 @@ const (
 // A goroutine of its own writes the file, since connections' readers add records. Otherwise: the
 // disk stalls; they read their next answers late; the history counts that against the doors.
 type Recorder struct {
-	file   io.WriteCloser
-	chunks chan chunk
+	chunks  chan []byte
+	written chan error // once the file is closed
 
 	mu     sync.Mutex
 	buffer []byte
 	closed bool
-}
-
-// A chunk is some records. If written is set, it is given the file's first error once they are in the file.
-type chunk struct {
-	records []byte
-	written chan<- error
 }
 
 // NewRecorder adds a file of records to dir.
@@ -95,17 +89,16 @@ func NewRecorder(dir string) (*Recorder, error) {
 }
 
 func recorderOf(file io.WriteCloser) *Recorder {
-	w := &Recorder{file: file, chunks: make(chan chunk, mostChunks)}
+	w := &Recorder{chunks: make(chan []byte, mostChunks), written: make(chan error, 1)}
 	go func() {
+		defer close(w.written)
 		var err error
-		for c := range w.chunks {
+		for chunk := range w.chunks {
 			if err == nil {
-				_, err = file.Write(c.records)
-			}
-			if c.written != nil {
-				c.written <- err
+				_, err = file.Write(chunk)
 			}
 		}
+		w.written <- errors.Join(err, file.Close())
 	}()
 	return w
 }
@@ -119,42 +112,22 @@ func (w *Recorder) Add(r Record) {
 		(r.Sent - r.Due).Microseconds(), (r.Done - r.Due).Microseconds(), r.Leased.Microseconds()} {
 		w.buffer = binary.AppendVarint(w.buffer, n)
 	}
-	if len(w.buffer) >= chunkBytes {
-		w.handOver(nil)
+	if len(w.buffer) >= chunkBytes && !w.closed {
+		w.chunks <- w.buffer
+		w.buffer = make([]byte, 0, cap(w.buffer))
 	}
 }
 
-// handOver needs the lock. It reports false if the recorder is closed, and the records are lost.
-func (w *Recorder) handOver(written chan<- error) bool {
-	if !w.closed {
-		w.chunks <- chunk{w.buffer, written}
-	}
-	w.buffer = make([]byte, 0, chunkBytes+64)
-	return !w.closed
-}
-
-// Flush writes what has been added, so that it survives the process.
-func (w *Recorder) Flush() error {
-	written := make(chan error, 1)
-	w.mu.Lock()
-	open := w.handOver(written)
-	w.mu.Unlock()
-	if !open {
-		return os.ErrClosed
-	}
-	return <-written
-}
-
-// Close flushes and closes the file.
+// Close writes what has been added, and closes the file.
 func (w *Recorder) Close() error {
-	err := w.Flush()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.closed {
 		w.closed = true
+		w.chunks <- w.buffer
 		close(w.chunks)
 	}
-	return errors.Join(err, w.file.Close())
+	return <-w.written
 }
 
 // RecordFiles lists the files of records in dir.
