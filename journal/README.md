@@ -83,6 +83,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Floods](floods.md) | A credit for each member at each door, charged on reading and refunded on serving | A plain rate; a smaller total |
 | [A door's costs](door-costs.md) | One price list; an allowance for each caller, and its member's credit for the rest | No budget for each caller; handshakes as a debt, or at a fixed rate |
 | [Load balancers](balancers.md) | The cluster advertises an address for each server; a named proxy must send its header | Only a setting in each terminal; an optional header |
+| [Deadlines](deadlines.md) | One for each request, 1.7 s from when it came | 1.5 s; one for each step |
 | [A door's memory](door-memory.md) | One account by member, fed by following HTTP/2's frames | A counting buffer pool; smaller windows; deadlines alone |
 | [Making an overload cheaper](overload-costs.md) | Fewer and larger reads and writes | Other priorities for polls and fenced payments |
 | [Compaction](late-compaction.md) | Leaving it as it is | Putting it off |
