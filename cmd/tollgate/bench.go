@@ -43,7 +43,6 @@ file and the figures.`,
 	flags.DurationVar(&options.Fresh.Pace, "pace", 0, "least time between a busy leader's log entries, in a fresh cluster")
 	machineFlags(cmd, &options.Fresh.Machines, &options.Fresh.Doors)
 	flags.DurationVar(&options.Window, "window", 0, windowUsage)
-	flags.BoolVar(&options.Fresh.SharePackets, "share-packets", false, "make a fresh cluster's doors reach other shards through their own leader")
 	flags.StringArrayVar(&options.Fresh.Env, "server-env", nil, "set NAME=VALUE for a fresh cluster's servers, such as GOMAXPROCS=2")
 	flags.IntVar(&options.Parts, "parts", 0, "processes to share the terminals (default: as few as will do)")
 	flags.DurationVar(&options.Check.ClockError, "clock-error", 0, "the most that two load machines' clocks differ (default 50ms)")

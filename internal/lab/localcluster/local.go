@@ -34,9 +34,8 @@ type Spread struct {
 type Options struct {
 	Shards, Replicas int
 	Spread
-	SharePackets bool           // as in clusterfile.Config, which says when it pays
-	Pace         time.Duration  // 0 for one that suits the machine
-	Limits       *domain.Limits // nil for the defaults
+	Pace   time.Duration  // 0 for one that suits the machine
+	Limits *domain.Limits // nil for the defaults
 	// Archive, if set, replaces the default settings. Without places it keeps the default one, a folder in the cluster's.
 	Archive *clusterfile.Archive
 	// Backups, if it has an address, is where a new cluster keeps its backups and ships its logs. A folder must exist.
