@@ -12,3 +12,4 @@ The poller doubles its hands when passes take over 70% of 50 ms, and lets one go
 The poller for other systems already ran tasks at the same time, so no caller had to change.
 
 **Runs.** With 4 shards on 3 machines and one door, all on 4 cores, at 9,000 payments a second (9696278d), the door had 4 hands under load and 1 before and after. The check of 71,119 commits found nothing.
+What it gains in speed, against one hand, has not been measured.
