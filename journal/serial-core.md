@@ -35,7 +35,7 @@ Its counts repeat, and `TestACommitStaysWithinItsCounts` keeps them in CI. It ha
 
 ## What it gained
 
-µs for a commit: the median of three runs, in turn, with the range. Before is 099b1170. After is 3dcbb3b3 and the next change to the core, and includes the appending of history to files.
+µs for a commit: the median of three runs, in turn, with the range. Before is 099b1170. After is the core as of 02d0d14b, which still had the two changes that are dropped below, with history appended to files.
 
 | Traffic | Leader, before | After | Both followers, before | After | Allocations |
 |---|---|---|---|---|---|

@@ -41,7 +41,7 @@ func (l *load) measure(payments, rate int, begin func()) bill {
 // measured marks what counts in a profile.
 func (l *load) measured() { l.run() }
 
-// The limits are a fifth or so above what is measured. The clock is the test's own, so a crowded machine changes no packet or
+// The limits are up to a quarter above what is measured. The clock is the test's own, so a crowded machine changes no packet or
 // sync. Only Pebble's flushes and compactions run by themselves, and these runs are too short to need many. Lower a limit with each gain.
 func TestACommitStaysWithinItsCounts(t *testing.T) {
 	shorttest.Skip(t)
