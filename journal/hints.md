@@ -45,6 +45,8 @@ In the cut above, with 104 Go clients, none of 1,156 payments on the sound shard
 
 In [the simulation](../docs/admission.md#the-yardstick), 6,000 tills are back to normal waits 1.75 s after a blackout, with one handshake each and no answer over 1.3 s.
 
+The small `blackout`, `cut-site` and `lost-site` drills missed nothing, in one run each (`a5e1a61b`). None of this has been measured at full size: three runs of `blackout --full` were stopped after 120 s, on a host that gave them under half of their processor time.
+
 | | Before | After |
 |---|---|---|
 | Lines in Go's core | 2,043 | 1,751 |
