@@ -358,33 +358,57 @@ servers/1/data/shard-0 is left out
 `)
 }
 
-func TestAFailedDiskStopsOnlyItsReplica(t *testing.T) {
+// failSyncs makes a process's syncs of some files fail, until they are mended.
+func failSyncs(t *testing.T, pid int, files ...string) (mend func()) {
 	if _, err := exec.LookPath("strace"); err != nil {
 		t.Skip("it needs strace")
 	}
-	t.Parallel()
-	c, sh := sharedCluster(t, 0)
-	tr := startTraffic(t, localtest.Dial(t, c, "1.1", client.Config{}))
-	folder := filepath.Join(c.DataDir(1), "shard-0")
-	args := []string{"-qqf", "-o", os.DevNull, "-p", strconv.Itoa(c.Pid(1)), "-e", "inject=fsync,fdatasync:error=EIO", "-P", folder}
-	logs, _ := filepath.Glob(filepath.Join(folder, "log", "*"))
-	for _, file := range logs {
+	args := []string{"-qqf", "-o", os.DevNull, "-p", strconv.Itoa(pid), "-e", "inject=fsync,fdatasync:error=EIO"}
+	for _, file := range files {
 		args = append(args, "-P", file)
 	}
 	fault, err := localcluster.Spawn(exec.Command("strace", args...))
 	noError(t, err)
-	defer fault.Kill()
+	t.Cleanup(fault.Kill)
+	return func() {
+		noError(t, syscall.Kill(fault.Pid(), syscall.SIGTERM))
+		_ = fault.Wait() // which ends by that signal
+	}
+}
+
+func TestAFailedDiskStopsOnlyItsReplica(t *testing.T) {
+	t.Parallel()
+	c, sh := sharedCluster(t, 0)
+	tr := startTraffic(t, localtest.Dial(t, c, "1.1", client.Config{}))
+	folder := filepath.Join(c.DataDir(1), "shard-0")
+	logs, _ := filepath.Glob(filepath.Join(folder, "log", "*"))
+	mend := failSyncs(t, c.Pid(1), append(logs, folder)...)
 	sh.play(`
 $ eventually 'tollgate status | grep "server 1, shard 0: .*input/output error.*keeps trying"'
 $ eventually 'curl -s $MONITOR1/metrics | grep "^tollgate_in_service{server=\"1\",shard=\"0\"} 0"'
 $ eventually 'curl -s $MONITOR1/readyz | grep "^shard 0: stopped"'
 `)
-	noError(t, syscall.Kill(fault.Pid(), syscall.SIGTERM))
-	_ = fault.Wait() // which ends by that signal
+	mend()
 	sh.play(`
 $ kill -HUP $PID1; eventually 'curl -sf $MONITOR1/readyz'
 `)
 	c.Kill(2) // so shard 0 needs that replica again
+	tr.check()
+}
+
+func TestAWitnessWorksAgainOnceItsDiskDoes(t *testing.T) {
+	t.Parallel()
+	c, sh := sharedCluster(t, 0)
+	tr := startTraffic(t, localtest.Dial(t, c, "1.1", client.Config{}))
+	mend := failSyncs(t, c.Pid(4), filepath.Join(c.DataDir(4), "witness", "records.witness"))
+	sh.play(`
+$ eventually 'tollgate status | grep "server 4: it witnesses nothing.*input/output error"'
+`)
+	mend()
+	sh.play(`
+$ eventually '! tollgate status | grep "server 4: "'
+`)
+	c.Kill(3, 6) // so shards 0 and 2 need that witness
 	tr.check()
 }
 

@@ -21,15 +21,24 @@ func (s *server) wakeWitness() {
 	}
 }
 
+// retryWitnessAfter is short, since a shard that loses a replica stops until its witnesses are back.
+const retryWitnessAfter = time.Second
+
 // runWitness returns an error only if the witness cannot be closed.
 func (s *server) runWitness(ctx context.Context) error {
 	for {
+		asked := s.asked
+		var retry <-chan time.Time
 		if err := s.node.WorkAsWitness(); err != nil {
 			s.witnessFailed(errors.Join(err, s.node.Witness.Close()))
-			return nil
+			asked = nil
+			retry = time.After(retryWitnessAfter)
+		} else if s.witnessFailure.Swap(nil) != nil {
+			s.Log.Info("the witness works again")
 		}
 		select {
-		case <-s.asked:
+		case <-asked:
+		case <-retry:
 		case <-ctx.Done():
 			return s.node.Witness.Close()
 		}
@@ -42,8 +51,10 @@ func (s *server) witnessFailed(err error) {
 		s.fail(store.ExplainFull(explainStop(err)))
 		return
 	}
-	s.Log.Error("the witness has stopped, and the replicas carry on", "error", err)
-	s.witnessFailure.Store(new(fmt.Sprintf("it witnesses nothing, since its own folder has failed: mend the disk of %s, and restart the server: %v", s.Data, err)))
+	problem := fmt.Sprintf("it witnesses nothing, since its own folder has failed: %v. Mend the disk of %s. The server keeps trying", err, s.Data)
+	if s.witnessFailure.Swap(&problem) == nil {
+		s.Log.Error("the witness has stopped, and the replicas carry on", "error", err)
+	}
 }
 
 // A witness that has been moved answers only once no replica can count its predecessor: that one has read the cluster file, or all the shard's

@@ -312,6 +312,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [voter-deaf-at-an-empty-restored-door](voter-deaf-at-an-empty-restored-door.md) | fixed | `TestAVoterLeavesADoorThatCannotLetItListen` |
 | [vouched-apart-begin-two-lives](vouched-apart-begin-two-lives.md) | fixed | `TestNoLifeBeginsUntilAllItsReplicasHaveMet` |
 | [vouched-shard-ignored-by-others](vouched-shard-ignored-by-others.md) | fixed | TestOtherShardsFollowAShardThatAcceptedALoss (removed with `--accept-loss`) |
+| [witness-stays-stopped](witness-stays-stopped.md) | fixed | `TestAWitnessWorksAgainOnceItsDiskDoes` |
 | [yield-outlasts-its-election](yield-outlasts-its-election.md) | fixed | `TestAnElectionThatWaitedForADiskDoesNotHoldUpTheNext` |
 
 ## Other promises, and the rest

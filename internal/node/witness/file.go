@@ -143,5 +143,7 @@ func (f *file) close() error {
 	if f.open == nil {
 		return nil
 	}
-	return f.open.Close()
+	open := f.open
+	f.open = nil
+	return open.Close()
 }

@@ -92,7 +92,7 @@ func Open(cfg Config, random *rand.Rand) (*Witness, error) {
 
 // takeDuties reads the records of the shards that have come to this machine, and drops those that have left it.
 func (w *Witness) takeDuties() error {
-	w.edition.Store(w.Topology.Edition())
+	edition := w.Topology.Edition()
 	var shards []*witnessed
 	for _, duty := range w.Topology.Duties(w.Self) {
 		s := w.find(duty.Shard)
@@ -110,6 +110,7 @@ func (w *Witness) takeDuties() error {
 		shards = append(shards, s)
 	}
 	w.shards.Store(&shards)
+	w.edition.Store(edition)
 	return nil
 }
 
@@ -195,7 +196,7 @@ func (w *Witness) find(shard domain.ShardID) *witnessed {
 	return nil
 }
 
-// Work answers the questions that have come. After an error the witness can only be closed.
+// Work answers the questions that have come. After an error the witness must be closed.
 //
 // Invariant (durability): an answer leaves only when the record that it shows is synced, and the sync marker says so.
 func (w *Witness) Work() error {
@@ -298,5 +299,12 @@ func (w *Witness) save() error {
 	return nil
 }
 
-// Close closes the file.
-func (w *Witness) Close() error { return w.file.close() }
+// Close closes the file. Work may be called again, and then writes every record whole before it answers.
+//
+// Invariant (durability): so a failed sync is never believed, and memory has all that was ever answered.
+func (w *Witness) Close() error {
+	for _, s := range *w.shards.Load() {
+		s.synced = nil
+	}
+	return w.file.close()
+}

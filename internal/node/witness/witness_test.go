@@ -284,6 +284,20 @@ func TestNothingIsAnsweredAfterAFailedSync(t *testing.T) {
 	}
 }
 
+func TestItWritesItsRecordAgainAfterAFailedSync(t *testing.T) {
+	m := provenMachine(t)
+	m.failure = syscall.EIO
+	m.Receive(1, mark(at(2, 11), at(2, 10)))
+	if err := m.Work(); err == nil {
+		t.Fatal("the sync did not fail")
+	}
+	m.failure = nil
+	m.check(m.Close())
+	m.shows(peer.Proven, at(2, 11))
+	m.restartOn(m.copyOfDisk())
+	m.shows(peer.Proven, at(2, 11))
+}
+
 func TestItKeepsARecordForEachShardAndOnlyTheLatestQuestions(t *testing.T) {
 	m := provenMachine(t)
 	m.answers = nil
