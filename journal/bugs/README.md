@@ -279,6 +279,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [listen-outlives-its-pipe](listen-outlives-its-pipe.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
 | [long-open-payment-unreadable](long-open-payment-unreadable.md) | fixed | `TestAnAuthorisationThatWasLongOpenCanBeReadFromTheArchive` |
 | [lost-lifes-disk-ignores-the-leader](lost-lifes-disk-ignores-the-leader.md) | fixed | `TestADiskOfAnEarlierLifeHearsALeaderOfALowerIncarnation` |
+| [moved-replica-meets-a-leftover](moved-replica-meets-a-leftover.md) | fixed | `TestAMovedReplicaNeverGetsAFolderThatWasLeftBehind` |
 | [no-generation-to-admit](no-generation-to-admit.md) | fixed | `TestTerminalsCanBeLetInAmongTheLastGenerations` |
 | [old-machine-returns-after-a-move](old-machine-returns-after-a-move.md) | fixed | `TestAMovedServerCountsThoughItsOldMachineHasReturned` |
 | [old-machine-with-the-new-file](old-machine-with-the-new-file.md) | fixed | `TestAMovedServerCountsThoughItsOldMachineHasTheNewClusterFile` |

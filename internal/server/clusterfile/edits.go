@@ -54,8 +54,21 @@ func (c *Config) MoveReplica(shard domain.ShardID, from, to domain.MachineID) er
 		r.Machine = to
 		r.Data = ""
 		r.Moves++
+		if moves := c.movesOf(shard); moves > 1 { // an earlier one may have left the usual folder there, with another replica's label
+			r.Data = fmt.Sprintf("shard-%d-move-%d", shard, moves)
+		}
 		return nil
 	})
+}
+
+// movesOf counts the moves of a shard's replicas.
+func (c *Config) movesOf(shard domain.ShardID) (moves uint32) {
+	for _, r := range c.Replicas {
+		if r.Shard == shard {
+			moves += r.Moves
+		}
+	}
+	return moves
 }
 
 // MoveWitness has another server witness a shard, in place of one that does.

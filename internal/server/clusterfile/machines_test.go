@@ -80,6 +80,22 @@ func TestAFileKeepsItsShortFormUntilAReplicaMoves(t *testing.T) {
 	}
 }
 
+func TestAMovedReplicaNeverGetsAFolderThatWasLeftBehind(t *testing.T) {
+	c := shared(2, 9)
+	used := map[string]bool{"1 " + c.DataOf(1): true, "2 " + c.DataOf(2): true}
+	for _, move := range [][2]domain.MachineID{{1, 7}, {2, 1}, {7, 2}, {1, 7}, {2, 1}} {
+		if err := c.MoveReplica(0, move[0], move[1]); err != nil {
+			t.Fatal(err)
+		}
+		saved(t, c)
+		place := fmt.Sprint(move[1], " ", c.DataOf(c.Topology().ReplicaOn(move[1], 0)))
+		if used[place] {
+			t.Errorf("the move %v gives server and folder %s again", move, place)
+		}
+		used[place] = true
+	}
+}
+
 func TestTheFirstReleasesFileLoads(t *testing.T) {
 	c := must(parse([]byte("share_packets: true\n" + twoShards)))
 	if c.Replica(2) != (Replica{ID: 2, Shard: 1, Machine: 2, Data: "."}) || c.DataOf(2) != "/two" {
