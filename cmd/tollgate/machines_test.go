@@ -358,6 +358,19 @@ servers/1/data/shard-0 is left out
 `)
 }
 
+func TestStatusNamesTheServersThatHaveNotFollowedAMove(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 2, Spread: localcluster.Spread{Machines: 9}})
+	newShell(t, "C="+c.Dir).play(`
+$ behind() { tollgate status --cluster $1 | grep 'yet to follow' | cut -d: -f1 | xargs; }
+$ cp -r $C draft 2>/dev/null; eventually 'tollgate move --dir draft 1 --shard 0 --to 7'
+$ eventually 'behind draft | grep "^server 1 .* server 9$"'
+$ publish() { cp draft/cluster.yaml $1/new; mv $1/new $1/cluster.yaml; }
+$ for n in 1 2 3 4 5 6 7 9; do publish $C/servers/$n; done; eventually 'test "$(behind $C)" = "server 8"'
+$ publish $C/servers/8; eventually 'test -z "$(behind draft)"'
+`)
+}
+
 // failSyncs makes a process's syncs of some files fail, until they are mended.
 func failSyncs(t *testing.T, pid int, files ...string) (mend func()) {
 	if _, err := exec.LookPath("strace"); err != nil {
@@ -387,6 +400,7 @@ func TestAFailedDiskStopsOnlyItsReplica(t *testing.T) {
 $ eventually 'tollgate status | grep "server 1, shard 0: .*input/output error.*keeps trying"'
 $ eventually 'curl -s $MONITOR1/metrics | grep "^tollgate_in_service{server=\"1\",shard=\"0\"} 0"'
 $ eventually 'curl -s $MONITOR1/readyz | grep "^shard 0: stopped"'
+$ eventually 'tollgate status | grep " stopped  .*  -  *-  "'
 `)
 	mend()
 	sh.play(`

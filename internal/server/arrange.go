@@ -75,6 +75,7 @@ func (s *server) arrange(ctx context.Context, config *clusterfile.Config) error 
 	}
 	slices.SortFunc(kept, func(a, b *hosted) int { return cmp.Compare(a.Shard, b.Shard) })
 	s.hosted.Store(&kept)
+	s.edition.Store(config.Edition())
 	return nil
 }
 

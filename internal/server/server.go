@@ -59,6 +59,7 @@ type server struct {
 	flush  *netpoll.Task
 
 	hosted  atomic.Pointer[[]*hosted]
+	edition atomic.Int64  // of the cluster file, once the replicas are as that says
 	started chan struct{} // is closed once replicas may work
 	ended   chan error    // takes the first reason to stop: a failure, or nil if the server has been removed
 

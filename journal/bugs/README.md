@@ -403,6 +403,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [standby-late-after-slowness](standby-late-after-slowness.md) | fixed | `TestAStandbyTakesOverInTimeAfterBothStreamsWereSlow` |
 | [start-clears-a-gibibyte](start-clears-a-gibibyte.md) | fixed | `TestAskingForHugePagesTouchesNone` |
 | [statement-between-comment](statement-between-comment.md) | fixed | `TestARangeOfDatesHasExactlyItsPostingsWhateverClocksDid` |
+| [status-passes-a-move-that-nobody-has-read](status-passes-a-move-that-nobody-has-read.md) | fixed | `TestStatusNamesTheServersThatHaveNotFollowedAMove` |
 | [stopped-link-takes-closings](stopped-link-takes-closings.md) | fixed | `TestNoClosingAndNoCloseOfAPeriodBeginsWhileALinkIsStopped` |
 | [storm-waits-under-overload](storm-waits-under-overload.md) | fixed | See the entry |
 | [suspended-hides-id-ahead](suspended-hides-id-ahead.md) | fixed | `TestAnIDThatIsAheadIsRefusedAsSuchWhoeverSendsIt` |

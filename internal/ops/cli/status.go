@@ -214,8 +214,23 @@ func (r *run) clusterStatus() (*clusterStatus, error) {
 		}
 	}
 	s.Servers = slices.DeleteFunc(s.Servers, func(server report) bool { return server.Address == "" })
-	s.summarise(r.chosen.shards())
+	shards, edition := r.chosen.layout()
+	s.summarise(shards)
+	s.findOldFiles(edition)
 	return s, nil
+}
+
+// findOldFiles gives a health problem to each server that is behind another, or the cluster's folder. It cannot know that itself.
+// Otherwise: a replica is moved; no server has read that yet; all seems well, so the operator deletes the folder that is in use.
+func (s *clusterStatus) findOldFiles(newest int64) {
+	for _, server := range s.Servers {
+		newest = max(newest, server.Metrics["layout_edition"])
+	}
+	for i, server := range s.Servers {
+		if edition := server.Metrics["layout_edition"]; edition != 0 && edition < newest {
+			s.Servers[i].HealthProblems = append(server.HealthProblems, "it has yet to follow the newest cluster file: copy that to its bundle, and delete no folder meanwhile")
+		}
+	}
 }
 
 func (r *run) describeAll(addresses []string) ([]report, []error) {
@@ -333,8 +348,12 @@ func (r report) writeRows(w io.Writer) {
 		if r.Replicas != nil {
 			lag = r.Replicas[i].Lag
 		}
-		fmt.Fprintf(w, "%d\t%s\t%d\t%s\t%d\t%d\t%s\t%d\t%d\t%d\t%s\t%s\t%s\n", r.Server, r.Address, row.Shard, row.Role,
-			row.Term, lag, sessions, f["open_payments"], f["leases"], f["waiters"], gigabytes(f["disk_free_bytes"]), forecast(f["disk_full_in_seconds"]), release)
+		disk := "-\t-" // a replica that is not running has no figures
+		if free, known := f["disk_free_bytes"]; known {
+			disk = gigabytes(free) + "\t" + forecast(f["disk_full_in_seconds"])
+		}
+		fmt.Fprintf(w, "%d\t%s\t%d\t%s\t%d\t%d\t%s\t%d\t%d\t%d\t%s\t%s\n", r.Server, r.Address, row.Shard, row.Role,
+			row.Term, lag, sessions, f["open_payments"], f["leases"], f["waiters"], disk, release)
 		sessions = "" // they are the server's
 	}
 }

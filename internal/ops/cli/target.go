@@ -147,14 +147,14 @@ func completeContexts(*cobra.Command, []string, string) ([]string, cobra.ShellCo
 	return slices.Sorted(maps.Keys(f.Contexts)), cobra.ShellCompDirectiveNoFileComp
 }
 
-// shards returns how many shards the cluster's folder says there are, or zero.
-func (c *Context) shards() int {
+// layout returns the number of shards and the edition that the cluster's folder has, or zeros.
+func (c *Context) layout() (shards int, edition int64) {
 	if c.Cluster == "" {
-		return 0
+		return 0, 0
 	}
 	config, err := clusterfile.Load(filepath.Join(c.Cluster, clusterfile.FileName))
 	if err != nil {
-		return 0
+		return 0, 0
 	}
-	return config.Shards()
+	return config.Shards(), config.Edition()
 }

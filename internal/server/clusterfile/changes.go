@@ -69,6 +69,16 @@ func differences(prefix string, a, b reflect.Value) (names []string) {
 	return names
 }
 
+// Edition rises with each move of a replica or witness, and each server that is added or removed.
+func (c *Config) Edition() int64 {
+	removed := len(c.Servers) - len(c.Present())
+	edition := int64(len(c.Servers) + removed + len(c.WitnessMoves))
+	for _, r := range c.Replicas {
+		edition += int64(r.Moves)
+	}
+	return edition
+}
+
 // ArrangedLike reports whether a file that Follows another has the same servers, and all on each that it had.
 func (c *Config) ArrangedLike(earlier *Config) bool {
 	return len(c.Servers) == len(earlier.Servers) && len(c.Present()) == len(earlier.Present()) &&
