@@ -33,7 +33,8 @@ func newBank(t *testing.T) *bank {
 	localtest.Open(t, c,
 		client.AccountRun{First: 1, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: 1_000_000},
 		client.AccountRun{First: 2, Count: 1, Owner: 2, Currency: "EUR"},
-		client.AccountRun{First: 3, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: 1_000_000})
+		client.AccountRun{First: 3, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: 1_000_000},
+		client.AccountRun{First: 4, Count: 1, Owner: 3, Currency: "EUR"})
 	b := &bank{T: t, cluster: c, records: t.TempDir(), shop: localtest.Dial(t, c, "2.1", client.Config{})}
 	b.check(os.Mkdir(filepath.Join(b.records, "orders"), 0o700))
 	return b
@@ -110,6 +111,10 @@ func TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled(t *testi
 				"a second debit": func(t *client.Terms) {
 					t.Legs[1].Amount++
 					t.Legs = append(t.Legs, client.Leg{Account: 3, Amount: -1, Currency: "EUR", Signer: client.Member(1)})
+				},
+				"most of it for a stranger": func(t *client.Terms) {
+					t.Legs[1].Amount = 1
+					t.Legs = append(t.Legs, client.Leg{Account: 4, Amount: 99, Currency: "EUR"})
 				},
 				"the gateway's own signature": func(t *client.Terms) { t.Legs[0].Signer.Number = 1 },
 			} {

@@ -195,10 +195,11 @@ public final class Gateway {
             boolean paid = false;
             for (var leg : terms.get("legs").items()) {
                 var signer = leg.get("signer");
+                var moves = List.of(leg.get("account").text(), leg.get("amount").text(), leg.get("currency").text());
                 if (signer.get("member").text().equals(member) && !signer.has("number")) {
-                    signed.add(List.of(leg.get("account").text(), leg.get("amount").text(), leg.get("currency").text()));
+                    signed.add(moves);
                 }
-                paid |= leg.get("account").text().equals(order[1]) && leg.get("amount").number() > 0;
+                paid |= moves.equals(List.of(order[1], order[2], order[3]));
             }
             return signed.equals(List.of(List.of(order[0], "-" + order[2], order[3]))) && paid;
         }

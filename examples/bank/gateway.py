@@ -124,7 +124,7 @@ class Bank:
         payer, payee, amount, currency = order
         legs = terms["legs"]
         signed = [(leg["account"], leg["amount"], leg["currency"]) for leg in legs if leg.get("signer") == {"member": self.member}]
-        paid = any(leg["account"] == payee and int(leg["amount"]) > 0 for leg in legs)
+        paid = any((leg["account"], leg["amount"], leg["currency"]) == (payee, amount, currency) for leg in legs)
         return signed == [(payer, f"-{amount}", currency)] and paid
 
     def finish(self, digest: str, payment: Json) -> None:
