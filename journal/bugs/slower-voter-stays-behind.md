@@ -1,0 +1,19 @@
+# A voter that comes to think for longer is refused for as long as its load lasts
+
+**Kind:** broken promise (P133). **State:** open. **Found by:** a tester.
+
+**How it showed.** A real Go gateway with no queue was offered 100 payments a second. Over 5 s, its time for each grew from 0.5 s to 3 s, of the 10 s that it had.
+In the five spells of 8 s from then on, 362, 555, 530, 479 and 455 of 800 payments were refused as `voter_behind`. None timed out, and without the rule all would have committed.
+
+Against the leader's modelled voter, the refusals had not lessened after two minutes. A voter that came to take 6.5 s had 86% refused. A sudden change to between 1 and 5 s can do the same.
+So can another member whose own votes slow down: the honest member is then held to about one and a half times the load that it had.
+
+**Cause.** A voter that is behind keeps the *count* of invitations that it had. At six times the wait, that is far less than the *rate* that it had.
+Its slower pace would be accepted after 5 s with no refusal, but those refusals never stop.
+
+**Test.** `TestAVoterThatOnlyThinksForLongerIsNotRefused`, in `internal/node/leader`, is expected to fail.
+
+**Tried and dropped.** Accepting the slower pace in spite of refusals, if the voter's rate has fallen by a fifth. That freed some of these voters, and passed the existing tests.
+But a voter whose capacity has fallen looks the same, and then its queue grew at each acceptance. With a third of its capacity left and two shops, it committed nothing in two minutes, where today's rule commits 8,000.
+
+Halving the count for a moment would tell the two apart, since only a queue then shortens. But all shards share the voter's queue, so their leaders would have to do it together. That was not built.
