@@ -43,7 +43,7 @@ An ordinary batch has no new byte, and an ordinary payment no new packet.
 
 In the cut above, with 104 Go clients, none of 1,156 payments on the sound shard failed or took over 26 ms (`74a3f357`, one run). Before, 6 to 10 failed and about a hundred more took over a second, in each of three runs.
 
-In [the simulation](../docs/admission.md#the-yardstick), 6,000 tills are back to normal waits 1.75 s after a blackout, with one handshake each and no answer over 1.3 s.
+In [the simulation](../internal/lab/overload/README.md), 6,000 tills are back to normal waits 1.75 s after a blackout, with one handshake each and no answer over 1.3 s.
 
 The small `blackout`, `cut-site` and `lost-site` drills missed nothing, in one run each (`a5e1a61b`). None of this has been measured at full size: three runs of `blackout --full` were stopped after 120 s, on a host that gave them under half of their processor time.
 

@@ -66,4 +66,17 @@ So I wrote the melee drill. It found one bug in the server and two false alarms 
   does not wait. I had thought of this and dismissed it as too rare. It came up twice in the first run that tried it.
 
 The first melee missed three of six planted bugs in one run, because faults left it only 300 to 400 leases. With more locks, three
-loops for each terminal and five calm seconds it has about 1,800. docs/checker.md says what it catches now.
+loops for each terminal and five calm seconds it has about 1,800. internal/lab/check/README.md says what it catches now.
+
+## Planted bugs
+
+Each had one small run of `tollgate drill melee`.
+
+| Planted bug | Caught as |
+|---|---|
+| "Committed" is said before every shard has it | `balance`, 5 times |
+| A lease is handed over before its payments have landed | `balance`, 10 times |
+| Anyone may use a current token | `fenced` 88, `one-holder` 22, and others |
+| A renewal can shorten a lease | `one-holder` 49, `full-term` 7, and others |
+| The last waiter is served first | `first-come`, 6 times; in two more runs the drill ended without a verdict |
+| A leader reads balances without proving that it still leads | **Not caught**, in three runs. A deposed leader is seldom asked in time. The simulator catches it. |

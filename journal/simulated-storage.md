@@ -16,7 +16,7 @@ inside each of its syncs while the replica goes on. The sync marker's record is 
 
 A replica flushes while a save is under way only when 131,072 changes are waiting, which no simulated load reaches. So a seed also chooses that threshold.
 
-The three are now [planted bugs](../docs/testing.md#planted-bugs). Seeds catch each, and so does a scripted test, since `go test` runs only 48 seeds. I tried three more, and one of the first three seeds caught each:
+The three are now [planted bugs](../internal/lab/sim/README.md#planted-bugs). Seeds catch each, and so does a scripted test, since `go test` runs only 48 seeds. I tried three more, and one of the first three seeds caught each:
 a snapshot or a save that does not wait for the last save, and a read that skips the rows being saved. In the real code 2,000 seeds, with 8,022 crashes during a save or a flush, found no bug.
 
 ## Wrong guesses

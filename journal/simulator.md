@@ -46,7 +46,7 @@ Each of the 23 now fails a seed or a scripted test. Those that only scripts catc
 
 ## What it found
 
-Four bugs, [listed with the others](../docs/testing.md#bugs-found). None broke a promise of safety; each left a replica or a shard stopped when it should have gone on. Three
+Four bugs, [listed with the others](early-bugs.md). None broke a promise of safety; each left a replica or a shard stopped when it should have gone on. Three
 were rare: one seed in 600, two in 4,000 and one in 4,000. Two were in the rules for the recovery point, where the model checks only safety.
 
 The check of a lasting fault was itself wrong at first. It could stop one replica while another had a flipped bit in a block that nothing had read yet.

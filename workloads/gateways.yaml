@@ -1,5 +1,5 @@
 # The mix of peak.yaml, carried wholly by gateways that batch.
-# docs/workloads.md explains the settings.
+# workloads/README.md explains the settings.
 warmup: 5s
 duration: 30s
 gateway_pace: 5ms

@@ -1,5 +1,5 @@
 # The reference workload: a national network at its peak.
-# docs/workloads.md explains the settings.
+# workloads/README.md explains the settings.
 warmup: 5s
 duration: 60s
 gateway_pace: 2ms

@@ -1,5 +1,5 @@
 # The mix of peak.yaml, at a size for two cores.
-# docs/workloads.md explains the settings.
+# workloads/README.md explains the settings.
 warmup: 2s
 duration: 10s
 gateway_pace: 2ms

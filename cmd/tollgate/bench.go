@@ -22,7 +22,7 @@ func benchCommand() *cobra.Command {
 		Use:   "bench FILE",
 		Short: "Run a workload, time it, and check the history",
 		Long: `Run a workload, time it, and check the history. It starts a fresh local cluster
-unless given one, and fails if a promise broke. docs/workloads.md explains the
+unless given one, and fails if a promise broke. workloads/README.md explains the
 file and the figures.`,
 		Example: `  tollgate bench workloads/small.yaml
   tollgate bench workloads/peak.yaml --rate 10000 --terminals 20000 --machines 6 --doors 4 --json

@@ -22,7 +22,7 @@ import (
 )
 
 // The test finds what features do to each other. It is off because it is slow; no gain was measured. Turn it on after
-// changing acts, cuts or upgrades. It has no journal entry: docs/testing.md says what it has found.
+// changing acts, cuts or upgrades. journal/early-bugs.md says what it has found.
 var turmoilFor = flag.Duration("turmoil", 0, "how long TestTurmoil injects faults, before its upgrade and again after it")
 
 // A turmoil has features meet that the drills try one at a time: processes that share an identity, the record

@@ -20,7 +20,7 @@ import (
 )
 
 // pages are the files that hold tables, as paths from docs.
-var pages = []string{"../README.md", "performance.md", "promises.md", "testing.md", "results/runs.md"}
+var pages = []string{"../README.md", "performance.md", "promises.md", "results/checks.md", "results/runs.md"}
 
 //go:embed tables
 var tables embed.FS
@@ -70,6 +70,10 @@ func refresh(docs, page string) (old, fresh string, err error) {
 			return "", "", fmt.Errorf("%s: %w", page, err)
 		}
 		block := fmt.Sprintf("<!-- table %s -->\n\n%s\n\n<!-- end -->", match[1], strings.TrimSpace(table.String()))
+		// Templates link to the runs as from docs.
+		if filepath.Dir(page) == "results" {
+			block = strings.ReplaceAll(block, "](results/", "](")
+		}
 		fresh = strings.Replace(fresh, match[0], block, 1)
 	}
 	return old, fresh, nil

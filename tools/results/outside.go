@@ -146,7 +146,7 @@ func readPromises(docs string) ([]section, error) {
 			return nil, fmt.Errorf("say in tools/results/outside.go which promises the known issue %s breaks", name)
 		}
 		for p := range strings.FieldsSeq(breaks[name]) {
-			issues[p] = append(issues[p], fmt.Sprintf("[%s](../journal/bugs/%[1]s.md)", name))
+			issues[p] = append(issues[p], fmt.Sprintf("[%s](../../journal/bugs/%[1]s.md)", name))
 		}
 	}
 	var sections []section

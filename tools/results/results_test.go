@@ -128,7 +128,7 @@ func TestOnlyRunsThatNameACurveAreDrawn(t *testing.T) {
 }
 
 func TestEachPromiseHasARowThatNamesACheck(t *testing.T) {
-	_, page, err := refresh(docs, "promises.md")
+	_, page, err := refresh(docs, "results/checks.md")
 	if err != nil {
 		t.Fatal(err)
 	}

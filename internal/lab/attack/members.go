@@ -34,7 +34,7 @@ const (
 	BusyBystander
 )
 
-// All lists the attacks. docs/drills.md describes them.
+// All lists the attacks. internal/lab/drill/README.md describes them.
 var All = []Attack{
 	{"aborts", aborts, Weighing},
 	{"largest", largest, Weighing},

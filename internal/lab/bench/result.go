@@ -34,7 +34,7 @@ func (r *Result) Save(file string) error {
 	return os.WriteFile(file, append(exactjson.Quote(text), '\n'), 0o644)
 }
 
-// Figures sum up a run. docs/workloads.md defines each.
+// Figures sum up a run. workloads/README.md defines each.
 type Figures struct {
 	Violations int `json:"violations"`
 	Committed  int `json:"committed"`

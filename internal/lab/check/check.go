@@ -8,7 +8,7 @@
 // unknown; and never if it was refused. Every rule reasons from those bounds.
 //
 // The history must hold every request that touched its accounts and resources.
-// docs/checker.md lists the rules, and what cannot be seen from outside.
+// README.md lists the rules, and what cannot be seen from outside.
 package check
 
 import (

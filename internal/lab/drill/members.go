@@ -105,7 +105,7 @@ func (r *run) chosenAttacks() (chosen []attack.Attack) {
 	for _, name := range r.Attacks {
 		i := slices.IndexFunc(attack.All, func(a attack.Attack) bool { return a.Name == name })
 		if i < 0 {
-			r.must(fmt.Errorf("no attack is called %q: docs/drills.md lists them", name))
+			r.must(fmt.Errorf("no attack is called %q: internal/lab/drill/README.md lists them", name))
 		}
 		chosen = append(chosen, attack.All[i])
 	}

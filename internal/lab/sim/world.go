@@ -2,7 +2,7 @@
 // clock and disk, and checks every promise as it goes.
 //
 // Only one goroutine runs at a time and all chance comes from one seed, so a run
-// repeats exactly. docs/testing.md says what is simulated and what is not.
+// repeats exactly. README.md says what is simulated and what is not.
 package sim
 
 import (

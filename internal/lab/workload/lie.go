@@ -9,7 +9,7 @@ import (
 // A Lie is a way in which a terminal misbehaves.
 type Lie uint8
 
-// The lies. docs/workloads.md says what each does as a proposer, as a voter and with a lease.
+// The lies. workloads/README.md says what each does as a proposer, as a voter and with a lease.
 const (
 	Honest Lie = iota
 	// Vanish drops its connection when invited, after proposing, or while it holds a lease.

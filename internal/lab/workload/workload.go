@@ -185,7 +185,7 @@ func Parse(text []byte) (*Workload, error) {
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(w); err != nil {
-		return nil, fmt.Errorf("%w\ndocs/workloads.md lists the settings", err)
+		return nil, fmt.Errorf("%w\nworkloads/README.md lists the settings", err)
 	}
 	if err := w.Validate(); err != nil {
 		return nil, err

@@ -170,7 +170,7 @@ func BenchmarkProposer(b *testing.B) {
 }
 
 func TestTheDocumentedDefaultsAreTheDefaults(t *testing.T) {
-	doc, err := os.ReadFile("../../../docs/workloads.md")
+	doc, err := os.ReadFile("../../../workloads/README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
