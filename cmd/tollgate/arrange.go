@@ -158,6 +158,10 @@ func (m move) prepare(ctx context.Context, as string) error {
 			if state.Leader == 0 || state.Role != "leader" && state.Role != "follower" {
 				return fmt.Errorf("its replica is not in service (%s)", state.Role)
 			}
+			// Otherwise: it is moved away and back; no server has read that; it counts, though it is about to begin on an empty folder.
+			if listed := m.Config.Replica(m.Config.Topology().ReplicaOn(id, m.shard)); state.Metrics["replica_moves"] != int64(listed.Moves) {
+				return fmt.Errorf("it has yet to follow a move of its replica: give it the newest %s", clusterfile.FileName)
+			}
 			inService++
 			leader = state.Leader
 			return nil

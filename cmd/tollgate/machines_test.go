@@ -371,6 +371,19 @@ $ publish $C/servers/8; eventually 'test -z "$(behind draft)"'
 `)
 }
 
+func TestAMoveDoesNotCountOnAReplicaThatAnEarlierMoveWillEmpty(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 2, Spread: localcluster.Spread{Machines: 9}})
+	newShell(t, "C="+c.Dir).play(`
+$ move() { tollgate move --dir draft --shard 0 "$@"; }
+$ cp -r $C draft 2>/dev/null; eventually 'move 1 --to 7'; eventually 'move 7 --to 1'
+$ move 2 --to 7
+tollgate: nothing was moved: most of shard 0's replicas must stay in service meanwhile: server 1: it has yet to follow a move ...
+[exit 1]
+$ for dir in $C/servers/*; do cp draft/cluster.yaml $dir/new; mv $dir/new $dir/cluster.yaml; done; eventually 'move 2 --to 7'
+`)
+}
+
 // failSyncs makes a process's syncs of some files fail, until they are mended.
 func failSyncs(t *testing.T, pid int, files ...string) (mend func()) {
 	if _, err := exec.LookPath("strace"); err != nil {

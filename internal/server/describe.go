@@ -148,6 +148,7 @@ func (h *hosted) describe(ctx context.Context) (description, error) {
 		state := &pb.ReplicaState{Shard: uint32(h.Shard), Role: status.Role, Term: status.Term, Leader: uint32(h.server.topology.MachineOf(status.Leader)),
 			LastIndex: status.LastIndex, AppliedIndex: status.AppliedIndex, StateVersion: h.server.stateVersion(r),
 			HealthProblems: slices.Concat(status.HealthProblems, h.disk.healthProblems())}
+		readings = append(readings, metric.Reading{Name: "replica_moves", Value: int64(h.Moves), Help: "How often this replica had been moved when it began on its present folder."})
 		return description{state, r.Raft.Rejoining(), append(readings, h.disk.readings()...), r.Rates()}
 	})
 	if err != nil {

@@ -71,6 +71,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [garbled-frame-passes-for-a-tear](garbled-frame-passes-for-a-tear.md) | fixed | `TestNoGarbageInALastRecordsFramePassesForATear` |
 | [last-generation-ruins-backups](last-generation-ruins-backups.md) | fixed | `TestOneActivationCannotMakeEveryBackupUseless` |
 | [machine-restored-with-its-memory](machine-restored-with-its-memory.md) | fixed | `TestAResumedLeaderConfirmsNothingAndItsShardGoesOn` |
+| [moves-empty-most-of-a-shard](moves-empty-most-of-a-shard.md) | fixed | `TestAMoveDoesNotCountOnAReplicaThatAnEarlierMoveWillEmpty` |
 | [old-disk-then-lost-disk](old-disk-then-lost-disk.md) | fixed | `TestAnUnnoticedOldDiskAndThenALostOneForgetNothing` |
 | [power-cut-while-a-compaction-waits](power-cut-while-a-compaction-waits.md) | refuted | `TestAPowerCutLosesNoEntryWhileACompactionIsPutOff` |
 | [replaced-before-its-successor-exists](replaced-before-its-successor-exists.md) | fixed | `TestARestoreThatCannotWriteItsFolderLeavesTheOldOneUsable` |
