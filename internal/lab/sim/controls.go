@@ -183,7 +183,9 @@ func (r *controlRules) applied(t *truth, entry *shard.Entry, results []shard.Res
 			r.confinement[t.Self] = *set
 		}
 		_, cancel := c.Request.(*call.Cancel)
-		if p := results[i].Payment; p != nil && c.Caller == thief && !cancel && len(p.Terms.Legs) > 0 && !p.Terms.NamesMembers() { // which memberRules judge
+		vote, _ := c.Request.(*call.Vote)
+		forMember := vote != nil && vote.ForMember // which memberRules judge
+		if p := results[i].Payment; p != nil && c.Caller == thief && !cancel && !forMember && len(p.Terms.Legs) > 0 {
 			if _, agreed := r.forbidden[p.ID]; !agreed {
 				r.forbidden[p.ID] = oversteps(r.confinement[t.Self].Restrictions, p.Terms.Legs)
 			}

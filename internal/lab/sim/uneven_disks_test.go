@@ -79,25 +79,35 @@ func TestALeaderWhoseSlowSyncsVaryHandsOver(t *testing.T) {
 }
 
 // Only an outcome is told early, so a stranger who was told anything early would know that the id has one.
+// Two calls in one story may meet their followers at different points of a sync. So the story is told twice, and only the id that exists differs.
 func TestASlowShardTellsAStrangerNoSoonerThatAPaymentIsNotItsOwn(t *testing.T) {
 	t.Parallel()
-	s := steadilySyncing(t, 3)
-	leader := s.leaderOf(0)
-	pay := s.transfer(s.alice, s.account(0, 1), s.account(0, 2))
-	s.once(s.alice, leader, &call.Cancel{ID: pay.ID})
-	slowDown(s.servers...)
-	s.trickle(leader)
-	s.runFor(2 * time.Second)
-	for range 10 {
-		answered := map[domain.PaymentID]time.Duration{}
-		absent := pay.ID
-		absent.Key[0]++
-		for _, id := range []domain.PaymentID{pay.ID, absent} {
-			s.bob.send(leader, &call.Status{ID: id}, func(call.Answer) { answered[id] = s.now })
+	type told struct {
+		at    time.Duration
+		words string
+	}
+	ask := func(existing int) (answers [20]told) {
+		s := steadilySyncing(t, 3)
+		leader := s.leaderOf(0)
+		id := s.transfer(s.alice, s.account(0, 1), s.account(0, 2)).ID
+		ids := [2]domain.PaymentID{id, id}
+		ids[1].Key[0]++
+		s.expect("aborted", s.once(s.alice, leader, &call.Cancel{ID: ids[existing]}))
+		slowDown(s.servers...)
+		s.trickle(leader)
+		s.runFor(2 * time.Second)
+		for round := range len(answers) / 2 {
+			for i, id := range ids {
+				s.bob.send(leader, &call.Status{ID: id}, func(a call.Answer) { answers[2*round+i] = told{s.now, describe(a)} })
+			}
+			s.runFor(2130 * time.Millisecond)
 		}
-		s.runFor(2130 * time.Millisecond)
-		if sooner := answered[absent] - answered[pay.ID]; sooner > 100*time.Millisecond {
-			t.Fatalf("it was answered %v sooner than for an absent id", sooner)
+		return answers
+	}
+	first, second := ask(0), ask(1)
+	for n, one := range first {
+		if other := second[n]; one.at == 0 || (one.at-other.at).Abs() > 100*time.Millisecond || one.words != other.words {
+			t.Fatalf("call %d is told %q at %v if the first id exists, and %q at %v if the second does", n, one.words, one.at, other.words, other.at)
 		}
 	}
 }
