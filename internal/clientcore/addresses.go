@@ -25,12 +25,33 @@ func (c *Client) nextAddress() string {
 		for _, addresses := range choices {
 			left := slices.DeleteFunc(slices.Clone(addresses), func(a string) bool { return slices.Contains(c.tried, a) || inUse(a) })
 			if len(left) > 0 {
-				return c.pick(left)
+				return c.pick(c.apartFromLast(left))
 			}
 		}
 		c.tried = nil
 	}
 	return c.pick(choices[len(choices)-1])
+}
+
+// mostReplicas is how many servers a shard may have. They are listed together.
+const mostReplicas = 5
+
+// apartFromLast leaves out, if it can, the addresses that may be of the same shard as the last attempt's.
+// Otherwise: a shard is frozen; its servers are tried one after another; each costs longer than the last.
+func (c *Client) apartFromLast(addresses []string) []string {
+	if c.attempts == 0 || len(c.tried) == 0 {
+		return addresses
+	}
+	all := c.allAddresses()
+	last := slices.Index(all, c.tried[len(c.tried)-1])
+	apart := slices.DeleteFunc(slices.Clone(addresses), func(a string) bool {
+		i := slices.Index(all, a)
+		return max(i-last, last-i) < mostReplicas
+	})
+	if len(apart) == 0 {
+		return addresses
+	}
+	return apart
 }
 
 // choices returns lists of addresses for what is needed, the best first. The last is not empty.

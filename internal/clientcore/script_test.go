@@ -258,8 +258,11 @@ func (p *player) say(format string, args ...any) {
 	fmt.Fprintf(&p.text, "> %d %s\n", p.now.Milliseconds(), fmt.Sprintf(format, args...))
 }
 
-func (p *player) Connect(s *Stream, _ time.Duration) {
+func (p *player) Connect(s *Stream, limit time.Duration) {
 	p.streams[s.Address] = s
+	if limit != 16*time.Second {
+		p.say("limit=%d", limit.Milliseconds())
+	}
 	if s.StandbyFor != 0 {
 		p.say("connect %s standby_for=%d", s.Address, s.StandbyFor)
 	} else {

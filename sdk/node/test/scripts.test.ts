@@ -129,7 +129,8 @@ class Player implements Effects {
     this.lines.push(`> ${Math.floor(this.#now)} ${effect}`);
   }
 
-  connect(s: Stream): void {
+  connect(s: Stream, limit: number): void {
+    assert.equal(limit, 16_000);
     this.#streams.set(s.address, s);
     this.#say(`connect ${s.address}${s.standbyFor ? ` standby_for=${s.standbyFor}` : ""}`);
   }

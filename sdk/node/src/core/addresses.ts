@@ -3,6 +3,9 @@ import type { Settings } from "./core.js";
 import { isForStandby, type Need, toGoHome } from "./needs.js";
 import type { Stream } from "./stream.js";
 
+/** How many servers a shard may have. They are listed together. */
+const mostReplicas = 5;
+
 /** Where a client may go, and where it has been. */
 export class Addresses {
   /** Of the first stream, or the last one. */
@@ -49,7 +52,7 @@ export class Addresses {
     if (this.home && (need === toGoHome || !this.#begun)) address = this.home;
     // A balancer may be the only way in, so it has every other turn. It has the first unless it is silent, as another name for a frozen server would be.
     else if (this.#proxy && (attempts % 2 === 0 ? !first : first?.silent)) address = this.#proxy;
-    else address = this.#pickUntried(this.#choices(need, attempts, instead.filter((address) => this.mayUse(address))), streams);
+    else address = this.#pickUntried(this.#choices(need, attempts, instead.filter((address) => this.mayUse(address))), attempts, streams);
     this.#begun = true;
     this.tried.push(address);
     return address;
@@ -66,15 +69,24 @@ export class Addresses {
   }
 
   /** When all have been tried, it begins again. */
-  #pickUntried(choices: string[][], streams: Stream[]): string {
+  #pickUntried(choices: string[][], attempts: number, streams: Stream[]): string {
     for (let round = 0; round < 2; round++) {
       for (const addresses of choices) {
         const left = addresses.filter((address) => !this.tried.includes(address) && !streams.some((s) => s.address === address));
-        if (left.length > 0) return this.#pick(left);
+        if (left.length > 0) return this.#pick(attempts === 0 ? left : this.#apartFromLast(left));
       }
       this.tried = [];
     }
     return this.#pick(choices.at(-1)!);
+  }
+
+  /** Leaves out, if it can, the addresses that may be of the same shard as the last attempt's, since a whole shard may be frozen. */
+  #apartFromLast(addresses: string[]): string[] {
+    if (this.tried.length === 0) return addresses;
+    const { all } = this;
+    const last = all.indexOf(this.tried.at(-1)!);
+    const apart = addresses.filter((address) => Math.abs(all.indexOf(address) - last) >= mostReplicas);
+    return apart.length > 0 ? apart : addresses;
   }
 
   #pick(addresses: string[]): string {
