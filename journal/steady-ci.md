@@ -52,7 +52,7 @@ The order of the story's two calls was suspected first. With it swapped, the id 
 **What is left** was as frequent on ceb0ca6, or more so. No story's limit was changed.
 
 - Four stories rarely cost time: a second election (streams 22 and 24), a payment that is answered `unavailable` while far paths take 1 s (38 and 39), a needless election (18 and 28), and a handover that has not come by the story's end (2).
-- The stranger's two answers still come up to 450 ms apart, but now in either order: the id that exists was first on 14 of 80 streams, and last on 6. The likely cause is that the calls go to different followers, of which one has saved the floor.
-  That was not confirmed, and [time is a known leak](../docs/security.md#what-a-stranger-can-learn). This is the story most likely to fail after an unrelated change.
+- The stranger's two answers still came up to 450 ms apart, in either order. The test was wrong. In the failures that were traced, every replica refused both calls, but a follower began a sync between the two, so one call timed out and the other did not.
+  The story is now told twice, with the same calls, and only the id that exists differs. Each call must get the same words, within 100 ms either way. It failed on 6 of 48 streams before, and on none of 64 now.
 
 If a story fails after a change, count its failures over many streams before and after. Do not look for a stream on which it passes.

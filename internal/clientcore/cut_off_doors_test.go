@@ -115,3 +115,33 @@ func TestADeadShardCostsABusyClientFewHandshakes(t *testing.T) {
 		}
 	}
 }
+
+// The cut is one way, so only s4 is heard by the waiter's leader. The others hear that leader, give no hint, and let the call time out.
+// A handshake takes 50 ms, in which payments on another shard are answered.
+func TestABusyWaiterLeavesEveryUnheardDoor(t *testing.T) {
+	var p player
+	do := func(format string, args ...any) { p.play(strings.Fields(fmt.Sprintf(format, args...))) }
+	do("client servers=s1,s2,s3,s4 first=s1")
+	do("call waiter await")
+	for waiter := p.calls["waiter"]; !waiter.Ended(); do("idle 10") {
+		if p.now > 6*time.Second {
+			t.Fatalf("after %v it has not found the fourth door", p.now)
+		}
+		for _, s := range p.client.opening() {
+			if p.now-s.dialledAt >= 50*time.Millisecond {
+				do("opened %s", s.Address)
+			}
+		}
+		if p.client.First() != nil {
+			do("call %v pay", p.now)
+			do("answer %v", p.now)
+		}
+		switch {
+		case waiter.state != sent:
+		case waiter.stream.Address == "s4":
+			do("answer waiter")
+		case p.now-waiter.since >= 1500*time.Millisecond:
+			do("answer waiter unknown=unavailable")
+		}
+	}
+}

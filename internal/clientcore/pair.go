@@ -69,7 +69,7 @@ func (c *Client) compare(now Time) {
 		c.swap(now, true)
 	case second.cutOff():
 	case first.cutOff(), first.welcome.Draining && !second.welcome.Draining:
-		c.swap(now, false)
+		c.swap(now, first.strands()) // which may have been sent there again
 	}
 }
 
@@ -92,8 +92,7 @@ func (c *Client) putFirst(now Time, s *Stream) {
 	c.welcome = s.welcome
 	c.address = s.Address
 	s.need = nil
-	s.failing = false
-	s.doubtedAt = never
+	s.trust()
 	c.hurryRefused(now)
 }
 
@@ -153,8 +152,9 @@ func (c *Client) judge(now Time, s *Stream, call *Call, problem *pb.Problem) {
 	switch {
 	case call.once:
 	case !Passing(problem.GetCode()) || problem.FromShard:
-		s.failing = false
-		s.doubtedAt = never
+		if call == s.stranded || !s.strands() {
+			s.trust()
+		}
 	case problem.Code == pb.Code_CODE_UNAVAILABLE:
 		call.refusedBy = s
 		c.refusedUntil = now + AnswerLimit
@@ -163,6 +163,19 @@ func (c *Client) judge(now Time, s *Stream, call *Call, problem *pb.Problem) {
 		}
 		s.doubtedAt = min(s.doubtedAt, now)
 		// A lease or a place in a queue has been running out since its call was sent.
-		s.failing = now-s.doubtedAt >= doubtFor || call.Urgent && now-call.since >= doubtFor
+		if call.Urgent && now-call.since >= doubtFor {
+			s.stranded = call
+		}
+		s.failing = now-s.doubtedAt >= doubtFor || s.strands()
 	}
+}
+
+// strands reports whether an urgent call has timed out at the stream's server, and still waits. Other answers do not make up for that.
+// Otherwise: a door hears a leader that does not hear it; so it gives no hint; it serves other shards; a busy client's lease runs out there.
+func (s *Stream) strands() bool { return s.stranded != nil && !s.stranded.Ended() }
+
+func (s *Stream) trust() {
+	s.failing = false
+	s.doubtedAt = never
+	s.stranded = nil
 }

@@ -39,8 +39,9 @@ type Stream struct {
 	idleAfter time.Duration // how long it may be quiet while it owes nothing
 	roundTrip time.Duration // of its last ping
 
-	doubtedAt Time // since when it has said only its own "unavailable", with no reason
-	failing   bool // that has gone on for too long
+	doubtedAt Time  // since when it has said only its own "unavailable", with no reason
+	failing   bool  // that has gone on for too long
+	stranded  *Call // the last urgent call that timed out there
 }
 
 // Hello returns what to say on the stream, for a client that listens or not.

@@ -10,7 +10,7 @@
 A call tries the main stream first, and then the two by turns. If the side stream refuses too, it is replaced at the pace at which an idle client would move, and it is closed 30 s after the last refusal.
 The slowest of those payments then took 5.5 s in one run, and 9.4 s in another. If the cut was one way only, it took 11.1 and 11.9 s.
 
-**Test.** `internal/clientcore/testdata/side.txt`, which both clients run. `TestABusyClientLeavesADoorThatIsCutOffFromACallsShard` and `TestADeadShardCostsABusyClientFewHandshakes`.
+**Test.** `internal/clientcore/testdata/reach.txt`, which both clients run. `TestABusyClientLeavesADoorThatIsCutOffFromACallsShard` and `TestADeadShardCostsABusyClientFewHandshakes`.
 
 **Tried and dropped.** Letting any call that a door had refused so for 3.5 s move the client. If it was the shard that was cut off, and not the door, that took clients to
 the shard's own doors, and away from all the others: [detour-leaves-the-sound-shards](detour-leaves-the-sound-shards.md).

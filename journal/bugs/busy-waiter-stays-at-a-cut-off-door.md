@@ -10,7 +10,10 @@ Nine were told `not_waiting`, in both of two runs. Without the reads none was. A
 **Fix.** In both clients, an `Await` or a `Renew` that has had only the door's own `unavailable` tries another door, whatever other calls are told. Then no waiter was dropped, and the holder kept its lease.
 At each further door it waits 1.5 s, as a client with no other work does. That is the pace which the leader counts on. At first it moved the whole client, and now it takes [a side stream](detour-leaves-the-sound-shards.md).
 
-**Test.** The waiter's script in `internal/clientcore/testdata/side.txt`, which both clients run.
+**It came back** with [the doors' hints](../hints.md), for a cut that is one way. A door that hears a leader which does not hear it gives no hint, and any other answer called off the waiter's search.
+Now only an answer to that call does, and it is sent again as soon as the client has moved. The whole client moves, and a second stream carries what the new door misses.
+
+**Test.** `reach.txt` in `internal/clientcore/testdata`, which both clients run, and `TestABusyWaiterLeavesEveryUnheardDoor`.
 `TestAWaiterLeavesEveryDoorThatIsCutOffFromItsShard` has the fourth door.
 
 **Tried and dropped.** Moving at most three times for one call, after 3.5 s each, since the shard may be down. A waiter then stayed at a fourth such door, and lost its place.

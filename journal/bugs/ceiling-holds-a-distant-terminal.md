@@ -8,7 +8,7 @@
 
 **Fix.** Both clients take their round trip off the time of a ping. They put it at the least of 400 ms, half of the handshake, and any call or idle ping since. The same payments then took 2.2 and 2.3 s.
 
-**Test.** The three scripts about handshakes in `internal/clientcore/testdata/slowness.txt`, which both clients run.
+**Test.** The script about a distant terminal in `internal/clientcore/testdata/distance.txt`, which both clients run. [The ceiling has since gone](../hints.md).
 
 **Tried and dropped.** On paper: the quickest ping. Any batch answers a ping, so that can be far less than a round trip.
 Counting every answer: both clients make one up when they dial, which put the round trip at nothing.

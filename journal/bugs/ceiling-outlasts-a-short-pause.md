@@ -10,7 +10,7 @@ Each payment filled a place until its "pending" came, which had raised the ceili
 
 **Fix.** In both clients, a lasting answer that is as prompt as a prompt ping doubles the ceiling. "Pending" and passing refusals still count for nothing.
 
-**Test.** `slowness.txt`, for both clients.
+**Test.** `TestACeilingGoesThoughOnlyPushesAndPendingAreHeard`, since [the ceiling has gone](../hints.md).
 
 **Tried and dropped.** Dropping the ceiling for such an answer: in two pairs side by side, the burst failed 556 and 301 payments, against 25 and 17 without.
 Pinging while the ceiling holds a call back was considered. But whatever is heard next counts as a ping's answer,

@@ -13,7 +13,7 @@ A client with few other calls may still move to that shard's door before it has 
 If a standby then takes over across the cut, the side stream first tries the server that was left.
 None of the 72 then lost a lease or a place. The slowest payment took 0.41 s for those that paid twice a second, and 2.9 s for those that paid every 5 s.
 
-**Test.** `detours.txt` and `side.txt` in `internal/clientcore/testdata`, which both clients run, and `TestAWaiterDoesNotKeepItsClientsPaymentsAtACutOffDoor`.
+**Test.** `reach.txt` in `internal/clientcore/testdata`, which both clients run, and `TestAWaiterDoesNotKeepItsClientsPaymentsAtACutOffDoor`.
 That test's first form took it for granted that the main stream moves. It now plays the doors, and times the payments and the waiter.
 
 **Tried and dropped.** Undoing the move for calls other than an `Await` or a `Renew` cured only the readers.

@@ -8,7 +8,7 @@
 
 **Fix.** Each stream has its own round trip, in both clients. The vote then took 0.65 s.
 
-**Test.** `sites.txt` in `internal/clientcore/testdata`, which both clients run.
+**Test.** `distance.txt` in `internal/clientcore/testdata`, which both clients run.
 
 **Tried and dropped.** Nothing.
 

@@ -8,7 +8,9 @@
 
 **Fix.** Both clients take addresses from each half of the list by turns, which changes the shard and the site. In the same test no payment then took over 3 s, with three replicas or five, and no lease was lost.
 
-**Test.** `search.txt` in `internal/clientcore/testdata`, which both clients run.
+**It came back** when clients began to pick at random, and its script went with the old order. With two shards of five, a payment took up to 8 s in the test below. Now an attempt that follows another is at least five places from it in the list.
+
+**Test.** `TestAPaymentGetsPastAFrozenShardInThreeSeconds`, and `search.txt` in `internal/clientcore/testdata`, which both clients run.
 
 **Tried and dropped.** Only on paper: a stride that is coprime to the count. For six servers there is none but a step to either neighbour.
 

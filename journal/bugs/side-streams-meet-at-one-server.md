@@ -7,4 +7,4 @@
 **Why it is no bug.** The limit is the same at each door, so one door's clients alone cannot pass it at another. If the terminal has more there, a door refuses no connection: it closes the oldest, and that client connects again and repeats its calls.
 Connections that keep a place or a lease [are not counted](../../docs/security.md). A side stream that is lost gives its calls back to the main stream, and the next goes to the next server.
 
-**Test.** `TestConnectionsAndStreamsAreBounded`, `TestATerminalsWaitersDoNotEvictEachOther`, and `side.txt` in `internal/clientcore/testdata`. None has both together.
+**Test.** `TestConnectionsAndStreamsAreBounded`, `TestATerminalsWaitersDoNotEvictEachOther`, and `reach.txt` in `internal/clientcore/testdata`. None has both together.

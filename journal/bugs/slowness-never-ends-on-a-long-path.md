@@ -9,7 +9,7 @@
 **Fix.** In both clients, a standby that answers within 50 ms, besides [the round trip](ceiling-holds-a-distant-terminal.md), takes over whatever the slowness. While either stream answered its last ping so, pings are not put off.
 Only a sign that is at least half as bad prolongs the slowness. All those votes then took 0.4 s.
 
-**Test.** The scripts about a stall in `internal/clientcore/testdata/slowness.txt`, which both clients run. In the script in which only `take_over` causes a swap, the standby now answers after 60 ms, and not at once.
+**Test.** The scripts about a stall in `internal/clientcore/testdata/distance.txt`, which both clients run.
 
 **Tried and dropped.** Taking a stream for prompt when a call's answer came just after a ping. Slow doors do that by chance: the burst failed 7 and 531 payments.
 

@@ -530,7 +530,7 @@ export class Core {
   #compare(now: number, first: Stream, second: Stream): void {
     const outrun = first.looks >= 2 && now >= first.pingedAt + swapMargin * Math.max(second.roundTrip - step, second.behind);
     if (outrun && (first.silent || (now >= this.#maySwapAt && !second.cutOff))) this.#swap(now, true);
-    else if (!second.cutOff && (first.cutOff || (first.welcome!.draining && !second.welcome!.draining))) this.#swap(now, false);
+    else if (!second.cutOff && (first.cutOff || (first.welcome!.draining && !second.welcome!.draining))) this.#swap(now, first.strands);
   }
 
   /** Has the two streams change places. If the first is suspect, its calls are made again. But it stays, since most faults last a second. */
@@ -608,14 +608,18 @@ export class Core {
   /** Notes what an answer shows of its server. */
   #judge(now: number, s: Stream, call: Call, problem?: Problem): void {
     if (call.once) return;
-    if (!problem || !passing(problem.code) || problem.fromShard) return s.trust();
+    if (!problem || !passing(problem.code) || problem.fromShard) {
+      if (call === s.stranded || !s.strands) s.trust();
+      return;
+    }
     if (problem.code !== Code.UNAVAILABLE) return;
     call.refusedBy = s;
     this.#refusedUntil = now + answerLimit;
     if (s.reach) return;
     s.doubtedAt = Math.min(s.doubtedAt, now);
     // A lease or a place in a queue has been running out since its call was sent.
-    s.failing = now - s.doubtedAt >= doubtFor || (call.urgent && now - call.since >= doubtFor);
+    if (call.urgent && now - call.since >= doubtFor) s.stranded = call;
+    s.failing = now - s.doubtedAt >= doubtFor || s.strands;
   }
 
   // Rule 5: open another stream when those are not enough, at the pace of that need.

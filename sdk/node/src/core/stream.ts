@@ -52,6 +52,8 @@ export class Stream {
   doubtedAt = Infinity;
   /** That has gone on for too long. */
   failing = false;
+  /** The last urgent call that timed out there. */
+  stranded?: Call;
 
   constructor(
     readonly address: string,
@@ -68,7 +70,13 @@ export class Stream {
     return this.failing || !!this.reach?.cutOff;
   }
 
+  /** Whether that call still waits. Other answers do not make up for it, since a door cannot tell that a leader does not hear it. */
+  get strands(): boolean {
+    return !!this.stranded && this.stranded.state !== "ended";
+  }
+
   trust(): void {
+    this.stranded = undefined;
     this.failing = false;
     this.doubtedAt = Infinity;
   }
