@@ -91,7 +91,9 @@ func (c *connection) attach() {
 	c.attached, pause = s.door.Attach(c.client.identity, func(bytes []byte) {
 		batch := new(pb.ServerBatch)
 		must(0, proto.Unmarshal(bytes, batch))
-		s.spend(packetCost)
+		refused := s.door.Refusals() - s.refusals
+		s.refusals += refused
+		s.spend(packetCost + time.Duration(refused)*refusalCost)
 		c.carry(s.now, func() { c.client.receive(c, batch) })
 	}, func() {
 		c.hungUp = true

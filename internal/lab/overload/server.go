@@ -48,6 +48,8 @@ type server struct {
 	*processor
 	door.Backend // of which payments need only what is below
 
+	refusals int64 // that it has paid for
+
 	id      domain.MachineID
 	machine *node.Machine
 	door    *door.Door

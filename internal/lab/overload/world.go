@@ -21,7 +21,7 @@ const (
 	packetCost    = 8 * time.Microsecond // to read or to write one, however much it holds
 	handshakeCost = 500 * time.Microsecond
 	requestCost   = 6 * time.Microsecond // at a door, whether it is passed on or refused
-	refusalCost   = 3 * time.Microsecond // more, at a leader
+	refusalCost   = 3 * time.Microsecond // more, at a door or at a leader
 	askCost       = 4 * time.Microsecond // at a leader, to take a call and to answer it
 	applyCost     = 30 * time.Microsecond
 	entryCost     = 100 * time.Microsecond

@@ -26,6 +26,9 @@ func NewSimulated(config Config, clock Clock) *Door {
 	return d
 }
 
+// Refusals returns how many requests the door has refused for want of room.
+func (d *Door) Refusals() int64 { return d.counts.shed.Load() + d.counts.overQuota.Load() }
+
 // An Attached is a stream of a simulated door.
 type Attached struct {
 	session *session
