@@ -9,7 +9,7 @@ And a lease of over 6 s, as the default is, took a second entry to accept before
 - The leader marks the first entry after a gap of 1.5 s, and the table's clock skips that gap. A slower clock is always safe, since a holder counts from when it sent its request.
 - A lease that must be accepted is not timed until it is. It ends as a place in the queue does, when the leader finds its waiter silent, or at the old bound of 36 s.
 
-The leader no longer names any waiter that it cannot hear, so an outage logs nothing. `Table.Prolong` stays only to apply the first release's entries.
+The leader no longer names any waiter that it cannot hear, so an outage logs nothing. It still does until an upgrade is finished. We had dropped that too, and a waiter then lost its turn in a cut under version 1, which no test ran any more.
 
 **One entry for a hand-off.** The first 6 s of an unaccepted lease were already promised to anyone who inspected it. A held `Await` that says `renews` is now given that promise at once, and its first renewal accepts the lease.
 The clients renew after 100 ms, so a brief hold never does. A dead crowd still costs one grace period, since being told is not taken for a sign of life.

@@ -247,8 +247,10 @@ func (s *Shard) Apply(e *Entry) []Result {
 	for _, waiter := range e.Silent {
 		s.Leases.Drop(waiter)
 	}
-	for _, waiter := range e.Unheard {
-		s.Leases.Prolong(waiter)
+	if e.Version < version.Second { // or only the leader's own copy would have them
+		for _, waiter := range e.Unheard {
+			s.Leases.Prolong(waiter)
+		}
 	}
 	s.Leases.Expire(e.expiries())
 	s.Coordinator.Expire(e.expiries())

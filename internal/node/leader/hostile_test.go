@@ -79,13 +79,15 @@ func (n rigNetwork) Send(to domain.MachineID, message peer.Message) {
 }
 
 // newRig opens account 1 for the hostile member and 2 for the honest one.
-func newRig() *rig {
+func newRig() *rig { return newRigIn(version.This.Newest) }
+
+func newRigIn(v version.Number) *rig {
 	r := &rig{answers: map[uint64]call.Answer{}, invitations: map[domain.MachineID]int{},
 		notices: map[domain.MachineID]int{}, barred: map[domain.MachineID]domain.TerminalID{}}
 	s := shard.Load(0, domain.NewTopology([]domain.ShardID{0, 0, 0}), rows.Memory{})
 	s.Ledger.Open(1, shardtest.Euros(1, 1e6), nil, 1, 0)
 	s.Ledger.Open(2, shardtest.Euros(2, 1e6), nil, 1, 0)
-	r.Leader = New(Config{Presence: new(presence.Table), Newest: version.This.Newest, Clock: r, OtherClocks: noOtherClocks, Network: rigNetwork{r}, Limits: domain.DefaultLimits(), Tally: new(Tally)}, s, 1)
+	r.Leader = New(Config{Presence: new(presence.Table), Newest: v, Clock: r, OtherClocks: noOtherClocks, Network: rigNetwork{r}, Limits: domain.DefaultLimits(), Tally: new(Tally)}, s, 1)
 	r.Limits.Budget.TerminalKeptBytes = r.Limits.Budget.GatewayKeptBytes
 	return r
 }

@@ -357,7 +357,7 @@ func (l *Leader) Propose() *shard.Entry {
 	if now < l.stamped { // such an entry would stop every replica
 		panic(fmt.Sprintf("leader: lease time ran back from %d to %d", l.stamped, now))
 	}
-	r.entry.AfterPause = now.Sub(l.stamped) > outageGap
+	l.notePause(&r.entry, now.Sub(l.stamped))
 	l.stamped = now
 	l.pace.spend(l.stamped)
 	r.appliedBefore = l.pace.applying

@@ -1,11 +1,13 @@
 package leader
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 )
 
@@ -17,7 +19,10 @@ var (
 
 // rigAtATurnInACut returns a rig in which ticket 2 has just been granted, a second into a cut. Tickets 3 and 4 wait, and all came by door 1.
 func rigAtATurnInACut(ttl time.Duration, dark map[domain.MachineID]bool) *rig {
-	r := newRig()
+	return newRig().atATurnInACut(ttl, dark)
+}
+
+func (r *rig) atATurnInACut(ttl time.Duration, dark map[domain.MachineID]bool) *rig {
 	for n, ttl := range []time.Duration{time.Second, ttl, ttl, ttl} {
 		r.ask(call.Call{Caller: honest, Request: &call.Acquire{OnResource: onAccount, Ticket: domain.Ticket(1 + n), Serial: domain.Serial(1 + n),
 			TTL: ttl, WaitLimit: time.Hour}}, time.Second)
@@ -28,7 +33,18 @@ func rigAtATurnInACut(ttl time.Duration, dark map[domain.MachineID]bool) *rig {
 	return r
 }
 
+// inEachVersion also runs a test by the first release's rules, which a shard keeps until its upgrade is finished.
+func inEachVersion(t *testing.T, test func(*testing.T, version.Number)) {
+	for _, v := range []version.Number{version.First, version.Second} {
+		t.Run(fmt.Sprint("version ", v), func(t *testing.T) { test(t, v) })
+	}
+}
+
 func TestATurnDoesNotRunOutWhileItsWaiterCannotBeHeard(t *testing.T) {
+	inEachVersion(t, testUnheardTurn)
+}
+
+func testUnheardTurn(t *testing.T, v version.Number) {
 	const s = time.Second
 	for name, test := range map[string]struct {
 		ttl, lasts time.Duration
@@ -40,7 +56,7 @@ func TestATurnDoesNotRunOutWhileItsWaiterCannotBeHeard(t *testing.T) {
 		"most doors, and a short one":  {ttl: 2 * s, lasts: 30 * s, dark: mostDoors},
 		"its door":                     {ttl: 10 * s, lasts: 14 * s, dark: itsDoor},
 	} {
-		r := rigAtATurnInACut(test.ttl, test.dark)
+		r := newRigIn(v).atATurnInACut(test.ttl, test.dark)
 		if test.election {
 			r.elect()
 		}
@@ -132,10 +148,12 @@ func TestALateLeaseRunsFromItsAcceptanceAndItsHoldFromItsGrant(t *testing.T) {
 	}
 }
 
-func TestATurnDoesNotRunOutWhileItsShardIsPaused(t *testing.T) {
+func TestATurnDoesNotRunOutWhileItsShardIsPaused(t *testing.T) { inEachVersion(t, testPausedTurn) }
+
+func testPausedTurn(t *testing.T, v version.Number) {
 	const ttl = 10 * time.Second
 	paused := func() *rig {
-		r := rigAtATurnInACut(ttl, nil)
+		r := newRigIn(v).atATurnInACut(ttl, nil)
 		r.time += ttl + 2*time.Second
 		return r
 	}

@@ -2,11 +2,15 @@ package leader
 
 import (
 	"cmp"
+	"iter"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 )
 
@@ -200,6 +204,7 @@ func (l *Leader) excuseWaiters() {
 	if len(dark) == 0 {
 		return
 	}
+	var excused []lease.Key
 	for k, heard := range l.waiters {
 		heard.left = heard.left || dark[heard.door] || heard.era != l.Presence.Era(heard.door)
 		switch {
@@ -211,7 +216,32 @@ func (l *Leader) excuseWaiters() {
 			continue
 		}
 		l.waiters[k] = heard
+		excused = append(excused, k)
 	}
+	l.prolongTurns(&l.next.entry, slices.Values(excused))
+	l.urgent = l.urgent || len(l.next.entry.Unheard) > 0
+}
+
+// notePause marks the first entry after an outage.
+func (l *Leader) notePause(e *shard.Entry, gap time.Duration) {
+	e.AfterPause = gap > outageGap
+	if e.AfterPause {
+		l.prolongTurns(e, maps.Keys(l.waiters))
+	}
+}
+
+// prolongTurns is for a shard whose upgrade is not finished. By version 1's rules a lease runs from its grant, unless an entry names its waiter.
+func (l *Leader) prolongTurns(e *shard.Entry, waiters iter.Seq[lease.Key]) {
+	if l.shard.Version >= version.Second {
+		return
+	}
+	for k := range waiters {
+		if l.shard.Leases.Unaccepted(k) {
+			e.Unheard = append(e.Unheard, k)
+		}
+	}
+	slices.SortFunc(e.Unheard, compareKeys)
+	e.Unheard = e.Unheard[:min(len(e.Unheard), maxDropped)]
 }
 
 // dropSilentWaiters has the next entry remove the waiters that were not heard from in the grace period.

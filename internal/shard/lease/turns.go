@@ -93,7 +93,7 @@ func (t *Table) firmAfter(c *claim) domain.LeaseTime {
 	return t.clock().Add(firmFor)
 }
 
-// Prolong starts an unaccepted lease's time again if it is near its end. Only the first release's entries ask for that.
+// Prolong starts an unaccepted lease's time again if it is near its end. Only entries of version 1 ask for that.
 func (t *Table) Prolong(k Key) {
 	const nearItsEnd = 1500 * time.Millisecond
 	c := t.claims[claimKey{t.active[k.Resource], k.Terminal, k.Ticket}]
