@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -93,9 +94,7 @@ func (h *hosted) keepRunning(ctx context.Context) error {
 		h.log.Error("the replica has stopped, and the server carries on without it", "error", err)
 		h.failure.Store(new(fmt.Sprintf("%v. It cannot let go of its folder, so restart the server when the disk is mended", err)))
 		h.noteTried()
-		select {
-		case <-closed:
-		case <-ctx.Done():
+		if !h.awaitClosing(ctx, closed, err) {
 			return nil
 		}
 		h.failure.Store(new(fmt.Sprintf("%v. The server keeps trying, and does so at once on SIGHUP", err)))
@@ -107,6 +106,23 @@ func (h *hosted) keepRunning(ctx context.Context) error {
 		case <-h.retry:
 		case <-ctx.Done():
 			return nil
+		}
+	}
+}
+
+// awaitClosing reports whether a replica that has failed has let go of its folder. If it does not, only a restart
+// can mend it. That costs little once all the server's replicas have stopped, as on a full disk, so then it ends the server.
+func (h *hosted) awaitClosing(ctx context.Context, closed <-chan struct{}, cause error) bool {
+	for ticks := time.Tick(closeWithin); ; {
+		select {
+		case <-closed:
+			return true
+		case <-ctx.Done():
+			return false
+		case <-ticks:
+			if !slices.ContainsFunc(h.server.replicas(), func(other *hosted) bool { return other.failure.Load() == nil }) {
+				h.server.fail(cause)
+			}
 		}
 	}
 }
