@@ -88,6 +88,7 @@ func check(r *Record) *checker {
 		if p.terms != nil {
 			c.checkTerms(p)
 			c.checkConsent(p)
+			c.checkMemberVote(p)
 			c.checkControls(p)
 			c.checkFences(p)
 		}

@@ -342,6 +342,7 @@ func (c *checker) checkRecords() {
 		}
 	}
 	for _, e := range c.Evidence {
+		c.expect(129, e.Terminal.Member != bank, "the bank's gateways only disagreed, but there is %+v", e)
 		did := doubles[e.Terminal]
 		c.expect(36, e.DoubleVotes <= did["votes"] && (e.DoubleTerms == 0 || did["terms"] > 0), "%+v, but it did only %v", e, did)
 	}

@@ -195,7 +195,7 @@ func (c *checker) gatherPayments() {
 				if party == proposer {
 					return e.Who == party && isPay(e) && proto.Equal(filled(e.Request.GetPay().Terms, party), p.terms)
 				}
-				return e.Who == party && e.Request.GetVote().GetYes() && bytes.Equal(e.Request.GetVote().Digest, p.digest)
+				return votesFor(party, e) && e.Request.GetVote().GetYes() && bytes.Equal(e.Request.GetVote().Digest, p.digest)
 			})
 			p.agreed = max(p.agreed, p.yes[party])
 		}
@@ -275,7 +275,7 @@ func (c *checker) checkOutcome(p *payment) {
 		if isCancel(r.Event) {
 			c.expect(27, state == committed || state == aborted || !p.committed(), "%v committed after %v", p, r.Event)
 		}
-		if isNo(r.Event) && state != committed {
+		if isNo(r.Event) && state != committed && r.Who.Member != bank { // a sibling's yes may have come first: see P129
 			c.expect(28, !p.committed(), "%v committed after %v", p, r.Event)
 		}
 		if isPay(r.Event) {
@@ -450,7 +450,7 @@ func (c *checker) checkReason(p *payment) {
 	case pb.Code_CODE_EXPIRED:
 		found = p.terms == nil
 	case pb.Code_CODE_DECLINED:
-		found = p.first(func(e *Event) bool { return isNo(e) && e.Who == culprit }) < p.told
+		found = p.first(func(e *Event) bool { return isNo(e) && votesFor(culprit, e) }) < p.told
 	case pb.Code_CODE_CANCELLED:
 		found = p.first(func(e *Event) bool { return isCancel(e) && e.Who == culprit }) < p.told
 	case pb.Code_CODE_TIMED_OUT:

@@ -62,6 +62,10 @@ func (w *world) startJobs(ctx context.Context, length time.Duration) {
 		s.rng = w.random(s.rng.Uint64())
 		w.busy.Go(s.clean)
 	})
+	every(100, 300, func(s story) {
+		s.rng = w.random(s.rng.Uint64())
+		w.busy.Go(s.throughBank)
+	})
 }
 
 // clean makes a payment that has no voter, and meets no lease and no control.

@@ -126,6 +126,12 @@ func isVoted(p *payment) bool { return p.committed() && len(p.yes) > 1 && !p.ter
 func isPartial(p *payment) bool {
 	return p.committed() && p.outcome.Captured != 0 && p.outcome.Captured < p.debit() && p.authorisedBy != never
 }
+func isSignedByBank(p *payment) bool {
+	return p.committed() && p.terms.VoteLater && len(p.last.GetDetail().GetCastBy()) == 1 && slices.ContainsFunc(p.events, func(e *Event) bool { return e.Invitation != nil }) &&
+		slices.ContainsFunc(p.reports, func(r report) bool {
+			return isCast(r.Event) && r.Who != terminalOf(p.last.Detail.CastBy[0]) && r.says.State == pending
+		})
+}
 func isYes(e *Event) bool { return e.Request.GetVote().GetYes() }
 func isFinalPage(e *Event) bool {
 	return e.Tag == tagFinal && len(e.Response.GetPostings().GetPostings()) > 50
@@ -368,6 +374,25 @@ var breaches = []breach{
 		f.Faults = append(slices.Clone(f.Faults), Fault{Kinds: []string{"kill"}, Stuck: "it is still catching up"})
 		return true
 	}},
+	{129, "a member's vote is put down to a gateway that voted later", inPayment(isSignedByBank, func(f *forgery, p *payment) bool {
+		caster := terminalOf(p.last.Detail.CastBy[0])
+		return f.editAll(about(p, func(e *Event) bool { return isCast(e) && e.Who == caster }), func(e *Event) { e.Sent, e.Got = p.told-2, p.told-1 })
+	})},
+	{129, "a payment commits though the vote that counted was no", inPayment(isSignedByBank, func(f *forgery, p *payment) bool {
+		return f.editAll(about(p, isCast), func(e *Event) { e.Request.GetVote().Yes = false })
+	})},
+	{129, "gateways that disagree are taken for liars", func(f *forgery) bool {
+		f.Evidence = append(slices.Clone(f.Evidence), client.Evidence{Terminal: term(bank, 1), DoubleVotes: 1})
+		return f.Finished
+	}},
+	{130, "a confined gateway is asked for its member's vote", inPayment(isSignedByBank, func(f *forgery, p *payment) bool {
+		return f.edit(about(p, func(e *Event) bool { return e.Invitation != nil }), func(e *Event) { e.Who = term(bank, confinedGateway) })
+	})},
+	{130, "a till casts its member's vote", inPayment(isSignedByBank, func(f *forgery, p *payment) bool {
+		return f.editAll(about(p, func(e *Event) bool { return len(e.Response.GetPayment().GetDetail().GetCastBy()) > 0 }), func(e *Event) {
+			e.Response.GetPayment().Detail.CastBy[0].Number = bankTill
+		})
+	})},
 }
 
 func revokeProposer(f *forgery, p *payment) bool {

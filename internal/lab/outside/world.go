@@ -53,6 +53,9 @@ func ownerOf(account uint64) uint32 {
 	if account >= firstClean && account < firstClean+6 {
 		return bystander
 	}
+	if owner, ok := map[uint64]uint32{bankAccount: bank, shopAccount: shop}[account]; ok {
+		return owner
+	}
 	return uint32((account-1)%traders) + 1
 }
 
@@ -112,7 +115,8 @@ func within(d time.Duration) context.Context {
 func patiently() context.Context { return within(8 * time.Second) }
 
 func (w *world) enrol() {
-	w.mustRun("enrol", "--dir", w.dir, "--gateway", "1-7.1")
+	w.mustRun("enrol", "--dir", w.dir, "--gateway", "1-9.1", fmt.Sprintf("%d.2-%d", bank, unwillingGateway))
+	w.mustRun("enrol", "--dir", w.dir, term(bank, bankTill).String())
 	w.mustRun("enrol", "--dir", w.dir, "1-5.2-4", fmt.Sprintf("1-5.%d-%d", firstDoomed, firstDoomed+doomedEach-1), secondOperator.String())
 	w.mustRun("enrol", "--dir", w.dir, "--role", "read", readRole.String())
 	w.mustRun("enrol", "--dir", w.dir, "--role", "servers", serversRole.String())
@@ -140,6 +144,8 @@ func (w *world) connect(who terminal) error {
 	cfg := w.config(who, "")
 	cfg.GRPC = hash(w.seed, who)%4 == 0
 	switch {
+	case who.Member == bank:
+		cfg.Listen, cfg.ForMember = true, who.Number != unwillingGateway
 	case who.Member == 0 || who.Member > traders:
 	case who.Number == liar:
 		record := cfg.Observer.Invited
@@ -341,6 +347,7 @@ func (w *world) setUp() {
 		must(w.open(a+1, "EUR", []int64{100_000, 100_000, 3_000}[a%3]))
 	}
 	w.openCleanAccounts()
+	w.setUpBank()
 	must(errors.Join(w.open(firstUSD, "USD", 50_000), w.open(firstUSD+1, "USD", 50_000), w.open(firstPassing, "EUR", 0)))
 	w.passing.Store(firstPassing)
 	_, err := w.as(term(1, 1)).DeclarePool(patiently(), lock, 1, 2, 3)
