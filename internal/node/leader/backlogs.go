@@ -25,9 +25,6 @@ const (
 	allowedLag = time.Second
 	// A lag that has not grown for settleAfter, though nothing was refused, is the voter's new pace.
 	settleAfter = 5 * time.Second
-	// A voter that refusals leave with under keptRate of its rate may only be thinking for longer. It is given more work, a
-	// stretch-th of the time that passes, for as long as that does not slow its votes by behindAt.
-	keptRate, stretch = 0.9, 8
 )
 
 // A backlog watches one voter that has more than a few invitations open.
@@ -40,13 +37,6 @@ type backlog struct {
 	spread  time.Duration // from a sample's quickest to its mean, smoothed
 	rate    float64       // votes a second, smoothed
 	usual   int           // invitations that were open when it last had no lag
-
-	usualRate float64       // and its rate then
-	mean      time.Duration // of its votes, smoothed
-
-	// extra is the work that it is given beyond allowedLag, and plateau its mean when it had long had none.
-	extra, plateau time.Duration
-	stretchesAt    domain.LeaseTime
 
 	// These are kept only while it lags.
 	heaviest [2]domain.MemberID // that have most of its invitations
@@ -124,25 +114,6 @@ func (b *backlog) judge(now domain.LeaseTime) {
 	if lag < behindAt/5+b.spread/2 {
 		b.behind = false
 		b.usual = min(s.open, b.last.open)
-		b.usualRate = b.rate
-	}
-	b.mean += (s.total/time.Duration(s.votes) - b.mean) / 4
-	b.stretch(now, now.Sub(s.began))
-}
-
-// stretch finds out whether more work slows the voter. Its aim is a fixed wait, so leaders that share a queue need not act together.
-func (b *backlog) stretch(now domain.LeaseTime, passed time.Duration) {
-	switch {
-	case !b.behind:
-		b.extra = 0
-		b.stretchesAt = now.Add(settleAfter)
-	case b.extra == 0 && (now < b.stretchesAt || b.rate >= keptRate*b.usualRate):
-		b.plateau = b.mean
-	case b.mean < b.plateau+behindAt+b.spread/2:
-		b.extra = min(b.extra+passed/stretch, b.plateau)
-	default:
-		b.extra = max(b.extra-passed, 0)
-		b.stretchesAt = now.Add(settleAfter + b.mean)
 	}
 }
 
@@ -182,7 +153,7 @@ func (l *Leader) hasRoom(b *backlog, voter domain.TerminalID, member domain.Memb
 		another = b.heaviest[1]
 	}
 	c := l.shard.Coordinator
-	return c.Invitations(voter)-c.InvitationsFrom(voter, another) < b.usual+int(b.rate*(allowedLag+b.extra).Seconds())
+	return c.Invitations(voter)-c.InvitationsFrom(voter, another) < b.usual+int(b.rate*allowedLag.Seconds())
 }
 
 // demand compares the payments that members have lately asked for, refused or not, with the votes cast meanwhile.
