@@ -16,4 +16,9 @@ Its slower pace would be accepted after 5 s with no refusal, but those refusals 
 **Tried and dropped.** Accepting the slower pace in spite of refusals, if the voter's rate has fallen by a fifth. That freed some of these voters, and passed the existing tests.
 But a voter whose capacity has fallen looks the same, and then its queue grew at each acceptance. With a third of its capacity left and two shops, it committed nothing in two minutes, where today's rule commits 8,000.
 
+Giving such a voter ever more work while its votes got no slower, at `11add477`. A minute after the change, the voter that took 3 s had no payment refused, but one that took 6.5 s still had two thirds.
+A voter whose capacity had fallen queued for up to 3 s longer. It passed the existing tests of the leader's rule, and was not run on real processes.
+
 Halving the count for a moment would tell the two apart, since only a queue then shortens. But all shards share the voter's queue, so their leaders would have to do it together. That was not built.
+
+**Also seen.** The count is too large if a voter's capacity collapses. A modelled one that thought for about 0.5 s, served two shops, and fell from 200 votes a second to 25, committed nothing from 30 s on.
