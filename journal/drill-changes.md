@@ -22,7 +22,7 @@ clients do, or if it only spares the machine. It is undone if it makes the serve
 | A crowded load [computes its handshakes in turns](bugs/late-answers-after-a-blackout.md), and no longer limits its dials. | It dials as often in all. Whether the peak of handshakes is lower was not measured. | Kept |
 | Each load process of `blackout --full` has [three threads](bugs/late-answers-after-a-blackout.md) instead of one. | Less of its own delay counts against the servers. Calls are timed as before, and the servers get less of the machine in the rush. | Kept |
 | `storm` [stops a search for the capacity](bugs/storm-waits-under-overload.md) before it waits for every replica to be up to date. | Under that overload every server must still answer, and every shard commit. The servers' work is the same. | Kept |
-| A load process writes its records of times on a goroutine of its own, and not on a connection's reader. | It came after `chaos --full --machines 6 --doors 6` at 9e93d55d had 15 late answers. The five that were printed took 2.3 to 2.5 s, and all arrived within 30 ms, from two doors, as they would after a stall of that write. That is an inference. Two runs at 9cc35b9a, which has other changes too, had none. Calls are timed as before. | Not yet read by another |
+| A load process writes its records of times on a goroutine of its own, and not on a connection's reader. | It came after `chaos --full --machines 6 --doors 6` at 9e93d55d had 15 late answers. The five that were printed took 2.3 to 2.5 s, and all arrived within 30 ms, from two doors, as they would after a stall of that write. That is an inference. Two runs at 9cc35b9a, which has other changes too, had none. Calls are timed as before. | Kept |
 
 ## What we got wrong
 
