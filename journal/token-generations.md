@@ -40,6 +40,6 @@ That leaves 900 generations of 10^13 tokens for each shard: 31 years at 10,000 g
 and activating again gives it the next range. A power of ten lets an operator read the generation off any token in an outside database.
 
 **What remains.** Three mistakes cannot be detected: using a copy of the folder from before its last activation or replacement; a `--generation` that is too low but above the backup's;
-and leaving an `activate` retrying while the servers are used, emptied and restored. Nor does anything stop the old servers. See [the procedure](../docs/deployment.md#restore).
+and leaving an `activate` retrying while the servers are used, emptied and restored. Nor does anything stop the old servers. See [the procedure](../docs/restore.md).
 
 `TestNoSeriesOfRestoresRepeatsAToken` plays an operator who restores any backup, names any folder and restores the same servers again, twenty times over.

@@ -7,7 +7,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 )
 
-// These are the commands of docs/deployment.md.
+// These are the commands of docs/restore.md.
 func TestARehearsalLeavesTheCurrentContextAlone(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})

@@ -130,7 +130,7 @@ func TestOneActivationCannotMakeEveryBackupUseless(t *testing.T) {
 	t.Error("the backup succeeded, and there is no way to restore it")
 }
 
-// This follows "What to repeat, and when" in docs/deployment.md.
+// This follows "What to repeat, and when" in docs/restore.md.
 func TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps(t *testing.T) {
 	t.Parallel()
 	old, backup := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1}), t.TempDir()

@@ -73,7 +73,7 @@ func TestARestoreThatMissedAShardIsNotActivatedAfterAnActivationWithNoAnswer(t *
 	}
 }
 
-// A restored cluster takes payments before it is activated. It then loses its disks, and is restored again as docs/deployment.md says.
+// A restored cluster takes payments before it is activated. It then loses its disks, and is restored again as docs/restore.md says.
 func TestAPaymentFromBeforeTheFirstActivationIsLostAndNotExpired(t *testing.T) {
 	tollgate := func(args ...string) {
 		t.Helper()

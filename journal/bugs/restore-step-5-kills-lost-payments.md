@@ -6,7 +6,7 @@
 
 **Cause.** Step 5 had the operator repeat every control before members proposed their lost payments again, and members were told the same of their own settings. The answers themselves were right.
 
-**Fix.** [The page](../../docs/deployment.md#what-to-repeat-and-when) puts what allowed a lost payment before it, and what would forbid it after. A suspension comes first, since it refuses lost ids and does not abort them, and it stands in for a freeze or a confinement that must wait.
+**Fix.** [The page](../../docs/restore.md#what-to-repeat-and-when) puts what allowed a lost payment before it, and what would forbid it after. A suspension comes first, since it refuses lost ids and does not abort them, and it stands in for a freeze or a confinement that must wait.
 The page also says that lost payments need their first order, a signer that is still good, and a new token for a fence. No message or help text gave the old order.
 
 **Test.** `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` in `cmd/tollgate` follows the page, and fails if its controls are repeated in the old order. Only the page changed, so no test can fail for want of the fix.

@@ -6,7 +6,7 @@
 
 **Cause.** Step 6 named the lost payments first, and the captures and voids second.
 
-**Fix.** [The page](../../docs/deployment.md#what-to-repeat-and-when) puts those first, and tells members to wait until the money is available.
+**Fix.** [The page](../../docs/restore.md#what-to-repeat-and-when) puts those first, and tells members to wait until the money is available.
 
 **Test.** `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` has such a void, and fails if it comes after the payments. Only the page changed.
 

@@ -20,7 +20,7 @@ import (
 )
 
 // pages are the files that hold tables, as paths from docs.
-var pages = []string{"../README.md", "performance.md", "promises.md", "results/checks.md", "results/runs.md"}
+var pages = []string{"../README.md", "performance.md", "promises.md", "results/checks.md", "results/runs.md", "../journal/costs-of-features.md"}
 
 //go:embed tables
 var tables embed.FS
@@ -71,8 +71,9 @@ func refresh(docs, page string) (old, fresh string, err error) {
 		}
 		block := fmt.Sprintf("<!-- table %s -->\n\n%s\n\n<!-- end -->", match[1], strings.TrimSpace(table.String()))
 		// Templates link to the runs as from docs.
-		if filepath.Dir(page) == "results" {
-			block = strings.ReplaceAll(block, "](results/", "](")
+		runsFolder := map[string]string{"results": "", "../journal": "../docs/results/"}
+		if folder, elsewhere := runsFolder[filepath.Dir(page)]; elsewhere {
+			block = strings.ReplaceAll(block, "](results/", "]("+folder)
 		}
 		fresh = strings.Replace(fresh, match[0], block, 1)
 	}

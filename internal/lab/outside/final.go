@@ -159,7 +159,7 @@ func (w *world) rollBackMostDisks() {
 	}
 }
 
-// restoreAs replaces the cluster with one made from the last backup, as far as step 3 of docs/deployment.md, "Restore".
+// restoreAs replaces the cluster with one made from the last backup, as far as step 2 of docs/restore.md.
 // It returns the command that activates the new one, with every list of revocations that the old one left.
 func (w *world) restoreAs(name string) (activate []string, err error) {
 	w.stopAll()

@@ -13,7 +13,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
 
-// This follows the advice on a restore in docs/deployment.md.
+// This follows the advice on a restore in docs/restore.md.
 func TestALostCaptureWhoseTimeHasRunOutIsMadeGoodByANewPayment(t *testing.T) {
 	const day = 24 * time.Hour
 	lost, shop := shardtest.New(t, 2), domain.Terminal(2, 1)
