@@ -10,7 +10,7 @@ The difficulty is that a person at a till is slow too, and that anyone may send 
 ## The decision
 
 A leader times each busy voter's votes, and keeps the *quickest* of every quarter second. Thinking leaves that flat, and a queue raises it gradually. Once it has risen by half a second,
-beyond twice the votes' spread, the voter may have as many invitations open as it had before, and a second's work. Other new payments are refused as `voter_behind`.
+beyond twice the votes' spread, the voter may have three seconds' work open, or as many invitations as it had before and a second's work. Other new payments are refused as `voter_behind`.
 
 The limit is a count and not a rate, so each vote lets one payment in. The voter never idles, and refusals end as soon as the load falls. If a voter is wrongly found behind, it keeps the count that it had, which [can be far less than its load](bugs/slower-voter-stays-behind.md).
 

@@ -11,7 +11,7 @@ import (
 
 // A voter that is given more than it can do answers later and later, until every payment times out though it works
 // flat out. One that thinks for long is slow too, but no slower for being given more. So a voter is behind when even its
-// quickest votes have come later and later. It is then given as many invitations as it had before, and a second's work.
+// quickest votes have come later and later. It is then given three seconds' work.
 // This needs nothing of the voter, so it serves every client. journal/voters-that-are-behind.md has the rules that lost.
 
 const (
@@ -23,6 +23,8 @@ const (
 	behindAt = 500 * time.Millisecond
 	// allowedLag is the work that it is given while it is behind. No queue grows by as much from one sample to the next.
 	allowedLag = time.Second
+	// Nobody is refused while the voter could answer all that it has within harmlessLag of its quickest. It may only be thinking for longer.
+	harmlessLag = 3 * time.Second
 	// A lag that has not grown for settleAfter, though nothing was refused, is the voter's new pace.
 	settleAfter = 5 * time.Second
 )
@@ -36,6 +38,7 @@ type backlog struct {
 	base    time.Duration // its quickest vote
 	spread  time.Duration // from a sample's quickest to its mean, smoothed
 	rate    float64       // votes a second, smoothed
+	best    float64       // the highest rate, of which it forgets half in about 8 s
 	usual   int           // invitations that were open when it last had no lag
 
 	// These are kept only while it lags.
@@ -107,6 +110,7 @@ func (b *backlog) judge(now domain.LeaseTime) {
 	}
 	b.spread += (spread - b.spread) / 8
 	b.rate += (rate - b.rate) / 4
+	b.best = max(b.rate, b.best*0.98)
 	lag := s.quickest - b.base
 	lagging := lag > behindAt+2*b.spread
 	b.behind = b.behind || lagging && b.lagging
@@ -145,14 +149,14 @@ func (l *Leader) checkVoters(request call.Request) *domain.Problem {
 // count. And since a flood makes everyone's wait and so pile up, those who ask for little beside it are never refused.
 func (l *Leader) hasRoom(b *backlog, voter domain.TerminalID, member domain.MemberID) bool {
 	modest := b.demand.note(member)
-	if !b.behind || modest {
+	c := l.shard.Coordinator
+	if !b.behind || modest || c.Invitations(voter) < int(b.best*(b.base+b.spread+harmlessLag).Seconds()) {
 		return true
 	}
 	another := b.heaviest[0]
 	if another == member {
 		another = b.heaviest[1]
 	}
-	c := l.shard.Coordinator
 	return c.Invitations(voter)-c.InvitationsFrom(voter, another) < b.usual+int(b.rate*allowedLag.Seconds())
 }
 

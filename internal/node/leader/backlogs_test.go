@@ -148,6 +148,53 @@ func TestAVoterThatThinksForLongIsNotBehind(t *testing.T) {
 	}
 }
 
+const changesAt = 10 * time.Second
+
+// growth is how much longer a voter has gradually come to take.
+func (m *market) growth(most time.Duration) time.Duration {
+	return min(max(m.time-changesAt, 0)/2, most)
+}
+
+// None of these voters ever has a queue. Member 10 offers 100 payments a second.
+func TestAVoterThatOnlyThinksForLongerIsNotRefused(t *testing.T) {
+	t.Parallel()
+	t.Run("a minute after it has gradually come to take 3 s", func(t *testing.T) {
+		m := newMarket(0)
+		m.think = func(*domain.Invitation) time.Duration { return 500*time.Millisecond + m.growth(2500*time.Millisecond) }
+		m.run(changesAt+time.Minute, 100)
+		wantNoRefusal(t, m.run(30*time.Second, 100))
+	})
+	t.Run("when it suddenly takes 1 to 5 s", func(t *testing.T) {
+		for seed := range uint64(10) {
+			m := newMarket(seed)
+			m.think = func(*domain.Invitation) time.Duration { return 500 * time.Millisecond }
+			m.run(changesAt, 100)
+			m.think = func(*domain.Invitation) time.Duration { return time.Second + time.Duration(m.random.Int64N(4e9)) }
+			wantNoRefusal(t, m.run(30*time.Second, 100))
+		}
+	})
+}
+
+func wantNoRefusal(t *testing.T, got trade) {
+	t.Helper()
+	if got.refused[10] > 0 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestAVoterWhoseCapacityCollapsesGoesOnCommitting(t *testing.T) {
+	t.Parallel()
+	m := newMarket(0)
+	m.work = 5 * time.Millisecond
+	m.think = m.lognormal(500 * time.Millisecond)
+	m.run(changesAt, 50, 50)
+	m.work = 40 * time.Millisecond
+	m.run(30*time.Second, 50, 50)
+	if got := m.run(time.Minute, 50, 50); got.committed < 60*25*3/4 {
+		t.Errorf("%+v", got)
+	}
+}
+
 // Member 10 is honest, and member 11 is not.
 func TestOneMemberCannotGetAnothersPaymentsRefused(t *testing.T) {
 	t.Parallel()
