@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"log/slog"
 	"slices"
 	"sync"
@@ -206,7 +207,7 @@ func (h *hosted) open(disk store.Options, marker replica.SyncMarker) (_ *run, er
 	}
 	replicas := len(s.topology.ReplicasOn(s.self.ID))
 	r.waker = netpoll.NewBell()
-	if replicas <= netpoll.Threads() {
+	if replicas <= netpoll.Threads() && knob.Int("K_BELL", 0) == 0 {
 		r.waker, err = netpoll.NewNotifier()
 		if err != nil {
 			return nil, err

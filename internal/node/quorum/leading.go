@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"slices"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 )
 
 // Grace is how long a leader waits for one replica more than a majority before it turns to the witnesses too.
-const Grace = 2 * time.Millisecond
+var Grace = time.Duration(knob.Int("K_GRACE", 2000)) * time.Microsecond
 
 // leadership is how far a leader's log has got. Each index begins just before its first entry.
 type leadership struct {
