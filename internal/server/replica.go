@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"log/slog"
 	"slices"
 	"sync"
@@ -207,7 +206,7 @@ func (h *hosted) open(disk store.Options, marker replica.SyncMarker) (_ *run, er
 	}
 	replicas := len(s.topology.ReplicasOn(s.self.ID))
 	r.waker = netpoll.NewBell()
-	if replicas <= netpoll.Threads() && knob.Int("K_BELL", 0) == 0 {
+	if replicas <= netpoll.Threads() {
 		r.waker, err = netpoll.NewNotifier()
 		if err != nil {
 			return nil, err

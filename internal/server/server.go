@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -150,11 +149,7 @@ func (s *server) fail(err error) {
 func assemble(b *bundle) (s *server, err error) {
 	s = &server{bundle: b, registry: metrics.NewRegistry(), asked: make(chan struct{}, 1), informed: make(chan struct{}), started: make(chan struct{}), ended: make(chan error, 1)}
 	s.hosted.Store(new([]*hosted))
-	polls := pollsPerPace
-	if s.self.DoorOnly {
-		polls = knob.Int("K_POLLS", polls)
-	}
-	s.poller, err = netpoll.NewPoller(s.config.Pace / time.Duration(polls))
+	s.poller, err = netpoll.NewPoller(s.config.Pace / pollsPerPace)
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -114,11 +113,6 @@ func (c *Cluster) spawn(id domain.MachineID) (*Process, error) {
 		alike = c.Doors()
 	}
 	threads := max(2, min(cores, 2*cores/len(alike)))
-	if c.isDoor(id) {
-		threads = knob.Int("K_DT", threads)
-	} else {
-		threads = knob.Int("K_HT", threads)
-	}
 
 	release := c.servers[id-1].release
 	cmd := exec.Command(release.Binary, "server", "--bundle", c.Bundle(id), "--sync-marker", c.syncMarker(id))

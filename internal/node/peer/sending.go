@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"math"
 	"slices"
 	"time"
@@ -109,12 +108,10 @@ func (m *Mesh) gap(to domain.MachineID) time.Duration {
 	case to == m.self:
 		return 0
 	case m.topology.DoorOnly(to) || m.topology.DoorOnly(m.self):
-		return m.Gap * doorGap / 100
+		return m.Gap
 	}
-	return m.Gap * mateGap / 100
+	return m.Gap / 2
 }
-
-var doorGap, mateGap = time.Duration(knob.Int("K_DGAP", 100)), time.Duration(knob.Int("K_MGAP", 50))
 
 // takeTurn reports whether a path may be flushed now, and counts that if so.
 func (p *path) takeTurn(now, gap time.Duration, paced bool) bool {

@@ -1,7 +1,6 @@
 package quorum
 
 import (
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"slices"
 	"time"
 
@@ -9,7 +8,7 @@ import (
 )
 
 // Grace is how long a leader waits for one replica more than a majority before it turns to the witnesses too.
-var Grace = time.Duration(knob.Int("K_GRACE", 2000)) * time.Microsecond
+const Grace = 2 * time.Millisecond
 
 // leadership is how far a leader's log has got. Each index begins just before its first entry.
 type leadership struct {
