@@ -8,6 +8,7 @@
   The price is a shard with two replicas while the third copies. So the command first asks that those two are in service.
 - *What is left behind* is an old copy with a sync marker that agrees with it. Deleting the marker fails if that server is down during the move. So the file counts the replica's moves, and the count is in the marker's name.
 - The old folder and the old witness's record would also prove to `salvage` that nothing was lost. The server marks both, and `salvage --dir` leaves out what the cluster file does not put there.
+  At first it did so even when that was a shard's only copy. Now it uses such a folder, and claims nothing from it.
 
 **A witness waits for its predecessor.** If both answered, replicas with different files could count majorities of witnesses that share no member.
 

@@ -28,6 +28,7 @@ type disk struct {
 	rows   *store.View
 	memory rejoin.Memory
 	life   domain.Generation // as its rows name it
+	moved  bool              // its replica has gone on elsewhere, so it proves nothing
 
 	rowsAt, end shard.Point
 	// indexes has Raft's index of each of the shard's entries in the log. The last leads to end.
@@ -42,6 +43,20 @@ func (s *salvage) openDisks() error {
 			return err
 		}
 	}
+	var current []domain.ShardID
+	for _, d := range s.disks {
+		if !d.moved {
+			current = append(current, d.store.Label.Shard)
+		}
+	}
+	// What a move has left behind is old, but better than nothing.
+	s.disks = slices.DeleteFunc(s.disks, func(d *disk) bool {
+		superseded := d.moved && slices.Contains(current, d.store.Label.Shard)
+		if superseded {
+			s.note("%s is left out: its replica has been moved to another server.", d.dir)
+		}
+		return superseded
+	})
 	return nil
 }
 
@@ -95,20 +110,20 @@ func (s *salvage) openReplica(dir string, owner clusterfile.Claim) error {
 		return err
 	}
 	topology := s.topologyFor(owner)
-	if clusterfile.Marked(dir, clusterfile.MovedFile) || topology != nil && topology.MachineOf(label.Server) != owner.Server {
-		s.note("%s is left out: its replica has been moved to another server.", dir)
-		return nil
-	}
-	if other := s.replicas[label.Server]; other != "" { // or one replica would count twice towards a quorum
+	moved := clusterfile.Marked(dir, clusterfile.MovedFile) || topology != nil && topology.MachineOf(label.Server) != owner.Server
+	if other := s.replicas[label.Server]; other != "" && !moved { // or one replica would count twice towards a quorum
 		return fmt.Errorf("%s and %s are both server %d's: name only the one that it used last", other, dir, cmp.Or(owner.Server, domain.MachineID(label.Server)))
 	}
-	s.replicas[label.Server] = dir
+	if !moved {
+		s.replicas[label.Server] = dir
+	}
 	switch d, err := s.openDisk(dir, label); {
-	case errors.Is(err, errEmpty):
+	case errors.Is(err, errEmpty), err != nil && moved:
 		s.note("%s is left out: %v.", dir, err)
 	case err != nil:
 		return fmt.Errorf("read %s: %w. If that disk is failing, leave it out", dir, err)
 	default:
+		d.moved = moved
 		s.disks = append(s.disks, d)
 	}
 	return nil

@@ -20,6 +20,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 	"github.com/tollgate-clearing/tollgate/internal/ops/salvage"
 	"github.com/tollgate-clearing/tollgate/internal/server"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -61,6 +62,21 @@ func TestAMajorityOfDisksLosesNothingAndIsNotChanged(t *testing.T) {
 	next := s.replace(provision.Restore{Backup: dir})
 	next.expect(true, paid...)
 	check(t, next.connect(till))
+}
+
+func TestWhatAMoveLeftBehindIsUsedIfNothingElseIsAndProvesNothing(t *testing.T) {
+	t.Parallel()
+	s := start(t, localcluster.Options{})
+	paid := s.pay(1, 1)
+	s.Kill(s.Servers()...)
+	for _, id := range []domain.MachineID{4, 5} {
+		check(t, os.WriteFile(filepath.Join(s.DataDir(id), clusterfile.MovedFile), nil, 0o600))
+	}
+	report, dir := s.mustSalvage("", 1, 2, 3, 4, 5)
+	if report.NothingLost || report.Shards[1].MayBeLost == nil {
+		t.Errorf("two old copies of shard 1 give:\n%s", report)
+	}
+	s.replace(provision.Restore{Backup: dir}).expect(true, paid)
 }
 
 // connect makes one call at server 1.

@@ -54,7 +54,7 @@ func doubt(disks []*disk, floors []floor) string {
 		if best.End().Behind(d.memory.RecoveryPoint) {
 			return fmt.Sprintf("%s had yet to catch up", d.dir)
 		}
-		if d.memory.Life != 0 && !d.memory.Lost && !d.store.Log.Decayed() && !store.WasSetAside(d.dir) {
+		if !d.moved && d.memory.Life != 0 && !d.memory.Lost && !d.store.Log.Decayed() && !store.WasSetAside(d.dir) {
 			sound++
 		}
 	}
