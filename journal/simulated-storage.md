@@ -29,3 +29,6 @@ a snapshot or a save that does not wait for the last save, and a read that skips
 - A flush could reach its first sync, and give its turn back, before the call that started it had returned. One seed in 600 hung.
 
 Pebble's compactions, and the flushes that it starts when a memtable fills, are still switched off or out of reach: nothing tells us when they begin.
+
+**A killed process's files are matched by path.** Seed 1000000000000048 killed a replica between renaming a snapshot's folder and syncing that. Its synced file of postings then had the path of the old one, which was a prefix of it,
+so the simulator took the rest for unsynced, and a power loss cut it off. A real disk keeps the file, not the path. The simulator now looks for the file under its earlier name too.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -81,6 +82,12 @@ func used(contents []byte) []byte { return bytes.TrimRight(contents, "\x00") }
 // and not synced is there, and a power loss can still take it.
 func (d disk) cached() disk {
 	synced, written := d.synced().image(), d.image()
+	// A file that is synced under the name that it had in an arriving snapshot's folder is not the one whose path it has taken.
+	for path, contents := range written {
+		if arrived, renamed := synced[strings.Replace(path, "/state/", "/state.arrived/", 1)]; renamed && bytes.Equal(arrived, contents) {
+			synced[path] = contents
+		}
+	}
 	files := maps.Clone(written)
 	unsynced(synced, written, func(path string, _ int) { files[path] = synced[path] })
 	next := files.disk()
