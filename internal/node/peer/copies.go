@@ -80,10 +80,10 @@ func (k *kept) forget(oldest int) {
 // Its next packets would be dropped as repeats, so it skips those numbers, and one more for the other end to report a loss. The caller has locked the path.
 func (p *path) skipForgotten(h *Header, boot uint32) bool {
 	var had uint64
-	switch inStep := p.got != 0 && p.got <= p.sent; {
-	case h.Earlier.boot == boot:
+	switch boot {
+	case h.Earlier.boot:
 		had = h.Earlier.number
-	case inStep: // or else Got may be of the boot before
+	case h.GotBoot:
 		had = h.Got
 	}
 	if had <= p.sent {

@@ -45,6 +45,7 @@ type Header struct {
 	// Got is the number of the last packet that From has taken from To. The first
 	// that it had not acknowledged came HeldMicros ago.
 	Got        uint64
+	GotBoot    uint32 // the boot of To that sent it
 	HeldMicros uint32
 	// Earlier is how far an earlier boot of To had come, if From has just dropped a packet of that boot.
 	Earlier bootCursor
@@ -65,6 +66,7 @@ func (h *Header) Fields(c *codec.Coder) {
 	codec.Uint(c, &h.Boot)
 	codec.Uint(c, &h.Number)
 	codec.Uint(c, &h.Got)
+	codec.Uint(c, &h.GotBoot)
 	codec.Uint(c, &h.HeldMicros)
 	codec.Uint(c, &h.Earlier.boot)
 	codec.Uint(c, &h.Earlier.number)
@@ -275,7 +277,7 @@ func (m *Mesh) Receive(via domain.MachineID, packet []byte, deliver func(Deliver
 		return nil
 	}
 	p.sending.Lock()
-	p.receipt.note(h.Number, len(c.Buffer()) > 0, now)
+	p.receipt.note(&h, len(c.Buffer()) > 0, now)
 	resumed := p.skipForgotten(&h, m.boot)
 	p.acknowledged(&h, now)
 	p.acknowledgedSum = h.Knows

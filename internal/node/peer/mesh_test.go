@@ -19,6 +19,7 @@ type network struct {
 	inFlight []flight
 	blocked  map[[2]domain.MachineID]bool // one way
 	heard    []string                     // by server 4, from server 1
+	resumed  bool                         // some server has found that it was
 }
 
 type flight struct {
@@ -70,6 +71,7 @@ func (n *network) bootIn(topology *domain.Topology, id domain.MachineID, boot ui
 func (n *network) arrive(flights ...flight) {
 	for _, f := range flights {
 		err := n.meshes[f.to].Receive(f.from, f.packet, func(d Delivery) {
+			n.resumed = n.resumed || d.Resumed
 			if f.to != 4 || d.From != 1 {
 				return
 			}
@@ -160,6 +162,28 @@ func TestAnEarlierBootThatIsResumedIsHeardAgain(t *testing.T) {
 		n.send(7)
 		n.arrive(n.take()...)
 		n.expect("lost 7")
+	}
+}
+
+func TestALatePacketOfAnEarlierBootIsNoSignOfASnapshot(t *testing.T) {
+	n := newNetwork(t)
+	n.run(time.Minute)
+	n.send(7)
+	late := n.take()
+	n.boot(1, 2)
+	n.run(time.Second)
+	n.arrive(late...)
+	n.blocked[[2]domain.MachineID{1, 4}] = true
+	n.meshes[4].Send(1, &Check{})
+	n.meshes[4].Hurry(1)
+	n.run(time.Second)
+	if n.resumed {
+		t.Error("a server that has only started again takes itself for resumed")
+	}
+	n.boot(1, 2)
+	n.run(time.Second)
+	if !n.resumed {
+		t.Error("a server that has forgotten its packets is not found out")
 	}
 }
 

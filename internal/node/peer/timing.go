@@ -15,7 +15,7 @@ const (
 
 // A receipt is what this machine has to acknowledge on a path.
 type receipt struct {
-	got     uint64     // the number of the last packet that was taken in
+	got     bootCursor // the last packet that was taken in
 	earlier bootCursor // as in a Header
 	// Since the last packet left, some have come, the first of them at firstAt.
 	some    bool
@@ -23,8 +23,8 @@ type receipt struct {
 	dueAt   time.Duration // when to acknowledge them unprompted, or 0
 }
 
-func (r *receipt) note(number uint64, hasMessages bool, now time.Duration) {
-	r.got = number
+func (r *receipt) note(h *Header, hasMessages bool, now time.Duration) {
+	r.got = bootCursor{h.Boot, h.Number}
 	if !r.some {
 		r.some = true
 		r.firstAt = now
@@ -36,7 +36,8 @@ func (r *receipt) note(number uint64, hasMessages bool, now time.Duration) {
 
 // take fills in a header's acknowledgement.
 func (r *receipt) take(h *Header, now time.Duration) {
-	h.Got = r.got
+	h.Got = r.got.number
+	h.GotBoot = r.got.boot
 	h.Earlier = r.earlier
 	if r.some {
 		h.HeldMicros = uint32((now - r.firstAt).Microseconds())
