@@ -8,6 +8,7 @@
 which is how a machine learns that it was resumed from a snapshot. That had only cost the calls under way, until such a door came to [hang up on its callers](resumed-door-reads-a-refused-call.md).
 
 **Fix.** An acknowledgement names the boot. That replaces a guess at whether the two ends were in step.
+A second reader found that a resumed boot then went unheard if the last packet taken was a late one of the boot before. So any boot but the acknowledged one is told how far it had come.
 
 **Test.** `TestALatePacketOfAnEarlierBootIsNoSignOfASnapshot`.
 

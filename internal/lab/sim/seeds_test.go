@@ -137,6 +137,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{
 		7000000800006,    // TestALeaderCutOffFromOtherShardsIsReachedThroughItsFollowers
 		1007000001300016, // TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace
+		1000000000000048, // the simulator cut off a snapshot's file that was synced
 		180588124109,     // these two found faults of the simulator itself
 		929348813128,
 		929348814023, // TestAHandoverThatFailsAfterAPauseDoesNotStopTheShard

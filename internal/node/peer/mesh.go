@@ -47,7 +47,7 @@ type Header struct {
 	Got        uint64
 	GotBoot    uint32 // the boot of To that sent it
 	HeldMicros uint32
-	// Earlier is how far an earlier boot of To had come, if From has just dropped a packet of that boot.
+	// Earlier is how far another boot of To than GotBoot had come, if From has just dropped a packet of that boot.
 	Earlier bootCursor
 	Echo    bool          // any copy of this is sent only because one has come from To
 	Hears   bool          // packets from To have lately reached From directly
@@ -369,13 +369,13 @@ func (p *path) admit(h Header) (fresh, lost, reborn bool) {
 	return h.Number > last, h.Number > last+1, false
 }
 
-// noteDropped has the next header tell an earlier boot how far it had come. Mostly its packet is merely late.
+// noteDropped has the next header tell a boot how far it had come, if Got is about another. Mostly its packet is merely late.
 // Otherwise: a machine restarts; it is resumed from a snapshot of the boot before; all that it sends is dropped, and Got does not say why.
 func (p *path) noteDropped(boot uint32) {
-	if i := p.cursorOf(boot); i < len(p.boots)-1 {
-		p.sending.Lock()
-		defer p.sending.Unlock()
-		p.receipt.earlier = p.boots[i]
+	p.sending.Lock()
+	defer p.sending.Unlock()
+	if boot != p.receipt.got.boot {
+		p.receipt.earlier = p.boots[p.cursorOf(boot)]
 	}
 }
 

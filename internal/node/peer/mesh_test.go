@@ -187,6 +187,21 @@ func TestALatePacketOfAnEarlierBootIsNoSignOfASnapshot(t *testing.T) {
 	}
 }
 
+func TestAResumedBootIsHeardAgainThoughThePacketBeforeWasAnEarlierBoots(t *testing.T) {
+	n := newNetwork(t)
+	n.send(6)
+	late := n.take()
+	n.boot(1, 2)
+	n.run(time.Minute)
+	n.arrive(late...)
+	n.boot(1, 2)
+	n.run(time.Second)
+	n.heard = nil
+	n.send(7)
+	n.arrive(n.take()...)
+	n.expect("7")
+}
+
 func TestAnotherReplicaRelaysRoundABrokenPath(t *testing.T) {
 	for name, blocked := range map[string][][2]domain.MachineID{
 		"both ways":           {{1, 4}, {4, 1}},
