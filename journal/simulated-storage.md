@@ -32,3 +32,6 @@ Pebble's compactions, and the flushes that it starts when a memtable fills, are 
 
 **A killed process's files are matched by path.** Seed 1000000000000048 killed a replica between renaming a snapshot's folder and syncing that. Its synced file of postings then had the path of the old one, which was a prefix of it,
 so the simulator took the rest for unsynced, and a power loss cut it off. A real disk keeps the file, not the path. The simulator now looks for the file under its earlier name too.
+
+**A stalled sync outlasts the faults.** Seed 29 stalled a leader's disk for 2.5 s just before the faults ended, and the lasting fault then took another of the three replicas. The 5 s in which a shard with "one fault" must commit
+began while it had no majority. The faults still overlap, and the 5 s now begin when that sync returns.

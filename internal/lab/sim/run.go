@@ -178,8 +178,12 @@ func (w *world) play() (l *load) {
 	if w.replicas > 1 {
 		f, s := pick(w, lasting...), n.soleVictim(n.victim())
 		w.note("LASTING FAULT: %s at %v", f.name, s)
+		var stalledTo time.Duration // a sync that an earlier fault has stalled is a second fault until it returns
+		for _, other := range n.allDisks() {
+			stalledTo = max(stalledTo, other.stalledTo)
+		}
 		undo := f.do(n, s)
-		w.runFor(w.between(0, 2*time.Second))
+		w.runFor(max(w.between(0, 2*time.Second), stalledTo-w.now))
 		l.probe(fmt.Sprintf("the one fault is %s at %v", f.name, s))
 		undo()
 		w.awaitRecovery()
