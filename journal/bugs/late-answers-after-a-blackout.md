@@ -57,7 +57,7 @@ A second reader found the drill as strict as before. In those runs doors greeted
 
 **The sixth cause.** When a door empties a socket that had 32 KiB for 100 ms or more, whatever comes in the next 100 ms is taken to be as old: `TestACallThatAFullSocketHeldBackKeepsItsAge`. That overstates the age of a few calls, which are then held for less time.
 We had dropped it on paper for that reason. Larger sockets would let any caller take more of the kernel's memory.
-Besides, [a door that is behind now says so](../hints.md), so clients keep their new work and make fewer handshakes. One run of `69e3029a` at full size had no late answer, but failed 106 payments and recovered in 11.75 s.
+Besides, [a door that is behind now says so](../hints.md), so clients keep their new work and make fewer handshakes. Three runs of `69e3029a` at full size had no late answer. They failed 106, 3 and 6 payments, and recovered in 11.75, 7.75 and 8.75 s, against 5 to 6 s before. Doors greeted only 1,884 to 3,806 of the stampede in time.
 
 **What it leaves.** A door so short of processor time that a call lies unread for over 1.5 s may still answer it late, as [the promises say](../../docs/promises.md). Only streams of frames on Linux know how long a call lay unread.
 Calls that a door puts together from several shards, and a feed's wait, still count from when they were read.
