@@ -61,7 +61,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Protobuf by hand](protobuf.md) | Hand-written code for the common messages | vtprotobuf, which took twice as long |
 | [More than one thread for the sockets](pollers.md) | One poller that takes on hands | A poller for each core |
 | [Machines that are only doors](doors.md) | A mark in the certificate, and a list of what a door may say | A role of its own; a new field in the welcome |
-| [Tuning machines and doors](tuning-machines.md) | A shorter local pace where replicas share machines | A longer grace; fewer polls or threads; longer gaps |
+| [Tuning machines and doors](tuning-machines.md) | The same local pace as without them | A shorter one; a longer grace; fewer polls or threads; longer gaps |
 | [Moving a replica or a witness](moves.md) | The same number on an empty folder | Raft's changes of membership |
 | [The servers' transport](peer-transport.md) | Plain frames | gRPC, at twice the processor time |
 | [Handshakes](handshakes.md) | X25519 or P-256, and session tickets whose keys the servers make and share | A post-quantum key exchange; ticket keys derived from a lasting secret |

@@ -2,8 +2,8 @@
 
 **Problem.** `peak.yaml --machines 6 --doors 32` should have a p99 of 100 ms and cost 250 µs a commit on 32 cores. Its pace, gaps, grace and threads had been reasoned, and never tuned.
 
-**Chosen.** A local cluster whose replicas share machines gets two thirds of the crowded pace: 5 ms here, in place of 7.5. That buys waits with processor time. Nothing else changed.
-**[At full size](#at-full-size) that choice was wrong, and both targets are missed at either pace.**
+**Chosen.** Nothing changed. On a scale model a pace of 5 ms, in place of 7.5, halved the p99, so `2663d5db` made it the local default for shared machines.
+**[At full size](#at-full-size) it tipped the cluster over, and was taken out. Both targets are missed at either pace.**
 
 ## The options
 

@@ -230,9 +230,6 @@ func (c *Cluster) newConfig() (*clusterfile.Config, error) {
 	}
 	// Replicas that share processors gain more from fewer wake-ups than they lose by waiting.
 	crowded := 5 * time.Millisecond * time.Duration(len(config.Replicas)) / time.Duration(runtime.GOMAXPROCS(0))
-	if c.options.Machines != 0 && c.options.Machines < len(config.Replicas) { // they share packets already; see journal/tuning-machines.md
-		crowded = crowded * 2 / 3
-	}
 	config.Pace = cmp.Or(c.options.Pace, min(max(config.Pace, crowded), 8*time.Millisecond))
 	config.Backups = c.options.Backups
 	if c.options.Limits != nil {
