@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -13,7 +12,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
-// This is how a server follows its cluster file, and spreads the leaders.
+// This is how a server follows its cluster file.
 
 // replicas returns those that the server hosts, in order of shard. The caller must not change the slice.
 func (s *server) replicas() []*hosted { return *s.hosted.Load() }
@@ -118,58 +117,4 @@ func stopAll(replicas []*hosted) (err error) {
 		}
 	}
 	return err
-}
-
-const (
-	// A server hands over at most one shard each spreadEvery, and only once it has had too many for spreadAfter such times.
-	spreadEvery = time.Second
-	spreadAfter = 3
-)
-
-// spreadLeaders has a server that leads two shards more than another hand it one. Otherwise a machine that has been restarted leads nothing ever after.
-func (s *server) spreadLeaders(ctx context.Context) {
-	uneven := 0
-	for ticks := time.Tick(spreadEvery); ctx.Err() == nil; <-ticks {
-		h, to := s.spareLead()
-		uneven++
-		if h == nil {
-			uneven = 0
-		} else if uneven >= spreadAfter {
-			if refused, err := onReplica(ctx, h, func(r *run) *domain.Problem { return r.Raft.HandOver(to) }); err == nil && refused == nil {
-				h.log.Info("handing leadership over to a server that leads fewer shards", "to", s.topology.MachineOf(to))
-			}
-		}
-	}
-}
-
-// spareLead returns one of the replicas that lead here, and another of its shard whose server leads far fewer, and is no less fit.
-// It chooses at random, since one that is drained or behind refuses.
-func (s *server) spareLead() (*hosted, domain.ReplicaID) {
-	if len(s.replicas()) < 2 {
-		return nil, 0
-	}
-	mesh, leads := s.node.Mesh, map[domain.MachineID]int{}
-	for _, id := range s.leaders() {
-		leads[domain.MachineID(id)]++
-	}
-	var from *hosted
-	var to domain.ReplicaID
-	choices := 0
-	for _, h := range s.replicas() {
-		if mesh.Leader(h.Shard).Replica != h.ID {
-			continue
-		}
-		own := mesh.ReplicaHealth(h.ID).Fitness
-		for _, other := range s.topology.Replicas(h.Shard) {
-			if leads[s.topology.MachineOf(other)]+2 > leads[s.self.ID] || !mesh.ReplicaAlive(other) || own.Fitter(mesh.ReplicaHealth(other).Fitness) {
-				continue
-			}
-			choices++
-			if rand.N(choices) == 0 {
-				from = h
-				to = other
-			}
-		}
-	}
-	return from, to
 }

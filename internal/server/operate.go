@@ -216,7 +216,7 @@ func (s *server) carryOut(r *run, act call.ServerAct) (handing bool, _ *domain.P
 		} else if act.Successor != 0 && successor == 0 {
 			return false, domain.Refuse(domain.Unavailable, "no such replica of this shard is answering, since server %d has none: see tollgate status", act.Successor)
 		}
-		return true, r.Raft.HandOver(successor)
+		return true, r.Raft.GiveWay(successor)
 	case *call.Drain:
 		s.setDraining(!act.Undo)
 		return r != nil && r.drain(!act.Undo), nil

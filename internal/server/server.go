@@ -117,7 +117,7 @@ func Run(ctx context.Context, o Options) error {
 	}()
 	go s.tickDoor(running)
 	go s.takeUpDuties(running)
-	go s.spreadLeaders(reloading)
+	go s.reportProcessors(running)
 	go s.shareTrust(running)
 	for _, r := range s.registrars {
 		go r.keep(running, backup.KeeperEntry(s.current().ID, s.self.ID))

@@ -1,9 +1,11 @@
 package domain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // A Layout says which machines there are, and what each holds.
@@ -15,6 +17,18 @@ type Layout struct {
 	// Witnesses has, by shard, the machines that witnessed it when it was founded. It may end early, and a shard may have none.
 	Witnesses    [][]MachineID
 	WitnessMoves []WitnessMove // all since then, in order
+	Home         Home
+}
+
+// Far is the round trip from which it is worth some trouble to keep a payment's messages within one site.
+const Far = 3 * time.Millisecond
+
+// Home says where leaders should gather. Its zero value says nowhere.
+type Home struct {
+	// Order has machines, the best first. Each shard prefers whichever of its own comes earliest.
+	Order []MachineID
+	// From is how far apart a shard's replicas must be for that to matter.
+	From time.Duration
 }
 
 // A Place is a replica's shard and machine.
@@ -65,6 +79,9 @@ type places struct {
 	on                []holdings  // by machine
 	// These are by shard.
 	machinesOf, founding, witnesses [][]MachineID
+	preferred                       [][]ReplicaID
+
+	home Home
 }
 
 type holdings struct {
@@ -97,7 +114,28 @@ func (l Layout) index() (*places, error) {
 	if err := p.placeReplicas(l.Replicas); err != nil {
 		return nil, err
 	}
+	p.prefer(l)
 	return p, p.placeWitnesses(l)
+}
+
+func (p *places) prefer(l Layout) {
+	p.home = l.Home
+	p.preferred = make([][]ReplicaID, len(p.machinesOf))
+	for i, place := range l.Replicas {
+		p.preferred[place.Shard] = append(p.preferred[place.Shard], ReplicaID(i+1))
+	}
+	rank := func(id ReplicaID) uint { return uint(slices.Index(l.Home.Order, p.machineOf[id-1])) } // the unlisted come last
+	for _, replicas := range p.preferred {
+		slices.SortStableFunc(replicas, func(a, b ReplicaID) int { return cmp.Compare(rank(a), rank(b)) })
+	}
+}
+
+// Preferred returns a shard's replicas in the order in which they should lead, or nil if it does not matter at a distance between them.
+func (t *Topology) Preferred(shard ShardID, distance time.Duration) []ReplicaID {
+	if p := t.places.Load(); len(p.home.Order) > 0 && distance >= p.home.From {
+		return p.preferred[shard]
+	}
+	return nil
 }
 
 func (p *places) placeReplicas(replicas []Place) error {

@@ -43,6 +43,7 @@ func randomLayout(rng *rand.Rand, s shape) (l domain.Layout) {
 		l.Machines = append(l.Machines, id+1)
 	}
 	l.Doors = l.Machines[holders:]
+	l.Home.Order = slices.Clone(l.Machines[:holders])
 	style := rng.IntN(4)
 	for shard := range domain.ShardID(s.shards) {
 		order := slices.Clone(l.Machines[:holders])

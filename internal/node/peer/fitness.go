@@ -11,24 +11,41 @@ const (
 	// untried is where the memory of a round trip starts. A machine that has just started was lately down.
 	untried = 10 * time.Millisecond
 	margin  = 5 * time.Millisecond
+	// A host that withholds processor time does so in stalls, which medians and means hide. Each percent counts as withheldCosts.
+	withheldCosts = 600 * time.Microsecond
 	// fitnessUnit is the precision of the times in a report.
 	fitnessUnit = 100 * time.Microsecond
 )
 
-// Fitness is how long a replica has lately kept others waiting. Its machine reports it. Leadership
-// goes to the replica with the least of both times together.
+// Fitness is how long a replica has lately kept others waiting. Its machine reports it.
 type Fitness struct {
+	// Distance is the least round trip to the nearest majority of its machine's mates.
+	Distance time.Duration
 	// RoundTrip is the median, over the machines that lead and its machine's mates, of the time until they acknowledge its packets. One of
 	// them that is in trouble does not raise it. It rises when this machine goes dark, loses packets or is short of processor time.
 	RoundTrip time.Duration
 	Sync      time.Duration // of its disk
+	Withheld  uint32        // as in Processors
 }
 
-// Delay is what the replica would add to each entry of its shard's log, if it led.
-func (f Fitness) Delay() time.Duration { return f.RoundTrip + f.Sync }
+func (r *Report) fitness() Fitness {
+	return Fitness{Distance: r.Distance, RoundTrip: r.RoundTrip, Withheld: r.Processors.Withheld}
+}
+
+// Delay is what the replica would add to each entry of its shard's log if it led, apart from distance.
+func (f Fitness) Delay() time.Duration {
+	return f.RoundTrip + f.Sync + time.Duration(f.Withheld)*withheldCosts
+}
 
 // Fitter reports whether f would make a much better leader than other. Replicas that are about alike must not pass leadership to and fro.
-func (f Fitness) Fitter(other Fitness) bool { return 2*f.Delay()+margin < other.Delay() }
+func (f Fitness) Fitter(other Fitness) bool {
+	return f.Distance+2*f.Delay()+margin < other.Distance+other.Delay()
+}
+
+// AsFit reports whether f would make a leader that is at most a little worse than other. It is then well short of giving way to that one.
+func (f Fitness) AsFit(other Fitness) bool {
+	return f.Distance+f.Delay() <= other.Distance+other.Delay()*3/2+margin*3/4
+}
 
 // usualRoundTrip moves a machine's Fitness.RoundTrip on. It reorders the paths' round trips.
 func usualRoundTrip(old time.Duration, roundTrips []time.Duration, elapsed time.Duration) time.Duration {

@@ -30,6 +30,9 @@ type Health struct {
 	// Round is the longest that it has lately worked without reading a message, and Applying the longest that it has spent on entries.
 	Round, Applying time.Duration
 	Fitness         Fitness
+	Load            Load // of its machine
+	// Absent means that it has lately given the lead up, and should not be handed it back merely for being preferred.
+	Absent bool
 }
 
 // Slowness is how long it may now take to answer.
@@ -57,6 +60,7 @@ func (m *Mesh) ReplicaHealth(id domain.ReplicaID) Health {
 		return h
 	}
 	h.Round = r.Round
+	h.Absent = r.Absent
 	h.Fitness.Sync = r.Sync
 	if h.Alive {
 		h.Applying = r.Applying
@@ -67,7 +71,7 @@ func (m *Mesh) ReplicaHealth(id domain.ReplicaID) Health {
 func (m *Mesh) health(id domain.MachineID, now time.Duration) (Health, *Report) {
 	p := m.path(id)
 	report := p.report.Load()
-	h := Health{Alive: true, Answers: true, Direct: true, Fitness: Fitness{RoundTrip: report.RoundTrip}}
+	h := Health{Alive: true, Answers: true, Direct: true, Fitness: report.fitness(), Load: report.load()}
 	if id == m.self {
 		return h, report
 	}

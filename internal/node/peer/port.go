@@ -22,9 +22,10 @@ type Port struct {
 	// Working times the replica's rounds of work, and Applying the part of each in which it applies entries.
 	Working, Applying Stopwatch
 
-	id     domain.ReplicaID
-	closed atomic.Bool
-	report ReplicaReport // under the mesh's reporting
+	id          domain.ReplicaID
+	closed      atomic.Bool
+	report      ReplicaReport // under the mesh's reporting
+	absentUntil time.Duration // likewise
 
 	copies map[domain.MachineID]time.Duration // when it last asked each for a burst; under the mesh's reporting
 
@@ -122,6 +123,7 @@ func (p *Port) measure(now, elapsed time.Duration) (darker bool) {
 	r, before := &p.report, p.report.DarkReplicas
 	r.Sync = remember(r.Sync, time.Duration(p.sync.Load()), elapsed)
 	r.Round = p.round(now)
+	r.Absent = now < p.absentUntil
 	r.Applying = p.Applying.read(now)
 	r.DarkReplicas = 0
 	if r.Leads != 0 {

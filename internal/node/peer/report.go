@@ -13,13 +13,15 @@ import (
 // A Report is what a machine says of itself and its replicas. It grows with their number, so
 // a packet carries it only if it has changed, has yet to be acknowledged, or is pingEvery old.
 type Report struct {
-	RoundTrip  time.Duration // as in Fitness
-	Witnessing time.Duration // the longest that it has lately taken to answer as a witness
-	Reach      reach         // the machines that it reaches directly
-	AlsoHears  reach         // and the others whose packets reach it directly
+	Distance, RoundTrip time.Duration // as in Fitness
+	Processors          Processors
+	Witnessing          time.Duration // the longest that it has lately taken to answer as a witness
+	Reach               reach         // the machines that it reaches directly
+	AlsoHears           reach         // and the others whose packets reach it directly
 	// Admission changes whenever the machine learns more of whom a door must keep out.
 	Admission uint64
 	Replicas  []ReplicaReport // those that run, in order
+	Leads     uint32          // how many of those lead
 }
 
 // A ReplicaReport is one replica's part of a Report.
@@ -28,17 +30,21 @@ type ReplicaReport struct {
 	Leads        uint64 // the term in which it serves as leader, or 0
 	DarkReplicas uint32 // a bit for each replica of its shard whose machine a leader finds dark
 	ShortOfRoom  bool   // its disk is nearly full
+	Absent       bool   // as in Health
 	// Sync is as in Fitness, and Round and Applying as in Health.
 	Sync, Round, Applying time.Duration
 }
 
 func (r *Report) Fields(c *codec.Coder) {
+	inUnits(c, &r.Distance, fitnessUnit)
 	inUnits(c, &r.RoundTrip, fitnessUnit)
+	r.Processors.Fields(c)
 	inUnits(c, &r.Witnessing, time.Millisecond)
 	c.String((*string)(&r.Reach))
 	c.String((*string)(&r.AlsoHears))
 	codec.Uint(c, &r.Admission)
 	codec.Slice(c, &r.Replicas)
+	codec.Uint(c, &r.Leads)
 }
 
 func (r *ReplicaReport) Fields(c *codec.Coder) {
@@ -46,6 +52,7 @@ func (r *ReplicaReport) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.Leads)
 	codec.Uint(c, &r.DarkReplicas)
 	c.Bool(&r.ShortOfRoom)
+	c.Bool(&r.Absent)
 	inUnits(c, &r.Sync, fitnessUnit)
 	inUnits(c, &r.Round, time.Millisecond)
 	inUnits(c, &r.Applying, time.Millisecond)
@@ -85,6 +92,9 @@ func (m *Mesh) publish() {
 	r.Replicas = make([]ReplicaReport, len(m.ports))
 	for i, port := range m.ports {
 		r.Replicas[i] = port.report
+		if port.report.Leads != 0 {
+			r.Leads++
+		}
 	}
 	encoded := codec.Append(nil, &r)
 	m.path(m.self).report.Store(&r)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -58,9 +59,8 @@ type elections struct {
 }
 
 func (r *Replica) startElections() {
-	// Shards take different replicas first, which spreads leaders over sites.
 	n := len(r.Replicas)
-	r.elections.lastLeader = r.Replicas[(int(r.Store.Label.Shard)+n-1)%n]
+	r.elections.lastLeader = r.leadOrder(0)[n-1]
 	r.elections.tickAt = r.Clock.Now()
 	r.elections.timeout = electionTimeout
 	r.elections.yieldedAt = -time.Hour
@@ -89,23 +89,13 @@ func (r *Replica) runOutTimeout() {
 }
 
 // place is how many turns this replica leaves to others before it campaigns. Those that are much fitter go first, and the last leader last.
-func (r *Replica) place() (place int) {
+func (r *Replica) place() int {
 	e, n := &r.elections, len(r.Replicas)
 	rotation := func(id domain.ReplicaID) int { return (r.rank(id) - r.rank(e.lastLeader) + n - 1) % n }
 	if e.draining {
 		return n + rotation(r.Self) // after all the others have had their turns
 	}
-	if r.Self == e.lastLeader {
-		return n - 1
-	}
-	own := r.health(r.Self).Fitness
-	for _, id := range r.Replicas {
-		theirs := r.health(id).Fitness
-		if id != e.lastLeader && (theirs.Fitter(own) || rotation(id) < rotation(r.Self) && !own.Fitter(theirs)) {
-			place++
-		}
-	}
-	return place
+	return slices.Index(r.leadOrder(e.lastLeader), r.Self)
 }
 
 // replaceDarkLeader campaigns as soon as the leader's server stops acknowledging packets, which a busy follower

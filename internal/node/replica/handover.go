@@ -143,7 +143,7 @@ func (r *Replica) tickHandovers() {
 	case r.leading == 0 || r.Clock.Now()-h.ledSince < settleFor:
 	case r.handOverIfTooSlow():
 	case r.elections.timeout < tooSlowToHandOver:
-		r.handOverIfUnfit()
+		r.moveIfMisplaced()
 	}
 }
 
@@ -156,27 +156,6 @@ func (r *Replica) callOffIfOverdue(to domain.ReplicaID) {
 	if slowness, alive := r.slowness(to); !alive || h.waited >= min(timeoutFor(slowness), h.allowed) {
 		r.Log.Warn("calling a handover off, since the successor has not taken over", "to", to, "waited", h.waited)
 		r.raft.TransferLeader(uint64(r.Self))
-	}
-}
-
-// handOverIfUnfit gives way to a much fitter replica. A slow follower costs little, since
-// a majority need not include it. A slow leader slows every payment on its shard.
-func (r *Replica) handOverIfUnfit() {
-	to, own := r.Self, r.health(r.Self).Fitness
-	best := own
-	for _, id := range r.Replicas {
-		round := r.health(id).Round // fitness takes seconds to show that its disk has turned slow too
-		if f := r.health(id).Fitness; f.Fitter(own) && f.Delay() < best.Delay() && round < slowRound && r.mayTakeOver(id) {
-			to, best = id, f
-		}
-	}
-	if to == r.Self {
-		return
-	}
-	problem := r.HandOver(to)
-	if problem == nil {
-		r.Log.Warn("handing leadership over to a fitter replica", "to", to, "its_delay", best.Delay(),
-			"round_trip", own.RoundTrip.Round(100*time.Microsecond), "sync", own.Sync.Round(100*time.Microsecond))
 	}
 }
 

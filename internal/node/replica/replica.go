@@ -64,6 +64,8 @@ type Network interface {
 	WitnessHealth(domain.MachineID) peer.Health
 	Applying() *peer.Stopwatch
 	NoteSync(took time.Duration)
+	Preferred() []domain.ReplicaID
+	BeAbsentUntil(time.Duration)
 }
 
 // Config is what a replica needs.
@@ -113,6 +115,7 @@ type Replica struct {
 	rejoining rejoining
 	elections elections
 	handovers handovers
+	placing   placing
 	slowSyncs slowSyncs
 	readiness readiness
 	snapshots snapshots

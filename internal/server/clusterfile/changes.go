@@ -12,7 +12,7 @@ import (
 )
 
 // takenAtOnce are the settings that a running server reads again. Any other waits for a restart, and so does a new one until it is listed here.
-var takenAtOnce = []string{"no_tickets", "reserve_megabytes", "machines", "replicas", "witness_moves", "its own moves", "its own advertise", "names", "proxies"}
+var takenAtOnce = []string{"no_tickets", "reserve_megabytes", "machines", "replicas", "witness_moves", "its own moves", "its own advertise", "names", "proxies", "leader_sites"}
 
 // ChangesSince compares the file with the one that a server started with, and names the settings that wait for its restart.
 // It fails if the file differs in what may never change.
@@ -79,8 +79,8 @@ func (c *Config) Edition() int64 {
 	return edition
 }
 
-// ArrangedLike reports whether a file that Follows another has the same servers, and all on each that it had.
+// ArrangedLike reports whether a file that Follows another has the same servers, all on each that it had, and the same home for leaders.
 func (c *Config) ArrangedLike(earlier *Config) bool {
 	return len(c.Servers) == len(earlier.Servers) && len(c.Present()) == len(earlier.Present()) &&
-		slices.Equal(c.Replicas, earlier.Replicas) && len(c.WitnessMoves) == len(earlier.WitnessMoves)
+		slices.Equal(c.Replicas, earlier.Replicas) && len(c.WitnessMoves) == len(earlier.WitnessMoves) && reflect.DeepEqual(c.home(), earlier.home())
 }

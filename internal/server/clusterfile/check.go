@@ -26,7 +26,7 @@ func (c *Config) Check() error {
 	if len(c.Servers) == 0 {
 		return errors.New("it lists no servers: make one with `tollgate init`")
 	}
-	for _, check := range []func() error{c.checkServers, c.checkReplicas, c.checkWitnesses, c.checkAddresses, c.checkBalancer, c.checkFolders, c.checkArchive, c.checkBackups} {
+	for _, check := range []func() error{c.checkServers, c.checkReplicas, c.checkWitnesses, c.checkAddresses, c.checkLeaderSites, c.checkBalancer, c.checkFolders, c.checkArchive, c.checkBackups} {
 		if err := check(); err != nil {
 			return err
 		}

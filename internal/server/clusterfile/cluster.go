@@ -30,6 +30,8 @@ type Config struct {
 	// terminals come back from a blackout more slowly. Turn it on if every connection must prove its key afresh, or if a server's
 	// ticket keys may have leaked. A change needs no restart. journal/handshakes.md has the runs.
 	NoTickets bool `yaml:"no_tickets,omitempty"`
+	// LeaderSites are the sites in which leaders should be, the best first. A change needs no restart.
+	LeaderSites []string `yaml:"leader_sites,flow,omitempty"`
 	// Names are further hosts for every server's certificate.
 	Names []string `yaml:"names,flow,omitempty"`
 	// Proxies are the IP addresses and networks whose connections to a door begin with a PROXY header. A change needs no restart.

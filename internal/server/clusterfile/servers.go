@@ -111,7 +111,7 @@ func (c *Config) Shards() (n int) {
 
 // Layout returns who replicates and witnesses what.
 func (c *Config) Layout() domain.Layout {
-	l := domain.Layout{Witnesses: make([][]domain.MachineID, c.Shards())}
+	l := domain.Layout{Witnesses: make([][]domain.MachineID, c.Shards()), Home: c.home()}
 	for _, s := range c.Present() {
 		l.Machines = append(l.Machines, s.ID)
 		if s.DoorOnly {

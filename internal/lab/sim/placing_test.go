@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+)
+
+// gatheredStory has some shards on one trio, whose machines are preferred in the order 2, 3, 1.
+func gatheredStory(t *testing.T, shards int) *story {
+	shape := calm(shards, 3)
+	l := &shape.founding
+	l.Machines = []domain.MachineID{1, 2, 3}
+	l.Home.Order = []domain.MachineID{2, 3, 1}
+	for shard := range domain.ShardID(shards) {
+		for _, id := range l.Machines {
+			l.Replicas = append(l.Replicas, domain.Place{Shard: shard, Machine: id})
+		}
+	}
+	s := newStory(t, shape)
+	if led := s.ledOn(2); led != shards {
+		t.Fatalf("the preferred machine begins with %d of %d shards", led, shards)
+	}
+	return s
+}
+
+func (s *story) ledOn(id domain.MachineID) (n int) {
+	for shard := range domain.ShardID(s.shards) {
+		if leader := s.leaderOf(shard); leader != nil && leader.id == id {
+			n++
+		}
+	}
+	return n
+}
+
+func (s *story) sumOfTerms() (sum uint64) {
+	for shard := range domain.ShardID(s.shards) {
+		sum += s.replicasOf(shard)[0].status().Term
+	}
+	return sum
+}
+
+// measureProcessors has each machine report, every second, what a function says.
+func (s *story) measureProcessors(of func(id domain.MachineID, leads int) peer.Processors) {
+	var measure func()
+	measure = func() {
+		for _, host := range s.hosts {
+			host.door().core.Mesh.SetProcessors(of(host.id, s.ledOn(host.id)))
+		}
+		s.after(time.Second, measure)
+	}
+	measure()
+}
+
+func TestLeadersStayTogetherThroughTheLossOfTheirMachineAndItsReturn(t *testing.T) {
+	t.Parallel()
+	s := gatheredStory(t, 4)
+	s.runFor(40 * time.Second) // until none counts as lately started
+	s.server(2).powerOff()
+	s.within(time.Second, "the next machine leads every shard", func() bool { return s.ledOn(3) == 4 })
+	s.server(2).start()
+	s.throughout(5*time.Second, "a machine that was lately down leads nothing", func() bool { return s.ledOn(2) == 0 })
+	s.within(time.Minute, "they are back", func() bool { return s.ledOn(2) == 4 })
+	s.end()
+}
+
+func TestACrowdedMachineKeepsOnlyTheLeadersThatItHasTimeFor(t *testing.T) {
+	t.Parallel()
+	s := gatheredStory(t, 6)
+	following := peer.Millicores(200)
+	s.measureProcessors(func(_ domain.MachineID, leads int) peer.Processors {
+		used := following * peer.Millicores(6+2*leads)
+		return peer.Processors{Used: used, Spare: 4000 - used}
+	})
+	s.runFor(20 * time.Second)
+	if led := s.ledOn(2); led < 3 || led > 4 || s.ledOn(3) != 6-led {
+		t.Fatalf("the machines lead %d, %d and %d shards, and the first has time for 4", led, s.ledOn(3), s.ledOn(1))
+	}
+	terms := s.sumOfTerms()
+	s.runFor(80 * time.Second)
+	if moves := s.sumOfTerms() - terms; moves != 0 {
+		t.Fatalf("leaders moved %d times more under a steady load", moves)
+	}
+	following = 100
+	s.within(20*time.Second, "they gather again", func() bool { return s.ledOn(2) == 6 })
+}
+
+func TestALeaderThatWouldCrowdAnyMachineStays(t *testing.T) {
+	t.Parallel()
+	s := gatheredStory(t, 1)
+	s.measureProcessors(func(_ domain.MachineID, leads int) peer.Processors {
+		used := peer.Millicores(200 + 1700*leads)
+		return peer.Processors{Used: used, Spare: 2000 - used}
+	})
+	s.throughout(30*time.Second, "it leads", func() bool { return s.ledOn(2) == 1 })
+}
+
+// The host starves it only while it has work, so it always seems sound again.
+func TestLeadersLeaveAStarvedMachineAndReturnEverMoreSeldom(t *testing.T) {
+	t.Parallel()
+	s := gatheredStory(t, 1)
+	s.measureProcessors(func(id domain.MachineID, leads int) peer.Processors {
+		if id == 2 && leads > 0 {
+			return peer.Processors{Withheld: 35}
+		}
+		return peer.Processors{Withheld: 5}
+	})
+	for _, absence := range []time.Duration{time.Minute, 2 * time.Minute} {
+		s.within(3*time.Second, "the next machine leads", func() bool { return s.ledOn(3) == 1 })
+		s.throughout(absence-time.Second, "that one leads", func() bool { return s.ledOn(3) == 1 })
+		s.within(10*time.Second, "the first is tried again", func() bool { return s.ledOn(2) == 1 })
+	}
+}

@@ -1,0 +1,78 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// Millicores are thousandths of one processor's time.
+type Millicores uint32
+
+// Processors is what a machine has lately measured of its own.
+type Processors struct {
+	// Used is what its process took, and Spare how much more it could have had.
+	Used, Spare Millicores
+	// Withheld is the percentage of the time in which they had work that a virtual machine's host ran something else.
+	Withheld uint32
+}
+
+func (p *Processors) Fields(c *codec.Coder) {
+	codec.Uint(c, &p.Used)
+	codec.Uint(c, &p.Spare)
+	codec.Uint(c, &p.Withheld)
+}
+
+// SetProcessors puts a measurement in this machine's reports, from the next Tick.
+func (m *Mesh) SetProcessors(p Processors) {
+	m.reporting.Lock()
+	defer m.reporting.Unlock()
+	m.own.Processors = p
+}
+
+// A machine gives leads away while it uses over crowdedAt percent of the processor time that it could have. It takes them for being preferred up to roomUpTo.
+const crowdedAt, roomUpTo = 70, 55
+
+// Load is how busy a machine is, and with what.
+type Load struct {
+	Used, Spare     Millicores
+	Replicas, Leads int
+}
+
+func (r *Report) load() Load {
+	return Load{Used: r.Processors.Used, Spare: r.Processors.Spare, Replicas: len(r.Replicas), Leads: int(r.Leads)}
+}
+
+// Crowded reports whether work is likely to wait for a processor.
+func (l Load) Crowded() bool { return l.percentWith(0) > crowdedAt }
+
+// HasRoomFor reports whether the machine would be far from crowded with one of another's leads.
+func (l Load) HasRoomFor(giver Load) bool { return l.percentWith(giver.leadCost()) <= roomUpTo }
+
+// Relieves reports whether the machine would have room for one of another's leads, or else still have
+// more to spare than that one by a margin. A load that would merely crowd the next machine stays where it is.
+func (l Load) Relieves(giver Load) bool {
+	const margin = 100
+	return l.HasRoomFor(giver) || l.Spare >= giver.Spare+2*giver.leadCost()+margin
+}
+
+// leadCost is about what one of the machine's leaders takes beyond a follower. A leader takes about three times as much.
+func (l Load) leadCost() Millicores { return 2 * l.Used / Millicores(max(l.Replicas+2*l.Leads, 1)) }
+
+// percentWith takes every machine to have at least a processor. One that uses less gains nothing by moving, however busy its host is.
+func (l Load) percentWith(more Millicores) int {
+	return int(100 * (l.Used + more) / max(l.Used+l.Spare, 1000))
+}
+
+// Preferred returns the replicas of the port's shard in the order in which they should lead, or nil if any would do as well. The caller must not change it.
+func (p *Port) Preferred() []domain.ReplicaID {
+	return p.topology.Preferred(p.topology.ShardOf(p.id), p.path(p.self).report.Load().Distance)
+}
+
+// BeAbsentUntil has the machine's reports say that the replica is Absent.
+func (p *Port) BeAbsentUntil(at time.Duration) {
+	p.reporting.Lock()
+	defer p.reporting.Unlock()
+	p.absentUntil = at
+}

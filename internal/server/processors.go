@@ -1,0 +1,72 @@
+package server
+
+import (
+	"context"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
+)
+
+const (
+	measureProcessorsEvery = time.Second
+	// What a host withholds is averaged over about this many measurements, since a moment of it is no reason to move.
+	withheldMemory = 5
+	// leastWanted is the least work, in processors, that the withheld time is taken for a share of. An idle machine has too few ticks to judge by.
+	leastWanted = 0.2
+)
+
+// processorTimes are totals, in seconds: of this process, and of all the machine's processors.
+type processorTimes struct {
+	at                      time.Time
+	own, busy, idle, stolen float64
+}
+
+func readProcessorTimes() (processorTimes, error) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return processorTimes{}, err
+	}
+	stat, err := fs.Stat()
+	if err != nil {
+		return processorTimes{}, err
+	}
+	var own syscall.Rusage
+	err = syscall.Getrusage(syscall.RUSAGE_SELF, &own)
+	all := stat.CPUTotal
+	return processorTimes{at: time.Now(), own: time.Duration(own.Utime.Nano() + own.Stime.Nano()).Seconds(),
+		busy: all.User + all.Nice + all.System + all.IRQ + all.SoftIRQ, idle: all.Idle + all.Iowait, stolen: all.Steal}, err
+}
+
+// A processorMeter turns totals into what a machine reports.
+type processorMeter struct {
+	last     processorTimes
+	withheld float64
+}
+
+func (m *processorMeter) take(now processorTimes, threads int) peer.Processors {
+	last, elapsed := m.last, now.at.Sub(m.last.at).Seconds()
+	m.last = now
+	rate := func(now, last float64) float64 { return max(now-last, 0) / elapsed }
+	used, stolen := rate(now.own, last.own), rate(now.stolen, last.stolen)
+	spare := min(max(float64(threads)-used, 0), rate(now.idle, last.idle))
+	m.withheld += (stolen/max(stolen+rate(now.busy, last.busy), leastWanted) - m.withheld) / withheldMemory
+	return peer.Processors{Used: peer.Millicores(1000 * used), Spare: peer.Millicores(1000 * spare), Withheld: uint32(100 * m.withheld)}
+}
+
+// reportProcessors tells the other machines how much processor time this one has, until ctx ends.
+func (s *server) reportProcessors(ctx context.Context) {
+	var meter processorMeter
+	for ticks := time.Tick(measureProcessorsEvery); ctx.Err() == nil; <-ticks {
+		switch times, err := readProcessorTimes(); {
+		case err != nil: // without /proc, a machine is taken to have time to spare
+		case meter.last.at.IsZero():
+			meter.last = times
+		default:
+			s.node.Mesh.SetProcessors(meter.take(times, netpoll.Threads()))
+		}
+	}
+}
