@@ -440,7 +440,7 @@ func (l *Leader) Applied(results []shard.Result) {
 	}
 	l.inFlight[0] = nil
 	l.inFlight = l.inFlight[1:]
-	l.pace.observe(l.now().Sub(r.entry.Lease))
+	l.pace.observe(l.now().Sub(r.entry.Lease), l.Clock.Now())
 	due, timing := l.shard.NextDue()
 	l.pace.noteApplied(r, l.now(), timing && due <= l.shard.Now.Lease)
 	l.noteListening(l.now())

@@ -3,6 +3,7 @@ package leader
 import (
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
 )
@@ -14,6 +15,9 @@ const (
 	paceBurst  = 4
 	maxPace    = 20 * time.Millisecond
 	unpacedFor = 10 * time.Millisecond
+	// Distant replicas have usualInFlight entries spread over each round, so that maxInFlight does not bunch them.
+	usualInFlight = 12
+	bestSpan      = 2 * time.Second
 	// While payments are overdue, a leader has an entry in flight for each overdueEvery that it waits for disks and networks.
 	overdueEvery = 5 * time.Millisecond
 	// Beyond maxInFlight, its entries take more slices instead. It sends no heartbeat while it applies
@@ -26,6 +30,7 @@ const (
 type pacer struct {
 	least  time.Duration
 	round  time.Duration // the recent time from proposing an entry to applying it
+	best   beat.Least    // of those
 	bucket ratelimit.Bucket
 
 	applying      time.Duration    // all the time that this leader has spent applying entries
@@ -35,9 +40,12 @@ type pacer struct {
 	perSlice time.Duration
 }
 
-// every is the time between a busy leader's entries. It stretches when rounds
-// do: if processors or disks are short, more entries would only queue for them.
-func (p *pacer) every() time.Duration { return max(p.least, min(p.round*3/4, maxPace)) }
+// every is the time between a busy leader's entries. It stretches with what rounds take beyond the
+// best: if processors or disks are short, more entries would only queue for them. Mere distance leaves room for more.
+func (p *pacer) every() time.Duration {
+	queued := (p.round - p.best.Get()) * 3 / 4
+	return max(p.least, min(max(queued, p.round/usualInFlight), maxPace))
+}
 
 func (p *pacer) wait(now domain.LeaseTime) time.Duration {
 	return p.bucket.Wait(time.Duration(now), (paceBurst-1)*p.least)
@@ -48,7 +56,10 @@ func (p *pacer) spend(now domain.LeaseTime) {
 	p.bucket.Charge(time.Duration(now), p.every())
 }
 
-func (p *pacer) observe(round time.Duration) { p.round += (min(round, 2*maxPace) - p.round) / 16 }
+func (p *pacer) observe(round, now time.Duration) {
+	p.best.Note(round, now, bestSpan)
+	p.round += (min(round, p.best.Get()+2*maxPace) - p.round) / 16
+}
 
 func (p *pacer) noteApplied(r *round, now domain.LeaseTime, overdue bool) {
 	var took time.Duration

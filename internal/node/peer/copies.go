@@ -105,7 +105,7 @@ func (p *path) acknowledged(h *Header, now time.Duration) {
 	if len(k.packets) == 0 || h.Got < k.packets[0].number || h.Got > p.sent { // the last is about an earlier boot
 		return
 	}
-	p.observe(now - k.packets[0].at - time.Duration(h.HeldMicros)*time.Microsecond)
+	p.observe(now-k.packets[0].at-time.Duration(h.HeldMicros)*time.Microsecond, now)
 	k.forget(int(h.Got-k.packets[0].number) + 1)
 	p.slow.Store(p.lastRoundTrip >= silence)
 	if !p.slow.Load() { // or else another relay may be quicker

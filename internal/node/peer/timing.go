@@ -1,6 +1,10 @@
 package peer
 
-import "time"
+import (
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/beat"
+)
 
 // Every packet acknowledges those that have come the other way. So a sender learns within a few round
 // trips that something is late, and need not wait for a silence that is long enough to be sure of.
@@ -11,6 +15,8 @@ const (
 	leastPatience = 50 * time.Millisecond
 	// maxDelay bounds what one path counts for in a machine's Fitness.
 	maxDelay = time.Second
+	// A path's least round trip is remembered for up to twice leastSpan.
+	leastSpan = 30 * time.Second
 )
 
 // A receipt is what this machine has to acknowledge on a path.
@@ -51,6 +57,7 @@ func (r *receipt) due(now time.Duration) bool { return r.dueAt != 0 && now >= r.
 type timing struct {
 	roundTrip     time.Duration // smoothed
 	lastRoundTrip time.Duration
+	least         beat.Least
 	// waiting is set while a packet with messages is unacknowledged. The oldest left at waitingSince.
 	waiting        bool
 	waitingSince   time.Duration
@@ -63,8 +70,9 @@ type timing struct {
 func (t *timing) patience() time.Duration { return leastPatience + 2*t.roundTrip }
 
 // observe bounds each sample, so that patience follows a slower network, but not one dark spell.
-func (t *timing) observe(roundTrip time.Duration) {
+func (t *timing) observe(roundTrip, now time.Duration) {
 	t.lastRoundTrip = max(roundTrip, 0)
+	t.least.Note(t.lastRoundTrip, now, leastSpan)
 	t.roundTrip += (min(max(roundTrip, 0), t.patience()) - t.roundTrip) / 8
 }
 
