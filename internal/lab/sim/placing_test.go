@@ -57,7 +57,6 @@ func (s *story) measureProcessors(of func(id domain.MachineID, leads int) peer.P
 func TestLeadersStayTogetherThroughTheLossOfTheirMachineAndItsReturn(t *testing.T) {
 	t.Parallel()
 	s := gatheredStory(t, 4)
-	s.runFor(40 * time.Second) // until none counts as lately started
 	s.server(2).powerOff()
 	s.within(time.Second, "the next machine leads every shard", func() bool { return s.ledOn(3) == 4 })
 	s.server(2).start()
@@ -69,6 +68,7 @@ func TestLeadersStayTogetherThroughTheLossOfTheirMachineAndItsReturn(t *testing.
 func TestACrowdedMachineKeepsOnlyTheLeadersThatItHasTimeFor(t *testing.T) {
 	t.Parallel()
 	s := gatheredStory(t, 6)
+	s.runFor(20 * time.Second) // until no machine has only just started
 	following := peer.Millicores(200)
 	s.measureProcessors(func(_ domain.MachineID, leads int) peer.Processors {
 		used := following * peer.Millicores(6+2*leads)

@@ -16,6 +16,9 @@ const syncRemembered = 15 * time.Second
 // copyLasts is how long after its last request a copy still has a share of its path.
 const copyLasts = 2 * time.Second
 
+// A replica that has just started may well stop again, so it is Absent for absentAtFirst.
+const absentAtFirst = 20 * time.Second
+
 // A Port is the mesh as one replica uses it. What it sends names that replica. It is safe for concurrent use.
 type Port struct {
 	*Mesh
@@ -36,7 +39,7 @@ type Port struct {
 
 // NewPort returns a port for a replica. Other machines take that for stopped until Open.
 func (m *Mesh) NewPort(id domain.ReplicaID) *Port {
-	p := &Port{Mesh: m, id: id, report: ReplicaReport{ID: id}, copies: map[domain.MachineID]time.Duration{}}
+	p := &Port{Mesh: m, id: id, report: ReplicaReport{ID: id, Absent: true}, absentUntil: m.clock.Now() + absentAtFirst, copies: map[domain.MachineID]time.Duration{}}
 	p.Working.clock = m.clock
 	p.Applying.clock = m.clock
 	return p
