@@ -26,12 +26,13 @@ type Client struct {
 	core      *clientcore.Client
 	timer     *time.Timer
 	later     []func()  // to run once the lock is released
-	closed    []*Conn   // whose Done is closed after that
+	finished  []*call   // whose callers are told after that
+	closed    []*Conn   // whose Done is closed last
 	failure   *Error    // why the last server that was tried was no good
 	timeHeard time.Time // when the core last took the time from a server
 
 	voteStates voteStates
-	starter    starter
+	questions  questionQueue
 }
 
 // Dial connects to a cluster. It tries the servers in turn until one answers,
@@ -42,6 +43,9 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	}
 	if len(cfg.Servers) == 0 {
 		return nil, refusal(Malformed, "no address to connect to: set Config.Servers")
+	}
+	if cfg.VoteAll != nil && (cfg.Vote != nil || cfg.Consent != nil) {
+		return nil, refusal(Malformed, "Config.VoteAll takes the place of Vote and Consent: set only one of the two ways")
 	}
 	c := newClient(cfg, true)
 	if _, err := c.Conn(ctx); err != nil {
@@ -58,6 +62,7 @@ func newClient(cfg Config, reconnects bool) *Client {
 	staysConnected := reconnects && cfg.listens()
 	cfg.keyring = newKeyring(cfg.TLS)
 	c := &Client{cfg: cfg, started: time.Now()}
+	c.questions.ask = c.askAll
 	c.ctx, c.close = context.WithCancelCause(context.Background())
 	c.core = clientcore.New(clientcore.Config{
 		Servers: slices.Clone(cfg.Servers), OnlyThese: cfg.OnlyThese, First: cfg.First,
@@ -97,11 +102,19 @@ func (c *Client) step(event func(now clientcore.Time)) {
 		c.timeHeard = time.Now()
 	}
 	c.welcome.Store(c.core.Welcome())
-	later, closed := c.later, c.closed
-	c.later, c.closed = nil, nil
+	later, finished, closed := c.later, c.finished, c.closed
+	c.later, c.finished, c.closed = nil, nil, nil
 	c.mu.Unlock()
 	for _, do := range later {
 		do()
+	}
+	for len(finished) > 0 { // calls that were made together are handed back together
+		n := 1
+		for n < len(finished) && finished[n].done == finished[0].done {
+			n++
+		}
+		finished[0].done <- finished[:n]
+		finished = finished[n:]
 	}
 	for _, conn := range closed {
 		close(conn.done)

@@ -32,9 +32,13 @@ type Config struct {
 	// away. Take its accounts and amounts from your own records, and never from the
 	// invitation: anyone may invite you, as often as they like. An error is as for Vote.
 	Consent func(context.Context, Invitation) (Consent, error)
-	// Overruled is told why a yes from Vote has become a no. By default that goes to slog.
+	// VoteAll takes the place of Vote and Consent, at a fraction of their cost, in a gateway that decides at once or in bulk. It is given the
+	// invitations that have come since its last call, up to 1,024, and sets the Choice and Consent of each. It must not keep the slice.
+	// Its calls do not overlap, so it must not wait for a person. The context ends at the last of the deadlines.
+	VoteAll func(context.Context, []Ballot)
+	// Overruled is told why a yes has become a no. By default that goes to slog.
 	Overruled func(Invitation, error)
-	// Outcome, if set, is told how each payment that Vote answered has ended, or that it is Authorised.
+	// Outcome, if set, is told how each payment that was voted on has ended, or that it is Authorised.
 	// That is neither committed nor aborted, and no second call follows it: ask with Status.
 	Outcome func(Invitation, Payment)
 	// ForMember has a gateway take a share of the invitations that name its whole member, as well as its own. Vote
@@ -120,7 +124,9 @@ type Attempt struct {
 	Mark uint64
 }
 
-func (cfg *Config) listens() bool { return cfg.Listen || cfg.Vote != nil }
+func (cfg *Config) listens() bool { return cfg.Listen || cfg.votes() }
+
+func (cfg *Config) votes() bool { return cfg.Vote != nil || cfg.VoteAll != nil }
 
 func (cfg *Config) keepAlive() time.Duration { return cmp.Or(cfg.KeepAlive, 5*time.Second) }
 

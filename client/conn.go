@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -47,7 +48,8 @@ func (c *Client) newConn(state *clientcore.Stream) *Conn {
 // Connect opens a stream to the server at address. The context bounds only that.
 // Invitations and outcomes go to cfg.Observer, if cfg.Listen is set.
 func Connect(ctx context.Context, address string, cfg Config) (*Conn, error) {
-	cfg.Listen, cfg.Vote = cfg.listens(), nil
+	cfg.Listen = cfg.listens()
+	cfg.Vote, cfg.VoteAll = nil, nil
 	cfg.Servers = nil // so that it looks for no other
 	owner := newClient(cfg, false)
 	c := owner.newConn(&clientcore.Stream{Address: address})
@@ -60,13 +62,13 @@ func Connect(ctx context.Context, address string, cfg Config) (*Conn, error) {
 		return nil, leaving(address)
 	}
 	c.stream, c.welcome = stream, first.Welcome
-	owner.step(func(now clientcore.Time) { owner.core.Adopt(now, c.state, clientcore.BatchOf(first)) })
+	owner.step(func(now clientcore.Time) { owner.core.Adopt(now, c.state, clientcore.BatchOf(first.ServerBatch)) })
 	go c.read(first)
 	return c, nil
 }
 
 // greet opens a stream, says hello and returns the server's first batch.
-func (c *Conn) greet(ctx context.Context) (stream, *pb.ServerBatch, *Error) {
+func (c *Conn) greet(ctx context.Context) (stream, *serverBatch, *Error) {
 	cfg, address := c.client.cfg, c.state.Address
 	if cfg.Dial == nil {
 		cfg.Dial = c.dial
@@ -77,7 +79,7 @@ func (c *Conn) greet(ctx context.Context) (stream, *pb.ServerBatch, *Error) {
 	if folder := folderBehind(cfg.TLS); folder != nil {
 		hello.KnownWithdrawals = new(uint32(folder.withdrawals(c.edition)))
 	}
-	var first *pb.ServerBatch
+	var first *serverBatch
 	stream, err := cfg.openStream(ctx, address)
 	if err == nil {
 		stop := context.AfterFunc(ctx, stream.close)
@@ -89,7 +91,7 @@ func (c *Conn) greet(ctx context.Context) (stream, *pb.ServerBatch, *Error) {
 	}
 	switch {
 	case err == nil && first.Welcome != nil:
-		c.heed(first) // even if it says leave, and so is never received
+		c.heed(first.ServerBatch) // even if it says leave, and so is never received
 		return stream, first, nil
 	case err == nil:
 		err = leaving(address)
@@ -186,7 +188,7 @@ func (c *Conn) Do(ctx context.Context, request *pb.Request) (*pb.Response, error
 	if err := c.client.await(ctx, call); err != nil {
 		return nil, err
 	}
-	return call.response, nil
+	return call.attempt.Response, nil
 }
 
 // Send sends a request once without waiting. Only the observer sees the answer.
@@ -210,60 +212,75 @@ func (c *Conn) start(request *pb.Request) (*call, error) {
 }
 
 // read is a Conn's only lasting goroutine.
-func (c *Conn) read(batch *pb.ServerBatch) {
+func (c *Conn) read(batch *serverBatch) {
 	batch.Leave = false // the core has heard that, and stayed or not
 	var err error
 	for err == nil {
-		c.receive(batch, time.Now())
-		batch, err = c.stream.receive()
+		if err = c.receive(batch, time.Now()); err == nil {
+			batch, err = c.stream.receive()
+		}
 	}
 	c.fail(errors.New(statusError(c.state.Address, err).Message))
 }
 
-func (c *Conn) receive(batch *pb.ServerBatch, received time.Time) {
-	c.heed(batch)
+func (c *Conn) receive(batch *serverBatch, received time.Time) error {
+	defer batch.release()
+	c.heed(batch.ServerBatch)
 	client, outcomes := c.client, batch.Outcomes
+	observer := &client.cfg.Observer
 	client.step(func(now clientcore.Time) {
-		client.core.Heard(now, c.state, clientcore.BatchOf(batch))
+		heard := clientcore.BatchOf(batch.ServerBatch)
+		heard.Invited = len(batch.invitations) > 0
+		client.core.Heard(now, c.state, heard)
 		if c.nextBatch != nil {
 			close(c.nextBatch)
 			c.nextBatch = nil
 		}
-		for _, response := range batch.Responses {
-			state, first := c.state.Call(response.Tag)
-			payment := response.GetPayment()
-			pending := payment.GetState() == pb.State_STATE_PENDING
-			if !first && payment != nil && !pending {
-				outcomes = append(outcomes, payment)
+		client.finished = slices.Grow(client.finished, len(batch.replies))
+		for i := range batch.replies {
+			r := &batch.replies[i]
+			first := c.answered(now, r, received)
+			if !first && observer.Notified != nil && r.payment.State != Pending && r.message().GetPayment() != nil {
+				outcomes = append(outcomes, r.message().GetPayment())
 			}
-			if state == nil {
-				continue
-			}
-			call := state.Data.(*call)
-			if first {
-				client.finish(call.attempt, response, received)
-			}
-			if response.GetProblem() == nil && call.err == nil {
-				call.response = response
-				if !call.Pending {
-					call.digest = response.GetPayment().GetDigest()
-				}
-			}
-			client.core.Answered(now, c.state, response.Tag, clientcore.Answer{Problem: response.GetProblem(), Pending: pending, More: response.More})
 		}
 		// The observer hears of an outcome before the caller that waits for it does.
-		if observe := client.cfg.Observer.Notified; observe != nil && len(outcomes) > 0 {
+		if observer.Notified != nil && len(outcomes) > 0 {
 			client.later = append([]func(){func() {
 				for _, outcome := range outcomes {
-					observe(outcome, received)
+					observer.Notified(outcome, received)
 				}
 			}}, client.later...)
 		}
 	})
-	for _, invitation := range batch.Invitations {
-		if observe := client.cfg.Observer.Invited; observe != nil {
-			observe(invitation, received)
+	if observer.Invited != nil {
+		for _, raw := range batch.invitations {
+			invitation := new(pb.Invitation)
+			if err := proto.Unmarshal(raw, invitation); err != nil {
+				return err
+			}
+			observer.Invited(invitation, received)
 		}
-		client.invited(invitation)
 	}
+	if len(batch.invitations) > 0 && client.cfg.votes() {
+		return client.invited(batch.invitations, received)
+	}
+	return nil
+}
+
+// answered gives a response to its call, and reports whether it is the first to an open attempt. The caller holds the client's lock.
+func (c *Conn) answered(now clientcore.Time, r *reply, received time.Time) (first bool) {
+	state, first := c.state.Call(r.tag)
+	if state == nil {
+		return false
+	}
+	call, problem := state.Data.(*call), r.parsed.GetProblem()
+	if first && call.attempt != nil {
+		c.client.finish(call.attempt, r.message(), received)
+	}
+	if problem == nil && !call.Ended() {
+		call.take(r)
+	}
+	c.client.core.Answered(now, c.state, r.tag, clientcore.Answer{Problem: problem, Pending: r.payment.State == Pending, More: r.more})
+	return first
 }

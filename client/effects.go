@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -31,7 +32,7 @@ func (c effects) Connect(s *clientcore.Stream, limit time.Duration) {
 				c.core.Failed(now, s, err.problem())
 			default:
 				conn.stream, conn.welcome, c.failure = stream, first.Welcome, nil
-				c.core.Opened(now, s, clientcore.BatchOf(first))
+				c.core.Opened(now, s, clientcore.BatchOf(first.ServerBatch))
 				if first.Leave && c.core.First() == nil {
 					c.failure = leaving(s.Address)
 				}
@@ -50,11 +51,14 @@ func (c effects) Send(s *clientcore.Stream, tag uint64, state *clientcore.Call) 
 		return
 	}
 	request, encoded := call.message()
-	call.attempt = &Attempt{Server: conn.welcome.Server, Request: &pb.Request{Tag: tag, Body: request.Body}, Sent: time.Now()}
-	if observe := c.cfg.Observer.Sending; observe != nil {
-		observe(call.attempt)
+	if o := &c.cfg.Observer; call.raw || o.Sending != nil || o.Answered != nil {
+		body := cmp.Or(request, call.original()).Body
+		call.attempt = &Attempt{Server: conn.welcome.Server, Request: &pb.Request{Tag: tag, Body: body}, Sent: time.Now()}
+		if o.Sending != nil {
+			o.Sending(call.attempt)
+		}
 	}
-	conn.post(tagged(encoded, tag))
+	conn.post(encoded, tag)
 }
 
 func (c effects) Lost(_ *clientcore.Stream, state *clientcore.Call) {
@@ -76,7 +80,7 @@ func (c effects) Done(state *clientcore.Call) {
 	if call.Problem != nil {
 		call.err = c.explain(call)
 	}
-	c.later = append(c.later, func() { close(call.done) })
+	c.finished = append(c.finished, call)
 }
 
 func (c effects) Ping(s *clientcore.Stream) { connOf(s).postAlone(nil) }

@@ -54,8 +54,13 @@ type Key [16]byte
 // NewKey returns a UUIDv7. Any key works, but servers store time-ordered ones faster.
 func NewKey() Key {
 	var k Key
-	binary.BigEndian.PutUint64(k[:], uint64(time.Now().UnixMilli())<<16)
-	rand.Read(k[6:])
+	rand.Read(k[:])
+	return k.dated(time.Now())
+}
+
+// dated makes a UUIDv7 of random bytes.
+func (k Key) dated(now time.Time) Key {
+	binary.BigEndian.PutUint64(k[:], uint64(now.UnixMilli())<<16|uint64(binary.BigEndian.Uint16(k[6:])))
 	k[6] = k[6]&0x0f | 0x70
 	k[8] = k[8]&0x3f | 0x80
 	return k

@@ -1,16 +1,18 @@
 package client
 
 import (
+	"slices"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
+	"github.com/tollgate-clearing/tollgate/internal/base/protofield"
 )
 
 // The server's bounds on a batch. One request must leave room for its tag, its serial and its length.
 const (
 	maxBatchRequests = 1024
 	maxBatchBytes    = 1 << 20
-	maxRequestBytes  = maxBatchBytes - 32
+	requestOverhead  = 32
+	maxRequestBytes  = maxBatchBytes - requestOverhead
 )
 
 // An outbox holds what has yet to be written. Whatever arrives during one write
@@ -25,26 +27,24 @@ type encodedBatch struct {
 	requests int
 }
 
-// tagged returns a batch of one encoded request. Such batches can be joined by appending their bytes.
-func tagged(request []byte, tag uint64) []byte {
+// post queues an encoded request. The caller holds the client's lock.
+func (c *Conn) post(request []byte, tag uint64) {
 	const batchRequests, requestTag = 2, 1 // their numbers in the proto file
-	size := protowire.SizeTag(requestTag) + protowire.SizeVarint(tag) + len(request)
-	b := make([]byte, 0, protowire.SizeTag(batchRequests)+protowire.SizeBytes(size))
-	b = protowire.AppendVarint(protowire.AppendTag(b, batchRequests, protowire.BytesType), uint64(size))
-	b = protowire.AppendVarint(protowire.AppendTag(b, requestTag, protowire.VarintType), tag)
-	return append(b, request...)
-}
-
-// post queues an encoded batch. The caller holds the client's lock.
-func (c *Conn) post(encoded []byte) {
 	o := &c.outbox
-	if n := len(o.batches); n > 0 && o.batches[n-1].hasRoom(encoded) {
-		last := &o.batches[n-1]
-		last.bytes = append(last.bytes, encoded...)
-		last.requests++
-	} else {
-		o.batches = append(o.batches, encodedBatch{encoded, 1})
+	if n := len(o.batches); n == 0 || !o.batches[n-1].hasRoom(request) {
+		o.batches = append(o.batches, encodedBatch{})
 	}
+	last := &o.batches[len(o.batches)-1]
+	w := protofield.Writer{Data: last.bytes}
+	if need := len(request) + requestOverhead; cap(w.Data)-len(w.Data) < need {
+		w.Data = slices.Grow(w.Data, 3*len(w.Data)+need)
+	}
+	start := w.Begin(batchRequests)
+	w.Uint(requestTag, tag)
+	w.Data = append(w.Data, request...)
+	w.End(start)
+	last.bytes = w.Data
+	last.requests++
 	c.startWriting()
 }
 
@@ -61,8 +61,8 @@ func (c *Conn) startWriting() {
 	}
 }
 
-func (b encodedBatch) hasRoom(encoded []byte) bool {
-	return b.requests < maxBatchRequests && len(b.bytes)+len(encoded) <= maxBatchBytes
+func (b encodedBatch) hasRoom(request []byte) bool {
+	return b.requests < maxBatchRequests && len(b.bytes)+len(request) <= maxRequestBytes
 }
 
 func (c *Conn) write() {

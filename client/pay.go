@@ -21,17 +21,21 @@ func (c *Client) FreshID(ctx context.Context, terms Terms) (PaymentID, error) {
 // NewID is like FreshID, but never waits, and so may use a time that is out of date. If the client has been cut off
 // since before a restore, the id may be answered Lost. If its machine has been suspended, the id may have expired.
 func (c *Client) NewID(terms Terms) PaymentID {
-	id := PaymentID{Proposer: c.Self(), Time: c.Time(), Key: NewKey()}
-	// A debit can be held only once it is signed. The proposer's are held while the
-	// voters think, wherever they are. Another's costs two rounds unless it is the anchor.
-	i := slices.IndexFunc(terms.Legs, func(l Leg) bool { return l.Amount < 0 && l.Signer != Terminal{} && l.Signer != id.Proposer })
+	self := c.Self()
+	return PaymentID{Proposer: self, Anchor: terms.anchor(self), Time: c.Time(), Key: NewKey()}
+}
+
+// A debit can be held only once it is signed. The proposer's are held while the
+// voters think, wherever they are. Another's costs two rounds unless it is the anchor.
+func (t *Terms) anchor(proposer Terminal) uint64 {
+	if len(t.Legs) == 0 {
+		return 0
+	}
+	i := slices.IndexFunc(t.Legs, func(l Leg) bool { return l.Amount < 0 && l.Signer != Terminal{} && l.Signer != proposer })
 	if i < 0 {
-		i = max(slices.IndexFunc(terms.Legs, func(l Leg) bool { return l.Amount < 0 }), 0)
+		i = max(slices.IndexFunc(t.Legs, func(l Leg) bool { return l.Amount < 0 }), 0)
 	}
-	if i < len(terms.Legs) {
-		id.Anchor = terms.Legs[i].Account
-	}
-	return id
+	return t.Legs[i].Account
 }
 
 // Pay proposes a payment and waits for its outcome. An abort is an outcome and
@@ -44,7 +48,9 @@ func (c *Client) NewID(terms Terms) PaymentID {
 // After ErrUnknown, call Pay again with the same id and terms, or Cancel, from
 // any terminal of the same member. Never pay again under a new id until this one has aborted.
 func (c *Client) Pay(ctx context.Context, id PaymentID, terms Terms) (Payment, error) {
-	return c.decide(ctx, id, payRequest(id, terms, true))
+	var result Result
+	c.PayEach(ctx, []Proposal{{id, terms}}, func(_ int, r Result) { result = r })
+	return result.Payment, result.Err
 }
 
 // Propose is Pay without the wait: it returns once the payment is logged. With
@@ -121,7 +127,7 @@ func (c *Client) VoteForMember(ctx context.Context, id PaymentID, v MemberVote) 
 			return p, err
 		}
 	}
-	request := voteKey{id, string(v.Digest), true}.request(v.Yes, v.Wait)
+	request := (&vote{id: id, digest: v.Digest, forMember: true, yes: v.Yes}).request(v.Wait)
 	if v.Wait {
 		return c.decide(ctx, id, request)
 	}
@@ -182,21 +188,25 @@ func (c *Client) Wait(ctx context.Context, id PaymentID) (Payment, error) {
 
 // decide sends a request, and follows the payment until its outcome.
 func (c *Client) decide(ctx context.Context, id PaymentID, request *pb.Request) (Payment, error) {
-	call, err := newCall(request)
+	var result Result
+	c.decideAll(ctx, 1, func(_ int, r Result) { result = r }, func(_ int, call *call, _ *writer) error {
+		call.id = id
+		return call.setMessage(request)
+	})
+	return result.Payment, result.Err
+}
+
+// outcome returns the result of a call about a payment, which has ended.
+func (c *Client) outcome(ctx context.Context, call *call) (Payment, error) {
+	if err := c.errorOf(ctx, call); err != nil {
+		return Payment{ID: call.id}, err
+	}
+	if call.payment.State == Aborted || bytes.Equal(call.digest, call.firstDigest) || call.original().GetStatus() != nil {
+		return call.payment, nil
+	}
+	p, err := c.afterOtherTerms(ctx, call.id, call.original())
 	if err != nil {
-		return Payment{ID: id}, err
-	}
-	call.Follows = true
-	if err := c.run(ctx, call); err != nil {
-		return Payment{ID: id}, err
-	}
-	last := call.response.GetPayment()
-	if last.GetState() == pb.State_STATE_ABORTED || request.GetStatus() != nil || bytes.Equal(last.GetDigest(), call.digest) {
-		return paymentFrom(last), nil
-	}
-	p, err := c.afterOtherTerms(ctx, id, request)
-	if err != nil {
-		return Payment{ID: id}, afterEffect(err)
+		return Payment{ID: call.id}, afterEffect(err)
 	}
 	return p, nil
 }

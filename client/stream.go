@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -9,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/tollgate-clearing/tollgate/proto/frame"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -18,7 +20,7 @@ import (
 type stream interface {
 	// send takes an encoded ClientBatch. If it fails, receive says why.
 	send(batch []byte) error
-	receive() (*pb.ServerBatch, error)
+	receive() (*serverBatch, error)
 	close()
 }
 
@@ -55,8 +57,15 @@ func (s grpcStream) send(batch []byte) error {
 	return s.call.Send(message)
 }
 
-func (s grpcStream) receive() (*pb.ServerBatch, error) { return s.call.Recv() }
-func (s grpcStream) close()                            { s.channel.Close() }
+func (s grpcStream) receive() (*serverBatch, error) {
+	message := new(emptypb.Empty) // so every field is unknown, and is kept as it came
+	if err := s.call.RecvMsg(message); err != nil {
+		return nil, err
+	}
+	return readBatch(message.ProtoReflect().GetUnknown())
+}
+
+func (s grpcStream) close() { s.channel.Close() }
 
 type frameStream struct {
 	tls *tls.Conn
@@ -88,14 +97,13 @@ func (s *frameStream) send(batch []byte) error {
 	return err
 }
 
-func (s *frameStream) receive() (*pb.ServerBatch, error) {
+func (s *frameStream) receive() (*serverBatch, error) {
 	kind, message, err := s.in.Next()
 	switch {
 	case err != nil:
 		return nil, err
 	case kind == frame.Batch:
-		batch := new(pb.ServerBatch)
-		return batch, proto.Unmarshal(message, batch)
+		return readBatch(bytes.Clone(message))
 	}
 	problem := new(pb.Problem)
 	if kind != frame.Problem || proto.Unmarshal(message, problem) != nil {

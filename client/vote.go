@@ -1,38 +1,48 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
+	"runtime"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/clientcore"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// voteMemory is how long a finished vote is remembered. A repeat that is delayed for longer is recognised by its date.
-const voteMemory = 10 * time.Second
+// A Ballot is an invitation, and the place for its answer. See [Config.VoteAll].
+type Ballot struct {
+	Invitation
+	Choice Choice
+	// Consent names what a Yes may give away, as [Config.Consent] does.
+	Consent Consent
 
-// voteStates tracks the invitations that the client is answering or has answered. The
-// cluster bounds how many are open. Finished ones are forgotten after voteMemory.
-type voteStates struct {
-	mu sync.Mutex
-	of map[voteKey]voteState
-	// Invariant: no invitation to a forgotten vote is dated after forgottenTo, which is in the cluster's time.
-	forgottenTo uint64
+	question *question // so that the program may sort its ballots
 }
 
-// A voteKey names what a vote is about. An id alone does not: a restore can lose a payment,
-// and its proposer can then give the same id other terms.
-type voteKey struct {
-	id        PaymentID
-	digest    string
-	forMember bool
+// A Choice answers an invitation.
+type Choice uint8
+
+const (
+	// Undecided casts no vote. If the invitation comes again, it is put to the program again.
+	Undecided Choice = iota
+	Yes
+	No
+)
+
+// A vote is about an id and a digest. An id alone would not do: a restore can lose
+// a payment, and its proposer can then give the same id other terms.
+type vote struct {
+	id             PaymentID
+	digest         []byte
+	forMember, yes bool
 }
 
-func (k voteKey) request(yes, wait bool) *pb.Request {
-	request := voteRequest(k.id, []byte(k.digest), yes, wait)
-	request.GetVote().ForMember = k.forMember
+func (v *vote) request(wait bool) *pb.Request {
+	request := voteRequest(v.id, v.digest, v.yes, wait)
+	request.GetVote().ForMember = v.forMember
 	return request
 }
 
@@ -44,138 +54,173 @@ func (c *Client) party(forMember bool) Terminal {
 	return c.Self()
 }
 
-type voteState uint8
-
-const (
-	thinking voteState = iota + 1
-	votedYes
-	votedNo
-)
-
-// take returns a vote's state. If it has none, take returns zero and sets it to thinking.
-func (vs *voteStates) take(key voteKey) voteState {
-	vs.mu.Lock()
-	defer vs.mu.Unlock()
-	if vs.of == nil {
-		vs.of = map[voteKey]voteState{}
-	}
-	b, known := vs.of[key]
-	if !known {
-		vs.of[key] = thinking
-	}
-	return b
+// A question is an invitation that the program has yet to answer.
+type question struct {
+	Invitation // as it arrived. The program gets a copy, which it may change.
+	key        voteKey
+	choice     Choice
 }
 
-func (vs *voteStates) mark(key voteKey, yes bool) {
-	vs.mu.Lock()
-	defer vs.mu.Unlock()
-	vs.of[key] = votedNo
-	if yes {
-		vs.of[key] = votedYes
+func (q *question) vote(yes bool) vote { return vote{q.ID, q.Digest, q.ForMember, yes} }
+
+// invited never asks the program twice, for it might answer differently, and a
+// terminal that votes both ways is recorded as a liar.
+func (c *Client) invited(invitations [][]byte, came time.Time) error {
+	var reader invitationReader
+	var repeats []vote
+	questions := make([]question, 0, len(invitations))
+	defer func() { c.questions.add(questions...) }()
+	for _, raw := range invitations {
+		invitation, asOf, err := reader.read(raw, came)
+		if err != nil {
+			return err
+		}
+		q := question{Invitation: invitation, key: keyOf(&invitation)}
+		switch choice, known, mayHaveForgotten := c.voteStates.take(q.key, asOf); {
+		case choice != Undecided:
+			repeats = append(repeats, q.vote(choice == Yes))
+		case known:
+		case mayHaveForgotten:
+			go c.askIfAwaited(q)
+		default:
+			questions = append(questions, q)
+		}
+	}
+	if len(repeats) > 0 {
+		go c.castAll(repeats, false, nil)
+	}
+	return nil
+}
+
+// askIfAwaited asks the cluster whether a payment still waits for this terminal's vote, and only then the program.
+func (c *Client) askIfAwaited(q question) {
+	ctx, cancel := context.WithDeadline(c.ctx, q.Deadline)
+	defer cancel()
+	p, err := c.Explain(ctx, q.ID)
+	if err == nil && p.State == Pending && p.Detail != nil &&
+		bytes.Equal(p.Detail.Digest, q.Digest) && slices.Contains(p.Detail.AwaitedVoters, c.party(q.ForMember)) {
+		c.questions.add(q)
+	} else {
+		c.voteStates.record(q)
 	}
 }
 
-func (vs *voteStates) forget(key voteKey) {
-	vs.mu.Lock()
-	defer vs.mu.Unlock()
-	delete(vs.of, key)
+// askedAtOnce is how many invitations are given goroutines for each thread, before whatever else can run has a turn.
+const askedAtOnce = 32
+
+// askAll puts questions to the program, in order, and no faster than the processors take them.
+//
+// Otherwise: a gateway is short of processor time; Go runs new goroutines ahead of the thousands that wait; some votes
+// stay quick, so the cluster cannot tell that the gateway is behind; the rest time out. journal/voters-that-are-behind.md has the runs.
+func (c *Client) askAll(questions []question) {
+	if c.cfg.VoteAll != nil {
+		for some := range slices.Chunk(questions, maxBatchRequests) {
+			go c.answer(some, c.ask(some, c.cfg.VoteAll))
+		}
+		return
+	}
+	for some := range slices.Chunk(questions, askedAtOnce*runtime.GOMAXPROCS(0)) {
+		for one := range slices.Chunk(some, 1) {
+			go func() { c.answer(one, c.ask(one, c.cfg.voteOne)) }()
+		}
+		runtime.Gosched()
+	}
 }
 
-// finish forgets, after voteMemory, a vote whose answer came at a time of the cluster's.
-// Its invitations are all dated before that, but for the little by which servers' clocks differ.
-func (vs *voteStates) finish(key voteKey, answeredAt uint64) {
-	const margin = uint64(voteMemory / 2 / time.Millisecond)
-	time.AfterFunc(voteMemory, func() {
-		vs.mu.Lock()
-		defer vs.mu.Unlock()
-		delete(vs.of, key)
-		vs.forgottenTo = max(vs.forgottenTo, answeredAt+margin)
+// voteOne is VoteAll, made of Vote and Consent.
+func (cfg *Config) voteOne(ctx context.Context, ballots []Ballot) {
+	b := &ballots[0]
+	yes, err := cfg.Vote(ctx, b.Invitation)
+	if yes && err == nil && cfg.Consent != nil {
+		b.Consent, err = cfg.Consent(ctx, b.Invitation)
+	}
+	switch {
+	case err != nil:
+	case yes:
+		b.Choice = Yes
+	default:
+		b.Choice = No
+	}
+}
+
+// ask returns the ballots that it has put to the program.
+func (c *Client) ask(questions []question, program func(context.Context, []Ballot)) []Ballot {
+	var memory invitationReader
+	now := time.Now()
+	last := now
+	ballots := make([]Ballot, 0, len(questions))
+	for i := range questions {
+		q := &questions[i]
+		// A client that is so short of time that it comes to an invitation too late must spend that time on the others.
+		if now.After(q.Deadline) {
+			continue
+		}
+		if q.Deadline.After(last) {
+			last = q.Deadline
+		}
+		ballots = append(ballots, Ballot{Invitation: memory.clone(q.Invitation), question: q})
+	}
+	if len(ballots) > 0 {
+		ctx, cancel := context.WithDeadline(c.ctx, last)
+		defer cancel()
+		program(ctx, ballots)
+	}
+	return ballots
+}
+
+// answer casts the votes in the ballots, and reports the outcomes.
+func (c *Client) answer(questions []question, ballots []Ballot) {
+	votes, keys, cast := make([]vote, 0, len(ballots)), make([]voteKey, 0, len(ballots)), make([]*Ballot, 0, len(ballots))
+	for i := range ballots {
+		b := &ballots[i]
+		if q := b.question; q != nil && q.choice == Undecided && b.Choice != Undecided {
+			q.choice = c.vetted(q, b)
+			votes = append(votes, q.vote(q.choice == Yes))
+			keys = append(keys, q.key)
+			cast = append(cast, b)
+		}
+	}
+	c.voteStates.record(questions...)
+	if len(votes) == 0 {
+		return
+	}
+	var tell func(int, Payment)
+	if c.cfg.Outcome != nil {
+		tell = func(i int, p Payment) { c.cfg.Outcome(cast[i].Invitation, p) }
+	}
+	c.castAll(votes, true, tell) // even late: a vote's answer is how the voter learns the outcome
+	c.voteStates.finish(keys, c.Time())
+}
+
+// castAll sends votes, and follows their payments if there is someone to tell. If a vote is lost, the invitation comes again or the payment times out.
+func (c *Client) castAll(votes []vote, wait bool, tell func(int, Payment)) {
+	done := func(i int, r Result) {
+		if tell != nil && r.Err == nil {
+			tell(i, r.Payment)
+		}
+	}
+	c.decideAll(c.ctx, len(votes), done, func(i int, call *call, w *writer) error {
+		call.id = votes[i].id
+		call.Kind = clientcore.KindOfVote
+		call.Follows = tell != nil
+		w.vote(&votes[i], wait)
+		return call.setWritten(w)
 	})
 }
 
-// mayHaveForgotten reports whether an invitation with this date may be to a vote that was cast and forgotten.
-func (vs *voteStates) mayHaveForgotten(asOf uint64) bool {
-	vs.mu.Lock()
-	defer vs.mu.Unlock()
-	return asOf != 0 && asOf <= vs.forgottenTo
-}
-
-// invited never asks the handler twice, for it might answer differently, and a
-// terminal that votes both ways is recorded as a liar.
-func (c *Client) invited(m *pb.Invitation) {
-	if c.cfg.Vote == nil {
-		return
+// vetted turns a yes that would give away too much into a no.
+func (c *Client) vetted(q *question, b *Ballot) Choice {
+	if b.Choice != Yes {
+		return No
 	}
-	id, now := idFrom(m.Id), time.Now()
-	key := voteKey{id, string(m.Digest), m.ForMember}
-	switch b := c.voteStates.take(key); b {
-	case thinking:
-	case votedYes, votedNo:
-		vote := key.request(b == votedYes, false)
-		go func() { _, _ = c.Do(c.ctx, vote) }() // if the vote is lost, the invitation comes again or the payment times out
-	default:
-		deadline := now.Add(time.Duration(m.RemainingMs) * time.Millisecond)
-		c.starter.start(func() {
-			c.participate(key, Invitation{ID: id, Terms: termsFrom(m.Terms), Digest: []byte(key.digest), Deadline: deadline, ForMember: m.ForMember}, m)
-		})
-	}
-}
-
-// stillAwaited asks the cluster whether a payment still waits for this terminal's vote.
-func (c *Client) stillAwaited(key voteKey) bool {
-	p, err := c.Explain(c.ctx, key.id)
-	if err != nil || p.State != Pending || p.Detail == nil {
-		return false
-	}
-	return string(p.Detail.Digest) == key.digest && slices.Contains(p.Detail.AwaitedVoters, c.party(key.forMember))
-}
-
-func (c *Client) participate(key voteKey, invitation Invitation, m *pb.Invitation) {
-	// A client that is so short of time that it comes to an invitation too late must spend that time on the others.
-	if time.Now().After(invitation.Deadline) || c.voteStates.mayHaveForgotten(m.AsOf) && !c.stillAwaited(key) {
-		c.voteStates.forget(key)
-		return
-	}
-	ctx, cancel := context.WithDeadline(c.ctx, invitation.Deadline)
-	yes, err := c.chooseVote(ctx, invitation, m.Terms)
-	cancel()
-	if err != nil {
-		c.voteStates.forget(key)
-		return
-	}
-	c.voteStates.mark(key, yes)
-	defer func() { c.voteStates.finish(key, c.Time()) }()
-
-	// A late vote is still sent: its answer is how the voter learns the outcome.
-	vote := key.request(yes, true)
-	if c.cfg.Outcome == nil {
-		_, _ = c.Do(c.ctx, vote) // if the vote is lost, the invitation comes again or the payment times out
-	} else if p, err := c.decide(c.ctx, key.id, vote); err == nil {
-		c.cfg.Outcome(invitation, p)
-	}
-}
-
-// chooseVote asks the application, and turns a yes that would give away too much into a no.
-// It judges the terms as they arrived, since the application may change its copy.
-func (c *Client) chooseVote(ctx context.Context, invitation Invitation, terms *pb.Terms) (yes bool, err error) {
-	yes, err = c.cfg.Vote(ctx, invitation)
-	if !yes || err != nil {
-		return false, err
-	}
-	var consent Consent
-	if c.cfg.Consent != nil {
-		consent, err = c.cfg.Consent(ctx, invitation)
-		if err != nil {
-			return false, err
-		}
-	}
-	why := consent.Check(c.party(invitation.ForMember), termsFrom(terms))
+	why := b.Consent.Check(c.party(q.ForMember), q.Terms)
 	switch {
 	case why == nil:
+		return Yes
 	case c.cfg.Overruled != nil:
-		c.cfg.Overruled(invitation, why)
+		c.cfg.Overruled(b.Invitation, why)
 	default:
-		slog.Warn("tollgate: voting no in place of yes; see Config.Consent", "payment", invitation.ID, "why", why)
+		slog.Warn("tollgate: voting no in place of yes; see Config.Consent", "payment", q.ID, "why", why)
 	}
-	return why == nil, nil
+	return No
 }

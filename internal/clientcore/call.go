@@ -28,6 +28,9 @@ type Kind struct {
 	Reads, Votes bool
 }
 
+// KindOfVote is for a driver that writes votes straight to bytes. A payment without fences has the zero Kind.
+var KindOfVote = Kind{Finishing: true, Votes: true}
+
 // KindOf classifies a request. One that has a serial already keeps it.
 func KindOf(r *pb.Request) Kind {
 	switch body := r.GetBody().(type) {
@@ -40,7 +43,7 @@ func KindOf(r *pb.Request) Kind {
 	case *pb.Request_Cancel:
 		return Kind{Finishing: true}
 	case *pb.Request_Vote:
-		return Kind{Finishing: true, Votes: true}
+		return KindOfVote
 	case *pb.Request_Await, *pb.Request_Renew:
 		return Kind{Finishing: true, Urgent: true}
 	case *pb.Request_Status, *pb.Request_GetAccount, *pb.Request_Statement, *pb.Request_Feed, *pb.Request_Inspect,

@@ -118,7 +118,7 @@ var encoders = []struct {
 		}
 	}},
 	{"standard", func(e *Encoder, r *reply) {
-		e.data = must(proto.MarshalOptions{}.MarshalAppend(e.data[:0], r.message()))
+		e.w.Data = must(proto.MarshalOptions{}.MarshalAppend(e.w.Data[:0], r.message()))
 	}},
 }
 
