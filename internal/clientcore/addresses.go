@@ -11,7 +11,7 @@ import (
 // nextAddress picks at random among the best addresses that have not been tried. When all have, it begins again.
 func (c *Client) nextAddress() string {
 	switch {
-	case c.wants == toGoHome, c.address == "" && c.home != "":
+	case c.wants.isForHome(), c.address == "" && c.home != "":
 		return c.home
 	case c.proxy != "" && !c.first.speaks() && (c.attempts%2 == 0) == (c.first == nil):
 		// A balancer may be the only way in, so it has every other turn. It has the first unless it is silent, as another name for a frozen server would be.

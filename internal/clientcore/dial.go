@@ -29,9 +29,12 @@ var (
 	whileDrained    = &need{[]Time{10 * sec}}
 	// Faults drive clients from whole sites, and after a blackout they pile up at the doors that open first. So each returns, once the rush is over.
 	toGoHome = &need{[]Time{90 * sec}}
+	// A door has given the client another home. Doors send only so many at a time.
+	whenSent = &need{[]Time{0}}
 )
 
 func (n *need) isForReach() bool { return n == forShard || n == forWaiter }
+func (n *need) isForHome() bool  { return n == toGoHome || n == whenSent }
 
 const (
 	// DialLimit is the longest that a driver should wait for TCP to connect, unless Config.Silence is longer.
@@ -54,7 +57,8 @@ type dialler struct {
 	stretch  float64 // of the pause since then
 
 	address      string // in use, or tried last
-	home         string // where it first settled
+	home         string // where it first settled, or was last sent
+	sent         bool   // there, and has yet to try it
 	proxy        string // an address that has served, and is no server's own
 	asked        bool   // for a stream, with no call to send
 	barred       bool   // it opens none until it is next used
@@ -99,6 +103,8 @@ func (c *Client) need(now Time) *need {
 		return whileCutOff
 	case c.lacksShard(now):
 		return forShard
+	case c.sent:
+		return whenSent
 	case first.welcome.Draining:
 		return whileDrained
 	case c.config.Standby && c.second == nil && slices.ContainsFunc(first.welcome.Standbys, c.mayUseServer):
@@ -192,7 +198,7 @@ func (c *Client) dialAt() Time {
 func (c *Client) dial(now Time) {
 	c.hadStandby = c.hadStandby || c.wants == forFirstStandby
 	c.pauseDialling(now)
-	if c.wants == toGoHome && c.second != nil && c.second.Address == c.home {
+	if c.wants.isForHome() && c.second != nil && c.second.Address == c.home {
 		c.goHome(now)
 		c.arrange(now)
 		return
@@ -280,7 +286,7 @@ func (c *Client) improves(s *Stream) bool {
 		return true
 	case s.cutOff():
 		return false
-	case s.need == toGoHome, s.need == whileDrained:
+	case s.need.isForHome(), s.need == whileDrained:
 		return !c.first.reachesBeyond(s)
 	}
 	return c.second == nil || s.reachesBeyond(c.second) && s.reachesBeyond(c.first)
@@ -303,19 +309,25 @@ func (c *Client) admit(now Time, s *Stream) {
 		c.putFirst(now, s)
 		return
 	}
+	if old := c.first; s.need.isForHome() && c.second != nil && c.second.standsByFor(s) && !old.standsByFor(s) { // it moves within a site, and keeps its standby
+		c.putFirst(now, s)
+		c.stopFollowing(now, old)
+		return
+	}
 	if c.second != nil {
 		c.retire(now, c.second)
 	}
 	c.second = s
 	c.first.expect(now)
 	c.hurryRefused(now)
-	if s.need == toGoHome {
+	if s.need.isForHome() {
 		c.goHome(now)
 	}
 }
 
 // goHome costs no call a wait: the new stream is open before the old one stops taking calls, and the old one answers what it has.
 func (c *Client) goHome(now Time) {
+	c.sent = false
 	if c.second.looks == 0 && !c.first.reachesBeyond(c.second) {
 		c.swap(now, false)
 	}

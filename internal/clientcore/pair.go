@@ -91,6 +91,7 @@ func (c *Client) putFirst(now Time, s *Stream) {
 	c.first = s
 	c.welcome = s.welcome
 	c.address = s.Address
+	c.sent = false
 	s.need = nil
 	s.trust()
 	c.hurryRefused(now)

@@ -139,7 +139,7 @@ func (o options) words(name string) []string {
 
 func (o options) batch(address string) Batch {
 	b := Batch{Window: uint32(o.number("window")), BehindMs: uint32(o.number("behind")),
-		Leave: o.has("leave"), TakeOver: o.has("take_over"), Check: o.has("check"), Invited: o.has("invited")}
+		Leave: o.has("leave"), TakeOver: o.has("take_over"), Check: o.has("check"), MoveTo: o["move_to"], Invited: o.has("invited")}
 	if o.has("missing") {
 		b.Reach = &pb.Reach{Missing: o.numbers("missing"), Instead: o.words("instead"), CutOff: o.has("cut_off")}
 	}

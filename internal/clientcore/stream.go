@@ -99,13 +99,14 @@ type Batch struct {
 	Time                   uint64
 	TimeIsGuess            bool
 	Leave, TakeOver, Check bool
+	MoveTo                 string
 	Invited                bool // it has an invitation
 }
 
 // BatchOf leaves out the responses, which the driver reports one by one.
 func BatchOf(b *pb.ServerBatch) Batch {
 	return Batch{Welcome: b.Welcome, Window: b.Window, BehindMs: b.BehindMs, Reach: b.Reach, Time: b.Time, TimeIsGuess: b.TimeIsGuess,
-		Leave: b.Leave, TakeOver: b.TakeOver, Check: b.Check, Invited: len(b.Invitations) > 0}
+		Leave: b.Leave, TakeOver: b.TakeOver, Check: b.Check, MoveTo: b.MoveTo, Invited: len(b.Invitations) > 0}
 }
 
 // Heard takes each batch after a stream's first, even an empty one.
@@ -122,6 +123,10 @@ func (c *Client) Heard(now Time, s *Stream, b Batch) {
 	c.note(now, s, b)
 	if len(b.Welcome.GetServers()) > 0 {
 		c.learn(s, b.Welcome)
+	}
+	if b.MoveTo != "" && s == c.first && s.Address != c.proxy && c.mayUse(b.MoveTo) {
+		c.home = b.MoveTo
+		c.sent = true
 	}
 	c.invited = c.invited || b.Invited
 	switch {
@@ -170,6 +175,7 @@ func (c *Client) closeStream(now Time, s *Stream) {
 		return
 	}
 	s.closed = true
+	c.sent = c.sent && s.need != whenSent
 	c.streams = slices.DeleteFunc(c.streams, func(other *Stream) bool { return other == s })
 	c.out.Close(s)
 	c.retire(now, s)

@@ -19,7 +19,7 @@ const (
 
 	serverWelcome, serverResponses, serverInvitations, serverOutcomes  = 1, 2, 3, 4
 	serverLeave, serverTakeOver, serverWindow, serverTime, serverCheck = 5, 6, 7, 8, 9
-	serverTimeIsGuess, serverBehind, serverReach                       = 10, 11, 12
+	serverTimeIsGuess, serverBehind, serverReach, serverMoveTo         = 10, 11, 12, 50
 
 	requestTag, requestVote, requestStatus, requestAcquire      = 1, 3, 5, 10
 	responseTag, responseProblem, responsePayment, responseMore = 1, 2, 3, 15

@@ -176,6 +176,8 @@ func (s *session) readBatch(batch []byte) (b clientcore.Batch) {
 			b.Leave = v.number != 0
 		case field == serverTakeOver:
 			b.TakeOver = v.number != 0
+		case field == serverMoveTo:
+			b.MoveTo = string(v.bytes)
 		case field == serverCheck:
 			b.Check = v.number != 0
 		case field == serverInvitations:

@@ -3,7 +3,7 @@ package overload
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
+	"strconv"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -159,7 +159,7 @@ func (c *client) ended(conn *connection) {
 // The rest are the core's effects.
 
 func (c *client) Connect(s stream, limit time.Duration) {
-	server := c.servers[slices.Index(c.addresses, s.Address)]
+	server := c.servers[must(strconv.Atoi(s.Address))-1]
 	conn := &connection{server: server, client: c, stream: s}
 	s.Data = conn
 	if c.scene.lightAgain(server.id, c.now) > c.now+clientcore.DialLimit {

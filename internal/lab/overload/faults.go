@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 )
 
 // A Fault befalls some servers for a span.
@@ -29,6 +30,8 @@ const (
 	Isolated
 	// Slow servers take slowBy times as long over everything.
 	Slow
+	// Starved servers report that their hosts withhold half of their time. They are no slower for that.
+	Starved
 )
 
 const (
@@ -67,6 +70,9 @@ func (w *world) plan(f Fault) {
 		case Killed:
 			w.at(f.During.From, func() { w.servers[id-1].kill() })
 			w.at(f.During.To, func() { w.boot(id, election) })
+		case Starved:
+			w.at(f.During.From, func() { w.servers[id-1].machine.Mesh.SetProcessors(peer.Processors{Withheld: 50}) })
+			w.at(f.During.To, func() { w.servers[id-1].machine.Mesh.SetProcessors(peer.Processors{}) })
 		case Slow:
 			w.at(f.During.From, func() { w.servers[id-1].slow = true })
 			w.at(f.During.To, func() { w.servers[id-1].slow = false })

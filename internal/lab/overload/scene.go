@@ -23,6 +23,7 @@ type Scene struct {
 	Seed   uint64
 	Length time.Duration
 	Shards int // at least one
+	Doors  int // further servers that are only doors, and then take all the terminals
 	Limits domain.Limits
 	Faults []Fault
 	// Reset, unless zero, is when every terminal loses its connections.
@@ -68,6 +69,8 @@ type Seen struct {
 	Pings                int
 	// Hanging counts the payments that had not ended when the scene did.
 	Hanging int
+	// EndedAt counts its clients by the server that they used last.
+	EndedAt map[domain.MachineID]int
 
 	handshakes []time.Duration
 	payments   []payment
@@ -84,10 +87,8 @@ func (s Scene) Run() []*Seen {
 	var shardOf []domain.ShardID
 	for i := range max(s.Shards, 1) * replicas {
 		shardOf = append(shardOf, domain.ShardID(i/replicas))
-		w.addresses = append(w.addresses, strconv.Itoa(i+1))
 	}
-	w.topology = domain.NewTopology(shardOf)
-	w.servers = make([]*server, len(shardOf))
+	w.layOut(domain.OneEach(shardOf))
 	for id := range domain.ShardID(w.topology.Shards()) {
 		w.shards = append(w.shards, shard.Load(id, w.topology, rows.Memory{}))
 	}
@@ -111,13 +112,14 @@ func (s Scene) Run() []*Seen {
 	w.now = 0
 
 	var seen []*Seen
+	var clients []*client
 	first := 1
 	for i := range s.Crowds {
 		crowd := &s.Crowds[i]
-		seen = append(seen, new(Seen))
+		seen = append(seen, &Seen{EndedAt: map[domain.MachineID]int{}})
 		doors := crowd.Doors
 		if doors == nil {
-			doors = w.topology.Machines()
+			doors = w.doors
 		}
 		for n := range crowd.Clients {
 			c := &client{world: w, crowd: crowd, seen: seen[i], identity: identity.Terminal(domain.Terminal(crowd.Member, uint32(first+n)))}
@@ -126,11 +128,33 @@ func (s Scene) Run() []*Seen {
 				c.identity.Role = identity.RoleGateway
 			}
 			c.start(doors[(first+n)%len(doors)])
+			clients = append(clients, c)
 		}
 		first += crowd.Clients
 	}
 	w.runUntil(s.Length)
+	for _, c := range clients {
+		c.seen.EndedAt[domain.MachineID(c.core.Welcome().GetServer())]++
+	}
 	return seen
+}
+
+// layOut adds the scene's doors to a layout.
+func (w *world) layOut(l domain.Layout) {
+	w.doors = l.Machines
+	for range w.scene.Doors {
+		l.Machines = append(l.Machines, domain.MachineID(len(l.Machines)+1))
+		l.Doors = append(l.Doors, domain.MachineID(len(l.Machines)))
+		w.doors = l.Doors
+	}
+	for i, id := range l.Machines {
+		if !slices.Contains(w.doors, id) {
+			id = w.doors[i%len(w.doors)]
+		}
+		w.addresses = append(w.addresses, strconv.Itoa(int(id)))
+	}
+	w.topology = must(domain.TopologyOf(l))
+	w.servers = make([]*server, len(l.Machines))
 }
 
 func (s *Seen) add(due, done time.Duration, outcome domain.State) {
@@ -139,8 +163,11 @@ func (s *Seen) add(due, done time.Duration, outcome domain.State) {
 
 // Together returns what several crowds saw.
 func Together(crowds ...*Seen) *Seen {
-	all := new(Seen)
+	all := &Seen{EndedAt: map[domain.MachineID]int{}}
 	for _, s := range crowds {
+		for id, n := range s.EndedAt {
+			all.EndedAt[id] += n
+		}
 		all.Refusals += s.Refusals
 		all.Unanswered += s.Unanswered
 		all.Pings += s.Pings

@@ -77,7 +77,8 @@ func (w *world) boot(id domain.MachineID, election time.Duration) {
 	s.greeter = s.newTask(s.greet)
 	s.door = door.NewSimulated(door.Config{Server: id, Topology: w.topology, Limits: w.scene.Limits, Keys: keys(), Backend: s, Log: discard,
 		Addresses: func(bool) []string { return w.addresses }, Standbys: s.otherSites, Registry: metrics.NewRegistry(),
-		Gate: accept.NewGate(func() int { return 1 }, discard)}, s)
+		Unwanted: func(bool) bool { return !slices.Contains(w.doors, id) },
+		Gate:     accept.NewGate(func() int { return 1 }, discard)}, s)
 	s.machine = node.NewMachine(node.Config{Self: id, Release: version.This, Topology: w.topology, Limits: w.scene.Limits, Pace: pace, Wire: wire{s},
 		Terminals: s.door, Clock: s, Rand: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Log: discard, WakeMesh: s.poller.wake})
 	for _, replica := range w.topology.ReplicasOn(id) {
@@ -106,7 +107,7 @@ func (s *server) kill() {
 
 // otherSites takes each replica of a shard to be in a site of its own.
 func (s *server) otherSites() []domain.MachineID {
-	return slices.DeleteFunc(slices.Clone(s.world.topology.Machines()), func(id domain.MachineID) bool { return id%replicas == s.id%replicas })
+	return slices.DeleteFunc(slices.Clone(s.world.doors), func(id domain.MachineID) bool { return id%replicas == s.id%replicas })
 }
 
 // pass is a poller's: it reads the other servers, then terminals for a slice of time, and then sends what has gathered.

@@ -48,7 +48,8 @@ type world struct {
 	scene       *Scene
 	topology    *domain.Topology
 	addresses   []string
-	servers     []*server // the latest run of each
+	doors       []domain.MachineID // the servers for terminals
+	servers     []*server          // the latest run of each
 	shards      []*shard.Shard
 	term        uint64
 	lastAccount domain.AccountID

@@ -1,11 +1,15 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
 // gatheredStory has some shards on one trio, whose machines are preferred in the order 2, 3, 1.
@@ -111,5 +115,74 @@ func TestLeadersLeaveAStarvedMachineAndReturnEverMoreSeldom(t *testing.T) {
 		s.within(3*time.Second, "the next machine leads", func() bool { return s.ledOn(3) == 1 })
 		s.throughout(absence-time.Second, "that one leads", func() bool { return s.ledOn(3) == 1 })
 		s.within(10*time.Second, "the first is tried again", func() bool { return s.ledOn(2) == 1 })
+	}
+}
+
+// Each payment has a voter, and a credit on another shard. Terminals sit beside the doors that are not far from the leaders, to which the others would send them.
+func TestSitesThatAre20MillisecondsApart(t *testing.T) {
+	t.Parallel()
+	const shards, sites, ms = 6, 3, time.Millisecond
+	shape := calm(shards, sites)
+	shape.latency, shape.syncTime = 150*time.Microsecond, 400*time.Microsecond
+	shape.logFileBytes, shape.keepEntries = 4<<20, 60_000
+	file := clusterfile.Layout{Shards: shards, Replicas: sites, Port: clusterfile.DefaultPort}
+	for i := range shards * sites {
+		file.Hosts = append(file.Hosts, clusterfile.ParseHost(fmt.Sprintf("h%d=site%d", i, i%sites)))
+	}
+	config, err := clusterfile.New(file)
+	must(err)
+	shape.founding = config.Layout()
+	w := emptyWorld(t, shape)
+	for _, a := range w.hosts {
+		for _, b := range w.hosts {
+			if config.Server(a.id).Site != config.Server(b.id).Site {
+				w.network.path(a, b).delay = 10 * ms
+			}
+		}
+	}
+	s := storyOf(t, w.begin())
+	s.runFor(30 * time.Second)
+
+	var doors []*server
+	var voters []*terminal
+	thinking := map[domain.PaymentID]time.Duration{}
+	for _, door := range s.hosts {
+		if door.door().core.Mesh.DistanceToLeaders() >= domain.Far {
+			continue
+		}
+		voter := s.addTerminal(domain.Terminal(s.bob.id.Member(), 100+uint32(door.id)))
+		voter.listen(door)
+		voter.invited = func(i *domain.Invitation) {
+			s.after(thinking[i.ID], func() { voter.send(door, &call.Vote{ID: i.ID, Digest: i.Digest, Yes: true, Wait: true}, ignore) })
+		}
+		doors, voters = append(doors, door), append(voters, voter)
+	}
+	if len(doors) != shards {
+		t.Fatalf("%d doors are near the leaders, and a site has %d", len(doors), shards)
+	}
+
+	const perSecond, payments = 1800, 2700
+	var waits []time.Duration
+	for i := range payments {
+		payer := s.addTerminal(domain.Terminal(s.alice.id.Member(), 1000+uint32(i)))
+		s.soon(payments*time.Second/perSecond, func() {
+			from, began := s.rand.IntN(shards), s.now
+			pay := s.transfer(payer, s.account(from, 0), s.account((from+1+s.rand.IntN(shards-1))%shards, 0))
+			pay.Terms.Legs[0].Amount, pay.Terms.Legs[1].Amount = -1, 1
+			needing(pay, pick(s.world, voters...))
+			pay.Wait = true
+			thinking[pay.ID] = s.between(20*ms, 80*ms)
+			payer.send(pick(s.world, doors...), pay, func(answer call.Answer) {
+				if p, ok := answer.(*domain.Payment); ok && p.State == domain.Committed {
+					waits = append(waits, s.now-began-thinking[pay.ID])
+				}
+			})
+		})
+	}
+	s.within(3*time.Second, "all have committed", func() bool { return len(waits) == payments })
+	slices.Sort(waits)
+	t.Logf("the p50 is %v, and the p99 %v", waits[payments/2], waits[payments*99/100])
+	if waits[payments/2] > 80*ms {
+		t.Error("that is over 80 ms")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
@@ -32,16 +33,13 @@ func NewFailureDetector(m *Mesh) *FailureDetector {
 func (d *FailureDetector) Silent() (silent []domain.MachineID) {
 	m := d.mesh
 	now := m.clock.Now()
-	quiet := func(id domain.MachineID) time.Duration {
-		return now + silence - time.Duration(max(m.path(id).alive.Load(), m.path(id).heard.Load()))
-	}
 	for _, id := range m.topology.Machines() {
-		if id != m.self && (quiet(id) >= silence || m.saidToBeDark(id)) {
+		if id != m.self && (m.quiet(id, now) >= silence || m.saidToBeDark(id)) {
 			silent = append(silent, id)
 		}
 	}
 	reaches := func(id domain.MachineID) bool {
-		return id == m.self || quiet(id) < lately && !slices.Contains(silent, id)
+		return id == m.self || m.quiet(id, now) < lately && !slices.Contains(silent, id)
 	}
 	if m.topology.CutOff(reaches) || now-d.looked > lately {
 		d.inTouch = now
@@ -51,4 +49,71 @@ func (d *FailureDetector) Silent() (silent []domain.MachineID) {
 		return nil
 	}
 	return silent
+}
+
+// A machine that is only a door has no leader of its own to find it dark. But every leader keeps sending it answers and invitations.
+
+// findDarkDoors returns those that neither acknowledge nor send anything. One that is merely slow, as with handshakes, goes on
+// sending, and its terminals would only make the next slow. If most are late, the fault is more likely this machine's.
+func (m *Mesh) findDarkDoors(now time.Duration) reach {
+	if m.topology.DoorOnly(m.self) {
+		return ""
+	}
+	var dark []byte
+	doors, late := 0, 0
+	for _, id := range m.topology.Machines() {
+		if !m.topology.DoorOnly(id) {
+			continue
+		}
+		lateness := m.path(id).lateness.Load()
+		doors++
+		late += int(min(lateness, 1))
+		if i := int(id - 1); lateness >= Dark && m.quiet(id, now) >= Dark*leastPatience {
+			dark = append(dark, make([]byte, i/8+1-len(dark))...)
+			dark[i/8] |= 1 << (i % 8)
+		}
+	}
+	if 2*late > doors {
+		return ""
+	}
+	return reach(dark)
+}
+
+// doorSaidToBeDark wants the word of two machines, unless one has all the leaders.
+func (m *Mesh) doorSaidToBeDark(door domain.MachineID) bool {
+	accusers := 0
+	for _, id := range m.topology.Holders() {
+		if r := m.path(id).report.Load(); r.DarkDoors.has(door) && m.Alive(id) {
+			accusers++
+			if accusers == 2 || int(r.Leads) == m.topology.Shards() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// A Probe asks only to be acknowledged.
+type Probe struct{}
+
+func (*Probe) Fields(*codec.Coder) {}
+
+// probeDoors is for a mate that has just turned late, whose whole site may be lost. Otherwise: that site had
+// the leaders; nobody else has anything to tell its doors; so they are missed only a while after the elections.
+func (m *Mesh) probeDoors(now time.Duration) {
+	justLate := func(id domain.MachineID) bool { return m.path(id).lateness.Load() == 1 }
+	if now < m.probeAt || !slices.ContainsFunc(m.topology.Mates(m.self), justLate) {
+		return
+	}
+	m.probeAt = now + pingEvery
+	for _, id := range m.topology.Machines() {
+		if m.topology.DoorOnly(id) {
+			m.Send(id, &Probe{})
+		}
+	}
+}
+
+// quiet returns for how long nothing has come from a machine.
+func (m *Mesh) quiet(id domain.MachineID, now time.Duration) time.Duration {
+	return now + silence - time.Duration(max(m.path(id).alive.Load(), m.path(id).heard.Load()))
 }

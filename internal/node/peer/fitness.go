@@ -3,6 +3,8 @@ package peer
 import (
 	"slices"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
 const (
@@ -21,8 +23,8 @@ const (
 type Fitness struct {
 	// Distance is the least round trip to the nearest majority of its machine's mates.
 	Distance time.Duration
-	// RoundTrip is the median, over the machines that lead and its machine's mates, of the time until they acknowledge its packets. One of
-	// them that is in trouble does not raise it. It rises when this machine goes dark, loses packets or is short of processor time.
+	// RoundTrip is the median, over the machines that lead and its machine's mates, of how much later than at best they acknowledge its
+	// packets. One of them that is in trouble does not raise it. It rises when this machine goes dark, loses packets or is short of processor time.
 	RoundTrip time.Duration
 	Sync      time.Duration // of its disk
 	Withheld  uint32        // as in Processors
@@ -63,4 +65,20 @@ func remember(old, measured, elapsed time.Duration) time.Duration {
 		within = fallIn
 	}
 	return old + time.Duration(float64(measured-old)*min(float64(elapsed)/float64(within), 1))
+}
+
+// distanceToMost returns the least round trip within which most of some machines are, or 0 if there are none.
+func (m *Mesh) distanceToMost(machines []domain.MachineID) time.Duration {
+	if len(machines) == 0 {
+		return 0
+	}
+	distances := make([]time.Duration, 0, 8)
+	for _, id := range machines {
+		p := m.path(id)
+		p.sending.Lock()
+		distances = append(distances, p.least.Get())
+		p.sending.Unlock()
+	}
+	slices.Sort(distances)
+	return distances[len(distances)/2]
 }

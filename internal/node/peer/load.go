@@ -47,6 +47,9 @@ func (r *Report) load() Load {
 // Crowded reports whether work is likely to wait for a processor.
 func (l Load) Crowded() bool { return l.percentWith(0) > crowdedAt }
 
+// Roomy reports whether the machine is far from crowded.
+func (l Load) Roomy() bool { return l.percentWith(0) <= roomUpTo }
+
 // HasRoomFor reports whether the machine would be far from crowded with one of another's leads.
 func (l Load) HasRoomFor(giver Load) bool { return l.percentWith(giver.leadCost()) <= roomUpTo }
 

@@ -140,6 +140,7 @@ type Mesh struct {
 
 	// These belong to Tick. It has been called on time ever since awakeSince.
 	tickedAt, awakeSince time.Duration
+	probeAt              time.Duration   // the soonest that doors may be probed again
 	beat                 time.Duration   // how often pingEvery had passed in the phase
 	delays               []time.Duration // scratch space
 }

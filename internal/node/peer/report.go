@@ -18,6 +18,8 @@ type Report struct {
 	Witnessing          time.Duration // the longest that it has lately taken to answer as a witness
 	Reach               reach         // the machines that it reaches directly
 	AlsoHears           reach         // and the others whose packets reach it directly
+	DarkDoors           reach         // of the machines that are only doors
+	Door                DoorReport
 	// Admission changes whenever the machine learns more of whom a door must keep out.
 	Admission uint64
 	Replicas  []ReplicaReport // those that run, in order
@@ -42,6 +44,8 @@ func (r *Report) Fields(c *codec.Coder) {
 	inUnits(c, &r.Witnessing, time.Millisecond)
 	c.String((*string)(&r.Reach))
 	c.String((*string)(&r.AlsoHears))
+	c.String((*string)(&r.DarkDoors))
+	r.Door.Fields(c)
 	codec.Uint(c, &r.Admission)
 	codec.Slice(c, &r.Replicas)
 	codec.Uint(c, &r.Leads)

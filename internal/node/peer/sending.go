@@ -160,6 +160,7 @@ func (m *Mesh) Tick() {
 	for _, id := range m.topology.Machines() {
 		m.tickPath(id, now, onBeat)
 	}
+	m.probeDoors(now)
 	if news := m.measure(now, elapsed); news {
 		m.tellAll()
 	}
@@ -176,6 +177,10 @@ func (m *Mesh) measure(now, elapsed time.Duration) (news bool) {
 	m.own.Reach, m.own.AlsoHears = m.measureReach(now)
 	m.own.Witnessing = m.Witnessing.read(now)
 	m.own.RoundTrip = usualRoundTrip(m.own.RoundTrip, m.delays, elapsed)
+	m.own.Distance = m.distanceToMost(m.topology.Mates(m.self))
+	darkDoors := m.findDarkDoors(now)
+	news = news || darkDoors != m.own.DarkDoors
+	m.own.DarkDoors = darkDoors
 	for _, port := range m.ports {
 		darker := port.measure(now, elapsed)
 		news = news || darker
@@ -206,7 +211,7 @@ func (m *Mesh) tickPath(to domain.MachineID, now time.Duration, onBeat bool) {
 	// to doors, and its followers to leaders; so each replica seems unfit as soon as it leads.
 	yardstick := slices.Contains(m.topology.Mates(m.self), to) || m.LeadsAny(to)
 	if yardstick && everHeard && !m.saidToBeDark(to) {
-		m.delays = append(m.delays, p.delay(now, m.awakeSince))
+		m.delays = append(m.delays, max(p.delay(now, m.awakeSince)-p.least.Get(), 0))
 	}
 }
 

@@ -32,6 +32,8 @@ func (h *Header) dropClaims() {
 }
 
 func (r *Report) dropClaims() {
+	r.DarkDoors = ""
+	r.Door.Open = false
 	for i := range r.Replicas {
 		r.Replicas[i].Leads = 0
 	}

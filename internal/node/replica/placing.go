@@ -13,19 +13,13 @@ import (
 // This file says which replica should lead: the first in the order that the layout prefers, of those that are
 // fit and have processor time to spare. So leaders gather, and most of what they tell each other stays within a machine or a site.
 
-const (
-	// A leader moves for the sake of place or load only at its shard's moment in each placingRound. Otherwise: all of a
-	// machine's leaders find it crowded at once; all leave before it is measured again; so the next machine is crowded.
-	placingRound = 8 * time.Second
-	// A replica that gives way is not handed the lead back for firstAbsence, and for twice as long each time after.
-	// Otherwise: a machine is sound only while it follows; so it is handed the lead; so it gives way again.
-	firstAbsence, longestAbsence = time.Minute, 16 * time.Minute
-)
+// A leader moves for the sake of place or load only at its shard's moment in each placingRound. Otherwise: all of a
+// machine's leaders find it crowded at once; all leave before it is measured again; so the next machine is crowded.
+const placingRound = 8 * time.Second
 
 type placing struct {
 	round   time.Duration // the number of the last placingRound in which its moment came
-	absence time.Duration // the last
-	backAt  time.Duration // when that ends
+	absence peer.Absence
 }
 
 // leadOrder returns all the replicas in the order in which they should campaign. Those that
@@ -117,14 +111,7 @@ func (r *Replica) GiveWay(to domain.ReplicaID) *domain.Problem {
 	if problem := r.HandOver(to); problem != nil {
 		return problem
 	}
-	p, now := &r.placing, r.Clock.Now()
-	switch {
-	case p.absence == 0 || now-p.backAt >= longestAbsence:
-		p.absence = firstAbsence
-	case now >= p.backAt: // or else this repeats an attempt
-		p.absence = min(2*p.absence, longestAbsence)
-	}
-	p.backAt = now + p.absence
-	r.Network.BeAbsentUntil(p.backAt)
+	r.placing.absence.Begin(r.Clock.Now())
+	r.Network.BeAbsentUntil(r.placing.absence.Until)
 	return nil
 }

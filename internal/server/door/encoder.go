@@ -32,4 +32,5 @@ func (e *encoder) batch(m *mail) {
 	e.Signals(m.leave, m.takeOver, m.check, uint32(m.window), m.time)
 	e.TimeIsGuess(m.guess)
 	e.Trouble(m.behind, m.reach)
+	e.MoveTo(m.moveTo)
 }

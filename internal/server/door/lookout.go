@@ -33,6 +33,7 @@ type Lookout struct {
 	mesh     *peer.Mesh
 	router   *router.Router
 	detector *peer.FailureDetector
+	usher    *usher
 
 	unreachedAt map[domain.ShardID]time.Duration
 	untold      []*session // listeners that may not know the door's reach
@@ -42,7 +43,7 @@ type Lookout struct {
 
 // NewLookout returns one whose Tick must follow each of the router's.
 func (d *Door) NewLookout(mesh *peer.Mesh, router *router.Router) *Lookout {
-	return &Lookout{door: d, mesh: mesh, router: router, detector: peer.NewFailureDetector(mesh), sendAwayAt: d.now() + sendListenersAwayEvery}
+	return &Lookout{door: d, mesh: mesh, router: router, detector: peer.NewFailureDetector(mesh), usher: d.newUsher(mesh), sendAwayAt: d.now() + sendListenersAwayEvery}
 }
 
 // Tick does not block.
@@ -62,6 +63,7 @@ func (l *Lookout) Tick() {
 	l.findTroubled()
 	l.tellReach(l.findReach(now))
 	l.sendAway(now)
+	l.usher.tick(now)
 }
 
 // findTroubled is quick to suspect a shard, since a wrong guess only widens some windows for a moment.

@@ -13,7 +13,7 @@ type counts struct {
 	requests, parked, shed, overQuota, unavailable atomic.Int64
 	invitations, dropped, connectionsDropped       atomic.Int64
 	standbys, takeOvers, checks, resumed           atomic.Int64
-	outOfCredit, turnedAway                        atomic.Int64
+	outOfCredit, turnedAway, moves                 atomic.Int64
 	waits                                          prometheus.Observer
 }
 
@@ -28,6 +28,7 @@ func (d *Door) declareMetrics(r *metrics.Registry) {
 	r.Func("standbys", "Streams that wait here to take over if their terminal's own server falls silent.", c.standbys.Load)
 	r.Func("checks_total", "Standby streams that were told to ping their terminal's own server, which had heard nothing since an invitation.", c.checks.Load)
 	r.Func("take_overs_total", "Standby streams that were told to take over, because their terminal's own server fell silent.", c.takeOvers.Load)
+	r.Func("moves_total", "Streams whose terminals were sent to another door, since this one leads, is far from the leaders, is slow or has more than its share.", c.moves.Load)
 	r.Func("requests_in_flight", "Requests that this door has taken and not yet answered.", c.inFlight.Load)
 	r.Func("requests_total", "Well-formed requests that reached this door, including those that it refused.", c.requests.Load)
 	r.Func("shed_total", "Requests that this door refused after it had parked them, because their terminal sent more than its window.", c.shed.Load)

@@ -34,6 +34,7 @@ type mail struct {
 	leave     bool
 	takeOver  bool
 	check     bool
+	moveTo    string
 	window    int32 // if it has changed
 	behind    time.Duration
 	reach     *pb.Reach
@@ -281,6 +282,8 @@ func (o *outbox) take(m *mail) bool {
 	o.takeOver = o.takeOver && !m.takeOver
 	m.check = o.check
 	o.check = false
+	m.moveTo = o.moveTo
+	o.moveTo = ""
 
 	n, weight, bytes := 0, 0, 0
 	for ; n < len(o.responses) && weight < maxSent; n++ {

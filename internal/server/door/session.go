@@ -35,6 +35,7 @@ type session struct {
 	batch      wire.Batch                   // the one being taken
 	unread     time.Duration                // how long it lay in its socket, if the carrier can tell
 	out        outbox
+	seat       seat
 	begun      bool
 	forMember  bool             // it listens for its member too; fixed once it has begun
 	standbyFor domain.MachineID // or zero; only the reader uses it
@@ -115,6 +116,7 @@ func (s *session) greet(hello *pb.Hello) *domain.Problem {
 func (s *session) changeRole(hello *pb.Hello) {
 	d := s.door
 	if hello.StandbyFor != 0 {
+		s.seat.asked.Store(0)
 		d.stopListening(s)
 		d.standDown(s)
 		d.standBy(s, domain.MachineID(hello.StandbyFor))
@@ -127,6 +129,7 @@ func (s *session) changeRole(hello *pb.Hello) {
 func (s *session) begin(hello *pb.Hello) {
 	d := s.door
 	s.begun = true
+	s.seat.countedAt = d.now()
 	s.conn.caller().start(d.now())
 	// Nobody else has the outbox yet. Its first batch is sent only once the session has joined.
 	s.out.welcome = d.welcome(s.conn.caller().id)
@@ -199,6 +202,7 @@ func (s *session) take() (pause time.Duration) {
 		return c.chargeRequests(refusalCost, now)
 	}
 
+	s.seat.calls.Add(uint32(len(s.batch.Asks)))
 	s.out.expect(len(s.batch.Asks))
 	d.Hold()
 	for _, a := range s.batch.Asks {

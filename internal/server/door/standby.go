@@ -96,10 +96,10 @@ func (d *Door) filesOver(share float64) bool {
 
 func (d *Door) checkStandby(hello *pb.Hello) *domain.Problem {
 	switch server := hello.StandbyFor; {
-	case hello.StandbyAt == uint32(d.Server) || hello.StandbyAt > uint32(d.Topology.ReplicaCount()):
+	case hello.StandbyAt == uint32(d.Server) || hello.StandbyAt > uint32(d.Topology.LastMachine()):
 		return domain.Refuse(domain.Malformed, "the standby cannot be at server %d: name another server of the cluster", hello.StandbyAt)
 	case server == 0:
-	case hello.Listen || server == uint32(d.Server) || server > uint32(d.Topology.ReplicaCount()):
+	case hello.Listen || server == uint32(d.Server) || server > uint32(d.Topology.LastMachine()):
 		return domain.Refuse(domain.Malformed, "cannot stand by for server %d: name another server of the cluster, and do not listen yet", server)
 	case d.filesOver(refuseStandbysAt):
 		return domain.Refuse(domain.Overloaded, "server %d has no room for a standby: try another", d.Server)

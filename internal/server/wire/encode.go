@@ -18,7 +18,7 @@ import (
 // TestEncodingMatchesTheGeneratedCode checks that the two ways agree.
 
 // An Encoder builds a ServerBatch, item by item. Its zero value is an empty batch.
-// Every field that it writes by hand is numbered under 16.
+// Its Writer takes only fields that are numbered under 16.
 type Encoder struct{ w protofield.Writer }
 
 // Reset empties the batch, and keeps its memory.
@@ -71,6 +71,13 @@ func (e *Encoder) Trouble(behind time.Duration, reach *pb.Reach) {
 	e.w.Uint(11, uint64(millisOut(behind)))
 	if reach != nil {
 		e.generated(12, reach)
+	}
+}
+
+// MoveTo adds the address to which the terminal is sent, if there is one.
+func (e *Encoder) MoveTo(address string) {
+	if address != "" {
+		e.w.Data = protowire.AppendString(protowire.AppendTag(e.w.Data, 50, protowire.BytesType), address)
 	}
 }
 

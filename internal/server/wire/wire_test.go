@@ -94,9 +94,10 @@ func TestEncodingMatchesTheGeneratedCode(t *testing.T) {
 	id := domain.PaymentID{Maker: alice, Anchor: 1, Key: [16]byte{77}}
 	aborted := &domain.Payment{ID: id, Outcome: domain.Outcome{State: domain.Aborted, Reason: domain.Declined, Culprit: bob, Account: 1 << 40}}
 	var e Encoder
-	want := &pb.ServerBatch{Welcome: &pb.Welcome{Server: 3}, Leave: true, TakeOver: true, Check: true, Window: 300, TimeIsGuess: true,
+	want := &pb.ServerBatch{Welcome: &pb.Welcome{Server: 3}, Leave: true, TakeOver: true, Check: true, MoveTo: "door:7100", Window: 300, TimeIsGuess: true,
 		BehindMs: 200, Reach: &pb.Reach{Missing: []uint32{0, 2}, Instead: []string{"a:1"}}}
 	e.Welcome(want.Welcome)
+	e.MoveTo(want.MoveTo)
 	e.Signals(want.Leave, want.TakeOver, want.Check, want.Window, domain.IDTime(want.Time))
 	e.TimeIsGuess(want.TimeIsGuess)
 	e.Trouble(200*time.Millisecond, want.Reach)

@@ -3589,7 +3589,10 @@ type ServerBatch struct {
 	BehindMs uint32 `protobuf:"varint,11,opt,name=behind_ms,json=behindMs,proto3" json:"behind_ms,omitempty"`
 	// In every batch while some shard is out of this server's reach. A stream that listens
 	// is sent a batch when this changes, so that it need not ask.
-	Reach         *Reach `protobuf:"bytes,12,opt,name=reach,proto3" json:"reach,omitempty"`
+	Reach *Reach `protobuf:"bytes,12,opt,name=reach,proto3" json:"reach,omitempty"`
+	// The address of a server that would serve you better, by being nearer the leaders or less busy. Make
+	// your calls and listen there, once a stream is open there. This one goes on serving whether you do or not.
+	MoveTo        string `protobuf:"bytes,50,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3706,6 +3709,13 @@ func (x *ServerBatch) GetReach() *Reach {
 		return x.Reach
 	}
 	return nil
+}
+
+func (x *ServerBatch) GetMoveTo() string {
+	if x != nil {
+		return x.MoveTo
+	}
+	return ""
 }
 
 // A Reach says which shards a server has no way to. It passes on neither calls for them nor their invitations.
@@ -4571,7 +4581,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x0fget_confinement\x18\x1f \x01(\v2\".tollgate.v1.GetConfinementRequestH\x00R\x0egetConfinement\x12M\n" +
 	"\x0fset_confinement\x18  \x01(\v2\".tollgate.v1.SetConfinementRequestH\x00R\x0esetConfinement\x12;\n" +
 	"\tset_guard\x18! \x01(\v2\x1c.tollgate.v1.SetGuardRequestH\x00R\bsetGuardB\x06\n" +
-	"\x04body\"\xbf\x03\n" +
+	"\x04body\"\xd8\x03\n" +
 	"\vServerBatch\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.tollgate.v1.WelcomeR\awelcome\x123\n" +
 	"\tresponses\x18\x02 \x03(\v2\x15.tollgate.v1.ResponseR\tresponses\x129\n" +
@@ -4585,7 +4595,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\rtime_is_guess\x18\n" +
 	" \x01(\bR\vtimeIsGuess\x12\x1b\n" +
 	"\tbehind_ms\x18\v \x01(\rR\bbehindMs\x12(\n" +
-	"\x05reach\x18\f \x01(\v2\x12.tollgate.v1.ReachR\x05reach\"T\n" +
+	"\x05reach\x18\f \x01(\v2\x12.tollgate.v1.ReachR\x05reach\x12\x17\n" +
+	"\amove_to\x182 \x01(\tR\x06moveTo\"T\n" +
 	"\x05Reach\x12\x18\n" +
 	"\amissing\x18\x01 \x03(\rR\amissing\x12\x18\n" +
 	"\ainstead\x18\x02 \x03(\tR\ainstead\x12\x17\n" +

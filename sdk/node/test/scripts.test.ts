@@ -75,7 +75,7 @@ class Player implements Effects {
       case "failed":
         return core.failed(now, stream, problemOf(o));
       case "heard":
-        return core.heard(now, stream, { ...hints, takeOver: "take_over" in o, check: "check" in o, invited: "invited" in o, welcome: o.servers ? welcome(o.servers.split(",")) : undefined });
+        return core.heard(now, stream, { ...hints, takeOver: "take_over" in o, check: "check" in o, moveTo: o.move_to, invited: "invited" in o, welcome: o.servers ? welcome(o.servers.split(",")) : undefined });
       case "broken":
         return core.broken(now, stream);
       case "call":

@@ -1,6 +1,6 @@
 import type { Welcome } from "../gen/tollgate/v1/clearing_pb.js";
 import type { Settings } from "./core.js";
-import { isForStandby, type Need, toGoHome } from "./needs.js";
+import { isForHome, isForStandby, type Need } from "./needs.js";
 import type { Stream } from "./stream.js";
 
 /** How many servers a shard may have. They are listed together. */
@@ -10,7 +10,7 @@ const mostReplicas = 5;
 export class Addresses {
   /** Of the first stream, or the last one. */
   welcome?: Welcome;
-  /** Where the client first settled. */
+  /** Where the client first settled, or was last sent. */
   home?: string;
   tried: string[] = [];
   #begun = false;
@@ -49,7 +49,7 @@ export class Addresses {
   /** Chooses the address for an attempt. */
   next(need: Need, attempts: number, first: Stream | undefined, instead: string[], streams: Stream[]): string {
     let address: string;
-    if (this.home && (need === toGoHome || !this.#begun)) address = this.home;
+    if (this.home && (isForHome(need) || !this.#begun)) address = this.home;
     // A balancer may be the only way in, so it has every other turn. It has the first unless it is silent, as another name for a frozen server would be.
     else if (this.#proxy && (attempts % 2 === 0 ? !first : first?.silent)) address = this.#proxy;
     else address = this.#pickUntried(this.#choices(need, attempts, instead.filter((address) => this.mayUse(address))), attempts, streams);
@@ -97,6 +97,13 @@ export class Addresses {
   settle(s: Stream): void {
     if (!s.welcome!.servers.includes(s.address)) this.#proxy = s.address;
     if (!s.welcome!.draining) this.home ??= s.address;
+  }
+
+  /** Makes an address the home, if a stream's server can send the client there. */
+  moveHome(from: Stream, to: string): boolean {
+    if (from.address === this.#proxy || !this.mayUse(to)) return false;
+    this.home = to;
+    return true;
   }
 
   /** Takes a later welcome. A door that has been added takes its share of the terminals, and those of one that has gone find other homes. */

@@ -62,6 +62,7 @@ export interface Batch {
   leave?: boolean;
   takeOver?: boolean;
   check?: boolean;
+  moveTo?: string;
   /** It has an invitation. */
   invited?: boolean;
 }
@@ -129,6 +130,7 @@ export class Core {
   #pausedAt = 0; // when a stream was last lost, found or not found
   #stretch = 0; // of the pause since then
   #asked = false; // for a stream, with no call to send
+  #sent = false; // to another home, and has yet to try it
   #barred = true; // it opens none until it is next used
   #hadStandby = false; // or has tried to
   #refusedUntil = 0; // a call that was refused for want of a shard will be back by then
@@ -427,6 +429,7 @@ export class Core {
       s.welcome = { ...s.welcome!, servers, standbys: standbys.length > 0 ? standbys : s.welcome!.standbys };
       if (s === first) this.#addresses.learn(s.welcome);
     }
+    if (batch.moveTo && s === first && this.#addresses.moveHome(s, batch.moveTo)) this.#sent = true;
     this.#invited ||= !!batch.invited;
     if (batch.leave) this.#retire(now, s);
     else if (s === second && batch.takeOver) this.#swap(now, true);
@@ -522,7 +525,7 @@ export class Core {
 
   /** Takes no stream for a standby that was opened to reach a shard, or all would stay at that shard's few servers. */
   #keepsSecond(first: Stream, second: Stream): boolean {
-    const standsBy = this.settings.standby && second.welcome!.standbys.includes(first.welcome!.server) && !needs.isForReach(second.need);
+    const standsBy = this.settings.standby && standsByFor(second, first) && !needs.isForReach(second.need);
     return first.silent || second.reachesBeyond(first) || standsBy;
   }
 
@@ -550,6 +553,7 @@ export class Core {
   #putFirst(now: number, s: Stream): void {
     this.#first = s;
     this.#addresses.welcome = s.welcome;
+    this.#sent = false;
     s.need = undefined;
     s.trust();
     this.#hurryRefused(now);
@@ -577,6 +581,7 @@ export class Core {
   #closeStream(now: number, s: Stream): void {
     if (s.closed) return;
     s.closed = true;
+    if (s.need === needs.whenSent) this.#sent = false;
     this.#streams = this.#streams.filter((other) => other !== s);
     this.out.close(s);
     this.#retire(now, s);
@@ -644,6 +649,7 @@ export class Core {
       if (this.#urgent > 0) return needs.forWaiter;
       return first.reach?.cutOff ? needs.whileCutOff : needs.forShard;
     }
+    if (this.#sent) return needs.whenSent;
     if (first.welcome!.draining) return needs.whileDrained;
     if (this.settings.standby && !this.#second && this.#addresses.elsewhere.length > 0) return this.#hadStandby ? needs.forStandby : needs.forFirstStandby;
     const follows = !this.settings.listens && first.following.size > 0; // the outcomes would have to be asked for again
@@ -695,7 +701,7 @@ export class Core {
   #dial(now: number, need: needs.Need): void {
     this.#hadStandby ||= need === needs.forFirstStandby;
     this.#pauseDialling(now);
-    if (need === needs.toGoHome && this.#second?.address === this.#addresses.home) {
+    if (needs.isForHome(need) && this.#second?.address === this.#addresses.home) {
       this.#goHome(now);
       return this.#arrange(now);
     }
@@ -759,7 +765,7 @@ export class Core {
     const [first, second] = [this.#first, this.#second];
     if (!first || first.silent) return true;
     if (s.cutOff) return false;
-    if (s.need === needs.toGoHome || s.need === needs.whileDrained) return !first.reachesBeyond(s);
+    if (needs.isForHome(s.need) || s.need === needs.whileDrained) return !first.reachesBeyond(s);
     return !second || (s.reachesBeyond(second) && s.reachesBeyond(first));
   }
 
@@ -769,15 +775,22 @@ export class Core {
     this.#addresses.settle(s);
     if (!speaks(this.#first) || this.#first!.reach?.cutOff) this.#attempts = 0;
     if (!this.#first) return this.#putFirst(now, s);
+    const old = this.#first;
+    // It moves within a site, and keeps its standby.
+    if (needs.isForHome(s.need) && this.#second && standsByFor(this.#second, s) && !standsByFor(old, s)) {
+      this.#putFirst(now, s);
+      return this.#stopFollowing(now, old);
+    }
     if (this.#second) this.#retire(now, this.#second);
     this.#second = s;
     this.#first.expect(now);
     this.#hurryRefused(now);
-    if (s.need === needs.toGoHome) this.#goHome(now);
+    if (needs.isForHome(s.need)) this.#goHome(now);
   }
 
   /** Costs no call a wait: the new stream is open before the old one stops taking calls, and the old one answers what it has. */
   #goHome(now: number): void {
+    this.#sent = false;
     if (this.#second!.looks === 0 && !this.#first!.reachesBeyond(this.#second!)) this.#swap(now, false);
   }
 
@@ -817,6 +830,11 @@ export class Core {
 
 function speaks(s?: Stream): boolean {
   return !!s && !s.silent;
+}
+
+/** Whether a stream's server will tell it if another's falls silent. */
+function standsByFor(s: Stream, other: Stream): boolean {
+  return s.welcome!.standbys.includes(other.welcome!.server);
 }
 
 function higher(a: bigint, b: bigint): bigint {

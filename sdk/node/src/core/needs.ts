@@ -19,6 +19,9 @@ export const forStandby: Need = [10_000];
 export const whileDrained: Need = [10_000];
 // Faults drive clients from whole sites, and after a blackout they pile up at the doors that open first. So each returns, once the rush is over.
 export const toGoHome: Need = [90_000];
+// A door has given the client another home. Doors send only so many at a time.
+export const whenSent: Need = [0];
 
 export const isForReach = (need?: Need) => need === forShard || need === forWaiter;
+export const isForHome = (need?: Need) => need === toGoHome || need === whenSent;
 export const isForStandby = (need: Need) => need === forFirstStandby || need === forStandby;
