@@ -10,8 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/protofield"
-	"github.com/tollgate-clearing/tollgate/internal/base/spare"
+	"github.com/tollgate-clearing/tollgate/proto/protofield"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -99,9 +98,9 @@ func (p *reply) message() *pb.Response {
 
 // An invitationReader has the memory for the invitations that it reads. They do not point into their bytes.
 type invitationReader struct {
-	legs     spare.Slab[Leg]
-	voters   spare.Slab[Terminal]
-	digests  spare.Slab[[digestSize]byte]
+	legs     protofield.Slab[Leg]
+	voters   protofield.Slab[Terminal]
+	digests  protofield.Slab[[digestSize]byte]
 	currency string // the last, which the next leg probably has too
 }
 

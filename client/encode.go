@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/protofield"
+	"github.com/tollgate-clearing/tollgate/proto/protofield"
 )
 
 // This file writes proposals and votes straight to bytes, each as a Request without its tag.

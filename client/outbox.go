@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/protofield"
+	"github.com/tollgate-clearing/tollgate/proto/protofield"
 )
 
 // The server's bounds on a batch. One request must leave room for its tag, its serial and its length.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/protofield"
+	"github.com/tollgate-clearing/tollgate/proto/protofield"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 

@@ -1,4 +1,4 @@
-package spare
+package protofield
 
 // A Slab hands out new memory in pieces, so that the items of a batch cost one allocation between them, and lie together.
 // Nothing is used twice. A piece that is kept keeps its whole block from the collector. The zero Slab is ready.
