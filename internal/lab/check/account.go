@@ -12,10 +12,9 @@ import (
 
 // checkAccounts compares each account's reads with the legs that name it.
 func (w *worker) checkAccounts(part int) {
-	legs := w.legs.take(part)
-	reads := w.accountReads.take(part)
+	w.ownLegs = w.legs.take(w, part, w.ownLegs)
+	legs, reads := w.ownLegs, w.sorted(w.accountReads, part)
 	slices.SortFunc(legs, func(a, b leg) int { return cmp.Compare(a.account, b.account) })
-	slices.SortFunc(reads, func(a, b entry) int { return cmp.Compare(a.key, b.key) })
 	for len(legs) > 0 || len(reads) > 0 {
 		number := uint64(math.MaxUint64)
 		if len(legs) > 0 {
@@ -28,6 +27,7 @@ func (w *worker) checkAccounts(part int) {
 		var own []entry
 		a.legs, legs = splitRun(legs, number, func(l leg) uint64 { return l.account })
 		own, reads = splitRun(reads, number, func(e entry) uint64 { return e.key })
+		w.fetchAhead(own, reads)
 		a.reads = w.readAll(own)
 
 		w.checkReads(&a)

@@ -12,7 +12,9 @@
 package check
 
 import (
+	"cmp"
 	"errors"
+	"os"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
@@ -51,12 +53,12 @@ func Run(dir string, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = r.history.Close() }() // it is only read
+	defer func() { _ = r.close() }() // it is only read
 
 	// Each stage leaves facts for the next. Payments say which fenced writes were
 	// accepted. Leases say by when those had landed. Balances must agree with both.
 	r.eachPart(func(w *worker, part int) {
-		for id, events := range subjects(w, r.payments.take(part), paymentOf) {
+		for id, events := range subjects(w, r.payments, part, paymentOf) {
 			w.checkPayment(newPayment(id, events))
 		}
 	})
@@ -82,7 +84,6 @@ type run struct {
 	setup   setup
 
 	payments, resources, accountReads shelf[entry]
-	writes                            shelf[paymentWrite]
 	legs                              shelf[leg]
 }
 
@@ -92,8 +93,23 @@ type worker struct {
 	index  int
 	report Report
 	fenced []*fencedPayment
+	writes [parts][]paymentWrite
 	failed error
+	// proposals counts the Pay requests that it filed and that were answered, which is about one for each payment.
+	proposals int
+
+	spilled      *os.File // nil until a shelf needs it
+	spilledBytes int64
+
+	// These are reused for each subject, or each part.
+	reader  *recording.Reader
+	events  []event
+	inOrder []*event
+	entries []entry
+	ownLegs []leg
 }
+
+func (w *worker) fail(err error) { w.failed = cmp.Or(w.failed, err) }
 
 func (r *run) err() error {
 	var err error
@@ -106,9 +122,9 @@ func (r *run) err() error {
 // read decodes an event, and widens it by the clock error. After that, if one
 // event's End is less than another's Start, it truly came first.
 func (w *worker) read(ref recording.Ref) (event, bool) {
-	e, err := w.history.Read(ref)
+	e, err := w.reader.Read(ref)
 	if err != nil {
-		w.failed = err
+		w.fail(err)
 		return event{}, false
 	}
 	e.Start = e.Start.Add(-w.ClockError / 2)

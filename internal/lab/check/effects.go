@@ -32,7 +32,7 @@ type paymentWrite struct {
 // checked. It had landed on every shard when any of its leases was succeeded,
 // which may be long before anyone was told.
 type fencedPayment struct {
-	legs []*pb.Leg
+	legs []leg   // without their times
 	from instant // the earliest that it can have committed
 
 	mu sync.Mutex
@@ -65,7 +65,10 @@ func (w *worker) post(p *payment, q *proposal, by instant) {
 		w.postLegs(p.posted(q), from, by)
 		return
 	}
-	committed := &fencedPayment{legs: q.Legs, from: from, by: by}
+	committed := &fencedPayment{from: from, by: by}
+	for _, l := range q.Legs {
+		committed.legs = append(committed.legs, leg{account: l.Account, amount: l.Amount})
+	}
 	w.fenced = append(w.fenced, committed)
 	for _, f := range q.Fences {
 		w.postWrite(paymentWrite{
@@ -103,12 +106,17 @@ func (w *worker) postRejectedFences(p *payment) {
 
 func (w *worker) postFencedPayments() {
 	for _, f := range w.fenced {
-		w.postLegs(f.legs, f.from, max(f.from, f.by))
+		for _, l := range f.legs {
+			w.legs.put(w, l.account, leg{l.account, l.amount, f.from, max(f.from, f.by)})
+		}
 	}
 	w.fenced = nil
 }
 
-func (w *worker) postWrite(write paymentWrite) { w.writes.put(w, hash(write.resource), write) }
+func (w *worker) postWrite(write paymentWrite) {
+	pile := &w.writes[hash(write.resource)%parts]
+	*pile = append(*pile, write)
+}
 
 func (w *worker) postLegs(legs []*pb.Leg, from, by instant) {
 	for _, l := range legs {

@@ -100,10 +100,20 @@ func lessDrift(d time.Duration) time.Duration { return d - d/1000 }
 
 // A paymentID belongs to a member. The terminal's number that comes with it is only a label.
 type paymentID struct {
-	member uint32
 	anchor uint64
 	time   uint64
-	key    string
+	key    [16]byte
+	member uint32
+	// A liar's key may have another length. Then it is the oddKey.
+	keySize uint32
+	oddKey  string
+}
+
+func (id paymentID) keyBytes() []byte {
+	if int(id.keySize) == len(id.key) {
+		return id.key[:]
+	}
+	return []byte(id.oddKey)
 }
 
 // label returns a terminal to write the id with. Any of its member's would do.
@@ -112,11 +122,11 @@ func (id paymentID) label() terminal {
 }
 
 func (id paymentID) String() string {
-	return fmt.Sprintf("payment %v:%d:%d:%x", id.label(), id.anchor, id.time, id.key)
+	return fmt.Sprintf("payment %v:%d:%d:%x", id.label(), id.anchor, id.time, id.keyBytes())
 }
 
 func (id paymentID) proto() *pb.PaymentId {
-	return &pb.PaymentId{Proposer: id.label().Proto(), Anchor: id.anchor, Time: id.time, Key: []byte(id.key)}
+	return &pb.PaymentId{Proposer: id.label().Proto(), Anchor: id.anchor, Time: id.time, Key: id.keyBytes()}
 }
 
 // paymentOf returns the payment that an event is about, if any.
@@ -124,7 +134,16 @@ func paymentOf(e *event) (paymentID, bool) {
 	r := e.Request
 	id := cmp.Or(r.GetPay().GetId(), r.GetVote().GetId(), r.GetCancel().GetId(), r.GetStatus().GetId(),
 		e.Invitation.GetId(), e.Outcome.GetId())
-	return paymentID{orCaller(id.GetProposer(), e.Terminal).Member(), id.GetAnchor(), id.GetTime(), string(id.GetKey())}, id != nil
+	if id == nil {
+		return paymentID{}, false
+	}
+	found := paymentID{member: orCaller(id.Proposer, e.Terminal).Member(), anchor: id.Anchor, time: id.Time, keySize: uint32(len(id.Key))}
+	if len(id.Key) == len(found.key) {
+		found.key = [16]byte(id.Key)
+	} else {
+		found.oddKey = string(id.Key)
+	}
+	return found, true
 }
 
 type doorID uint32

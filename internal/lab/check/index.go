@@ -13,29 +13,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 )
 
-// parts is how many pieces the subjects are dealt into. A worker holds one
-// piece at a time.
-const parts = 512
-
-// A shelf collects items from every worker without locks: each worker has a pile
-// of its own for each part.
-type shelf[T any] [][parts][]T
-
-func (s shelf[T]) put(w *worker, key uint64, item T) {
-	pile := &s[w.index][key%parts]
-	*pile = append(*pile, item)
-}
-
-// take removes and returns one part.
-func (s shelf[T]) take(part int) []T {
-	piles := make([][]T, len(s))
-	for i := range s {
-		piles[i] = s[i][part]
-		s[i][part] = nil
-	}
-	return slices.Concat(piles...)
-}
-
 // An entry files an event under its subject's hash, or under an account's number.
 type entry struct {
 	key uint64
@@ -45,6 +22,19 @@ type entry struct {
 var seed = maphash.MakeSeed()
 
 func hash[K comparable](subject K) uint64 { return maphash.Comparable(seed, subject) }
+
+// partMS is how much of the ids' time goes to one part, and then to the next. So the events
+// of a part lie close together on file, and a history that does not fit in memory is still read in order.
+const partMS = 64
+
+// fileUnder returns a hash whose part is chosen by the id's time.
+func (id paymentID) fileUnder() uint64 {
+	key := hash(id)
+	if id.time == 0 {
+		return key
+	}
+	return key - key%parts + id.time/partMS%parts
+}
 
 // load opens a history and files every event under its subject.
 func load(dir string, options Options) (*run, error) {
@@ -59,18 +49,19 @@ func load(dir string, options Options) (*run, error) {
 	r := &run{
 		Options: options, history: h, setup: newSetup(),
 		payments: make(shelf[entry], n), resources: make(shelf[entry], n), accountReads: make(shelf[entry], n),
-		writes: make(shelf[paymentWrite], n), legs: make(shelf[leg], n),
+		legs: make(shelf[leg], n),
 	}
 
 	batches := make(chan []recording.Ref, n)
 	var filing, scanning sync.WaitGroup
 	for i := range n {
-		w := &worker{run: r, index: i}
+		w := &worker{run: r, index: i, reader: h.NewReader()}
 		r.workers = append(r.workers, w)
 		filing.Go(func() {
 			for batch := range batches {
 				for _, ref := range batch {
 					w.file(ref)
+					w.reader.Forget()
 				}
 			}
 		})
@@ -85,9 +76,19 @@ func load(dir string, options Options) (*run, error) {
 	r.setup.sort()
 
 	if err := errors.Join(errors.Join(failures...), r.err()); err != nil {
-		return nil, errors.Join(err, h.Close())
+		return nil, errors.Join(err, r.close())
 	}
 	return r, nil
+}
+
+func (r *run) close() error {
+	err := r.history.Close()
+	for _, w := range r.workers {
+		if w.spilled != nil {
+			err = errors.Join(err, w.spilled.Close())
+		}
+	}
+	return err
 }
 
 func scan(h *recording.History, file int, batches chan<- []recording.Ref) error {
@@ -117,8 +118,11 @@ func (w *worker) file(ref recording.Ref) {
 		w.timeAnswer(&e)
 	}
 	if id, ok := paymentOf(&e); ok {
-		key := hash(id)
+		key := id.fileUnder()
 		w.payments.put(w, key, entry{key, ref})
+		if e.Request.GetPay() != nil && e.succeeded() {
+			w.proposals++
+		}
 	} else if id, ok := resourceOf(&e); ok {
 		key := hash(id)
 		w.resources.put(w, key, entry{key, ref})
@@ -147,13 +151,31 @@ func (r *run) eachPart(do func(w *worker, part int)) {
 	working.Wait()
 }
 
-// subjects yields each subject of a part with its events, in order of Start.
-func subjects[K comparable](w *worker, entries []entry, subjectOf func(*event) (K, bool)) iter.Seq2[K, []*event] {
+// sorted takes a part's entries, which are good until the worker takes more.
+func (w *worker) sorted(s shelf[entry], part int) []entry {
+	w.entries = s.take(w, part, w.entries)
+	slices.SortFunc(w.entries, func(a, b entry) int { return cmp.Compare(a.key, b.key) })
+	return w.entries
+}
+
+// fetchAhead is called as each run of entries is split from the rest.
+func (w *worker) fetchAhead(run, rest []entry) {
+	const together = 16
+	if (len(rest)+len(run))/together != len(rest)/together {
+		for _, e := range rest[:min(len(rest), together+together/2)] {
+			w.reader.Fetch(e.ref)
+		}
+	}
+}
+
+// subjects yields each subject of a part with its events, in order of Start. They are good until the next is yielded.
+func subjects[K comparable](w *worker, s shelf[entry], part int, subjectOf func(*event) (K, bool)) iter.Seq2[K, []*event] {
 	return func(yield func(K, []*event) bool) {
-		slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.key, b.key) })
+		entries := w.sorted(s, part)
 		for len(entries) > 0 {
 			var same []entry
 			same, entries = splitRun(entries, entries[0].key, func(e entry) uint64 { return e.key })
+			w.fetchAhead(same, entries)
 			// One round, unless two subjects share a hash.
 			for events := w.readAll(same); len(events) > 0; {
 				subject, _ := subjectOf(events[0])
@@ -174,11 +196,16 @@ func subjects[K comparable](w *worker, entries []entry, subjectOf func(*event) (
 	}
 }
 
+// readAll reuses the memory of the events that it last returned.
 func (w *worker) readAll(entries []entry) []*event {
-	events := make([]*event, 0, len(entries))
+	w.reader.Forget()
+	w.events = slices.Grow(w.events[:0], len(entries))
+	w.inOrder = slices.Grow(w.inOrder[:0], len(entries))
+	events := w.inOrder
 	for _, entry := range entries {
 		if e, ok := w.read(entry.ref); ok {
-			events = append(events, &e)
+			w.events = append(w.events, e)
+			events = append(events, &w.events[len(w.events)-1])
 		}
 	}
 	slices.SortFunc(events, func(a, b *event) int { return cmp.Compare(a.Start, b.Start) })

@@ -41,10 +41,13 @@ type ticket struct {
 
 func (w *worker) checkResources(part int) {
 	writes := map[resourceID][]paymentWrite{}
-	for _, write := range w.writes.take(part) {
-		writes[write.resource] = append(writes[write.resource], write)
+	for _, poster := range w.workers {
+		for _, write := range poster.writes[part] {
+			writes[write.resource] = append(writes[write.resource], write)
+		}
+		poster.writes[part] = nil
 	}
-	for id, events := range subjects(w, w.resources.take(part), resourceOf) {
+	for id, events := range subjects(w, w.resources, part, resourceOf) {
 		w.checkResource(&resource{id: id, events: events, writes: writes[id]})
 		delete(writes, id)
 	}

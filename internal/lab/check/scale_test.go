@@ -30,7 +30,7 @@ func BenchmarkRun(b *testing.B) {
 			s := &story{Writer: w}
 			for n := range uint64(*benchPayments / files) {
 				payer := fees + 1 + rand.Uint64N(accounts-2)
-				s.id = &pb.PaymentId{Proposer: alice, Anchor: payer, Key: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n), file)}
+				s.id = &pb.PaymentId{Proposer: alice, Anchor: payer, Time: 1 + n*files/300, Key: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n), file)}
 				terms := transfer(payer, payer+1, 10, bob)
 				terms.Legs[1].Amount--
 				terms.Legs = append(terms.Legs, &pb.Leg{Account: fees, Amount: 1, Currency: "EUR"})

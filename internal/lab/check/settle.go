@@ -77,18 +77,24 @@ func questions(dir string) (payments []statusQuestion, accounts []uint64, err er
 	if err != nil {
 		return nil, nil, err
 	}
-	defer func() { _ = r.history.Close() }() // it is only read
+	defer func() { _ = r.close() }() // it is only read
 
+	proposals := uint64(1)
+	for _, w := range r.workers {
+		proposals += uint64(w.proposals)
+	}
 	var mu sync.Mutex
 	named := make(shelf[uint64], len(r.workers))
 	r.eachPart(func(w *worker, part int) {
-		var doubtful, plain []statusQuestion
-		for id, events := range subjects(w, r.payments.take(part), paymentOf) {
+		var asked []statusQuestion
+		for id, events := range subjects(w, r.payments, part, paymentOf) {
 			p := newPayment(id, events)
 			if p.committedBy != never && len(p.proposals) == 1 {
-				plain = append(plain, statusQuestion{id: id})
+				if hash(id)%proposals < commitsToReread {
+					asked = append(asked, statusQuestion{id: id})
+				}
 			} else if p.loggedBy != never || p.timeout > 0 {
-				doubtful = append(doubtful, statusQuestion{id: id, detail: true, timeout: p.timeout})
+				asked = append(asked, statusQuestion{id: id, detail: true, timeout: p.timeout})
 			}
 			for _, e := range events {
 				for _, l := range e.Request.GetPay().GetTerms().GetLegs() {
@@ -98,11 +104,10 @@ func questions(dir string) (payments []statusQuestion, accounts []uint64, err er
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		// They are in order of a seeded hash, so the first are a fair sample.
-		payments = append(append(payments, doubtful...), plain[:min(len(plain), commitsToReread/parts)]...)
+		payments = append(payments, asked...)
 	})
 	r.eachPart(func(w *worker, part int) {
-		numbers := named.take(part)
+		numbers := named.take(w, part, nil)
 		slices.Sort(numbers)
 		numbers = slices.DeleteFunc(slices.Compact(numbers), func(n uint64) bool { return r.setup.opening(n) == nil })
 		mu.Lock()

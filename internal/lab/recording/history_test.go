@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -34,13 +35,14 @@ func readAll(t *testing.T, dir string) (events []Event) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer h.Close()
+	t.Cleanup(func() { h.Close() })
+	reader := h.NewReader()
 	for index := range h.files {
 		for ref, err := range h.Scan(index) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			e, err := h.Read(ref)
+			e, err := reader.Read(ref)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -123,6 +125,75 @@ func TestUnrecordedRequestSpoilsTheHistory(t *testing.T) {
 	if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "incomplete") {
 		t.Errorf("Open returned %v, want a complaint that the file is incomplete", err)
 	}
+}
+
+// commonMessages have every field that a Reader decodes by itself, each with a value of its own.
+func commonMessages() []proto.Message {
+	id := &pb.PaymentId{Proposer: alice, Anchor: 1 << 40, Key: []byte("0123456789abcdef"), Time: 5}
+	terms := &pb.Terms{
+		Legs:   []*pb.Leg{{Account: 6, Amount: -500, Currency: "EUR", Signer: &pb.Terminal{Member: 8}}, {Account: 9, Amount: 500, Currency: "GBP"}},
+		Voters: []*pb.Terminal{{Number: 10}, {Number: 11}}, VoteTimeoutMs: 12, Proposer: alice,
+	}
+	payment := &pb.Payment{Id: id, State: pb.State_STATE_COMMITTED, Digest: []byte("digest")}
+	account := &pb.Account{Id: 1, Owner: 2, Currency: "EUR", Balance: "30", Held: "4", Available: "26", Incoming: "5"}
+	return []proto.Message{
+		&pb.Request{Tag: 1, Body: &pb.Request_Pay{Pay: &pb.PayRequest{Id: id, Terms: terms, Wait: true}}},
+		&pb.Request{Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Id: id, Digest: []byte("digest"), Yes: true}}},
+		&pb.Request{Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Wait: true}}},
+		&pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Id: id, Wait: true}}},
+		&pb.Request{Body: &pb.Request_GetAccount{GetAccount: &pb.GetAccountRequest{Account: 13}}},
+		&pb.Response{Tag: 2, More: true, Body: &pb.Response_Payment{Payment: payment}},
+		&pb.Response{Body: &pb.Response_Account{Account: account}},
+		&pb.Invitation{Id: id, Terms: terms, Digest: []byte("digest"), RemainingMs: 14, AsOf: 15},
+		payment,
+	}
+}
+
+// readsAlike reports whether the reader needed no help.
+func readsAlike[T any, M message[T]](t *testing.T, r *Reader, quickly func(*Reader, []byte) M, body []byte) bool {
+	defer r.Forget()
+	var got, want M
+	gotErr, wantErr := decodeCommon(r, quickly, body, &got), decode(body, &want)
+	if (gotErr == nil) != (wantErr == nil) || wantErr == nil && !proto.Equal(got, want) {
+		t.Errorf("%x reads as %v, %v; want %v, %v", body, got, gotErr, want, wantErr)
+	}
+	return !r.unusual
+}
+
+func readsAsAnything(t *testing.T, r *Reader, body []byte) bool {
+	return slices.Contains([]bool{
+		readsAlike(t, r, (*Reader).request, body), readsAlike(t, r, (*Reader).response, body),
+		readsAlike(t, r, (*Reader).invitation, body), readsAlike(t, r, (*Reader).payment, body),
+	}, true)
+}
+
+func TestTheReaderAgreesWithTheGeneratedCode(t *testing.T) {
+	r := new(Reader)
+	for _, m := range commonMessages() {
+		body, _ := proto.Marshal(m)
+		if !readsAsAnything(t, r, body) {
+			t.Errorf("%v was left to the generated code", m)
+		}
+		for _, other := range commonMessages() {
+			more, _ := proto.Marshal(other)
+			readsAsAnything(t, r, slices.Concat(body, more))
+		}
+		for bit := range 8 * len(body) {
+			changed := slices.Clone(body)
+			changed[bit/8] ^= 1 << (bit % 8)
+			readsAsAnything(t, r, changed)
+			readsAsAnything(t, r, body[:bit/8])
+		}
+	}
+}
+
+func FuzzReader(f *testing.F) {
+	for _, m := range commonMessages() {
+		body, _ := proto.Marshal(m)
+		f.Add(body)
+	}
+	r := new(Reader)
+	f.Fuzz(func(t *testing.T, body []byte) { readsAsAnything(t, r, body) })
 }
 
 func BenchmarkAttempt(b *testing.B) {

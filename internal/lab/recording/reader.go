@@ -11,8 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
-
-	"google.golang.org/protobuf/proto"
 )
 
 // A History is a folder's files, mapped for reading. It is safe for concurrent use.
@@ -81,7 +79,7 @@ func (h *History) add(path string) error {
 	return err
 }
 
-// Close unmaps the files. Events that were read stay good.
+// Close unmaps the files. It ends the life of every event.
 func (h *History) Close() error {
 	var err error
 	for _, f := range h.files {
@@ -147,27 +145,30 @@ func (h *History) Scan(index int) iter.Seq2[Ref, error] {
 	}
 }
 
-// Read decodes an event.
-func (h *History) Read(ref Ref) (Event, error) {
-	f, offset := &h.files[ref.first>>offsetBits], ref.first&(1<<offsetBits-1)
-	r, err := f.record(offset)
+// Read decodes an event, which must not be changed. The common messages in it are good only until Forget.
+func (r *Reader) Read(ref Ref) (Event, error) {
+	f, offset := r.history.find(ref)
+	first, err := f.record(offset)
 	if err != nil {
 		return Event{}, err
 	}
-	e := Event{Kind: r.kind, Terminal: Terminal(r.who), Door: r.door, Start: r.time, End: r.time}
-	switch r.kind {
+	e := Event{Kind: first.kind, Terminal: Terminal(first.who), Door: first.door, Start: first.time, End: first.time}
+	switch first.kind {
 	case KindAttempt, KindFinal:
-		err = errors.Join(decode(r.body, &e.Request), f.readAnswer(ref.answer, &e))
+		err = decodeCommon(r, (*Reader).request, first.body, &e.Request)
+		if err == nil {
+			err = r.readAnswer(f, ref.answer, &e)
+		}
 	case KindInvitation:
-		err = decode(r.body, &e.Invitation)
+		err = decodeCommon(r, (*Reader).invitation, first.body, &e.Invitation)
 	case KindOutcome:
-		err = decode(r.body, &e.Outcome)
+		err = decodeCommon(r, (*Reader).payment, first.body, &e.Outcome)
 	case KindOpened:
-		err = decode(r.body, &e.Opened)
+		err = decode(first.body, &e.Opened)
 	case KindForced:
-		err = decode(r.body, &e.Forced)
+		err = decode(first.body, &e.Forced)
 	default:
-		err = fmt.Errorf("unknown kind %d", r.kind)
+		err = fmt.Errorf("unknown kind %d", first.kind)
 	}
 	if err != nil {
 		return Event{}, fmt.Errorf("read %s at byte %d: %w", f.path, offset, err)
@@ -175,17 +176,29 @@ func (h *History) Read(ref Ref) (Event, error) {
 	return e, nil
 }
 
-func (f *file) readAnswer(offset uint64, e *Event) error {
+// Fetch starts an event on its way to the processor's cache. Several that are fetched together wait for memory only once.
+func (r *Reader) Fetch(ref Ref) {
+	const line = 64
+	f, offset := r.history.find(ref)
+	last := uint64(len(f.data) - 1)
+	r.fetched += f.data[min(offset, last)] + f.data[min(offset+line, last)] + f.data[ref.answer] + f.data[min(ref.answer+line, last)]
+}
+
+func (h *History) find(ref Ref) (f *file, offset uint64) {
+	return &h.files[ref.first>>offsetBits], ref.first & (1<<offsetBits - 1)
+}
+
+func (r *Reader) readAnswer(f *file, offset uint64, e *Event) error {
 	if offset == 0 {
 		e.End = Never
 		return nil
 	}
-	r, err := f.record(offset)
-	e.End = r.time
-	if err != nil || r.kind == kindNoAnswer {
+	answer, err := f.record(offset)
+	e.End = answer.time
+	if err != nil || answer.kind == kindNoAnswer {
 		return err
 	}
-	return decode(r.body, &e.Response)
+	return decodeCommon(r, (*Reader).response, answer.body, &e.Response)
 }
 
 type record struct {
@@ -225,12 +238,4 @@ func (f *file) record(offset uint64) (record, error) {
 		}
 	}
 	return record{}, fmt.Errorf("%s is cut short or damaged at byte %d", f.path, offset)
-}
-
-func decode[T any, M interface {
-	*T
-	proto.Message
-}](body []byte, into *M) error {
-	*into = new(T)
-	return proto.UnmarshalOptions{Merge: true}.Unmarshal(body, *into)
 }
