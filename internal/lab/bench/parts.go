@@ -25,7 +25,7 @@ import (
 // What one part can carry. A process may be limited to 20,000 open files, and a party with a standby takes two.
 const (
 	partiesPerPart  = 8_000
-	paymentsPerPart = 15_000
+	paymentsPerPart = 25_000
 )
 
 // A part is the near end of the conversation with one `tollgate terminal`.

@@ -81,14 +81,14 @@ func (r *run) newFiller(accounts, payers, payees int, keepEvery uint64) *filler 
 	open(firstFillerAccount, firstPayer, payers)
 	open(firstFillerAccount+uint64(accounts/2), firstPayee, payees)
 
-	agenda := loadclient.NewAgenda()
+	agenda, err := loadclient.NewAgenda()
+	r.must(err)
 	r.cleanups = append(r.cleanups, func() error { agenda.Close(); return nil })
 	for i := range payers {
 		count := uint64(accounts / 2 / payers)
 		p := &payer{id: identity.Gateway(domain.Terminal(firstPayer+domain.MemberID(i), 1)), first: firstFillerAccount + uint64(i)*count, count: count,
 			random: rand.New(rand.NewPCG(r.Seed, uint64(i))), open: make(chan struct{}, sized(r, 64, 1024))}
 		config := r.unrecorded(p.id)
-		var err error
 		p.line, err = loadclient.Dial(r.ctx, loadclient.Config{TLS: config.TLS, Doors: config.Servers, First: i % len(config.Servers), Pace: time.Millisecond, Agenda: agenda})
 		r.must(err)
 		r.cleanups = append(r.cleanups, func() error { p.line.Close(); return nil })

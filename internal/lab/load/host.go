@@ -101,7 +101,10 @@ func Connect(ctx context.Context, options Options) (_ *Host, err error) {
 	if err != nil {
 		return nil, errors.Join(err, h.history.Close())
 	}
-	h.agenda = loadclient.NewAgenda()
+	h.agenda, err = loadclient.NewAgenda()
+	if err != nil {
+		return nil, errors.Join(err, h.history.Close(), h.records.Close())
+	}
 	h.stopAt.Store(int64(h.plan.Duration))
 	h.life, h.end = context.WithCancel(context.Background())
 	for party := h.part.Index - 1; party < h.plan.Size.Parties(); party += h.part.Count {

@@ -46,7 +46,7 @@ func (t *terminal) propose(op *operation, request *pb.PayRequest) {
 		op.line.Do(payRequest(request))
 		t.host.sleep(around(t.host.plan.Voters.Timeout))
 		t.lied(op.lie)
-		t.awaitDecision(op, id, loadclient.Encode(&pb.Request{Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Id: id, Yes: true, Wait: true}}}))
+		t.awaitDecision(op, loadclient.Encode(&pb.Request{Body: &pb.Request_Vote{Vote: &pb.VoteRequest{Id: id, Yes: true, Wait: true}}}))
 		return
 	case workload.Replay:
 		defer t.replay(payRequest(request))
@@ -59,7 +59,7 @@ func (t *terminal) propose(op *operation, request *pb.PayRequest) {
 		terms.Fences = []*pb.Fence{{Resource: &pb.Resource{Account: terms.Legs[0].Account}, Token: inventToken()}}
 		defer t.lied(op.lie)
 	}
-	t.awaitDecision(op, id, payRequest(request))
+	t.awaitDecision(op, payRequest(request))
 }
 
 func (t *terminal) voteFalsely(lie workload.Lie, invitation loadclient.Invitation, think time.Duration, yes bool) {

@@ -12,6 +12,8 @@ type operation struct {
 	// These are the terminal's at the time that the operation was due.
 	line *loadclient.Line
 	lie  workload.Lie
+
+	proposal loadclient.Request // of a payment, as it was planned
 }
 
 // end stops the operation's clock.

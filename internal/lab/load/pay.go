@@ -3,8 +3,8 @@ package load
 import (
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/loadclient"
+	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -12,13 +12,17 @@ import (
 // pay makes the planned payment. The common kind needs no goroutine.
 func (t *terminal) pay(op *operation) {
 	planned := t.host.plan.Payment(op.Number)
-	request := t.host.payRequest(&planned, op)
+	op.proposal = t.host.proposal(&planned, op)
 	if op.lie == workload.Honest && !planned.Leased {
-		t.decide(op, request.Id, payRequest(request), op.finish)
+		op.line.Decide(t.host.plan.Patience, op.proposal, func(a loadclient.Answer) {
+			t.decided(op, a)
+			op.finish()
+		})
 		return
 	}
 	leased := planned.Leased
 	op.spawn(func() {
+		request := op.proposal.Decode().GetPay()
 		if !leased {
 			t.propose(op, request)
 			return
@@ -30,28 +34,28 @@ func (t *terminal) pay(op *operation) {
 	})
 }
 
-// decide sends a request, waits for the outcome, ends the operation and calls done.
-func (t *terminal) decide(op *operation, id *pb.PaymentId, request loadclient.Request, done func()) {
-	op.line.Decide(t.host.plan.Patience, request, func(a loadclient.Answer) {
-		switch a.State() {
-		case pb.State_STATE_COMMITTED:
-			op.end(Succeeded)
-			t.latest.Store(id)
-		case pb.State_STATE_ABORTED:
-			op.end(Failed)
-			t.latest.Store(id)
-		default:
-			op.end(resultOf(a))
-		}
-		done()
-	})
+// decided ends a payment's operation.
+func (t *terminal) decided(op *operation, a loadclient.Answer) {
+	switch a.State() {
+	case pb.State_STATE_COMMITTED:
+		op.end(Succeeded)
+		t.latest.Store(&op.proposal)
+	case pb.State_STATE_ABORTED:
+		op.end(Failed)
+		t.latest.Store(&op.proposal)
+	default:
+		op.end(resultOf(a))
+	}
 }
 
-// awaitDecision is decide for a caller that can wait.
-func (t *terminal) awaitDecision(op *operation, id *pb.PaymentId, request loadclient.Request) {
-	decided := make(chan struct{})
-	t.decide(op, id, request, func() { close(decided) })
-	<-decided
+// awaitDecision sends a request, waits for the outcome and ends the operation.
+func (t *terminal) awaitDecision(op *operation, request loadclient.Request) {
+	done := make(chan struct{})
+	op.line.Decide(t.host.plan.Patience, request, func(a loadclient.Answer) {
+		t.decided(op, a)
+		close(done)
+	})
+	<-done
 }
 
 // invited thinks and then votes. The plan fixes both, so an invitation that
@@ -74,35 +78,27 @@ func (t *terminal) send(request loadclient.Request) {
 	}
 }
 
-func (h *Host) payRequest(planned *workload.Payment, op *operation) *pb.PayRequest {
-	size, legs := &h.plan.Size, make([]pb.Leg, len(planned.Legs()))
-	terms := &pb.Terms{Legs: make([]*pb.Leg, len(legs)), VoteTimeoutMs: millis(h.plan.Voters.Timeout)}
-	for i, planLeg := range planned.Legs() {
-		leg := &legs[i]
-		leg.Account = uint64(planLeg.Account)
-		leg.Amount = planLeg.Amount
-		leg.Currency = workload.Currency
-		if leg.Amount < 0 && planLeg.Signer != planned.Proposer {
-			leg.Signer = wireName(size.Terminal(planLeg.Signer))
+// proposal gives another id each time, so a payment calls it once.
+func (h *Host) proposal(planned *workload.Payment, op *operation) loadclient.Request {
+	name := func(p workload.Party) recording.Terminal { return recording.Terminal(h.plan.Size.Terminal(p)) }
+	legs, voters := make([]loadclient.Leg, 0, 8), make([]recording.Terminal, 0, 8)
+	for _, l := range planned.Legs() {
+		leg := loadclient.Leg{Account: uint64(l.Account), Amount: l.Amount}
+		if l.Amount < 0 && l.Signer != planned.Proposer {
+			leg.Signer = name(l.Signer)
 		}
-		terms.Legs[i] = leg
+		legs = append(legs, leg)
 	}
 	for _, voter := range planned.Voters() {
 		if !planned.Signs(voter) {
-			terms.Voters = append(terms.Voters, wireName(size.Terminal(voter)))
+			voters = append(voters, name(voter))
 		}
 	}
-	return &pb.PayRequest{Id: h.paymentID(planned.Proposer, planned.Anchor(), planned.Number, op), Terms: terms, Wait: true}
-}
-
-// paymentID gives another id each time, so a payment calls it once.
-func (h *Host) paymentID(proposer workload.Party, anchor domain.AccountID, n uint64, op *operation) *pb.PaymentId {
-	key := workload.Key(n, h.origin.Add(op.Due))
-	return &pb.PaymentId{Proposer: wireName(h.plan.Size.Terminal(proposer)), Anchor: uint64(anchor), Time: op.line.Time(), Key: key[:]}
-}
-
-func wireName(id domain.TerminalID) *pb.Terminal {
-	return &pb.Terminal{Member: uint32(id.Member()), Number: id.Number()}
+	proposal := loadclient.Proposal{
+		Proposer: name(planned.Proposer), Anchor: uint64(planned.Anchor()), Time: op.line.Time(), Key: workload.Key(planned.Number, h.origin.Add(op.Due)),
+		Currency: workload.Currency, Legs: legs, Voters: voters, VoteTimeoutMS: millis(h.plan.Voters.Timeout),
+	}
+	return proposal.Request()
 }
 
 func millis(d time.Duration) uint32 { return uint32(d.Milliseconds()) }

@@ -9,7 +9,12 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/loadclient"
 )
+
+// A load that needs thriftyFrom processes beside the servers competes with them for processor time.
+const thriftyFrom = 4
 
 // A Process is a Host that has a process to itself, which is `tollgate terminal`.
 type Process struct {
@@ -32,11 +37,18 @@ func (p Process) Run(ctx context.Context, orders io.Reader, reports, complaints 
 		}
 		defer func() { _ = os.RemoveAll(p.Records) }() // tidying up
 	}
+	p.tuneForConnecting()
 	host, err := Connect(ctx, p.Options)
 	if err != nil {
 		return err
 	}
 	p.tuneRuntime()
+	if p.Collector == "" && p.Part.Count >= thriftyFrom {
+		host.agenda.BeThrifty()
+	}
+	if len(host.terminals) > loadclient.Crowd {
+		useHugePages()
+	}
 	if p.Collector == "" {
 		return p.converse(ctx, host, orders, reports, complaints)
 	}
@@ -70,6 +82,16 @@ func (p Process) converse(ctx context.Context, host *Host, orders io.Reader, rep
 		defer pprof.StopCPUProfile()
 	}
 	return host.Converse(ctx, orders, reports, complaints, p.Wait)
+}
+
+// tuneForConnecting shares the machine's processors among its parts, and collects the handshakes' garbage less often.
+func (p Process) tuneForConnecting() {
+	if os.Getenv("GOMAXPROCS") == "" && p.Collector == "" {
+		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0)/p.Part.Count, 1))
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(200)
+	}
 }
 
 // tuneRuntime clears out the garbage of connecting before the clock starts, and

@@ -76,7 +76,7 @@ func (h *Host) follow(s schedule) {
 		if !h.waitUntil(due, spin) {
 			return
 		}
-		op := &operation{Record{Kind: s.kind, Number: n, Due: due, Sent: h.now(), Result: Unsent}, h, t.line.Load(), t.behaviour()}
+		op := &operation{Record: Record{Kind: s.kind, Number: n, Due: due, Sent: h.now(), Result: Unsent}, host: h, line: t.line.Load(), lie: t.behaviour()}
 		open := h.open.Add(1)
 		if open > maxOpen || op.line == nil {
 			op.finish()

@@ -15,8 +15,7 @@ import (
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// A terminal is one simulated terminal or gateway. While idle it has no timer,
-// and no goroutine but its connection's.
+// A terminal is one simulated terminal or gateway. It has no goroutine.
 type terminal struct {
 	host  *Host
 	party workload.Party
@@ -25,7 +24,7 @@ type terminal struct {
 
 	line   atomic.Pointer[loadclient.Line] // nil while it is away
 	lie    atomic.Uint32
-	latest atomic.Pointer[pb.PaymentId] // the last payment that it proposed and saw decided
+	latest atomic.Pointer[loadclient.Request] // the last payment that it proposed and saw decided
 
 	mu sync.Mutex
 	// orders counts what it has been told, so that a return that was planned under an earlier order is dropped.

@@ -2,15 +2,23 @@ package loadclient
 
 import (
 	"container/heap"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
-// An Agenda runs short functions at given times, all on one goroutine. The
-// runtime's timers start a goroutine each, whose stack then has to grow.
+// mostInTurn functions are run between two readings of the sockets.
+const mostInTurn = 1024
+
+// An Agenda reads its lines' connections, and runs short functions at given times, all on one goroutine.
+// A goroutine for each connection has a stack that is never in the cache, and makes two calls for each read.
 type Agenda struct {
-	epoch time.Time
-	wake  chan struct{}
+	epoch   time.Time
+	poller  *netpoll.Driven
+	thrifty atomic.Bool
 
 	mu      sync.Mutex
 	entries entries
@@ -18,11 +26,19 @@ type Agenda struct {
 }
 
 // NewAgenda starts an agenda. The caller must Close it.
-func NewAgenda() *Agenda {
-	a := &Agenda{epoch: time.Now(), wake: make(chan struct{}, 1)}
+func NewAgenda() (*Agenda, error) {
+	poller, err := netpoll.NewDriven()
+	if err != nil {
+		return nil, err
+	}
+	a := &Agenda{epoch: time.Now(), poller: poller}
 	go a.run()
-	return a
+	return a, nil
 }
+
+// BeThrifty makes the agenda wake once a millisecond, and not for each packet. What it hears is then up to that much later.
+// It is for a load that takes processor time from the servers: see journal/load-generator.md.
+func (a *Agenda) BeThrifty() { a.thrifty.Store(true) }
 
 func (a *Agenda) now() time.Duration { return time.Since(a.epoch) }
 
@@ -36,58 +52,63 @@ func (a *Agenda) at(at time.Duration, do func()) {
 	heap.Fix(&a.entries, len(a.entries)-1) // Push would allocate
 	a.mu.Unlock()
 	if first {
-		a.rouse()
+		a.poller.Rouse()
 	}
 }
 
-// Close drops whatever has yet to run.
+// Close drops whatever has yet to run, and every connection.
 func (a *Agenda) Close() {
 	a.mu.Lock()
 	a.closed = true
 	a.mu.Unlock()
-	a.rouse()
-}
-
-func (a *Agenda) rouse() {
-	select {
-	case a.wake <- struct{}{}:
-	default:
-	}
+	a.poller.Rouse()
 }
 
 func (a *Agenda) run() {
-	timer := time.NewTimer(time.Hour)
-	defer timer.Stop()
+	defer a.poller.Close()
 	for {
-		do, wait, open := a.next()
-		switch {
+		a.poller.Pass()
+		switch wait, open := a.runDue(); {
 		case !open:
 			return
-		case do != nil:
-			do()
+		case wait <= 0:
+			runtime.Gosched()
+		case a.thrifty.Load():
+			time.Sleep(time.Millisecond / 2) // an idle runtime rounds that up
+			runtime.Gosched()                // so that what woke with it is sent in this pass
 		default:
-			timer.Reset(wait)
-			select {
-			case <-timer.C:
-			case <-a.wake:
-			}
+			a.poller.Wait(wait)
 		}
 	}
 }
 
-// next takes a function that is due, or else says how long to wait.
-func (a *Agenda) next() (do func(), wait time.Duration, open bool) {
+// runDue runs what was due when it began, and says how long to wait for more.
+func (a *Agenda) runDue() (wait time.Duration, open bool) {
+	now := a.now()
+	for range mostInTurn {
+		next, open := a.takeDue(now)
+		if !open || next.do == nil {
+			return max(next.at-a.now(), 1), open
+		}
+		next.do()
+	}
+	return 0, true
+}
+
+// takeDue takes the first entry if it is due, and otherwise returns only its time.
+func (a *Agenda) takeDue(now time.Duration) (next entry, open bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if len(a.entries) == 0 {
-		return nil, time.Hour, !a.closed
-	}
-	wait = a.entries[0].at - a.now()
-	if wait <= 0 {
-		do = a.entries[0].do
+	switch {
+	case len(a.entries) == 0:
+		next.at = now + time.Hour
+	case a.entries[0].at > now:
+		next.at = a.entries[0].at
+	default:
+		next = a.entries[0]
 		heap.Pop(&a.entries)
 	}
-	return do, wait, !a.closed
+	return next, !a.closed
 }
 
 type entry struct {

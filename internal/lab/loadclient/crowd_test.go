@@ -34,7 +34,7 @@ func TestACrowdComputesItsHandshakesInTurns(t *testing.T) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	random := new(slowRandom)
-	config := Config{Doors: []string{listener.Addr().String()}, Crowded: true, Agenda: NewAgenda()}
+	config := Config{Doors: []string{listener.Addr().String()}, Crowded: true, Agenda: must(NewAgenda())}
 	defer config.Agenda.Close()
 	config.TLS = must(must(identity.NewAuthority("test")).Issue(identity.Terminal(domain.Terminal(1, 1)))).ClientTLS()
 	config.TLS.Rand = random

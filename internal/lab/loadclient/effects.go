@@ -63,4 +63,14 @@ func (l effects) Close(state *clientcore.Stream) {
 	}
 }
 
-func (l effects) Wake(at clientcore.Time) { l.config.Agenda.at(at, l.onWake) }
+// A wake-up that is over farOff away is rounded up to a multiple of slack, as operating systems round timers.
+// So the pings of a process's idle lines leave together, and only the first finds the kernel's code out of the cache.
+const farOff, slack = 2 * time.Second, 16 * time.Millisecond
+
+func (l effects) Wake(at clientcore.Time) {
+	if at-l.now > farOff {
+		at += slack - at%slack
+	}
+	l.wakeAt = at
+	l.config.Agenda.at(at, l.onWake)
+}

@@ -17,6 +17,7 @@ const (
 	streamID      = 1
 	initialWindow = 65_535 // HTTP/2's defaults
 	maxFrame      = 16_384
+	frameHeader   = 9 // which begins with three bytes of length
 	prefixSize    = 5 // before each gRPC message: a flag for compression, and the length
 )
 
@@ -32,6 +33,7 @@ type grpcStream struct {
 	connWindow, granted, setting int
 
 	// These are the receiver's.
+	unread   bytes.Buffer // what the socket has given and the framer has yet to get
 	received bytes.Buffer
 	used     int // of our windows, since they were last topped up
 }
@@ -39,7 +41,7 @@ type grpcStream struct {
 // newGRPCStream makes the call.
 func newGRPCStream(secure secured, authority string) *grpcStream {
 	s := &grpcStream{secured: secure, connWindow: initialWindow, setting: initialWindow}
-	s.framer = http2.NewFramer(&s.frames, s.tls)
+	s.framer = http2.NewFramer(&s.frames, &s.unread)
 	s.framer.SetReuseFrames()
 
 	// Writing to a buffer cannot fail. All this leaves with the first message.
@@ -92,11 +94,27 @@ func (s *grpcStream) receive() ([]byte, error) {
 				return s.received.Next(size)[prefixSize:], nil
 			}
 		}
-		frame, err := s.framer.ReadFrame()
+		frame, err := s.readFrame()
 		if err == nil {
 			err = s.handle(frame)
 		}
 		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// readFrame gives the framer only whole frames, since it cannot go on with half of one.
+func (s *grpcStream) readFrame() (http2.Frame, error) {
+	for {
+		if b := s.unread.Bytes(); len(b) >= frameHeader && len(b) >= frameHeader+int(binary.BigEndian.Uint32(b)>>8) {
+			return s.framer.ReadFrame()
+		}
+		s.unread.Grow(bytes.MinRead)
+		room := s.unread.AvailableBuffer()
+		n, err := s.tls.Read(room[:cap(room)])
+		s.unread.Write(room[:n])
+		if n == 0 && err != nil {
 			return nil, err
 		}
 	}

@@ -1,5 +1,5 @@
 // Package loadclient drives the Go client's core in a way that suits a load generator. Its decisions
-// are the Go client's, but it has one goroutine a connection, none for a request, and one agenda for all
+// are the Go client's, but one goroutine reads all connections and keeps all
 // timers, and it decodes only what it needs. It records all that it sends and gets in a history.
 // journal/load-generator.md has the figures that called for it.
 package loadclient
@@ -51,8 +51,9 @@ type Line struct {
 	onWake func() // l.wake, made once
 	ticket clientcore.Ticket
 
-	mu   sync.Mutex // guards its sessions and calls too
-	core *clientcore.Client
+	mu          sync.Mutex // guards its sessions and calls too
+	core        *clientcore.Client
+	now, wakeAt clientcore.Time // of the present event, and of the Tick that the core last asked for
 	// firstEnded and lastEnded list the calls whose callers are told once the lock is released.
 	firstEnded, lastEnded *call
 	changed               chan struct{} // if anyone waits, it is closed after the next event
@@ -124,7 +125,8 @@ func (l *Line) await(ctx context.Context, condition func() bool) {
 // lock begins an event, and returns its time.
 func (l *Line) lock() clientcore.Time {
 	l.mu.Lock()
-	return l.config.Agenda.now()
+	l.now = l.config.Agenda.now()
+	return l.now
 }
 
 // unlock ends an event, and tells the callers whose calls it has ended.
@@ -144,11 +146,14 @@ func (l *Line) unlock() {
 func (l *Line) wake() {
 	now := l.lock()
 	defer l.unlock()
+	if now < l.wakeAt { // the core has replaced this request
+		return
+	}
 	if !l.core.Suspicious() {
 		l.core.Tick(now)
 		return
 	}
-	// The agenda may be on time while thousands of readers wait to run, so this waits behind them.
+	// Where each connection has a goroutine, the agenda may be on time while thousands of those wait to run.
 	go func() {
 		runtime.Gosched()
 		l.core.Tick(l.lock())

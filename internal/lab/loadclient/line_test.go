@@ -89,7 +89,7 @@ func dialGreeted(t *testing.T, config Config, greetings chan<- greeting, scripts
 		config.Doors[i] = listener.Addr().String()
 	}
 	config.TLS = must(authority.Issue(identity.Terminal(domain.Terminal(1, 1)))).ClientTLS()
-	config.History, config.Agenda = must(recording.Create(t.TempDir(), "test")), NewAgenda()
+	config.History, config.Agenda = must(recording.Create(t.TempDir(), "test")), must(NewAgenda())
 	l := must(Dial(context.Background(), config))
 	t.Cleanup(func() {
 		l.Close()
@@ -232,6 +232,25 @@ func TestAnInvitationIsReadAndAnsweredInPlace(t *testing.T) {
 		if got, state := <-votes, <-states; !proto.Equal(got, want) || state != pb.State_STATE_ABORTED {
 			t.Errorf("sent %v and heard %v, want %v and aborted", got, state, want)
 		}
+	}
+}
+
+func TestAProposalIsEncodedAsTheGeneratedCodeDoes(t *testing.T) {
+	proposer, signer, voter := &pb.Terminal{Member: 1, Number: 2}, &pb.Terminal{Member: 300, Number: 4}, &pb.Terminal{Member: 5, Number: 60_000}
+	proposal := Proposal{
+		Proposer: recording.TerminalOf(proposer), Anchor: 1 << 40, Time: 1 << 41, Key: [16]byte{1, 15: 2}, Currency: "EUR", VoteTimeoutMS: 10_000,
+		Legs:   []Leg{{1 << 40, -700, recording.TerminalOf(signer)}, {8, 700, 0}},
+		Voters: []recording.Terminal{recording.TerminalOf(voter)},
+	}
+	want := Encode(&pb.Request{Body: &pb.Request_Pay{Pay: &pb.PayRequest{
+		Id: &pb.PaymentId{Proposer: proposer, Anchor: 1 << 40, Time: 1 << 41, Key: proposal.Key[:]}, Wait: true,
+		Terms: &pb.Terms{
+			Legs:   []*pb.Leg{{Account: 1 << 40, Amount: -700, Currency: "EUR", Signer: signer}, {Account: 8, Amount: 700, Currency: "EUR"}},
+			Voters: []*pb.Terminal{voter}, VoteTimeoutMs: 10_000,
+		},
+	}}})
+	if got := proposal.Request(); !bytes.Equal(got.bytes, want.bytes) || got.kind != want.kind {
+		t.Errorf("got %v, want %v", got.Decode(), want.Decode())
 	}
 }
 

@@ -89,6 +89,15 @@ func Encode(request *pb.Request) Request {
 	return Request{b, clientcore.KindOf(request)}
 }
 
+// Decode undoes Encode.
+func (r Request) Decode() *pb.Request {
+	request := new(pb.Request)
+	if err := proto.Unmarshal(r.bytes, request); err != nil {
+		panic(err)
+	}
+	return request
+}
+
 // body returns the one field of an encoded request without a tag.
 func body(request []byte) (protowire.Number, []byte) {
 	for field, v := range fields(request) {
@@ -119,8 +128,10 @@ type Answer []byte
 
 // State returns the state of the payment in the answer, if there is one.
 func (a Answer) State() pb.State {
-	return pb.State(find(find(a, responsePayment).bytes, paymentState).number)
+	return stateOf(find(a, responsePayment).bytes)
 }
+
+func stateOf(payment []byte) pb.State { return pb.State(find(payment, paymentState).number) }
 
 // Problem returns the problem in the answer, or nil.
 func (a Answer) Problem() *pb.Problem {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/clientcore"
 	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
+	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -50,26 +52,46 @@ func (s *session) connect(ctx context.Context, limit time.Duration) {
 	stream, first, err := s.greet(ctx, h)
 	h.end()
 
-	now := l.lock()
-	defer l.unlock()
-	switch {
-	case err != nil:
+	if err == nil {
+		first = slices.Clone(first)
+		// The agenda tells the core, and so before it reads any more.
+		err = stream.watch(l.config.Agenda.poller, func(*netpoll.Task) (finished bool) {
+			if first != nil && !s.open(stream, first) {
+				return true
+			}
+			first = nil
+			return s.read()
+		})
+	}
+	if err != nil {
+		now := l.lock()
+		defer l.unlock()
 		l.failure = fmt.Errorf("%s: %w", s.state.Address, err)
 		l.core.Failed(now, s.state, nil)
-	case s.closed:
-		stream.close()
-	default:
-		s.stream, s.cancel = stream, nil
-		batch := s.readBatch(first)
-		if !l.config.Impolite {
-			s.door = batch.Welcome.Server
-		}
-		l.core.Opened(now, s.state, batch)
-		if batch.Leave {
-			l.failure = fmt.Errorf("%s: it is stopping or draining", s.state.Address)
-		}
-		go s.read(first) // a new goroutine, without the stack that the handshake needed
 	}
+}
+
+// open takes the server's first batch, and reports whether the stream is still wanted.
+func (s *session) open(stream stream, first []byte) bool {
+	l := s.line
+	now := l.lock()
+	if s.closed {
+		l.unlock()
+		stream.close()
+		return false
+	}
+	s.stream, s.cancel = stream, nil
+	batch := s.readBatch(first)
+	if !l.config.Impolite {
+		s.door = batch.Welcome.Server
+	}
+	l.core.Opened(now, s.state, batch)
+	if batch.Leave {
+		l.failure = fmt.Errorf("%s: it is stopping or draining", s.state.Address)
+	}
+	l.unlock()
+	s.takePushes(first)
+	return true
 }
 
 // greet also returns the server's first batch.
@@ -120,7 +142,7 @@ func (s *session) post(tag uint64, request []byte) (mark uint64) {
 	s.batched++
 	s.unanswered++
 
-	now, due := config.Agenda.now(), s.flushed+config.Pace
+	now, due := s.line.now, s.flushed+config.Pace
 	switch {
 	case due <= now && !s.flushDue && s.unanswered < busyFrom, s.batched == maxBatch:
 		s.flush(now)
@@ -150,16 +172,19 @@ func (s *session) hello() []byte {
 	return encoded
 }
 
-// read is a connection's only goroutine.
-func (s *session) read(first []byte) {
-	s.takePushes(first)
+// read takes what has come, and reports whether the stream has ended.
+func (s *session) read() (finished bool) {
 	batch, err := s.stream.receive()
 	for err == nil {
 		s.receive(batch)
 		batch, err = s.stream.receive()
 	}
+	if err == netpoll.ErrWouldBlock {
+		return false
+	}
 	s.line.core.Broken(s.line.lock(), s.state)
 	s.line.unlock()
+	return true
 }
 
 func (s *session) readBatch(batch []byte) (b clientcore.Batch) {
@@ -223,10 +248,26 @@ func (s *session) takePushes(batch []byte) {
 
 func (s *session) answer(now clientcore.Time, a Answer) {
 	l, config := s.line, &s.line.config
-	tag, outcome := find(a, responseTag).number, a.State()
+	var tag uint64
+	var payment []byte
+	var answer clientcore.Answer
+	for field, v := range fields(a) {
+		switch field {
+		case responseTag:
+			tag = v.number
+		case responsePayment:
+			payment = v.bytes
+		case responseProblem:
+			answer.Problem = a.Problem()
+		case responseMore:
+			answer.More = v.number != 0
+		}
+	}
+	outcome := stateOf(payment)
+	answer.Pending = outcome == pb.State_STATE_PENDING
 	state, first := s.state.Call(tag)
 	if !first && (outcome == pb.State_STATE_COMMITTED || outcome == pb.State_STATE_ABORTED) {
-		config.History.Encoded(recording.KindOutcome, config.Self, find(a, responsePayment).bytes)
+		config.History.Encoded(recording.KindOutcome, config.Self, payment)
 	}
 	if state == nil {
 		return
@@ -236,11 +277,10 @@ func (s *session) answer(now clientcore.Time, a Answer) {
 		s.unanswered--
 		config.History.AnsweredEncoded(c.mark, a)
 	}
-	problem := a.Problem()
-	if problem != nil && config.Impolite {
-		problem.RetryAfterMs = 0
+	if answer.Problem != nil && config.Impolite {
+		answer.Problem.RetryAfterMs = 0
 	}
-	l.core.Answered(now, s.state, tag, clientcore.Answer{Problem: problem, Pending: outcome == pb.State_STATE_PENDING, More: find(a, responseMore).number != 0})
+	l.core.Answered(now, s.state, tag, answer)
 	if c.Ended() {
 		c.answer = a
 	}

@@ -16,13 +16,15 @@ import (
 )
 
 // A stream carries batches. It has no goroutine: senders write to the socket
-// themselves, and the receiver reads it.
+// themselves, and the agenda reads it.
 type stream interface {
 	// send never blocks, so a frozen server cannot hold up the goroutine that serves
 	// every other. It keeps no reference to the message. One may send at a time.
 	send(message []byte)
 	// receive returns the next message, which is good until the next call.
 	receive() ([]byte, error)
+	// watch has a poller call read whenever there may be something to receive. From then on, receive may fail with netpoll.ErrWouldBlock.
+	watch(poller *netpoll.Driven, read func(*netpoll.Task) (finished bool)) error
 	// close drops the connection without a goodbye, as a crash would. It ends a receive.
 	close()
 	// keepAlive sets the time between TCP keepalives.
@@ -32,11 +34,15 @@ type stream interface {
 // A secured connection is what both kinds of stream run over.
 type secured struct {
 	tls *tls.Conn
-	tcp *net.TCPConn
+	tcp *netpoll.Conn
 }
 
 func (s secured) close()                       { s.tcp.Close() }
-func (s secured) keepAlive(idle time.Duration) { _ = s.tcp.SetKeepAlivePeriod(idle) } // the connection works without it
+func (s secured) keepAlive(idle time.Duration) { s.tcp.SetKeepAliveIdle(idle) }
+
+func (s secured) watch(poller *netpoll.Driven, read func(*netpoll.Task) bool) error {
+	return poller.Watch(s.tcp, netpoll.Trusted, read)
+}
 
 // dialStream uses frames if the server offers them, unless told to use gRPC.
 func dialStream(ctx context.Context, address string, config *Config, ticket tls.ClientSessionCache, h *handshake) (stream, error) {
@@ -58,15 +64,16 @@ func dialStream(ctx context.Context, address string, config *Config, ticket tls.
 	if config.GRPC {
 		settings.NextProtos = []string{"h2"}
 	}
-	secure := tls.Client(takingTurns{netpoll.NewQueue(netpoll.Wrap(tcp.(*net.TCPConn))), h}, settings)
+	socket := netpoll.Wrap(tcp.(*net.TCPConn))
+	secure := tls.Client(takingTurns{netpoll.NewQueue(socket), h}, settings)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		tcp.Close()
 		return nil, err
 	}
 	if secure.ConnectionState().NegotiatedProtocol != frame.Protocol {
-		return newGRPCStream(secured{secure, tcp.(*net.TCPConn)}, settings.ServerName), nil
+		return newGRPCStream(secured{secure, socket}, settings.ServerName), nil
 	}
-	return &frameStream{secured: secured{secure, tcp.(*net.TCPConn)}, in: frame.Reader{From: secure, Limit: frame.MaxSize}}, nil
+	return &frameStream{secured: secured{secure, socket}, in: frame.Reader{From: secure, Limit: frame.MaxSize}}, nil
 }
 
 // A frameStream has no window. What it queues is bounded by the time for which a line bears silence.

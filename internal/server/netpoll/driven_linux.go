@@ -1,0 +1,71 @@
+//go:build !portable
+
+package netpoll
+
+import (
+	"math"
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Driven poller has no goroutine and no processor of its own: its owner makes each pass, and waits between them.
+type Driven struct {
+	*Poller
+	events [256]unix.EpollEvent
+}
+
+// NewDriven returns a poller, which must be closed. Its connections must be Trusted.
+func NewDriven() (*Driven, error) {
+	p, err := NewPoller(0)
+	if err != nil {
+		return nil, err
+	}
+	reserve(-1)
+	return &Driven{Poller: p}, nil
+}
+
+// Pass reads every connection that has news.
+func (d *Driven) Pass() {
+	if d.collect(d.events[:]) {
+		d.runDue(Trusted, time.Hour)
+	}
+}
+
+// Wait returns when there is news, Rouse is called or the time has passed, and sometimes sooner.
+func (d *Driven) Wait(limit time.Duration) {
+	n := d.notifier
+	if n.state.CompareAndSwap(awake, asleep) {
+		if !n.park(limit) {
+			sleepOn(n.files, limit)
+		}
+		if n.files[0].Revents != 0 {
+			n.count(unix.SYS_READ)
+		}
+	}
+	n.state.Store(awake)
+}
+
+// Rouse ends the present Wait, or else the next. Any goroutine may call it.
+func (d *Driven) Rouse() { d.notifier.Notify() }
+
+// Close closes the watched connections. It must follow the last Pass and Wait.
+func (d *Driven) Close() {
+	reserve(+1)
+	d.close()
+}
+
+// SetKeepAliveIdle sets the time between TCP keepalives, whether or not the connection is watched.
+func (c *Conn) SetKeepAliveIdle(idle time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	w, watched := c.watched.(*watch)
+	if !watched {
+		_ = c.Conn.(*net.TCPConn).SetKeepAlivePeriod(idle) // the connection works without it
+		return
+	}
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	_ = unix.SetsockoptInt(w.fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, int(math.Ceil(idle.Seconds()))) // likewise
+}
