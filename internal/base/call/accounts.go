@@ -17,7 +17,23 @@ func (r *OnAccount) Check(domain.TerminalID) *domain.Problem {
 }
 
 // OnShard addresses a request to a shard, which the door must know to exist.
-type OnShard struct{ To domain.ShardID }
+type OnShard struct {
+	To domain.ShardID
+	// Among is how many shards its sender takes the cluster to have, or 0 if its meaning does not depend on that.
+	// A shard that has split since refuses it. It travels with the ask, and is not logged.
+	Among int
+}
+
+// Address returns itself. Requests that lack this method are routed by a key.
+func (r *OnShard) Address() *OnShard { return r }
+
+// AddressOf returns nil for a request that is routed by a key.
+func AddressOf(r Request) *OnShard {
+	if addressed, ok := r.(interface{ Address() *OnShard }); ok {
+		return addressed.Address()
+	}
+	return nil
+}
 
 func (r *OnShard) Shard(*domain.Topology) domain.ShardID { return r.To }
 

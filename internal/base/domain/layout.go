@@ -17,7 +17,9 @@ type Layout struct {
 	// Witnesses has, by shard, the machines that witnessed it when it was founded. It may end early, and a shard may have none.
 	Witnesses    [][]MachineID
 	WitnessMoves []WitnessMove // all since then, in order
-	Home         Home
+	// Founded is how many shards the cluster began with, or 0 if that is all of them. The last Unborn may not have been born yet.
+	Founded, Unborn int
+	Home            Home
 }
 
 // Far is the round trip from which it is worth some trouble to keep a payment's messages within one site.
@@ -76,12 +78,15 @@ type places struct {
 	edition           uint64
 	machines, holders []MachineID
 	machineOf         []MachineID // by replica - 1
+	shardOf           []ShardID   // likewise
 	on                []holdings  // by machine
 	// These are by shard.
 	machinesOf, founding, witnesses [][]MachineID
+	replicas                        [][]ReplicaID
 	preferred                       [][]ReplicaID
 
 	home Home
+	born Sharding // at least
 }
 
 type holdings struct {
@@ -115,7 +120,23 @@ func (l Layout) index() (*places, error) {
 		return nil, err
 	}
 	p.prefer(l)
+	p.born = Sharding{cmp.Or(l.Founded, len(p.replicas)), len(p.replicas) - l.Unborn}
+	if err := p.checkGrowth(); err != nil {
+		return nil, err
+	}
 	return p, p.placeWitnesses(l)
+}
+
+func (p *places) checkGrowth() error {
+	if p.born.Founded < 1 || p.born.Count < p.born.Founded || p.born.Count > len(p.replicas) {
+		return fmt.Errorf("of %d shards, %d cannot be founders and %d unborn", len(p.replicas), p.born.Founded, len(p.replicas)-p.born.Count)
+	}
+	for i := 1; i < len(p.shardOf); i++ {
+		if before := p.shardOf[i-1]; int(before) >= p.born.Founded && p.shardOf[i] < before {
+			return fmt.Errorf("replica %d is of shard %d, and so must come before those of shard %d, which was added later", i+1, p.shardOf[i], before)
+		}
+	}
+	return nil
 }
 
 func (p *places) prefer(l Layout) {
@@ -142,6 +163,7 @@ func (p *places) placeReplicas(replicas []Place) error {
 	for i, place := range replicas {
 		for int(place.Shard) >= len(p.machinesOf) {
 			p.machinesOf = append(p.machinesOf, nil)
+			p.replicas = append(p.replicas, nil)
 		}
 		on := p.machine(place.Machine)
 		switch {
@@ -152,6 +174,8 @@ func (p *places) placeReplicas(replicas []Place) error {
 		}
 		on.replicas = append(on.replicas, ReplicaID(i+1))
 		p.machineOf = append(p.machineOf, place.Machine)
+		p.shardOf = append(p.shardOf, place.Shard)
+		p.replicas[place.Shard] = append(p.replicas[place.Shard], ReplicaID(i+1))
 		p.machinesOf[place.Shard] = append(p.machinesOf[place.Shard], place.Machine)
 	}
 	for _, id := range p.machines {

@@ -2,40 +2,66 @@ package domain
 
 import (
 	"errors"
-	"hash/fnv"
 	"slices"
 	"sync/atomic"
 )
 
-// Buckets is how many buckets keys hash to. It never changes.
-const Buckets = 4096
-
 // A Topology says which shard owns a key, and on which machines a shard's replicas and witnesses are.
-// Only the machines can change. It is safe for concurrent use, and callers must not change the slices that it returns.
+// It is safe for concurrent use, and callers must not change the slices that it returns.
+//
+// It may list shards that are unborn, and so own nothing yet. A machine's topology has the highest count of shards
+// that it has heard of. A shard's has the count that the shard has applied, and shares the machine's places.
 type Topology struct {
-	// Keys hash to buckets, and only this table knows of shards, so that buckets can be moved one day.
-	buckets  [Buckets]ShardID
-	shardOf  []ShardID     // by replica - 1
-	replicas [][]ReplicaID // by shard
-	places   atomic.Pointer[places]
+	places  *atomic.Pointer[places]
+	dealing atomic.Pointer[dealing]
 }
 
-// TopologyOf checks a layout, and deals the buckets out evenly.
+// A dealing is a Sharding as a table.
+type dealing struct {
+	Sharding
+	owners [Buckets]ShardID
+	fixed  Topology // which always has this dealing
+}
+
+// TopologyOf checks a layout, and deals the buckets out to the shards that are known to be born.
 func TopologyOf(layout Layout) (*Topology, error) {
 	p, err := layout.index()
 	if err != nil {
 		return nil, err
 	}
-	t := &Topology{replicas: make([][]ReplicaID, len(p.machinesOf))}
+	t := &Topology{places: new(atomic.Pointer[places])}
 	t.places.Store(p)
-	for i, place := range layout.Replicas {
-		t.shardOf = append(t.shardOf, place.Shard)
-		t.replicas[place.Shard] = append(t.replicas[place.Shard], ReplicaID(i+1))
-	}
-	for i := range t.buckets {
-		t.buckets[i] = ShardID(i % len(t.replicas))
-	}
+	t.dealing.Store(t.deal(p.born))
 	return t, nil
+}
+
+func (t *Topology) deal(sharding Sharding) *dealing {
+	d := &dealing{Sharding: sharding, fixed: Topology{places: t.places}}
+	d.fixed.dealing.Store(d)
+	for b := range d.owners {
+		d.owners[b] = sharding.Owner(Bucket(b))
+	}
+	return d
+}
+
+// Fixed returns the topology with its present count of shards, whatever it hears later.
+func (t *Topology) Fixed() *Topology { return &t.dealing.Load().fixed }
+
+// At is Fixed, for another count.
+func (t *Topology) At(count int) *Topology {
+	d := t.dealing.Load()
+	if d.Count != count {
+		d = t.deal(Sharding{d.Founded, count})
+	}
+	return &d.fixed
+}
+
+// Grow takes word that so many shards have been born. It goes no further than those that are listed. It is not for a fixed topology.
+func (t *Topology) Grow(count int) {
+	count = min(count, t.ListedShards())
+	for old := t.dealing.Load(); old.Count < count; old = t.dealing.Load() {
+		t.dealing.CompareAndSwap(old, t.deal(Sharding{old.Founded, count}))
+	}
 }
 
 // NewTopology returns the topology of OneEach. It panics if there is no replica.
@@ -47,37 +73,49 @@ func NewTopology(shardOf []ShardID) *Topology {
 	return t
 }
 
-// Rearrange takes a layout in which machines have come or gone, or replicas and witnesses have moved. Only one goroutine may call it.
+// Rearrange takes a layout in which machines have come or gone, replicas and witnesses have moved, or shards have been added. Only one goroutine may call it.
 func (t *Topology) Rearrange(layout Layout) error {
 	p, err := layout.index()
 	old := t.places.Load()
 	switch {
 	case err != nil:
 		return err
-	case !slices.EqualFunc(layout.Replicas, t.shardOf, func(place Place, shard ShardID) bool { return place.Shard == shard }):
-		return errors.New("replicas cannot be added, removed or given to another shard")
-	case !slices.EqualFunc(p.founding, old.founding, slices.Equal):
+	case len(p.replicas) < len(old.replicas) || !slices.EqualFunc(p.replicas[:len(old.replicas)], old.replicas, slices.Equal):
+		return errors.New("a shard's replicas cannot be added to, removed or given to another shard")
+	case p.born.Founded != old.born.Founded:
+		return errors.New("shards can be added only by splitting those that the cluster was founded with")
+	case !slices.EqualFunc(p.founding[:len(old.founding)], old.founding, slices.Equal):
 		return errors.New("a shard's witnesses can change only by moves")
 	}
 	p.edition = old.edition + 1
 	t.places.Store(p)
+	t.Grow(p.born.Count)
 	return nil
 }
 
 // Edition counts the calls of Rearrange.
 func (t *Topology) Edition() uint64 { return t.places.Load().edition }
 
-// Shards returns the number of shards.
-func (t *Topology) Shards() int { return len(t.replicas) }
+// Shards returns the number of shards that have been born.
+func (t *Topology) Shards() int { return t.dealing.Load().Count }
 
-// ReplicaCount returns the number of replicas of all shards.
-func (t *Topology) ReplicaCount() int { return len(t.shardOf) }
+// Sharding returns that, with the number that the cluster was founded with.
+func (t *Topology) Sharding() Sharding { return t.dealing.Load().Sharding }
+
+// ListedShards counts the unborn shards too.
+func (t *Topology) ListedShards() int { return len(t.places.Load().replicas) }
+
+// Born reports whether a shard owns anything yet.
+func (t *Topology) Born(shard ShardID) bool { return int(shard) < t.Shards() }
+
+// ReplicaCount returns the number of replicas of all listed shards.
+func (t *Topology) ReplicaCount() int { return len(t.places.Load().shardOf) }
 
 // Replicas returns a shard's replicas in order.
-func (t *Topology) Replicas(shard ShardID) []ReplicaID { return t.replicas[shard] }
+func (t *Topology) Replicas(shard ShardID) []ReplicaID { return t.places.Load().replicas[shard] }
 
 // ShardOf returns the shard of a replica.
-func (t *Topology) ShardOf(id ReplicaID) ShardID { return t.shardOf[id-1] }
+func (t *Topology) ShardOf(id ReplicaID) ShardID { return t.places.Load().shardOf[id-1] }
 
 // Machines returns all machines in order. Their numbers may have gaps.
 func (t *Topology) Machines() []MachineID { return t.places.Load().machines }
@@ -111,7 +149,7 @@ func (t *Topology) ReplicasOn(id MachineID) []ReplicaID { return t.places.Load()
 // ReplicaOn returns a machine's replica of a shard, or 0.
 func (t *Topology) ReplicaOn(id MachineID, shard ShardID) ReplicaID {
 	if rank := slices.Index(t.MachinesOf(shard), id); rank >= 0 {
-		return t.replicas[shard][rank]
+		return t.Replicas(shard)[rank]
 	}
 	return 0
 }
@@ -129,7 +167,7 @@ func (t *Topology) FoundingWitnesses(shard ShardID) []MachineID {
 
 // ChosenWitnesses is FoundingWitnesses, but returns nil if they are those that OneEach would choose.
 func (t *Topology) ChosenWitnesses(shard ShardID) []MachineID {
-	founding, next := t.FoundingWitnesses(shard), t.replicas[(int(shard)+1)%t.Shards()]
+	founding, next := t.FoundingWitnesses(shard), t.Replicas((shard+1)%ShardID(t.Sharding().Founded))
 	if slices.EqualFunc(founding, next, func(m MachineID, r ReplicaID) bool { return m == MachineID(r) }) {
 		return nil
 	}
@@ -147,37 +185,30 @@ func (t *Topology) Witnessed(id MachineID) (shards []ShardID) {
 // Duties is Witnessed, with how the machine came by each.
 func (t *Topology) Duties(id MachineID) []Duty { return t.places.Load().machine(id).duties }
 
-// CutOff reports whether one that reaches only these machines lacks a majority of the Holders.
-// Other machines do not count, so adding doors changes nobody's lease.
+// CutOff reports whether one that reaches only these machines lacks a majority of those that hold shards which are born.
+// Other machines do not count, so adding doors or listing shards changes nobody's lease.
 func (t *Topology) CutOff(reaches func(MachineID) bool) bool {
-	holders, reached := t.Holders(), 0
-	for _, id := range holders {
+	holders, reached := 0, 0
+	for _, id := range t.Holders() {
+		if !t.Born(t.ShardOf(t.ReplicasOn(id)[0])) { // later shards' replicas have higher numbers
+			continue
+		}
+		holders++
 		if reaches(id) {
 			reached++
 		}
 	}
-	return 2*reached <= len(holders)
+	return 2*reached <= holders
 }
 
 // ShardOfAccount returns the shard that owns an account.
-func (t *Topology) ShardOfAccount(id AccountID) ShardID { return t.buckets[bucket(uint64(id))] }
-
-// ShardOfResource returns the shard that leases a resource. An account's lease
-// lives with its money.
-func (t *Topology) ShardOfResource(r Resource) ShardID {
-	if r.Account != 0 {
-		return t.ShardOfAccount(r.Account)
-	}
-	h := fnv.New64a()
-	h.Write(r.AppendKey(nil))
-	return t.buckets[bucket(h.Sum64())]
+func (t *Topology) ShardOfAccount(id AccountID) ShardID {
+	return t.dealing.Load().owners[BucketOfAccount(id)]
 }
 
-// bucket scatters keys with SplitMix64's finaliser. It is part of the data format.
-func bucket(key uint64) uint64 {
-	key = (key ^ key>>30) * 0xbf58476d1ce4e5b9
-	key = (key ^ key>>27) * 0x94d049bb133111eb
-	return (key ^ key>>31) % Buckets
+// ShardOfResource returns the shard that leases a resource.
+func (t *Topology) ShardOfResource(r Resource) ShardID {
+	return t.dealing.Load().owners[BucketOfResource(r)]
 }
 
 // Unreplicated returns the topology of so many shards with one replica each. It is enough to find the shard of any key.

@@ -71,7 +71,7 @@ func (m *Mesh) DoorHealth(id domain.MachineID) (Health, DoorReport) {
 // DistanceToLeaders returns the least round trip within which most shards' leaders are.
 func (m *Mesh) DistanceToLeaders() time.Duration {
 	var leading []domain.MachineID
-	for shard := range domain.ShardID(len(m.leaders)) {
+	for shard := range domain.ShardID(m.topology.Shards()) {
 		if id := m.topology.MachineOf(m.Leader(shard).Replica); id != 0 {
 			leading = append(leading, id)
 		}

@@ -51,7 +51,7 @@ func (m *Mesh) ReplicaHealth(id domain.ReplicaID) Health {
 	h, report := m.health(m.topology.MachineOf(id), now)
 	r := report.replica(id)
 	if r == nil && report != unheard {
-		stoppedFor := now - time.Duration(m.stoppedAt[id-1].Load())
+		stoppedFor := now - time.Duration(m.stoppedAt.at(int(id)).Load())
 		h.Lateness = max(h.Lateness, Dark+int(min(stoppedFor/leastPatience, math.MaxInt16)))
 	}
 	if r == nil {

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -17,12 +18,17 @@ type Leader struct {
 }
 
 // Leader returns who last claimed to lead a shard. Replica is 0 if nobody does.
-func (m *Mesh) Leader(shard domain.ShardID) Leader { return *m.leaders[shard].Load() }
+func (m *Mesh) Leader(shard domain.ShardID) Leader {
+	return *cmp.Or(m.leaders.at(int(shard)).Load(), nobody)
+}
+
+var nobody = new(Leader)
 
 // noteLeader takes a replica's word that it leads in a term or, with 0, that it does not.
 func (m *Mesh) noteLeader(id domain.ReplicaID, term uint64, now time.Duration) (isNew bool) {
 	shard := m.topology.ShardOf(id)
-	known, claimed := &m.leaders[shard], &m.claimed[shard]
+	known, claimed := m.leaders.at(int(shard)), m.claimed.at(int(shard))
+	known.CompareAndSwap(nil, nobody)
 	for {
 		old := known.Load()
 		var next Leader
@@ -45,10 +51,10 @@ func (m *Mesh) noteLeader(id domain.ReplicaID, term uint64, now time.Duration) (
 	}
 }
 
-// LeadsAny reports whether a machine is known to lead some shard.
+// LeadsAny reports whether a machine is known to lead some shard that has been born.
 func (m *Mesh) LeadsAny(id domain.MachineID) bool {
 	for _, replica := range m.topology.ReplicasOn(id) {
-		if m.Leader(m.topology.ShardOf(replica)).Replica == replica {
+		if shard := m.topology.ShardOf(replica); m.Leader(shard).Replica == replica && m.topology.Born(shard) {
 			return true
 		}
 	}

@@ -127,9 +127,9 @@ type Mesh struct {
 	paths   atomic.Pointer[[]*path] // by machine
 	ordered atomic.Pointer[order]
 
-	leaders   []atomic.Pointer[Leader] // by shard; Replica is 0 once it has stepped down
-	claimed   []atomic.Int64           // by shard: when that leader last said so
-	stoppedAt []atomic.Int64           // by replica - 1: when its machine last stopped listing it
+	leaders   table[atomic.Pointer[Leader]] // by shard; Replica is 0 once it has stepped down
+	claimed   table[atomic.Int64]           // by shard: when that leader last said so
+	stoppedAt table[atomic.Int64]           // by replica: when its machine last stopped listing it
 
 	reporting sync.Mutex
 	own       Report  // without the replicas, whose parts are in their ports
@@ -190,11 +190,7 @@ type bootCursor struct {
 
 // NewMesh returns a mesh. boot must be random.
 func NewMesh(self domain.MachineID, boot uint32, topology *domain.Topology, clock domain.Clock, wire Wire) *Mesh {
-	m := &Mesh{Release: version.This, Wake: func() {}, self: self, boot: boot, topology: topology, clock: clock, wire: wire, own: *unheard, tickedAt: clock.Now(),
-		leaders: make([]atomic.Pointer[Leader], topology.Shards()), claimed: make([]atomic.Int64, topology.Shards()), stoppedAt: make([]atomic.Int64, topology.ReplicaCount())}
-	for i := range m.leaders {
-		m.leaders[i].Store(&Leader{})
-	}
+	m := &Mesh{Release: version.This, Wake: func() {}, self: self, boot: boot, topology: topology, clock: clock, wire: wire, own: *unheard, tickedAt: clock.Now()}
 	m.Witnessing.clock = clock
 	m.paths.Store(new([]*path))
 	m.publish()
@@ -344,6 +340,8 @@ func (m *Mesh) readReport(h *Header, wary bool, now time.Duration) (newLeaders [
 	}
 	if wary {
 		report.dropClaims()
+	} else if !m.topology.DoorOnly(h.From) {
+		m.NoteGrowth(report.Growth)
 	}
 	return m.takeReport(h.From, report, now), nil
 }

@@ -107,6 +107,7 @@ type Incarnation = rejoin.Incarnation
 type (
 	// Link carries a link's messages one way, and the acknowledgement for the other.
 	Link struct {
+		Splits   int           // that the sender has applied
 		Cut      uint64        // the sender's latest
 		Clock    domain.IDTime // of the sender's last entry
 		Applied  uint64
@@ -143,6 +144,7 @@ type (
 		Except []domain.AccountID
 		// Closings is how many the sender's shard had begun.
 		Closings uint64
+		Splits   int // that it had applied
 	}
 )
 
@@ -325,6 +327,7 @@ func (m *Link) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.AppliedSum)
 	codec.Uint(c, &m.Before)
 	codec.Uint(c, &m.Clock)
+	codec.Int(c, &m.Splits)
 }
 
 func (m *LinkQuery) Fields(c *codec.Coder) {
@@ -357,6 +360,9 @@ func (m *Ask) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Tag)
 	codec.Int(c, &m.Hold)
 	m.Call.Fields(c)
+	if address := call.AddressOf(m.Call.Request); address != nil {
+		codec.Int(c, &address.Among)
+	}
 }
 
 func (m *HistoryAsk) Fields(c *codec.Coder) {
@@ -411,6 +417,7 @@ func (m *AccountFound) Fields(c *codec.Coder) {
 	codec.Uints(c, &m.Except)
 	codec.Uint(c, &m.Closings)
 	codec.Uint(c, &m.Clock)
+	codec.Int(c, &m.Splits)
 }
 
 func (m *Watch) Fields(c *codec.Coder) {

@@ -24,6 +24,9 @@ type Report struct {
 	Admission uint64
 	Replicas  []ReplicaReport // those that run, in order
 	Leads     uint32          // how many of those lead
+
+	Growth       Growth // the latest that it has heard of
+	ListedShards int    // in its cluster file
 }
 
 // A ReplicaReport is one replica's part of a Report.
@@ -49,6 +52,8 @@ func (r *Report) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.Admission)
 	codec.Slice(c, &r.Replicas)
 	codec.Uint(c, &r.Leads)
+	r.Growth.Fields(c)
+	codec.Int(c, &r.ListedShards)
 }
 
 func (r *ReplicaReport) Fields(c *codec.Coder) {
@@ -130,7 +135,7 @@ func (m *Mesh) takeReport(from domain.MachineID, r *Report, now time.Duration) (
 	p := m.path(from)
 	for _, was := range p.taken {
 		if r.replica(was.ID) == nil && m.topology.MachineOf(was.ID) == from {
-			m.stoppedAt[was.ID-1].Store(int64(now))
+			m.stoppedAt.at(int(was.ID)).Store(int64(now))
 			m.noteLeader(was.ID, 0, now)
 		}
 	}

@@ -174,6 +174,7 @@ func (m *Mesh) measure(now, elapsed time.Duration) (news bool) {
 	admission := m.admission.Load()
 	news = admission != m.own.Admission
 	m.own.Admission = admission
+	m.own.ListedShards = m.topology.ListedShards()
 	m.own.Reach, m.own.AlsoHears = m.measureReach(now)
 	m.own.Witnessing = m.Witnessing.read(now)
 	m.own.RoundTrip = usualRoundTrip(m.own.RoundTrip, m.delays, elapsed)

@@ -55,6 +55,7 @@ type Router struct {
 	firstTag uint64
 	// Invariant (termination): no unanswered call has a deadline before nextDeadline.
 	nextDeadline time.Duration
+	routes       *domain.Topology // fixed, with as many shards as that has
 	shards       []shardState
 	everLed      bool // some shard has had a leader within reach
 
@@ -101,7 +102,8 @@ type shardState struct {
 // boot is not taken for one to this.
 func New(topology *domain.Topology, clock domain.Clock, mesh *peer.Mesh, terminals Terminals, firstTag uint64) *Router {
 	r := &Router{topology: topology, clock: clock, mesh: mesh, terminals: terminals, firstTag: firstTag,
-		shards: make([]shardState, topology.Shards())}
+		routes: topology.Fixed()}
+	r.shards = make([]shardState, r.routes.Shards())
 	for i := range r.shards {
 		r.shards[i].ledAt = clock.Now()
 	}
@@ -140,12 +142,14 @@ func (r *Router) submit(c call.Call, waited time.Duration, done Done) *domain.Pr
 	if problem := c.Check(); problem != nil {
 		return problem
 	}
-	shard, now := c.Request.Shard(r.topology), r.clock.Now()
+	now := r.clock.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.follow()
+	shard := c.Request.Shard(r.routes)
 	if int(shard) >= len(r.shards) {
 		return domain.Refuse(domain.Malformed, "there is no shard %d: they are numbered 0 to %d", shard, len(r.shards)-1)
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	if c.Resumptions != r.Resumptions() {
 		return resumed()
 	}
@@ -293,8 +297,9 @@ func (r *Router) askPastSilentReplicas(now time.Duration) {
 func (r *Router) Resync(replica domain.ReplicaID) {
 	shard := r.topology.ShardOf(replica)
 	r.mu.Lock()
+	r.follow()
 	leader := r.mesh.Leader(shard)
-	if leader.Replica == replica {
+	if leader.Replica == replica && r.routes.Born(shard) {
 		r.shards[shard].leader = leader
 		r.shards[shard].received = r.shards[shard].sent
 		r.sendCalls(shard, true)
@@ -352,6 +357,7 @@ func (r *Router) tick() (overdue []*pending) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := r.clock.Now()
+	r.follow()
 	overdue = r.takeOverdue(now)
 	for i := range r.shards {
 		s, shard := &r.shards[i], domain.ShardID(i)

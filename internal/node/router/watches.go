@@ -53,7 +53,7 @@ func (r *Router) Watch(caller domain.TerminalID, id domain.PaymentID, done func(
 func (r *Router) watch(id domain.PaymentID, w watch) (displaced func(*domain.Payment)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	s := &r.shards[r.topology.ShardOfAccount(id.Anchor)]
+	s := &r.shards[r.routes.ShardOfAccount(id.Anchor)]
 	p := s.watches.findOrAdd(id)
 	if i := slices.IndexFunc(p.watches, func(old watch) bool { return old.caller == w.caller }); i >= 0 {
 		displaced = p.watches[i].done
@@ -96,6 +96,16 @@ func (ws *watches) remove(id domain.PaymentID) []watch {
 		delete(ws.byMember, member)
 	}
 	return p.watches
+}
+
+// all returns the payments in a fixed order.
+func (ws *watches) all() (payments []*watchedPayment) {
+	for _, member := range slices.Sorted(maps.Keys(ws.byMember)) {
+		for e := ws.byMember[member].Front(); e != nil; e = e.Next() {
+			payments = append(payments, e.Value.(*watchedPayment))
+		}
+	}
+	return payments
 }
 
 // retell notes that the leader may know of none.
@@ -142,10 +152,8 @@ func (r *Router) takeStrandedWatches() (stranded []watch) {
 		if r.clock.Now()-s.ledAt <= outageAfter || r.led(domain.ShardID(i)) {
 			continue
 		}
-		for _, member := range slices.Sorted(maps.Keys(s.watches.byMember)) {
-			for e := s.watches.byMember[member].Front(); e != nil; e = e.Next() {
-				stranded = append(stranded, e.Value.(*watchedPayment).watches...)
-			}
+		for _, p := range s.watches.all() {
+			stranded = append(stranded, p.watches...)
 		}
 		s.watches = watches{}
 	}
@@ -154,7 +162,7 @@ func (r *Router) takeStrandedWatches() (stranded []watch) {
 
 func (r *Router) outcome(p *domain.Payment) {
 	r.mu.Lock()
-	ended := r.shards[r.topology.ShardOfAccount(p.ID.Anchor)].watches.remove(p.ID)
+	ended := r.shards[r.routes.ShardOfAccount(p.ID.Anchor)].watches.remove(p.ID)
 	r.mu.Unlock()
 	if !p.State.Final() && p.State != domain.Authorised {
 		p = nil

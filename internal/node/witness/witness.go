@@ -85,7 +85,7 @@ type subject struct {
 
 // Open reads the records, and keeps random. It writes nothing until the first Work.
 func Open(cfg Config, random *rand.Rand) (*Witness, error) {
-	w := &Witness{Config: cfg, file: file{fs: cfg.FS, dir: cfg.Dir}, rand: random, hosts: make([]atomic.Uint64, cfg.Topology.Shards())}
+	w := &Witness{Config: cfg, file: file{fs: cfg.FS, dir: cfg.Dir}, rand: random, hosts: make([]atomic.Uint64, domain.Buckets)}
 	w.shards.Store(new([]*witnessed))
 	return w, w.takeDuties()
 }

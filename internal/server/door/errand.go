@@ -53,7 +53,7 @@ func (e *errand) ask(r call.Request) <-chan call.Answer {
 func (e *errand) askAll(request func(call.OnShard) call.Request) []call.Answer {
 	replies := make([]<-chan call.Answer, e.door.Topology.Shards())
 	for shard := range replies {
-		replies[shard] = e.ask(request(call.OnShard{To: domain.ShardID(shard)}))
+		replies[shard] = e.ask(request(call.OnShard{To: domain.ShardID(shard), Among: len(replies)}))
 	}
 	answers := make([]call.Answer, len(replies))
 	for shard, reply := range replies {
