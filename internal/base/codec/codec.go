@@ -33,7 +33,7 @@ type Coder struct {
 	failed  bool // once set, every read yields zero
 }
 
-// Writer returns a Coder that appends to b.
+// Writer returns a Coder that appends to b. All of b's spare room is the Coder's to change.
 func Writer(b []byte) *Coder { return &Coder{buf: b} }
 
 // Reader returns a Coder that reads b. Byte slices that it reads point into b.
@@ -98,31 +98,33 @@ func (c *Coder) Fail() {
 	c.failed = true
 }
 
-func (c *Coder) readUint() uint64 {
-	b := c.Buffer()
-	if len(b) > 0 && b[0] < 0x80 { // most numbers take one byte
-		c.read++
-		return uint64(b[0])
-	}
-	v, n := binary.Uvarint(b)
-	if n <= 0 {
-		c.Fail()
-		return 0
-	}
-	c.read += n
-	return v
-}
-
 // length codes a count of things that each take at least a byte, so a corrupt
 // count cannot make a reader allocate much more than its input.
 func (c *Coder) length(n int) int {
-	u := uint64(n)
-	Uint(c, &u)
-	if c.reading && u > uint64(c.left()) {
+	if !c.reading {
+		if !c.writeSmall(uint64(n)) {
+			c.writeLong(uint64(n))
+		}
+		return n
+	}
+	u := c.readUint()
+	if u > uint64(c.left()) {
 		c.Fail()
 		return 0
 	}
 	return int(u)
+}
+
+// staysEmpty is a short cut for a list or string that is empty, as most are. It codes nothing unless it reports true.
+func (c *Coder) staysEmpty() bool {
+	if !c.reading {
+		return c.writeSmall(0)
+	}
+	if c.read < len(c.buf) && c.buf[c.read] == 0 {
+		c.read++
+		return true
+	}
+	return false
 }
 
 type unsigned interface {
@@ -132,25 +134,48 @@ type unsigned interface {
 // Uint codes an unsigned integer in as few bytes as it needs.
 func Uint[T unsigned](c *Coder, v *T) {
 	switch {
-	case c.reading:
-		*v = T(c.readUint())
-	case uint64(*v) < 0x80:
-		c.buf = append(c.buf, byte(*v))
+	case !c.reading:
+		if !c.writeSmall(uint64(*v)) {
+			c.writeLong(uint64(*v))
+		}
+	case c.smallIsNext():
+		*v = T(c.readByte())
 	default:
-		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		*v = T(c.readLong())
+	}
+}
+
+// Halves codes the high and then the low 32 bits of a number, each as Uint does.
+func (c *Coder) Halves(v *uint64) {
+	if n := len(c.buf); !c.reading && *v&^0x7f_0000007f == 0 && n+2 <= cap(c.buf) {
+		c.buf = c.buf[:n+2]
+		c.buf[n], c.buf[n+1] = byte(*v>>32), byte(*v)
+		return
+	}
+	if b := c.Buffer(); c.reading && len(b) > 1 && b[0]|b[1] < 0x80 {
+		*v = uint64(b[0])<<32 | uint64(b[1])
+		c.read += 2
+		return
+	}
+	high, low := uint32(*v>>32), uint32(*v)
+	Uint(c, &high)
+	Uint(c, &low)
+	if c.reading {
+		*v = uint64(high)<<32 | uint64(low)
 	}
 }
 
 // Int codes a signed integer in as few bytes as it needs.
 func Int[T ~int | ~int64](c *Coder, v *T) {
 	switch {
-	case c.reading:
-		u := c.readUint()
-		*v = T(int64(u>>1) ^ -int64(u&1))
-	case *v == 0:
-		c.buf = append(c.buf, 0)
+	case !c.reading:
+		if u := zigzag(int64(*v)); !c.writeSmall(u) {
+			c.writeLong(u)
+		}
+	case c.smallIsNext():
+		*v = T(unzigzag(uint64(c.readByte())))
 	default:
-		c.buf = binary.AppendVarint(c.buf, int64(*v))
+		*v = T(unzigzag(c.readLong()))
 	}
 }
 
@@ -178,6 +203,41 @@ func (c *Coder) Fixed(v []byte) {
 	}
 }
 
+// Three and Sixteen are Fixed for the commonest lengths. They copy without a call.
+func (c *Coder) Three(v *[3]byte) {
+	if room := c.next(len(v)); len(room) != len(v) {
+		c.Fixed(v[:])
+	} else if c.reading {
+		*v = [3]byte(room)
+	} else {
+		*(*[3]byte)(room) = *v
+	}
+}
+
+// Sixteen is like Three.
+func (c *Coder) Sixteen(v *[16]byte) {
+	if room := c.next(len(v)); len(room) != len(v) {
+		c.Fixed(v[:])
+	} else if c.reading {
+		*v = [16]byte(room)
+	} else {
+		*(*[16]byte)(room) = *v
+	}
+}
+
+// next passes the next n bytes, and returns them to be read or filled in. It returns nil if the buffer is too short.
+func (c *Coder) next(n int) []byte {
+	if c.reading && c.read+n <= len(c.buf) {
+		c.read += n
+		return c.buf[c.read-n : c.read]
+	}
+	if end := len(c.buf); !c.reading && end+n <= cap(c.buf) {
+		c.buf = c.buf[:end+n]
+		return c.buf[end:]
+	}
+	return nil
+}
+
 // Bytes codes a byte slice. Reading does not copy.
 func (c *Coder) Bytes(v *[]byte) {
 	n := c.length(len(*v))
@@ -191,8 +251,7 @@ func (c *Coder) Bytes(v *[]byte) {
 
 // String codes a string.
 func (c *Coder) String(v *string) {
-	if !c.reading && *v == "" { // as most are
-		c.buf = append(c.buf, 0)
+	if *v == "" && c.staysEmpty() {
 		return
 	}
 	n := c.length(len(*v))
@@ -233,8 +292,7 @@ type pointerTo[T any] interface {
 
 // Slice codes a slice of values.
 func Slice[T any, P pointerTo[T]](c *Coder, v *[]T) {
-	if !c.reading && len(*v) == 0 { // as most are
-		c.buf = append(c.buf, 0)
+	if *v == nil && c.staysEmpty() {
 		return
 	}
 	size(c, v)

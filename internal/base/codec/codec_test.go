@@ -1,6 +1,8 @@
 package codec
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"math"
 	"reflect"
@@ -120,6 +122,26 @@ func TestAnArenaChangesNothingThatIsRead(t *testing.T) {
 				if !reflect.DeepEqual(read[i], &written[i]) {
 					t.Fatalf("read %+v, want %+v", read[i], written[i])
 				}
+			}
+		}
+	})
+}
+
+func TestNumbersAreVarintsHoweverMuchRoomThereIs(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		for shift := range 64 {
+			v, room := rapid.Uint64().Draw(t, "bits")>>shift|1<<63>>shift, rapid.IntRange(0, 12).Draw(t, "room")
+			c, want := Writer(make([]byte, 0, room)), binary.AppendUvarint(nil, v)
+			Uint(c, &v)
+			if !bytes.Equal(c.Buffer(), want) {
+				t.Fatalf("%d is written as %x, want %x", v, c.Buffer(), want)
+			}
+			data := append(want[:rapid.IntRange(len(want)-1, len(want)).Draw(t, "kept")], rapid.SliceOfN(rapid.Byte(), room, room).Draw(t, "rest")...)
+			var got uint64
+			c = Reader(data)
+			Uint(c, &got)
+			if v, n := binary.Uvarint(data); got != v || (n > 0) != (c.Err() == nil) || n > 0 && c.left() != len(data)-n {
+				t.Fatalf("%x is read as %d, leaving %d bytes (%v)", data, got, c.left(), c.Err())
 			}
 		}
 	})

@@ -7,20 +7,13 @@ import (
 
 // The order of these fields is the data format.
 
-func (t *TerminalID) Fields(c *codec.Coder) {
-	member, number := t.Member(), t.Number()
-	codec.Uint(c, &member)
-	codec.Uint(c, &number)
-	if c.Reading() {
-		*t = Terminal(member, number)
-	}
-}
+func (t *TerminalID) Fields(c *codec.Coder) { c.Halves((*uint64)(t)) }
 
 func (id *PaymentID) Fields(c *codec.Coder) {
 	codec.Uint(c, &id.Time)
 	id.Maker.Fields(c)
 	codec.Uint(c, &id.Anchor)
-	c.Fixed(id.Key[:])
+	c.Sixteen(&id.Key)
 	if c.Version == version.Trial {
 		c.Bool(new(bool)) // ids are in nearly everything, so this shows wherever a version is mistaken
 	}
@@ -41,7 +34,7 @@ func (l *Leg) Fields(c *codec.Coder) {
 	codec.Uint(c, &l.Account)
 	codec.Int(c, &l.Amount)
 	l.Signer.Fields(c)
-	c.Fixed(l.Currency[:])
+	c.Three((*[3]byte)(&l.Currency))
 }
 
 func (f *Fence) Fields(c *codec.Coder) {
@@ -116,7 +109,7 @@ func (e *Evidence) Fields(c *codec.Coder) {
 
 func (s *AccountSettings) Fields(c *codec.Coder) {
 	codec.Uint(c, &s.Owner)
-	c.Fixed(s.Currency[:])
+	c.Three((*[3]byte)(&s.Currency))
 	codec.Int(c, &s.Floor)
 	codec.Int(c, &s.Opening)
 }
@@ -158,7 +151,7 @@ func (p *Posting) Fields(c *codec.Coder) {
 	codec.Uint(c, &p.Account)
 	codec.Uint(c, &p.Owner)
 	codec.Int(c, &p.Amount)
-	c.Fixed(p.Currency[:])
+	c.Three((*[3]byte)(&p.Currency))
 	p.Balance.Fields(c)
 	codec.Int(c, &p.At)
 	codec.Int(c, &p.SetBack)

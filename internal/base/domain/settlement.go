@@ -60,7 +60,7 @@ type Settlement struct {
 
 func (p *NetPosition) Fields(c *codec.Coder) {
 	codec.Uint(c, &p.Member)
-	c.Fixed(p.Currency[:])
+	c.Three((*[3]byte)(&p.Currency))
 	p.Net.Fields(c)
 }
 
