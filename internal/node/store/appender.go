@@ -123,9 +123,9 @@ func (a *appender) write(c *changes) {
 	defer a.mu.Unlock()
 	batch := a.db.NewBatch()
 	for list := c.list; len(list) > 0; {
-		n := c.inFirstBucket(list)
-		if !a.appendExtent(batch, c, list[:n]) {
-			c.addTo(batch, list[:n])
+		n := inFirstBucket(list)
+		if !a.appendExtent(batch, list[:n]) {
+			addTo(batch, list[:n])
 		}
 		list = list[n:]
 	}
@@ -133,31 +133,31 @@ func (a *appender) write(c *changes) {
 }
 
 // appendExtent takes the changes to one bucket, unless they are to be plain rows.
-func (a *appender) appendExtent(batch *pebble.Batch, c *changes, list []change) (taken bool) {
-	first := c.key(list[0])
+func (a *appender) appendExtent(batch *pebble.Batch, list []change) (taken bool) {
+	first := list[0].key()
 	if !isAppended(first) {
 		return false
 	}
 	bucket, size := first[:bucketBytes], 0
 	for _, one := range list {
 		if one.delete {
-			panic(fmt.Sprintf("store: row %q is deleted by itself, which its table does not allow", c.key(one)))
+			panic(fmt.Sprintf("store: row %q is deleted by itself, which its table does not allow", one.key()))
 		}
-		size += one.end - one.key
+		size += len(one.row)
 	}
 	if size < a.sizes.least || a.extentsIn(bucket) >= maxExtents {
 		return false
 	}
 	// A batch without an index only appends to memory, and cannot fail.
 	a.store.scan(a.db, bucket, prefixEnd(bucket), func(key, _ []byte) bool {
-		if _, replaced := slices.BinarySearchFunc(list, key, func(one change, key []byte) int { return bytes.Compare(c.key(one), key) }); replaced {
+		if _, replaced := slices.BinarySearchFunc(list, key, func(one change, key []byte) int { return bytes.Compare(one.key(), key) }); replaced {
 			_ = batch.Delete(key, nil)
 		}
 		return true
 	})
 	f := a.fileFor(rows.Table(bucket[0]))
 	key := extentKey(bucket, f.number, f.size)
-	_ = batch.Set(key, codec.Append(nil, a.appendBlocks(f, c, list)), nil)
+	_ = batch.Set(key, codec.Append(nil, a.appendBlocks(f, list)), nil)
 	if bytes.Compare(bucket, f.highest[:]) > 0 {
 		copy(f.highest[:], bucket)
 	}
@@ -173,12 +173,12 @@ func (a *appender) extentsIn(bucket []byte) (count int) {
 	return count
 }
 
-func (a *appender) appendBlocks(f *growingFile, c *changes, list []change) *extent {
+func (a *appender) appendBlocks(f *growingFile, list []change) *extent {
 	var blocks codec.Coder
 	filter, out := filters.NewWriter(pebble.TableFilter), &a.unwritten
 	start := 0 // of the present block
 	for i, one := range list {
-		key, value := c.key(one), c.value(one)
+		key, value := one.key(), one.value()
 		filter.AddKey(key)
 		out.Bytes(&key)
 		out.Bytes(&value)

@@ -45,8 +45,8 @@ type State struct {
 	collected atomic.Uint64 // what Collected would return, or for a moment less
 
 	// The last Save's memory serves the next, but is not kept for it: a burst needs many megabytes.
-	spare     weak.Pointer[changes]
-	lastBytes int // that the last Save gathered
+	spare               weak.Pointer[changes]
+	lastBytes, lastRows int // that the last Save gathered
 
 	applied domain.SummedPosition
 	saving  chan error // of the last Save, until it is known to be done
@@ -197,7 +197,7 @@ func (s *State) Save(applied domain.Position, gather func(rows.Writer)) {
 	s.settle()
 	gathered := s.spare.Value()
 	if gathered == nil {
-		gathered = &changes{bytes: make([]byte, 0, s.lastBytes+s.lastBytes/4)}
+		gathered = &changes{bytes: make([]byte, 0, s.lastBytes+s.lastBytes/4), list: make([]change, 0, s.lastRows+s.lastRows/4)}
 		s.spare = weak.Make(gathered)
 	}
 	gathered.reset()
@@ -205,7 +205,7 @@ func (s *State) Save(applied domain.Position, gather func(rows.Writer)) {
 	gathered.Set(appliedKey, rows.Encode(version.First, &applied))
 	sum, _ := s.store.Log.SumOf(applied) // only Origin is saved before the log has it, and its sum is 0
 	gathered.Set(sumKey, binary.BigEndian.AppendUint64(nil, sum))
-	s.lastBytes = len(gathered.bytes)
+	s.lastBytes, s.lastRows = len(gathered.bytes), len(gathered.list)
 	done := make(chan error, 1)
 	s.applied = domain.SummedPosition{Position: applied, Sum: sum}
 	s.saving = done

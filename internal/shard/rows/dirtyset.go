@@ -165,13 +165,7 @@ func (d *DirtySet) Checkpoint(w Writer) {
 		m.saved = true
 	}
 	for _, part := range d.fresh.parts() {
-		for key, value := range part.all() {
-			if len(value) == 0 {
-				w.Delete(key)
-			} else {
-				w.Set(key, value)
-			}
-		}
+		part.giveTo(w)
 	}
 	clear(d.live)
 	d.live = d.live[:0]

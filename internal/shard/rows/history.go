@@ -79,6 +79,20 @@ func (h *history) all() iter.Seq2[[]byte, []byte] {
 	}
 }
 
+func (h *history) giveTo(w Writer) {
+	borrower, borrows := w.(Borrower)
+	for _, row := range h.rows {
+		switch key := h.bytes[row.key:row.value]; {
+		case row.value == row.end:
+			w.Delete(key)
+		case borrows:
+			borrower.Borrow(h.bytes[row.key:row.end], len(key))
+		default:
+			w.Set(key, h.bytes[row.value:row.end])
+		}
+	}
+}
+
 // reset keeps the memory, unless a burst has left far more than was needed this time.
 func (h *history) reset() {
 	if cap(h.bytes) > 1<<20+4*len(h.bytes) {

@@ -171,6 +171,12 @@ type Writer interface {
 	Delete(key []byte)
 }
 
+// A Borrower is a Writer that can do without a copy. A row is a key followed by its value, and stays as it is until the next checkpoint.
+type Borrower interface {
+	Writer
+	Borrow(row []byte, keyLength int)
+}
+
 // A Range is the keys from one up to, but not including, another.
 type Range struct{ From, To []byte }
 
