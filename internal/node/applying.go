@@ -6,7 +6,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/leader"
-	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -124,23 +123,14 @@ func (n state) Lead(term uint64) {
 	n.leading.Store(true) // first, so that whoever arrives is either in the table for it, or announced to it
 	n.leader = leader.New(leader.Config{Clock: n.Machine.Clock, Suspended: n.Suspended, OtherClocks: n.Raft.OtherClocks, OtherClocksAtMost: n.Raft.OtherClocksAtMost, Network: n.Port,
 		Newest: n.Machine.Release.Newest, Limits: n.Machine.Limits, Pace: n.Machine.Pace, Threads: n.Threads, Tally: &n.tally, Deposits: n.deposits, Trace: n.Trace, Log: n.Log,
-		Presence: &n.Machine.presence, Slow: n.Raft.MajorityIsSlow, LeftToHistory: n.readHistoryToo}, n.Shard, term)
+		Presence: &n.Machine.presence}, n.Shard, term)
 	n.Port.Lead(term)
-}
-
-// readHistoryToo has a slow shard's leader answer a call that it has left to history. The first answer wins.
-// The follower that the door asks will have just begun to sync the next entry.
-func (n state) readHistoryToo(door domain.MachineID, m *peer.HistoryAsk) {
-	if n.Raft.MajorityIsSlow() {
-		n.History.Ask(door, m)
-	}
 }
 
 func (n state) Follow() {
 	n.leader = nil
 	n.leading.Store(false)
 	n.subscribers = subscribers{}
-	n.batch = batch{}
 	n.shipper.Follow()
 	n.Port.Lead(0)
 }

@@ -37,6 +37,8 @@ type ReplicaConfig struct {
 	NoteRevoked func(_ []domain.TerminalID, complete bool)
 	// Wake asks for Work to be called soon. It must not block.
 	Wake func()
+	// WakeWriter asks for WriteLog to be called soon, beside Work. It must not block. Without it, Work waits for the disk itself.
+	WakeWriter func()
 	// KeepEntries is how far behind a replica may fall and still catch up from the log.
 	KeepEntries uint64
 	// LogBytes bounds the log, even while a replica that is catching up holds it back.
@@ -63,7 +65,8 @@ type Replica struct {
 	others  []domain.ReplicaID // of its shard
 
 	// These are shared with the door's side.
-	inbox inbox
+	inbox   inbox
+	raftLog atomic.Pointer[store.Log] // for WriteLog
 	// While resting is set, Work is due soon anyway, and a leader's messages do not wake it.
 	resting     atomic.Bool
 	leading     atomic.Bool
@@ -85,7 +88,6 @@ type Replica struct {
 	formerVersion version.Number
 	encoded       []byte
 	entries       shard.EntryReader
-	batch         batch
 	subscribers   subscribers
 }
 
@@ -108,6 +110,8 @@ func (m *Machine) OpenReplica(cfg ReplicaConfig) (*Replica, error) {
 	var err error
 	n.store, err = store.Open(cfg.Store, func(s *store.Store) {
 		n.store = s
+		n.raftLog.Store(s.Log)
+		s.Log.Writer = writer{n.Port, n}
 		n.History = history.New(history.Config{Shard: n.ShardID, Topology: m.Topology, Store: s, Clock: m.Clock, Network: n.Port, Log: n.Log,
 			Others: n.others, Place: n.placeAfterLeader, Wake: n.Wake, Archive: n.Archive, Keep: n.Keep})
 		n.shipper = n.newShipper()
@@ -165,6 +169,25 @@ func (n *Replica) Work() (wait time.Duration, err error) {
 	return wait, err
 }
 
+// WriteLog waits for the disk, so that Work need not. Any goroutine may call it. Work reports a failure.
+func (n *Replica) WriteLog() { n.raftLog.Load().Write() }
+
+// writer is the replica as a store.Writer.
+type writer struct {
+	*peer.Port
+	replica *Replica
+}
+
+func (w writer) Written() { w.replica.Wake() }
+
+func (w writer) WriteDue() {
+	if w.replica.WakeWriter == nil {
+		w.replica.WriteLog()
+	} else {
+		w.replica.WakeWriter()
+	}
+}
+
 // Guard runs f, which may use the replica, and returns the disk failure that stopped it, if any.
 func (n *Replica) Guard(f func()) (err error) {
 	defer func() { n.store.Condemn(err) }()
@@ -197,7 +220,7 @@ func (n *Replica) work() time.Duration {
 	wait = min(wait, n.reportPostings())
 	n.flush()
 	if n.leader != nil && n.Raft.CanPropose() {
-		wait = min(wait, n.proposalDue())
+		wait = min(wait, n.leader.Due())
 		if rest := n.leader.Resting(); rest > 0 {
 			wait = min(wait, rest)
 			n.resting.Store(true)
@@ -276,7 +299,7 @@ func (n *Replica) askHistory(door domain.MachineID, m *peer.HistoryAsk) {
 	n.Port.Hurry(door)
 }
 
-// network is the port as Raft sees it. Whenever it flushes, as it does before waiting for the disk, the leader adds what it has.
+// network is the port as Raft sees it. Whenever it flushes, the leader adds what it has.
 type network struct {
 	*peer.Port
 	replica *Replica
@@ -286,7 +309,7 @@ func (n network) Applying() *peer.Stopwatch { return &n.Port.Applying }
 func (n network) Flush()                    { n.replica.flush() }
 
 func (n *Replica) flush() {
-	n.History.StartReads(n.Shard) // after a slow sync they would be too old to answer
+	n.History.StartReads(n.Shard)
 	if n.leader != nil {
 		n.leader.Tend()
 	}

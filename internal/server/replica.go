@@ -58,6 +58,7 @@ type hosted struct {
 type run struct {
 	*node.Replica
 	waker     waker
+	writeDue  *netpoll.Bell
 	posted    chan func()
 	busySince atomic.Int64 // on the node's clock, or 0 while it waits
 	drained   bool         // as Raft was last told
@@ -183,6 +184,7 @@ func (h *hosted) openAndWork(ctx context.Context, disk store.Options) error {
 	case <-ctx.Done():
 		return r.Close()
 	}
+	go r.writeLog(ctx)
 	go h.watchDisk(ctx, r)
 	go h.markLives(ctx, r)
 	if err := h.work(ctx, r); err != nil {
@@ -195,7 +197,7 @@ func (h *hosted) openAndWork(ctx context.Context, disk store.Options) error {
 }
 
 func (h *hosted) open(disk store.Options, marker replica.SyncMarker) (_ *run, err error) {
-	s, config, r := h.server, h.server.config, &run{posted: make(chan func(), maxPosted)}
+	s, config, r := h.server, h.server.config, &run{writeDue: netpoll.NewBell(), posted: make(chan func(), maxPosted)}
 	archive, err := s.openArchive(h.Shard, func() domain.Generation { return r.Life() })
 	if err != nil {
 		return nil, err
@@ -216,7 +218,7 @@ func (h *hosted) open(disk store.Options, marker replica.SyncMarker) (_ *run, er
 	disk.OpenTables = s.files.Load().tablesEach
 	r.Replica, err = s.node.OpenReplica(node.ReplicaConfig{ID: h.ID, Threads: netpoll.Threads(), Store: disk, SyncMarker: marker, Log: h.log,
 		Suspended: watchSuspensions(), KeepEntries: keepEntries, LogBytes: config.LogBytes(), NoteRevoked: h.revokedLister(),
-		Archive: archive, Keep: history.Keep{Bytes: config.Archive.KeepBytes, For: config.Archive.KeepFor}, Backups: backups, Trace: s.node.Trace, Wake: r.waker.Notify})
+		Archive: archive, Keep: history.Keep{Bytes: config.Archive.KeepBytes, For: config.Archive.KeepFor}, Backups: backups, Trace: s.node.Trace, Wake: r.waker.Notify, WakeWriter: r.writeDue.Notify})
 	if err != nil {
 		r.waker.Close()
 		return nil, err
@@ -250,6 +252,15 @@ func (h *hosted) work(ctx context.Context, r *run) error {
 		r.waker.Wait(wait)
 	}
 	return nil
+}
+
+func (r *run) writeLog(ctx context.Context) {
+	defer r.writeDue.Close()
+	defer context.AfterFunc(ctx, r.writeDue.Notify)()
+	for ctx.Err() == nil {
+		r.WriteLog()
+		r.writeDue.Wait(time.Hour)
+	}
 }
 
 // explainStop adds nothing for a full disk or the wrong release: emptying the disk would be the wrong remedy.

@@ -1,19 +1,13 @@
 package sim
 
 import (
-	"slices"
 	"time"
-
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
 const (
 	crawlFor = 15 * time.Second
 	// slowestCrawl is the longest that a sync or a round trip then takes.
 	slowestCrawl = time.Second
-	// slowestInTime is the slowest write to the log, or round trip, with which a shard is held to the 5 s while it changes its leader. A decision then waits
-	// for seven: two entries in flight, the candidate's vote, a write under way, the other's vote, the new leader's first entry, and its own.
-	slowestInTime = 700 * time.Millisecond
 	// crawlStillFor is the longest that the log may then stand still. A leader may be lost as the spell begins, and the next needs a timeout and five answers,
 	// each of which may wait for several syncs. TestAShardWhoseMajoritySyncsSlowlyStillDecides holds a settled shard to the promised 5 s.
 	crawlStillFor = 12 * time.Second
@@ -49,13 +43,6 @@ func (l *load) crawl() {
 			l.payAcross()
 		}
 		l.runFor(200 * time.Millisecond)
-		tooSlow := !disks && by > slowestInTime || slices.ContainsFunc(replicas, func(s *server) bool { return s.writeTime() > slowestInTime })
-		for _, other := range l.oracle.truths {
-			slowed := other == t || !disks && !l.keepsQuickMajority(other.Self, replicas)
-			if tooSlow && slowed && !l.hasSettledLeader(other) {
-				l.oracle.termination.excuse(l.replicasOf(other.Self)) // for the known issue slow-election-misses-the-deadline; crawlStillFor bounds it
-			}
-		}
 		if t.Progress.Entries > before {
 			movedAt = l.now
 		} else if l.now-movedAt > crawlStillFor {
@@ -64,15 +51,4 @@ func (l *load) crawl() {
 	}
 	slow(0)
 	l.awaitRecovery()
-}
-
-// keepsQuickMajority reports whether most of a shard's replicas are joined by paths other than those between these servers.
-func (w *world) keepsQuickMajority(shard domain.ShardID, slow []*server) bool {
-	hosts := hostsOf(slow)
-	return count(w.replicasOf(shard), func(s *server) bool { return !slices.Contains(hosts, s.host) })+1 >= w.majority()
-}
-
-// hasSettledLeader reports whether none of a shard's replicas has gone on to a later term than that of its last entry.
-func (w *world) hasSettledLeader(t *truth) bool {
-	return !slices.ContainsFunc(w.replicasOf(t.Self), func(s *server) bool { return s.status().Term > t.at(t.last()).term })
 }

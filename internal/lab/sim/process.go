@@ -57,8 +57,8 @@ func newProgram(m *machine) *program {
 // A process is one life of a server. The door's side runs in the world's events.
 // A replica's side has a goroutine, which takes turns with the world's: it
 // stops between two calls of Work, and inside each sync. So time passes while a
-// disk syncs, the door goes on answering, and the power can fail. Saves and
-// flushes take turns likewise, so the replica's side goes on while they do.
+// disk syncs, the door goes on answering, and the power can fail. The log's writer,
+// saves and flushes take turns likewise, so the replica's side goes on while they do.
 type process struct {
 	*server
 	*program
@@ -67,9 +67,9 @@ type process struct {
 	posted []func(*node.Replica)
 
 	threads
-	witness       witnessThread
-	inDisk, woken bool // of the replica's side
-	metError      bool // from its disk
+	witness, writer helperThread
+	inDisk, woken   bool // of the replica's side
+	metError        bool // from its disk
 
 	misledAt time.Duration // when it last had a leader in a term that a resumed machine was in
 
@@ -117,7 +117,7 @@ func (p *process) config() (node.Config, node.ReplicaConfig) {
 	machine := node.Config{Self: p.id, Release: p.release, Topology: p.topology, Limits: limits, Pace: w.pace, Wire: p, Terminals: p, Clock: p, Log: log,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), WakeMesh: func() { p.workMeshIn(meshWakeTime) }}
 	return machine, node.ReplicaConfig{ID: p.replica, Log: log, Store: disk, KeepEntries: w.keepEntries,
-		LogBytes: int64(w.keepEntries) * logBytesPerEntry, EnoughPending: w.enoughPending, SyncMarker: p.openSyncMarker(), Wake: p.wake,
+		LogBytes: int64(w.keepEntries) * logBytesPerEntry, EnoughPending: w.enoughPending, SyncMarker: p.openSyncMarker(), Wake: p.wake, WakeWriter: func() { p.wakeHelper(&p.writer) },
 		Suspended: func() time.Duration { return p.suspended }, Archive: p.archive(), Keep: w.keep, Backups: p.backups(),
 		Proposing: func(entry *shard.Entry) { p.world.oracle.proposing(p.server, entry) },
 		Observe: func(at domain.Position, entry []byte) {
@@ -158,6 +158,7 @@ func (p *process) live(machine node.Config, cfg node.ReplicaConfig) error {
 	}
 	p.node = n
 	if n != nil {
+		p.startWriter(n)
 		p.work(n)
 		return nil
 	}
@@ -172,7 +173,7 @@ func (p *process) live(machine node.Config, cfg node.ReplicaConfig) error {
 // openHost starts the witness, the door, and any replicas that have processes of their own.
 func (p *process) openHost(m *node.Machine, cfg node.ReplicaConfig) error {
 	if !p.doorOnly {
-		if err := m.OpenWitness(node.WitnessConfig{FS: cfg.Store.FS, Dir: dataDir, SyncMarker: cfg.SyncMarker, Wake: p.wakeWitness}); err != nil {
+		if err := m.OpenWitness(node.WitnessConfig{FS: cfg.Store.FS, Dir: dataDir, SyncMarker: cfg.SyncMarker, Wake: func() { p.wakeHelper(&p.witness) }}); err != nil {
 			return err
 		}
 	}
@@ -269,7 +270,7 @@ func (p *process) end() {
 }
 
 func (p *process) die(leaving disk) {
-	if slices.ContainsFunc(p.all, func(t *thread) bool { return t != p.main && t != p.witness.thread }) {
+	if slices.ContainsFunc(p.all, func(t *thread) bool { return t != p.main && t != p.witness.thread && t != p.writer.thread }) {
 		p.world.counts["crashes during a save or a flush"]++
 	}
 	// A replica drops a fork on purpose, and may have been in that write.
@@ -330,9 +331,10 @@ func (p *process) useDisk(op errorfs.Op) error {
 
 func (p *process) noteSynced() {
 	if p.node != nil && !p.dead {
-		p.logEnd = p.node.Raft.Store.Log.End()
+		record := p.node.Raft.Store.Log.Synced()
+		p.logEnd = record.End
 		p.synced.add(p.logEnd)
-		p.term = max(p.term, p.node.Raft.Store.Log.Head.Term)
+		p.term = max(p.term, record.Term)
 	}
 }
 

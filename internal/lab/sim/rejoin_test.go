@@ -52,11 +52,13 @@ func TestAForgottenVoteIsNotCounted(t *testing.T) {
 	old := a.disk.image()
 
 	var heal func()
-	x.trip = func(string) {
-		heal = s.network.partition(only(a, x), only(leader, followers[3]))
-		s.network.path(x, y).delay = 300 * time.Millisecond
-		x.trip = nil
-	} // as it writes down its new term
+	x.censor(func(m *raftpb.Message) bool {
+		if m.GetType() == raftpb.MsgVote && heal == nil { // as it asks for votes
+			heal = s.network.partition(only(a, x), only(leader, followers[3]))
+			s.network.path(x, y).delay = 300 * time.Millisecond
+		}
+		return false
+	})
 	leader.post(func(n *node.Replica) { n.Raft.HandOver(x.replica) })
 	s.within(time.Second, "A has voted for X", func() bool { return a.status().Term == term+1 })
 	s.runFor(10 * time.Millisecond)

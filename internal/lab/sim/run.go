@@ -178,12 +178,9 @@ func (w *world) play() (l *load) {
 	if w.replicas > 1 {
 		f, s := pick(w, lasting...), n.soleVictim(n.victim())
 		w.note("LASTING FAULT: %s at %v", f.name, s)
-		var stalledTo time.Duration // a sync that an earlier fault has stalled is a second fault until it returns
-		for _, other := range n.allDisks() {
-			stalledTo = max(stalledTo, other.stalledTo)
-		}
 		undo := f.do(n, s)
-		w.runFor(max(w.between(0, 2*time.Second), stalledTo-w.now))
+		w.runFor(w.between(0, 2*time.Second))
+		w.runUntil(recoverWithin, func() bool { return !w.needsAStalledDisk(s) })
 		l.probe(fmt.Sprintf("the one fault is %s at %v", f.name, s))
 		undo()
 		w.awaitRecovery()
@@ -201,6 +198,17 @@ func (w *world) play() (l *load) {
 	}
 	l.finish()
 	return l
+}
+
+// needsAStalledDisk reports whether some shard has no quorum without a server's machine and the disks that an earlier fault has stalled.
+func (w *world) needsAStalledDisk(faulty *server) bool {
+	sound := func(s *server) bool { return s.host != faulty.host && s.stalledTo <= w.now }
+	for shard := range domain.ShardID(w.shards) {
+		if !w.isQuorum(count(w.replicasOf(shard), sound), count(w.witnessesOf(shard), sound)) {
+			return true
+		}
+	}
+	return false
 }
 
 // forget plays scenes in which a healthy cluster forgets more than the nemesis ever makes it.

@@ -149,7 +149,7 @@ func (s *server) loseUnsynced() {
 			w.fail("durability", "%v had synced the floor %+v of shard %d, and is left with %+v", s, d.lastFloor, shard, floor)
 		}
 	}
-	if s.process != nil && s.process.inDisk {
+	if s.process != nil && (s.process.inDisk || s.process.writer.busy()) {
 		w.counts["power losses during a sync"]++
 	}
 }

@@ -158,3 +158,25 @@ func TestAShardThatElectsWhileSyncsAreSlowDecidesInTime(t *testing.T) {
 	slow(followers...)
 	s.runFor(20 * time.Second)
 }
+
+func TestASlowShardWhoseLeadersDiskHangsDecidesInTime(t *testing.T) {
+	t.Parallel()
+	s := crawlingStory(t, 3, func(s *story) { s.slowDisks(900 * time.Millisecond) })
+	s.soleLeader().stalledTo = s.now + time.Hour
+	s.runFor(15 * time.Second)
+}
+
+// Nobody dies: the leader is drained, and hands over just as the others' disks turn slow.
+func TestASlowShardThatChangesItsLeaderDecidesInTime(t *testing.T) {
+	t.Parallel()
+	for phase := range time.Duration(10) {
+		crawlingStory(t, 5, func(s *story) {
+			leader := s.leaderOf(0)
+			s.runFor(2 * time.Second)
+			s.slowDisks(990 * time.Millisecond)
+			leader.slowness = 0
+			s.runFor(phase * 100 * time.Millisecond)
+			leader.setDrained(true)
+		})
+	}
+}

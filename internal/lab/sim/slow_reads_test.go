@@ -20,11 +20,10 @@ func TestAShardWhoseSyncsTakeSecondsStillTellsAnOutcome(t *testing.T) {
 	s.expect("committed", s.once(s.alice, s.servers[0], &call.Status{ID: pay.ID}))
 }
 
-// A busy leader reads no call while it syncs. So an attempt is answered if the sync under way ends within the door's 1.5 s.
 func TestABusyShardWhoseSyncsTakeSecondsAnswersReadsAndRepeats(t *testing.T) {
 	t.Parallel()
 	const attempts = 100
-	for sync, wanted := range map[time.Duration]int{1300 * time.Millisecond: attempts, 2 * time.Second: attempts / 2, 4 * time.Second: attempts / 5} {
+	for _, sync := range []time.Duration{1300 * time.Millisecond, 2 * time.Second, 4 * time.Second} {
 		s := steadilySyncing(t, 3)
 		old := s.small()
 		s.expect("committed", s.alice.await(old))
@@ -54,7 +53,7 @@ func TestABusyShardWhoseSyncsTakeSecondsAnswersReadsAndRepeats(t *testing.T) {
 		}
 		s.runFor(2 * time.Second)
 		for i, request := range requests {
-			if answered[i] < wanted {
+			if answered[i] < attempts {
 				t.Errorf("with syncs of %v, %d of %d attempts at request %d, a %T, were answered", sync, answered[i], attempts, i, request)
 			}
 		}
@@ -72,7 +71,7 @@ func TestASlowLeaderThatWasReplacedAnswersNothingEarly(t *testing.T) {
 	s.clear(s.leaderOf(0))
 	s.runFor(6 * time.Second)
 	leader := s.leaderOf(0)
-	if !leader.node().Raft.MajorityIsSlow() || !leader.node().Raft.CanPropose() {
+	if status := leader.status(); status.AppliedIndex < status.LastIndex || !leader.node().Raft.CanPropose() {
 		t.Fatal("the leader is not an idle one of a slow shard")
 	}
 	resume := leader.process.pause(true)
@@ -89,4 +88,16 @@ func TestASlowLeaderThatWasReplacedAnswersNothingEarly(t *testing.T) {
 		})
 	}
 	s.runFor(3 * time.Second)
+}
+
+func TestAShardWhoseSyncsTakeSecondsStillTellsWhoHoldsALock(t *testing.T) {
+	t.Parallel()
+	s := steadilySyncing(t, 3)
+	inspect := &call.Inspect{OnResource: on(domain.Resource{Owner: s.alice.id.Member(), Name: "lock"})}
+	s.expect("done", s.once(s.alice, s.servers[0], inspect))
+	for _, server := range s.servers {
+		server.slowness = 1600 * time.Millisecond
+	}
+	s.runFor(20 * time.Second)
+	s.expect("done", s.once(s.alice, s.servers[0], inspect))
 }

@@ -48,6 +48,11 @@ func (p *process) spawn(delay time.Duration, work func()) *thread {
 func (p *process) retire(t *thread) {
 	p.all = slices.DeleteFunc(p.all, func(other *thread) bool { return other == t })
 	t.alarm++
+	p.endYield()
+}
+
+// endYield has the main thread look again at what it waits for.
+func (p *process) endYield() {
 	if p.yielding {
 		p.setAlarm(p.main, 0)
 	}

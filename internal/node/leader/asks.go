@@ -175,9 +175,6 @@ func (l *Leader) reply(a *ask, answer call.Answer) {
 	l.held.Stop(a)
 	l.out.reply = peer.Reply{Tag: a.tag, Marked: a.marked, Held: l.moment - a.reached, Answer: answer}
 	l.Network.Send(a.door, &l.out.reply)
-	if h, left := answer.(*call.InHistory); left && l.LeftToHistory != nil {
-		l.LeftToHistory(a.door, &peer.HistoryAsk{Tag: a.tag, InHistory: *h, Call: a.call})
-	}
 }
 
 // takeResult answers an ask, or holds it if it is about a payment.

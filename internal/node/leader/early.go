@@ -2,20 +2,28 @@ package leader
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// A slow shard may take longer over an entry than a door waits. So its leader also proves that it still leads by a round of
-// heartbeats, which needs no sync. That serves the calls which change nothing, and whose answers do not depend on the time.
+// An entry may take longer than a door waits. So once one has been in flight for earlyAfter, its leader also proves that it still
+// leads by a round of heartbeats, which needs no sync. That serves the calls which change nothing, unless the entry's time might change their answers.
+const earlyAfter = 200 * time.Millisecond
 
-// EarlyAnswers returns a function that answers such calls of the entries now in flight, or nil if they have none.
+// EarlyAnswers returns a function that answers such calls of the entries that have newly been in flight for so long, or nil if none has.
 //
-// Invariant (durability): the function is called only once a majority has stood by this leader since it was returned.
+// Invariant (durability): the function is called only once a quorum has stood by this leader since it was returned.
 func (l *Leader) EarlyAnswers() func() {
-	rounds := slices.DeleteFunc(slices.Clone(l.inFlight), func(r *round) bool {
-		return !slices.ContainsFunc(r.reads, l.needsNoStamp) && !slices.ContainsFunc(r.asks, l.repeatsAnOutcome)
-	})
+	var rounds []*round
+	now := l.now()
+	for _, r := range l.inFlight {
+		if !r.questioned && now.Sub(r.entry.Lease) >= earlyAfter && len(r.reads)+len(r.asks) > 0 {
+			r.questioned = true
+			rounds = append(rounds, r)
+		}
+	}
 	if len(rounds) == 0 {
 		return nil
 	}
@@ -34,6 +42,9 @@ func (l *Leader) answerEarly(r *round) {
 	for _, a := range r.reads {
 		if l.needsNoStamp(a) {
 			l.read(a)
+		} else if state := l.inspectAt(a, r.entry.Lease); state != nil {
+			l.forgetClaim(a)
+			l.reply(a, state)
 		} else {
 			rest = append(rest, a)
 		}
@@ -47,7 +58,7 @@ func (l *Leader) answerEarly(r *round) {
 }
 
 // needsNoStamp reports whether a read's answer is right however long ago the last entry was stamped.
-// A lease may have run out since, or a deadline, or an unknown id's window.
+// A lease may have run out since, or an unknown id's window.
 func (l *Leader) needsNoStamp(a *ask) bool {
 	if l.shard.InHistory(a.call.Request) {
 		return true
@@ -55,11 +66,31 @@ func (l *Leader) needsNoStamp(a *ask) bool {
 	switch r := a.call.Request.(type) {
 	case *call.Status:
 		p := l.shard.Coordinator.Find(r.ID)
-		return p != nil && p.Final() && p.CheckStatus(a.call.Caller, r.ID, r.Via) == nil // or a stranger would learn that it exists
-	case *call.GetAccount, *call.FindReadable, *call.ListAccounts, *call.Statement, *call.Feed:
+		return p != nil && p.CheckStatus(a.call.Caller, r.ID, r.Via) == nil // or a stranger would learn that it exists
+	case *call.GetAccount, *call.FindReadable, *call.ListAccounts, *call.Statement, *call.Feed, *call.Get:
 		return true
 	}
 	return false
+}
+
+// inspectAt returns what an Inspect will be told at a stamp that has yet to be applied. It returns nil for any other
+// call, and if a lease may have run out by then: only an entry can say so, since the next leader's time goes on from the log's.
+func (l *Leader) inspectAt(a *ask, stamp domain.LeaseTime) *domain.ResourceState {
+	if _, inspects := a.call.Request.(*call.Inspect); !inspects {
+		return nil
+	}
+	state, permitted := l.shard.Read(a.call).Answer.(*domain.ResourceState)
+	if !permitted || len(state.Holders) < int(state.HolderCount) {
+		return nil
+	}
+	for i := range state.Holders {
+		lease := &state.Holders[i]
+		lease.ValidFor -= stamp.Sub(l.shard.Now.Lease)
+		if lease.ValidFor <= 0 {
+			return nil
+		}
+	}
+	return state
 }
 
 func (l *Leader) repeatsAnOutcome(a *ask) bool {

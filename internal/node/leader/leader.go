@@ -36,8 +36,9 @@ const (
 	// idleTickEvery is the same while none runs. It is how much older an id may grow for each election.
 	idleTickEvery = 10 * time.Second
 	// maxInFlight bounds the entries that are proposed and not yet applied.
-	// Beyond it, work gathers in the queue.
-	maxInFlight = 16
+	// Beyond it, work gathers in the queue. So that reads and deadlines do not wait there
+	// for slow disks, one more entry may go in each tickEvery, up to mostInFlight.
+	maxInFlight, mostInFlight = 16, 128
 	// An entry that is full, of calls or of what is overdue, gains nothing by waiting.
 	// So many of those skip the pace, and share their packets and syncs.
 	fullInFlight = 4
@@ -80,10 +81,6 @@ type Config struct {
 	Deposits *Deposits       // nil to start with full budgets
 	Trace    *trace.Recorder // may be nil
 	Log      *slog.Logger
-	// Slow, if set, reports whether the shard logs one batch of entries at a time. What that leaves in the queue, the newest calls, would wait too long.
-	Slow func() bool
-	// LeftToHistory, if set, is told of each call that its door is to take to history.
-	LeftToHistory func(door domain.MachineID, m *peer.HistoryAsk)
 }
 
 // A Tally counts what a server has done while leading.
@@ -182,6 +179,8 @@ type round struct {
 	// costs no packet.
 	reads []*ask
 	after []func()
+	// questioned is set once EarlyAnswers has taken the round up.
+	questioned bool
 
 	batchArrivals []time.Duration // on the Clock
 	appliedBefore time.Duration   // the pacer's applying, when it was proposed
@@ -224,8 +223,6 @@ func (l *Leader) now() domain.LeaseTime { return domain.LeaseTime(l.Clock.Now() 
 func (l *Leader) hears(id domain.MachineID) bool {
 	return id == l.shard.Topology.MachineOf(l.Network.Leader(l.shard.Self).Replica) || l.Network.Alive(id)
 }
-
-func (l *Leader) slow() bool { return l.Slow != nil && l.Slow() }
 
 func (l *Leader) entryCost() int { return maxCost * min(max(l.Threads, 1), maxThreads) }
 
@@ -274,11 +271,13 @@ func (l *Leader) Due() time.Duration {
 	wanted := tickEvery
 	queued := l.queue.Wait(l.Clock.Now())
 	switch due, timing := l.shard.NextDue(); {
-	case len(l.inFlight) >= maxInFlight:
+	case len(l.inFlight) >= mostInFlight:
 		return tickEvery
+	case len(l.inFlight) >= maxInFlight && now < l.stamped.Add(tickEvery):
+		return l.stamped.Add(tickEvery).Sub(now)
 	case l.handover && len(l.inFlight) <= 1:
 		return 0
-	case len(l.inFlight) < fullInFlight && queued == 0 && (l.queue.Backlog() >= l.entryCost() || l.slow()):
+	case len(l.inFlight) < fullInFlight && queued == 0 && l.queue.Backlog() >= l.entryCost():
 		return 0
 	case len(l.inFlight) < l.pace.overdueInFlight() && timing && due <= l.shard.Now.Lease:
 		return 0

@@ -29,13 +29,15 @@ type Health struct {
 	RoundTrip time.Duration
 	// Round is the longest that it has lately worked without reading a message, and Applying the longest that it has spent on entries.
 	Round, Applying time.Duration
-	Fitness         Fitness
-	Load            Load // of its machine
+	// Writing is the longest that a write to its log has lately taken, the one under way included.
+	Writing time.Duration
+	Fitness Fitness
+	Load    Load // of its machine
 	// Absent means that it has lately given the lead up, and should not be handed it back merely for being preferred.
 	Absent bool
 }
 
-// Slowness is how long it may now take to answer.
+// Slowness is how long it may now take to answer, if that needs no write to a log.
 func (h Health) Slowness() time.Duration { return h.RoundTrip + h.Round }
 
 // WitnessHealth returns the health of a machine's witness.
@@ -60,6 +62,7 @@ func (m *Mesh) ReplicaHealth(id domain.ReplicaID) Health {
 		return h
 	}
 	h.Round = r.Round
+	h.Writing = r.Writing
 	h.Absent = r.Absent
 	h.Fitness.Sync = r.Sync
 	if h.Alive {

@@ -49,6 +49,9 @@ type (
 		// stands for, unless the log no longer has that. Sums are an append's: that of the entry before it, and then its own entries'.
 		End, At domain.SummedPosition
 		Sums    []uint64
+		// Synced is an index beyond which the sender has acknowledged nothing that counts. Owes says that an answer to the receiver waits for its disk.
+		Synced uint64
+		Owes   bool
 		// Witness is the first of the machines that the sender takes for its shard's founding witnesses, or 0.
 		Witness domain.MachineID
 		// Willing says that the sender would take leadership if it were handed it.
@@ -289,6 +292,8 @@ func (m *Raft) Fields(c *codec.Coder) {
 	m.End.Fields(c)
 	m.At.Fields(c)
 	codec.Uints(c, &m.Sums)
+	codec.Uint(c, &m.Synced)
+	c.Bool(&m.Owes)
 	codec.Uint(c, &m.Witness)
 	c.Bool(&m.Willing)
 	codec.Int(c, &m.Wall)

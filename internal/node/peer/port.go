@@ -9,10 +9,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// A sync is remembered until the next, or for syncRemembered. Otherwise: a slow shard loses its
-// leader; so nobody syncs; so all seem quick, and hold an election that is too hasty for their disks.
-const syncRemembered = 15 * time.Second
-
 // copyLasts is how long after its last request a copy still has a share of its path.
 const copyLasts = 2 * time.Second
 
@@ -32,9 +28,8 @@ type Port struct {
 
 	copies map[domain.MachineID]time.Duration // when it last asked each for a burst; under the mesh's reporting
 
-	sync atomic.Int64 // how long the disk takes, smoothed
-	// Its last sync took lastSync, and ended at syncedAt.
-	lastSync, syncedAt atomic.Int64
+	writing Stopwatch
+	sync    atomic.Int64 // how long the disk takes, smoothed
 }
 
 // NewPort returns a port for a replica. Other machines take that for stopped until Open.
@@ -42,6 +37,7 @@ func (m *Mesh) NewPort(id domain.ReplicaID) *Port {
 	p := &Port{Mesh: m, id: id, report: ReplicaReport{ID: id, Absent: true}, absentUntil: m.clock.Now() + absentAtFirst, copies: map[domain.MachineID]time.Duration{}}
 	p.Working.clock = m.clock
 	p.Applying.clock = m.clock
+	p.writing.clock = m.clock
 	return p
 }
 
@@ -89,7 +85,9 @@ func (p *Port) SendToReplica(to domain.ReplicaID, message Message) {
 func (p *Port) ReplicaHealth(id domain.ReplicaID) Health {
 	h := p.Mesh.ReplicaHealth(id)
 	if id == p.id {
-		h.Round = p.round(p.clock.Now())
+		now := p.clock.Now()
+		h.Round = p.Working.read(now)
+		h.Writing = p.writing.read(now)
 	}
 	return h
 }
@@ -108,24 +106,19 @@ func (p *Port) CopyFrom(donor domain.ReplicaID) (sharers int) {
 	return sharers + 1
 }
 
-// NoteSync takes the time that the replica's disk took. Only one goroutine may call it.
-func (p *Port) NoteSync(took time.Duration) {
-	p.sync.Add((int64(took) - p.sync.Load()) / 4)
-	p.lastSync.Store(int64(took))
-	p.syncedAt.Store(int64(p.clock.Now()))
-}
+// WriteBegan and WriteEnded time a write to the replica's log.
+func (p *Port) WriteBegan() { p.writing.Start() }
+func (p *Port) WriteEnded() { p.sync.Add((int64(p.writing.Stop()) - p.sync.Load()) / 4) }
 
-// round returns how long the replica may take over its next round of work.
-func (p *Port) round(now time.Duration) time.Duration {
-	lastSync := memory{time.Duration(p.lastSync.Load()), time.Duration(p.syncedAt.Load()) + syncRemembered}
-	return max(p.Working.read(now), lastSync.at(now))
-}
+// WritingFor returns how long the write under way has taken, or 0.
+func (p *Port) WritingFor() time.Duration { return p.writing.present(p.clock.Now()) }
 
 // measure brings the replica's report up to date, and says whether it has found another machine dark. The caller has locked the mesh's reporting.
 func (p *Port) measure(now, elapsed time.Duration) (darker bool) {
 	r, before := &p.report, p.report.DarkReplicas
 	r.Sync = remember(r.Sync, time.Duration(p.sync.Load()), elapsed)
-	r.Round = p.round(now)
+	r.Round = p.Working.read(now)
+	r.Writing = p.writing.read(now)
 	r.Absent = now < p.absentUntil
 	r.Applying = p.Applying.read(now)
 	r.DarkReplicas = 0

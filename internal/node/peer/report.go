@@ -36,8 +36,8 @@ type ReplicaReport struct {
 	DarkReplicas uint32 // a bit for each replica of its shard whose machine a leader finds dark
 	ShortOfRoom  bool   // its disk is nearly full
 	Absent       bool   // as in Health
-	// Sync is as in Fitness, and Round and Applying as in Health.
-	Sync, Round, Applying time.Duration
+	// Sync is as in Fitness, and the others as in Health.
+	Sync, Round, Applying, Writing time.Duration
 }
 
 func (r *Report) Fields(c *codec.Coder) {
@@ -65,7 +65,11 @@ func (r *ReplicaReport) Fields(c *codec.Coder) {
 	inUnits(c, &r.Sync, fitnessUnit)
 	inUnits(c, &r.Round, time.Millisecond)
 	inUnits(c, &r.Applying, time.Millisecond)
+	inUnits(c, &r.Writing, writingUnit)
 }
+
+// writingUnit is coarse, so that a sound disk never changes a report.
+const writingUnit = 10 * time.Millisecond
 
 func inUnits(c *codec.Coder, d *time.Duration, unit time.Duration) {
 	units := uint32(*d / unit)

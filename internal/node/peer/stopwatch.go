@@ -10,14 +10,15 @@ import (
 // A spell of work is remembered for twice as long as it took, up to maxRemembered.
 const maxRemembered = 2 * time.Second
 
-// A Stopwatch times the spells in which a replica or a witness reads no message. The door's side
+// A Stopwatch times the spells in which a replica or a witness reads no message, or a disk writes. The door's side
 // tells the other machines, so they learn of a long one while it is still under way.
 type Stopwatch struct {
 	clock    domain.Clock
 	mu       sync.Mutex
 	underWay bool
 	began    time.Duration
-	longest  memory
+	// The last spell outlasts the longest, so that a steady series of them never seems to end.
+	longest, last memory
 }
 
 // A memory is a length of time that counts until some moment.
@@ -38,23 +39,34 @@ func (s *Stopwatch) Start() {
 	s.began = s.clock.Now()
 }
 
-// Stop ends it.
-func (s *Stopwatch) Stop() {
+// Stop ends it, and returns its length.
+func (s *Stopwatch) Stop() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.underWay = false
 	now := s.clock.Now()
-	if took := now - s.began; took >= s.longest.at(now) {
-		s.longest = memory{took, now + min(2*took, maxRemembered)}
+	took := now - s.began
+	s.last = memory{took, now + min(2*took, maxRemembered)}
+	if took >= s.longest.at(now) {
+		s.longest = s.last
 	}
+	return took
 }
 
 // read returns the longest of the recent spells and the one under way.
 func (s *Stopwatch) read(now time.Duration) time.Duration {
+	present := s.present(now)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.underWay {
-		return max(s.longest.at(now), now-s.began)
+	return max(present, s.longest.at(now), s.last.at(now))
+}
+
+// present returns the length of the spell under way, or 0.
+func (s *Stopwatch) present(now time.Duration) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.underWay {
+		return 0
 	}
-	return s.longest.at(now)
+	return now - s.began
 }

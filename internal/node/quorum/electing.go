@@ -7,12 +7,22 @@ func (g *Gate) Vote(rank int, fork domain.Position) {
 	g.replicas[rank] = replica{backs: true, fork: fork}
 }
 
-// Won reports whether a quorum has voted in the present trial or campaign.
-func (g *Gate) Won() bool {
-	return (g.role == Trying || g.role == Campaigning) && !g.BelowFloor() && g.isQuorum(g.voteCounts, func(w *witness) bool { return w.backs })
+// Withdraw gives the present trial up, if there is one.
+func (g *Gate) Withdraw() {
+	if g.role == Trying {
+		g.replicas[g.Self].backs = false
+	}
 }
 
-// Voters returns the other replicas whose votes count.
+// Won reports whether a quorum has voted in the present trial or campaign.
+//
+// Invariant (durability): that includes this replica. Otherwise: it leads before its disk has the term; it restarts; it leads in that term again.
+func (g *Gate) Won() bool {
+	stands := (g.role == Trying || g.role == Campaigning) && g.replicas[g.Self].backs
+	return stands && !g.BelowFloor() && g.isQuorum(g.voteCounts, func(w *witness) bool { return w.backs })
+}
+
+// Voters returns the replicas whose votes count.
 func (g *Gate) Voters() (ranks []int) {
 	for rank := range g.replicas {
 		if g.voteCounts(&g.replicas[rank]) {

@@ -19,7 +19,7 @@ func TestAnElectionIsWonByAQuorumAndNoLess(t *testing.T) {
 			for _, w := range witnessing {
 				s.grants(w, proven(at(1, 5)))
 			}
-			if s.Won() != quorum || !slices.Equal(s.Voters(), others) {
+			if s.Won() != quorum || !slices.Equal(s.Voters(), append([]int{0}, others...)) {
 				t.Errorf("with voters %v of %d replicas, and witnesses %v of %d: won %v, by %v", others, replicas, witnessing, witnesses, s.Won(), s.Voters())
 			}
 		})
@@ -98,4 +98,15 @@ func TestALogThatForksFromMostFloorsHasLost(t *testing.T) {
 	s.Become(Following, 2, s.now)
 	s.now += AskEvery
 	s.asks("")
+}
+
+func TestACandidateWinsOnlyOnceItsOwnVoteIsSynced(t *testing.T) {
+	s := newScript(t, 5, 0)
+	s.Gate.Become(Campaigning, 2, s.now)
+	for rank := 1; rank < 5; rank++ {
+		s.votes(rank)
+	}
+	s.expect("all the others' votes are not enough", !s.Won())
+	s.votes(0)
+	s.expect("it has won", s.Won())
 }

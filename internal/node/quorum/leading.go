@@ -24,7 +24,8 @@ type leadership struct {
 
 func (l *leadership) unsettled() bool { return l.majority > l.settled }
 
-// Acknowledge takes a follower's word that it has synced the leader's log through an index. The Gate must be Leading.
+// Acknowledge takes a replica's word that it has synced the leader's log through an index. The Gate must be Leading.
+// The leader gives its own word too, and a quorum need not include it.
 func (g *Gate) Acknowledge(rank int, index uint64, now time.Duration) {
 	r := &g.replicas[rank]
 	r.recent = true
@@ -32,7 +33,7 @@ func (g *Gate) Acknowledge(rank int, index uint64, now time.Duration) {
 	g.settle(now)
 }
 
-// Pass returns as much of a follower's acknowledgements as Raft may be shown, and whether that is more than last time. Raft's commit
+// Pass returns as much of a replica's acknowledgements as Raft may be shown, and whether that is more than last time. Raft's commit
 // index then means settled. Entries of earlier terms pass at once, since Raft commits them only with one of the leader's own.
 func (g *Gate) Pass(rank int) (index uint64, more bool) {
 	r := &g.replicas[rank]
@@ -61,11 +62,9 @@ func (g *Gate) settle(now time.Duration) {
 		return
 	}
 	acked := make([]uint64, 0, 8)
-	synced := g.Log.SummedEnd().Index
-	for i, r := range g.replicas {
-		if i != g.Self {
-			acked = append(acked, min(r.acked, synced))
-		}
+	end := g.Log.SummedEnd().Index
+	for _, r := range g.replicas {
+		acked = append(acked, min(r.acked, end))
 	}
 	marked := make([]uint64, 0, 8)
 	for i := range g.witnesses {
@@ -73,8 +72,8 @@ func (g *Gate) settle(now time.Duration) {
 	}
 
 	l, before := &g.lead, g.lead
-	l.majority = reachedBy(g.Replicas/2, acked)
-	l.full = reachedBy(g.Replicas/2+1, acked)
+	l.majority = reachedBy(g.Replicas/2+1, acked)
+	l.full = reachedBy(g.Replicas/2+2, acked)
 	l.settled = max(l.settled, l.full, reachedBy(g.Witnesses/2+1, marked))
 	if l.majority > before.majority {
 		l.majorityAt = now
@@ -159,19 +158,27 @@ func (g *Gate) CheckQuorum() bool {
 // Question begins to ask whether this replica still leads, in place of any earlier question.
 func (g *Gate) Question(now time.Duration) { g.beginRound(now) }
 
-// Round returns the number that a leader's heartbeats must carry, and their answers bring back.
+// Round returns the number that heartbeats and requests for votes must carry, and their answers bring back.
 func (g *Gate) Round() uint64 { return g.round }
 
-// StandsBy takes a follower's answer to a heartbeat. The Gate must be Leading.
-func (g *Gate) StandsBy(rank int, round uint64) {
+// StandsBy takes a follower's answer to a heartbeat, and the index through which it has synced its log. The Gate must be Leading.
+func (g *Gate) StandsBy(rank int, round, synced uint64) {
 	r := &g.replicas[rank]
 	r.recent = true
-	r.backs = r.backs || round == g.round
+	if !r.backs && round == g.round {
+		r.backs = true
+		r.synced = min(synced, g.Log.SummedEnd().Index) // any more is a tail from an earlier term
+	}
 }
 
-// Confirmed reports whether a quorum has stood by the leader since its last Question.
-func (g *Gate) Confirmed() bool {
-	return g.role == Leading && g.isQuorum(func(r *replica) bool { return r.backs }, func(w *witness) bool { return w.backs })
+// Confirmed reports whether a quorum has stood by the leader since its last Question, and nothing beyond an index was settled before that.
+//
+// The leader's own word for that would not do. Otherwise: a snapshot is taken of its machine; an entry in its log is settled; it is resumed.
+// So each other counts only if it had synced no further. One of them is in the quorum that settled the entry.
+func (g *Gate) Confirmed(through uint64) bool {
+	replicaCounts := func(r *replica) bool { return r.backs && r.synced <= through }
+	witnessCounts := func(w *witness) bool { return w.backs && w.synced <= through }
+	return g.role == Leading && g.isQuorum(replicaCounts, witnessCounts)
 }
 
 // LostFloor reports whether this leader was elected without entries that most witnesses had as their floors.

@@ -55,12 +55,12 @@ func TestALeaderIsConfirmedAndStaysByAQuorumAndNoLess(t *testing.T) {
 		s.Question(s.now)
 		s.requests()
 		for _, rank := range others {
-			s.StandsBy(rank, s.Round())
+			s.StandsBy(rank, s.Round(), 6)
 		}
 		for _, w := range witnessing {
 			s.says(w, proven(at(2, 6)))
 		}
-		if confirmed, stays := s.Confirmed(), s.CheckQuorum(); confirmed != quorum || stays != quorum {
+		if confirmed, stays := s.Confirmed(6), s.CheckQuorum(); confirmed != quorum || stays != quorum {
 			t.Errorf("with followers %v of %d replicas, and witnesses %v of %d: confirmed %v, stays %v", others, replicas, witnessing, witnesses, confirmed, stays)
 		}
 		s.expect("it steps down if nobody answers again", !s.CheckQuorum())
@@ -165,7 +165,7 @@ func TestAWitnessIsProvedOnlyWithAnEntryFromAfterItsNonce(t *testing.T) {
 	s.now += AskEvery
 	s.says(0, unproven(at(2, 6), 56))
 	s.asks("0: read")
-	s.StandsBy(1, 0)
+	s.StandsBy(1, 0, 6)
 	s.expect("the witness is no help while an entry waits", !s.CheckQuorum())
 
 	s.expect("it wants an entry", s.WantsEntry())
@@ -189,18 +189,18 @@ func TestAResumedLeaderGetsNothingFromItsOtherSelfsFloor(t *testing.T) {
 	s.now += AskEvery
 	s.asks("0: read")
 	s.passes(1, 6)
-	s.StandsBy(1, s.Round())
-	s.expect("it is not confirmed", !s.Confirmed())
+	s.StandsBy(1, s.Round(), 6)
+	s.expect("it is not confirmed", !s.Confirmed(6))
 }
 
 func TestOnlyAnswersToTheQuestionConfirm(t *testing.T) {
 	s := leading(t, 3, 1)
 	before := s.Round()
 	s.Question(s.now)
-	s.StandsBy(1, s.Round())
-	s.StandsBy(2, before)
+	s.StandsBy(1, s.Round(), 6)
+	s.StandsBy(2, before, 6)
 	s.says(0, proven(at(2, 6)))
-	s.expect("earlier answers do not count", !s.Confirmed())
+	s.expect("earlier answers do not count", !s.Confirmed(6))
 
 	s.asks("0: read")
 	later, foreign := proven(at(2, 6)), proven(at(2, 6))
@@ -209,9 +209,9 @@ func TestOnlyAnswersToTheQuestionConfirm(t *testing.T) {
 	s.says(0, foreign)
 	s.says(0, later)
 	s.says(0, unproven(at(2, 6), 55))
-	s.expect("nor does another life, a later term or an unproven record", !s.Confirmed())
+	s.expect("nor does another life, a later term or an unproven record", !s.Confirmed(6))
 	s.says(0, proven(at(2, 6)))
-	s.expect("it is confirmed", s.Confirmed())
+	s.expect("it is confirmed", s.Confirmed(6))
 }
 
 func TestALeaderThatLacksMostFloorsSaysSo(t *testing.T) {
@@ -225,4 +225,50 @@ func TestALeaderThatLacksMostFloorsSaysSo(t *testing.T) {
 	s.says(2, proven(at(1, 8)))
 	s.grants(2, proven(at(2, 6)))
 	s.expect("two were not", s.LostFloor())
+}
+
+func TestALeaderCountsItsOwnCopyOnlyOnceThatIsSynced(t *testing.T) {
+	s := leading(t, 3, 3)
+	s.appendInMemory()
+	s.acks(1, 7)
+	s.now += Grace
+	s.asks("")
+	s.acks(2, 7)
+	s.passes(1, 6)
+	s.now += Grace
+	s.asks("0: mark 6-7, 1: mark 6-7, 2: mark 6-7")
+	s.grants(0, proven(at(2, 7)))
+	s.grants(1, proven(at(2, 7)))
+	s.passes(1, 7)
+	s.passes(0, 6)
+}
+
+func TestAReadWaitsOnlyForEntriesThatMayHaveBeenSettled(t *testing.T) {
+	for _, c := range []struct {
+		synced  []uint64 // by the followers that answer
+		floor   uint64
+		through uint64
+	}{
+		{[]uint64{6, 6}, 6, 6},
+		{[]uint64{8, 6}, 6, 6},
+		{[]uint64{8, 7}, 6, 7},
+		{[]uint64{8, 6}, 7, 7},
+		{[]uint64{7}, 6, 7},
+		{[]uint64{6}, 8, 8},
+		{[]uint64{20}, 6, 9}, // its log has a tail from an earlier term
+	} {
+		s := leading(t, 3, 1)
+		for range 3 {
+			s.append()
+		}
+		s.Question(s.now)
+		s.requests()
+		s.says(0, proven(at(2, c.floor)))
+		for i, synced := range c.synced {
+			s.StandsBy(i+1, s.Round(), synced)
+		}
+		if s.Confirmed(c.through-1) || !s.Confirmed(c.through) {
+			t.Errorf("with %v synced and the floor at %d, a read should wait for just %d", c.synced, c.floor, c.through)
+		}
+	}
 }

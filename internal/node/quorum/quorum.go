@@ -39,7 +39,7 @@ const (
 	Leading
 )
 
-// Log is the part of the replica's log that is synced.
+// Log is the replica's log, synced or not. Its own disk counts only by its own votes and acknowledgements, as any other's does.
 type Log interface {
 	SummedEnd() domain.SummedPosition
 	At(index uint64) (domain.SummedPosition, bool)
@@ -72,6 +72,7 @@ type Gate struct {
 type replica struct {
 	backs  bool            // in this round
 	fork   domain.Position // the end of its log, if it voted with one that forks from this one
+	synced uint64          // how much of its log, when it first stood by the leader in this round
 	acked  uint64
 	passed uint64 // of that, to Raft
 	recent bool   // it has answered since the last CheckQuorum
@@ -82,8 +83,9 @@ type witness struct {
 	// said is its last testimony. It is nil until there is one, and if that is of another life.
 	said *peer.Testimony
 	// The rest begins afresh with each role.
-	backs  bool // in this round
-	recent bool // as for a replica
+	backs  bool   // in this round
+	synced uint64 // its floor's index, when it first did
+	recent bool   // as for a replica
 	askAt  time.Duration
 	// nonce is the one that may be named: in a campaign, or in marks from the index provesFrom on.
 	nonce, provesFrom uint64
@@ -186,8 +188,9 @@ func (g *Gate) Hear(rank int, life domain.LifeID, answer *peer.WitnessAnswer, no
 		return
 	}
 	w.said = said
-	if answer.Tag == g.round && g.covers(said.Floor) && g.supports(answer) {
+	if !w.backs && answer.Tag == g.round && g.covers(said.Floor) && g.supports(answer) {
 		w.backs = true
+		w.synced = said.Floor.Index
 	}
 	if g.role == Leading {
 		g.hearAsLeader(w, now)

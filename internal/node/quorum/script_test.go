@@ -80,7 +80,25 @@ func leading(t *testing.T, replicas, witnesses int) *script {
 	return s
 }
 
-func (s *script) append()                     { s.log = append(s.log, 2) }
+// Become and append are those of a replica whose own disk syncs at once.
+func (s *script) Become(role Role, term uint64, now time.Duration) {
+	s.Gate.Become(role, term, now)
+	switch role {
+	case Trying, Campaigning:
+		s.votes(0)
+	case Leading:
+		s.acks(0, s.log.SummedEnd().Index)
+	}
+}
+
+func (s *script) append() {
+	s.appendInMemory()
+	if s.role == Leading {
+		s.acks(0, s.log.SummedEnd().Index)
+	}
+}
+
+func (s *script) appendInMemory()             { s.log = append(s.log, 2) }
 func (s *script) acks(rank int, index uint64) { s.Acknowledge(rank, index, s.now) }
 func (s *script) votes(rank int)              { s.Vote(rank, domain.Position{}) }
 

@@ -11,237 +11,234 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 )
 
-// The replica, not the library, decides when to campaign. So a replica that is
-// catching up can stay out, rivals take turns instead of splitting the vote, and
-// a simulation needs no global randomness. None of these times affects safety.
+// Three rules change a shard's leader. None affects safety.
+//
+//  1. Followers campaign, each in its turn, when their leader's machine is down: leadersLateness.
+//  2. A leader or a campaign that gets nowhere has a timeout, which doubles with each term that fails: patience.
+//  3. A leader whose disk is stuck, or much the worst, hands over: diskLags. Heartbeats prove nothing about a disk.
+//
+// The replica, not the library, decides when to campaign. So a replica that is catching up can
+// stay out, rivals take turns instead of splitting the vote, and a simulation needs no global randomness.
 const (
 	tick           = 50 * time.Millisecond
 	heartbeatEvery = 2 * tick
-	// electionTimeout is how long a follower stands by a silent leader, and how often
-	// a leader checks that a quorum still answers. While the majority is slow, it is longer: see neededTimeout.
+	// electionTimeout is the least that a follower stands by a silent leader, and that a leader goes between checks that a quorum answers.
 	electionTimeout = 8 * tick
 	maxTimeout      = 15 * time.Second
-	// The timeout rises at once, and falls by this share at each tick. If it fell at once, all rivals would be due together.
-	timeoutFall = 20
-	// doubtfulSync is how long a last sync must have taken for a replica with no leader to time another, as long after it.
-	doubtfulSync = 1200 * time.Millisecond
+	turn            = 3 * tick
+	// A term has failed unless its leader lasts for steadyAfter. Otherwise: the machines are short
+	// of processor time; each new leader stands still while it takes in the backlog; so it is replaced.
+	steadyAfter, maxDoublings = 3 * time.Second, 2
 	// maxApplyWait is the longest that followers wait for a leader that is applying entries, which a successor would have to apply too.
 	maxApplyWait = 2 * time.Second
-	// libraryTicks is the library's own timeout, which is reached only by runOutTimeout.
+	// libraryTicks is the library's own timeout. Only a leader gives it ticks, so a follower stands by its leader until ForgetLeader.
 	libraryTicks = int(maxTimeout/tick) + 1
-	turn         = 3 * tick
-	// A leader that lasts less than briefTerm makes followers wait another electionTimeout for the next, up to maxBriefTerms.
-	// Otherwise: the machines are short of processor time; each new leader stands still while it takes in the backlog; so it is replaced.
-	briefTerm, maxBriefTerms = 3 * time.Second, 4
 )
 
 type elections struct {
-	tickAt        time.Duration
-	timeout       time.Duration // as of the last tick
-	majorityRound time.Duration // likewise
-	campaignAt    time.Duration // unless the majority is slow
-	place         int           // in the turns, when campaignAt was set
-	ledAt         time.Duration // when it last heard from its leader
-	unchecked     time.Duration // the ticks since it last checked, as leader, that a majority answers
-	lastSync      time.Duration // how long it took
-	syncedAt      time.Duration
-	lastLeader    domain.ReplicaID
-	lastTerm      uint64 // in which lastLeader was followed
-	retriedIn     uint64 // the last term that deposed it, and in which it campaigned at once
-	termBegan     time.Duration
-	briefTerms    int  // in a row
-	triedAt       int  // its lateness, at the last campaign against it
-	rivalIsBehind bool // so it cannot win, and there is no turn to wait for
-	attempts      int  // real elections since there was a leader
-	draining      bool
-	yieldedAt     time.Duration // see yieldTo
-	distantFor    time.Duration // the ticks in a row at which leaderIsDistant
+	tickAt   time.Duration
+	slowness time.Duration // of the quickest quorum, as of the last tick
+	last     reign
+	// steadyTerm is the last that did not fail, or that ended in a handover.
+	steadyTerm uint64
+	// waitingSince is when it last heard from its leader, gave a vote or campaigned.
+	waitingSince time.Duration
+	// It last began a trial at triedAt, and gave way to a rival's at yieldedAt. Each is left the time to be answered.
+	triedAt, yieldedAt time.Duration
+	unchecked          time.Duration // the ticks since it last checked, as leader, that a quorum answers
+	draining           bool
+}
+
+// A reign is a term that had a leader.
+type reign struct {
+	leader domain.ReplicaID
+	term   uint64
+	began  time.Duration
 }
 
 func (r *Replica) startElections() {
-	n := len(r.Replicas)
-	r.elections.lastLeader = r.leadOrder(0)[n-1]
-	r.elections.tickAt = r.Clock.Now()
-	r.elections.timeout = electionTimeout
-	r.elections.yieldedAt = -time.Hour
-	r.postponeCampaign()
-	if n == 1 {
-		r.elections.campaignAt = 0
+	e, now := &r.elections, r.Clock.Now()
+	*e = elections{tickAt: now, waitingSince: now, triedAt: -time.Hour, yieldedAt: -time.Hour, steadyTerm: r.Store.Log.Head.Term, draining: e.draining}
+	if len(r.others) == 0 {
+		e.waitingSince -= maxTimeout
 	}
 }
 
-// neededTimeout returns the election timeout that the quickest quorum of the living can keep. An answer
-// may wait for a round of the asker's work and two of the other's. One slow replica of three changes nothing, so a slow leader is still replaced soon.
-// Otherwise: most syncs take longer than the timeout; every leader and candidate gives up before its answers come; nothing is ever decided.
-func (r *Replica) neededTimeout() time.Duration {
-	return timeoutFor(r.quorumSlowness())
-}
+// timeout is how long the quickest quorum may need to answer.
+func (e *elections) timeout() time.Duration { return timeoutFor(e.slowness) }
 
 func timeoutFor(slowness time.Duration) time.Duration {
 	return min(max(3*slowness+heartbeatEvery, electionTimeout), maxTimeout)
 }
 
-// runOutTimeout makes the library's election timeout pass. This is the one way to do that without campaigning.
-func (r *Replica) runOutTimeout() {
-	for range libraryTicks {
-		r.raft.TickQuiesced()
-	}
-}
-
-// place is how many turns this replica leaves to others before it campaigns. Those that are much fitter go first, and the last leader last.
-func (r *Replica) place() int {
-	e, n := &r.elections, len(r.Replicas)
-	rotation := func(id domain.ReplicaID) int { return (r.rank(id) - r.rank(e.lastLeader) + n - 1) % n }
-	if e.draining {
-		return n + rotation(r.Self) // after all the others have had their turns
-	}
-	return slices.Index(r.leadOrder(e.lastLeader), r.Self)
-}
-
-// replaceDarkLeader campaigns as soon as the leader's server stops acknowledging packets, which a busy follower
-// notices in about 100 ms. The election timeout is left for an idle shard, and a leader that is stuck in a sync.
-func (r *Replica) replaceDarkLeader() {
-	e := &r.elections
-	lateness := r.leadersLateness()
-	if lateness == 0 {
-		e.triedAt, e.rivalIsBehind = 0, false
-		return
-	}
-	status := r.raft.BasicStatus()
-	following := e.lastTerm != 0 && status.GetTerm() == e.lastTerm && status.RaftState != raft.StateLeader
-	itsTurn := lateness >= peer.Dark+r.place() || e.rivalIsBehind && !e.draining
-	if following && itsTurn && lateness > e.triedAt && r.caughtUp() && r.majorityIsPrompt() && !r.yielding() {
-		e.triedAt = lateness
-		_ = r.raft.Campaign() // it needs a majority's consent to raise the term, so a wrong guess disturbs nobody
-	}
-}
-
-// doubtLeader lets this replica vote before its election timeout has passed, if its leader is late, or is the one that asks.
-func (r *Replica) doubtLeader(request *raftpb.Message) {
-	e, end := &r.elections, r.Store.Log.End()
-	if r.raft.BasicStatus().GetTerm() != e.lastTerm {
-		return
-	}
-	if domain.ReplicaID(request.GetFrom()) == e.lastLeader && request.GetTerm() > e.lastTerm {
-		_ = r.raft.ForgetLeader()
-	}
-	if r.leadersLateness() == 0 {
-		return
-	}
-	_ = r.raft.ForgetLeader()
-	e.rivalIsBehind = request.GetLogTerm() <= end.Term && request.GetIndex() < end.Index
-}
-
-func (r *Replica) postponeCampaign() {
-	e := &r.elections
-	e.place = r.place()
-	wait := electionTimeout + tick + time.Duration(e.place)*turn + time.Duration(r.Rand.Int64N(int64(tick)))
-	if r.Clock.Now()-e.termBegan < briefTerm {
-		wait += time.Duration(e.briefTerms) * electionTimeout
-	}
-	if e.attempts > 1 { // the votes are split, or disks are too slow for them to come in time
-		wait += time.Duration(r.Rand.Int64N(int64(min(e.attempts, 8)) * int64(electionTimeout)))
-	}
-	e.campaignAt = r.Clock.Now() + wait
-}
-
-// noteTerm takes a term that has a leader.
-func (r *Replica) noteTerm(term uint64) {
-	e, now := &r.elections, r.Clock.Now()
-	if term == e.lastTerm {
-		return
-	}
-	e.briefTerms = min(e.briefTerms+1, maxBriefTerms)
-	if e.lastTerm == 0 || now-e.termBegan >= briefTerm {
-		e.briefTerms = 0
-	}
-	e.lastTerm, e.termBegan = term, now
-	e.distantFor = 0
-}
-
-func (r *Replica) noteForElections(m *raftpb.Message) {
-	switch m.GetType() {
-	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		if r.raft.BasicStatus().Lead == m.GetFrom() {
-			r.elections.lastLeader = domain.ReplicaID(m.GetFrom())
-			r.noteTerm(r.raft.BasicStatus().GetTerm())
-			r.elections.attempts = 0
-			r.elections.ledAt = r.Clock.Now()
-			r.postponeCampaign()
-		}
-	case raftpb.MsgAppResp:
-		r.noteSuccessorsProgress(domain.ReplicaID(m.GetFrom()))
-	case raftpb.MsgPreVote:
-		r.yieldTo(m)
-	case raftpb.MsgPreVoteResp:
-		if r.raft.BasicStatus().RaftState == raft.StateCandidate { // the votes get a whole timeout, however long the trial took
-			r.postponeCampaign()
-		}
-	case raftpb.MsgTimeoutNow:
-		r.elections.termBegan = -briefTerm
-		r.postponeCampaign()
-	case raftpb.MsgVote:
-		if len(m.GetContext()) > 0 { // it is a handover, which says nothing about how long leaders last
-			r.elections.termBegan = -briefTerm
-			r.postponeCampaign()
-		}
-	}
-}
-
 func (r *Replica) tickElections(now time.Duration) {
 	e, status := &r.elections, r.raft.BasicStatus()
 	e.tickAt = now + r.Network.UntilRound(tick)
-	e.timeout = max(r.neededTimeout(), e.timeout-e.timeout/timeoutFall)
-	e.majorityRound = r.quickestMajority(r.round)
-	e.distantFor += tick
-	if !r.leaderIsDistant(status) {
-		e.distantFor = 0
-	}
 	if status.RaftState == raft.StateLeader {
-		// One tick however many were missed: followers must have time to answer.
-		e.unchecked += tick
-		if e.unchecked >= e.timeout {
-			e.unchecked = 0
-			r.checkQuorum()
-		}
-		r.raft.Tick()
-		e.lastLeader = r.Self
-		r.noteTerm(status.GetTerm())
-		e.attempts = 0
-		r.postponeCampaign()
+		e.noteLeader(r.Self, status.GetTerm(), now)
+	}
+	e.slowness = r.quorumSlowness(peer.Health.Slowness)
+	if status.RaftState != raft.StateLeader {
+		e.unchecked = 0
 		return
 	}
-	e.unchecked = 0
-	r.campaignIfDeposedForNothing(status)
-	if e.lastSync >= doubtfulSync && now-max(e.syncedAt, e.ledAt) >= doubtfulSync {
-		r.remember() // Otherwise: a disk stalls once; with no leader, nobody syncs again; so all wait as if it were still slow.
-	}
-	timeout := e.timeout
-	if applying := r.health(e.lastLeader).Applying; applying >= heartbeatEvery && status.Lead != raft.None {
-		timeout = max(timeout, min(electionTimeout+2*applying, maxApplyWait))
-	}
-	longerTurn := (timeout - electionTimeout) / 3 // by about one answer
-	if r.leaderIsGone(status) {
-		timeout = electionTimeout
-	}
-	if now-e.ledAt >= timeout {
-		r.runOutTimeout()
-	}
-	switch {
-	case now < e.campaignAt+timeout-electionTimeout+time.Duration(e.place)*longerTurn:
-	case r.yielding():
-	case !r.caughtUp():
-		_ = r.raft.ForgetLeader() // as campaigning would, so that it says what it waits for, and asks the others again
-	case r.ownDiskTurnedSlow(): // so the next tick allows the leader longer
-	default:
-		if status.RaftState == raft.StateCandidate {
-			e.attempts++
-		}
-		_ = r.raft.Campaign() // if Raft declines, the next timeout tries again
-		r.postponeCampaign()
+	r.raft.Tick()
+	e.unchecked += tick // one tick however many were missed: followers must have time to answer
+	if e.unchecked >= e.timeout() {
+		e.unchecked = 0
+		r.checkQuorum()
 	}
 }
 
+func (r *Replica) checkQuorum() {
+	answered := r.gate.CheckQuorum()
+	if answered {
+		return
+	}
+	r.Log.Warn("no quorum answers; stepping down", "witnesses", r.Witnesses)
+	for r.raft.BasicStatus().RaftState == raft.StateLeader { // within two of its timeouts, the library finds that nobody has answered
+		r.raft.Tick()
+	}
+}
+
+func (e *elections) noteLeader(id domain.ReplicaID, term uint64, now time.Duration) {
+	if term != e.last.term {
+		e.last = reign{id, term, now}
+	}
+	if now-e.last.began >= steadyAfter {
+		e.steadyTerm = term
+	}
+	e.waitingSince = now
+}
+
+// patience is how long this replica waits for its leader's next message, or for the end of an election.
+func (r *Replica) patience(status raft.BasicStatus) time.Duration {
+	e := &r.elections
+	failed := status.GetTerm() - min(e.steadyTerm+1, status.GetTerm())
+	patience := max(e.timeout(), electionTimeout<<min(failed, maxDoublings))
+	switch {
+	case status.GetTerm() != e.last.term: // votes wait for disks, and are themselves the writes that time those
+		return max(patience, timeoutFor(r.quorumSlowness(withWrite)))
+	case status.Lead != raft.None:
+		return max(patience, min(electionTimeout+2*r.health(e.last.leader).Applying, maxApplyWait))
+	}
+	return patience
+}
+
+// leadersLateness is the mesh's Lateness for the leader of this term, or else for the candidate that has its vote. A busy follower finds one
+// dark in about 100 ms. The mesh gets used to a slow path, so one that it no longer hears, or that is distant, is past everybody's turn.
+func (r *Replica) leadersLateness(status raft.BasicStatus) int {
+	leader := r.elections.last.leader
+	if status.GetTerm() != r.elections.last.term {
+		leader = domain.ReplicaID(status.GetVote())
+	}
+	if r.others[leader] == nil || r.others[leader].heardAt < 0 {
+		return 0
+	}
+	h := r.health(leader)
+	if h.Lateness < peer.Dark && (!h.Alive || r.isDistant(h)) {
+		return peer.Dark + 2*len(r.Replicas)
+	}
+	return h.Lateness
+}
+
+// campaignIfDue follows the first two rules.
+func (r *Replica) campaignIfDue(now time.Duration) {
+	e, status := &r.elections, r.raft.BasicStatus()
+	if status.RaftState == raft.StateLeader {
+		return
+	}
+	lateness, waited := r.leadersLateness(status), now-e.waitingSince
+	if lateness < peer.Dark && waited < electionTimeout {
+		return
+	}
+	overdue, place := waited-r.patience(status), r.place()
+	if overdue >= 0 {
+		_ = r.raft.ForgetLeader() // so that it may vote
+	}
+	if lateness >= peer.Dark+place && r.majorityIsPrompt() || overdue >= tick+time.Duration(place)*(turn+e.slowness) {
+		r.campaign(now)
+	}
+}
+
+// campaign begins a trial. That needs a quorum's consent to raise the term, so a wrong guess disturbs nobody.
+func (r *Replica) campaign(now time.Duration) {
+	e := &r.elections
+	// It waits longer for its own trial, so a rival that cannot win leaves it a gap.
+	if answer := min(tick/2+2*e.slowness, maxTimeout/2); now < e.yieldedAt+answer || now < e.triedAt+2*answer || !r.caughtUp() {
+		return
+	}
+	e.triedAt = now
+	e.waitingSince = now + time.Duration(r.Rand.Int64N(int64(turn)))
+	_ = r.raft.Campaign() // if Raft declines, the next timeout tries again
+}
+
+// place is how many turns this replica leaves to others before it campaigns.
+func (r *Replica) place() int {
+	place := slices.Index(r.leadOrder(r.elections.last.leader), r.Self)
+	if r.elections.draining || r.diskLags() {
+		place += len(r.Replicas) - 1
+	}
+	return place
+}
+
+// doubtLeader lets this replica vote before its patience has run out, if its leader is late, or is the one that asks.
+func (r *Replica) doubtLeader(request *raftpb.Message) {
+	status := r.raft.BasicStatus()
+	if request.GetFrom() == status.Lead && request.GetTerm() > status.GetTerm() || r.leadersLateness(status) > 0 {
+		_ = r.raft.ForgetLeader()
+	}
+}
+
+// noteForElections takes a message that Raft has been shown.
+func (r *Replica) noteForElections(m *raftpb.Message) {
+	e, from := &r.elections, domain.ReplicaID(m.GetFrom())
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if status := r.raft.BasicStatus(); status.Lead == m.GetFrom() {
+			e.noteLeader(from, status.GetTerm(), r.Clock.Now())
+		}
+	case raftpb.MsgPreVote:
+		r.meetRival(from, m)
+	case raftpb.MsgTimeoutNow:
+		e.steadyTerm = m.GetTerm()
+	case raftpb.MsgVote:
+		if len(m.GetContext()) > 0 { // it is a handover
+			e.steadyTerm = m.GetTerm() - 1
+		}
+		if r.raft.BasicStatus().GetVote() == m.GetFrom() {
+			e.waitingSince = r.Clock.Now()
+		}
+	}
+}
+
+// meetRival takes another's trial, so that only one of the two raises the term. This replica
+// gives way, unless its log is the better, or their requests have crossed and it precedes.
+func (r *Replica) meetRival(rival domain.ReplicaID, request *raftpb.Message) {
+	e, status, now := &r.elections, r.raft.BasicStatus(), r.Clock.Now()
+	end, rivalsEnd := r.Store.Log.End(), domain.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}
+	switch {
+	case status.Lead != raft.None || request.GetTerm() <= status.GetTerm(): // it has been refused
+	case rivalsEnd.Behind(end):
+		if status.GetTerm() == e.last.term && r.willing() { // there is no turn to wait for
+			r.campaign(now)
+		}
+	case status.RaftState == raft.StatePreCandidate && rivalsEnd == end && r.precedes(rival):
+	default:
+		r.step() // so that the gate has begun any trial that Raft has
+		r.gate.Withdraw()
+		e.yieldedAt = now
+	}
+}
+
+// precedes breaks a tie with a rival, which breaks it the same way.
+func (r *Replica) precedes(rival domain.ReplicaID) bool {
+	if r.willing() != r.others[rival].willing {
+		return r.willing()
+	}
+	return r.Self < rival
+}
+
 func (r *Replica) answers(id domain.ReplicaID) bool {
-	return r.others[id] != nil && r.Clock.Now()-r.others[id].heardAt < r.elections.timeout
+	return r.others[id] != nil && r.Clock.Now()-r.others[id].heardAt < r.elections.timeout()
 }

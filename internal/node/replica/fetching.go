@@ -127,10 +127,10 @@ func (r *Replica) installSnapshot() {
 	r.snapshots.fetching = nil
 	r.dropSnapshots() // any that it offered while it led are of the rows that are about to go
 	arrival.Install()
-	r.writeSyncMarker()
+	r.awaitWrites()
 	r.applied = r.Store.State.Applied()
 	r.Machine.Load(r.Store.State)
-	r.postponeCampaign()
+	r.elections.waitingSince = r.Clock.Now()
 	r.Log.Info("installed a snapshot", "index", r.applied.Index)
 }
 

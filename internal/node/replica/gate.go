@@ -3,7 +3,6 @@ package replica
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -51,18 +50,15 @@ func (r *Replica) stepThroughGate(from domain.ReplicaID, envelope *peer.Raft) {
 	case kind == raftpb.MsgPreVoteResp && status.RaftState == raft.StatePreCandidate:
 		r.countVote(quorum.Trying, rank, envelope)
 	case kind == raftpb.MsgVoteResp && status.RaftState == raft.StateCandidate:
-		r.countVote(quorum.Campaigning, rank, envelope)
+		// A request leaves before this disk has the term. Otherwise: this replica restarts without
+		// its last entries; it campaigns in the same term; a vote for the longer log elects the shorter.
+		if round := takeRound(m); round == r.gate.Round() {
+			r.countVote(quorum.Campaigning, rank, envelope)
+		}
 	case kind == raftpb.MsgAppResp && leads:
-		r.gate.Acknowledge(rank, m.GetIndex(), r.Clock.Now())
-		index, _ := r.gate.Pass(rank)
-		m.Index = &index
-		r.stepRaft(m) // even if it adds nothing, since it may end a probe
-		r.passAcknowledgements()
+		r.countAcknowledgement(rank, m)
 	case kind == raftpb.MsgAppResp && m.GetTerm() == status.GetTerm(): // it cannot be of anything that this replica has sent
 	case kind == raftpb.MsgHeartbeatResp:
-		if round := takeRound(m); leads {
-			r.gate.StandsBy(rank, round)
-		}
 		if readsIn(m) > r.readiness.reads { // this machine has been resumed from a snapshot since, and Raft would panic
 			m.Context = nil
 		}
@@ -70,6 +66,33 @@ func (r *Replica) stepThroughGate(from domain.ReplicaID, envelope *peer.Raft) {
 	default:
 		r.stepRaft(m)
 	}
+}
+
+// countStandingBy takes the gate's part of an answer to a heartbeat.
+func (r *Replica) countStandingBy(from domain.ReplicaID, answer *peer.Raft) {
+	if round := takeRound(answer.Message); r.gate.Is(quorum.Leading, answer.Message.GetTerm()) {
+		r.gate.StandsBy(r.rank(from), round, answer.Synced)
+	}
+}
+
+// countOwn takes this replica's vote for itself, or its acknowledgement of its own entries.
+func (r *Replica) countOwn(m *raftpb.Message) {
+	self, term := r.rank(r.Self), m.GetTerm()
+	switch kind := m.GetType(); {
+	case kind == raftpb.MsgAppResp && r.gate.Is(quorum.Leading, term):
+		r.countAcknowledgement(self, m)
+	case kind == raftpb.MsgPreVoteResp && r.gate.Is(quorum.Trying, term), kind == raftpb.MsgVoteResp && r.gate.Is(quorum.Campaigning, term):
+		r.gate.Vote(self, domain.Position{})
+		r.passVotes()
+	}
+}
+
+func (r *Replica) countAcknowledgement(rank int, m *raftpb.Message) {
+	r.gate.Acknowledge(rank, m.GetIndex(), r.Clock.Now())
+	index, _ := r.gate.Pass(rank)
+	m.Index = &index
+	r.stepRaft(m) // even if it adds nothing, since it may end a probe
+	r.passAcknowledgements()
 }
 
 func (r *Replica) stepRaft(m *raftpb.Message) {
@@ -100,7 +123,7 @@ func (r *Replica) passVotes() {
 	switch {
 	case !r.gate.Won():
 		return
-	case r.gate.Is(quorum.Trying, term+1) && !r.yielding():
+	case r.gate.Is(quorum.Trying, term+1):
 		kind = raftpb.MsgPreVoteResp
 		term++
 	case !r.gate.Is(quorum.Campaigning, term):
@@ -127,12 +150,9 @@ func (r *Replica) passAcknowledgements() {
 
 const roundSize = 8
 
-// addRound puts the gate's round at the end of a heartbeat's context, which the answer brings back.
-func (r *Replica) addRound(heartbeat *raftpb.Message) {
-	if reads := readsIn(heartbeat); reads > 0 {
-		r.readiness.reads = reads
-	}
-	heartbeat.Context = binary.BigEndian.AppendUint64(slices.Clip(heartbeat.Context), r.gate.Round())
+// addRound puts a gate's round at the end of a message's context. The answer brings it back.
+func addRound(m *raftpb.Message, round uint64) {
+	m.Context = binary.BigEndian.AppendUint64(slices.Clip(m.Context), round)
 }
 
 // readsIn returns Raft's own context, which counts the reads of the term that a heartbeat confirms.
@@ -143,38 +163,11 @@ func readsIn(m *raftpb.Message) uint64 {
 	return binary.LittleEndian.Uint64(m.Context)
 }
 
-// takeRound undoes addRound. It returns 0 for an answer to no heartbeat.
+// takeRound undoes addRound. It returns 0 for a message that has none.
 func takeRound(answer *raftpb.Message) (round uint64) {
 	if at := len(answer.Context) - roundSize; at >= 0 {
 		round = binary.BigEndian.Uint64(answer.Context[at:])
 		answer.Context = answer.Context[:at]
 	}
 	return round
-}
-
-// checkQuorum is called once in each of a leader's timeouts, and makes Raft's next tick depose it unless a quorum has answered.
-func (r *Replica) checkQuorum() {
-	r.runOutTimeout()
-	if len(r.Witnesses) > 0 && !r.gate.CheckQuorum() {
-		r.Log.Warn("no quorum answers; stepping down", "witnesses", r.Witnesses)
-		r.raft.Tick() // it counts a bare majority, and forgets who answered; so its next count finds nobody
-		if r.raft.BasicStatus().RaftState == raft.StateLeader {
-			r.runOutTimeout()
-		}
-	}
-}
-
-// quorumSlowness returns how long the quickest quorum of the living may now take to answer.
-// If too few live for one, it is that of their quickest majority.
-func (r *Replica) quorumSlowness() time.Duration {
-	majority := r.quickestMajority(r.slowness)
-	if len(r.Witnesses) == 0 || majority == 0 {
-		return majority
-	}
-	full, enoughReplicas := quickest(len(r.Replicas)/2+2, r.Replicas, r.slowness)
-	witnesses, enoughWitnesses := quickest(len(r.Witnesses)/2+1, r.Witnesses, r.witnessSlowness)
-	if enoughWitnesses && (!enoughReplicas || witnesses < full) {
-		return max(majority, witnesses)
-	}
-	return max(majority, full)
 }

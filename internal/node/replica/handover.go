@@ -9,7 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// A leader proposes nothing while it hands over, and Raft gives an attempt a whole
+// A leader proposes nothing while it hands over, and an attempt may take a whole
 // election timeout. So a leader tries only a replica that says it is willing. Since that
 // may be out of date or untrue, it also lets the shard work between two attempts.
 const (
@@ -19,14 +19,10 @@ const (
 	maxRest    = 32 * time.Second
 	// settleFor is how long a leader stays before it gives way to a fitter one. The doors have only just told it everything.
 	settleFor = time.Second
-	// A handover takes several of the majority's syncs. From this election timeout on, that is too long a stop to make for speed.
-	tooSlowToHandOver = 2 * time.Second
-	// minAttempt is the least that an attempt is allowed if its successor turns slow meanwhile.
-	minAttempt = 2 * time.Second
-	// A call waits for two of its leader's syncs. From this time for each, a door gives up first.
-	tooSlowToLead = 700 * time.Millisecond
-	// tooSlowFor is how long that must last. A handover would otherwise chase disks whose times vary.
-	tooSlowFor = 5 * time.Second
+	// A handover takes two of the quorum's writes. From this time for each, that is too long a stop to make for speed.
+	tooSlowToHandOver = 300 * time.Millisecond
+	// maxAttempt is the most that an attempt is allowed, however slow its successor turns.
+	maxAttempt = 2 * time.Second
 	// nearlyThere is how many entries the next leader may lack. Proposals stop while it catches up.
 	nearlyThere = 100
 )
@@ -36,9 +32,7 @@ const (
 type handovers struct {
 	term     uint64 // of the last attempt
 	ledSince time.Duration
-	ordered  bool // its successor has caught up, and so has been told to campaign
-	// waited counts the ticks since the attempt began, or since that order. allowed is the most.
-	waited, allowed time.Duration
+	waited   time.Duration // the ticks since that began
 	// worked is how long the shard has had a leader, and no handover by this replica, since the last attempt.
 	worked time.Duration
 	// Invariant (termination): a replica makes no attempt of its own accord while worked < rest.
@@ -92,22 +86,8 @@ func (r *Replica) HandOver(to domain.ReplicaID) *domain.Problem {
 		return domain.Refuse(domain.Unavailable, "no such replica of this shard is answering, up to date and not drained: see tollgate status")
 	}
 	*h = handovers{term: status.GetTerm(), ledSince: h.ledSince, rest: min(max(minRest, restGrowth*h.rest), maxRest)}
-	slowness := r.health(best).Slowness()
-	h.allowed = max(timeoutFor(slowness), minAttempt)
 	r.raft.TransferLeader(uint64(best))
-	r.elections.unchecked = 0
 	return nil
-}
-
-// noteSuccessorsProgress starts an attempt's timeout again once the successor has been told to campaign. Otherwise: it catches
-// up just before the timeout; this leader gives up, and logs more; so the successor deposes it, and cannot win.
-func (r *Replica) noteSuccessorsProgress(id domain.ReplicaID) {
-	h := &r.handovers
-	if !h.ordered && r.raft.BasicStatus().LeadTransferee == uint64(id) && r.progress(id).Match >= r.Store.Log.End().Index {
-		h.ordered = true
-		h.waited = 0
-		r.elections.unchecked = 0
-	}
 }
 
 func (r *Replica) betterSuccessor(id, than domain.ReplicaID) bool {
@@ -118,14 +98,14 @@ func (r *Replica) betterSuccessor(id, than domain.ReplicaID) bool {
 }
 
 func (r *Replica) mayTakeOver(id domain.ReplicaID) bool {
-	return r.answers(id) && r.health(id).Lateness == 0 && !r.isDistant(id) && r.others[id].willing && r.progress(id).Match+nearlyThere >= r.applied.Index
+	return r.answers(id) && r.health(id).Lateness == 0 && !r.isDistant(r.health(id)) && r.others[id].willing && r.progress(id).Match+nearlyThere >= r.applied.Index
 }
 
 // tickHandovers counts the rest, and then has a leader give way if it should.
 func (r *Replica) tickHandovers() {
 	h, status := &r.handovers, r.raft.BasicStatus()
 	if status.LeadTransferee != raft.None {
-		r.callOffIfOverdue(domain.ReplicaID(status.LeadTransferee))
+		r.tickAttempt(status)
 		return
 	}
 	if status.Lead == raft.None {
@@ -141,54 +121,34 @@ func (r *Replica) tickHandovers() {
 	case r.elections.draining:
 		_ = r.HandOver(0) // if none is willing now, the next tick looks again
 	case r.leading == 0 || r.Clock.Now()-h.ledSince < settleFor:
-	case r.handOverIfTooSlow():
-	case r.elections.timeout < tooSlowToHandOver:
+	case r.diskLags():
+		r.handOverForDisk()
+	case r.quorumSlowness(withWrite) < tooSlowToHandOver:
 		r.moveIfMisplaced()
 	}
 }
 
-// callOffIfOverdue ends an attempt whose successor has fallen silent, or has had the time that it needs, now or when it was chosen.
-// Otherwise: a stall or a pause makes the election timeout long; the successor dies, stalls or misses its order; nothing
-// is proposed, so nobody syncs and finds that its disk is quick; the shard waits out that timeout.
-func (r *Replica) callOffIfOverdue(to domain.ReplicaID) {
-	h := &r.handovers
+// tickAttempt ends an attempt whose successor has fallen silent, or has had the time that it needs.
+//
+// Raft orders the successor to campaign once that has synced every entry. If the quorum's disks are slow too, the order goes
+// without that, and its vote shares their last write. One that is slow alone is waited for, since it could not count its own vote.
+func (r *Replica) tickAttempt(status raft.BasicStatus) {
+	h, to := &r.handovers, domain.ReplicaID(status.LeadTransferee)
 	h.waited += tick
-	if slowness, alive := r.slowness(to); !alive || h.waited >= min(timeoutFor(slowness), h.allowed) {
+	switch its := r.health(to); {
+	case !its.Answers || h.waited >= min(timeoutFor(withWrite(its)), maxAttempt):
 		r.Log.Warn("calling a handover off, since the successor has not taken over", "to", to, "waited", h.waited)
 		r.raft.TransferLeader(uint64(r.Self))
+	case status.GetCommit() < r.Store.Log.End().Index:
+		r.send([]*raftpb.Message{{Type: raftpb.MsgTimeoutNow.Enum(), From: new(status.ID), To: new(uint64(to)), Term: new(status.GetTerm())}})
 	}
 }
 
-// slowSyncs are the syncs since the last that was quick enough for a leader.
-type slowSyncs struct{ total, lately time.Duration }
-
-func (s *slowSyncs) note(took time.Duration) {
-	switch {
-	case took < tooSlowToLead:
-		*s = slowSyncs{}
-	case s.total == 0:
-		*s = slowSyncs{took, took}
-	default:
-		*s = slowSyncs{s.total + took, (s.lately + took) / 2}
+// handOverForDisk gives way although the others can settle entries without this disk. They need
+// one more of themselves for that, and this leader would stop once too much waited for its disk.
+func (r *Replica) handOverForDisk() {
+	problem := r.HandOver(0)
+	if problem == nil {
+		r.Log.Warn("handing leadership over, since this disk is too slow", "write", r.health(r.Self).Writing)
 	}
-}
-
-// handOverIfTooSlow reports whether a leader that can hardly serve has given way to the quickest replica, which
-// must be twice as quick. Followers that are slow themselves would bear its silences for ever.
-func (r *Replica) handOverIfTooSlow() bool {
-	own := r.slowSyncs.lately
-	if r.slowSyncs.total < tooSlowFor {
-		return false
-	}
-	to, best := r.Self, own/2
-	for _, id := range r.Replicas {
-		if slowness := r.health(id).Slowness(); slowness < best && r.mayTakeOver(id) {
-			to, best = id, slowness
-		}
-	}
-	if to == r.Self || r.HandOver(to) != nil {
-		return false
-	}
-	r.Log.Warn("handing leadership over, since this disk is too slow", "to", to, "its_delay", best, "sync", own)
-	return true
 }

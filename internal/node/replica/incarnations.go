@@ -95,7 +95,7 @@ func (r *Replica) unbroken(from domain.ReplicaID, m *peer.Raft) bool {
 	switch {
 	case len(m.Heard) != len(heard):
 		return false
-	case m.Heard[self] > r.Store.Log.Serial:
+	case m.Heard[self] > r.writing.marked.Serial:
 		r.drain()
 		r.noteOldDisk(from, m.Heard[self])
 		r.beginRejoining(r.incarnation().Number + 1)
@@ -116,8 +116,10 @@ func (r *Replica) unbroken(from domain.ReplicaID, m *peer.Raft) bool {
 // saveWhatWasHeard makes one more sync when a shard falls quiet. Otherwise: an entry is replicated; this replica
 // restarts, long after; the other that had it comes back on an old disk, and nobody has the proof of that.
 func (r *Replica) saveWhatWasHeard(now time.Duration) {
-	if e := &r.elections; r.commitIndex() > r.commitAtSync && now-e.syncedAt >= saveHeardAfter+4*e.lastSync {
-		r.remember()
+	w := &r.writing
+	idle := w.marked.Number == r.Store.Log.NextRecord()
+	if idle && r.commitIndex() > w.stagedCommit && now-w.markedAt >= saveHeardAfter+4*r.health(r.Self).Writing {
+		r.stage(nil)
 	}
 }
 

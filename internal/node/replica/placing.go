@@ -94,9 +94,9 @@ func (r *Replica) roomierReplica(own peer.Health, ids []domain.ReplicaID, canTak
 	})
 }
 
-// isSoundSuccessor looks at its last round too, since fitness takes seconds to show that a disk has turned slow.
+// isSoundSuccessor looks at its last round and write too, since fitness takes seconds to show that a disk has turned slow.
 func (r *Replica) isSoundSuccessor(id domain.ReplicaID) bool {
-	return r.mayTakeOver(id) && r.health(id).Round < slowRound
+	return r.mayTakeOver(id) && max(r.health(id).Round, r.health(id).Writing) < tooSlowToHandOver
 }
 
 func firstOf(ids []domain.ReplicaID, wanted func(domain.ReplicaID) bool) domain.ReplicaID {

@@ -9,7 +9,7 @@ import (
 )
 
 // admitProbe reports whether Raft may be shown an answer to a heartbeat. While Raft does not know where a follower's log
-// ends, it meets each such answer with a probe, which is a full append. That helps only if the follower has had the time to answer the last.
+// ends, it meets each such answer with a probe, which is a full append. That helps only if the follower has had the time to answer the last, and its disk too.
 //
 // Invariant (termination): a leader makes at most one such probe for a follower in each round trip.
 // Otherwise: a follower's disk hangs for minutes; it then answers thousands of heartbeats; the leader builds gigabytes of appends.
@@ -18,7 +18,7 @@ func (r *Replica) admitProbe(from domain.ReplicaID, answer *peer.Raft) bool {
 	switch {
 	case status.RaftState != raft.StateLeader || answer.Message.GetTerm() != status.GetTerm():
 	case r.progress(from).State != tracker.StateProbe:
-	case answer.YourUptime <= o.probeAt:
+	case answer.YourUptime <= o.probeAt || answer.Owes:
 		return false
 	default:
 		o.probeAt = r.uptime()

@@ -61,7 +61,7 @@ func (r *Replica) askForCommit(now time.Duration) {
 // gathersQuestions reports whether a leader keeps questions for its next round of heartbeats. Each would
 // start a round of its own, and those were most of an idle shard's work. A slow shard has no time to spare.
 func (r *Replica) gathersQuestions(status raft.BasicStatus) bool {
-	return r.stillLeads(status) && len(r.others) > 0 && r.elections.timeout == electionTimeout
+	return r.stillLeads(status) && len(r.others) > 0 && r.elections.timeout() == electionTimeout
 }
 
 // superseded reports whether a heartbeat is followed by another to the same replica, which says all that it does.
@@ -76,20 +76,21 @@ func (r *Replica) ask(now time.Duration) {
 	r.raft.ReadIndex(binary.BigEndian.AppendUint64(question, uint64(now)))
 }
 
-// ConfirmLeading calls confirmed once a quorum has stood by this leader, and it has applied all that is in its log now. That may be
-// never, and is not after the next such call. CanPropose must have said yes.
-//
-// The commit index would not do. Otherwise: a snapshot is taken of the machine; an entry in its log is confirmed; it is resumed.
+// ConfirmLeading calls confirmed once a quorum has stood by this leader, and it has applied all that is settled now. That waits
+// for no disk that the entries do not. It may be never, and is not after the next such call. CanPropose must have said yes.
 func (r *Replica) ConfirmLeading(confirmed func()) {
 	r.readiness.confirmed = confirmed
-	r.readiness.confirmAt = r.Store.Log.End().Index
+	r.readiness.confirmAt = r.commitIndex()
 	r.gate.Question(r.Clock.Now())
 	r.ask(r.Clock.Now()) // which makes Raft send heartbeats at once
 }
 
+// Confirming reports whether the last call of ConfirmLeading has yet to be answered.
+func (r *Replica) Confirming() bool { return r.readiness.confirmed != nil }
+
 func (r *Replica) checkConfirmation() {
 	d := &r.readiness
-	if confirmed := d.confirmed; confirmed != nil && d.confirmAt <= r.applied.Index && r.gate.Confirmed() {
+	if confirmed := d.confirmed; confirmed != nil && d.confirmAt <= r.applied.Index && r.gate.Confirmed(r.applied.Index) {
 		d.confirmed = nil
 		confirmed()
 	}
@@ -116,8 +117,13 @@ func (d *readiness) noteLeading(now time.Duration) {
 	}
 }
 
+// checkReadiness counts only what a follower has synced, since one whose disk is stuck can stand in for no other. A leader would hand over.
 func (r *Replica) checkReadiness() {
-	if d := &r.readiness; d.next.index != 0 && d.next.index <= r.applied.Index {
+	reached := r.applied.Index
+	if r.leading == 0 {
+		reached = min(reached, r.Store.Log.SyncedThrough())
+	}
+	if d := &r.readiness; d.next.index != 0 && d.next.index <= reached {
 		d.readyUntil = max(d.readyUntil, d.next.askedAt+readyFor)
 		d.next = commitAnswer{}
 	}

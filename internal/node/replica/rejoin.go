@@ -29,8 +29,6 @@ type rejoining struct {
 	askUntil time.Duration
 }
 
-func (r *Replica) remember() { r.sync(nil) }
-
 func (r *Replica) describeLog() rejoin.Log {
 	log := r.Store.Log
 	return rejoin.Log{Serial: log.Serial, Format: log.Format, Term: log.Head.Term, End: log.End(), Applied: r.applied, Decayed: log.Decayed()}
@@ -67,6 +65,8 @@ func (r *Replica) checkDisk() bool {
 }
 
 func (r *Replica) stopRaft() {
+	r.writing.promises = nil
+	r.awaitWrites()
 	r.follow()
 	r.dropSnapshots()
 	r.applyAll() // Raft will start again from what is applied
@@ -179,20 +179,12 @@ func (r *Replica) receiveRejoin(from domain.ReplicaID, m *peer.Rejoin) {
 	r.rejoining.askUntil = r.Clock.Now() + keepAskingFor
 }
 
-// drain leaves Raft nothing unsaved or unsent. So an answer covers all that this
-// replica knows, and no message made for an old incarnation is addressed to the new.
-func (r *Replica) drain() {
-	for r.raft != nil && r.raft.HasReady() {
-		r.step()
-	}
-}
-
 // noteActivation saves the generation that activated the replica's life, by which lives are ordered.
 // The rows have it too, but after a blackout they may lag the log.
 func (r *Replica) noteActivation() {
 	if generation := r.Machine.Activated(); generation > r.memory.Activated {
 		r.memory.Activated = generation
-		r.remember()
+		r.stage(nil)
 	}
 }
 
@@ -242,7 +234,7 @@ func (r *Replica) mayConsider(m *raftpb.Message) bool {
 }
 
 func (r *Replica) checkRecoveryPoint() {
-	if r.memory.Reach(r.Store.Log.End()) {
-		r.remember()
+	if r.memory.Reach(r.writing.marked.End) {
+		r.stage(nil)
 	}
 }

@@ -6,6 +6,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -63,7 +64,7 @@ type Network interface {
 	ReplicaHealth(domain.ReplicaID) peer.Health
 	WitnessHealth(domain.MachineID) peer.Health
 	Applying() *peer.Stopwatch
-	NoteSync(took time.Duration)
+	WritingFor() time.Duration
 	Preferred() []domain.ReplicaID
 	BeAbsentUntil(time.Duration)
 }
@@ -107,16 +108,14 @@ type Replica struct {
 	leading   uint64 // the term that the machine was told to Lead, or 0
 	ledTerm   uint64 // the last term in which this process has made entries, or 0
 	tookPart  uint64 // for the sync marker
-	// commitAtSync is what the commit index was at the last sync.
-	commitAtSync uint64
 
+	writing   writing
 	unapplied unapplied
 	memory    rejoin.Memory
 	rejoining rejoining
 	elections elections
 	handovers handovers
 	placing   placing
-	slowSyncs slowSyncs
 	readiness readiness
 	snapshots snapshots
 	saving    saving
@@ -131,6 +130,7 @@ type other struct {
 	heardAt  time.Duration
 	clocks   reading
 	willing  bool
+	campaign uint64          // the round of its last request for a vote
 	question *raftpb.Message // its last ReadIndex, if that waits for the next heartbeats
 	// probed is set when it has answered a heartbeat, after which even an empty append matters.
 	probed bool
@@ -159,6 +159,7 @@ func Start(cfg Config) *Replica {
 	if len(r.Witnesses) > 0 {
 		r.witnessing.founder = r.Witnesses[0]
 	}
+	r.writing.marked = r.Store.Log.Synced()
 	proven := r.checkDisk()
 	if proven {
 		r.startRaft()
@@ -178,6 +179,7 @@ func (r *Replica) startRaft() {
 		Applied:                   r.applied.Index,
 		ElectionTick:              libraryTicks,
 		HeartbeatTick:             int(heartbeatEvery / tick),
+		AsyncStorageWrites:        true,
 		PreVote:                   true,
 		CheckQuorum:               true,
 		DisableProposalForwarding: true,
@@ -190,7 +192,7 @@ func (r *Replica) startRaft() {
 	if err != nil {
 		panic(fmt.Sprintf("replica: %v", err))
 	}
-	r.commitAtSync = r.commitIndex()
+	r.writing.stagedCommit = r.commitIndex()
 	r.alignGate(r.raft.BasicStatus(), nil)
 	r.startElections()
 	r.checkRecoveryPoint() // it may have reached it already, and with no leader nothing else would look
@@ -263,6 +265,7 @@ func (r *Replica) receiveRaft(from domain.ReplicaID, envelope *peer.Raft) {
 	r.noteWilling(from, envelope.Willing)
 	switch m.GetType() {
 	case raftpb.MsgHeartbeatResp:
+		r.countStandingBy(from, envelope)
 		admitted := r.admitProbe(from, envelope)
 		if !admitted {
 			return
@@ -270,15 +273,23 @@ func (r *Replica) receiveRaft(from domain.ReplicaID, envelope *peer.Raft) {
 		o.probed = true
 	case raftpb.MsgApp:
 		r.announced = max(r.announced, m.GetCommit())
+		if r.Store.Log.Full() { // the leader will send it again
+			return
+		}
 	case raftpb.MsgReadIndex:
 		if r.gathersQuestions(r.raft.BasicStatus()) {
 			o.question = m
 			return
 		}
-	case raftpb.MsgPreVote, raftpb.MsgVote:
+	case raftpb.MsgPreVote:
 		r.doubtLeader(m)
-	case raftpb.MsgPreVoteResp:
-		if !m.GetReject() && r.yielding() {
+	case raftpb.MsgVote:
+		r.step() // so that a vote for its last campaign does not name this one
+		o.campaign = takeRound(m)
+		r.doubtLeader(m)
+	case raftpb.MsgTimeoutNow:
+		r.step()
+		if !r.Store.Log.Has(envelope.End) { // it would depose the leader, and might not win
 			return
 		}
 	case raftpb.MsgSnap:
@@ -289,13 +300,13 @@ func (r *Replica) receiveRaft(from domain.ReplicaID, envelope *peer.Raft) {
 	r.stepThroughGate(from, envelope)
 }
 
-// CanPropose reports whether Propose will append, and it is time to.
+// CanPropose reports whether Propose will append, and the log has room.
 func (r *Replica) CanPropose() bool {
 	if r.leading == 0 {
 		return false
 	}
 	status := r.raft.BasicStatus()
-	return r.stillLeads(status) && status.LeadTransferee == raft.None && !r.awaitsSlowMajority()
+	return r.stillLeads(status) && status.LeadTransferee == raft.None && !r.Store.Log.Full()
 }
 
 func (r *Replica) stillLeads(status raft.BasicStatus) bool {
@@ -314,8 +325,9 @@ func (r *Replica) Propose(entry []byte) {
 func (r *Replica) Work() time.Duration {
 	r.Store.Check()
 	now := r.Clock.Now()
+	r.followWrites()
 	r.keepRejoining(now)
-	r.askWitnesses() // before any sync, since an entry may wait for a mark
+	r.askWitnesses() // first, since an entry may wait for a mark
 	if r.raft == nil {
 		return tick
 	}
@@ -331,7 +343,7 @@ func (r *Replica) Work() time.Duration {
 	if r.raft == nil { // the end of a snapshot can show that it must rejoin
 		return tick
 	}
-	r.replaceDarkLeader()
+	r.campaignIfDue(now)
 	if r.gate.WantsEntry() && !r.raft.HasReady() {
 		_ = r.raft.Propose(nil) // Raft declines during a handover, and the next leader's first entry will do
 	}
@@ -343,6 +355,8 @@ func (r *Replica) Work() time.Duration {
 	for r.raft.HasReady() && r.raft.BasicStatus().GetCommit() <= r.raft.BasicStatus().Applied+maxInOneGo {
 		r.step()
 	}
+	r.checkRecoveryPoint()
+	r.followWrites()
 	r.checkConfirmation()
 	r.checkReadiness()
 	askAt := r.askWitnesses()
@@ -356,7 +370,7 @@ func (r *Replica) Work() time.Duration {
 // maxInOneGo is how many more replicated entries Work may take before it returns to its caller.
 const maxInOneGo = 16
 
-// step saves, sends and applies what Raft has ready.
+// step stages, sends and applies what Raft has ready.
 func (r *Replica) step() {
 	if r.raft == nil || !r.raft.HasReady() {
 		return
@@ -365,54 +379,26 @@ func (r *Replica) step() {
 	if !r.stillLeads(status) {
 		r.follow()
 	}
-	log := r.Store.Log
-	newVote := status.GetTerm() != log.Head.Term || status.GetVote() != log.Vote
-	log.Head.Term = status.GetTerm()
-	log.Vote = status.GetVote()
-	mustSync := newVote || len(ready.Entries) > 0
-
-	r.noteOwnEntries(ready.Entries, status)
-
-	// A leader's messages promise nothing about its own disk, so its fsync can
-	// overlap its followers'. What they have acknowledged it synced in an earlier step.
-	early := status.RaftState == raft.StateLeader && !newVote
-	if early {
-		r.send(ready.Messages)
-		r.apply(ready.CommittedEntries, status)
+	remote := len(ready.Messages) // those for the storage come last
+	for remote > 0 && raft.IsLocalMsgTarget(ready.Messages[remote-1].GetTo()) {
+		remote--
 	}
-	if !raft.IsEmptySnap(ready.Snapshot) {
-		r.applyAll()
-		r.sync(nil)
-		r.installSnapshot()
-	}
-	if mustSync {
-		r.Network.Flush()
-		r.sync(ready.Entries)
-	}
-	if !early {
-		r.send(ready.Messages)
-		r.Network.Flush()
-		r.apply(ready.CommittedEntries, status)
-	}
+	r.stageChanges(&ready, status)
+	r.Store.Log.ExpectNothing()
 	r.alignGate(status, ready.Messages)
+	r.send(ready.Messages[:remote])
+	for _, o := range r.others {
+		o.probed = false
+	}
+	r.apply(ready.CommittedEntries, status)
+	if len(ready.Entries) > 0 {
+		r.Network.Flush()
+	}
 	r.noteCommits(ready.ReadStates)
-	r.raft.Advance(ready)
-	log.ExpectNothing()
-	r.checkRecoveryPoint()
-}
-
-// sync writes the head and any entries, and then updates the sync marker. Nothing
-// that depends on them is sent before both are done.
-func (r *Replica) sync(entries []*raftpb.Entry) {
-	began := r.Clock.Now()
-	r.Store.Log.Rejoin = r.memory.Encode()
-	r.Store.Log.Append(entries)
-	r.writeSyncMarker()
-	r.commitAtSync = r.commitIndex()
-	r.elections.syncedAt = r.Clock.Now()
-	r.elections.lastSync = r.elections.syncedAt - began
-	r.Network.NoteSync(r.elections.lastSync)
-	r.slowSyncs.note(r.elections.lastSync)
+	for _, m := range ready.Messages[remote:] {
+		r.respond(m.GetResponses())
+	}
+	r.followWrites()
 }
 
 func (r *Replica) send(messages []*raftpb.Message) {
@@ -423,23 +409,28 @@ func (r *Replica) send(messages []*raftpb.Message) {
 	for i, m := range messages {
 		to := domain.ReplicaID(m.GetTo())
 		switch {
-		case r.onlyAnnouncesCommit(m), m.GetType() == raftpb.MsgHeartbeat && superseded(m, messages[i+1:]):
+		case r.onlyAnnouncesCommit(m), m.GetType() == raftpb.MsgHeartbeat && (!r.gate.Is(quorum.Leading, m.GetTerm()) || superseded(m, messages[i+1:])):
 			continue
 		case m.GetType() == raftpb.MsgHeartbeat:
-			r.addRound(m)
+			r.readiness.reads = cmp.Or(readsIn(m), r.readiness.reads)
+			addRound(m, r.gate.Round())
+		case m.GetType() == raftpb.MsgVote: // the votes get a whole timeout, however long the trial took
+			r.elections.waitingSince = r.Clock.Now()
+			addRound(m, r.gate.Round())
 		case m.GetType() == raftpb.MsgSnap:
 			m.Snapshot = r.offerSnapshot(to)
 		case m.GetType() == raftpb.MsgVoteResp && !m.GetReject():
-			r.postponeCampaign()
+			r.elections.waitingSince = r.Clock.Now()
 		}
 		envelope := &peer.Raft{From: r.numberOf(r.Self), To: r.numberOf(to), Known: known,
-			Life: r.memory.Life, Serial: r.Store.Log.Serial, Heard: r.memory.Heard, Witness: r.witnessing.founder, Willing: r.willing(), Message: m}
+			Life: r.memory.Life, Serial: r.writing.marked.Serial, Heard: r.memory.Heard, Witness: r.witnessing.founder, Willing: r.willing(), Message: m}
+		if m.GetType() == raftpb.MsgHeartbeatResp {
+			envelope.Synced = max(r.writing.marked.End.Index, r.memory.RecoveryPoint.Index)
+			envelope.Owes = r.owes(to)
+		}
 		if r.withSums(envelope) {
 			r.Network.SendToReplica(to, r.withClocks(r.others[to], envelope))
 		}
-	}
-	for _, o := range r.others {
-		o.probed = false
 	}
 }
 

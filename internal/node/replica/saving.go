@@ -98,9 +98,5 @@ func (r *Replica) compactLog(durable uint64) {
 			through = min(through, index)
 		}
 	}
-	if r.elections.lastSync >= slowRound { // a sync of its own would keep entries and votes waiting
-		log.CompactWithNext(min(through, durable))
-	} else {
-		log.Compact(min(through, durable))
-	}
+	log.CompactWithNext(min(through, durable)) // a write of its own would keep entries and votes waiting
 }

@@ -92,7 +92,7 @@ func (r *Replica) madeFork(end domain.SummedPosition) bool {
 	return end.Term == r.memory.Led && end.Term == r.Store.Log.End().Term && r.forksAt(end)
 }
 
-// appendFits compares an append with the log, and keeps the sums of its entries until Raft saves them.
+// appendFits compares an append with the log, and keeps the sums of its entries until Raft stages them.
 func (r *Replica) appendFits(from domain.ReplicaID, envelope *peer.Raft) bool {
 	positions := appended(envelope.Message)
 	if len(positions) != len(envelope.Sums) {
@@ -118,7 +118,7 @@ func (r *Replica) fitsLeader(leader domain.ReplicaID, m *raftpb.Message, positio
 	if !mayHaveOwnUnsaved && !slices.ContainsFunc(positions, r.forksAt) {
 		return true
 	}
-	r.drain() // Raft may have refused or replaced an entry that is expected
+	r.step() // Raft may have refused or replaced an entry that is expected
 	log.ExpectNothing()
 	fork := slices.IndexFunc(positions, r.forksAt)
 	switch {
@@ -154,14 +154,13 @@ func (r *Replica) startOver() {
 	r.memory.Lost = true
 	r.beginRejoining(r.incarnation().Number + 1)
 	r.Store.Log.Truncate(r.applied)
-	r.writeSyncMarker()
+	r.awaitWrites()
 }
 
-// noteOwnEntries gives sums to the entries that this replica has made as leader, before they are sent.
-func (r *Replica) noteOwnEntries(entries []*raftpb.Entry, status raft.BasicStatus) {
+// noteOwnTerm comes before a leader's entries are staged or sent.
+func (r *Replica) noteOwnTerm(status raft.BasicStatus) {
 	if status.RaftState == raft.StateLeader {
 		r.ledTerm = status.GetTerm()
 		r.memory.Led = r.ledTerm
-		r.Store.Log.ExpectOwn(entries)
 	}
 }

@@ -14,12 +14,11 @@ func (r *Replica) readSyncMarker() (seen rejoin.SyncPoint, marked bool) {
 	return seen, marked
 }
 
-func (r *Replica) writeSyncMarker() {
-	log := r.Store.Log
+func (r *Replica) writeSyncMarker(serial uint64) {
 	if !r.memory.Rejoining {
-		r.tookPart = log.Serial
+		r.tookPart = serial
 	}
-	if err := r.SyncMarker.Write(r.incarnation().Nonce, log.Serial, r.tookPart, log.Format); err != nil {
+	if err := r.SyncMarker.Write(r.incarnation().Nonce, serial, r.tookPart, r.Store.Log.Format); err != nil {
 		panic(rows.Failure{Err: err})
 	}
 }

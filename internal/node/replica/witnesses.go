@@ -104,7 +104,7 @@ func (r *Replica) describeWitnesses(s *Status) {
 		return
 	}
 	for _, id := range r.Witnesses {
-		if r.Clock.Now()-max(w.provenAt[id], r.handovers.ledSince) > r.elections.timeout+witnessMissedAfter {
+		if r.Clock.Now()-max(w.provenAt[id], r.handovers.ledSince) > r.elections.timeout()+witnessMissedAfter {
 			s.MissingWitnesses = append(s.MissingWitnesses, id)
 		}
 		if w.foreign[id] {

@@ -14,7 +14,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
-// The newest entries are kept in memory too, within both bounds.
+// The newest entries are kept in memory too, within both bounds. So are all that the disk lacks.
 const (
 	recentEntries = 1024
 	recentBytes   = 8 << 20
@@ -31,31 +31,34 @@ type Head struct {
 	Rejoin []byte
 }
 
-// A Log is a replica's Raft log. Every change is one record, synced before it
-// returns: the head, the log's new start and end, and any entries, which are its last.
+// A Log is a replica's Raft log. Its methods describe it as it is in memory, and writes.go has the disk follow.
+// Each record there has the head, the log's new start and end, and any entries, which are its last.
 type Log struct {
-	// Head may be changed freely, and is saved by the next change.
+	// Head may be changed freely, and is saved with the next change.
 	Head
+	// Writer may be set before the first change. Without one, BeginWrite waits for the disk.
+	Writer Writer
+	writes
 	files   segments
 	records uint64 // ever written, so that a missing file is noticed
 
 	// The entries are those after start, through end.
 	start      domain.SummedPosition
 	end        domain.Position
-	nextStart  uint64          // an index that the next Append compacts through, if it is after start
+	nextStart  uint64          // an index that the next record compacts through, if it is after start
 	places     []place         // of each
 	recent     []*raftpb.Entry // they run through end
 	recentSize int
 	coder      codec.Coder
 
-	// expected has the sums of entries that Raft has been given, and has yet to save.
+	// expected has the sums of entries that Raft has been given, and has yet to stage.
 	expected map[domain.Position]uint64
 }
 
 // A place is where an entry's data is.
 type place struct {
 	term, sum        uint64
-	segment          *segment
+	segment          *segment // nil until it is synced
 	offset           int64
 	length, checksum uint32
 	// before is the size of all earlier entries, counted from anywhere.
@@ -85,12 +88,16 @@ func sumField(c *codec.Coder, sum *uint64) {
 
 func openLog(s *Store) *Log {
 	l := &Log{files: segments{store: s}, expected: map[domain.Position]uint64{}}
+	l.ended = make(chan written, 1)
 	s.Log = l // so that its files are closed if this fails
 	l.files.replay(l.replay)
 	if uint64(len(l.places)) != l.end.Index-l.start.Index {
 		s.check("open the log", fmt.Errorf("%w: it should have the entries after %d through %d, and has only the last %d",
 			errDamaged, l.start.Index, l.end.Index, len(l.places)))
 	}
+	l.synced = l.describe()
+	l.syncedThrough = l.end.Index
+	l.recordedThrough = l.end.Index
 	return l
 }
 
@@ -168,106 +175,92 @@ func (l *Log) Tail(through uint64, bytes int64) uint64 {
 // End returns the position of the last entry.
 func (l *Log) End() domain.Position { return l.end }
 
-// Append writes the head, and entries that replace any with the same or higher indexes.
-func (l *Log) Append(entries []*raftpb.Entry) {
-	end := l.end
-	if len(entries) > 0 {
-		if entries[0].GetIndex() <= l.end.Index {
-			l.forgetRecent()
-		}
-		end = PositionOf(entries[len(entries)-1])
-		l.ExpectOwn(entries)
-		defer l.ExpectNothing()
-	}
-	start := l.start
-	if l.nextStart > start.Index {
-		var found bool
-		start, found = l.At(l.nextStart)
-		if !found {
-			l.files.store.check("compact the log", raft.ErrUnavailable)
-		}
-	}
-	compacts := start != l.start
-	needed := l.write(start, end, entries)
-	if !compacts {
+func (l *Log) placeAt(index uint64) *place { return &l.places[index-l.start.Index-1] }
+
+// Stage has the next write save the head, and entries that replace any with the same or higher indexes.
+func (l *Log) Stage(entries []*raftpb.Entry) {
+	l.changed = true
+	if len(entries) == 0 {
 		return
 	}
-	if len(l.places) > 0 {
-		needed = l.places[0].segment
+	before, _ := l.At(entries[0].GetIndex() - 1)
+	l.dropAfter(before.Position)
+	sum := before.Sum
+	for _, e := range entries {
+		sum = l.sumAfter(sum, e)
+		l.end = PositionOf(e)
+		l.index(l.end.Index-1, []place{placeOf(e.GetTerm(), sum, e.Data, nil, 0)})
+		l.recent = append(l.recent, e)
+		l.recentSize += len(e.Data)
 	}
-	l.files.removeBefore(needed)
+	l.ExpectNothing()
 }
 
-// Reset empties the log, which goes on from a snapshot's position.
+func (l *Log) dropAfter(end domain.Position) {
+	dropped := int(l.end.Index - end.Index)
+	l.end = end
+	l.places = l.places[:len(l.places)-dropped]
+	kept := max(len(l.recent)-dropped, 0)
+	for _, e := range l.recent[kept:] {
+		l.recentSize -= len(e.Data)
+	}
+	l.recent = slices.Delete(l.recent, kept, len(l.recent))
+	l.syncedThrough = min(l.syncedThrough, end.Index)
+	l.recordedThrough = min(l.recordedThrough, end.Index)
+}
+
+// Append is Stage and then Sync.
+func (l *Log) Append(entries []*raftpb.Entry) {
+	l.Stage(entries)
+	l.Sync()
+}
+
+// Reset empties the log, which goes on from a snapshot's position. It waits for the disk.
 func (l *Log) Reset(at domain.SummedPosition) {
+	l.Sync()
 	if l.Head.Term < at.Term {
 		l.Head.Term = at.Term
 		l.Vote = 0
 	}
-	l.forgetRecent()
+	l.start = at
+	l.end = at.Position
 	l.nextStart = 0
-	l.write(at, at.Position, nil)
+	l.places = nil
+	l.recent = nil
+	l.recentSize = 0
+	l.recordedThrough = at.Index
+	l.Append(nil)
 }
 
-// Truncate drops the entries that follow one.
+// Truncate drops the entries that follow one. It waits for the disk.
 func (l *Log) Truncate(end domain.Position) {
-	l.forgetRecent()
-	l.write(l.start, end, nil)
+	l.dropAfter(end)
+	l.Append(nil)
 }
 
-// Compact forgets the entries through index, whose effects must be durable.
-func (l *Log) Compact(index uint64) {
-	if index > l.start.Index {
-		l.CompactWithNext(index)
-		l.Append(nil)
-	}
-}
-
-// CompactWithNext leaves that to the next Append, which saves a sync.
+// CompactWithNext has the next write forget the entries through index, whose effects must be durable.
 func (l *Log) CompactWithNext(index uint64) { l.nextStart = index }
 
-func (l *Log) write(start domain.SummedPosition, end domain.Position, entries []*raftpb.Entry) *segment {
-	oldEnd, c := l.end.Index, &l.coder
-	l.start = start
-	l.end = end
-	l.records++
-	l.Serial++
-	c.Reset(append(c.Buffer()[:0], make([]byte, frameSize)...))
-	c.Fixed([]byte{recordMark})
-	c.Begin(new(version.Second))
-	l.Fields(c)
-	added := make([]place, len(entries))
-	for i, e := range entries {
-		sum := l.expected[PositionOf(e)]
-		codec.Uint(c, e.Term)
-		sumField(c, &sum)
-		c.Bytes(&e.Data)
-		added[i] = placeOf(e.GetTerm(), sum, e.Data, nil, int64(len(c.Buffer())))
-		l.remember(e)
+// moveStart does that in memory, and reports whether there was anything to forget.
+func (l *Log) moveStart() bool {
+	if l.nextStart <= l.start.Index {
+		return false
 	}
-	l.index(oldEnd, added) // before the sync, during which a simulation may look at the log
-	added = l.places[len(l.places)-len(added):]
-	in, at := l.files.write(c.Buffer())
-	for i := range added {
-		added[i].segment = in
-		added[i].offset += at
+	if l.nextStart > l.syncedThrough {
+		l.files.store.check("compact the log", raft.ErrUnavailable)
 	}
-	return in
+	l.start, _ = l.At(l.nextStart)
+	l.index(l.end.Index, nil)
+	return true
 }
 
-func (l *Log) remember(e *raftpb.Entry) {
-	l.recent = append(l.recent, e)
-	l.recentSize += len(e.Data)
-	for len(l.recent) > recentEntries || l.recentSize > recentBytes && len(l.recent) > 1 {
+func (l *Log) trimRecent() {
+	least := max(int(l.end.Index-l.syncedThrough), 1)
+	for len(l.recent) > least && (len(l.recent) > recentEntries || l.recentSize > recentBytes) {
 		l.recentSize -= len(l.recent[0].Data)
 		l.recent[0] = nil
 		l.recent = l.recent[1:]
 	}
-}
-
-func (l *Log) forgetRecent() {
-	l.recent = nil
-	l.recentSize = 0
 }
 
 // The rest is most of raft.Storage.

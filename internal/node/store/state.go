@@ -50,6 +50,10 @@ type State struct {
 
 	applied domain.SummedPosition
 	saving  chan error // of the last Save, until it is known to be done
+	// held is the last Save, while it waits for the log's write.
+	//
+	// Invariant (durability): Pebble is given no rows of an entry that the log has yet to sync, since it may flush them at any time.
+	held func()
 
 	// Invariant (durability): a crash would leave the rows at this index or a later
 	// one. The log is compacted behind it, so nothing else could rebuild them.
@@ -79,6 +83,10 @@ func openState(s *Store) *State {
 }
 
 func (s *State) close() error {
+	if s.held != nil {
+		s.held = nil
+		s.saving = nil
+	}
 	s.store.Scheduler.Yield(func() bool { return !s.Saving() && !s.flushRuns() }) // Pebble's Close waits for the flush
 	var err error
 	if s.saving != nil {
@@ -209,12 +217,21 @@ func (s *State) Save(applied domain.Position, gather func(rows.Writer)) {
 	done := make(chan error, 1)
 	s.applied = domain.SummedPosition{Position: applied, Sum: sum}
 	s.saving = done
-	s.store.Scheduler.Go(func() {
+	s.held = func() {
 		var err error
 		defer func() { done <- err }()
 		defer Recover(&err)
 		s.appender.write(gathered)
-	})
+	}
+	s.releaseSave()
+}
+
+// releaseSave starts writing the last Save, unless the log has entries of it that are not synced.
+func (s *State) releaseSave() {
+	if log := s.store.Log; s.held != nil && min(s.applied.Index, log.end.Index) <= log.syncedThrough {
+		s.store.Scheduler.Go(s.held)
+		s.held = nil
+	}
 }
 
 // Saving reports whether the last Save is still being written, so that another would wait.
@@ -222,6 +239,9 @@ func (s *State) Saving() bool { return s.saving != nil && len(s.saving) == 0 }
 
 // settle waits until the last Save is readable.
 func (s *State) settle() {
+	if s.held != nil {
+		s.store.Log.Sync()
+	}
 	s.store.Scheduler.Yield(func() bool { return !s.Saving() })
 	if saving := s.saving; saving != nil {
 		s.saving = nil

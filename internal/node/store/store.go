@@ -208,7 +208,7 @@ func (s *Store) closeDatabases() (err error) {
 		err = s.State.close()
 	}
 	if s.Log != nil {
-		err = errors.Join(err, s.Log.files.close())
+		err = errors.Join(err, s.Log.close())
 	}
 	s.Log, s.State = nil, nil
 	return err

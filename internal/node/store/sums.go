@@ -26,7 +26,7 @@ func PositionOf(e *raftpb.Entry) domain.Position {
 	return domain.Position{Term: e.GetTerm(), Index: e.GetIndex()}
 }
 
-// At returns the position of a saved entry. It reports false for an index before the log's start or after its end.
+// At returns the position of an entry. It reports false for an index before the log's start or after its end.
 func (l *Log) At(index uint64) (domain.SummedPosition, bool) {
 	switch {
 	case index < l.start.Index || index > l.end.Index:
@@ -44,7 +44,7 @@ func (l *Log) SummedEnd() domain.SummedPosition {
 	return end
 }
 
-// Has reports whether the log has saved an entry. One before the log's start can no
+// Has reports whether the log has an entry. One before the log's start can no
 // longer be compared, and counts as present unless its term is later than the start's.
 func (l *Log) Has(p domain.SummedPosition) bool {
 	if p.Index < l.start.Index {
@@ -54,7 +54,7 @@ func (l *Log) Has(p domain.SummedPosition) bool {
 	return found && own == p
 }
 
-// SumOf returns the sum of the entry with a term and an index, whether it is saved or only expected.
+// SumOf returns the sum of the entry with a term and an index, whether it is in the log or only expected.
 func (l *Log) SumOf(p domain.Position) (sum uint64, found bool) {
 	if sum, found := l.expected[p]; found {
 		return sum, true
@@ -65,25 +65,16 @@ func (l *Log) SumOf(p domain.Position) (sum uint64, found bool) {
 	return 0, false
 }
 
-// Expect takes the sum of an entry that has yet to be saved, and may never be.
+// Expect takes the sum of an entry that has yet to be staged, and may never be.
 func (l *Log) Expect(p domain.SummedPosition) { l.expected[p.Position] = p.Sum }
 
-// ExpectOwn computes the sums of those entries that are not expected yet, and so are this replica's own. Append does that too.
-func (l *Log) ExpectOwn(entries []*raftpb.Entry) {
-	if len(entries) == 0 {
-		return
+// sumAfter returns the sum of an entry that is being staged. One that is not expected is this replica's own.
+func (l *Log) sumAfter(previous uint64, e *raftpb.Entry) uint64 {
+	if sum, found := l.expected[PositionOf(e)]; found {
+		return sum
 	}
-	before, _ := l.At(entries[0].GetIndex() - 1)
-	previous := before.Sum
-	for _, e := range entries {
-		sum, found := l.expected[PositionOf(e)]
-		if !found {
-			sum = NextSum(previous, e.GetTerm(), e.Data)
-			l.expected[PositionOf(e)] = sum
-		}
-		previous = sum
-	}
+	return NextSum(previous, e.GetTerm(), e.Data)
 }
 
-// ExpectNothing forgets the sums of entries that will not be saved after all.
+// ExpectNothing forgets the sums of entries that will not be staged after all.
 func (l *Log) ExpectNothing() { clear(l.expected) }
