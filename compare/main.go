@@ -1,5 +1,8 @@
-// Command bench runs the same transfers against etcd, PostgreSQL and Tollgate in
-// turn, and finds the best rate of each. Run it in this folder: go run .
+// Command compare gives the same work to Tollgate and to other systems, in turn. Run it in this folder:
+//
+//	go run .         finds the best rates of etcd, PostgreSQL and four shards
+//	go run . shard   gives TigerBeetle and one shard all that they will take
+//	go run . locks   times the locks of etcd, ZooKeeper and Tollgate
 package main
 
 import (
@@ -12,7 +15,6 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -43,7 +45,6 @@ var contenders = []contender{
 var (
 	systems   = flag.String("systems", "etcd,postgres,tollgate", "the systems to run")
 	workloads = flag.String("workloads", "uniform,zipf,uniform-vote,zipf-vote", "the files in workloads/ to run")
-	waiters   = flag.String("waiters", "100,5000", "the queues for which to time etcd's lock")
 	duration  = flag.Duration("duration", 10*time.Second, "the measured length of each trial")
 	fixedRate = flag.Float64("rate", 0, "offer only this rate, instead of searching")
 	accounts  = flag.Int("accounts", 0, "use this many accounts, instead of the workload's")
@@ -61,6 +62,18 @@ func main() {
 }
 
 func run(ctx context.Context) error {
+	switch flag.Arg(0) {
+	case "":
+		return compareRates(ctx)
+	case "shard":
+		return compareShards(ctx, flag.Args()[1:])
+	case "locks":
+		return compareLocks(ctx, flag.Args()[1:])
+	}
+	return fmt.Errorf("no comparison %q: choose shard, locks or none", flag.Arg(0))
+}
+
+func compareRates(ctx context.Context) error {
 	var chosen []contender
 	for _, name := range list(*systems) {
 		i := slices.IndexFunc(contenders, func(c contender) bool { return c.name == name })
@@ -80,21 +93,6 @@ func run(ctx context.Context) error {
 			}
 			fmt.Fprintf(&summary, "%-8s %-12s %s\n", c.name, name, summarise(trials))
 		}
-	}
-
-	if !slices.Contains(list(*systems), "etcd") {
-		return nil
-	}
-	for _, text := range list(*waiters) {
-		n, err := strconv.Atoi(text)
-		if err != nil || n < 1 {
-			return fmt.Errorf("-waiters has %q: give positive numbers", text)
-		}
-		rate, err := etcdHandoffs(ctx, n, *duration)
-		if err != nil {
-			return fmt.Errorf("etcd's lock, %d waiters: %w", n, err)
-		}
-		fmt.Fprintf(&summary, "etcd     lock         %.0f handoffs/s with %d waiters\n", rate, n)
 	}
 	return nil
 }

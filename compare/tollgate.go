@@ -4,11 +4,17 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
 // tollgate runs `tollgate bench`, which starts a fresh cluster for each trial.
@@ -23,7 +29,53 @@ func startTollgate(ctx context.Context, y *yard, w *workload.Workload) (system, 
 	if err := os.WriteFile(t.workload, text, 0o644); err != nil {
 		return nil, err
 	}
-	return t, runQuietly(exec.CommandContext(ctx, "go", "build", "-C", "..", "-o", t.program, "./cmd/tollgate"))
+	return t, buildTollgate(ctx, t.program)
+}
+
+func buildTollgate(ctx context.Context, program string) error {
+	return runQuietly(exec.CommandContext(ctx, "go", "build", "-C", "..", "-o", program, "./cmd/tollgate"))
+}
+
+func declareTollgate(flags *flag.FlagSet, program *string) {
+	flags.Func("tollgate", "the `path` of a tollgate program, instead of building this one", func(path string) (err error) {
+		*program, err = filepath.Abs(path)
+		return err
+	})
+}
+
+// startCluster starts one shard of three servers, with the pace of a cluster on machines of its own.
+func startCluster(ctx context.Context, y *yard, options localcluster.Options) (*localcluster.Cluster, error) {
+	if options.Binary == "" {
+		options.Binary = y.path("tollgate")
+		if err := buildTollgate(ctx, options.Binary); err != nil {
+			return nil, err
+		}
+	}
+	options.Pace = clusterfile.DefaultPace
+	cluster, err := localcluster.Start(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	y.onClose(func() { _ = cluster.Close() }) // tidying up
+	for _, id := range cluster.Servers() {
+		y.servers = append(y.servers, cluster.Pid(id))
+	}
+	return cluster, nil
+}
+
+// dial fills in the servers and a new certificate.
+func dial(ctx context.Context, y *yard, cluster *localcluster.Cluster, who identity.Identity, config client.Config) (*client.Client, error) {
+	credentials, err := cluster.Authority.Issue(who)
+	if err != nil {
+		return nil, err
+	}
+	config.Servers = cluster.Config.ForTerminals()
+	config.TLS = credentials.ClientTLS()
+	c, err := client.Dial(ctx, config)
+	if err == nil {
+		y.onClose(c.Close)
+	}
+	return c, err
 }
 
 func (t tollgate) try(ctx context.Context, rate float64) (trial, error) {

@@ -20,7 +20,8 @@ import (
 type yard struct {
 	dir     string
 	user    *syscall.Credential // whom servers run as; nil for ourselves
-	servers []*exec.Cmd
+	servers []int               // their process ids
+	quiet   bool                // they say much, so it goes to a file
 	undo    []func()
 }
 
@@ -59,17 +60,36 @@ func runQuietly(cmd *exec.Cmd) error {
 func (y *yard) serve(stop syscall.Signal, program string, args ...string) error {
 	cmd := y.command(program, args...)
 	cmd.Stderr = os.Stderr
+	if y.quiet {
+		file, err := os.OpenFile(y.path(serversLog), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		cmd.Stderr = file
+	}
 	cmd.Env = append(os.Environ(), "GOGC=400") // etcd trades memory, of which there is plenty, for CPU
 	cmd.SysProcAttr.Pdeathsig = stop
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	y.servers = append(y.servers, cmd)
+	y.servers = append(y.servers, cmd.Process.Pid)
 	y.onClose(func() {
 		_ = cmd.Process.Signal(stop)
 		_ = cmd.Wait() // it reports the signal
 	})
 	return nil
+}
+
+const serversLog = "servers.log"
+
+// explain adds the last words of quiet servers to an error.
+func (y *yard) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	said, _ := os.ReadFile(y.path(serversLog))
+	return fmt.Errorf("%w\n%s", err, said[max(len(said)-2000, 0):])
 }
 
 // cpu returns the time used so far by the servers and their children, living or not.
@@ -95,7 +115,7 @@ func (y *yard) cpu() (total time.Duration) {
 }
 
 func (y *yard) isServer(pid string) bool {
-	return slices.ContainsFunc(y.servers, func(s *exec.Cmd) bool { return strconv.Itoa(s.Process.Pid) == pid })
+	return slices.ContainsFunc(y.servers, func(server int) bool { return strconv.Itoa(server) == pid })
 }
 
 // freePorts returns n different ports on loopback.
