@@ -122,7 +122,7 @@ func (n state) Activated() domain.Generation {
 func (n state) Lead(term uint64) {
 	n.leading.Store(true) // first, so that whoever arrives is either in the table for it, or announced to it
 	n.leader = leader.New(leader.Config{Clock: n.Machine.Clock, Suspended: n.Suspended, OtherClocks: n.Raft.OtherClocks, OtherClocksAtMost: n.Raft.OtherClocksAtMost, Network: n.Port,
-		Newest: n.Machine.Release.Newest, Limits: n.Machine.Limits, Pace: n.Machine.Pace, Threads: n.Threads, Tally: &n.tally, Deposits: n.deposits, Trace: n.Trace, Log: n.Log,
+		Newest: n.Machine.Release.Newest, Limits: n.Machine.Limits, Beat: n.Port.Beat, NoteQueueing: n.Port.NoteQueueing, Threads: n.Threads, Tally: &n.tally, Deposits: n.deposits, Trace: n.Trace, Log: n.Log,
 		Presence: &n.Machine.presence}, n.Shard, term)
 	n.Port.Lead(term)
 }

@@ -29,7 +29,7 @@ type Config struct {
 	Release   version.Release
 	Topology  *domain.Topology
 	Limits    domain.Limits
-	Pace      time.Duration // the least between a busy leader's entries
+	Pace      time.Duration // the least length of the beat
 	Wire      peer.Wire
 	Terminals Terminals
 	Clock     domain.Clock
@@ -69,7 +69,7 @@ func NewMachine(cfg Config) *Machine {
 	m.Mesh = peer.NewMesh(m.Self, m.Rand.Uint32(), m.Topology, m.Clock, m.Wire)
 	m.Mesh.Release = m.Release
 	m.Mesh.Wake = m.WakeMesh
-	m.Mesh.Gap = m.Pace
+	m.Mesh.SetLeastBeat(m.Pace)
 	m.Router = router.New(m.Topology, m.Clock, m.Mesh, m.Terminals, m.Rand.Uint64()>>16)
 	m.Router.Trace = m.Trace
 	m.admission.nonce = m.Rand.Uint64()
@@ -125,7 +125,7 @@ func (m *Machine) Receive(via domain.MachineID, packet []byte) error {
 }
 
 // WorkMesh sends the messages that have gathered for long enough, and passes on those that stay within this
-// machine. It belongs to the door's side, and reports whether it must be called again within a fraction of the Pace.
+// machine. It belongs to the door's side, and reports whether it must be called again at the next step on which the machine reads.
 func (m *Machine) WorkMesh() (again bool) { return m.Mesh.Work(m.deliver) }
 
 // deliver hands each part of the machine its share of a packet.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/syncmarker"
@@ -35,8 +36,6 @@ const (
 	stopWithin = 3 * time.Second
 	// openWithin is how long a server with several replicas waits for them all before it serves. One's disk may hang.
 	openWithin = 10 * time.Second
-	// pollsPerPace is how often a busy server reads its connections, for each entry that it may log.
-	pollsPerPace = 4
 	// longPause is worth a line in the log.
 	longPause = 100 * time.Millisecond
 )
@@ -149,7 +148,7 @@ func (s *server) fail(err error) {
 func assemble(b *bundle) (s *server, err error) {
 	s = &server{bundle: b, registry: metrics.NewRegistry(), asked: make(chan struct{}, 1), informed: make(chan struct{}), started: make(chan struct{}), ended: make(chan error, 1)}
 	s.hosted.Store(new([]*hosted))
-	s.poller, err = netpoll.NewPoller(s.config.Pace / pollsPerPace)
+	s.poller, err = netpoll.NewPoller()
 	if err != nil {
 		return nil, err
 	}
@@ -166,7 +165,7 @@ func assemble(b *bundle) (s *server, err error) {
 			return s.identify(state)
 		},
 	})
-	s.door = door.New(door.Config{Server: s.self.ID, DoorOnly: s.self.DoorOnly, Topology: s.topology, Limits: s.config.Limits, Pace: s.config.Pace, Keys: s.tickets,
+	s.door = door.New(door.Config{Server: s.self.ID, DoorOnly: s.self.DoorOnly, Topology: s.topology, Limits: s.config.Limits, Keys: s.tickets,
 		Addresses: s.listedFor, IsProxy: s.isProxy, Unwanted: s.unwanted, Leaders: s.leaders, KnowsIDTime: s.knowsIDTime, Warranted: s.keeper.Warranted, KeepsOut: s.KeepsOut,
 		Standbys: s.standbys, Gate: s.gate, Poller: s.poller, Backend: s, Log: s.Log, Registry: s.registry})
 	s.flush = s.poller.Deferred(func() {
@@ -176,6 +175,11 @@ func assemble(b *bundle) (s *server, err error) {
 	})
 	s.node = node.NewMachine(node.Config{Self: s.self.ID, Release: s.Release, Topology: s.topology, Limits: s.config.Limits, Pace: s.config.Pace, Wire: s.transport,
 		Terminals: s.door, Clock: clock{time.Now()}, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, Trace: newRecorder(s.registry), WakeMesh: s.flush.Wake})
+	reads := &beat.MachineReads
+	if s.self.DoorOnly {
+		reads = &beat.DoorReads
+	}
+	s.poller.Follow(s.node.Mesh.Beat, reads)
 	s.declareMetrics(s.registry)
 	for _, terminal := range s.revoked {
 		s.node.Bar(terminal)
@@ -224,7 +228,7 @@ func (s *server) serve(ctx context.Context) error {
 		context.AfterFunc(ctx, func() { l.Close() })
 	}
 	s.resumeRecording() // before a new act can have a file
-	go s.poller.Run(ctx, s.door.Hold, s.door.Release)
+	go s.poller.Run(ctx, s.door.BeginPass, s.door.EndPass)
 	go s.transport.Run(ctx, listeners[0], s.receive)
 	go func() {
 		s.barRegistered(ctx)

@@ -1,4 +1,3 @@
-// Package beat tells distance from queueing.
 package beat
 
 import "time"

@@ -42,7 +42,7 @@ func startReplica(s *server, id domain.ReplicaID, election time.Duration) {
 	s.After(election, func() {
 		w.term++
 		l.leader = leader.New(leader.Config{
-			Clock: s, Network: l, Presence: l.standIn.Presence(), Limits: w.scene.Limits, Newest: version.This.Newest, Pace: pace,
+			Clock: s, Network: l, Presence: l.standIn.Presence(), Limits: w.scene.Limits, Newest: version.This.Newest, Beat: s.machine.Mesh.Beat, NoteQueueing: s.machine.Mesh.NoteQueueing,
 			OtherClocks: func(clocks []domain.WallTime) []domain.WallTime { return clocks },
 			Tally:       &l.tally, Log: discard,
 		}, l.shard, w.term)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
@@ -140,7 +141,7 @@ func (s *server) pass() {
 	if len(s.due) > 0 {
 		s.poller.wake()
 	} else if again {
-		s.poller.wakeAt(s.now + pace/4)
+		s.poller.wakeAt(s.now + s.machine.Mesh.Beat.Until(beat.MachineReads))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node"
@@ -354,7 +355,7 @@ func (p *process) workMeshIn(d time.Duration) {
 	p.after(d, func() {
 		p.meshDue = false
 		if p.core != nil && p.core.WorkMesh() {
-			p.workMeshIn(p.world.pace / 4)
+			p.workMeshIn(p.core.Mesh.Beat.Until(beat.MachineReads))
 		}
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/intmap"
@@ -74,13 +75,15 @@ type Config struct {
 	Presence                       *presence.Table // the machine's
 	Limits                         domain.Limits
 	// Newest is the release's newest version, at which a new cluster starts.
-	Newest   version.Number
-	Pace     time.Duration // the least between entries, when busy
-	Threads  int           // that the server has
-	Tally    *Tally
-	Deposits *Deposits       // nil to start with full budgets
-	Trace    *trace.Recorder // may be nil
-	Log      *slog.Logger
+	Newest version.Number
+	Beat   *beat.Beat // nil to wait for none
+	// NoteQueueing, if set, is told how much longer each entry took to be replicated than the quickest of late.
+	NoteQueueing func(time.Duration)
+	Threads      int // that the server has
+	Tally        *Tally
+	Deposits     *Deposits       // nil to start with full budgets
+	Trace        *trace.Recorder // may be nil
+	Log          *slog.Logger
 }
 
 // A Tally counts what a server has done while leading.
@@ -189,7 +192,7 @@ type round struct {
 // New returns the leader of a shard that has applied every entry of earlier terms.
 func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l := &Leader{Config: cfg, shard: s, term: term,
-		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease, pace: pacer{least: cfg.Pace},
+		offset: time.Duration(s.Now.Lease) - cfg.Clock.Now(), stamped: s.Now.Lease, pace: pacer{beat: cmp.Or(cfg.Beat, beat.New(cfg.Clock.Now, 0))},
 		moment:  cfg.Clock.Now(),
 		onLease: map[lease.Key]*ask{}, onHolders: map[domain.Resource][]*ask{}, onClosing: map[domain.AccountID][]heldClosing{},
 		waiters: map[lease.Key]lastHeard{}, silence: silenceClock{appliedAt: s.Now.Lease}}
@@ -291,7 +294,7 @@ func (l *Leader) Due() time.Duration {
 	default:
 		wanted = min(wanted, l.idleUntil().Sub(now))
 	}
-	return max(min(wanted, queued), l.pace.wait(now), 0)
+	return max(min(wanted, queued), l.untilTurn(), 0)
 }
 
 // idleUntil returns when a leader that has nothing else to log must log the time, so that the floor goes on rising.
@@ -358,7 +361,7 @@ func (l *Leader) Propose() *shard.Entry {
 	}
 	l.notePause(&r.entry, now.Sub(l.stamped))
 	l.stamped = now
-	l.pace.spend(l.stamped)
+	l.pace.turn.Take(l.pace.beat, l.Clock.Now())
 	r.appliedBefore = l.pace.applying
 	l.handover = false
 	r.entry.Lease = l.stamped
@@ -439,9 +442,9 @@ func (l *Leader) Applied(results []shard.Result) {
 	}
 	l.inFlight[0] = nil
 	l.inFlight = l.inFlight[1:]
-	l.pace.observe(l.now().Sub(r.entry.Lease), l.Clock.Now())
 	due, timing := l.shard.NextDue()
 	l.pace.noteApplied(r, l.now(), timing && due <= l.shard.Now.Lease)
+	l.noteRound()
 	l.noteListening(l.now())
 	l.moment = l.Clock.Now()
 	l.traceEntry(r)

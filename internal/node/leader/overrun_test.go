@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
@@ -49,7 +50,7 @@ func TestABacklogOfOverduePaymentsSkipsThePace(t *testing.T) {
 		r.ask(shardtest.Transfer(hostile, key, 1, 2, 1, domain.Terminal(2, 1+uint32(key%1000))), time.Second)
 		r.pass(0)
 	}
-	r.pace.least = time.Millisecond
+	r.pace.beat.Set(time.Millisecond, 0)
 	before := r.Tally.Entries
 	r.pass(time.Minute) // and no more time passes
 	if entries := r.Tally.Entries - before; r.Tally.Aborted != pile || entries != 10 {
@@ -59,8 +60,8 @@ func TestABacklogOfOverduePaymentsSkipsThePace(t *testing.T) {
 
 func TestOnlyFullEntriesOfCallsSkipThePace(t *testing.T) {
 	r := newRig()
-	r.pace.least = time.Millisecond
-	const full = 2 * paceBurst
+	r.pace.beat.Set(time.Millisecond, 0)
+	const full = 2 * beat.Burst
 	for key := range uint64(full*maxCost + 1) {
 		r.ask(shardtest.Transfer(domain.Terminal(domain.MemberID(1+key%50), 1), key, 1, 2, 1), time.Second)
 		if key%maxCost == maxCost-1 {

@@ -5,19 +5,14 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
 )
 
-// Packets and wake-ups cost more than payments do, so a busy leader lets work
-// gather between entries. An idle one may log a short burst at once, so that a
-// lone payment's rounds wait for nothing.
 const (
-	paceBurst  = 4
-	maxPace    = 20 * time.Millisecond
 	unpacedFor = 10 * time.Millisecond
-	// Distant replicas have usualInFlight entries spread over each round, so that maxInFlight does not bunch them.
+	// Distant replicas have at most usualInFlight entries in a round. Otherwise maxInFlight would bunch them at its start.
 	usualInFlight = 12
-	bestSpan      = 2 * time.Second
+	// The quickest round is remembered for up to twice quickestSpan.
+	quickestSpan = 2 * time.Second
 	// While payments are overdue, a leader has an entry in flight for each overdueEvery that it waits for disks and networks.
 	overdueEvery = 5 * time.Millisecond
 	// Beyond maxInFlight, its entries take more slices instead. It sends no heartbeat while it applies
@@ -28,10 +23,9 @@ const (
 
 // A pacer spaces a busy leader's entries.
 type pacer struct {
-	least  time.Duration
-	round  time.Duration // the recent time from proposing an entry to applying it
-	best   beat.Least    // of those
-	bucket ratelimit.Bucket
+	beat     *beat.Beat
+	turn     beat.Turn
+	quickest beat.Least // of the times in waited
 
 	applying      time.Duration    // all the time that this leader has spent applying entries
 	applyingSince domain.LeaseTime // or 0 between entries
@@ -40,25 +34,23 @@ type pacer struct {
 	perSlice time.Duration
 }
 
-// every is the time between a busy leader's entries. It stretches with what rounds take beyond the
-// best: if processors or disks are short, more entries would only queue for them. Mere distance leaves room for more.
-func (p *pacer) every() time.Duration {
-	queued := (p.round - p.best.Get()) * 3 / 4
-	return max(p.least, min(max(queued, p.round/usualInFlight), maxPace))
+// untilTurn returns how long it is until an entry that is in no hurry may be made.
+func (l *Leader) untilTurn() time.Duration {
+	p := &l.pace
+	wait := p.turn.Wait(p.beat, beat.Log, l.Clock.Now())
+	if len(l.inFlight) >= beat.Burst {
+		wait = max(wait, l.stamped.Add(p.quickest.Get()/usualInFlight).Sub(l.now()))
+	}
+	return wait
 }
 
-func (p *pacer) wait(now domain.LeaseTime) time.Duration {
-	return p.bucket.Wait(time.Duration(now), (paceBurst-1)*p.least)
-}
-
-func (p *pacer) spend(now domain.LeaseTime) {
-	p.bucket.Forgive(time.Duration(now), (paceBurst-1)*p.least) // an entry that skipped the pace runs up no debt
-	p.bucket.Charge(time.Duration(now), p.every())
-}
-
-func (p *pacer) observe(round, now time.Duration) {
-	p.best.Note(round, now, bestSpan)
-	p.round += (min(round, p.best.Get()+2*maxPace) - p.round) / 16
+// noteRound follows noteApplied. The time spent applying is no sign that the beat is too quick: it grows with the beat.
+func (l *Leader) noteRound() {
+	p := &l.pace
+	p.quickest.Note(p.waited, l.Clock.Now(), quickestSpan)
+	if l.NoteQueueing != nil {
+		l.NoteQueueing(p.waited - p.quickest.Get())
+	}
 }
 
 func (p *pacer) noteApplied(r *round, now domain.LeaseTime, overdue bool) {
@@ -89,13 +81,13 @@ func (p *pacer) extraSlices() uint8 {
 	return uint8(max(min(wanted, affordable, maxSlices), 1) - 1)
 }
 
-// Resting returns how long it is until the pace allows another entry. What
-// arrives in that time need not be looked at sooner.
+// Resting returns how long it is until a busy leader's next step of the beat, or 0 for
+// a quiet one. What arrives in that time need not be looked at sooner.
 func (l *Leader) Resting() time.Duration {
 	if l.queueMoving() {
 		return 0
 	}
-	return l.pace.wait(l.now())
+	return min(l.untilTurn(), l.pace.beat.Until(beat.Settle))
 }
 
 // queueMoving reports whether a lease was handed over just now. A queue moves one

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
@@ -64,15 +65,15 @@ func TestMessagesWithinAMachineStayOffTheWire(t *testing.T) {
 
 func TestRaftDoesNotWaitForThePace(t *testing.T) {
 	n := newSharedNetwork(t)
-	n.meshes[1].Gap = time.Millisecond
-	for range 2 * burst {
+	n.meshes[1].SetLeastBeat(time.Millisecond)
+	for range 2 * beat.Burst {
 		n.replicas[1].Send(2, &LinkQuery{})
 		n.meshes[1].Flush()
 	}
 	paced := len(n.take())
 	n.replicas[4].SendToReplica(5, &Rejoin{})
 	n.meshes[1].Flush()
-	if paced != burst || len(n.inFlight) != 1 {
+	if paced != beat.Burst || len(n.inFlight) != 1 {
 		t.Errorf("%d packets left, and then %d", paced, len(n.inFlight))
 	}
 }
@@ -183,8 +184,8 @@ func TestCopiesOverOnePathKnowOfEachOther(t *testing.T) {
 
 func TestATickAddsNoPacketToABusyPath(t *testing.T) {
 	n := newSharedNetwork(t)
-	n.meshes[1].Gap = time.Millisecond
-	for number := range uint64(burst + 1) {
+	n.meshes[1].SetLeastBeat(time.Millisecond)
+	for number := range uint64(beat.Burst + 1) {
 		n.send(number)
 	}
 	n.meshes[1].Tick()

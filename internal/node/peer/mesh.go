@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
@@ -98,13 +98,13 @@ type Delivery struct {
 type Mesh struct {
 	// Set the exported fields before use.
 
-	// Gap is how often a busy path to or from a door may send. Raft's appends and votes wait for no gap. If it is zero, nothing is held back.
-	Gap time.Duration
 	// Release is this machine's.
 	Release version.Release
 	// Wake asks for Work to be called soon. It must not block.
 	Wake func()
 
+	// Beat is the cluster's, which Tick keeps.
+	Beat *beat.Beat
 	// Copies counts the packets that were sent a second way.
 	Copies atomic.Int64
 	// Witnessing times the witness's rounds of work.
@@ -118,6 +118,7 @@ type Mesh struct {
 
 	versions
 	idClock  idClock
+	tempo    tempo
 	wary     atomic.Bool
 	credit   credit
 	local    local
@@ -141,7 +142,7 @@ type Mesh struct {
 	// These belong to Tick. It has been called on time ever since awakeSince.
 	tickedAt, awakeSince time.Duration
 	probeAt              time.Duration   // the soonest that doors may be probed again
-	beat                 time.Duration   // how often pingEvery had passed in the phase
+	pings                time.Duration   // how often pingEvery had passed in the phase
 	delays               []time.Duration // scratch space
 }
 
@@ -155,17 +156,16 @@ type path struct {
 	queued             atomic.Bool  // messages are in body
 	written            atomic.Bool  // packets are with the wire
 
-	urgent atomic.Bool // some of either must not wait for the pace
+	urgent atomic.Bool // some of either must not wait for a step
 
 	newest   atomic.Uint32 // the version that its release last said it has
 	report   atomic.Pointer[Report]
 	lateness atomic.Int32
 
-	pacing  sync.Mutex
-	flushes ratelimit.Bucket
-
 	sending sync.Mutex
 	body    codec.Coder
+	holds   [stages]bool // which kinds of message are in body
+	turns   [stages]beat.Turn
 	head    codec.Coder
 	letter  Letter // scratch space
 	sent    uint64
@@ -191,6 +191,7 @@ type bootCursor struct {
 // NewMesh returns a mesh. boot must be random.
 func NewMesh(self domain.MachineID, boot uint32, topology *domain.Topology, clock domain.Clock, wire Wire) *Mesh {
 	m := &Mesh{Release: version.This, Wake: func() {}, self: self, boot: boot, topology: topology, clock: clock, wire: wire, own: *unheard, tickedAt: clock.Now()}
+	m.Beat = beat.New(clock.Now, 0)
 	m.Witnessing.clock = clock
 	m.paths.Store(new([]*path))
 	m.publish()

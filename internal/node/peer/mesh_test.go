@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
@@ -273,15 +274,15 @@ func TestABadPacketIsAnError(t *testing.T) {
 func TestABusyPathGathersForAGap(t *testing.T) {
 	n := newNetwork(t)
 	m := n.meshes[1]
-	m.Gap = time.Millisecond
+	m.SetLeastBeat(time.Millisecond)
 	left := false
-	for number := range uint64(burst + 2) {
+	for number := range uint64(beat.Burst + 2) {
 		m.Send(4, &LinkQuery{Nonce: number})
 		left = m.Work(func(Delivery) {})
 	}
 	n.arrive(n.take()...)
 	n.expect("0 1 2 3")
-	n.now += m.Gap
+	n.now += m.Beat.Length()
 	stillLeft := m.Work(func(Delivery) {})
 	if !left || stillLeft || len(n.inFlight) != 1 {
 		t.Errorf("something was left: %v, and after a gap: %v, when %d packets went", left, stillLeft, len(n.inFlight))

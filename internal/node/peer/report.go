@@ -16,6 +16,7 @@ type Report struct {
 	Distance, RoundTrip time.Duration // as in Fitness
 	Processors          Processors
 	Witnessing          time.Duration // the longest that it has lately taken to answer as a witness
+	Queueing            time.Duration // how long its leaders' entries have lately waited for processors, networks and disks
 	Reach               reach         // the machines that it reaches directly
 	AlsoHears           reach         // and the others whose packets reach it directly
 	DarkDoors           reach         // of the machines that are only doors
@@ -45,6 +46,7 @@ func (r *Report) Fields(c *codec.Coder) {
 	inUnits(c, &r.RoundTrip, fitnessUnit)
 	r.Processors.Fields(c)
 	inUnits(c, &r.Witnessing, time.Millisecond)
+	inUnits(c, &r.Queueing, fitnessUnit)
 	c.String((*string)(&r.Reach))
 	c.String((*string)(&r.AlsoHears))
 	c.String((*string)(&r.DarkDoors))

@@ -2,15 +2,36 @@ package peer
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// burst is how many flushes a quiet path may make before it is held back.
-const burst = 4
+// A stage is a kind of message that has steps of its own in the beat.
+type stage int
+
+const (
+	calling   stage = iota // from a door
+	answering              // from a replica to a door
+	linking                // between replicas
+	stages
+)
+
+func (s stage) steps() beat.Steps { return [stages]beat.Steps{beat.Call, beat.Answer, beat.Link}[s] }
+
+func (l *Letter) stage() stage {
+	switch {
+	case l.From == 0:
+		return calling
+	case l.To == 0:
+		return answering
+	}
+	return linking
+}
 
 // Send queues a message from this machine's door to another's, until the next flush.
 func (m *Mesh) Send(to domain.MachineID, message Message) { m.send(to, Letter{Message: message}) }
@@ -36,6 +57,7 @@ func (m *Mesh) send(to domain.MachineID, l Letter) {
 	p.letter = l
 	p.letter.Fields(&p.body)
 	p.letter = Letter{}
+	p.holds[l.stage()] = true
 	if _, isPiece := l.Message.(*Piece); isPiece {
 		p.kept.nextHasPiece = true
 	}
@@ -49,17 +71,27 @@ func (m *Mesh) send(to domain.MachineID, l Letter) {
 	}
 }
 
-// Flush sends what is queued. A path that has lately been flushed more often than its gap allows
-// is left to gather more, unless it has a message of Raft's. Work sees to it later.
+// A flusher is who flushes a path.
+type flusher int
+
+const (
+	// anyone leaves a busy path's calls and answers to the poller, which sends them when it has read all that there is.
+	anyone flusher = iota
+	poller
+	hurrier // waits for no step
+)
+
+// Flush sends what is queued. A busy path is left to gather more until its step
+// of the beat, unless it has a message of Raft's. Work sees to it then.
 func (m *Mesh) Flush() {
-	if left, local := m.flush(m.order(), true); left || local {
+	if left, local := m.flush(m.order(), anyone); left || local {
 		m.Wake()
 	}
 }
 
 // Hurry sends what is queued for one machine, however busy the path.
 func (m *Mesh) Hurry(to domain.MachineID) {
-	if _, local := m.flush([]domain.MachineID{to}, false); local {
+	if _, local := m.flush([]domain.MachineID{to}, hurrier); local {
 		m.Wake()
 	}
 	if m.relaying.Load() {
@@ -71,22 +103,24 @@ func (m *Mesh) Hurry(to domain.MachineID) {
 func (m *Mesh) HurryToReplica(to domain.ReplicaID) { m.Hurry(m.topology.MachineOf(to)) }
 
 // flush reports whether it has left anything to gather, and whether Work has messages to pass on within this machine.
-func (m *Mesh) flush(machines []domain.MachineID, paced bool) (left, local bool) {
+func (m *Mesh) flush(machines []domain.MachineID, by flusher) (left, local bool) {
 	now := m.clock.Now()
 	for _, to := range machines {
 		p := m.path(to)
 		if !p.queued.Load() && !p.written.Load() {
 			continue
 		}
-		if !p.takeTurn(now, m.gap(to), paced) {
-			left = true
-			continue
-		}
+		urgent := p.urgent.Swap(false)
 		p.sending.Lock()
-		if p.queued.Load() {
+		due := urgent || by == hurrier || to == m.self || p.takeTurn(m.Beat, by, now, m.xRotation(to)-m.xRotation(m.self)) // within a machine, waiting would save no packet
+		if due && p.queued.Load() {
 			m.pack(to, now)
 		}
 		p.sending.Unlock()
+		if !due {
+			left = true
+			continue
+		}
 		switch wasWritten := p.written.Swap(false); {
 		case !wasWritten:
 		case to == m.self:
@@ -96,34 +130,26 @@ func (m *Mesh) flush(machines []domain.MachineID, paced bool) (left, local bool)
 		}
 	}
 	if len(machines) > 1 && m.relaying.Swap(false) { // a copy may be with a relay whose turn had passed
-		_, more := m.flush(machines, paced)
+		_, more := m.flush(machines, by)
 		local = local || more
 	}
 	return left, local
 }
 
-// gap is how often a busy path may send. Doors have most of the paths, so waiting saves most there. Within a machine it would save no packet.
-func (m *Mesh) gap(to domain.MachineID) time.Duration {
-	switch {
-	case to == m.self:
-		return 0
-	case m.topology.DoorOnly(to) || m.topology.DoorOnly(m.self):
-		return m.Gap
+// takeTurn reports whether it is time for any of a path's messages, or it has none, and counts that if so. The caller has locked the path.
+func (p *path) takeTurn(b *beat.Beat, by flusher, now time.Duration, xRotation int) bool {
+	due := p.holds == [stages]bool{}
+	for s := range stages {
+		turn, steps := &p.turns[s], s.steps()
+		if s == calling {
+			steps = beat.Steps(bits.RotateLeft32(uint32(steps), xRotation))
+		}
+		if p.holds[s] && (turn.Quiet(b, now) || (by == poller || s == linking) && turn.Wait(b, steps, now) == 0) {
+			turn.Take(b, now)
+			due = true
+		}
 	}
-	return m.Gap / 2
-}
-
-// takeTurn reports whether a path may be flushed now, and counts that if so.
-func (p *path) takeTurn(now, gap time.Duration, paced bool) bool {
-	urgent := p.urgent.Swap(false)
-	p.pacing.Lock()
-	defer p.pacing.Unlock()
-	if paced && !urgent && p.flushes.Wait(now, (burst-1)*gap) > 0 {
-		return false
-	}
-	p.flushes.Forgive(now, (burst-1)*gap) // a flush that skipped the pace runs up no debt
-	p.flushes.Charge(now, gap)
-	return true
+	return due
 }
 
 // An order has every machine, with the mates first, since every answer waits for them.
@@ -154,16 +180,17 @@ func (m *Mesh) Tick() {
 		m.awakeSince = now
 	}
 	m.delays = m.delays[:0]
-	beat := m.phase(now) / pingEvery
-	onBeat := beat != m.beat
-	m.beat = beat
+	pings := m.phase(now) / pingEvery
+	pinging := pings != m.pings
+	m.pings = pings
 	for _, id := range m.topology.Machines() {
-		m.tickPath(id, now, onBeat)
+		m.tickPath(id, now, pinging)
 	}
 	m.probeDoors(now)
 	if news := m.measure(now, elapsed); news {
 		m.tellAll()
 	}
+	m.keepTime(now)
 	m.Flush()
 }
 
@@ -176,6 +203,7 @@ func (m *Mesh) measure(now, elapsed time.Duration) (news bool) {
 	m.own.Admission = admission
 	m.own.ListedShards = m.topology.ListedShards()
 	m.own.Reach, m.own.AlsoHears = m.measureReach(now)
+	m.own.Queueing = m.tempo.measure(m.own.Queueing, elapsed)
 	m.own.Witnessing = m.Witnessing.read(now)
 	m.own.RoundTrip = usualRoundTrip(m.own.RoundTrip, m.delays, elapsed)
 	m.own.Distance = m.distanceToMost(m.topology.Mates(m.self))
@@ -190,11 +218,11 @@ func (m *Mesh) measure(now, elapsed time.Duration) (news bool) {
 	return news
 }
 
-func (m *Mesh) tickPath(to domain.MachineID, now time.Duration, onBeat bool) {
+func (m *Mesh) tickPath(to domain.MachineID, now time.Duration, pinging bool) {
 	p := m.path(to)
 	p.sending.Lock()
 	defer p.sending.Unlock()
-	if quiet := now - p.sentAt; quiet >= pingEvery || onBeat && quiet >= pingEvery/2 || p.receipt.due(now) {
+	if quiet := now - p.sentAt; quiet >= pingEvery || pinging && quiet >= pingEvery/2 || p.receipt.due(now) {
 		p.queued.Store(true)
 	}
 	if to == m.self {
@@ -220,6 +248,7 @@ func (m *Mesh) tickPath(to domain.MachineID, now time.Duration, onBeat bool) {
 func (m *Mesh) pack(to domain.MachineID, now time.Duration) {
 	p := m.path(to)
 	p.queued.Store(false) // before the report is read, or a newer one might wait for a ping
+	p.holds = [stages]bool{}
 	p.sent++
 	p.sentAt = now
 	body := p.body.Buffer()
@@ -247,7 +276,7 @@ func (m *Mesh) write(via domain.MachineID, head, body []byte) {
 	m.path(via).written.Store(true)
 }
 
-// relay writes a packet that is late or has no other way, so it waits for no pace.
+// relay writes a packet that is late or has no other way, so it waits for no step.
 func (m *Mesh) relay(via domain.MachineID, head, body []byte) {
 	m.write(via, head, body)
 	m.path(via).urgent.Store(true)

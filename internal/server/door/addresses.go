@@ -18,9 +18,9 @@ func hashAddresses(addresses []string) uint64 {
 // tellAddresses sends another welcome on each stream whose last had other addresses. Otherwise: every
 // server is moved in turn; a terminal stays at the last until that stops; it knows only dead addresses.
 // It also sends one to each terminal that has yet to hear of a withdrawal.
-func (d *Door) tellAddresses() {
+func (d *Door) tellAddresses(callers []*caller) {
 	forTerminals, forOperators, trust := hashAddresses(d.Addresses(false)), hashAddresses(d.Addresses(true)), d.Keys.Trust()
-	for _, c := range d.allCallers() {
+	for _, c := range callers {
 		current := forTerminals
 		if c.id.Operator() {
 			current = forOperators

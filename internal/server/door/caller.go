@@ -281,14 +281,22 @@ func (c *caller) sweep(now time.Duration, trust *identity.Trust) (doomed []*conn
 	return doomed
 }
 
-func (d *Door) forgetIdle(now time.Duration) {
+// forgetIfIdle looks first without the door's lock, which every invitation needs.
+func (d *Door) forgetIfIdle(c *caller, now time.Duration) {
+	if !c.idle(now) {
+		return
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	maps.DeleteFunc(d.callers, func(_ domain.TerminalID, c *caller) bool {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		return len(c.conns)+c.streams+c.calls+c.watches.Total()+c.newWork.Held()+c.finishing.Held()+c.awaits.Held()+c.stranded.Held() == 0 && c.budget.Used(now)+c.allowance.Used(now) == 0
-	})
+	if d.callers[c.id] == c && c.idle(now) {
+		delete(d.callers, c.id)
+	}
+}
+
+func (c *caller) idle(now time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.conns)+c.streams+c.calls+c.watches.Total()+c.newWork.Held()+c.finishing.Held()+c.awaits.Held()+c.stranded.Held() == 0 && c.budget.Used(now)+c.allowance.Used(now) == 0
 }
 
 func (d *Door) caller(id domain.TerminalID) *caller {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,7 +46,6 @@ type Config struct {
 	// Files is how many connections may be open before terminals are turned away, or zero for any number.
 	Files  int
 	Limits domain.Limits
-	Pace   time.Duration // between two batches to a busy session
 	Keys   Keys
 	// KeepsOut says why a caller must wait after a restore, given the first generation of the cluster that enrolled it. It may be nil.
 	// A *domain.Problem is the answer to all that the caller asks. After any other error it is not even welcomed.
@@ -136,7 +136,7 @@ func newDoor(config Config) *Door {
 	d.holdings.byMember = map[domain.MemberID]*holding{}
 	d.longBatches = netpoll.NewTurns(max(1, netpoll.Threads()/4))
 	d.stopping, d.beginStop = context.WithCancel(context.Background())
-	d.sender = sender{pace: config.Pace, poller: config.Poller, work: make(chan *outbox), stop: d.stopping.Done()}
+	d.sender = sender{poller: config.Poller, work: make(chan *outbox), stop: d.stopping.Done()}
 	d.declareMetrics(config.Registry)
 	return d
 }
@@ -237,7 +237,7 @@ func (d *Door) SetDraining(on bool) {
 
 // SayLeave asks the terminals that are here now to move to another door.
 func (d *Door) SayLeave() {
-	d.tellAddresses()
+	d.tellAddresses(d.allCallers())
 	for _, c := range d.allCallers() {
 		for _, s := range c.allSessions() {
 			s.out.post(func(m *mail) { m.leave = true })
@@ -275,22 +275,35 @@ func (d *Door) Evict(id domain.TerminalID) {
 	}
 }
 
-// sweep does, for all callers at once, what would otherwise take a timer each.
+// A sweep rests after each of up to sweepSlices, which have at least leastSwept callers. Otherwise: doors
+// start together; each sweeps thousands of callers at the same moment; they take all of a shared host's processors.
+const sweepSlices, leastSwept = 100, 128
+
+// sweep does, for all callers, what would otherwise take a timer each. Its rests take up to a tenth of sweepEvery, within which it sees each caller.
 func (d *Door) sweep() {
-	for sleep(d.stopping, d.sweepEvery) {
-		now, trust := d.now(), d.Keys.Trust()
-		for _, c := range d.allCallers() {
-			if c.resumptions != d.Backend.Resumptions() {
-				c.hangUp()
-			}
-			for _, conn := range c.sweep(now, trust) {
-				d.Log.Info("closing a connection that makes no progress, or whose credentials no longer hold", "terminal", c.id)
-				d.counts.connectionsDropped.Add(1)
-				conn.drop()
-			}
+	spread := d.sweepEvery / 10
+	for sleep(d.stopping, d.sweepEvery-2*spread) {
+		callers := d.allCallers()
+		for some := range slices.Chunk(callers, max(len(callers)/sweepSlices+1, leastSwept)) {
+			d.sweepSome(some)
+			sleep(d.stopping, spread/sweepSlices)
 		}
-		d.tellAddresses()
-		d.renewStandbys(now)
-		d.forgetIdle(now)
+		d.renewStandbys(d.now())
 	}
+}
+
+func (d *Door) sweepSome(callers []*caller) {
+	now, trust := d.now(), d.Keys.Trust()
+	for _, c := range callers {
+		if c.resumptions != d.Backend.Resumptions() {
+			c.hangUp()
+		}
+		for _, conn := range c.sweep(now, trust) {
+			d.Log.Info("closing a connection that makes no progress, or whose credentials no longer hold", "terminal", c.id)
+			d.counts.connectionsDropped.Add(1)
+			conn.drop()
+		}
+		d.forgetIfIdle(c, now)
+	}
+	d.tellAddresses(callers)
 }

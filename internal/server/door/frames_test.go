@@ -125,7 +125,7 @@ func TestABusySessionGetsFewBatches(t *testing.T) {
 		for got := 0; got < notices; batches++ {
 			got += len(must(s.Recv()).Outcomes)
 		}
-		if most := 2 + 2*int(time.Since(began)/r.door.sender.pace); batches > most {
+		if most := 2 + 2*int(time.Since(began)/r.door.Poller.Beat().Length()); batches > most {
 			t.Errorf("%d batches came, want at most %d", batches, most)
 		}
 	})
@@ -136,7 +136,7 @@ func TestTheLastAnswersDoNotWaitForThePace(t *testing.T) {
 		s := r.connect(alice, false)
 		s.send(payRequests(100)...)
 		s.responses(100)
-	}, func(c *Config) { c.Pace = time.Hour })
+	}, func(c *Config) { c.Poller.Beat().Set(time.Hour, 0) })
 }
 
 func TestUnfinishedFramesCostTheirMemberItsConnections(t *testing.T) {

@@ -33,7 +33,7 @@ func TestADebtOutlivesTheConnection(t *testing.T) {
 	c.Close()
 	r.eventually("the connection closes", func() bool { return r.door.Connections() == 0 })
 	r.door.caller(alice.Terminal).charge(time.Hour, r.door.now())
-	r.door.forgetIdle(r.door.now())
+	r.door.sweepSome(r.door.allCallers())
 	r.dialFrames(alice)
 	r.eventually("it connects again", func() bool { return r.door.Connections() == 1 })
 	if c := r.door.caller(alice.Terminal); c == nil || c.charge(0, r.door.now()) < time.Hour/2 {

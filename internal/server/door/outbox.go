@@ -91,7 +91,7 @@ func (o *outbox) gather() bool {
 	if o.expected < busyFrom || max(o.unsent, len(o.invitations), len(o.outcomes)) >= maxSent {
 		return false
 	}
-	if !o.booked && d.now()-o.last < d.sender.pace {
+	if !o.booked && d.sender.tooSoon(d.now()-o.last) {
 		o.booked = true
 		d.sender.book(o)
 	}

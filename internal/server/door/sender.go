@@ -6,12 +6,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
 const (
-	// A session that is owed busyFrom answers or more is written to at the door's
-	// pace. Any other has little to gather, and never waits.
+	// A session that is owed busyFrom answers or more is written to once in a
+	// beat. Any other has little to gather, and never waits.
 	busyFrom = 4
 	// maxIdleWriters is how many writers wait for more work, keeping their grown stacks.
 	maxIdleWriters = 32
@@ -20,15 +21,15 @@ const (
 // A sender decides when, and on which goroutine, each outbox is written. An
 // outbox is in each list at most once, so the sessions bound them.
 type sender struct {
-	pace   time.Duration
 	pacer  *netpoll.Task
 	poller *netpoll.Poller // nil in a simulation
 
 	mu       sync.Mutex // taken after any outbox's
 	holders  int
-	gathered []*outbox // until the next Release
-	booked   []*outbox // until the pacer comes
-	pacerAt  time.Time
+	passing  bool          // the poller holds
+	gathered []*outbox     // until the next Release
+	booked   []*outbox     // until the pacer comes
+	pacerAt  time.Duration // on the beat's clock
 
 	// Writers are for outboxes that may block. One that a terminal blocks holds
 	// up nobody else: another is started.
@@ -45,11 +46,26 @@ func (d *Door) Hold() {
 	d.sender.holders++
 }
 
-// Release sends what has gathered, even if others still hold. It does not block.
+// Release sends what has gathered, even if others still hold, unless the poller is about to. It does not block.
 func (d *Door) Release() {
 	s := &d.sender
 	s.mu.Lock()
 	s.holders--
+	s.writeAndUnlock()
+}
+
+// BeginPass is the poller's Hold. Nothing is written until EndPass, so that the calls which it reads are in time for the leaders' step.
+func (d *Door) BeginPass() {
+	d.sender.mu.Lock()
+	defer d.sender.mu.Unlock()
+	d.sender.passing = true
+}
+
+// EndPass is the poller's Release.
+func (d *Door) EndPass() {
+	s := &d.sender
+	s.mu.Lock()
+	s.passing = false
 	s.writeAndUnlock()
 }
 
@@ -65,7 +81,7 @@ func (s *sender) send(o *outbox) {
 }
 
 func (s *sender) writeAndUnlock() {
-	if len(s.gathered) == 0 {
+	if len(s.gathered) == 0 || s.passing {
 		s.mu.Unlock()
 		return
 	}
@@ -77,12 +93,24 @@ func (s *sender) writeAndUnlock() {
 	clear(w.outboxes)
 }
 
-// book has the pacer write an outbox, one pace after it last came.
+// tooSoon reports whether a busy session has had this beat's batch, if its last was so long ago.
+func (s *sender) tooSoon(ago time.Duration) bool {
+	if s.poller == nil {
+		return false
+	}
+	b := s.poller.Beat()
+	now := b.Now()
+	return b.Next(beat.Deliver, now-ago) > now
+}
+
+// book has the pacer write an outbox at the next step for that.
 func (s *sender) book(o *outbox) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.booked = append(s.booked, o)
 	if len(s.booked) == 1 {
+		b := s.poller.Beat()
+		s.pacerAt = b.Next(beat.Deliver, b.Now())
 		s.pacer.Wake()
 	}
 }
@@ -90,7 +118,7 @@ func (s *sender) book(o *outbox) {
 // keepPace serves all busy sessions together, in a pass that the poller makes anyway.
 func (s *sender) keepPace() {
 	s.mu.Lock()
-	if time.Now().Before(s.pacerAt) {
+	if s.poller.Beat().Now() < s.pacerAt {
 		s.mu.Unlock()
 		s.pacer.Wake()
 		return
@@ -98,7 +126,6 @@ func (s *sender) keepPace() {
 	w := scratches.Get().(*scratch)
 	defer scratches.Put(w)
 	w.outboxes, s.booked = s.booked, w.outboxes[:0]
-	s.pacerAt = time.Now().Add(s.pace)
 	s.mu.Unlock()
 	s.writeAll(slices.DeleteFunc(w.outboxes, func(o *outbox) bool { return !o.keepBooking() }), w)
 	clear(w.outboxes)

@@ -19,7 +19,6 @@ type Clock interface {
 // NewSimulated returns a door with no port, poller or goroutine, whose streams are those given to Attach.
 // It decides all that a real one does about payments, votes and leases.
 func NewSimulated(config Config, clock Clock) *Door {
-	config.Pace = 0
 	d := newDoor(config)
 	d.clock = clock
 	d.parking.wake = func() { clock.After(0, d.tendParked) }

@@ -18,7 +18,7 @@ type Driven struct {
 
 // NewDriven returns a poller, which must be closed. Its connections must be Trusted.
 func NewDriven() (*Driven, error) {
-	p, err := NewPoller(0)
+	p, err := NewPoller()
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +28,7 @@ func NewDriven() (*Driven, error) {
 
 // Pass reads every connection that has news.
 func (d *Driven) Pass() {
-	if d.collect(d.events[:]) {
+	if d.collect(d.events[:]) > 0 {
 		d.runDue(Trusted, time.Hour)
 	}
 }

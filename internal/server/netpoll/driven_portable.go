@@ -15,7 +15,7 @@ type Driven struct {
 
 // NewDriven returns a poller, which must be closed.
 func NewDriven() (*Driven, error) {
-	p, err := NewPoller(0)
+	p, err := NewPoller()
 	return &Driven{p, NewBell()}, err
 }
 

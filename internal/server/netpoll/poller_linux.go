@@ -13,12 +13,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
+	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 )
 
 const (
-	// burst is how many passes a quiet poller makes without waiting for the poll interval.
-	burst = 12
 	// A pass reads untrusted connections for as long as all else took, within these bounds.
 	// With a fixed slice, a burst of answers to write would leave votes and pings unread.
 	minSlice, maxSlice = time.Millisecond, 25 * time.Millisecond
@@ -32,11 +30,11 @@ const (
 	behindFor = 100 * time.Millisecond
 )
 
-// A Poller runs tasks in passes. A quiet one makes a pass as soon as there is a task. A busy one makes one each
-// poll interval. One that cannot keep up takes on more hands, if it may, and its tasks then run at the same time.
+// A Poller runs tasks in passes. A quiet one makes a pass as soon as there is a task. A busy one makes one at each of
+// its steps of the beat. One that cannot keep up takes on more hands, if it may, and its tasks then run at the same time.
 type Poller struct {
 	crew
-	interval time.Duration
+	rhythm
 	notifier *Notifier
 	sets     []unix.PollFd // an epoll set for each rank of connection
 
@@ -87,12 +85,12 @@ type Task struct {
 func (t *Task) Unread() time.Duration { return time.Since(t.readSince) }
 
 // NewPoller returns a poller, which must be Run.
-func NewPoller(interval time.Duration) (*Poller, error) {
+func NewPoller() (*Poller, error) {
 	notifier, err := NewNotifier()
 	if err != nil {
 		return nil, err
 	}
-	p := &Poller{interval: interval, notifier: notifier, watches: map[int32]*watch{}, collected: time.Now()}
+	p := &Poller{rhythm: noRhythm(), notifier: notifier, watches: map[int32]*watch{}, collected: time.Now()}
 	for range deferred {
 		set, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 		if err != nil {
@@ -134,37 +132,42 @@ func (t *Task) queue() {
 func (p *Poller) Run(ctx context.Context, hold, release func()) {
 	defer p.close()
 	events := make([]unix.EpollEvent, 256)
-	started := time.Now()
-	var passes ratelimit.Bucket
 	var sending time.Duration // in the last pass
 	for ctx.Err() == nil {
-		if early := passes.Wait(time.Since(started), (burst-1)*p.interval); early > 0 {
+		if early := p.untilPass(); early > 0 && !p.behind {
 			sleepOn(p.sets[:Trusted], early)
-		}
-		if !p.collect(events) {
-			p.notifier.Wait(maxSleep)
-			if !p.collect(events) {
+			if p.sets[Prompt].Revents == 0 && p.untilPass() > 0 { // it was only the runtime's signal
 				continue
 			}
 		}
+		tasks := p.collect(events)
+		if tasks == 0 {
+			p.notifier.Wait(maxSleep)
+			tasks = p.collect(events)
+		}
+		if tasks == 0 {
+			continue
+		}
 		now := time.Now()
-		// A pass that came early, for a prompt connection, runs up no debt.
-		passes.Forgive(now.Sub(started), (burst-1)*p.interval)
-		passes.Charge(now.Sub(started), p.interval)
+		p.beginPass(tasks)
 		hold()
 		p.runDue(Prompt, time.Hour)
 		p.runDue(Trusted, time.Hour)
-		p.runDue(Untrusted, max(minSlice, p.interval, min(sending+time.Since(now), maxSlice)))
+		if beat.XLate == 0 {
+			release()
+			hold()
+		}
+		p.runDue(Untrusted, max(minSlice, p.beat.Length()/4, min(sending+time.Since(now), maxSlice)))
 		read := time.Now()
-		release()
 		p.runDue(deferred, time.Hour)
+		release()
 		sending = time.Since(read)
 		p.notePass(now, read.Add(sending))
 	}
 }
 
-// collect queues the connections that have news, and reports whether any task is due.
-func (p *Poller) collect(events []unix.EpollEvent) (due bool) {
+// collect queues the connections that have news, and returns how many tasks are due.
+func (p *Poller) collect(events []unix.EpollEvent) (due int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
@@ -184,7 +187,7 @@ func (p *Poller) collect(events []unix.EpollEvent) (due bool) {
 	}
 	p.collected = now
 	for _, tasks := range p.due {
-		due = due || len(tasks) > 0
+		due += len(tasks)
 	}
 	return due
 }

@@ -54,7 +54,7 @@ func TestABusyPollerKeepsToItsInterval(t *testing.T) {
 	again.Wake()
 	time.Sleep(20 * interval)
 	// The runtime's signals end a few sleeps early, so the bound is loose. Without the poll interval there are thousands.
-	if n, most := passes.Load(), burst+4*int64(time.Since(began)/interval); n > most {
+	if n, most := passes.Load(), burstBeats*quietPasses+4*int64(time.Since(began)/interval); n > most {
 		t.Errorf("%d passes, want at most %d", n, most)
 	}
 }
@@ -120,7 +120,7 @@ func TestAPauseOfThePollerIsNotChargedToTheOwnerThatItWasReading(t *testing.T) {
 
 func TestUnreadCountsFromWhenTheBytesCame(t *testing.T) {
 	shorttest.Skip(t)
-	p := must(NewPoller(time.Millisecond))
+	p := must(NewPoller())
 	defer p.close()
 	events := make([]unix.EpollEvent, 2) // fewer than there are connections
 	sinks, unread := make([]*sink, 5), make([]time.Duration, 5)

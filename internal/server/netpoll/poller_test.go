@@ -12,14 +12,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 )
 
+const quarters beat.Steps = 0x01010101
+
 func runPoller(t *testing.T, interval time.Duration) (p *Poller, stop func()) {
-	p, err := NewPoller(interval)
+	p, err := NewPoller()
 	if err != nil {
 		t.Fatal(err)
 	}
+	began := time.Now()
+	p.Follow(beat.New(func() time.Duration { return time.Since(began) }, 4*interval), new(quarters))
 	var running sync.WaitGroup
 	ctx, cancel := context.WithCancel(context.Background())
 	running.Go(func() { p.Run(ctx, func() {}, func() {}) })

@@ -29,18 +29,18 @@ func NewNotifier() (*Notifier, error) { return NewBell(), nil }
 // A Poller gives each task a goroutine.
 type Poller struct {
 	crew
-	interval time.Duration
-	running  context.Context
-	stop     context.CancelFunc
+	rhythm
+	running context.Context
+	stop    context.CancelFunc
 }
 
 // A Task is work for a poller.
 type Task struct{ notifier *Notifier }
 
 // NewPoller returns a poller, which must be Run.
-func NewPoller(interval time.Duration) (*Poller, error) {
+func NewPoller() (*Poller, error) {
 	running, stop := context.WithCancel(context.Background())
-	return &Poller{interval: interval, running: running, stop: stop}, nil
+	return &Poller{rhythm: noRhythm(), running: running, stop: stop}, nil
 }
 
 // Run waits until ctx ends, and then has the watched connections closed. It makes no passes, so it holds nothing.
@@ -62,7 +62,7 @@ func (t *Task) Wake() { t.notifier.Notify() }
 // Unread is zero, since no connection waits for a turn.
 func (t *Task) Unread() time.Duration { return 0 }
 
-// Deferred returns a task that runs at most once each poll interval.
+// Deferred returns a task that runs only a few times in a beat.
 func (p *Poller) Deferred(run func()) *Task {
 	task := newTask()
 	go func() {
@@ -70,7 +70,7 @@ func (p *Poller) Deferred(run func()) *Task {
 			select {
 			case <-task.notifier.rung:
 				run()
-				time.Sleep(p.interval)
+				time.Sleep(p.beat.Length() / quietPasses)
 			case <-p.running.Done():
 				return
 			}

@@ -67,7 +67,7 @@ func (p *pair) address(id domain.MachineID) string {
 
 func (p *pair) run(id domain.MachineID) *Transport {
 	keeper := p.keepers[id-1]
-	poller := must(netpoll.NewPoller(time.Millisecond))
+	poller := must(netpoll.NewPoller())
 	transport := New(Config{Poller: poller, Self: id, Prompt: func(domain.MachineID) bool { return false }, Log: slog.New(slog.NewTextHandler(p, nil)),
 		Address:   p.address,
 		Gate:      accept.NewGate(netpoll.MaxFiles, slog.New(slog.DiscardHandler)),
