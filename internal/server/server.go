@@ -175,9 +175,9 @@ func assemble(b *bundle) (s *server, err error) {
 	})
 	s.node = node.NewMachine(node.Config{Self: s.self.ID, Release: s.Release, Topology: s.topology, Limits: s.config.Limits, Pace: s.config.Pace, Wire: s.transport,
 		Terminals: s.door, Clock: clock{time.Now()}, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, Trace: newRecorder(s.registry), WakeMesh: s.flush.Wake})
-	reads := &beat.MachineReads
+	reads := beat.MachineReads
 	if s.self.DoorOnly {
-		reads = &beat.DoorReads
+		reads = beat.DoorReads
 	}
 	s.poller.Follow(s.node.Mesh.Beat, reads)
 	s.declareMetrics(s.registry)

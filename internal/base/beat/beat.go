@@ -19,7 +19,7 @@ type Steps uint32
 const stepsInBeat = 32
 
 // The stages, in the order that a call meets them.
-var (
+const (
 	// Call is when doors read their terminals, and send the calls to the leaders.
 	Call Steps = 1 << 0
 	// Log is when leaders make their entries.

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -112,7 +111,7 @@ func (m *Mesh) flush(machines []domain.MachineID, by flusher) (left, local bool)
 		}
 		urgent := p.urgent.Swap(false)
 		p.sending.Lock()
-		due := urgent || by == hurrier || to == m.self || p.takeTurn(m.Beat, by, now, m.xRotation(to)-m.xRotation(m.self)) // within a machine, waiting would save no packet
+		due := urgent || by == hurrier || to == m.self || p.takeTurn(m.Beat, by, now) // within a machine, waiting would save no packet
 		if due && p.queued.Load() {
 			m.pack(to, now)
 		}
@@ -137,14 +136,11 @@ func (m *Mesh) flush(machines []domain.MachineID, by flusher) (left, local bool)
 }
 
 // takeTurn reports whether it is time for any of a path's messages, or it has none, and counts that if so. The caller has locked the path.
-func (p *path) takeTurn(b *beat.Beat, by flusher, now time.Duration, xRotation int) bool {
+func (p *path) takeTurn(b *beat.Beat, by flusher, now time.Duration) bool {
 	due := p.holds == [stages]bool{}
 	for s := range stages {
-		turn, steps := &p.turns[s], s.steps()
-		if s == calling {
-			steps = beat.Steps(bits.RotateLeft32(uint32(steps), xRotation))
-		}
-		if p.holds[s] && (turn.Quiet(b, now) || (by == poller || s == linking) && turn.Wait(b, steps, now) == 0) {
+		turn := &p.turns[s]
+		if p.holds[s] && (turn.Quiet(b, now) || (by == poller || s == linking) && turn.Wait(b, s.steps(), now) == 0) {
 			turn.Take(b, now)
 			due = true
 		}

@@ -1,20 +1,17 @@
 package peer
 
 import (
-	"fmt"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
 // The beat slows while entries queue, whether for processors, networks or disks. Each commit then costs less of all three.
 const (
 	// A beat lasts beatPerQueueing times as long as the usual entry queues, up to maxBeat.
-	beatPerQueueing = 3
+	beatPerQueueing = 2.5
 	maxBeat         = 20 * time.Millisecond
 	// The beat changes by whole units, so that machines seldom differ.
 	beatUnit = 500 * time.Microsecond
@@ -60,21 +57,8 @@ func (m *Mesh) keepTime(now time.Duration) {
 	length := m.tempo.least
 	if len(reported) > 0 {
 		slices.Sort(reported)
-		length = max(length, min(time.Duration(beat.XGain)*reported[(len(reported)-1)/2]/10, maxBeat).Truncate(beatUnit))
-		if beat.XLength != 0 {
-			length = time.Duration(beat.XLength) * time.Microsecond
-		}
-		if beat.XFile != "" && m.self == 1 && now/time.Second != (now-25*time.Millisecond)/time.Second {
-			go os.WriteFile(beat.XFile+".q", fmt.Appendf(nil, "q%.1f/T%.1f", reported[(len(reported)-1)/2].Seconds()*1e3, length.Seconds()*1e3), 0o644)
-		}
+		usual := reported[(len(reported)-1)/2]
+		length = max(length, min(time.Duration(beatPerQueueing*float64(usual)), maxBeat).Truncate(beatUnit))
 	}
-	m.Beat.Set(length, m.phase(now)-now+time.Duration(beat.XApart)*time.Duration(m.boot)-length*time.Duration(m.xRotation(m.self))/32)
-}
-
-// xRotation is by how many steps a machine's beat follows the doors'.
-func (m *Mesh) xRotation(id domain.MachineID) int {
-	if id == 0 || id > 6 {
-		return 0
-	}
-	return [][6]int{{}, {0, 0, 0, 16, 16, 16}, {0, 12, 20, 4, 16, 28}}[beat.XA][id-1]
+	m.Beat.Set(length, m.phase(now)-now)
 }

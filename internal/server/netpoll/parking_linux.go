@@ -9,8 +9,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 )
 
 // A waiter is quiet while it waits less than once in quietWait, apart from bursts of quietBurst.
@@ -28,7 +26,6 @@ type parking struct {
 // quiet counts a wait.
 func (n *Notifier) quiet() bool {
 	now := time.Since(n.made)
-	quietWait := time.Duration(beat.XQuiet) * time.Microsecond
 	n.waits.Forgive(now, 2*quietBurst*quietWait)
 	n.waits.Charge(now, quietWait)
 	return n.waits.Wait(now, quietBurst*quietWait) == 0

@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 )
 
 const (
@@ -153,10 +151,8 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 		hold()
 		p.runDue(Prompt, time.Hour)
 		p.runDue(Trusted, time.Hour)
-		if beat.XLate == 0 {
-			release()
-			hold()
-		}
+		release()
+		hold()
 		p.runDue(Untrusted, max(minSlice, p.beat.Length()/4, min(sending+time.Since(now), maxSlice)))
 		read := time.Now()
 		p.runDue(deferred, time.Hour)

@@ -24,7 +24,7 @@ func runPoller(t *testing.T, interval time.Duration) (p *Poller, stop func()) {
 		t.Fatal(err)
 	}
 	began := time.Now()
-	p.Follow(beat.New(func() time.Duration { return time.Since(began) }, 4*interval), new(quarters))
+	p.Follow(beat.New(func() time.Duration { return time.Since(began) }, 4*interval), quarters)
 	var running sync.WaitGroup
 	ctx, cancel := context.WithCancel(context.Background())
 	running.Go(func() { p.Run(ctx, func() {}, func() {}) })

@@ -14,7 +14,7 @@ const quietPasses, quietTasks, burstBeats = 4, 8, 3
 // A rhythm says when a poller makes its passes.
 type rhythm struct {
 	beat  *beat.Beat
-	steps *beat.Steps
+	steps beat.Steps
 
 	// These belong to the goroutine that makes the passes.
 	last time.Duration
@@ -22,11 +22,11 @@ type rhythm struct {
 }
 
 func noRhythm() rhythm {
-	return rhythm{beat: beat.New(func() time.Duration { return 0 }, 0), steps: &beat.Call}
+	return rhythm{beat: beat.New(func() time.Duration { return 0 }, 0)}
 }
 
 // Follow has a busy poller make its passes at some steps of a beat. Otherwise it never waits. Call it before any task is woken.
-func (r *rhythm) Follow(b *beat.Beat, steps *beat.Steps) {
+func (r *rhythm) Follow(b *beat.Beat, steps beat.Steps) {
 	r.beat = b
 	r.steps = steps
 }
@@ -36,7 +36,7 @@ func (r *rhythm) Beat() *beat.Beat { return r.beat }
 
 func (r *rhythm) untilPass() time.Duration {
 	now := r.beat.Now()
-	return min(r.load.Wait(now, burstBeats*r.beat.Length()), r.beat.Next(*r.steps, r.last)-now)
+	return min(r.load.Wait(now, burstBeats*r.beat.Length()), r.beat.Next(r.steps, r.last)-now)
 }
 
 func (r *rhythm) beginPass(tasks int) {
