@@ -40,7 +40,7 @@ file and the figures.`,
 	flags.StringVar(&options.Dir, "keep", "", "keep the history, the logs and a fresh cluster's data in this new folder")
 	flags.StringVar(&options.Profiles, "profiles", "", "save a CPU profile of each server and local part in this folder")
 	flags.StringVar(&options.Listen, "listen", "", "collect from parts on other machines at this address, instead of starting any")
-	flags.DurationVar(&options.Fresh.Pace, "pace", 0, "least time between a busy leader's log entries, in a fresh cluster")
+	flags.DurationVar(&options.Fresh.Pace, "pace", 0, "least length of a fresh cluster's beat, which slows by itself under load")
 	machineFlags(cmd, &options.Fresh.Machines, &options.Fresh.Doors)
 	flags.DurationVar(&options.Window, "window", 0, windowUsage)
 	flags.StringArrayVar(&options.Fresh.Env, "server-env", nil, "set NAME=VALUE for a fresh cluster's servers, such as GOMAXPROCS=2")

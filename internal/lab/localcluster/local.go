@@ -10,7 +10,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -34,7 +33,7 @@ type Spread struct {
 type Options struct {
 	Shards, Replicas int
 	Spread
-	Pace   time.Duration  // 0 for one that suits the machine
+	Pace   time.Duration  // 0 for the default
 	Limits *domain.Limits // nil for the defaults
 	// Archive, if set, replaces the default settings. Without places it keeps the default one, a folder in the cluster's.
 	Archive *clusterfile.Archive
@@ -228,9 +227,7 @@ func (c *Cluster) newConfig() (*clusterfile.Config, error) {
 	for i := range config.Servers { // a site is one replica of every shard
 		config.Servers[i].Site = fmt.Sprint("site", i%cmp.Or(c.options.Replicas, 3)+1)
 	}
-	// Replicas that share processors gain more from fewer wake-ups than they lose by waiting.
-	crowded := 5 * time.Millisecond * time.Duration(len(config.Replicas)) / time.Duration(runtime.GOMAXPROCS(0))
-	config.Pace = cmp.Or(c.options.Pace, min(max(config.Pace, crowded), 8*time.Millisecond))
+	config.Pace = cmp.Or(c.options.Pace, config.Pace)
 	config.Backups = c.options.Backups
 	if c.options.Limits != nil {
 		config.Limits = *c.options.Limits
