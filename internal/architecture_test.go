@@ -148,7 +148,7 @@ func TestImportsPointInward(t *testing.T) {
 				t.Errorf("%s imports %s", dir, path)
 			}
 			// The outside check knows only what a user does, so that it can be aimed at any commit.
-			if ours && dir == "lab/outside" {
+			if ours && strings.HasPrefix(dir, "lab/outside") && !strings.HasPrefix(inner, "lab/outside/") {
 				t.Errorf("%s imports %s", dir, path)
 			}
 		}

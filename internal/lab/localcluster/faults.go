@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
@@ -152,4 +153,9 @@ func (c *Cluster) CorruptDisk(id domain.MachineID) error {
 func (c *Cluster) DropSyncMarker(id domain.MachineID) error {
 	c.Kill(id)
 	return os.RemoveAll(c.syncMarker(id))
+}
+
+// SlowSyncs adds a delay to each of a server's syncs. The cluster must be Slowable.
+func (c *Cluster) SlowSyncs(id domain.MachineID, by time.Duration) {
+	c.servers[id-1].disk.Delay.Store(int64(by))
 }

@@ -61,6 +61,8 @@ type Options struct {
 	OneCore bool
 	// Partitionable sends traffic between servers through proxies, which Partition needs.
 	Partitionable bool
+	// Slowable passes every server's syncs through this process, which SlowSyncs needs.
+	Slowable bool
 }
 
 // A Cluster is a running local cluster. Its methods may be called concurrently.

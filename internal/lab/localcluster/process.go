@@ -24,9 +24,8 @@ func spawn(cmd *exec.Cmd, start func() error) (*Process, error) {
 	cmd.SysProcAttr = childAttributes()
 	started := make(chan error)
 	go func() {
-		// Linux kills the child when the thread that started it ends, so keep that thread.
+		// Linux kills the child when the thread that started it ends, so keep that thread. It is not used again, since start may change it.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
 		err := start()
 		started <- err
 		if err == nil {

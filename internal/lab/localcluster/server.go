@@ -15,12 +15,14 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/outside/syncs"
 )
 
 const stopPatience = 20 * time.Second
 
 type server struct {
 	conn *grpc.ClientConn
+	disk syncs.Device
 
 	mu      sync.Mutex
 	process *Process // nil if it was ended on purpose, so one that has exited crashed
@@ -128,7 +130,14 @@ func (c *Cluster) spawn(id domain.MachineID) (*Process, error) {
 	if c.options.OneCore {
 		start = func() error { return startOnOneCore(cmd, int(id)-1, len(c.servers)) }
 	}
-	process, err := spawn(cmd, start)
+	process, err := spawn(cmd, func() error {
+		if c.options.Slowable {
+			if err := c.servers[id-1].disk.Trap(); err != nil {
+				return err
+			}
+		}
+		return start()
+	})
 	if err == nil {
 		go c.supervise(id, process)
 	}

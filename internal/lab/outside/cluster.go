@@ -17,6 +17,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/outside/syncs"
 )
 
 // clients is the last byte of the clients' address. Server n has n.
@@ -43,8 +45,8 @@ type cluster struct {
 	settings            map[string]string // of the cluster file
 	rec                 *recorder
 
-	devices map[uint32]*device // nil unless syncs are to be slow or to fail
-	spaces  map[uint32]int     // the process that holds each server's namespace
+	devices map[uint32]*syncs.Device // nil unless syncs are to be slow or to fail
+	spaces  map[uint32]int           // the process that holds each server's namespace
 	mu      sync.Mutex
 	running map[uint32]*process
 }
@@ -207,7 +209,7 @@ func (c *cluster) start(n uint32) {
 	p.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // or a shell that ends would hang up on a frozen server
 	d := c.devices[n]
 	if d != nil {
-		must(d.start(p.Cmd))
+		must(startOn(d, p.Cmd))
 	} else {
 		must(p.Start())
 	}
@@ -216,7 +218,7 @@ func (c *cluster) start(n uint32) {
 		started := c.rec.now()
 		err := p.Wait()
 		// A failed sync is meant to stop a server, with an error and not a panic.
-		syncFailed := d != nil && d.failed.Load() && p.ProcessState.ExitCode() == 1
+		syncFailed := d != nil && d.Failed.Load() && p.ProcessState.ExitCode() == 1
 		c.mu.Lock()
 		delete(c.running, n)
 		asked := p.stopping

@@ -15,6 +15,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/outside/syncs"
 )
 
 var (
@@ -105,9 +107,9 @@ func prepare(work string, s scene, kinds []string) *world {
 		w.buildWithSteppedClock(*checkout)
 	}
 	if s.syncs || slices.Contains(kinds, "slow-syncs") || slices.Contains(kinds, "failing-syncs") {
-		w.devices = map[uint32]*device{}
+		w.devices = map[uint32]*syncs.Device{}
 		for _, n := range w.servers() {
-			w.devices[n] = &device{}
+			w.devices[n] = &syncs.Device{}
 		}
 	}
 	w.rec = &recorder{Record: Record{Seed: *seed, Began: time.Now(), Accounts: map[uint64]Opening{}}}

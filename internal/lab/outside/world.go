@@ -290,7 +290,7 @@ func (w *world) describe(n uint32) {
 			if s.Role == "leader" {
 				w.leaders.Store(s.Shard, n)
 			}
-			if d := w.devices[n]; s.Role == "stopped" && d != nil && d.failed.Load() {
+			if d := w.devices[n]; s.Role == "stopped" && d != nil && d.Failed.Load() {
 				continue // a failed sync is meant to stop it
 			}
 			if s.Role == "stopped" || s.Metrics["diverged"]+s.Metrics["tollgate_diverged"] > 0 || slices.ContainsFunc(s.HealthProblems, func(p string) bool {
