@@ -70,8 +70,8 @@ func (m *Machine) TickDoor() {
 	}
 	dark := func(id domain.ReplicaID) bool { return m.Mesh.ReplicaHealth(id).Lateness >= peer.Dark }
 	for _, r := range m.Replicas() {
-		if slices.ContainsFunc(r.others, dark) {
-			r.Wake() // it may be the leader
+		if slices.ContainsFunc(r.others, dark) || r.Port.WritingFor() > DoorTick/2 {
+			r.Wake() // that may be its leader, or its timers may be waiting for the write
 		}
 	}
 }

@@ -169,7 +169,7 @@ func (n *Replica) Work() (wait time.Duration, err error) {
 	return wait, err
 }
 
-// WriteLog waits for the disk, so that Work need not. Any goroutine may call it. Work reports a failure.
+// WriteLog waits for the disk, so that Work need not. Any goroutine may call it. Work is due after it, and reports a failure.
 func (n *Replica) WriteLog() { n.raftLog.Load().Write() }
 
 // writer is the replica as a store.Writer.
@@ -177,8 +177,6 @@ type writer struct {
 	*peer.Port
 	replica *Replica
 }
-
-func (w writer) Written() { w.replica.Wake() }
 
 func (w writer) WriteDue() {
 	if w.replica.WakeWriter == nil {
@@ -228,7 +226,7 @@ func (n *Replica) work() time.Duration {
 	}
 	n.expireCuts()
 	n.watchForStall()
-	if queriesWait {
+	if queriesWait || n.Raft.HasWritten() {
 		return 0
 	}
 	return wait

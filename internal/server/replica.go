@@ -57,17 +57,10 @@ type hosted struct {
 // A run is a replica from its opening to its closing, on a goroutine of its own.
 type run struct {
 	*node.Replica
-	waker     waker
-	writeDue  *netpoll.Bell
+	turns
 	posted    chan func()
 	busySince atomic.Int64 // on the node's clock, or 0 while it waits
 	drained   bool         // as Raft was last told
-}
-
-type waker interface {
-	Notify()
-	Wait(time.Duration)
-	Close()
 }
 
 // host starts a replica. It works once the server has started.
@@ -184,20 +177,23 @@ func (h *hosted) openAndWork(ctx context.Context, disk store.Options) error {
 	case <-ctx.Done():
 		return r.Close()
 	}
-	go r.writeLog(ctx)
 	go h.watchDisk(ctx, r)
 	go h.markLives(ctx, r)
-	if err := h.work(ctx, r); err != nil {
-		disk.Failed(err) // first, since closing may hang
-		if h.endsServer(err) {
-			return err
+	work := func() (time.Duration, error) {
+		wait, err := h.work(r)
+		if err != nil {
+			disk.Failed(err) // at once, since a write or the closing may hang
 		}
+		return wait, err
+	}
+	if err := r.turns.run(ctx, work, r.WriteLog); err != nil && h.endsServer(err) {
+		return err
 	}
 	return r.Close()
 }
 
 func (h *hosted) open(disk store.Options, marker replica.SyncMarker) (_ *run, err error) {
-	s, config, r := h.server, h.server.config, &run{writeDue: netpoll.NewBell(), posted: make(chan func(), maxPosted)}
+	s, config, r := h.server, h.server.config, &run{posted: make(chan func(), maxPosted)}
 	archive, err := s.openArchive(h.Shard, func() domain.Generation { return r.Life() })
 	if err != nil {
 		return nil, err
@@ -207,6 +203,7 @@ func (h *hosted) open(disk store.Options, marker replica.SyncMarker) (_ *run, er
 		return nil, err
 	}
 	replicas := len(s.topology.ReplicasOn(s.self.ID))
+	r.standIn = netpoll.NewBell()
 	r.waker = netpoll.NewBell()
 	if replicas <= netpoll.Threads() {
 		r.waker, err = netpoll.NewNotifier()
@@ -218,7 +215,7 @@ func (h *hosted) open(disk store.Options, marker replica.SyncMarker) (_ *run, er
 	disk.OpenTables = s.files.Load().tablesEach
 	r.Replica, err = s.node.OpenReplica(node.ReplicaConfig{ID: h.ID, Threads: netpoll.Threads(), Store: disk, SyncMarker: marker, Log: h.log,
 		Suspended: watchSuspensions(), KeepEntries: keepEntries, LogBytes: config.LogBytes(), NoteRevoked: h.revokedLister(),
-		Archive: archive, Keep: history.Keep{Bytes: config.Archive.KeepBytes, For: config.Archive.KeepFor}, Backups: backups, Trace: s.node.Trace, Wake: r.waker.Notify, WakeWriter: r.writeDue.Notify})
+		Archive: archive, Keep: history.Keep{Bytes: config.Archive.KeepBytes, For: config.Archive.KeepFor}, Backups: backups, Trace: s.node.Trace, Wake: r.wake, WakeWriter: r.wakeWriter})
 	if err != nil {
 		r.waker.Close()
 		return nil, err
@@ -226,41 +223,24 @@ func (h *hosted) open(disk store.Options, marker replica.SyncMarker) (_ *run, er
 	return r, nil
 }
 
-func (h *hosted) work(ctx context.Context, r *run) error {
-	defer context.AfterFunc(ctx, r.waker.Notify)()
+func (h *hosted) work(r *run) (wait time.Duration, err error) {
 	clock := h.server.node.Clock
-	follow := func() { r.drain(h.server.draining.Load()) }
-	for ctx.Err() == nil {
-		began := clock.Now()
-		r.busySince.Store(int64(began))
-		for range len(r.posted) {
-			if err := r.Guard(<-r.posted); err != nil {
-				return err
-			}
+	began := clock.Now()
+	r.busySince.Store(int64(began))
+	for range len(r.posted) {
+		if err := r.Guard(<-r.posted); err != nil {
+			return 0, err
 		}
-		if r.drained != h.server.draining.Load() {
-			if err := r.Guard(follow); err != nil {
-				return err
-			}
-		}
-		wait, err := r.Work()
-		if err != nil {
-			return err
-		}
-		r.busySince.Store(0)
-		notePause(h.log, "replica", clock.Now()-began)
-		r.waker.Wait(wait)
 	}
-	return nil
-}
-
-func (r *run) writeLog(ctx context.Context) {
-	defer r.writeDue.Close()
-	defer context.AfterFunc(ctx, r.writeDue.Notify)()
-	for ctx.Err() == nil {
-		r.WriteLog()
-		r.writeDue.Wait(time.Hour)
+	if draining := h.server.draining.Load(); r.drained != draining {
+		if err := r.Guard(func() { r.drain(draining) }); err != nil {
+			return 0, err
+		}
 	}
+	wait, err = r.Work()
+	r.busySince.Store(0)
+	notePause(h.log, "replica", clock.Now()-began)
+	return wait, err
 }
 
 // explainStop adds nothing for a full disk or the wrong release: emptying the disk would be the wrong remedy.
@@ -304,7 +284,7 @@ func onReplica[T any](ctx context.Context, h *hosted, f func(*run) T) (none T, _
 			result <- f(r)
 		}
 	}:
-		r.waker.Notify()
+		r.wake()
 	case <-ctx.Done():
 		return none, h.notResponding()
 	}

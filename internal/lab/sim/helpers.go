@@ -59,6 +59,7 @@ func (p *process) startWriter(n *node.Replica) {
 		p.serve(&p.writer, func() {
 			n.WriteLog()
 			p.endYield()
+			p.wake()
 		})
 	})
 }

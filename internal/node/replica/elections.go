@@ -132,11 +132,13 @@ func (r *Replica) leadersLateness(status raft.BasicStatus) int {
 	if status.GetTerm() != r.elections.last.term {
 		leader = domain.ReplicaID(status.GetVote())
 	}
-	if r.others[leader] == nil || r.others[leader].heardAt < 0 {
+	o := r.others[leader]
+	if o == nil || o.heardAt < 0 {
 		return 0
 	}
 	h := r.health(leader)
-	if h.Lateness < peer.Dark && (!h.Alive || r.isDistant(h)) {
+	gone := !h.Alive && r.Clock.Now()-o.heardAt >= electionTimeout
+	if h.Lateness < peer.Dark && (gone || r.isDistant(h)) {
 		return peer.Dark + 2*len(r.Replicas)
 	}
 	return h.Lateness

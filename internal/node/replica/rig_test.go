@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -46,6 +45,10 @@ type machine struct {
 	hung    bool
 	inbox   []letter
 	stopped error
+	disk    *vfs.MemFS
+	marker  markerFile
+	// A stalled disk makes a write only if its replica waits for it.
+	stalled bool
 }
 
 var threeReplicas = domain.NewTopology([]domain.ShardID{0, 0, 0})
@@ -75,12 +78,23 @@ func storeOn(disk vfs.FS, id domain.ReplicaID) store.Options {
 		Scheduler: atOnce{}, Simulated: true, SegmentSize: 64 << 10}
 }
 
-func (g *rig) boot(id domain.ReplicaID, disk vfs.FS) *machine {
-	m := &machine{rig: g, id: id}
+func (g *rig) boot(id domain.ReplicaID, disk *vfs.MemFS) *machine {
+	return g.start(&machine{rig: g, id: id, disk: disk})
+}
+
+// restart kills a machine's process, and starts another with its sync marker.
+func (g *rig) restart(old *machine) *machine {
+	g.machines[old.id-1] = g.start(&machine{rig: g, id: old.id, disk: old.disk.CrashClone(vfs.CrashCloneCfg{}), marker: old.marker})
+	return g.machines[old.id-1]
+}
+
+func (g *rig) start(m *machine) *machine {
+	id, disk := m.id, m.disk
 	port := peer.NewMesh(domain.MachineID(id), 1, threeReplicas, m, nothing{}).NewPort(id)
 	port.Open()
 	s, err := store.Open(storeOn(disk, id), func(s *store.Store) {
-		m.Replica = Start(Config{Self: id, Replicas: threeReplicas.Replicas(0), Store: s, SyncMarker: SyncMarker{File: nothing{}},
+		s.Log.Writer = m
+		m.Replica = Start(Config{Self: id, Replicas: threeReplicas.Replicas(0), Store: s, SyncMarker: SyncMarker{File: &m.marker, Boot: [16]byte{1}},
 			Machine: m, History: nothing{}, Network: network{port, m}, Clock: m,
 			Rand: rand.New(rand.NewPCG(uint64(id), uint64(g.now))), Log: s.Options.Log, KeepEntries: 1000, LogBytes: 1 << 30})
 	})
@@ -139,6 +153,7 @@ func (g *rig) run(d time.Duration) {
 
 func (m *machine) work() {
 	defer store.Recover(&m.stopped)
+	m.WriteDue()
 	for _, l := range m.inbox {
 		var message peer.Message
 		peer.Messages.Fields(codec.Reader(slices.Clone(l.body)), &message)
@@ -146,6 +161,15 @@ func (m *machine) work() {
 	}
 	m.inbox = nil
 	m.Work()
+}
+
+func (*machine) WriteBegan() {}
+func (*machine) WriteEnded() {}
+
+func (m *machine) WriteDue() {
+	if !m.stalled {
+		m.Store.Log.Write()
+	}
 }
 
 // propose gives each entry a sync of its own.
@@ -202,13 +226,16 @@ func (n network) SendToReplica(to domain.ReplicaID, m peer.Message) {
 	}
 }
 
-// nothing is a wire that carries nothing, a sync marker's file that keeps nothing, and a history with no segments.
+type markerFile [64]byte
+
+func (f *markerFile) WriteAt(p []byte, at int64) (int, error) { return copy(f[at:], p), nil }
+func (f *markerFile) ReadAt(p []byte, at int64) (int, error)  { return copy(p, f[at:]), nil }
+
+// nothing is a wire that carries nothing, and a history with no segments.
 type nothing struct{}
 
 func (nothing) Write(domain.MachineID, []byte, []byte) {}
 func (nothing) Flush(domain.MachineID)                 {}
-func (nothing) WriteAt(p []byte, _ int64) (int, error) { return len(p), nil }
-func (nothing) ReadAt([]byte, int64) (int, error)      { return 0, io.EOF }
 func (nothing) Manifest(*store.View) []byte            { return nil }
 func (nothing) Gather([]byte) error                    { return nil }
 func (nothing) Gathered() bool                         { return true }

@@ -97,6 +97,9 @@ func (r *Replica) owes(to domain.ReplicaID) bool {
 	return slices.ContainsFunc(r.writing.promises, func(p promise) bool { return p.GetTo() == uint64(to) })
 }
 
+// HasWritten reports whether Work is due because a write has ended.
+func (r *Replica) HasWritten() bool { return r.Store.Log.Synced() != r.writing.marked }
+
 // followWrites keeps the promises whose write has ended, and begins the next write.
 func (r *Replica) followWrites() {
 	w, log := &r.writing, r.Store.Log

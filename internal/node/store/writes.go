@@ -19,13 +19,11 @@ const maxUnsynced = 32 << 20
 
 // A Writer lends a log another goroutine.
 type Writer interface {
-	// WriteDue asks for Write to be called. It must not block.
+	// WriteDue asks for Write to be called, and for the owner to call Synced after it. It must not block.
 	WriteDue()
 	// WriteBegan and WriteEnded are called by whichever goroutine writes, just before and after it.
 	WriteBegan()
 	WriteEnded()
-	// Written asks the owner to call Synced. It must not block.
-	Written()
 }
 
 // A Record describes the log as one write leaves it.
@@ -135,7 +133,6 @@ func (l *Log) Write() {
 	result := l.writeRecord()
 	writer.WriteEnded()
 	l.ended <- result
-	writer.Written()
 }
 
 func (l *Log) writeRecord() (w written) {
