@@ -34,7 +34,7 @@ func (d *FailureDetector) Silent() (silent []domain.MachineID) {
 	m := d.mesh
 	now := m.clock.Now()
 	for _, id := range m.topology.Machines() {
-		if id != m.self && (m.quiet(id, now) >= silence || m.saidToBeDark(id)) {
+		if id != m.self && (m.quiet(id, now) >= silence || m.saidToBeDark(id) || m.doorSaidToBeDark(id)) {
 			silent = append(silent, id)
 		}
 	}
@@ -51,29 +51,26 @@ func (d *FailureDetector) Silent() (silent []domain.MachineID) {
 	return silent
 }
 
-// A machine that is only a door has no leader of its own to find it dark. But every leader keeps sending it answers and invitations.
+// A machine may have no leader of its own to find it dark: it is only a door, or its shard has none. But every leader keeps sending its door answers and invitations.
 
-// findDarkDoors returns those that neither acknowledge nor send anything. One that is merely slow, as with handshakes, goes on
-// sending, and its terminals would only make the next slow. If most are late, the fault is more likely this machine's.
+// findDarkDoors returns the machines that neither acknowledge nor send anything. One that is merely slow, as with handshakes,
+// goes on sending, and its terminals would only make the next slow. If most are late, the fault is more likely this machine's.
 func (m *Mesh) findDarkDoors(now time.Duration) reach {
 	if m.topology.DoorOnly(m.self) {
 		return ""
 	}
 	var dark []byte
-	doors, late := 0, 0
-	for _, id := range m.topology.Machines() {
-		if !m.topology.DoorOnly(id) {
-			continue
-		}
+	machines, late, leads := m.topology.Machines(), 0, m.LeadsAny(m.self)
+	for _, id := range machines {
 		lateness := m.path(id).lateness.Load()
-		doors++
 		late += int(min(lateness, 1))
-		if i := int(id - 1); lateness >= Dark && m.quiet(id, now) >= Dark*leastPatience {
+		// Followers that have lost only each other must not have their doors emptied.
+		if i := int(id - 1); lateness >= Dark && m.quiet(id, now) >= Dark*leastPatience && (leads || m.topology.DoorOnly(id)) {
 			dark = append(dark, make([]byte, i/8+1-len(dark))...)
 			dark[i/8] |= 1 << (i % 8)
 		}
 	}
-	if 2*late > doors {
+	if 2*late >= len(machines) {
 		return ""
 	}
 	return reach(dark)

@@ -144,9 +144,6 @@ func (m *Mesh) findDark(machines []domain.MachineID) (dark uint32) {
 
 // saidToBeDark reports whether the leader of one of a machine's shards says that it is dark.
 func (m *Mesh) saidToBeDark(id domain.MachineID) bool {
-	if m.topology.DoorOnly(id) {
-		return m.doorSaidToBeDark(id)
-	}
 	for _, replica := range m.topology.ReplicasOn(id) {
 		shard := m.topology.ShardOf(replica)
 		leader := m.Leader(shard).Replica

@@ -19,7 +19,7 @@ type Report struct {
 	Queueing            time.Duration // how long its leaders' entries have lately waited for processors, networks and disks
 	Reach               reach         // the machines that it reaches directly
 	AlsoHears           reach         // and the others whose packets reach it directly
-	DarkDoors           reach         // of the machines that are only doors
+	DarkDoors           reach         // the machines whose terminals should go to their standbys
 	Door                DoorReport
 	// Admission changes whenever the machine learns more of whom a door must keep out.
 	Admission uint64
