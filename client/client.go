@@ -32,6 +32,7 @@ type Client struct {
 	timeHeard time.Time // when the core last took the time from a server
 
 	voteStates voteStates
+	previews   previews
 	questions  questionQueue
 }
 
@@ -46,6 +47,9 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	}
 	if cfg.VoteAll != nil && (cfg.Vote != nil || cfg.Consent != nil) {
 		return nil, refusal(Malformed, "Config.VoteAll takes the place of Vote and Consent: set only one of the two ways")
+	}
+	if cfg.Preview != nil && cfg.Vote == nil {
+		return nil, refusal(Malformed, "Config.Preview only gives Vote a head start: set Vote too")
 	}
 	c := newClient(cfg, true)
 	if _, err := c.Conn(ctx); err != nil {

@@ -101,7 +101,7 @@ func FuzzServerBatch(f *testing.F) {
 		for i, w := range want.Invitations {
 			invitation, asOf, err := reader.read(got.invitations[i], time.Time{})
 			deadline := time.Time{}.Add(time.Duration(w.RemainingMs) * time.Millisecond)
-			if err != nil || asOf != w.AsOf || !reflect.DeepEqual(invitation, Invitation{idFrom(w.Id), termsFrom(w.Terms), w.Digest, deadline, w.ForMember}) {
+			if err != nil || asOf != w.AsOf || !reflect.DeepEqual(invitation, Invitation{idFrom(w.Id), termsFrom(w.Terms), w.Digest, deadline, w.ForMember, nil}) {
 				t.Errorf("read %+v (%v), want %v", invitation, err, w)
 			}
 		}

@@ -32,6 +32,13 @@ type Config struct {
 	// away. Take its accounts and amounts from your own records, and never from the
 	// invitation: anyone may invite you, as often as they like. An error is as for Vote.
 	Consent func(context.Context, Invitation) (Consent, error)
+	// Preview, if set, is shown most payments that name this terminal while they are still being replicated, on a goroutine of its own. If an
+	// invitation to the very same terms follows, Vote is called once Preview has returned, and finds the result in Invitation.Previewed.
+	// Look things up here, but hold nothing: the payment may never start, and then only the context ends. Vote must also work without.
+	//
+	// It takes up to a round trip between the sites off each payment. It is off because it costs the cluster another message for each
+	// vote. Set it if you think for longer than that round trip, and not by preparing a database. journal/early-invitations.md has the runs.
+	Preview func(context.Context, Preview) any
 	// VoteAll takes the place of Vote and Consent, at a fraction of their cost, in a gateway that decides at once or in bulk. It is given the
 	// invitations that have come since its last call, up to 1,024, and sets the Choice and Consent of each. It must not keep the slice.
 	// Its calls do not overlap, so it must not wait for a person. The context ends at the last of the deadlines.

@@ -76,6 +76,7 @@ func (c *Conn) greet(ctx context.Context) (stream, *serverBatch, *Error) {
 	c.edition = cfg.keyring.current()
 	hello := c.state.Hello(cfg.listens())
 	hello.ForMember = cfg.ForMember
+	hello.Previews = cfg.Preview != nil
 	if folder := folderBehind(cfg.TLS); folder != nil {
 		hello.KnownWithdrawals = new(uint32(folder.withdrawals(c.edition)))
 	}
@@ -260,6 +261,11 @@ func (c *Conn) receive(batch *serverBatch, received time.Time) error {
 				return err
 			}
 			observer.Invited(invitation, received)
+		}
+	}
+	if client.cfg.Preview != nil {
+		for _, preview := range batch.Previews {
+			client.previewed(preview)
 		}
 	}
 	if len(batch.invitations) > 0 && client.cfg.votes() {

@@ -129,4 +129,6 @@ type Invitation struct {
 	Deadline time.Time `json:"deadline"`
 	// ForMember means that the vote is the member's: see [Config.ForMember].
 	ForMember bool `json:"for_member,omitzero"`
+	// Previewed is what [Config.Preview] made of these terms, or nil.
+	Previewed any `json:"-"`
 }

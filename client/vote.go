@@ -59,6 +59,7 @@ type question struct {
 	Invitation // as it arrived. The program gets a copy, which it may change.
 	key        voteKey
 	choice     Choice
+	thought    *thought // about its preview, or nil
 }
 
 func (q *question) vote(yes bool) vote { return vote{q.ID, q.Digest, q.ForMember, yes} }
@@ -83,6 +84,9 @@ func (c *Client) invited(invitations [][]byte, came time.Time) error {
 		case mayHaveForgotten:
 			go c.askIfAwaited(q)
 		default:
+			if c.cfg.Preview != nil {
+				q.thought = c.previews.take(&q.Invitation)
+			}
 			questions = append(questions, q)
 		}
 	}
@@ -121,7 +125,12 @@ func (c *Client) askAll(questions []question) {
 	}
 	for some := range slices.Chunk(questions, askedAtOnce*runtime.GOMAXPROCS(0)) {
 		for one := range slices.Chunk(some, 1) {
-			go func() { c.answer(one, c.ask(one, c.cfg.voteOne)) }()
+			go func() {
+				if q := &one[0]; q.thought != nil {
+					q.Previewed = q.thought.await(q.Deadline)
+				}
+				c.answer(one, c.ask(one, c.cfg.voteOne))
+			}()
 		}
 		runtime.Gosched()
 	}

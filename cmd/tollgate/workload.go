@@ -38,6 +38,8 @@ func workloadFlags(flags *pflag.FlagSet) func(path string) (*workload.Workload, 
 	number("first-account", "lowest account number; each run on a cluster needs new accounts", func(w *workload.Workload, n int) { w.Size.FirstAccount = n })
 	number("terminals", "number of terminals", func(w *workload.Workload, n int) { w.Size.Terminals = n })
 	number("gateways", "number of gateways", func(w *workload.Workload, n int) { w.Size.Gateways = n })
+	previews := flags.Bool("previews", false, "have voters think from when they are shown a preview, which default clients do not ask for")
+	whenSet("previews", func(w *workload.Workload) { w.Previews = *previews })
 	standby := flags.Bool("standby", false, "keep a second connection for each terminal, in another site (default: as the file says)")
 	whenSet("standby", func(w *workload.Workload) { w.Standby = *standby })
 

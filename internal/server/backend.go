@@ -16,12 +16,12 @@ func (s *server) Submit(c call.Call, waited time.Duration, done router.Done) {
 	s.node.Router.SubmitLate(c, waited, done)
 }
 
-func (s *server) Arrive(t domain.TerminalID, forMember bool) { s.node.Announcer.Arrive(t, forMember) }
-func (s *server) Depart(t domain.TerminalID)                 { s.node.Announcer.Depart(t) }
-func (s *server) Resumptions() uint32                        { return s.node.Router.Resumptions() }
-func (s *server) knowsIDTime() bool                          { return s.node.Mesh.IDTimeIsCurrent() }
-func (s *server) IDTime() domain.IDTime                      { return s.node.IDTime() }
-func (s *server) Revoked(t domain.TerminalID) bool           { return s.node.Revoked(t) }
+func (s *server) Arrive(t domain.TerminalID, how domain.Listening) { s.node.Announcer.Arrive(t, how) }
+func (s *server) Depart(t domain.TerminalID)                       { s.node.Announcer.Depart(t) }
+func (s *server) Resumptions() uint32                              { return s.node.Router.Resumptions() }
+func (s *server) knowsIDTime() bool                                { return s.node.Mesh.IDTimeIsCurrent() }
+func (s *server) IDTime() domain.IDTime                            { return s.node.IDTime() }
+func (s *server) Revoked(t domain.TerminalID) bool                 { return s.node.Revoked(t) }
 
 // KeepsOut says why the door cannot let a caller in yet, or returns nil.
 func (s *server) KeepsOut(who domain.TerminalID, enrolledIn domain.Generation) error {

@@ -77,6 +77,12 @@ type Invitation struct {
 	ForMember bool
 }
 
+// Preview reports whether it only shows terms that have yet to be replicated, and asks for no vote.
+func (i *Invitation) Preview() bool { return i.Digest == Digest{} }
+
+// Listening is what a terminal listens for, besides its own invitations and outcomes.
+type Listening struct{ ForMember, Previews bool }
+
 // Evidence is kept against a terminal that contradicted itself.
 type Evidence struct {
 	Terminal                 TerminalID

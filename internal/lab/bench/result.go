@@ -58,6 +58,9 @@ type Figures struct {
 	GeneratorCPUUSPerCommit float64 `json:"generator_cpu_us_per_commit"`
 	GeneratorCores          float64 `json:"generator_cores"`
 
+	// Previews marks a run whose voters asked for them, and whose waits are therefore not those of default clients.
+	Previews bool `json:"previews,omitzero"`
+
 	WarmupS   float64 `json:"warmup_s"`
 	DurationS float64 `json:"duration_s"`
 	// Clean counts the timed payments that were clean, and CleanFailed those of them that did not commit.
@@ -125,6 +128,7 @@ func newResult(t *tally, m *meter, report *check.Report) *Result {
 		}
 	}
 
+	r.Previews = t.plan.Previews
 	r.Violations = report.Violations
 	r.Committed = report.Committed
 	r.WarmupS = t.plan.Warmup.Seconds()
@@ -169,6 +173,9 @@ func (f *Figures) String() string {
 	}
 	count := func(n int) string { return fmt.Sprint(n) }
 	line("payments", "%.0f/s offered, %.0f/s committed, over %.4g s after %.4g s of warm-up", f.OfferedPerS, f.CommittedPerS, f.DurationS, f.WarmupS)
+	if f.Previews {
+		line("previews", "voters asked for them, so these are not the waits of default clients")
+	}
 	line("clean", "%d, of which %d did not commit (%.3f%% did)", f.Clean, f.CleanFailed, 100*f.CleanCommitShare)
 	line("not clean", "%s", list(f.Unclean, count))
 	line("lies told", "%s", list(f.Lies, count))

@@ -71,7 +71,7 @@ func newLoad(tb testing.TB, shards, accounts int, m mix) *load {
 	l.cluster = newCluster(tb, shards, l)
 	for i := range members * gatewaysEach {
 		gateway := domain.Terminal(domain.MemberID(1+i/gatewaysEach), uint32(1+i%gatewaysEach))
-		l.doorOf(gateway).Announcer.Arrive(gateway, false)
+		l.doorOf(gateway).Announcer.Arrive(gateway, domain.Listening{})
 	}
 	for slices.ContainsFunc(l.servers, func(s *server) bool { return s.replica.Shard.Version == 0 }) {
 		l.step()

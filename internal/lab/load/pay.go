@@ -68,7 +68,36 @@ func (t *terminal) invited(invitation loadclient.Invitation) {
 		return
 	}
 	vote := invitation.Vote(yes)
+	if h.plan.Previews {
+		think = max(think-t.thoughtFor(invitation.Key()), 0)
+	}
 	h.agenda.After(think, func() { t.send(vote) })
+}
+
+// previewLasts is as in the Go client.
+const previewLasts = 2 * time.Second
+
+func (t *terminal) previewed(preview loadclient.Invitation) {
+	key := preview.Key()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.thinkingSince == nil {
+		t.thinkingSince = map[[16]byte]time.Duration{}
+	}
+	t.thinkingSince[key] = t.host.now()
+	t.host.agenda.After(previewLasts, func() { t.thoughtFor(key) })
+}
+
+// thoughtFor forgets a preview, and returns how long ago it came, or 0.
+func (t *terminal) thoughtFor(key [16]byte) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	since, shown := t.thinkingSince[key]
+	if !shown {
+		return 0
+	}
+	delete(t.thinkingSince, key)
+	return t.host.now() - since
 }
 
 // send is for a request whose answer matters only to the history.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/loadclient"
@@ -31,6 +32,8 @@ type terminal struct {
 	orders int
 	second *loadclient.Line     // to another server, for lying
 	said   []loadclient.Request // for replaying; at most replayMemory
+	// thinkingSince has when it was shown each preview whose invitation has yet to come.
+	thinkingSince map[[16]byte]time.Duration
 }
 
 func newTerminal(h *Host, party workload.Party) *terminal {
@@ -82,6 +85,9 @@ func (t *terminal) config() loadclient.Config {
 	}
 	if h.plan.Size.IsGateway(t.party) {
 		config.Pace = h.plan.GatewayPace
+	}
+	if h.plan.Previews {
+		config.Previewed = t.previewed
 	}
 	return config
 }

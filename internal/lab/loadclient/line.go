@@ -40,6 +40,8 @@ type Config struct {
 	Impolite bool
 	// Invited, if set, makes the line listen. It must neither block nor keep the invitation.
 	Invited func(Invitation)
+	// Previewed, if set, makes it ask for previews. The same goes for it.
+	Previewed func(Invitation)
 
 	History *recording.Writer // nil to record nothing
 	Agenda  *Agenda

@@ -168,7 +168,9 @@ func (s *session) flushPaced() {
 }
 
 func (s *session) hello() []byte {
-	encoded, _ := proto.Marshal(&pb.ClientBatch{Hello: s.state.Hello(s.line.config.Invited != nil)}) // it has no text, so it cannot fail
+	hello := s.state.Hello(s.line.config.Invited != nil)
+	hello.Previews = s.line.config.Previewed != nil
+	encoded, _ := proto.Marshal(&pb.ClientBatch{Hello: hello}) // it has no text, so it cannot fail
 	return encoded
 }
 
@@ -239,6 +241,10 @@ func (s *session) takePushes(batch []byte) {
 			config.History.Encoded(recording.KindInvitation, config.Self, v.bytes)
 			if config.Invited != nil {
 				config.Invited(v.bytes)
+			}
+		case serverPreviews:
+			if config.Previewed != nil {
+				config.Previewed(v.bytes)
 			}
 		case serverOutcomes:
 			config.History.Encoded(recording.KindOutcome, config.Self, v.bytes)

@@ -184,8 +184,8 @@ func (s *server) Watch(caller domain.TerminalID, id domain.PaymentID, done func(
 	s.machine.Router.Watch(caller, id, done)
 }
 
-func (s *server) Arrive(t domain.TerminalID, forMember bool) {
-	s.machine.Announcer.Arrive(t, forMember)
+func (s *server) Arrive(t domain.TerminalID, how domain.Listening) {
+	s.machine.Announcer.Arrive(t, how)
 }
 func (s *server) Depart(t domain.TerminalID)     { s.machine.Announcer.Depart(t) }
 func (s *server) Flush()                         { s.poller.wake() }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -118,9 +119,22 @@ func TestLeadersLeaveAStarvedMachineAndReturnEverMoreSeldom(t *testing.T) {
 	}
 }
 
-// Each payment has a voter, and a credit on another shard. Terminals sit beside the doors that are not far from the leaders, to which the others would send them.
 func TestSitesThatAre20MillisecondsApart(t *testing.T) {
-	t.Parallel()
+	for previews, most := range map[bool]time.Duration{false: 80 * time.Millisecond, true: 55 * time.Millisecond} {
+		t.Run(fmt.Sprint("previews ", previews), func(t *testing.T) {
+			t.Parallel()
+			waits := waitsBetweenDistantSites(t, previews)
+			t.Logf("the p50 is %v, and the p99 %v", waits[len(waits)/2], waits[len(waits)*99/100])
+			if waits[len(waits)/2] > most {
+				t.Errorf("that is over %v", most)
+			}
+		})
+	}
+}
+
+// waitsBetweenDistantSites returns them in order. Each payment has a voter, and a credit on another shard. Terminals
+// sit beside the doors that find themselves near the leaders, since real doors would send them there.
+func waitsBetweenDistantSites(t *testing.T, previews bool) (waits []time.Duration) {
 	const shards, sites, ms = 6, 3, time.Millisecond
 	shape := calm(shards, sites)
 	shape.latency, shape.syncTime = 150*time.Microsecond, 400*time.Microsecond
@@ -151,9 +165,14 @@ func TestSitesThatAre20MillisecondsApart(t *testing.T) {
 			continue
 		}
 		voter := s.addTerminal(domain.Terminal(s.bob.id.Member(), 100+uint32(door.id)))
+		shown := map[domain.PaymentID]time.Duration{}
+		if previews {
+			voter.previewed = func(i *domain.Invitation) { shown[i.ID] = s.now }
+		}
 		voter.listen(door)
 		voter.invited = func(i *domain.Invitation) {
-			s.after(thinking[i.ID], func() { voter.send(door, &call.Vote{ID: i.ID, Digest: i.Digest, Yes: true, Wait: true}, ignore) })
+			thought := s.now - cmp.Or(shown[i.ID], s.now)
+			s.after(max(thinking[i.ID]-thought, 0), func() { voter.send(door, &call.Vote{ID: i.ID, Digest: i.Digest, Yes: true, Wait: true}, ignore) })
 		}
 		doors, voters = append(doors, door), append(voters, voter)
 	}
@@ -162,7 +181,6 @@ func TestSitesThatAre20MillisecondsApart(t *testing.T) {
 	}
 
 	const perSecond, payments = 1800, 2700
-	var waits []time.Duration
 	for i := range payments {
 		payer := s.addTerminal(domain.Terminal(s.alice.id.Member(), 1000+uint32(i)))
 		s.soon(payments*time.Second/perSecond, func() {
@@ -181,8 +199,5 @@ func TestSitesThatAre20MillisecondsApart(t *testing.T) {
 	}
 	s.within(3*time.Second, "all have committed", func() bool { return len(waits) == payments })
 	slices.Sort(waits)
-	t.Logf("the p50 is %v, and the p99 %v", waits[payments/2], waits[payments*99/100])
-	if waits[payments/2] > 80*ms {
-		t.Error("that is over 80 ms")
-	}
+	return waits
 }

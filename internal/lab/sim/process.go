@@ -409,6 +409,10 @@ func (p *process) Flush(to domain.MachineID) {
 }
 
 func (p *process) Invite(to domain.TerminalID, invitation *domain.Invitation) {
+	if invitation.Preview() {
+		p.world.after(p.world.latency, func() { p.world.terminal(to).previewed(invitation) })
+		return
+	}
 	p.world.oracle.payments.invited(invitation)
 	if t := p.world.terminal(to); t != nil && t.listensAt == p && t.invited != nil {
 		p.world.after(p.world.latency, func() { t.invited(invitation) })

@@ -22,6 +22,7 @@ type terminal struct {
 	id        domain.TerminalID
 	listensAt *process
 	forMember bool // it listens for its member too
+	previewed func(*domain.Invitation)
 	invited   func(*domain.Invitation)
 	notices   []domain.Payment
 	serial    domain.Serial
@@ -48,7 +49,9 @@ func (t *terminal) listen(door *server) {
 	}
 	t.listensAt = nil
 	if p := door.door(); p != nil {
-		p.whenAwake(func() { p.core.Announcer.Arrive(t.id, t.forMember) })
+		p.whenAwake(func() {
+			p.core.Announcer.Arrive(t.id, domain.Listening{ForMember: t.forMember, Previews: t.previewed != nil})
+		})
 		t.listensAt = p
 	}
 }

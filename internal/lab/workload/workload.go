@@ -30,6 +30,9 @@ type Workload struct {
 	// no payment, and without it 4% of those of the next 10 s. It is off because it doubles the connections, which took 21 to 25 s to make
 	// instead of 13 to 14. Turn it on to measure real terminals, as peak.yaml does, or the loss of servers. journal/standby.md has the runs.
 	Standby bool `yaml:"standby"`
+	// Previews has voters begin to think when they are shown a preview. That takes up to a round of the log off a payment with voters. It is off because
+	// the targets are for default clients. Turn it on to see what a voter would gain. journal/early-invitations.md has the runs.
+	Previews bool `yaml:"previews,omitempty"`
 	// GRPC makes terminals and gateways use gRPC for their streams, and not frames. It gains nothing, and is off because frames are the
 	// clients' default: a commit took the servers 891 to 967 µs instead of 756 to 790. Turn it on to size a cluster for
 	// terminals that have only gRPC. journal/terminal-transport.md has the runs.

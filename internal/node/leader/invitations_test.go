@@ -176,3 +176,38 @@ func (n countingNetwork) Alive(domain.MachineID) bool {
 	*n.asked++
 	return true
 }
+
+func TestWhoIsShownAPreview(t *testing.T) {
+	here, pay := []domain.TerminalID{honest}, func() call.Call { return shardtest.Transfer(hostile, 1, 1, 2, 1, honest) }
+	by := func(caller domain.TerminalID, request call.Request) func(*rig) {
+		return func(r *rig) { r.ask(call.Call{Caller: caller, Request: request}, time.Second) }
+	}
+	for who, c := range map[string]struct {
+		before func(*rig)
+		want   int
+	}{
+		"a voter that asked":                    {func(*rig) {}, 1},
+		"one that came again, and did not":      {func(r *rig) { r.hear(2, &peer.Presence{Arrived: here}) }, 0},
+		"one that has left":                     {func(r *rig) { r.hear(2, &peer.Presence{Departed: here}) }, 0},
+		"one whose door has restarted":          {func(r *rig) { r.hear(2, &peer.Presence{Afresh: true}) }, 0},
+		"one that is revoked":                   {by(shardtest.Operator, &call.Revoke{Terminal: honest}), 0},
+		"one whose proposer is revoked":         {by(shardtest.Operator, &call.Revoke{Terminal: hostile}), 0},
+		"one that shuts the proposer out":       {by(honest, &call.SetInviters{Members: []domain.MemberID{999}}), 0},
+		"one whose payment is only asked again": {func(r *rig) { r.ask(pay(), time.Second) }, 0},
+	} {
+		r, previews := newRig(), 0
+		r.hear(2, &peer.Presence{Arrived: here, Previews: here})
+		c.before(r)
+		r.pass(tickEvery)
+		r.invited = func(m *peer.Invite) {
+			if m.Invitation.Preview() {
+				previews++
+			}
+		}
+		r.ask(pay(), time.Second)
+		r.pass(tickEvery)
+		if previews != c.want {
+			t.Errorf("%s was shown %d", who, previews)
+		}
+	}
+}

@@ -420,6 +420,7 @@ func (l *Leader) log(r *round, a *ask) {
 	switch request := a.call.Request.(type) {
 	case *call.Pay:
 		l.markCertain(request)
+		l.preview(a.call, request)
 	case *call.Cut:
 		r.entry.Cut = max(r.entry.Cut, request.Number)
 		l.next.entry.Cut = r.entry.Cut

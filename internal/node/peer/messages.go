@@ -209,6 +209,7 @@ type (
 		Afresh            bool // forget what this door said before
 		Arrived, Departed []domain.TerminalID
 		ForMembers        []domain.TerminalID // those of Arrived that listen for their members too
+		Previews          []domain.TerminalID // those that want previews
 	}
 	// PresenceWanted asks the door to report afresh.
 	PresenceWanted struct{}
@@ -392,6 +393,7 @@ func (m *Presence) Fields(c *codec.Coder) {
 	codec.Slice(c, &m.Arrived)
 	codec.Slice(c, &m.Departed)
 	codec.Slice(c, &m.ForMembers)
+	codec.Slice(c, &m.Previews)
 }
 
 func (m *Invite) Fields(c *codec.Coder) {

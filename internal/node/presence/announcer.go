@@ -12,9 +12,9 @@ import (
 // An Announcer tells the machines' tables who listens at one door. It is safe for concurrent use, and its zero value knows of nobody.
 type Announcer struct {
 	mu      sync.Mutex
-	present map[domain.TerminalID]bool // whether it listens for its member too
-	moved   []domain.TerminalID        // in order of time, since every machine was last told
-	told    []progress                 // by machine
+	present map[domain.TerminalID]domain.Listening
+	moved   []domain.TerminalID // in order of time, since every machine was last told
+	told    []progress          // by machine
 }
 
 type progress struct {
@@ -23,13 +23,13 @@ type progress struct {
 }
 
 // Arrive says that a terminal listens here. Saying so again, as a new stream does, brings its open invitations again.
-func (a *Announcer) Arrive(terminal domain.TerminalID, forMember bool) {
+func (a *Announcer) Arrive(terminal domain.TerminalID, how domain.Listening) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.present == nil {
-		a.present = map[domain.TerminalID]bool{}
+		a.present = map[domain.TerminalID]domain.Listening{}
 	}
-	a.present[terminal] = forMember
+	a.present[terminal] = how
 	a.moved = append(a.moved, terminal)
 }
 
@@ -105,13 +105,16 @@ func (a *Announcer) news(since progress) *peer.Presence {
 	}
 	m := &peer.Presence{Afresh: since.afresh}
 	for _, terminal := range slices.Compact(slices.Sorted(terminals)) {
-		forMember, here := a.present[terminal]
+		how, here := a.present[terminal]
 		if here {
 			m.Arrived = append(m.Arrived, terminal)
 		} else {
 			m.Departed = append(m.Departed, terminal)
 		}
-		if forMember {
+		if how.Previews {
+			m.Previews = append(m.Previews, terminal)
+		}
+		if how.ForMember {
 			m.ForMembers = append(m.ForMembers, terminal)
 		}
 	}

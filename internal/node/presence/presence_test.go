@@ -23,9 +23,9 @@ func TestAMachineThatBeginsToLeadIsToldOnlyWhatItHasMissed(t *testing.T) {
 	}
 	machines, leader := []domain.MachineID{2, 3}, domain.MachineID(2)
 	leads := func(id domain.MachineID) bool { return id == leader }
-	a.Arrive(alice, false)
+	a.Arrive(alice, domain.Listening{})
 	a.TellAll(machines, send)
-	a.Arrive(bob, false)
+	a.Arrive(bob, domain.Listening{})
 	a.Tell(machines, leads, send)
 	a.Depart(alice)
 	a.Tell(machines, leads, send)
@@ -71,7 +71,7 @@ func TestEveryTableComesToAgreeWithTheDoors(t *testing.T) {
 			case 7, 8, 9, 10, 11:
 				a.Depart(terminal)
 			default:
-				a.Arrive(terminal, random.IntN(2) == 0)
+				a.Arrive(terminal, domain.Listening{ForMember: random.IntN(2) == 0})
 			}
 		}
 		for machine, table := range tables {
@@ -82,9 +82,9 @@ func TestEveryTableComesToAgreeWithTheDoors(t *testing.T) {
 		where, stands := map[domain.TerminalID][]domain.MachineID{}, map[Stand]bool{}
 		for door := domain.MachineID(1); door <= doors; door++ {
 			announcers[door].TellAll(all, sender(door, false))
-			for terminal, forMember := range announcers[door].present {
+			for terminal, how := range announcers[door].present {
 				where[terminal] = append(where[terminal], door)
-				if forMember {
+				if how.ForMember {
 					stands[Stand{terminal, door}] = true
 				}
 			}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
@@ -32,6 +33,9 @@ type Table struct {
 	// Each list is replaced and never changed, so that it can be read without the lock.
 	stands map[domain.MemberID][]Stand
 	doors  []doorState // by id
+
+	previewsAt  map[domain.TerminalID]domain.MachineID // the door at which each last asked for previews
+	anyPreviews atomic.Bool
 }
 
 // A Stand is a gateway that listens for its member at a door.
@@ -57,6 +61,7 @@ func (t *Table) Note(door domain.MachineID, m *peer.Presence) {
 	state := t.state(door)
 	if m.Afresh {
 		*state = doorState{era: state.era + 1}
+		maps.DeleteFunc(t.previewsAt, func(_ domain.TerminalID, at domain.MachineID) bool { return at == door })
 		for member := range t.stands {
 			t.strike(member, func(s Stand) bool { return s.Door == door })
 		}
@@ -74,12 +79,17 @@ func (t *Table) Note(door domain.MachineID, m *peer.Presence) {
 	for _, gateway := range m.ForMembers {
 		t.stands[gateway.Member()] = append(slices.Clip(t.stands[gateway.Member()]), Stand{gateway, door})
 	}
+	for _, terminal := range m.Previews {
+		t.previewsAt[terminal] = door
+	}
+	t.anyPreviews.Store(len(t.previewsAt) > 0)
 }
 
 func (t *Table) state(door domain.MachineID) *doorState {
 	if t.latest == nil {
 		t.latest = map[domain.TerminalID][MaxDoors]place{}
 		t.older = map[domain.TerminalID][]place{}
+		t.previewsAt = map[domain.TerminalID]domain.MachineID{}
 		t.stands = map[domain.MemberID][]Stand{}
 	}
 	for len(t.doors) <= int(door) {
@@ -97,6 +107,9 @@ func (t *Table) strike(member domain.MemberID, gone func(Stand) bool) {
 // move records that a terminal is now at a door, or is not.
 func (t *Table) move(terminal domain.TerminalID, door domain.MachineID, here bool) {
 	t.strike(terminal.Member(), func(s Stand) bool { return s == Stand{terminal, door} })
+	if t.previewsAt[terminal] == door {
+		delete(t.previewsAt, terminal)
+	}
 	var places [MaxDoors]place
 	kept := places[:0]
 	if here {
@@ -143,6 +156,16 @@ func (t *Table) Doors(doors []domain.MachineID, terminal domain.TerminalID, aliv
 	}
 	doors = append(doors, silent...)
 	return doors[:min(len(doors), first+MaxDoors)]
+}
+
+// AnyPreviews reports whether any terminal wants previews. It takes no lock.
+func (t *Table) AnyPreviews() bool { return t.anyPreviews.Load() }
+
+// PreviewsAt returns the door at which a terminal wants previews, or 0.
+func (t *Table) PreviewsAt(terminal domain.TerminalID) domain.MachineID {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.previewsAt[terminal]
 }
 
 // Crowded reports whether a terminal has had more doors than are used. When one of them goes, what was sent may have missed the rest.

@@ -26,7 +26,7 @@ type Backend interface {
 	// Arrive and Depart say that a terminal now listens at this door, or no
 	// longer does. Arriving again, as a new stream does, brings the open
 	// invitations again.
-	Arrive(_ domain.TerminalID, forMember bool)
+	Arrive(domain.TerminalID, domain.Listening)
 	Depart(domain.TerminalID)
 	// Resumptions is router.Router's.
 	Resumptions() uint32

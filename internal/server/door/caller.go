@@ -66,6 +66,7 @@ type caller struct {
 	budget    ratelimit.Bucket
 	allowance ratelimit.Bucket
 	invited   invited
+	previewed invited
 
 	impoliteUntil time.Duration // when it will have paid for last ignoring its window
 
@@ -345,7 +346,7 @@ func (d *Door) listen(s *session) {
 	c.mu.Lock()
 	c.listeners = append(c.listeners, s)
 	c.mu.Unlock()
-	d.Backend.Arrive(c.id, s.forMember)
+	d.Backend.Arrive(c.id, s.listening)
 }
 
 // stopListening lets the newest listener that remains take over. Invitations
@@ -358,11 +359,14 @@ func (d *Door) stopListening(s *session) {
 	wasNewest := len(c.listeners) > 0 && c.listeners[len(c.listeners)-1] == s
 	remove(&c.listeners, s)
 	others := len(c.listeners) > 0
-	forMember := others && c.listeners[len(c.listeners)-1].forMember
+	var how domain.Listening
+	if others {
+		how = c.listeners[len(c.listeners)-1].listening
+	}
 	c.mu.Unlock()
 	switch {
 	case wasNewest && others:
-		d.Backend.Arrive(c.id, forMember)
+		d.Backend.Arrive(c.id, how)
 	case wasNewest:
 		d.Backend.Depart(c.id)
 	}

@@ -249,10 +249,12 @@ func (d *Door) SayLeave() {
 // must not change afterwards.
 func (d *Door) Invite(to domain.TerminalID, invitation *domain.Invitation) {
 	s := d.listener(to)
-	if s == nil || invitation.ForMember && !s.forMember {
+	if s == nil || invitation.ForMember && !s.listening.ForMember {
 		return
 	}
-	if s.conn.caller().mayInvite(invitation.ID.Member(), d.now()) && s.out.invite(invitation) {
+	if invitation.Preview() {
+		s.preview(invitation)
+	} else if c := s.conn.caller(); c.mayInvite(&c.invited, invitation.ID.Member(), d.now()) && s.out.invite(invitation) {
 		d.counts.invitations.Add(1)
 		d.noteInvited(s)
 	} else {

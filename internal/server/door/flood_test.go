@@ -52,7 +52,7 @@ func TestMembersThatInviteOneAfterAnotherLeaveRoomForTheNext(t *testing.T) {
 	c := &caller{limits: domain.DefaultLimits().Terminal}
 	passed := func(by domain.MemberID, invitations int) (n int) {
 		for range invitations {
-			if c.mayInvite(by, 0) {
+			if c.mayInvite(&c.invited, by, 0) {
 				n++
 			}
 		}

@@ -37,7 +37,7 @@ type session struct {
 	out        outbox
 	seat       seat
 	begun      bool
-	forMember  bool             // it listens for its member too; fixed once it has begun
+	listening  domain.Listening // fixed once it has begun
 	standbyFor domain.MachineID // or zero; only the reader uses it
 	standbyAt  atomic.Uint32    // the server that has its terminal's standby, or zero
 	listens    atomic.Bool      // its last hello says so
@@ -90,9 +90,9 @@ func (s *session) greet(hello *pb.Hello) *domain.Problem {
 		return domain.Refuse(domain.Malformed, "the first batch has no hello: begin every stream with one")
 	}
 	if !s.begun {
-		s.forMember = hello.ForMember
+		s.listening = domain.Listening{ForMember: hello.ForMember, Previews: hello.Previews}
 	}
-	if c := s.conn.caller(); s.forMember && !c.gateway {
+	if c := s.conn.caller(); s.listening.ForMember && !c.gateway {
 		return call.OnlyGatewaysStandForMembers(c.id)
 	}
 	if (hello.Listen || hello.StandbyFor != 0) && s.conn.mustWait() != nil {

@@ -52,15 +52,15 @@ type invited struct {
 // mayInvite keeps a caller's invitations to half the requests that it may make, shared out between the members
 // that invite it. Otherwise: a member invites it faster than it may decline; the door reads it ever more
 // slowly; its own calls, and its votes for others, wait behind those refusals.
-func (c *caller) mayInvite(by domain.MemberID, now time.Duration) bool {
+func (c *caller) mayInvite(tally *invited, by domain.MemberID, now time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if second := int32(now / time.Second); second != c.invited.second {
-		c.invited = invited{second: second}
+	if second := int32(now / time.Second); second != tally.second {
+		*tally = invited{second: second}
 	}
-	room := c.invited.shares.admit(by, int(c.invited.count), c.limits.RequestsPerSecond/2)
+	room := tally.shares.admit(by, int(tally.count), c.limits.RequestsPerSecond/2)
 	if room {
-		c.invited.count++
+		tally.count++
 	}
 	return room
 }

@@ -48,8 +48,16 @@ func (e *Encoder) Response(tag uint64, answer call.Answer, more bool) {
 	}
 }
 
-// Invitation adds an invitation to vote.
-func (e *Encoder) Invitation(i *domain.Invitation) { e.invitation(3, i) }
+// Invitation adds an invitation to vote, or a preview.
+func (e *Encoder) Invitation(i *domain.Invitation) {
+	if !i.Preview() {
+		e.invitation(3, i)
+		return
+	}
+	preview := invitationOut(i)
+	preview.Digest = nil
+	e.fieldsOf(&pb.ServerBatch{Previews: []*pb.Invitation{preview}})
+}
 
 // Outcome adds the notice of a payment's outcome.
 func (e *Encoder) Outcome(p *domain.Payment) { e.payment(4, p) }
@@ -77,7 +85,7 @@ func (e *Encoder) Trouble(behind time.Duration, reach *pb.Reach) {
 // MoveTo adds the address to which the terminal is sent, if there is one.
 func (e *Encoder) MoveTo(address string) {
 	if address != "" {
-		e.w.Data = protowire.AppendString(protowire.AppendTag(e.w.Data, 50, protowire.BytesType), address)
+		e.fieldsOf(&pb.ServerBatch{MoveTo: address})
 	}
 }
 
@@ -167,6 +175,10 @@ func (e *Encoder) terminal(field byte, t domain.TerminalID) {
 
 func (e *Encoder) generated(field byte, m proto.Message) {
 	defer e.w.End(e.w.Begin(field))
+	e.fieldsOf(m)
+}
+
+func (e *Encoder) fieldsOf(m proto.Message) {
 	var err error
 	e.w.Data, err = (proto.MarshalOptions{}).MarshalAppend(e.w.Data, m)
 	if err != nil {

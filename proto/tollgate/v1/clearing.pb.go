@@ -2976,7 +2976,9 @@ type Hello struct {
 	// first hello has this, the server tells it of more, in Welcome.withdrawals.
 	KnownWithdrawals *uint32 `protobuf:"varint,4,opt,name=known_withdrawals,json=knownWithdrawals,proto3,oneof" json:"known_withdrawals,omitempty"`
 	// In a gateway's first hello: whenever this stream listens, send it a share of its member's invitations too.
-	ForMember     bool `protobuf:"varint,5,opt,name=for_member,json=forMember,proto3" json:"for_member,omitempty"`
+	ForMember bool `protobuf:"varint,5,opt,name=for_member,json=forMember,proto3" json:"for_member,omitempty"`
+	// In the first hello: whenever this stream listens, send it ServerBatch.previews too.
+	Previews      bool `protobuf:"varint,50,opt,name=previews,proto3" json:"previews,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3042,6 +3044,13 @@ func (x *Hello) GetKnownWithdrawals() uint32 {
 func (x *Hello) GetForMember() bool {
 	if x != nil {
 		return x.ForMember
+	}
+	return false
+}
+
+func (x *Hello) GetPreviews() bool {
+	if x != nil {
+		return x.Previews
 	}
 	return false
 }
@@ -3592,7 +3601,11 @@ type ServerBatch struct {
 	Reach *Reach `protobuf:"bytes,12,opt,name=reach,proto3" json:"reach,omitempty"`
 	// The address of a server that would serve you better, by being nearer the leaders or less busy. Make
 	// your calls and listen there, once a stream is open there. This one goes on serving whether you do or not.
-	MoveTo        string `protobuf:"bytes,50,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
+	MoveTo string `protobuf:"bytes,50,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
+	// Proposals that name this terminal, and are being replicated. Their invitations follow a round
+	// trip between the sites later, if the payments start at all, and may then have other terms.
+	// So begin to think, but hold nothing: these have no digest, and no outcome may ever come.
+	Previews      []*Invitation `protobuf:"bytes,51,rep,name=previews,proto3" json:"previews,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3716,6 +3729,13 @@ func (x *ServerBatch) GetMoveTo() string {
 		return x.MoveTo
 	}
 	return ""
+}
+
+func (x *ServerBatch) GetPreviews() []*Invitation {
+	if x != nil {
+		return x.Previews
+	}
+	return nil
 }
 
 // A Reach says which shards a server has no way to. It passes on neither calls for them nor their invitations.
@@ -4535,7 +4555,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x06holder\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\"i\n" +
 	"\vClientBatch\x12(\n" +
 	"\x05hello\x18\x01 \x01(\v2\x12.tollgate.v1.HelloR\x05hello\x120\n" +
-	"\brequests\x18\x02 \x03(\v2\x14.tollgate.v1.RequestR\brequests\"\xc6\x01\n" +
+	"\brequests\x18\x02 \x03(\v2\x14.tollgate.v1.RequestR\brequests\"\xe2\x01\n" +
 	"\x05Hello\x12\x16\n" +
 	"\x06listen\x18\x01 \x01(\bR\x06listen\x12\x1f\n" +
 	"\vstandby_for\x18\x02 \x01(\rR\n" +
@@ -4544,7 +4564,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"standby_at\x18\x03 \x01(\rR\tstandbyAt\x120\n" +
 	"\x11known_withdrawals\x18\x04 \x01(\rH\x00R\x10knownWithdrawals\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"for_member\x18\x05 \x01(\bR\tforMemberB\x14\n" +
+	"for_member\x18\x05 \x01(\bR\tforMember\x12\x1a\n" +
+	"\bpreviews\x182 \x01(\bR\bpreviewsB\x14\n" +
 	"\x12_known_withdrawals\"\xd6\r\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
@@ -4581,7 +4602,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x0fget_confinement\x18\x1f \x01(\v2\".tollgate.v1.GetConfinementRequestH\x00R\x0egetConfinement\x12M\n" +
 	"\x0fset_confinement\x18  \x01(\v2\".tollgate.v1.SetConfinementRequestH\x00R\x0esetConfinement\x12;\n" +
 	"\tset_guard\x18! \x01(\v2\x1c.tollgate.v1.SetGuardRequestH\x00R\bsetGuardB\x06\n" +
-	"\x04body\"\xd8\x03\n" +
+	"\x04body\"\x8d\x04\n" +
 	"\vServerBatch\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.tollgate.v1.WelcomeR\awelcome\x123\n" +
 	"\tresponses\x18\x02 \x03(\v2\x15.tollgate.v1.ResponseR\tresponses\x129\n" +
@@ -4596,7 +4617,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	" \x01(\bR\vtimeIsGuess\x12\x1b\n" +
 	"\tbehind_ms\x18\v \x01(\rR\bbehindMs\x12(\n" +
 	"\x05reach\x18\f \x01(\v2\x12.tollgate.v1.ReachR\x05reach\x12\x17\n" +
-	"\amove_to\x182 \x01(\tR\x06moveTo\"T\n" +
+	"\amove_to\x182 \x01(\tR\x06moveTo\x123\n" +
+	"\bpreviews\x183 \x03(\v2\x17.tollgate.v1.InvitationR\bpreviews\"T\n" +
 	"\x05Reach\x12\x18\n" +
 	"\amissing\x18\x01 \x03(\rR\amissing\x12\x18\n" +
 	"\ainstead\x18\x02 \x03(\tR\ainstead\x12\x17\n" +
@@ -4829,91 +4851,92 @@ var file_tollgate_v1_clearing_proto_depIdxs = []int32{
 	52,  // 66: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
 	55,  // 67: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
 	48,  // 68: tollgate.v1.ServerBatch.reach:type_name -> tollgate.v1.Reach
-	57,  // 69: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
-	50,  // 70: tollgate.v1.Welcome.withdrawals:type_name -> tollgate.v1.Withdrawals
-	62,  // 71: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
-	55,  // 72: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
-	58,  // 73: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
-	25,  // 74: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
-	31,  // 75: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
-	61,  // 76: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
-	34,  // 77: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
-	37,  // 78: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
-	42,  // 79: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
-	12,  // 80: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
-	16,  // 81: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
-	19,  // 82: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
-	27,  // 83: tollgate.v1.Response.settlement:type_name -> tollgate.v1.Settlement
-	8,   // 84: tollgate.v1.Response.receipt:type_name -> tollgate.v1.Receipt
-	53,  // 85: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
-	54,  // 86: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
-	44,  // 87: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
-	0,   // 88: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
-	1,   // 89: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
-	2,   // 90: tollgate.v1.Clearing.Poll:input_type -> tollgate.v1.PollRequest
-	4,   // 91: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
-	5,   // 92: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
-	6,   // 93: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
-	7,   // 94: tollgate.v1.Clearing.GetReceipt:input_type -> tollgate.v1.GetReceiptRequest
-	10,  // 95: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
-	11,  // 96: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
-	13,  // 97: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
-	14,  // 98: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
-	17,  // 99: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
-	18,  // 100: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
-	20,  // 101: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
-	21,  // 102: tollgate.v1.Clearing.SetGuard:input_type -> tollgate.v1.SetGuardRequest
-	22,  // 103: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
-	23,  // 104: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
-	24,  // 105: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
-	26,  // 106: tollgate.v1.Clearing.GetSettlement:input_type -> tollgate.v1.GetSettlementRequest
-	29,  // 107: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
-	30,  // 108: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
-	32,  // 109: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
-	33,  // 110: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
-	35,  // 111: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
-	36,  // 112: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
-	38,  // 113: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
-	39,  // 114: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
-	40,  // 115: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
-	41,  // 116: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
-	43,  // 117: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
-	47,  // 118: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
-	53,  // 119: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
-	55,  // 120: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
-	3,   // 121: tollgate.v1.Clearing.Poll:output_type -> tollgate.v1.Mail
-	55,  // 122: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
-	55,  // 123: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
-	55,  // 124: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
-	8,   // 125: tollgate.v1.Clearing.GetReceipt:output_type -> tollgate.v1.Receipt
-	12,  // 126: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
-	12,  // 127: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
-	16,  // 128: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
-	16,  // 129: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
-	58,  // 130: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
-	19,  // 131: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
-	58,  // 132: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
-	58,  // 133: tollgate.v1.Clearing.SetGuard:output_type -> tollgate.v1.Account
-	58,  // 134: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
-	25,  // 135: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
-	25,  // 136: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
-	27,  // 137: tollgate.v1.Clearing.GetSettlement:output_type -> tollgate.v1.Settlement
-	31,  // 138: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
-	31,  // 139: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
-	61,  // 140: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
-	34,  // 141: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
-	37,  // 142: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
-	37,  // 143: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
-	37,  // 144: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
-	37,  // 145: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
-	42,  // 146: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
-	42,  // 147: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
-	61,  // 148: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
-	118, // [118:149] is the sub-list for method output_type
-	87,  // [87:118] is the sub-list for method input_type
-	87,  // [87:87] is the sub-list for extension type_name
-	87,  // [87:87] is the sub-list for extension extendee
-	0,   // [0:87] is the sub-list for field type_name
+	52,  // 69: tollgate.v1.ServerBatch.previews:type_name -> tollgate.v1.Invitation
+	57,  // 70: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
+	50,  // 71: tollgate.v1.Welcome.withdrawals:type_name -> tollgate.v1.Withdrawals
+	62,  // 72: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
+	55,  // 73: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
+	58,  // 74: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
+	25,  // 75: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
+	31,  // 76: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
+	61,  // 77: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
+	34,  // 78: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
+	37,  // 79: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
+	42,  // 80: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
+	12,  // 81: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
+	16,  // 82: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
+	19,  // 83: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
+	27,  // 84: tollgate.v1.Response.settlement:type_name -> tollgate.v1.Settlement
+	8,   // 85: tollgate.v1.Response.receipt:type_name -> tollgate.v1.Receipt
+	53,  // 86: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
+	54,  // 87: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
+	44,  // 88: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
+	0,   // 89: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
+	1,   // 90: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
+	2,   // 91: tollgate.v1.Clearing.Poll:input_type -> tollgate.v1.PollRequest
+	4,   // 92: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
+	5,   // 93: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
+	6,   // 94: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
+	7,   // 95: tollgate.v1.Clearing.GetReceipt:input_type -> tollgate.v1.GetReceiptRequest
+	10,  // 96: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
+	11,  // 97: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
+	13,  // 98: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
+	14,  // 99: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
+	17,  // 100: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
+	18,  // 101: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
+	20,  // 102: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
+	21,  // 103: tollgate.v1.Clearing.SetGuard:input_type -> tollgate.v1.SetGuardRequest
+	22,  // 104: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
+	23,  // 105: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
+	24,  // 106: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
+	26,  // 107: tollgate.v1.Clearing.GetSettlement:input_type -> tollgate.v1.GetSettlementRequest
+	29,  // 108: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
+	30,  // 109: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
+	32,  // 110: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
+	33,  // 111: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
+	35,  // 112: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
+	36,  // 113: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
+	38,  // 114: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
+	39,  // 115: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
+	40,  // 116: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
+	41,  // 117: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
+	43,  // 118: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
+	47,  // 119: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
+	53,  // 120: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
+	55,  // 121: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
+	3,   // 122: tollgate.v1.Clearing.Poll:output_type -> tollgate.v1.Mail
+	55,  // 123: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
+	55,  // 124: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
+	55,  // 125: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
+	8,   // 126: tollgate.v1.Clearing.GetReceipt:output_type -> tollgate.v1.Receipt
+	12,  // 127: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
+	12,  // 128: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
+	16,  // 129: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
+	16,  // 130: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
+	58,  // 131: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
+	19,  // 132: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
+	58,  // 133: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
+	58,  // 134: tollgate.v1.Clearing.SetGuard:output_type -> tollgate.v1.Account
+	58,  // 135: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
+	25,  // 136: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
+	25,  // 137: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
+	27,  // 138: tollgate.v1.Clearing.GetSettlement:output_type -> tollgate.v1.Settlement
+	31,  // 139: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
+	31,  // 140: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
+	61,  // 141: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
+	34,  // 142: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
+	37,  // 143: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
+	37,  // 144: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
+	37,  // 145: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
+	37,  // 146: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
+	42,  // 147: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
+	42,  // 148: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
+	61,  // 149: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
+	119, // [119:150] is the sub-list for method output_type
+	88,  // [88:119] is the sub-list for method input_type
+	88,  // [88:88] is the sub-list for extension type_name
+	88,  // [88:88] is the sub-list for extension extendee
+	0,   // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_clearing_proto_init() }

@@ -19,6 +19,7 @@ import {
 } from "./gen/tollgate/v1/types_pb.js";
 import { formatId, type ResourceInit, type TermsInit } from "./ids.js";
 import { acquire, type Lease, type LeaseOptions } from "./lease.js";
+import { type Preview, Previews } from "./previews.js";
 import { Session } from "./session.js";
 import { strayName } from "./shape.js";
 
@@ -57,7 +58,14 @@ export interface Config {
    * Its yes alone signs no debit and lends no lease. If the terms ask that of this terminal, the client
    * votes no instead, unless `consent` covers them.
    */
-  vote?(invitation: Invitation, signal: AbortSignal): boolean | Promise<boolean>;
+  vote?(invitation: Invitation, signal: AbortSignal, previewed?: unknown): boolean | Promise<boolean>;
+  /**
+   * Shown most payments that name this terminal while they are still being replicated. If an invitation to the very same terms follows,
+   * `vote` is called with the result. Look things up here, but hold nothing: the payment may never start, and then only the signal aborts.
+   * `vote` must also work without. It takes up to a round trip between the sites off each payment, and is off because it costs
+   * the cluster another message for each vote. Set it if you think for longer than that. journal/early-invitations.md has the runs.
+   */
+  preview?(preview: Preview, signal: AbortSignal): unknown;
   /**
    * Called after each yes from `vote`, to name what that yes may give away. Take its accounts and amounts
    * from your own records, and never from the invitation: anyone may invite you, as often as they like.
@@ -106,6 +114,7 @@ const voteMemoryMs = 10_000;
  */
 export class Client {
   readonly #session: Session;
+  readonly #previews?: Previews;
   readonly #votes = new Map<string, boolean | undefined>(); // undefined while the application thinks
   // Invariant: no invitation to a forgotten vote is dated after this, which is in the cluster's time.
   #forgottenTo = 0n;
@@ -114,6 +123,11 @@ export class Client {
     const invited = (invitation: Invitation) => void this.#participate(invitation);
     this.#session = new Session(config, config.credentials, config.vote && invited);
     this.#session.forMember = config.forMember === true;
+    if (!config.preview) return;
+    if (!config.vote) throw new TollgateError(Code.MALFORMED, false, "preview only gives vote a head start: give vote too");
+    const previews = new Previews(config.preview.bind(config), config.error ?? warn);
+    this.#previews = previews;
+    this.#session.previewed = (preview) => previews.begin(preview);
   }
 
   /** Tries the servers until one answers, the credentials are rejected or the signal aborts. With no signal, it tries for 20 s. */
@@ -522,7 +536,8 @@ export class Client {
     const terms = clone(TermsSchema, invitation.terms!); // the application may change its own copy
     const party = this.#party(invitation.forMember);
     const signal = AbortSignal.timeout(invitation.remainingMs);
-    if ((await this.config.vote!(invitation, signal)) !== true) return false;
+    const thought = this.#previews?.take(invitation);
+    if ((await this.config.vote!(invitation, signal, thought && (await thought))) !== true) return false;
     const consent = (await this.config.consent?.(invitation, signal)) ?? {};
     const refusal = checkConsent(consent, party, terms);
     if (refusal) (this.config.error ?? warn)(refusal);

@@ -105,7 +105,7 @@ export class Connection {
     this.#socket.on("close", () => this.#end(this.#explain("the server closed the connection")));
   }
 
-  hello(hello: { listen: boolean; standbyFor?: number; standbyAt?: number; forMember?: boolean; knownWithdrawals?: number }): void {
+  hello(hello: { listen: boolean; standbyFor?: number; standbyAt?: number; forMember?: boolean; previews?: boolean; knownWithdrawals?: number }): void {
     this.#postAlone(toBinary(ClientBatchSchema, create(ClientBatchSchema, { hello })));
   }
 

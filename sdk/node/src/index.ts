@@ -18,3 +18,4 @@ export {
   type Terminal,
   type Terms,
 } from "./gen/tollgate/v1/types_pb.js";
+export type { Preview } from "./previews.js";

@@ -49,6 +49,8 @@ class Job extends Call {
 export class Session {
   /** Whether its streams listen for its member too. Set it before `open`. */
   forMember = false;
+  /** If set, its streams ask for previews. Set it before `open`. */
+  previewed?: (preview: Invitation) => void;
   readonly #closing = new AbortController();
   readonly closed = this.#closing.signal;
 
@@ -208,7 +210,7 @@ export class Session {
     const received = (batch: ServerBatch) => this.#receive(s, batch);
     const ended = (why: Problem) => (s.welcome ? this.#core.broken(performance.now(), s) : this.#failed(s, why));
     const connection = new Connection(s.address, this.#currentCredentials(), this.#met, received, ended);
-    connection.hello({ ...s.hello(!!this.invited), forMember: this.forMember, knownWithdrawals: withdrawalsIn(connection.credentials) });
+    connection.hello({ ...s.hello(!!this.invited), forMember: this.forMember, previews: !!this.previewed, knownWithdrawals: withdrawalsIn(connection.credentials) });
     this.#connections.set(s, connection);
     this.#openingLimits.set(s, setTimeout(() => this.#failed(s, unavailable(`${s.address} did not answer in time`)), limit));
   }
@@ -274,6 +276,7 @@ export class Session {
       const pending = body.case === "payment" && body.value.state === State.PENDING;
       this.#core.answered(now, s, Number(tag), { problem, pending, more });
     }
+    for (const preview of batch.previews) this.previewed?.(preview);
     // A client that is so short of time that it comes to an invitation too late must spend that time on the others.
     for (const invitation of batch.invitations) {
       if (performance.now() - now <= (invitation.remainingMs || Infinity)) this.invited?.(invitation);

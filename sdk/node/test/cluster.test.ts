@@ -664,3 +664,11 @@ test("a member votes while any of its gateways lives, and only within their cons
   assert.deepEqual((await shop.status(id)).detail!.castBy.map(({ number }) => number), [8]);
   assert.equal((await shop.pay(shop.newId(byTheBank(11n)), byTheBank(11n))).reason, Code.DECLINED);
 });
+
+test("a voter is given what it made of a preview", async (t) => {
+  const shop = await connect(t, "1.1");
+  const voter = await connect(t, "2.2", { preview: async ({ terms }) => terms.legs[1].amount, vote: (_, __, previewed) => previewed === 3n });
+  const terms = { ...transfer(1n, 2n, 3n, "EUR"), voters: [voter.self] };
+  await shop.pay(shop.newId(terms), terms); // the leader may not yet have heard of the voter
+  assert.equal((await shop.pay(shop.newId(terms), terms)).state, State.COMMITTED);
+});

@@ -1,0 +1,102 @@
+package client
+
+import (
+	"context"
+	"reflect"
+	"sync"
+	"time"
+
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// A Preview shows a voter a payment that is probably about to start. See [Config.Preview].
+type Preview struct {
+	ID    PaymentID `json:"id"`
+	Terms Terms     `json:"terms"`
+}
+
+const (
+	// A preview is given up if no invitation has followed it within previewLasts.
+	previewLasts = 2 * time.Second
+	// While maxPreviews wait for their invitations, any more are ignored.
+	maxPreviews = 1 << 14
+)
+
+// previews are those that wait for their invitations.
+type previews struct {
+	mu   sync.Mutex
+	byID map[PaymentID]*thought
+}
+
+// A thought is the program's work on a preview.
+type thought struct {
+	terms  Terms
+	cancel context.CancelFunc
+	done   chan struct{}
+	result any
+}
+
+func (c *Client) previewed(m *pb.Invitation) {
+	id := idFrom(m.Id)
+	ctx, cancel := context.WithTimeout(c.ctx, time.Duration(m.RemainingMs)*time.Millisecond)
+	t := &thought{terms: termsFrom(m.Terms), cancel: cancel, done: make(chan struct{})}
+	if !c.previews.add(id, t) {
+		cancel()
+		return
+	}
+	time.AfterFunc(previewLasts, func() { c.previews.giveUp(id, t) })
+	go func() {
+		defer close(t.done)
+		defer cancel()
+		t.result = c.cfg.Preview(ctx, Preview{id, termsFrom(m.Terms)}) // a copy, which it may change
+	}()
+}
+
+func (p *previews) add(id PaymentID, t *thought) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.byID == nil {
+		p.byID = map[PaymentID]*thought{}
+	}
+	room := p.byID[id] == nil && len(p.byID) < maxPreviews
+	if room {
+		p.byID[id] = t
+	}
+	return room
+}
+
+func (p *previews) giveUp(id PaymentID, t *thought) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.byID[id] == t {
+		delete(p.byID, id)
+		t.cancel()
+	}
+}
+
+// take returns the thought about an invitation's very terms, or nil.
+// Otherwise: a proposer shows a voter a small payment; it invites it to a large one with the same id; the voter goes by what it made of the first.
+func (p *previews) take(i *Invitation) *thought {
+	if i.ForMember {
+		return nil
+	}
+	p.mu.Lock()
+	t := p.byID[i.ID]
+	delete(p.byID, i.ID)
+	p.mu.Unlock()
+	if t != nil && !reflect.DeepEqual(t.terms, i.Terms) {
+		t.cancel()
+		return nil
+	}
+	return t
+}
+
+// await returns the result, or nil if there is none by a deadline.
+func (t *thought) await(deadline time.Time) any {
+	select {
+	case <-t.done:
+		return t.result
+	case <-time.After(time.Until(deadline)):
+		return nil
+	}
+}
