@@ -36,10 +36,10 @@ func TestAPreviewCountsOnlyForTheVerySameTerms(t *testing.T) {
 				return true, nil
 			}
 			f.dial()
-			preview, began := &pb.Invitation{Id: id.Proto(), Terms: &pb.Terms{Memo: []byte("shown")}, RemainingMs: 10_000}, time.Now()
+			preview, began := &pb.Invitation{Id: id.Proto(), Terms: &pb.Terms{Memo: "shown"}, RemainingMs: 10_000}, time.Now()
 			f.newest().send(&pb.ServerBatch{Previews: []*pb.Invitation{preview, preview}})
 			f.quietFor(c.invitedAfter)
-			f.newest().send(&pb.ServerBatch{Invitations: []*pb.Invitation{{Id: id.Proto(), Terms: &pb.Terms{Memo: []byte(c.memo)}, Digest: make([]byte, 32), RemainingMs: 10_000}}})
+			f.newest().send(&pb.ServerBatch{Invitations: []*pb.Invitation{{Id: id.Proto(), Terms: &pb.Terms{Memo: c.memo}, Digest: make([]byte, 32), RemainingMs: 10_000}}})
 			f.equal(<-previewed, c.want)
 			f.equal(time.Since(began), c.votesAfter)
 			f.equal(<-givenUp, c.want == nil)

@@ -180,3 +180,14 @@ func TestCallsForADeadShardHoldBackNoneOfAGatewaysOthers(t *testing.T) {
 		t.Errorf("a payment on the sound shard waited %v", wait)
 	}
 }
+
+func TestTerminalsDoNotAllRushAtTheServersOfAShardThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	cut, crowd := Span{2 * second, 4500 * ms}, tills(4000, 1500, Span{2 * second, 4 * second}, 1, 2, 3, 6)
+	crowd.Standby = false
+	all := run(t, Scene{Shards: 2, Length: cut.To, Crowds: []Crowd{crowd}, Faults: []Fault{{Isolated, servers(4, 5), cut}}})
+	wantTermination(t, all)
+	if n := all.Handshakes(cut); n < 100 || n > 1000 {
+		t.Errorf("%d tried those servers", n)
+	}
+}

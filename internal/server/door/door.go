@@ -20,7 +20,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
-	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // linger is how long a stopping door gives terminals to hang up by
@@ -78,7 +77,7 @@ type Door struct {
 	credit   credit
 	sender   sender
 	standbys standbys
-	reach    atomic.Pointer[pb.Reach]         // nil while it reaches every shard
+	reach    atomic.Pointer[referral]         // nil while it reaches every shard
 	troubled atomic.Pointer[[]domain.ShardID] // those with no leader, or a dark one; nil if there are none
 	signing  chan struct{}                    // is full while a receipt is signed, so that receipts take at most one core
 

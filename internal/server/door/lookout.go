@@ -137,15 +137,18 @@ func (l *Lookout) addressesOf(machines []domain.MachineID) (addresses []string) 
 // tellReach has every batch carry the reach. An idle listener would not know what it misses, so it is sent one, if it can do better elsewhere.
 func (l *Lookout) tellReach(reach *pb.Reach) {
 	d := l.door
-	if before := d.reach.Load(); !proto.Equal(reach, before) {
-		d.reach.Store(reach)
+	if before := d.reach.Load().whole(); !proto.Equal(reach, before) {
+		d.setReach(reach)
 		if pointsElsewhere(reach) || pointsElsewhere(before) {
-			l.untold = d.sessions(func(s *session) bool { return s.listens.Load() })
+			listeners := func(gateways bool) []*session {
+				return d.sessions(func(s *session) bool { return s.listens.Load() && s.conn.caller().gateway == gateways })
+			}
+			l.untold = append(listeners(true), listeners(false)...)
 		}
 	}
-	n := min(len(l.untold), toldEachTick)
-	for _, s := range l.untold[:n] {
-		s.out.post(func(*mail) {})
+	n := 0
+	for n < min(len(l.untold), toldEachTick) && l.untold[n].tellReach(d.now()) {
+		n++
 	}
 	clear(l.untold[:n])
 	l.untold = l.untold[n:]

@@ -269,7 +269,7 @@ func (o *outbox) take(m *mail) bool {
 	if since := o.unreadSince.Load(); since != 0 {
 		m.behind = max(m.behind, now-time.Duration(since))
 	}
-	m.reach = o.session.door.reach.Load()
+	m.reach = o.session.reachToTell(now)
 	if window := int32(admission.Narrow(int(c.window.Load()), c.limits.InFlight, m.behind)); window != o.told {
 		m.window, o.told = window, window
 	}

@@ -102,7 +102,7 @@ func TestOnlyAGatewayThatAsksIsInvitedForItsMember(t *testing.T) {
 func TestAPollerLeavesADoorThatMissesAShardOnlyOnceItHasHadItsInvitations(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	r.door.reach.Store(&pb.Reach{Missing: []uint32{1}, Instead: []string{"elsewhere:7100"}})
+	r.door.setReach(&pb.Reach{Missing: []uint32{1}, Instead: []string{"elsewhere:7100"}})
 	c, began := r.clearing(bob), time.Now()
 	r.eventually("it is told to leave", func() bool { return must(c.Poll(t.Context(), &pb.PollRequest{})).Leave })
 	if stayed := time.Since(began); stayed < tryDoorFor {

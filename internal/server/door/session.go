@@ -49,6 +49,7 @@ type session struct {
 	// withdrawalsKnown counts those that its terminal has or was told. It is the most there can be if that did not ask.
 	withdrawalsKnown atomic.Uint32
 	mayTakeOverAt    time.Duration // under the standbys' lock
+	referred         *referral     // the last that it was given in full; under its outbox's lock
 }
 
 func (d *Door) newSession(conn *conn, carrier carrier) *session {

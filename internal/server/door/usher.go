@@ -169,9 +169,8 @@ func (u *usher) assess(others []place, now time.Duration) place {
 // guests returns the streams that may be sent elsewhere. It divides the door's present work
 // among all by their rates, since those may have been taken over a long and quiet time.
 func (u *usher) guests(work float64, now time.Duration) (guests []guest) {
-	inUse := func(s *session) bool { return s.listens.Load() || !s.paired.Load() }
 	sum := 0.0
-	for _, s := range u.door.sessions(inUse) {
+	for _, s := range u.door.sessions((*session).inUse) {
 		g := guest{session: s, work: s.seat.work(now), standby: domain.MachineID(s.standbyAt.Load())}
 		sum += g.work
 		if now >= s.seat.askAt && !s.conn.caller().id.Operator() {
