@@ -2,13 +2,14 @@ package drill
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 )
 
-// lostSite freezes a third of the servers, which then neither speak nor reset a
+// lostSite freezes the site with most leaders, whose servers then neither speak nor reset a
 // connection. It does so to terminals without standbys, and then to terminals with.
 func lostSite(r *run) {
 	w := r.workload()
@@ -26,7 +27,7 @@ func lostSite(r *run) {
 		}
 		r.startLoad(&w, 10*time.Second)
 		r.sleep(sized(r, time.Second, 3*time.Second))
-		site, from := r.siteOf(r.leader(r.busiest(&w))), r.now()
+		site, from := r.siteWithMostLeaders(r.busiest(&w)), r.now()
 		r.cluster.Freeze(site...)
 		r.inject("servers %v are frozen; standbys: %t", site, standby)
 		r.sleep(window + w.Voters.Timeout) // so that no thaw rescues a payment
@@ -49,6 +50,18 @@ func lostSite(r *run) {
 	r.atMost("outage_max_ms", ms(outage), 400)
 	r.atMost("p999_ms", ms(with.wait(0.999)), 1500)
 	r.atMost("failed_after_thaw", float64(thawed.failed()), 0)
+}
+
+// siteWithMostLeaders gives a tie to the site that leads a shard.
+func (r *run) siteWithMostLeaders(tie domain.ShardID) []domain.MachineID {
+	leaders, count := []domain.MachineID{r.leader(tie)}, map[string]int{}
+	site := func(id domain.MachineID) string { return r.cluster.Config.Server(id).Site }
+	for _, shard := range r.shards() {
+		leader := r.leader(shard)
+		leaders = append(leaders, leader)
+		count[site(leader)]++
+	}
+	return r.siteOf(slices.MaxFunc(leaders, func(a, b domain.MachineID) int { return cmp.Compare(count[site(a)], count[site(b)]) }))
 }
 
 func (r *run) siteOf(id domain.MachineID) (site []domain.MachineID) {
