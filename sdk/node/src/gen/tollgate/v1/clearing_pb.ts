@@ -1918,7 +1918,7 @@ export type Reach = Message<"tollgate.v1.Reach"> & {
   missing: number[];
 
   /**
-   * The addresses of servers that may reach those, and that this one cannot hear. If there are none, no other server would do better.
+   * The addresses of servers that may reach those, and that this one cannot hear. If there are none, stay: no other server would do better, or it is not yet your turn to try.
    *
    * @generated from field: repeated string instead = 2;
    */
