@@ -106,6 +106,7 @@ func (s *Shard) listActs(r *call.ListActs) call.Answer {
 	if !ok {
 		return domain.Refuse(domain.Lost, "this cursor is from before a restore or an accepted loss, which may have given its acts' numbers to others: read the list again from 0")
 	}
+	after = max(after, s.growth.Birth().Acts[r.List]) // its parent lists the earlier ones
 	if r.List == call.ByMembers && after < s.Catalogue.Sealed.Acts {
 		return &call.InHistory{Acts: s.acts.count[r.List], Life: life}
 	}

@@ -1,9 +1,12 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -25,6 +28,18 @@ type closings struct {
 	// lastHeardIn is the number of the last entry that brought a Closing.
 	// Invariant (atomicity): no credit is taken as certain on the word of a leader that had not applied that entry.
 	lastHeardIn uint64
+	// awaited has the answers that this shard's own closings lack. The ledger only counts them.
+	awaited []awaitedAnswer
+}
+
+type awaitedAnswer struct {
+	account domain.AccountID
+	from    domain.ShardID
+}
+
+func (a *awaitedAnswer) Fields(c *codec.Coder) {
+	codec.Uint(c, &a.account)
+	codec.Uint(c, &a.from)
 }
 
 var closingsKey = rows.Globals.Key('z')
@@ -32,6 +47,9 @@ var closingsKey = rows.Globals.Key('z')
 func (k *closings) Fields(c *codec.Coder) {
 	codec.Uints(c, &k.counts)
 	codec.Uint(c, &k.lastHeardIn)
+	if c.Version >= version.Second {
+		codec.Slice(c, &k.awaited)
+	}
 }
 
 func (k *closings) load(dirty *rows.DirtySet, shards int) {
@@ -98,9 +116,31 @@ func (s *Shard) repeatClosings() {
 }
 
 func (s *Shard) sendClosing(m *commit.Closing) {
+	s.tellOthers(m)
 	for other := range domain.ShardID(s.Topology.Shards()) {
-		if other != s.Self {
-			s.Links.Send(other, m)
+		if other != s.Self && s.Version >= version.Second {
+			s.closings.awaited = append(s.closings.awaited, awaitedAnswer{m.Account, other})
+		}
+	}
+}
+
+func (s *Shard) noteCleared(from domain.ShardID, account domain.AccountID) {
+	if i := slices.Index(s.closings.awaited, awaitedAnswer{account, from}); i >= 0 {
+		s.closings.awaited = slices.Delete(s.closings.awaited, i, i+1)
+	}
+	s.Ledger.Cleared(account)
+	s.NewlyCleared = append(s.NewlyCleared, account)
+}
+
+// splitClosings has each closing that awaits a parent await its child too, which may count on the account as well.
+func (s *Shard) splitClosings(parent, child domain.ShardID) {
+	k := &s.closings
+	k.counts = append(k.counts, k.counts[parent])
+	k.awaited = slices.DeleteFunc(k.awaited, func(a awaitedAnswer) bool { return !s.Owns(a.account) })
+	for _, a := range k.awaited {
+		if a.from == parent {
+			k.awaited = append(k.awaited, awaitedAnswer{a.account, child})
+			s.Ledger.AwaitAnother(a.account)
 		}
 	}
 }

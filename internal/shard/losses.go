@@ -42,13 +42,14 @@ func (s *Shard) noteLosses(e *Entry) {
 
 // Postable returns a link's messages up to the first with a credit that this shard cannot post, and that credit.
 // Only a shard that has lost an account is sent one. Its leader must not log it, since every replica would stop there.
-// Accounts are never removed and never change currency, so what is postable now will be when it is applied.
+// Its own accounts are never removed and never change currency, so what is postable now will be when it is applied.
 func (s *Shard) Postable(messages [][]byte) ([][]byte, *domain.Leg) {
 	passed := 0
+	lost := func(credit domain.Leg) bool { return s.Ledger.Lacks(credit) && s.Owns(credit.Account) }
 	for bodies := range slices.Chunk(messages, commit.WarmAtOnce) {
 		for _, m := range s.readAhead(bodies) {
 			if decision, ok := m.(*commit.Decision); ok {
-				if i := slices.IndexFunc(decision.Credits, s.Ledger.Lacks); i >= 0 {
+				if i := slices.IndexFunc(decision.Credits, lost); i >= 0 {
 					return messages[:passed], new(decision.Credits[i])
 				}
 			}

@@ -47,11 +47,7 @@ func (s *Shard) notePeriodClosed(m *commit.PeriodClosed) {
 		s.noteOldCommits()
 		s.Ledger.ClosePeriod(s.Now.Wall)
 		s.closedBy[s.Self] = m.Period
-		for other := range domain.ShardID(s.Topology.Shards()) {
-			if other != s.Self {
-				s.Links.Send(other, &commit.PeriodClosed{By: s.Self, Period: m.Period})
-			}
-		}
+		s.tellOthers(&commit.PeriodClosed{By: s.Self, Period: m.Period})
 	}
 	if slices.Min(s.closedBy) > s.Ledger.LastSettled() {
 		s.Ledger.SettlePeriod()

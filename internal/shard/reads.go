@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -23,6 +25,9 @@ func (s *Shard) Read(c call.Call) Result {
 	case *call.FindReadable:
 		return Result{Answer: s.findReadable(c.Caller, r)}
 	case *call.ListAccounts:
+		if s.Ledger.Sweeping() { // which moves accounts to places that the cursor has passed
+			return Result{Answer: domain.Refuse(domain.Unavailable, "shard %d has just split, and cannot list its accounts for a moment: ask again", s.Self).After(time.Second)}
+		}
 		return Result{Answer: s.listAccounts(r)}
 	case *call.Statement:
 		if problem := s.mayRead(c.Caller, r.Account); problem != nil {
@@ -30,9 +35,12 @@ func (s *Shard) Read(c call.Call) Result {
 		}
 		return answer(&call.InHistory{Through: s.Ledger.LastPosting(r.Account), Life: s.Catalogue.Lives.Current()}, s.checkCursor(r.Cursor))
 	case *call.Feed:
-		return answer(&call.InHistory{Through: s.Ledger.Recent().Count, Life: s.Catalogue.Lives.Current()}, s.checkCursor(r.Cursor))
+		return answer(s.readFeed(r), s.checkCursor(r.Cursor))
 	case *call.GetSettlement:
 		settlement, life := s.Ledger.Settlement(r.Period, r.Member, r.From), s.Catalogue.Lives.Current()
+		if r.Period <= s.growth.Birth().Settled { // its parent has those figures
+			settlement = s.Ledger.Settlement(0, 0, 0)
+		}
 		settlement.After = domain.CursorAt(life, settlement.After)
 		settlement.Through = domain.CursorAt(life, settlement.Through)
 		return Result{Answer: settlement}
@@ -99,18 +107,28 @@ func (s *Shard) Repeated(c call.Call) *commit.Payment {
 	return nil
 }
 
+// readFeed gives nothing until its reader has had all that the shard inherited, so that each account's postings come in order.
+func (s *Shard) readFeed(r *call.Feed) call.Answer {
+	if _, read := domain.SplitCursor(r.ParentsCursor); read < s.growth.Birth().Postings {
+		return &domain.Postings{Shard: s.Self, Cursor: r.Cursor, More: true}
+	}
+	return &call.InHistory{Through: s.Ledger.Recent().Count, Life: s.Catalogue.Lives.Current()}
+}
+
 // listAccounts reads one page. After this shard's last account, the list goes on with the next shard's.
 func (s *Shard) listAccounts(r *call.ListAccounts) *domain.Accounts {
+	sharding := s.Topology.Sharding()
+	sharding.Count = cmp.Or(r.Among, sharding.Count)
 	accounts, passed := s.Ledger.List(r.Member, r.After)
 	if passed < s.Ledger.Len() {
-		return &domain.Accounts{Accounts: accounts, More: true, Shard: s.Self, After: uint64(passed)}
+		return &domain.Accounts{Accounts: accounts, More: true, Shard: s.Self, After: uint64(passed), Splits: sharding.Splits()}
 	}
-	return &domain.Accounts{Accounts: accounts, More: int(s.Self)+1 < s.Topology.Shards(), Shard: s.Self + 1}
+	return &domain.Accounts{Accounts: accounts, More: int(s.Self)+1 < sharding.Count, Shard: s.Self + 1, Splits: sharding.Splits()}
 }
 
 func (s *Shard) findReadable(caller domain.TerminalID, r *call.FindReadable) *call.Readable {
 	for _, account := range r.Accounts {
-		if s.Ledger.Permits(account, caller.Member()) {
+		if s.Ledger.Permits(account, caller.Member()) && s.Owns(account) {
 			return &call.Readable{Account: account}
 		}
 	}

@@ -221,11 +221,7 @@ func (s *Shard) announceGapPassed() {
 		return
 	}
 	k.PastGap = append(k.PastGap, s.Self)
-	for other := range domain.ShardID(s.Topology.Shards()) {
-		if other != s.Self {
-			s.Links.Send(other, &commit.GapPassed{By: s.Self, First: k.First})
-		}
-	}
+	s.tellOthers(&commit.GapPassed{By: s.Self, First: k.First})
 }
 
 // noteGapPassed ignores a message that was on its way in the backup, since that is about an earlier gap.

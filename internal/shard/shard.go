@@ -67,6 +67,7 @@ type Entry struct {
 	AfterPause bool
 	// CutOff says that the leader cannot hear half of the servers.
 	CutOff bool
+	Split  *Split
 }
 
 // expiries returns the most payments, and the most leases, that it may end for being due.
@@ -100,6 +101,7 @@ func (e *Entry) Fields(c *codec.Coder) {
 	if c.Version >= version.Second {
 		c.Bool(&e.AfterPause)
 		codec.Optional(c, &e.Shipped)
+		codec.Optional(c, &e.Split)
 	}
 }
 
@@ -136,6 +138,8 @@ type Shard struct {
 
 	closings         closings
 	closedBy         closedBy
+	growth           growth
+	identity         domain.ShardID                                 // of its replicas
 	confinedBy       quota.Tally[domain.MemberID]                   // counts the confinements that take room
 	lifted           map[domain.MemberID]map[domain.TerminalID]bool // the terminals whose confinements forbid nothing
 	leaderHadApplied uint64                                         // how many entries, when it made the one that is being applied
@@ -164,6 +168,7 @@ func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk)
 	s := &Shard{dirty: rows.NewDirtySet(disk), revoked: map[domain.TerminalID]bool{}, belows: map[uint64]domain.IDTime{}, reader: newMessageReader()}
 	s.Env = commit.Env{Self: self, Topology: topology, Links: links{s}, Accepts: s.accepts, LateSegment: s.lateSegment, IsRevoked: func(t domain.TerminalID) bool { return s.revoked[t] }}
 	s.Recalling = func() bool { return s.Catalogue.Recalls }
+	s.loadGrowth()
 	s.dirty.Get(shardKey, s)
 	s.dirty.Version = s.Version
 	s.remember()
@@ -226,6 +231,10 @@ func (s *Shard) Apply(e *Entry) []Result {
 	s.Leases.Moved = reset(s.Leases.Moved)
 	s.Leases.Changed = reset(s.Leases.Changed)
 	s.Coordinator.BeginEntry()
+	if e.Bare() {
+		s.applyBare(e)
+		return nil
+	}
 
 	s.Coordinator.Advance(e.Stamp, e.NewLeader, e.Suspended, e.Doubt)
 	if e.AfterPause && e.Version >= version.Second {
@@ -263,7 +272,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 	for _, batch := range e.Batches {
 		for bodies := range slices.Chunk(s.Ends.Receive(batch), commit.WarmAtOnce) {
 			for _, m := range s.readAhead(bodies) {
-				s.deliver(m)
+				s.receive(batch.From, m)
 				s.takeSteps()
 			}
 		}
@@ -278,6 +287,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 	}
 	s.noteOldCommits()
 	s.noteHistory()
+	s.grow(e)
 	s.advance(s.results)
 	return s.results
 }
@@ -290,6 +300,9 @@ func reset[T any](list []T) []T {
 // NextDue returns the lease time at which a timer next fires, if any runs.
 func (s *Shard) NextDue() (domain.LeaseTime, bool) {
 	vote, votes := s.Coordinator.NextDue()
+	if sweep := s.Now.Lease.Add(sweepEvery); s.Ledger.Sweeping() && (!votes || sweep < vote) {
+		vote, votes = sweep, true
+	}
 	expiry, leases := s.Leases.NextDue()
 	if votes && (!leases || vote < expiry) {
 		return vote, true
@@ -300,7 +313,7 @@ func (s *Shard) NextDue() (domain.LeaseTime, bool) {
 // Revoked returns everyone who has been revoked.
 func (s *Shard) Revoked() []domain.TerminalID { return slices.Sorted(maps.Keys(s.revoked)) }
 
-func (s *Shard) deliver(m commit.Message) {
+func (s *Shard) deliver(from domain.ShardID, m commit.Message) {
 	switch m := m.(type) {
 	case *commit.Prepare:
 		s.Participant.Prepare(m)
@@ -315,8 +328,7 @@ func (s *Shard) deliver(m commit.Message) {
 	case *commit.Closing:
 		s.noteClosing(m)
 	case *commit.Cleared:
-		s.Ledger.Cleared(m.Account)
-		s.NewlyCleared = append(s.NewlyCleared, m.Account)
+		s.noteCleared(from, m.Account)
 	case *commit.PeriodClosed:
 		s.notePeriodClosed(m)
 	case *commit.GapPassed:
@@ -326,6 +338,15 @@ func (s *Shard) deliver(m commit.Message) {
 
 // takeSteps finishes what a command has begun between this shard's coordinator and its participant.
 func (s *Shard) takeSteps() { s.Participant.TakeSteps(s.closedBy[s.Self] + 1) }
+
+// tellOthers sends a message to every other shard.
+func (s *Shard) tellOthers(m commit.Message) {
+	for other := range domain.ShardID(s.Topology.Shards()) {
+		if other != s.Self {
+			s.Links.Send(other, m)
+		}
+	}
+}
 
 // links is the shard as open commit sees it.
 type links struct{ *Shard }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 // OnAccount addresses a request to an account.
@@ -84,6 +85,8 @@ type (
 		OnShard
 		Cursor uint64 // zero for the first page
 		Limit  int
+		// ParentsCursor is its reader's on the shard that this one was split from.
+		ParentsCursor uint64
 	}
 )
 
@@ -164,4 +167,7 @@ func (r *Feed) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	codec.Uint(c, &r.Cursor)
 	codec.Int(c, &r.Limit)
+	if c.Version >= version.Second {
+		codec.Uint(c, &r.ParentsCursor)
+	}
 }

@@ -169,6 +169,9 @@ func (a *Accounts) Fields(c *codec.Coder) {
 	c.Bool(&a.More)
 	codec.Uint(c, &a.Shard)
 	codec.Uint(c, &a.After)
+	if c.Version >= version.Second {
+		codec.Int(c, &a.Splits)
+	}
 }
 
 func (l *Lease) Fields(c *codec.Coder) {

@@ -35,6 +35,9 @@ type Sharding struct {
 	Founded, Count int
 }
 
+// Splits returns how many there have been.
+func (s Sharding) Splits() int { return s.Count - s.Founded }
+
 // round returns how many shards there were when the present doubling began.
 func (s Sharding) round() int {
 	size := s.Founded

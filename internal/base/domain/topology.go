@@ -47,11 +47,11 @@ func (t *Topology) deal(sharding Sharding) *dealing {
 // Fixed returns the topology with its present count of shards, whatever it hears later.
 func (t *Topology) Fixed() *Topology { return &t.dealing.Load().fixed }
 
-// At is Fixed, for another count.
-func (t *Topology) At(count int) *Topology {
+// At is Fixed, for another sharding.
+func (t *Topology) At(sharding Sharding) *Topology {
 	d := t.dealing.Load()
-	if d.Count != count {
-		d = t.deal(Sharding{d.Founded, count})
+	if d.Sharding != sharding {
+		d = t.deal(sharding)
 	}
 	return &d.fixed
 }

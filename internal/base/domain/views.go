@@ -168,6 +168,8 @@ type Accounts struct {
 	More  bool
 	Shard ShardID
 	After uint64
+	// Splits is how many the list allows for. After another, it must begin again.
+	Splits int
 }
 
 // A Lease is the right to one slot of a resource.

@@ -31,9 +31,10 @@ type read struct {
 	door    domain.MachineID
 	arrived time.Duration
 	// What it will be answered from.
-	state  *state
-	recent ledger.Recent
-	far    bool // it needs the archive
+	state   *state
+	recent  ledger.Recent
+	lineage shard.Lineage
+	far     bool // it needs the archive
 }
 
 // readers serves members in turn.
@@ -94,6 +95,7 @@ func (h *History) StartReads(s *shard.Shard) {
 		}
 		r.state = h.state
 		r.recent = recent
+		r.lineage = s.Lineage()
 		h.queue(&h.readers, r)
 		return true
 	})
@@ -192,7 +194,7 @@ func (h *History) answerWith(r *read, segments past.Segments) (answer call.Answe
 	defer store.Recover(&err)
 	view := r.state.rows.Current()
 	defer view.Close()
-	reader := past.Reader{Shard: h.Shard, Topology: h.Topology, Recent: r.recent, Rows: view, Sealed: r.state.catalogue(view), Segments: segments, Hurried: h.hurried(r)}
+	reader := past.Reader{Shard: h.Shard, Topology: h.Topology, Lineage: r.lineage, Recent: r.recent, Rows: view, Sealed: r.state.catalogue(view), Segments: segments, Hurried: h.hurried(r)}
 	if r.state.failure.Load() == nil { // or its rows may not be those whose hash was logged
 		reader.Undeleted = Undeleted(view)
 	}

@@ -47,7 +47,7 @@ func (e *errand) readViaAccount(status call.Status, notFound *domain.Problem) ca
 	shards := domain.ShardID(e.door.Topology.Shards())
 	answers := make(chan call.Answer, shards)
 	for shard := range shards {
-		reply := e.ask(&call.FindReadable{OnShard: call.OnShard{To: shard}, Accounts: notFound.Unless})
+		reply := e.ask(&call.FindReadable{OnShard: call.OnShard{To: shard, Among: int(shards)}, Accounts: notFound.Unless})
 		go func() { answers <- <-reply }()
 	}
 	refusal := &domain.Problem{Reason: notFound.Reason, Message: notFound.Message}

@@ -30,6 +30,8 @@ type Feed struct {
 	ends   []uint64
 	// Idle says that the caller asked to wait, and has read the whole period.
 	Idle bool
+
+	sharding domain.Sharding
 }
 
 // A feedPage is the answer to a Feed.
@@ -38,8 +40,9 @@ type feedPage struct {
 	page *pb.PostingPage
 }
 
-func feedIn(in *pb.FeedRequest, shards int) (call.Request, *domain.Problem) {
-	f := &Feed{Feed: call.Feed{Limit: int(min(in.Limit, domain.MaxPage))}, Wait: in.Wait, Cursors: make([]uint64, shards), behind: make([]bool, shards)}
+func feedIn(in *pb.FeedRequest, t *domain.Topology) (call.Request, *domain.Problem) {
+	shards := t.Shards()
+	f := &Feed{sharding: t.Sharding(), Feed: call.Feed{Limit: int(min(in.Limit, domain.MaxPage))}, Wait: in.Wait, Cursors: make([]uint64, shards), behind: make([]bool, shards)}
 	if f.Limit == 0 {
 		f.Limit = domain.MaxPage
 	}
@@ -48,7 +51,7 @@ func feedIn(in *pb.FeedRequest, shards int) (call.Request, *domain.Problem) {
 	}
 	b, err := base64.RawURLEncoding.DecodeString(in.Cursor)
 	var numbers []uint64
-	for err == nil && len(b) > 0 && len(numbers) < 2*shards+3 {
+	for err == nil && len(b) > 0 && len(numbers) < 2*t.ListedShards()+3 {
 		number, size := binary.Uvarint(b)
 		if size <= 0 {
 			break
@@ -56,19 +59,26 @@ func feedIn(in *pb.FeedRequest, shards int) (call.Request, *domain.Problem) {
 		numbers = append(numbers, number)
 		b = b[size:]
 	}
-	whole := len(numbers) == shards+2 && numbers[0] == feedCursor
-	ofPeriod := len(numbers) == 2*shards+3 && numbers[0] == periodCursor
-	if len(b) > 0 || !whole && !ofPeriod || numbers[1] >= uint64(shards) {
+	// A cursor from before a split lacks the later shards. Each is read from its birth, and has nothing of a period that was settled by then.
+	ofPeriod := len(numbers)%2 == 1 && numbers[0] == periodCursor
+	had := len(numbers) - 2
+	if ofPeriod {
+		had /= 2
+	}
+	switch {
+	case len(b) > 0 || had < f.sharding.Founded || had > t.ListedShards() || !ofPeriod && numbers[0] != feedCursor || numbers[1] >= uint64(had):
 		return nil, badCursor()
+	case had > shards:
+		return nil, unheardSplit()
 	}
 	f.first = int(numbers[1])
-	for shard, number := range numbers[2 : shards+2] {
+	for shard, number := range numbers[2 : had+2] {
 		f.Cursors[shard] = number / 2
 		f.behind[shard] = number%2 == 1
 	}
 	if ofPeriod {
-		f.period = domain.Period(numbers[shards+2])
-		f.ends = numbers[shards+3:]
+		f.period = domain.Period(numbers[had+2])
+		f.ends = append(numbers[had+3:], make([]uint64, shards-had)...)
 		f.Idle = f.Wait
 		for shard := range shards {
 			f.Idle = f.Idle && f.Ended(shard)
@@ -80,6 +90,10 @@ func feedIn(in *pb.FeedRequest, shards int) (call.Request, *domain.Problem) {
 
 func badCursor() *domain.Problem {
 	return domain.Refuse(domain.Malformed, "this is not a cursor of this call and cluster: send the last page's unchanged, or none to begin again")
+}
+
+func unheardSplit() *domain.Problem {
+	return domain.Refuse(domain.Unavailable, "this cursor is from after a split that this server has yet to hear of: ask again")
 }
 
 func (f *Feed) cursor() string {
@@ -120,7 +134,11 @@ func (f *Feed) Part(shard domain.ShardID, asked []domain.ShardID) call.Request {
 	} else if f.behind[shard] {
 		limit = (f.Limit - (len(asked) - behind)) / behind
 	}
-	return &call.Feed{OnShard: call.OnShard{To: shard}, Cursor: f.Cursors[shard], Limit: max(limit, 1)}
+	part := &call.Feed{OnShard: call.OnShard{To: shard, Among: len(f.Cursors)}, Cursor: f.Cursors[shard], Limit: max(limit, 1)}
+	if int(shard) >= f.sharding.Founded {
+		part.ParentsCursor = f.Cursors[f.sharding.ParentOf(shard)]
+	}
+	return part
 }
 
 // Unmoved returns the answer of a shard that has nothing to read.

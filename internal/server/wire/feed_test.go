@@ -21,7 +21,7 @@ func TestAFeedsPagesAreFullWhenOnlyOneShardHasMore(t *testing.T) {
 
 	read, pages := 0, 0
 	for page := (&pb.PostingPage{More: true}); page.More; pages++ {
-		request, problem := feedIn(&pb.FeedRequest{Cursor: page.Cursor}, len(shards))
+		request, problem := feedIn(&pb.FeedRequest{Cursor: page.Cursor}, domain.Unreplicated(len(shards)))
 		if problem != nil {
 			t.Fatal(problem)
 		}

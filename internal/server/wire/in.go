@@ -135,7 +135,7 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 	case *pb.StatementRequest:
 		return statementIn(m)
 	case *pb.FeedRequest:
-		return feedIn(m, t.Shards())
+		return feedIn(m, t.Fixed())
 	case *pb.GetSettlementRequest:
 		return &call.GetSettlement{Period: domain.Period(m.Period), Member: domain.MemberID(m.Member), From: domain.MemberID(m.FromMember)}, nil
 

@@ -21,7 +21,7 @@ func TestAPeriodIsGivenOnlyOnceEveryShardHasSettledIt(t *testing.T) {
 func TestAPeriodsFeedBeginsAndEndsWithThePeriod(t *testing.T) {
 	share := &domain.Settlement{Open: 9, Settled: 8, PeriodSummary: domain.PeriodSummary{After: 1000, Through: 1002}}
 	page := AnswerOut(MergeSettlements(5, []call.Answer{share})).(*pb.Settlement)
-	request, _ := feedIn(&pb.FeedRequest{Cursor: page.FeedCursor}, 1)
+	request, _ := feedIn(&pb.FeedRequest{Cursor: page.FeedCursor}, domain.Unreplicated(1))
 	feed := request.(*Feed)
 	if !slices.Equal(feed.Cursors, []uint64{1000}) {
 		t.Fatalf("it begins after %v", feed.Cursors)

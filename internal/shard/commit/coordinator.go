@@ -368,9 +368,9 @@ func (c *Coordinator) PrepareRejected(m *PrepareRejected) {
 	c.rejected(c.open.get(m.ID), m.Reason, m.Account)
 }
 
-// prepared counts a participant's yes.
+// prepared counts a participant's yes. One that was on its way at a split comes from both halves, and must not authorise twice.
 func (c *Coordinator) prepared(p *Payment, part items) {
-	if c.undecided(p) {
+	if c.undecided(p) && part&^p.prepared != 0 {
 		p.prepared |= part
 		c.advance(p)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 // An owed is a decision that is still in an outbox.
@@ -59,6 +60,9 @@ func (c *Coordinator) decision(p *Payment, shard domain.ShardID, part items) *De
 // applied the decision. The coordinator's own part is applied before anyone
 // else's, so only a third shard can be behind.
 func (c *Coordinator) keepsPins(p *Payment, shard domain.ShardID, part items) bool {
+	if c.Version >= version.Second {
+		return p.State == domain.Committed && c.mayOvertake(p, part&p.fences())
+	}
 	return p.State == domain.Committed && part&p.fences() != 0 &&
 		slices.ContainsFunc(p.shards(), func(other domain.ShardID) bool { return other != shard && other != c.Self })
 }

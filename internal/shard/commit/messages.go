@@ -58,7 +58,7 @@ type Env struct {
 type Message interface{ codec.Value }
 
 // Messages codes any message.
-var Messages = codec.NewUnion[Message](&Prepare{}, &Decision{}, &Settled{}, &Prepared{}, &PrepareRejected{}, &Closing{}, &Cleared{}, &PeriodClosed{}, &GapPassed{})
+var Messages = codec.NewUnion[Message](&Prepare{}, &Decision{}, &Settled{}, &Prepared{}, &PrepareRejected{}, &Closing{}, &Cleared{}, &PeriodClosed{}, &GapPassed{}, &Grown{})
 
 // From coordinator to participant.
 type (

@@ -40,6 +40,8 @@ type Participant struct {
 	pins    map[domain.Token][]*part
 	blocked map[domain.AccountID][]*part
 	ties    quota.Tally[domain.MemberID] // the entries of both, by proposing member; see maxTies
+
+	halves []*part // only during a split
 }
 
 // A part is one Prepare and how far it has come.
@@ -77,22 +79,30 @@ func LoadParticipant(c *Coordinator, dirty *rows.DirtySet, accounts *ledger.Ledg
 		pins: map[domain.Token][]*part{}, blocked: map[domain.AccountID][]*part{}}
 	dirty.Get(participantKey, s)
 	rows.Load(dirty.Disk(), rows.Parts, func(p *part) {
-		p.payment = c.FindOpen(p.ID)
-		s.track(p)
+		s.retrack(p)
 		for i, leg := range p.Legs {
 			if p.held.has(i) {
 				p.accounts[i] = accounts.Restore(leg)
-			} else if p.waiting.has(i) {
-				tie(s, s.blocked, leg.Account, p)
-			}
-		}
-		for i, fence := range p.Fences {
-			if p.pinned.has(i) {
-				tie(s, s.pins, fence.Token, p)
 			}
 		}
 	})
 	return s
+}
+
+// retrack lists a part that has been loaded or split. They must come in order of arrival.
+func (s *Participant) retrack(p *part) {
+	p.payment = s.coordinator.FindOpen(p.ID)
+	s.track(p)
+	for i, leg := range p.Legs {
+		if p.waiting.has(i) {
+			tie(s, s.blocked, leg.Account, p)
+		}
+	}
+	for i, fence := range p.Fences {
+		if p.pinned.has(i) {
+			tie(s, s.pins, fence.Token, p)
+		}
+	}
 }
 
 // Checkpoint gives w the counter. The dirty set has the rest.
@@ -244,7 +254,7 @@ func (s *Participant) finish(m *Decision, first *part, period domain.Period) (ke
 		p.held, p.waiting = 0, 0
 		s.dirty.Touch(p)
 	}
-	return m.KeepPins
+	return m.KeepPins && first.pinsAny()
 }
 
 // Settled forgets another shard's finished payment.

@@ -137,14 +137,19 @@ func (p *Payment) Fields(c *codec.Coder) {
 	codec.Int(c, &p.leaptBefore)
 }
 
-func (p *Payment) derive(topology *domain.Topology) *Payment {
-	parties, shards := p.Terms.PartiesIn(p.inline.parties[:]), p.inline.shards[:0]
+// locate appends the shard of each item.
+func (p *Payment) locate(topology *domain.Topology, shards []domain.ShardID) []domain.ShardID {
 	for _, leg := range p.Terms.Legs {
 		shards = append(shards, topology.ShardOfAccount(leg.Account))
 	}
 	for _, fence := range p.Terms.Fences {
 		shards = append(shards, topology.ShardOfResource(fence.Resource))
 	}
+	return shards
+}
+
+func (p *Payment) derive(topology *domain.Topology) *Payment {
+	parties, shards := p.Terms.PartiesIn(p.inline.parties[:]), p.locate(topology, p.inline.shards[:0])
 	if len(parties) > len(p.inline.parties) || len(shards) > len(p.inline.shards) {
 		p.long = &lists{parties, shards, make([]invitation, len(parties)-1)}
 	}

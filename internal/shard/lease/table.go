@@ -151,8 +151,12 @@ func (t *Table) admit(c *claim) {
 }
 
 func (t *Table) forget(c *claim) {
-	delete(t.claims, c.claimKey)
 	t.serials.retire(c.terminal, c.serial)
+	t.uncount(c)
+}
+
+func (t *Table) uncount(c *claim) {
+	delete(t.claims, c.claimKey)
 	t.byTerminal.Add(c.terminal, -1)
 	t.byMember.Add(c.terminal.Member(), -1)
 	t.timers.Stop(c)

@@ -98,8 +98,9 @@ func Load(dirty *rows.DirtySet) *Ledger {
 	dirty.Get(accountPagesKey, &l.accountPages)
 	l.postings.load(dirty)
 	dirty.Get(periodsKey, &l.periods)
+	dirty.Get(sweepKey, &l.sweep)
 	var older, newer []change
-	first, end := (l.postings.count-l.postings.behind(pagesOn(dirty.Disk())))/pageSize, l.postings.count/pageSize
+	first, end := (l.postings.count-l.postings.behind(l.stalestPages(pagesOn(dirty.Disk()))))/pageSize, l.postings.count/pageSize
 	middle := (first + end) / 2
 	rows.ReadTogether(dirty.Disk(),
 		l.loadAccounts,

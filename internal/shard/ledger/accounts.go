@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
@@ -91,6 +92,38 @@ func (s *accounts) find(id domain.AccountID) *account {
 	return a
 }
 
+// again returns an account that has been found before. A sweep may have moved it since.
+func (s *accounts) again(ref Ref, id domain.AccountID) *account {
+	if int(ref) < s.count && s.at(int(ref)).id == id {
+		return s.at(int(ref))
+	}
+	return s.find(id)
+}
+
+// slotOf returns where the index has a place.
+func (s *accounts) slotOf(place int) int {
+	i := s.home(hashOf(s.at(place).id))
+	for s.index[i].place != uint32(place+1) {
+		i = (i + 1) & (len(s.index) - 1)
+	}
+	return i
+}
+
+// remove gives an account's place to the last one.
+func (s *accounts) remove(place int) {
+	hole, last, wrap := s.slotOf(place), s.count-1, len(s.index)-1
+	s.index[s.slotOf(last)].place = uint32(place + 1)
+	s.index[hole] = indexSlot{}
+	for i := (hole + 1) & wrap; s.index[i].place != 0; i = (i + 1) & wrap { // these may have been put beyond it
+		slot := s.index[i]
+		s.index[i] = indexSlot{}
+		s.insert(slot)
+	}
+	*s.at(place) = *s.at(last)
+	s.count = last
+	s.blocks = slices.Delete(s.blocks, (s.count+blockSize-1)/blockSize, len(s.blocks))
+}
+
 func (s *accounts) add(a account) (place int) {
 	if 4*s.count >= 3*len(s.index) {
 		old := s.index
@@ -153,7 +186,7 @@ func (s *accounts) Warm(ids []domain.AccountID, found []Ref) {
 		sum += uint64(s.index[s.home(hashOf(id))].place)
 	}
 	for _, ref := range found {
-		sum += s.at(int(ref)).warm()
+		sum += s.at(min(int(ref), s.count-1)).warm()
 	}
 	s.likely = s.likely[:0]
 	for _, id := range ids {

@@ -139,9 +139,14 @@ func (l *Ledger) RepeatClosings(await int) (accounts []*domain.Account) {
 }
 
 // Cleared notes that another shard has answered a closing. The account may have been opened again meanwhile.
-func (l *Ledger) Cleared(id domain.AccountID) {
+func (l *Ledger) Cleared(id domain.AccountID) { l.await(id, -1) }
+
+// AwaitAnother has a closing wait for one more answer.
+func (l *Ledger) AwaitAnother(id domain.AccountID) { l.await(id, 1) }
+
+func (l *Ledger) await(id domain.AccountID, more int32) {
 	row := l.controlRow(l.find(id))
-	row.Awaited--
+	row.Awaited += uint32(more)
 	l.dirty.Put(rows.Controls.Key(uint64(id)), &row)
 }
 

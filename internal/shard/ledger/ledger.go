@@ -11,8 +11,8 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
-// A Ledger is a shard's accounts and postings. Accounts are never removed, even
-// when they are closed, and never change currency.
+// A Ledger is a shard's accounts and postings. Accounts never change currency, and
+// are removed only when a split has given them away, not when they are closed.
 type Ledger struct {
 	dirty *rows.DirtySet
 	accounts
@@ -21,6 +21,7 @@ type Ledger struct {
 	postings     postings
 	opened       int // since the last checkpoint
 	periods      periods
+	sweep        sweep
 }
 
 // Opened returns how many accounts have been opened since the last checkpoint.
@@ -103,7 +104,7 @@ func (l *Ledger) Account(id domain.AccountID) *domain.Account {
 const maxListed = 16_384
 
 // List returns a page of the accounts that a member may use, or of all if it is zero. It begins after so many of the
-// ledger's accounts, and says how many it has passed. Accounts keep their places, so pages miss none and repeat none.
+// ledger's accounts, and says how many it has passed. Between sweeps accounts keep their places, so pages miss none and repeat none.
 func (l *Ledger) List(member domain.MemberID, after uint64) (accounts []domain.Account, passed int) {
 	passed = int(min(after, uint64(l.count)))
 	for end := min(passed+maxListed, l.count); passed < end && len(accounts) < domain.MaxPage; passed++ {
@@ -174,7 +175,7 @@ func (l *Ledger) Restore(leg domain.Leg) Ref {
 }
 
 // Abort undoes a prepared leg.
-func (l *Ledger) Abort(account Ref, leg domain.Leg) { l.at(int(account)).reserve(leg, -1) }
+func (l *Ledger) Abort(account Ref, leg domain.Leg) { l.again(account, leg.Account).reserve(leg, -1) }
 
 // A Cause is what a payment's postings say of it.
 type Cause struct {
@@ -187,7 +188,7 @@ type Cause struct {
 
 // Commit finishes a prepared leg: it moves an amount, which is all of the leg's or part of it, and appends the posting.
 func (l *Ledger) Commit(account Ref, leg domain.Leg, amount int64, cause *Cause) {
-	a := l.at(int(account))
+	a := l.again(account, leg.Account)
 	a.reserve(leg, -1)
 	l.post(a, amount, cause)
 }

@@ -71,13 +71,14 @@ func (l *Ledger) LastSettled() domain.Period { return l.periods.settled }
 // NoteRestore marks the open period, after a restore or an accepted loss. One that is still closed here has lost none of this shard's payments.
 func (l *Ledger) NoteRestore() { l.periods.restoredIn = l.OpenPeriod() }
 
-// ClosePeriod closes the open period, and opens the next. It passes over every account.
-func (l *Ledger) ClosePeriod(at domain.WallTime) {
-	var totals []domain.NetPosition
+func (a *account) gained() domain.Sum { return a.balance.Minus(domain.SumOf(a.Opening)) }
+
+// totals passes over every account.
+func (l *Ledger) totals() (totals []domain.NetPosition) {
 	places := map[uint64]int{} // in totals, by owner and currency
 	for place := range l.count {
 		a := l.at(place)
-		gained := a.balance.Minus(domain.SumOf(a.Opening))
+		gained := a.gained()
 		if gained == (domain.Sum{}) {
 			continue
 		}
@@ -90,8 +91,14 @@ func (l *Ledger) ClosePeriod(at domain.WallTime) {
 		}
 		totals[i].Net = totals[i].Net.Plus(gained)
 	}
+	return totals
+}
+
+// ClosePeriod closes the open period, and opens the next.
+func (l *Ledger) ClosePeriod(at domain.WallTime) {
+	l.forgetSweptGains()
 	summary := domain.PeriodSummary{Closed: at, After: l.periods.begunAfter, Restored: l.periods.restoredIn == l.OpenPeriod()}
-	l.periods.closed = append(l.periods.closed, closedPeriod{summary, totals})
+	l.periods.closed = append(l.periods.closed, closedPeriod{summary, l.totals()})
 	l.periods.begunAfter = l.postings.count
 }
 
@@ -114,10 +121,7 @@ func (l *Ledger) SettlePeriod() {
 	l.dirty.Get(settledTotalsKey, &before)
 	totals := domain.Netted(closed.totals)
 	l.dirty.Put(settledTotalsKey, &totals)
-	for _, p := range before {
-		p.Net = domain.Sum{}.Minus(p.Net)
-		totals = append(totals, p)
-	}
+	totals = appendNegated(totals, before)
 
 	row := SettledPeriod{PeriodSummary: closed.PeriodSummary}
 	row.Through = l.postings.count
@@ -132,6 +136,14 @@ func (l *Ledger) SettlePeriod() {
 		rest = rest[size:]
 	}
 	l.dirty.Put(rows.Periods.Key(number), &row)
+}
+
+func appendNegated(to, positions []domain.NetPosition) []domain.NetPosition {
+	for _, p := range positions {
+		p.Net = domain.Sum{}.Minus(p.Net)
+		to = append(to, p)
+	}
+	return to
 }
 
 // Settlement reads a period's positions: those of one member or, if that is zero, a page that begins with another.

@@ -156,7 +156,7 @@ func (l *Ledger) LastPosting(id domain.AccountID) uint64 { return l.find(id).las
 // Sealable returns the last posting that may be sealed, of those through a number. Load needs those that
 // the accounts' pages may lack, and they stay in the live state.
 func (l *Ledger) Sealable(through uint64) uint64 {
-	through = min(through, l.postings.count-l.postings.behind(l.accountPageCount()))
+	through = min(through, l.postings.count-l.postings.behind(l.stalestPages(l.accountPageCount())))
 	return max(through-through%BlockSize, l.postings.sealed)
 }
 

@@ -173,6 +173,16 @@ func (l *Ends) Checkpoint(w rows.Writer) {
 	}
 }
 
+// Clone gives a new shard a copy of both links with its parent, with all that is on its way.
+func (l *Ends) Clone(parent domain.ShardID) {
+	e := l.ends[parent]
+	e.outbox = slices.Clone(e.outbox)
+	e.bodies = nil
+	e.savedFrom = e.trimmed
+	e.savedThrough = e.trimmed
+	l.ends = append(l.ends, e)
+}
+
 // Send queues a copy of a message and returns its number.
 func (l *Ends) Send(to domain.ShardID, body []byte, now domain.LeaseTime) uint64 {
 	e := &l.ends[to]

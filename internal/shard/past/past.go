@@ -34,6 +34,7 @@ type Segments interface {
 type Reader struct {
 	Shard    domain.ShardID
 	Topology *domain.Topology
+	Lineage  shard.Lineage
 	// Recent must have been taken before Rows, which must not change while they are read.
 	Recent ledger.Recent
 	Rows   rows.Disk
@@ -69,7 +70,7 @@ func (r *Reader) Answer(c call.Call, h *call.InHistory) (call.Answer, error) {
 		return r.feed(c.Caller.Member(), request, h.Through, h.Life)
 	case *call.ListActs:
 		after, _ := request.Place(h.Life) // the leader has checked its life
-		return r.acts(after, h.Acts, h.Life)
+		return r.acts(max(after, r.Lineage.Birth().Acts[call.ByMembers]), h.Acts, h.Life)
 	}
 	id, ok := call.PaymentOf(c.Request)
 	if !ok {

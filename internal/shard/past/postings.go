@@ -65,7 +65,7 @@ func (f *feed) wants(owner domain.MemberID) bool { return f.owner == 0 || f.owne
 // feed reads from the segments, then the rows, and then memory.
 func (r *Reader) feed(owner domain.MemberID, request *call.Feed, through uint64, life domain.Generation) (call.Answer, error) {
 	_, after := domain.SplitCursor(request.Cursor)
-	f := &feed{Postings: domain.Postings{Shard: r.Shard, Cursor: after}, owner: owner, limit: request.Limit}
+	f := &feed{Postings: domain.Postings{Shard: r.Shard, Cursor: max(after, r.Lineage.Birth().Postings)}, owner: owner, limit: request.Limit}
 	segments, spans := 0, 0
 	for f.Cursor < through && f.room() > 0 && segments < maxSegments && spans < max(minSpans, f.limit) {
 		var err error

@@ -64,6 +64,11 @@ func (r *Reader) statement(request *call.Statement, last uint64, life domain.Gen
 		if posting.Account != request.Account && request.From == 0 && request.Until == 0 {
 			return notItsCursor(request.Account), nil
 		}
+		maker := r.Lineage.Maker(r.Shard, posting.Number)
+		if maker != s.Shard && len(s.Postings.Postings) > 0 { // a page names one shard, and no split changes a posting's
+			break
+		}
+		s.Shard = maker
 		s.pass(posting)
 	}
 	s.More = s.Cursor != 0

@@ -83,10 +83,7 @@ func Load(t T, disks []rows.Memory) *Cluster {
 	}
 	c := &Cluster{Version: version.This.Newest, Topology: domain.NewTopology(ids), Delayed: map[Link]bool{}, t: t}
 	for _, id := range ids {
-		r := &replicas{steadyDisk: maps.Clone(disks[id]), restlessDisk: maps.Clone(disks[id])}
-		r.steady = shard.Load(id, c.Topology, r.steadyDisk)
-		r.restless = shard.Load(id, c.Topology, r.restlessDisk)
-		c.shards = append(c.shards, r)
+		r := c.add(disks[id])
 		c.Now = domain.Stamp{Lease: max(c.Now.Lease, r.steady.Now.Lease), Wall: max(c.Now.Wall, r.steady.Now.Wall)}
 	}
 	return c
@@ -171,7 +168,7 @@ func (c *Cluster) fromHistory(id domain.ShardID, k call.Call, answer call.Answer
 	}
 	r := c.shards[id]
 	ask := func(s *shard.Shard) shard.Result {
-		reader := past.Reader{Shard: id, Topology: c.Topology, Recent: s.Ledger.Recent(), Rows: r.restlessDisk}
+		reader := past.Reader{Shard: id, Topology: c.Topology, Lineage: s.Lineage(), Recent: s.Ledger.Recent(), Rows: r.restlessDisk}
 		answer, err := reader.Answer(k, h)
 		if err != nil {
 			c.t.Fatalf("shard %d's history: %v", id, err)
@@ -263,6 +260,12 @@ func differences(a, b rows.Memory) (text string) {
 func (c *Cluster) Deliver(l Link) bool {
 	c.t.Helper()
 	from, to := c.Shard(l.From).Ends, c.Shard(l.To).Ends
+	if int(l.To) >= c.Shard(l.From).Topology.Shards() {
+		return false
+	}
+	if shards := c.Shard(l.From).Topology.Shards(); shards > c.Shard(l.To).Topology.Shards() {
+		c.Apply(l.To, shard.Entry{Split: &shard.Split{Shards: shards}})
+	}
 	first, last := from.Trimmed(l.To)+1, from.Last(l.To)
 	if last == to.Applied(l.From) && from.Applied(l.To) == to.Trimmed(l.From) {
 		return false
@@ -287,6 +290,29 @@ func (c *Cluster) Flow() {
 			}
 		}
 	}
+}
+
+// Split splits the next shard. Each of the others takes that in when a link first brings it a later message.
+func (c *Cluster) Split() {
+	c.t.Helper()
+	sharding := c.Topology.Sharding()
+	id := domain.ShardID(sharding.Count)
+	parent := sharding.ParentOf(id)
+	c.Apply(parent, shard.Entry{Split: &shard.Split{Shards: sharding.Count}})
+	sharding.Count++
+	c.Topology = c.Topology.At(sharding)
+	c.add(c.shards[parent].restlessDisk)
+	c.Apply(parent, *c.Shard(parent).NextSplit(0))
+	c.Apply(id, *c.Shard(id).NextSplit(0))
+}
+
+func (c *Cluster) add(disk rows.Memory) *replicas {
+	id := domain.ShardID(len(c.shards))
+	r := &replicas{steadyDisk: maps.Clone(disk), restlessDisk: maps.Clone(disk)}
+	r.steady = shard.Load(id, c.Topology, r.steadyDisk)
+	r.restless = shard.Load(id, c.Topology, r.restlessDisk)
+	c.shards = append(c.shards, r)
+	return r
 }
 
 // Advance moves both clocks, and gives every shard an entry.
