@@ -60,14 +60,23 @@ func (s *story) measureProcessors(of func(id domain.MachineID, leads int) peer.P
 }
 
 func TestLeadersStayTogetherThroughTheLossOfTheirMachineAndItsReturn(t *testing.T) {
-	t.Parallel()
-	s := gatheredStory(t, 4)
-	s.server(2).powerOff()
-	s.within(time.Second, "the next machine leads every shard", func() bool { return s.ledOn(3) == 4 })
-	s.server(2).start()
-	s.throughout(5*time.Second, "a machine that was lately down leads nothing", func() bool { return s.ledOn(2) == 0 })
-	s.within(time.Minute, "they are back", func() bool { return s.ledOn(2) == 4 })
-	s.end()
+	for how, lose := range map[string]func(*story, *server) (regain func()){
+		"power":   func(_ *story, host *server) func() { host.powerOff(); return host.start },
+		"network": func(s *story, host *server) func() { return s.network.isolate(host) },
+	} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			s := gatheredStory(t, 4)
+			s.runFor(20 * time.Second) // until no machine has only just started
+			regain := lose(s, s.server(2))
+			s.within(time.Second, "the next machine leads every shard", func() bool { return s.ledOn(3) == 4 })
+			s.runFor(time.Second)
+			regain()
+			s.throughout(19*time.Second, "a machine that was lately lost leads nothing", func() bool { return s.ledOn(2) == 0 })
+			s.within(2*time.Minute, "they are back", func() bool { return s.ledOn(2) == 4 })
+			s.end()
+		})
+	}
 }
 
 func TestACrowdedMachineKeepsOnlyTheLeadersThatItHasTimeFor(t *testing.T) {

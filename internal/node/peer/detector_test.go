@@ -71,3 +71,17 @@ func TestAServerThatComesBackBlamesNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestAMachineThatWasFrozenAsksForNoLeadForAWhile(t *testing.T) {
+	n := newNetwork(t)
+	absent := func() bool { return n.meshes[2].ReplicaHealth(1).Absent }
+	n.run(absentAtFirst + 2*time.Second)
+	if absent() {
+		t.Fatal("it is absent long after its start")
+	}
+	n.now += 2 * silence
+	n.run(absentAtFirst - time.Second)
+	if !absent() {
+		t.Error("it is not absent")
+	}
+}

@@ -12,7 +12,7 @@ import (
 // copyLasts is how long after its last request a copy still has a share of its path.
 const copyLasts = 2 * time.Second
 
-// A replica that has just started may well stop again, so it is Absent for absentAtFirst.
+// A replica that has just started, or whose machine was frozen or cut off, may well fail again. So it is Absent for absentAtFirst.
 const absentAtFirst = 20 * time.Second
 
 // A Port is the mesh as one replica uses it. What it sends names that replica. It is safe for concurrent use.
@@ -119,6 +119,9 @@ func (p *Port) measure(now, elapsed time.Duration) (darker bool) {
 	r.Sync = remember(r.Sync, time.Duration(p.sync.Load()), elapsed)
 	r.Round = p.Working.read(now)
 	r.Writing = p.writing.read(now)
+	if mates := p.topology.Mates(p.self); elapsed >= silence || len(mates) > 1 && !slices.ContainsFunc(mates, func(id domain.MachineID) bool { return counts(&p.path(id).good, now) }) {
+		p.absentUntil = max(p.absentUntil, now+absentAtFirst)
+	}
 	r.Absent = now < p.absentUntil
 	r.Applying = p.Applying.read(now)
 	r.DarkReplicas = 0

@@ -80,5 +80,5 @@ func (c *Config) shorten() *written {
 
 // onePerServer reports whether each replica has a server's number and folder.
 func (c *Config) onePerServer() bool {
-	return !slices.ContainsFunc(c.Replicas, func(r Replica) bool { return r != shortServer{c.Server(r.Machine), r.Shard}.replica() })
+	return !slices.ContainsFunc(c.Replicas, func(r Replica) bool { return r != shortServer{Server{ID: r.Machine}, r.Shard}.replica() })
 }

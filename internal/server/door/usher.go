@@ -144,7 +144,7 @@ func (u *usher) otherDoors() (others []place) {
 func (u *usher) assess(others []place, now time.Duration) place {
 	d, c := u.door, &u.door.counts
 	requests, takeOvers := c.requests.Load(), c.takeOvers.Load()
-	if takeOvers != u.takeOvers || d.reach.Load() != nil {
+	if takeOvers != u.takeOvers || d.reach.Load() != nil || now-u.planAt >= planEvery { // the last is a pause of its own
 		u.calmAt = now + calmAfter
 	}
 	health, _ := u.mesh.DoorHealth(d.Server)
