@@ -42,7 +42,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 |---|---|---|
 | [The baseline](baseline.md) | What later versions are measured against | |
 | [Skipping prepares](skipping-prepares.md) | Not asking about a credit that cannot be refused | Always asking |
-| [Early invitations](early-invitations.md) | Inviting once the terms are logged | 3 ms, which broke a promise |
+| [Early invitations](early-invitations.md) | Inviting once the terms are logged, and previews that bind nobody | 3 ms, which broke a promise |
 | [Wake-ups, batching and packets](wake-ups.md) | A batch interval of 2 ms; doors straight to leaders | Other intervals; sharing the links' packets; gateways that route by shard |
 | [Reading at a poll interval](poll-interval.md) | One goroutine reads every connection | A goroutine for each; rationed threads |
 | [The worst ten seconds](stalls.md) | Silent paths and CPU steal, found by watching each machine | Three wrong guesses about the servers |
@@ -50,6 +50,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Which payer anchors](anchors.md) | The one who signs later | The first |
 | [A second path](second-paths.md) | Acknowledged packets, copied through a relay when late; clients that swap their two streams | Shorter timeouts; more pings; a second copy of each call |
 | [Which replica should lead](fitness.md) | The median round trip and a sync, with a memory | Steal time and slow syncs; judging one's mates |
+| [Where leaders gather](gathering.md) | One order of machines, left only for fitness or processor time | Spreading them evenly; a fixed number on each |
 | [Machines, replicas and doors](machines.md) | One path for each pair of machines, paced; reports; one file for a machine's witness | A process for each replica; routing through leaders; passing pointers within a machine |
 | [From 4 shards to 64](scale.md) | What limits a large cluster | A grid of leaders |
 | [Storage](storage.md) | Segment files for the log; accounts in pages | Pebble for the log; a row for each account |
@@ -100,7 +101,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [A voter that has moved](returning-sites.md) | Inviting it at every door that reports it | Only the newest door |
 | [An idle client that no standby can warn](idle-clients.md) | Keepalives 10 s apart, and probes at random times | Keepalives 30 s apart; a new standby at once |
 | [After a blackout](blackout.md) | Cheaper handshakes, a faster start, and short attempts to connect | Shorter pauses; opening the door before the shard is loaded |
-| [Going home](going-home.md) | A client returns to its first server after a fault | Doors that send their surplus away; a new random server |
+| [Which door a terminal uses](going-home.md) | A client returns to its home, and doors give it another | Weights for clients to draw by; take-overs for slowness |
 | [Everyone reconnects at once](reconnecting.md) | Clients that expect a queue, and doors that finish their handshakes | A fix at one end only |
 | [A shard that is down](outages.md) | Retry hints that grow; clients that stay with their server | Holding back as for overload |
 | [The Go client's errors](client-errors.md) | An abort is a result | An abort is an error |

@@ -14,3 +14,11 @@
 **Why it lost** (removed in `83cc11a`). A proposer that sends two sets of terms under one id had both shown to voters, though one was then refused. "Refused" must mean no effect, and the history
 checker said so. That could be patched, but the deeper fault cannot: if the leader dies in that round and the proposer vanishes, a voter has said yes, and perhaps prepared its own database, for a payment
 that no shard has heard of. "Not found" is not final, and only the proposer may make it so. That is a party left in doubt, which is the one thing that Tollgate is for preventing. Under 3 ms does not buy it.
+
+## Previews
+
+A voter that asks is now shown the terms at that same moment, without their digest. It may think, but cannot vote, and is told to hold nothing. So neither fault arises: a refused proposal has bound nobody.
+The leader first checks all that the proposal will be checked for, so a voter's list of inviters covers previews too. Our clients hand the result to the vote only if the invitation has the very same terms.
+A whole member gets none, since its gateway is chosen later.
+
+With sites 20 ms apart and voters that think for 20 to 80 ms, the simulator's p50 fell from 68 ms to 47, and its p99 from 71 to 67 (`7aff1a7a`). It costs one more message for each vote, so it is off by default, and `bench --previews` marks its figures.

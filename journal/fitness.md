@@ -15,7 +15,7 @@ On 48 machines a leader went dark for a second, lost its place, and was handed i
 
 On 12 machines, with 5% of one site's packets lost, its two leaders had left within 2 and 7 s.
 
-**What it does not see.** Steal of 30 to 55% raised the delay only from about 6 ms to between 5 and 11, so such leaders mostly stay. To learn what that loses, we moved eight leaders by hand in a run at full size, seven of them from machines with over 35% steal to machines with under 15%.
+**What it did not see,** until [stolen time was added](gathering.md). Steal of 30 to 55% raised the delay only from about 6 ms to between 5 and 11, so such leaders mostly stay. To learn what that loses, we moved eight leaders by hand in a run at full size, seven of them from machines with over 35% steal to machines with under 15%.
 The leaders' p99 was 87 ms before, and 166 and 105 ms after. But all three replicas of the busiest shard were on bad hosts, so this shows no gain and does not rule one out.
 A follower that loses 5% of its packets is not found unfit either, since its paths to other servers are busy and recover at once. Its terminals rely on [resending sooner](second-paths.md).
 
@@ -23,7 +23,7 @@ A follower that loses 5% of its packets is not found unfit either, since its pat
 A path can be late only while it carries messages, so a leader is probably blamed for stalls that an idle follower does not notice. The handovers did no harm that we could measure: the p99 was 114 ms in the three seconds before one, 103 in its own, and 98 after.
 
 **Moving terminals by it lost** (in `24abe83`). A door told its standbys to take over from any door with a much longer round trip. On 48 busy machines, two doors shed 12,000 terminals and the p99 of the following seconds did not fall.
-After a site was lost, the remaining doors passed some 30,000 terminals among themselves, and those seconds had the run's worst waits outside its faults, up to 899 ms. Terminals now leave only a server that is dark, or that is slow to answer their own ping.
+After a site was lost, the remaining doors passed some 30,000 terminals among themselves, and those seconds had the run's worst waits outside its faults, up to 899 ms. They are now [sent a few at a time](going-home.md#doors-that-say-where-to-go), to doors that have room.
 
 **What we got wrong.** At first a lost site made innocent servers look unfit, because most of the leaders that they worked with were in it. Paths to a server that is known to be dark no longer count.
 And a replica that had just won an election handed over at once, so the doors told two leaders everything. It now stays for a second.
