@@ -47,6 +47,8 @@ file and the figures.`,
 	flags.IntVar(&options.Parts, "parts", 0, "processes to share the terminals (default: as few as will do)")
 	flags.DurationVar(&options.Check.ClockError, "clock-error", 0, "the most that two load machines' clocks differ (default 50ms)")
 	flags.BoolVar(&options.Followers, "followers", false, "connect terminals only to servers that do not lead")
+	flags.BoolVar(&options.Floor, "floor", true, "time a payment's bare trips and syncs too, and account for the rest of its wait")
+	flags.IntVar(&options.FloorPort, "floor-port", 0, "with --cluster, the floor needs tollgate floor beside each server, with this --port")
 	for _, ofFresh := range []string{"backups", "window", "machines", "doors"} {
 		cmd.MarkFlagsMutuallyExclusive("cluster", ofFresh)
 	}
@@ -63,6 +65,10 @@ file and the figures.`,
 		if err != nil {
 			return err
 		}
+		if options.FloorPort != 0 && options.Cluster == "" {
+			return errors.New("--floor-port needs --cluster")
+		}
+		options.Floor = options.Floor && (options.Cluster == "" || options.FloorPort != 0)
 		options.Log = cmd.ErrOrStderr()
 		cli.PastMistakes(cmd)
 		result, err := bench.Run(cmd.Context(), options)

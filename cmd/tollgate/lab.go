@@ -18,7 +18,7 @@ func init() { cobra.CheckErr(lossy.JoinFromEnv()) }
 func demoCommands() []*cobra.Command { return []*cobra.Command{demoCommand()} }
 
 func testingCommands() []*cobra.Command {
-	return []*cobra.Command{benchCommand(), drillCommand(), terminalCommand(), checkCommand(), scriptedCommand()}
+	return []*cobra.Command{benchCommand(), drillCommand(), terminalCommand(), floorCommand(), checkCommand(), scriptedCommand()}
 }
 
 func trialReleaseFlag(cmd *cobra.Command, o *server.Options) {

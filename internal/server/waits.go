@@ -15,6 +15,8 @@ func newRecorder(r *metrics.Registry) *trace.Recorder {
 	return recorder
 }
 
+func (s *server) TakeSamples() []trace.Sample { return s.node.Trace.TakeSamples() }
+
 func (s *server) slowPayments() (slow []*pb.SlowPayment) {
 	now := s.node.Clock.Now()
 	for _, p := range s.node.Trace.Slowest(now) {

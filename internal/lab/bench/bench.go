@@ -12,6 +12,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,6 +49,10 @@ type Options struct {
 	Followers bool
 	// Profiles is a folder for a CPU profile of each server and each local part.
 	Profiles string
+	// Floor has bare probes timed beside the payments, and both waits divided into stages.
+	Floor bool
+	// FloorPort is that of `tollgate floor` on the servers' machines; zero if the cluster is on this one.
+	FloorPort int
 	// Check is for the check of the history.
 	Check check.Options
 	// Faults, if set, is asked for Check.Faults when the history is complete.
@@ -70,6 +75,12 @@ type Load struct {
 	meter     *meter
 	clocks    clocks
 	profiling errgroup.Group
+
+	prober      *prober // nil unless the floor is timed
+	traces      traces
+	divided     []breakdown
+	tracing     sync.WaitGroup
+	stopTracing context.CancelFunc
 
 	began, origin time.Time
 	end           time.Duration // from origin
@@ -145,6 +156,12 @@ func (l *Load) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if l.options.Floor && l.plan.Payments.Rate.Peak() > 0 {
+		l.prober, err = l.newProber()
+		if err != nil {
+			return err
+		}
+	}
 	if err := l.openAccounts(ctx); err != nil {
 		return err
 	}
@@ -160,6 +177,12 @@ func (l *Load) start(ctx context.Context) (err error) {
 	l.meter = startMeter(ctx, l.target.Conns, l.origin)
 	if l.options.Profiles != "" {
 		l.profiling.Go(func() error { return l.profile(ctx) })
+	}
+	if l.prober != nil {
+		ctx, cancel := context.WithCancel(ctx)
+		l.stopTracing = cancel
+		l.tracing.Go(func() { l.probe(ctx) })
+		l.tracing.Go(func() { l.traces = l.fetchTraces(ctx) })
 	}
 	l.log("warming up for %v, then timing %v, with %d parts", l.plan.Warmup, l.plan.Duration, len(l.parts))
 	return l.sayToAll(load.StartOrder(l.origin))
@@ -207,6 +230,7 @@ func (l *Load) Finish(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	l.allowForClocks()
+	l.endTracing()
 	if err := l.eachPart(ctx, func(p *part) error { return p.dismiss(l.History()) }); err != nil {
 		return nil, err
 	}
@@ -215,6 +239,13 @@ func (l *Load) Finish(ctx context.Context) (*Result, error) {
 	}
 
 	return l.result(ctx)
+}
+
+func (l *Load) endTracing() {
+	if l.stopTracing != nil {
+		l.stopTracing()
+		l.tracing.Wait()
+	}
 }
 
 func (l *Load) settleAndCheck(ctx context.Context) (*check.Report, error) {
@@ -247,7 +278,7 @@ func (l *Load) result(ctx context.Context) (*Result, error) {
 		return err
 	})
 	group.Go(func() (err error) {
-		tally, err = newTally(l.plan, l.target.Config.Topology(), l.History(), l.end, l.options.Observe)
+		tally, err = newTally(l.plan, l.target.Config.Topology(), l.History(), l.end, l.observe)
 		if err == nil && l.options.Observed != nil {
 			l.options.Observed()
 		}
@@ -258,10 +289,23 @@ func (l *Load) result(ctx context.Context) (*Result, error) {
 	}
 	l.log("done")
 	result := newResult(tally, l.meter, report)
+	if l.prober != nil {
+		result.Floor = newFloor(l.divided, l.prober.probes, l.prober.lost)
+	}
 	text, err := l.plan.Text()
 	result.Workload = string(text)
 	result.Origin = l.origin
 	return result, err
+}
+
+// observe sees every timed payment.
+func (l *Load) observe(t Timed) {
+	if parts, known := l.traces.divide(t.Payment.Number, t.Wait, t.Late, t.Think); known && t.Clean && t.Committed {
+		l.divided = append(l.divided, parts)
+	}
+	if l.options.Observe != nil {
+		l.options.Observe(t)
+	}
 }
 
 // Close ends whatever still runs, and removes a temporary folder.
@@ -269,11 +313,16 @@ func (l *Load) Close() (err error) {
 	for _, p := range l.parts {
 		p.abandon()
 	}
+	l.endTracing()
+	if l.prober != nil {
+		err = l.prober.close()
+		l.prober = nil
+	}
 	if l.meter != nil {
 		l.meter.stop()
 	}
 	if l.target != nil {
-		err = l.target.Close()
+		err = errors.Join(err, l.target.Close())
 		l.target = nil
 	}
 	if l.temporary {

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -15,6 +16,7 @@ type meter struct {
 	gauges  []*gauge
 	cancel  context.CancelFunc
 	reading sync.WaitGroup
+	leaders sync.Map // the machine that last said that it led each shard
 }
 
 // A gauge follows one server.
@@ -55,12 +57,12 @@ func startMeter(ctx context.Context, conns []*grpc.ClientConn, origin time.Time)
 		m.gauges = append(m.gauges, g)
 		m.reading.Go(func() {
 			for second := int(time.Since(origin)/time.Second) - 1; ctx.Err() == nil; {
-				g.read(second)
+				m.read(g, second)
 				second = max(second+1, int(time.Since(origin)/time.Second))
 				select {
 				case <-time.After(time.Until(origin.Add(time.Duration(second) * time.Second))):
 				case <-ctx.Done():
-					g.read(second)
+					m.read(g, second)
 				}
 			}
 		})
@@ -75,12 +77,26 @@ func (m *meter) stop() {
 }
 
 // read leaves a gap if the server does not answer, since drills kill servers.
-func (g *gauge) read(second int) {
+func (m *meter) read(g *gauge, second int) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
-	if state, err := g.server.Describe(ctx, &pb.DescribeRequest{}); err == nil {
-		g.note(second, state.Metrics)
+	state, err := g.server.Describe(ctx, &pb.DescribeRequest{})
+	if err != nil {
+		return
 	}
+	g.note(second, state.Metrics)
+	for _, r := range state.Replicas {
+		if r.Role == "leader" {
+			m.leaders.Store(domain.ShardID(r.Shard), domain.MachineID(state.Server))
+		}
+	}
+}
+
+// leader returns zero if none has been seen.
+func (m *meter) leader(shard domain.ShardID) domain.MachineID {
+	seen, _ := m.leaders.Load(shard)
+	leader, _ := seen.(domain.MachineID)
+	return leader
 }
 
 func (g *gauge) note(second int, now map[string]int64) {

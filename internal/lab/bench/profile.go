@@ -11,46 +11,48 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
 // profile fetches a CPU profile of the timed part of the run, or of its first 30 s, from every server at once.
 func (l *Load) profile(ctx context.Context) error {
 	dir := l.options.Profiles
-	target := l.target
 	seconds := min(max(1, int(l.plan.Duration.Seconds())), 30)
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
 	time.Sleep(time.Until(l.origin))
-	transport := &http.Transport{TLSClientConfig: target.Operator.ClientTLS()}
-	defer transport.CloseIdleConnections()
 	var group errgroup.Group
-	for _, server := range target.Config.Present() {
+	for _, server := range l.target.Config.Present() {
 		group.Go(func() error {
-			url := fmt.Sprintf("https://%s/debug/pprof/profile?seconds=%d", server.Monitor, seconds)
-			return download(ctx, &http.Client{Transport: transport}, url, filepath.Join(dir, fmt.Sprintf("server-%d.pprof", server.ID)))
+			return l.fetch(ctx, server, fmt.Sprint("/debug/pprof/profile?seconds=", seconds), func(page io.Reader) error {
+				file, err := os.Create(filepath.Join(dir, fmt.Sprintf("server-%d.pprof", server.ID)))
+				if err != nil {
+					return err
+				}
+				_, err = io.Copy(file, page)
+				return errors.Join(err, file.Close())
+			})
 		})
 	}
 	return group.Wait()
 }
 
-func download(ctx context.Context, client *http.Client, url, path string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+// fetch reads a page of a server's monitor port, as an operator.
+func (l *Load) fetch(ctx context.Context, server clusterfile.Server, path string, read func(io.Reader) error) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+server.Monitor+path, nil)
 	if err != nil {
 		return err
 	}
-	response, err := client.Do(request)
+	transport := &http.Transport{TLSClientConfig: l.target.Operator.ClientTLS(), DisableKeepAlives: true}
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("get %s: %s", url, response.Status)
+		return fmt.Errorf("get %s: %s", request.URL, response.Status)
 	}
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(file, response.Body)
-	return errors.Join(err, file.Close())
+	return read(response.Body)
 }

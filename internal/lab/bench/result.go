@@ -43,9 +43,10 @@ type Figures struct {
 	CommittedPerS    float64 `json:"committed_per_s"`
 	CleanCommitShare float64 `json:"clean_commit_share"`
 	Waits
-	Worst10sP99MS float64 `json:"worst_10s_p99_ms"`
-	SendLagP99MS  float64 `json:"send_lag_p99_ms"`
-	SendLagMaxMS  float64 `json:"send_lag_max_ms"`
+	Worst10sP99MS     float64 `json:"worst_10s_p99_ms"`
+	MedianSecondP99MS float64 `json:"median_second_p99_ms"`
+	SendLagP99MS      float64 `json:"send_lag_p99_ms"`
+	SendLagMaxMS      float64 `json:"send_lag_max_ms"`
 
 	ServerCPUUSPerCommit      float64 `json:"server_cpu_us_per_commit"`
 	PacketsPerCommit          float64 `json:"packets_per_commit"`
@@ -71,6 +72,7 @@ type Figures struct {
 	// Lies counts what misbehaving terminals really did, by lie.
 	Lies         map[string]int     `json:"lies"`
 	P99MSByClass map[string]float64 `json:"p99_ms_by_class"`
+	Floor        *Floor             `json:"floor,omitempty"`
 }
 
 // Waits are quantiles of the wait of clean payments. An infinite one is neverMS.
@@ -138,6 +140,7 @@ func newResult(t *tally, m *meter, report *check.Report) *Result {
 	r.CleanCommitShare = float64(r.Clean-r.CleanFailed) / float64(max(r.Clean, 1))
 	r.Waits = waitsOf(t.waits...)
 	r.Worst10sP99MS = worstP99(t.waits)
+	r.MedianSecondP99MS = medianP99(t.waits)
 	r.SendLagP99MS = quantile(0.99, t.lag)
 	r.SendLagMaxMS = quantile(1, t.lag)
 	r.ServerCPUUSPerCommit = ratio(servers.cpuUS, committed)
@@ -179,7 +182,12 @@ func (f *Figures) String() string {
 	line("clean", "%d, of which %d did not commit (%.3f%% did)", f.Clean, f.CleanFailed, 100*f.CleanCommitShare)
 	line("not clean", "%s", list(f.Unclean, count))
 	line("lies told", "%s", list(f.Lies, count))
-	line("wait", "p50 %s, p99 %s, p99.9 %s; p99 in the worst 10 s %s", ms(f.P50MS), ms(f.P99MS), ms(f.P999MS), ms(f.Worst10sP99MS))
+	line("wait", "p50 %s, p99 %s, p99.9 %s; p99 in the worst 10 s %s, and in the median second %s", ms(f.P50MS), ms(f.P99MS), ms(f.P999MS), ms(f.Worst10sP99MS), ms(f.MedianSecondP99MS))
+	if floor := f.Floor; floor != nil {
+		line("floor", "p50 %s, p99 %s, in %d bare probes; %d more were lost. The stages are of those and of %d payments",
+			ms(floor.P50MS), ms(floor.P99MS), floor.Probes, floor.Lost, floor.Traced)
+		b.WriteString(floor.table())
+	}
 	line("p99 of", "%s", list(f.P99MSByClass, ms))
 	line("servers", "%.2f cores; a commit took %.0f µs, %.2f packets and %.2f syncs; the largest took %.0f MiB",
 		f.ServerCores, f.ServerCPUUSPerCommit, f.PacketsPerCommit, f.SyncsPerCommit, f.ServerRSSMaxMB)

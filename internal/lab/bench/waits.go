@@ -48,3 +48,16 @@ func worstP99(seconds []sample) float64 {
 	}
 	return worst
 }
+
+// medianP99 returns the median of the seconds' p99s.
+func medianP99(seconds []sample) float64 {
+	if len(seconds) == 0 {
+		return 0
+	}
+	each := make([]float64, len(seconds))
+	for i, second := range seconds {
+		each[i] = quantile(0.99, second)
+	}
+	slices.Sort(each)
+	return each[(len(each)-1)/2]
+}

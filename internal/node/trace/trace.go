@@ -69,6 +69,7 @@ type Recorder struct {
 	mu               sync.Mutex
 	histograms       [stages]histogram
 	byWait, byVoters ranking
+	samples          []Sample
 }
 
 // Observe counts one passage through a stage.
@@ -85,6 +86,7 @@ func (r *Recorder) Record(p *Payment, shards func() []domain.ShardID) {
 	for s, took := range &p.Stages {
 		r.histograms[s].observe(took)
 	}
+	r.sample(p)
 	r.byWait.offer(p, p.Wait(), shards)
 	r.byVoters.offer(p, p.Stages[Voters], shards)
 }

@@ -1,12 +1,13 @@
 // Package monitor serves a server's monitor port: metrics, health, readiness and profiles.
 //
 // Metrics and probes name no account or terminal, and are open to whoever can
-// reach the port, so that a scraper need not hold an operator's powers. Profiles
-// cost CPU, and need an operator's certificate unless the port is on loopback.
+// reach the port, so that a scraper need not hold an operator's powers. Profiles and
+// samples of payments cost CPU, and need an operator's certificate unless the port is on loopback.
 package monitor
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/trace"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
@@ -28,6 +30,8 @@ const describeTimeout = 2 * time.Second
 type Subject interface {
 	// Measure returns the server's state, and its metrics apart.
 	Measure(context.Context) (*pb.ServerState, metrics.View, error)
+	// TakeSamples returns the stages of some of the payments that it has seen since the last call.
+	TakeSamples() []trace.Sample
 	Revoked(domain.TerminalID) bool
 	// KeepsOut says why a caller must wait after a restore, given the first generation of the cluster that enrolled it.
 	KeepsOut(domain.TerminalID, domain.Generation) error
@@ -53,6 +57,9 @@ func Serve(ctx context.Context, l net.Listener, gate *accept.Gate, subject Subje
 	mux.HandleFunc("/debug/pprof/", m.operatorsOnly(pprof.Index))
 	mux.HandleFunc("/debug/pprof/profile", m.operatorsOnly(pprof.Profile))
 	mux.HandleFunc("/debug/pprof/trace", m.operatorsOnly(pprof.Trace))
+	mux.HandleFunc("GET /debug/payments", m.operatorsOnly(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(subject.TakeSamples()) // fails only if the caller has gone
+	}))
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintln(w, "Tollgate's monitor port: /metrics /healthz /readyz /debug/pprof/\nFor the console, run `tollgate console`.")
 	})

@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
+	"github.com/tollgate-clearing/tollgate/internal/node/trace"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
@@ -54,6 +55,7 @@ func (f fixed) Measure(context.Context) (*pb.ServerState, metrics.View, error) {
 }
 
 func (fixed) Revoked(id domain.TerminalID) bool { return id == revoked.Terminal }
+func (fixed) TakeSamples() []trace.Sample       { return nil }
 
 func (fixed) KeepsOut(domain.TerminalID, domain.Generation) error { return nil }
 
