@@ -34,6 +34,13 @@ type Account struct {
 	// Guarded means that only its owner's and delegates' authorisations may credit it. GuardVersion counts the times that this has been set.
 	Guarded      bool   `json:"guarded,omitempty"`
 	GuardVersion uint32 `json:"guard_version,omitempty"`
+	// DailyLimit is the owner's, and OperatorDailyLimit the operators'. Zero is none. Each version counts the times that its limit has been set.
+	DailyLimit                int64  `json:"daily_limit,omitempty"`
+	DailyLimitVersion         uint32 `json:"daily_limit_version,omitempty"`
+	OperatorDailyLimit        int64  `json:"operator_daily_limit,omitempty"`
+	OperatorDailyLimitVersion uint32 `json:"operator_daily_limit_version,omitempty"`
+	// SpentToday is what has counted towards them.
+	SpentToday int64 `json:"spent_today,omitempty"`
 }
 
 // A Posting is one committed leg, or an opening balance. Its shard and number identify it.
@@ -52,6 +59,7 @@ type Posting struct {
 	// These are from the payment's terms.
 	Reference string    `json:"reference,omitempty"`
 	Refunds   PaymentID `json:"refunds,omitzero"`
+	DrawsOn   PaymentID `json:"draws_on,omitzero"`
 	// Period is the period of settlement that the payment is in.
 	Period uint32 `json:"period,omitempty"`
 }
@@ -223,6 +231,12 @@ func accountFrom(a *pb.Account) Account {
 		ControlsVersion:  a.GetControlsVersion(),
 		Guarded:          a.GetGuarded(),
 		GuardVersion:     a.GetGuardVersion(),
+
+		DailyLimit:                a.GetDailyLimit(),
+		DailyLimitVersion:         a.GetDailyLimitVersion(),
+		OperatorDailyLimit:        a.GetOperatorDailyLimit(),
+		OperatorDailyLimitVersion: a.GetOperatorDailyLimitVersion(),
+		SpentToday:                a.GetSpentToday(),
 	}
 }
 
@@ -245,6 +259,7 @@ func postingFrom(p *pb.Posting) Posting {
 		Act:       p.Act,
 		Reference: p.Reference,
 		Refunds:   idFrom(p.Refunds),
+		DrawsOn:   idFrom(p.DrawsOn),
 		Period:    p.Period,
 	}
 }

@@ -61,6 +61,8 @@ type Restrictions struct {
 	// Limit, unless it is zero, is the most that all the debits which it signs in one payment may come to. They must be in Currency.
 	Limit    int64  `json:"limit,omitempty"`
 	Currency string `json:"currency,omitempty"`
+	// DailyLimit, unless it is zero, is the most that it may take from each of its Accounts in a day. It needs those, and Currency.
+	DailyLimit int64 `json:"daily_limit,omitempty"`
 }
 
 // A Confinement is the restrictions of one terminal, or the suspension of a member.
@@ -85,7 +87,7 @@ func (c *Client) Confinement(ctx context.Context, terminal Terminal) (Confinemen
 // It succeeds once every shard has the change, and then no attempt of an earlier call can take effect.
 // While a shard is down, the change takes effect on the others, and the outcome is unknown.
 func (c *Client) Confine(ctx context.Context, terminal Terminal, to Restrictions) (set Confinement, _ error) {
-	restrictions := &pb.Restrictions{Suspended: to.Suspended, ReceiveOnly: to.ReceiveOnly, Accounts: to.Accounts, Limit: to.Limit, Currency: to.Currency}
+	restrictions := &pb.Restrictions{Suspended: to.Suspended, ReceiveOnly: to.ReceiveOnly, Accounts: to.Accounts, Limit: to.Limit, Currency: to.Currency, DailyLimit: to.DailyLimit}
 	err := replaceEverywhere(func() (uint64, bool, error) {
 		present, err := c.Confinement(ctx, terminal)
 		return present.Version, len(present.SilentShards) == 0, err
@@ -115,7 +117,7 @@ func (c *Client) confinement(ctx context.Context, request *pb.Request) (Confinem
 	m := response.GetConfinement()
 	r := m.GetRestrictions()
 	return Confinement{
-		Restrictions: Restrictions{Suspended: r.GetSuspended(), ReceiveOnly: r.GetReceiveOnly(), Accounts: r.GetAccounts(), Limit: r.GetLimit(), Currency: r.GetCurrency()},
+		Restrictions: Restrictions{Suspended: r.GetSuspended(), ReceiveOnly: r.GetReceiveOnly(), Accounts: r.GetAccounts(), Limit: r.GetLimit(), Currency: r.GetCurrency(), DailyLimit: r.GetDailyLimit()},
 		Version:      m.GetVersion(), Partial: m.GetPartial(), SilentShards: m.GetSilentShards(),
 	}, err
 }

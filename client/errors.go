@@ -69,6 +69,13 @@ const (
 	AccountClosed = Code(pb.Code_CODE_ACCOUNT_CLOSED)
 	Confined      = Code(pb.Code_CODE_CONFINED)
 	Suspended     = Code(pb.Code_CODE_SUSPENDED)
+
+	NotRefundable    = Code(pb.Code_CODE_NOT_REFUNDABLE)
+	ExcessRefund     = Code(pb.Code_CODE_EXCESS_REFUND)
+	OverLimit        = Code(pb.Code_CODE_OVER_LIMIT)
+	RequirementUnmet = Code(pb.Code_CODE_REQUIREMENT_UNMET)
+	NotHeld          = Code(pb.Code_CODE_NOT_HELD)
+	Drawn            = Code(pb.Code_CODE_DRAWN)
 )
 
 // String returns the code's name, such as "stale_token".

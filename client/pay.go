@@ -9,7 +9,7 @@ import (
 )
 
 // FreshID returns a new id for a payment with these terms. It is anchored at the
-// first payer that another terminal signs for, or else at the first payer.
+// first payer that another terminal signs for, or else at the first payer. A draw has its hold's anchor.
 // It may wait for a server, as [Client.FreshTime] does.
 func (c *Client) FreshID(ctx context.Context, terms Terms) (PaymentID, error) {
 	if _, err := c.FreshTime(ctx); err != nil {
@@ -28,8 +28,8 @@ func (c *Client) NewID(terms Terms) PaymentID {
 // A debit can be held only once it is signed. The proposer's are held while the
 // voters think, wherever they are. Another's costs two rounds unless it is the anchor.
 func (t *Terms) anchor(proposer Terminal) uint64 {
-	if len(t.Legs) == 0 {
-		return 0
+	if len(t.Legs) == 0 || t.DrawsOn.Anchor != 0 {
+		return t.DrawsOn.Anchor
 	}
 	i := slices.IndexFunc(t.Legs, func(l Leg) bool { return l.Amount < 0 && l.Signer != Terminal{} && l.Signer != proposer })
 	if i < 0 {

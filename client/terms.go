@@ -17,8 +17,12 @@ type Terms struct {
 	Memo        string        `json:"memo,omitempty"`
 	// Reference is up to 64 bytes of printable text, such as an order's number. Every posting carries it. It prevents no duplicate.
 	Reference string `json:"reference,omitempty"`
-	// Refunds names the payment that this one gives back, in whole or in part. Every posting carries it. The cluster does not check it.
+	// Refunds names the payment that this one gives back, in whole or in part, within 400 days. It may debit only accounts that the
+	// sale paid, and credit only those that the sale charged, in all by no more than they were charged. Every posting carries it.
 	Refunds PaymentID `json:"refunds,omitzero"`
+	// DrawsOn names the hold that the one debit comes out of: see [Reservation], [Client.CaptureMore] and [Client.Raise].
+	// The payment's id must have that hold's anchor, as [Client.FreshID] gives it. Every posting carries it.
+	DrawsOn PaymentID `json:"draws_on,omitzero"`
 	// VoteLater holds back the proposer's own yes: see Propose.
 	VoteLater bool `json:"vote_later,omitzero"`
 	// CaptureWithin, unless it is zero, makes the payment an authorisation: see [Client.Capture]. It is how long the
@@ -118,6 +122,8 @@ type Detail struct {
 	Deadline      time.Time `json:"deadline,omitzero"`
 	Decided       time.Time `json:"decided,omitzero"`
 	Settled       time.Time `json:"settled,omitzero"`
+	// Undrawn is how much a payment that is Authorised has left for those that draw on it.
+	Undrawn int64 `json:"undrawn,omitzero"`
 }
 
 // An Invitation asks a terminal to vote. Its terms have every default filled in.

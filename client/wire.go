@@ -22,6 +22,13 @@ func (id PaymentID) Proto() *pb.PaymentId {
 	return &pb.PaymentId{Proposer: id.Proposer.Proto(), Anchor: id.Anchor, Time: id.Time, Key: id.Key[:]}
 }
 
+func (id PaymentID) protoOrNil() *pb.PaymentId {
+	if id == (PaymentID{}) {
+		return nil
+	}
+	return id.Proto()
+}
+
 // Proto returns the resource as a message.
 func (r Resource) Proto() *pb.Resource {
 	return &pb.Resource{Account: r.Account, Owner: r.Owner, Name: r.Name}
@@ -29,10 +36,6 @@ func (r Resource) Proto() *pb.Resource {
 
 // Proto returns the terms as a message.
 func (t Terms) Proto() *pb.Terms {
-	var refunds *pb.PaymentId
-	if t.Refunds != (PaymentID{}) {
-		refunds = t.Refunds.Proto()
-	}
 	captureWithin := millis(t.CaptureWithin)
 	if t.CaptureWithin < 0 { // to be refused, since zero would pay at once
 		captureWithin = math.MaxUint32
@@ -50,7 +53,8 @@ func (t Terms) Proto() *pb.Terms {
 		VoteLater:       t.VoteLater,
 		CaptureWithinMs: captureWithin,
 		Reference:       t.Reference,
-		Refunds:         refunds,
+		Refunds:         t.Refunds.protoOrNil(),
+		DrawsOn:         t.DrawsOn.protoOrNil(),
 	}
 }
 
@@ -83,6 +87,7 @@ func termsFrom(t *pb.Terms) Terms {
 		CaptureWithin: time.Duration(t.GetCaptureWithinMs()) * time.Millisecond,
 		Reference:     t.GetReference(),
 		Refunds:       idFrom(t.GetRefunds()),
+		DrawsOn:       idFrom(t.GetDrawsOn()),
 		Proposer:      terminalFrom(t.GetProposer()),
 	}
 }
@@ -107,6 +112,7 @@ func paymentFrom(m *pb.Payment) Payment {
 			Deadline:      timeFrom(d.DeadlineUs),
 			Decided:       timeFrom(d.DecidedAtUs),
 			Settled:       timeFrom(d.SettledAtUs),
+			Undrawn:       d.Undrawn,
 		}
 	}
 	return p

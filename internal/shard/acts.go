@@ -46,7 +46,7 @@ func (a *acts) next(list call.ActList) uint64 { return a.count[list] + 1 }
 
 func isAct(c call.Call) bool {
 	switch c.Request.(type) {
-	case *call.SetDelegates, *call.SetGuard, *call.SetConfinement:
+	case *call.SetDelegates, *call.SetGuard, *call.SetDailyLimit, *call.SetConfinement:
 		return true
 	}
 	return c.Caller.Operator()

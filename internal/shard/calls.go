@@ -84,10 +84,13 @@ func (s *Shard) carryOut(c call.Call) Result {
 	if s.InHistory(c.Request) {
 		return Result{Answer: &call.InHistory{}}
 	}
+	if s.Version < version.Second && call.NeedsSecondVersion(c.Request) {
+		return Result{Answer: call.NotYetUpgraded()}
+	}
 	switch r := c.Request.(type) {
 	case *call.Pay:
 		started := s.Coordinator.Started
-		result := payment(s.Coordinator.Propose(r.ID, &r.Terms, s.certain(r)))
+		result := payment(s.Coordinator.Propose(r.ID, &r.Terms, s.certain(r), r.Sale))
 		result.Repeat = result.Payment != nil && s.Coordinator.Started == started
 		return result
 	case *call.Vote:
@@ -125,6 +128,10 @@ func (s *Shard) carryOut(c call.Call) Result {
 		return answer(s.setDelegates(c.Caller, r))
 	case *call.SetGuard:
 		return answer(s.setGuard(c.Caller, r))
+	case *call.SetDailyLimit:
+		return answer(s.setDailyLimit(c.Caller, r))
+	case *call.SetRequirement:
+		return answer(s.setRequirement(r))
 	case *call.SetControls:
 		return answer(s.setControls(c.Caller, r))
 	case *call.SetConfinement:
@@ -215,6 +222,21 @@ func (s *Shard) setGuard(caller domain.TerminalID, r *call.SetGuard) (*domain.Ac
 		return old, problem
 	}
 	s.Ledger.SetGuard(r.Account, r.Guarded)
+	return s.Ledger.Account(r.Account), nil
+}
+
+func (s *Shard) setDailyLimit(caller domain.TerminalID, r *call.SetDailyLimit) (*domain.Account, *domain.Problem) {
+	if problem := s.mayRead(caller, r.Account); problem != nil {
+		return nil, problem
+	}
+	old := s.Ledger.Account(r.Account)
+	limit := old.DailyLimits.Of(caller)
+	change := ownersChange{setting: "daily limit", present: limit.Version, replaces: r.Replaces, same: limit.Amount == r.Limit}
+	if news, problem := change.weigh(caller, old); !news {
+		return old, problem
+	}
+	*limit = domain.DailyLimit{Amount: r.Limit, Version: limit.Version.Next()}
+	s.Ledger.SetDailyLimits(r.Account, old.DailyLimits)
 	return s.Ledger.Account(r.Account), nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 )
 
 // Read answers a call that changes nothing. It is linearizable if the last
@@ -71,6 +72,12 @@ func (s *Shard) Read(c call.Call) Result {
 		return Result{Answer: s.Inviters(c.Caller)}
 	case *call.GetConfinement:
 		return Result{Answer: s.confinement(r.Terminal)}
+	case *call.GetRequirement:
+		return Result{Answer: s.requirement(r.Member)}
+	case *call.GetRefunded:
+		return Result{Answer: s.Ledger.Refunded(ledger.Purchase{Account: r.Account, Sale: r.Sale})}
+	case *call.ListHolds:
+		return Result{Answer: s.listHolds(r)}
 	case *call.GetBudgets:
 		return Result{Answer: &call.Budgets{Overrides: s.Budgets.All()}}
 	case *call.ListActs:
@@ -124,6 +131,24 @@ func (s *Shard) listAccounts(r *call.ListAccounts) *domain.Accounts {
 		return &domain.Accounts{Accounts: accounts, More: true, Shard: s.Self, After: uint64(passed), Splits: sharding.Splits()}
 	}
 	return &domain.Accounts{Accounts: accounts, More: int(s.Self)+1 < sharding.Count, Shard: s.Self + 1, Splits: sharding.Splits()}
+}
+
+// listHolds goes from shard to shard, as listAccounts does.
+func (s *Shard) listHolds(r *call.ListHolds) *domain.Holds {
+	sharding := s.Topology.Sharding()
+	sharding.Count = cmp.Or(r.Among, sharding.Count)
+	holds, next := s.Coordinator.Holds(r.Member, r.After)
+	page := &domain.Holds{More: true, Shard: s.Self, After: next, Splits: sharding.Splits()}
+	if next == 0 {
+		page.Shard++
+		page.More = int(page.Shard) < sharding.Count
+	}
+	for _, p := range holds {
+		view := p.View()
+		view.Detail = p.Detail(s.Ends.Trimmed)
+		page.Holds = append(page.Holds, *view)
+	}
+	return page
 }
 
 func (s *Shard) findReadable(caller domain.TerminalID, r *call.FindReadable) *call.Readable {

@@ -90,8 +90,10 @@ func (s *story) run() string {
 		for id := range domain.ShardID(s.Topology.Shards()) {
 			s.Call(call.Call{Caller: shardtest.Operator, Request: &call.Revoke{OnShard: call.OnShard{To: id}, Terminal: s.terminal(s.word(0))}})
 		}
-	case "confine": // CALLER TERMINAL [suspended receive-only accounts= limit= replaces= on=SHARD]
+	case "confine": // CALLER TERMINAL [suspended receive-only accounts= limit= daily= replaces= on=SHARD]
 		return s.confine()
+	case "require": // CALLER MEMBER [voter= fee=ACCOUNT:FIXED:BASIS-POINTS replaces= on=SHARD]
+		return s.require()
 	case "know-accounts": // from now on, leaders know which accounts exist
 		s.KnowsAccounts = true
 	case "stored": // the rows of declarations and values on all disks
@@ -130,6 +132,12 @@ func (s *story) request(caller domain.TerminalID, subject string) call.Request {
 		return &call.SetDelegates{OnAccount: account(), Delegates: s.members("to"), Replaces: number[domain.Revision](s, "replaces")}
 	case "guard":
 		return &call.SetGuard{OnAccount: account(), Guarded: !s.line.HasArg("off"), Replaces: number[domain.Revision](s, "replaces")}
+	case "daily":
+		return &call.SetDailyLimit{OnAccount: account(), Limit: int64(limit), Replaces: number[domain.Revision](s, "replaces")}
+	case "refunded":
+		return &call.GetRefunded{OnAccount: account(), Sale: s.payments[s.value("of")]}
+	case "holds":
+		return &call.ListHolds{OnShard: call.OnShard{To: shardNamed(subject)}, Member: number[domain.MemberID](s, "member")}
 	case "control":
 		controls := domain.Controls{Frozen: s.line.HasArg("frozen"), Closing: s.line.HasArg("closing"), Floor: number[int64](s, "floor")}
 		return &call.SetControls{OnAccount: account(), Controls: controls, Replaces: number[domain.Revision](s, "replaces")}
@@ -190,20 +198,36 @@ func (s *story) request(caller domain.TerminalID, subject string) call.Request {
 	return nil
 }
 
-// confine shows each different answer that the shards give.
 func (s *story) confine() string {
-	to := domain.Restrictions{Suspended: s.line.HasArg("suspended"), ReceiveOnly: s.line.HasArg("receive-only"), Limit: number[int64](s, "limit")}
-	if to.Limit != 0 {
+	to := domain.Restrictions{Suspended: s.line.HasArg("suspended"), ReceiveOnly: s.line.HasArg("receive-only"), Limit: number[int64](s, "limit"), DailyLimit: number[int64](s, "daily")}
+	if to.Limit != 0 || to.DailyLimit != 0 {
 		to.Currency = s.currency()
 	}
 	for _, name := range s.values("accounts") {
 		to.Accounts = append(to.Accounts, s.account(name))
 	}
+	return s.everywhere(func(on call.OnShard) call.Request {
+		return &call.SetConfinement{OnShard: on, Terminal: s.terminal(s.word(1)), Restrictions: to, Replaces: number[uint64](s, "replaces")}
+	})
+}
+
+func (s *story) require() string {
+	demands := domain.Demands{Voter: s.terminal(s.value("voter"))}
+	for _, fee := range s.values("fee") {
+		f := strings.Split(fee, ":")
+		demands.Fees = append(demands.Fees, domain.Fee{Currency: s.currency(), Account: s.account(f[0]), Fixed: s.integer(f[1]), BasisPoints: uint32(s.integer(f[2]))})
+	}
+	return s.everywhere(func(on call.OnShard) call.Request {
+		return &call.SetRequirement{OnShard: on, Member: domain.MemberID(s.integer(s.word(1))), Demands: demands, Replaces: number[domain.Revision](s, "replaces")}
+	})
+}
+
+// everywhere shows each different answer that the shards give.
+func (s *story) everywhere(request func(call.OnShard) call.Request) string {
 	var answers []string
 	for id := range domain.ShardID(s.Topology.Shards()) {
 		if !s.line.HasArg("on") || id == shardNamed(s.value("on")) {
-			request := &call.SetConfinement{OnShard: call.OnShard{To: id}, Terminal: s.terminal(s.word(1)), Restrictions: to, Replaces: number[uint64](s, "replaces")}
-			answers = append(answers, s.show(s.Call(call.Call{Caller: s.terminal(s.word(0)), Request: request})))
+			answers = append(answers, s.show(s.Call(call.Call{Caller: s.terminal(s.word(0)), Request: request(call.OnShard{To: id})})))
 		}
 	}
 	return strings.Join(slices.Compact(answers), "\n")
@@ -222,6 +246,14 @@ func (s *story) terms() domain.Terms {
 	for _, voter := range s.values("voters") {
 		terms.Voters = append(terms.Voters, s.terminal(voter))
 	}
+	var purpose domain.Purpose
+	if s.line.HasArg("refunds") {
+		purpose.Refunds = new(s.payment(s.terminal(s.word(0)), s.value("refunds"), terms.Legs[0].Account))
+	}
+	if s.line.HasArg("draws") {
+		purpose.DrawsOn = new(s.payments[s.value("draws")])
+	}
+	terms.Remittance = purpose.Remittance()
 	return terms
 }
 
@@ -233,6 +265,9 @@ func (s *story) payment(proposer domain.TerminalID, name string, anchor domain.A
 		return id
 	}
 	id := domain.PaymentID{Time: shardtest.IDTime, Maker: proposer, Anchor: anchor}
+	if s.line.HasArg("now") { // for a story that outlasts the id window
+		id.Time = domain.IDTimeAt(0, s.Now.Wall)
+	}
 	copy(id.Key[:], name)
 	s.payments[name] = id
 	return id

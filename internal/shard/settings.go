@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
-// This file has the settings that every shard keeps a copy of: budgets, and who may invite a terminal.
+// This file has the settings that every shard keeps a copy of: budgets, who may invite a terminal, and what is required of a member.
 //
 // A change may reach only some shards, so their versions can differ. It names the highest version that its
 // caller read on any of them, and becomes the next. A shard takes it unless it has that version already, or a later one.
@@ -19,6 +20,8 @@ import (
 
 func (s *Shard) loadSettings(disk rows.Disk) {
 	s.inviters = map[domain.TerminalID]domain.Inviters{}
+	s.Requirements = domain.Requirements{}
+	rows.Load(disk, rows.Requirements, func(r *domain.Requirement) { s.Requirements[r.Member] = r })
 	rows.Load(disk, rows.Budgets, func(o *domain.Override) { s.Budgets.Put(*o) })
 	rows.Load(disk, rows.Inviters, func(i *domain.Inviters) { s.inviters[i.Terminal] = *i })
 }
@@ -68,11 +71,32 @@ func (s *Shard) setInviters(caller domain.TerminalID, r *call.SetInviters) (*dom
 	return &next, nil
 }
 
+func (s *Shard) requirement(member domain.MemberID) *domain.Requirement {
+	return cmp.Or(s.Requirements[member], &domain.Requirement{Member: member})
+}
+
+func (s *Shard) setRequirement(r *call.SetRequirement) (*domain.Requirement, *domain.Problem) {
+	present := s.requirement(r.Member)
+	next := &domain.Requirement{Member: r.Member, Demands: r.Demands, Version: r.Replaces + 1}
+	switch {
+	case present.Version == next.Version && present.Equal(&next.Demands):
+		return present, nil // a retry
+	case present.Version >= next.Version:
+		return nil, s.overtaken("the requirement", uint64(present.Version))
+	}
+	if problem := s.checkCeiling(r.Replaces); problem != nil {
+		return nil, problem
+	}
+	s.Requirements[r.Member] = next
+	s.dirty.Put(rows.Requirements.Key(uint64(r.Member)), next)
+	return next, nil
+}
+
 // checkCeiling keeps a version within versionHeadroom of the id clock's seconds, which no call can move. Otherwise: a
 // thief names the last version but one, and the setting can never be changed again. Now the next change waits a second.
 func (s *Shard) checkCeiling(replaces domain.Revision) *domain.Problem {
 	const soon = 60 // seconds, which allows for shards whose clocks differ
-	milliseconds := uint64(s.IDClock - domain.IDTimeAt(s.IDClock.Generation(), 0))
+	milliseconds := uint64(s.IDClock.Millis())
 	switch ceiling := milliseconds/1000 + versionHeadroom; {
 	case uint64(replaces) <= ceiling:
 		return nil

@@ -183,6 +183,7 @@ func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk)
 	s.closedBy = make(closedBy, topology.Shards())
 	s.dirty.Get(closedByKey, &s.closedBy)
 	s.Ledger = ledger.Load(s.dirty)
+	s.Ledger.Clock = s.IDClock
 	s.Ends = link.Load(s.dirty, topology.Shards())
 	s.Coordinator = commit.LoadCoordinator(&s.Env, s.dirty)
 	s.Participant = commit.LoadParticipant(s.Coordinator, s.dirty, s.Ledger)
@@ -248,6 +249,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 	}
 	s.noteLosses(e)
 	s.advanceHistory(e)
+	s.Ledger.Clock = s.IDClock
 	if s.Catalogue.AwaitsActivation {
 		s.Ledger.NoteRestore()
 	}

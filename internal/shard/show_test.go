@@ -47,7 +47,14 @@ func (s *story) show(answer call.Answer) string {
 		return s.showPayment(*a)
 	case *domain.Account:
 		return fmt.Sprintf("balance=%s", a.Balance) + field("held", a.Held) + field("incoming", a.Incoming) + list("delegates", a.Delegates, text) +
-			field("frozen", a.Frozen) + field("closing", a.Closing && !a.Closed) + field("closed", a.Closed) + field("guarded", a.Guarded)
+			field("frozen", a.Frozen) + field("closing", a.Closing && !a.Closed) + field("closed", a.Closed) + field("guarded", a.Guarded) +
+			field("daily-limit", a.DailyLimits.InEffect()) + field("spent-today", a.SpentToday)
+	case *domain.Refunded:
+		return fmt.Sprintf("refunded=%d", a.Committed) + field("reserved", a.Reserved) + list("by", a.Latest, func(r domain.Refund) string { return paymentName(r.ID) })
+	case *domain.Requirement:
+		return fmt.Sprintf("version=%d", a.Version)
+	case *domain.Holds:
+		return "listed" + list("undrawn", a.Holds, func(p domain.Payment) string { return fmt.Sprintf("%s:%d", paymentName(p.ID), p.Detail.Undrawn) })
 	case *domain.Settlement:
 		position := func(p domain.NetPosition) string { return fmt.Sprintf("%d:%s", p.Member, p.Net) }
 		return fmt.Sprintf("open=%d settled=%d", a.Open, a.Settled) + list("positions", a.Positions, position)

@@ -60,6 +60,7 @@ var Requests = codec.NewUnion[Request](
 	&ListAccounts{},
 	&ClosePeriod{}, &GetSettlement{},
 	&SetGuard{}, &FindReadable{},
+	&GetRefunded{}, &SetDailyLimit{}, &GetRequirement{}, &SetRequirement{}, &ListHolds{},
 )
 
 // Answers codes any answer.
@@ -73,6 +74,7 @@ var Answers = codec.NewUnion[Answer](
 	&domain.Settlement{},
 	&Closures{},
 	&Readable{},
+	&domain.Refunded{}, &domain.Requirement{}, &domain.Holds{},
 )
 
 func (k *Call) Fields(c *codec.Coder) {
@@ -86,7 +88,7 @@ func Reads(r Request) bool {
 	switch r := r.(type) {
 	case *Status, *GetAccount, *ListAccounts, *Statement, *Feed, *Await, *Inspect, *Watch, *Get, *CheckToken, *Survey, *ListActs, *LastCut, *GetBudgets, *GetInviters:
 		return true
-	case *GetConfinement, *GetSettlement, *FindReadable:
+	case *GetConfinement, *GetSettlement, *FindReadable, *GetRefunded, *GetRequirement, *ListHolds:
 		return true
 	case *OpenAccounts:
 		return r.CheckOnly

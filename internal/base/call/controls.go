@@ -58,8 +58,10 @@ func (r *SetConfinement) Check(caller domain.TerminalID) *domain.Problem {
 		refuseIf(len(r.Accounts) > domain.MaxConfinedAccounts, domain.TooLarge, "too many accounts: name at most 16"),
 		refuseIf(slices.Contains(r.Accounts, 0), domain.Malformed, "accounts are numbered from 1: leave out the 0"),
 		refuseIf(r.Limit < 0, domain.BadAmount, "the limit is negative: give the most that one payment may take"),
-		refuseIf(r.Limit > 0 && !r.Currency.Valid(), domain.Malformed, "the limit has no valid currency: use three capital letters"),
-		refuseIf(r.Limit == 0 && r.Currency != domain.Currency{}, domain.BadAmount, "a currency with no limit: give at least 1, or confine the terminal to receiving"))
+		refuseIf(r.DailyLimit < 0, domain.BadAmount, "the daily limit is negative: give the most that it may take from an account in a day"),
+		refuseIf(r.DailyLimit > 0 && len(r.Accounts) == 0, domain.Malformed, "a daily limit is counted on each account: name the accounts that the terminal may use"),
+		refuseIf(max(r.Limit, r.DailyLimit) > 0 && !r.Currency.Valid(), domain.Malformed, "the limit has no valid currency: use three capital letters"),
+		refuseIf(max(r.Limit, r.DailyLimit) == 0 && r.Currency != domain.Currency{}, domain.BadAmount, "a currency with no limit: give at least 1, or confine the terminal to receiving"))
 	if problem == nil { // the list is shared with the requests to other shards, so sort a copy
 		r.Accounts = slices.Compact(slices.Sorted(slices.Values(r.Accounts)))
 	}

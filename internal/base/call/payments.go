@@ -17,6 +17,8 @@ type (
 		Wait  bool
 		// Certain has a bit for each credit that cannot be refused. Only the leader sets it.
 		Certain uint16
+		// Sale is set for a refund. Only the door sets it, once it has asked the sale's shard.
+		Sale *domain.Sale
 	}
 	// Vote says yes or no. The proposer's digest may be zero. If the proposer
 	// votes later, any terminal of its member may vote for it in that way.
@@ -46,7 +48,14 @@ func (r *Pay) Check(caller domain.TerminalID) *domain.Problem {
 	if p := checkOwnID(&r.ID, caller); p != nil {
 		return p
 	}
-	return r.Terms.Check(caller)
+	if p := r.Terms.Check(caller); p != nil || !r.Terms.Remittance.Draw() {
+		return p
+	}
+	hold := r.Terms.Remittance.Purpose().DrawsOn
+	return cmp.Or(
+		refuseIf(hold.Member() != caller.Member(), domain.NotPermitted, "the hold is another member's: draw only on one that your member proposed"),
+		refuseIf(hold.Anchor != r.ID.Anchor, domain.Malformed, "the payment's id has another anchor than its hold's: make it with the same"),
+		refuseIf(hold.Same(r.ID), domain.Malformed, "the payment has its hold's id: give each draw an id of its own"))
 }
 
 func (r *Vote) Check(caller domain.TerminalID) *domain.Problem {
@@ -92,6 +101,9 @@ func (r *Pay) Fields(c *codec.Coder) {
 	r.Terms.Fields(c)
 	codec.Uint(c, &r.Certain)
 	c.Bool(&r.Wait)
+	if c.Version >= version.Second && r.Terms.Remittance.Refund() {
+		codec.Optional(c, &r.Sale)
+	}
 }
 
 func (r *Vote) Fields(c *codec.Coder) {

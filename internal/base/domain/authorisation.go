@@ -9,7 +9,16 @@ import "slices"
 // Authorisation reports whether the terms are those of one.
 func (t *Terms) Authorisation() bool { return t.CaptureWithin != 0 }
 
-// Payee returns the account of an authorisation's first credit, or 0 for any other payment.
+// Reservation reports whether they are those of an authorisation with no credit. That holds its proposer's own money for the payments that draw on it.
+func (t *Terms) Reservation() bool { return t.Authorisation() && len(t.Legs) == 1 && t.Legs[0].Debit() }
+
+// Payer returns the first debit, which is the only one of an authorisation or a draw.
+func (t *Terms) Payer() Leg { return t.Legs[slices.IndexFunc(t.Legs, Leg.Debit)] }
+
+// Credits returns a copy of the legs that are not debits.
+func (t *Terms) Credits() []Leg { return slices.DeleteFunc(slices.Clone(t.Legs), Leg.Debit) }
+
+// Payee returns the account of an authorisation's first credit, or of a reservation's debit, or 0 for any other payment.
 // Its shard checks that the proposer's member may use it.
 func (t *Terms) Payee() AccountID {
 	if !t.Authorisation() {
@@ -19,13 +28,13 @@ func (t *Terms) Payee() AccountID {
 }
 
 func (t *Terms) payeeLeg() Leg {
-	return t.Legs[slices.IndexFunc(t.Legs, func(l Leg) bool { return !l.Debit() })]
+	return t.Legs[max(slices.IndexFunc(t.Legs, func(l Leg) bool { return !l.Debit() }), 0)]
 }
 
 // Capturable returns the least and the most that an authorisation's payer may be charged.
 // The least leaves the payee one unit, after the other credits have been paid in full.
 func (t *Terms) Capturable() (least, most int64) {
-	most = -t.Legs[slices.IndexFunc(t.Legs, Leg.Debit)].Amount
+	most = -t.Payer().Amount
 	return most - t.payeeLeg().Amount + 1, most
 }
 
@@ -57,6 +66,14 @@ func (t *Terms) checkAuthorisation() *Problem {
 	case len(t.Fences) > 0:
 		// Otherwise the lease's end must either recall it, which lets the holder withdraw its yes, or keep the next holder waiting for weeks.
 		return Refuse(Malformed, "an authorisation cannot have fences, since it outlasts any lease: leave them out")
+	}
+	return nil
+}
+
+// checkDraw takes terms whose legs are good.
+func (t *Terms) checkDraw() *Problem {
+	if t.Remittance.Draw() && (len(t.Credits()) != len(t.Legs)-1 || len(t.Fences) > 0) {
+		return Refuse(Malformed, "a payment that draws on a hold has one debit and no fences: debit only the account that is held")
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 // MaxConfinedAccounts bounds the accounts that one terminal is confined to.
@@ -19,12 +20,14 @@ type Restrictions struct {
 	// Limit, unless it is zero, is the most that the debits which it signs in one payment may come to. They must all be in Currency.
 	Limit    int64
 	Currency Currency
+	// DailyLimit, unless it is zero, is the most that it may take from each of its Accounts in a day. It is in Currency too.
+	DailyLimit int64
 }
 
 // Equal reports whether two forbid the same.
 func (r *Restrictions) Equal(other *Restrictions) bool {
 	return r.Suspended == other.Suspended && r.ReceiveOnly == other.ReceiveOnly && slices.Equal(r.Accounts, other.Accounts) &&
-		r.Limit == other.Limit && r.Currency == other.Currency
+		r.Limit == other.Limit && r.Currency == other.Currency && r.DailyLimit == other.DailyLimit
 }
 
 // None reports whether nothing is forbidden.
@@ -74,6 +77,8 @@ func (all Confinements) CheckYes(terminal, signer TerminalID, legs []Leg) (Code,
 		case leg.Signer != signer: // a credit has none
 		case !c.MayUse(leg.Account):
 			return Confined, leg.Account
+		case c.DailyLimit != 0 && (terminal != signer || leg.Currency != c.Currency): // an account's shard counts only the signer's day
+			return Confined, leg.Account
 		case c.Limit == 0:
 		case leg.Currency != c.Currency || -leg.Amount > left:
 			return Confined, leg.Account
@@ -90,6 +95,9 @@ func (r *Restrictions) Fields(c *codec.Coder) {
 	codec.Uints(c, &r.Accounts)
 	codec.Int(c, &r.Limit)
 	c.Fixed(r.Currency[:])
+	if c.Version >= version.Second {
+		codec.Int(c, &r.DailyLimit)
+	}
 }
 
 func (k *Confinement) Fields(c *codec.Coder) {

@@ -79,6 +79,9 @@ func (d *PaymentDetail) Fields(c *codec.Coder) {
 	if d.Terms.NamesMembers() {
 		codec.Slice(c, &d.CastBy)
 	}
+	if c.Version >= version.Second {
+		codec.Int(c, &d.Undrawn)
+	}
 }
 
 func (t *PaymentTimes) Fields(c *codec.Coder) {
@@ -136,6 +139,8 @@ func (a *Account) Fields(c *codec.Coder) {
 	if c.Version >= version.Second {
 		c.Bool(&a.Guarded)
 		codec.Uint(c, &a.GuardVersion)
+		a.DailyLimits.Fields(c)
+		codec.Int(c, &a.SpentToday)
 	}
 }
 
@@ -172,6 +177,14 @@ func (a *Accounts) Fields(c *codec.Coder) {
 	if c.Version >= version.Second {
 		codec.Int(c, &a.Splits)
 	}
+}
+
+func (h *Holds) Fields(c *codec.Coder) {
+	codec.Slice(c, &h.Holds)
+	c.Bool(&h.More)
+	codec.Uint(c, &h.Shard)
+	codec.Uint(c, &h.After)
+	codec.Int(c, &h.Splits)
 }
 
 func (l *Lease) Fields(c *codec.Coder) {

@@ -83,6 +83,9 @@ func (t IDTime) Add(d time.Duration) IDTime { return t + IDTime(d.Milliseconds()
 // Generation returns the generation of the cluster that handed the time out.
 func (t IDTime) Generation() Generation { return Generation(t >> generationShift) }
 
+// Millis returns the time without its generation.
+func (t IDTime) Millis() int64 { return int64(t % (1 << generationShift)) }
+
 // IDTimeAt returns the time that stands for a wall time in a generation.
 func IDTimeAt(g Generation, wall WallTime) IDTime {
 	return IDTime(g)<<generationShift | IDTime(max(wall, 0)/WallTime(time.Millisecond))

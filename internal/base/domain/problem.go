@@ -50,6 +50,12 @@ const (
 	Confined
 	Suspended
 	VoterBehind
+	NotRefundable
+	ExcessRefund
+	OverLimit
+	RequirementUnmet
+	NotHeld
+	Drawn
 )
 
 var codeNames = [...]string{
@@ -59,6 +65,7 @@ var codeNames = [...]string{
 	"recalled", "stale_token", "not_holder", "busy", "queue_full", "not_waiting", "version_conflict",
 	"stale_serial", "expired", "lost", "id_ahead", "disk_full",
 	"account_frozen", "account_closed", "confined", "suspended", "voter_behind",
+	"not_refundable", "excess_refund", "over_limit", "requirement_unmet", "not_held", "drawn",
 }
 
 func (c Code) String() string { return codeNames[c] }

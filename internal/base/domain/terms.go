@@ -115,7 +115,7 @@ func (t *Terms) Repeats(first *Terms) bool {
 // Check fills in defaults, and refuses terms that no state could make good.
 func (t *Terms) Check(proposer TerminalID) *Problem {
 	switch {
-	case len(t.Legs) < 2:
+	case len(t.Legs) < 2 && !t.Reservation():
 		return Refuse(Malformed, "a payment needs at least 2 legs and this has %d: add a debit and a credit", len(t.Legs))
 	case len(t.Legs) > MaxLegs:
 		return Refuse(TooLarge, "%d legs, and the most is %d: split the payment", len(t.Legs), MaxLegs)
@@ -137,6 +137,9 @@ func (t *Terms) Check(proposer TerminalID) *Problem {
 		return p
 	}
 	if p := t.checkAuthorisation(); p != nil {
+		return p
+	}
+	if p := t.checkDraw(); p != nil {
 		return p
 	}
 	if p := t.checkFences(proposer); p != nil {
@@ -175,7 +178,7 @@ func (t *Terms) checkLegs(proposer TerminalID) *Problem {
 				sum = sum.Plus(SumOf(other.Amount))
 			}
 		}
-		if sum != (Sum{}) {
+		if sum != (Sum{}) && !t.Reservation() { // which never commits
 			return Refuse(Unbalanced, "the %s legs sum to %s: make debits and credits equal in each currency", leg.Currency, sum)
 		}
 	}

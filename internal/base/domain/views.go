@@ -58,6 +58,8 @@ type PaymentDetail struct {
 	AwaitedShards []ShardID
 	CastBy        []TerminalID // the gateways that have cast their members' votes
 	PaymentTimes
+	// Undrawn is how much an authorisation has left for draws, while it is authorised.
+	Undrawn int64
 }
 
 // PaymentTimes are for people; the zero time has not come.
@@ -120,6 +122,10 @@ type Account struct {
 	// Guarded means that only its owner's and delegates' authorisations may credit it.
 	Guarded      bool
 	GuardVersion Revision
+
+	DailyLimits DailyLimits
+	// SpentToday is what has counted towards them. It is zero while there are none.
+	SpentToday int64
 }
 
 // Controls are what an operator can change about an account.
@@ -170,6 +176,16 @@ type Accounts struct {
 	After uint64
 	// Splits is how many the list allows for. After another, it must begin again.
 	Splits int
+}
+
+// Holds are a page of a list of the payments that are authorised.
+type Holds struct {
+	Holds []Payment
+	// If there is More, the next page begins at this shard, after so many payments had arrived there.
+	More   bool
+	Shard  ShardID
+	After  uint64
+	Splits int // as in Accounts
 }
 
 // A Lease is the right to one slot of a resource.

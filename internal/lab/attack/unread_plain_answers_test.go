@@ -28,10 +28,17 @@ func TestUnreadPlainAnswersAreBounded(t *testing.T) {
 	c := localtest.Start(t, localcluster.Options{Env: []string{"GOMAXPROCS=2"}})
 	localtest.Open(t, c, client.AccountRun{First: 1, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: 1000})
 	till := localtest.Dial(t, c, "1.1", client.Config{})
+	sale := client.Transfer(2, 1, 110, "EUR")
+	saleID := till.NewID(sale)
+	saleID.Proposer.Number = 1 << 31
+	saleID.Anchor = 1 << 63
+	if p, err := till.Pay(t.Context(), saleID, sale); err != nil || !p.Committed() {
+		t.Fatal(p, err)
+	}
 	for range 110 { // a full page of its own postings, with the longest reference and a refund's id
 		terms := client.Transfer(1, 2, 1, "EUR")
 		terms.Reference = strings.Repeat("x", 64)
-		terms.Refunds = client.PaymentID{Proposer: client.Terminal{Member: 1 << 31, Number: 1 << 31}, Anchor: 1 << 63, Time: 1 << 63}
+		terms.Refunds = saleID
 		if p, err := till.Pay(t.Context(), till.NewID(terms), terms); err != nil || !p.Committed() {
 			t.Fatal(p, err)
 		}

@@ -46,13 +46,13 @@ func Cost(request call.Request) int {
 		return 4
 	case *call.Watch, *call.DeletePool:
 		return 8
-	case *call.GetConfinement, *call.SetConfinement:
+	case *call.GetConfinement, *call.SetConfinement, *call.GetRequirement, *call.SetRequirement, *call.GetRefunded:
 		return 4
-	case *call.Inspect, *call.SetDelegates, *call.SetGuard: // the last two write a whole page of accounts
+	case *call.Inspect, *call.SetDelegates, *call.SetGuard, *call.SetDailyLimit: // the last three write a whole page of accounts
 		return 32
 	case *call.GetSettlement, *call.ListActs: // which read a page from the disk
 		return 32
-	case *call.ListAccounts, *call.Survey:
+	case *call.ListAccounts, *call.ListHolds, *call.Survey:
 		return 128
 	case *call.Statement:
 		return 1 + r.Limit/2

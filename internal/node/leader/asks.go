@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/timers"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
@@ -59,6 +60,10 @@ func (l *Leader) receiveAsk(door domain.MachineID, m *peer.Ask) {
 	}
 	if problem := l.checkForgotten(a.call); problem != nil {
 		l.reply(a, problem)
+		return
+	}
+	if l.version < version.Second && l.Network.Version() < version.Second && call.NeedsSecondVersion(a.call.Request) {
+		l.reply(a, call.NotYetUpgraded()) // the log of version 1 must stay one that the first release can apply
 		return
 	}
 	if l.shard.InHistory(a.call.Request) { // it can change nothing

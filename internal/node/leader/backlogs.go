@@ -124,7 +124,7 @@ func (b *backlog) judge(now domain.LeaseTime) {
 // checkVoters refuses a new payment that needs a voter which is behind. The refusal is not logged.
 func (l *Leader) checkVoters(request call.Request) *domain.Problem {
 	pay, ok := request.(*call.Pay)
-	if !ok || len(l.backlogs) == 0 {
+	if !ok || len(l.backlogs) == 0 || l.shard.Coordinator.Captures(&pay.Terms) {
 		return nil
 	}
 	var room [4]domain.TerminalID

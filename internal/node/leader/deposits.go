@@ -53,8 +53,11 @@ func depositFor(c call.Call) int {
 	}
 	switch r := c.Request.(type) {
 	case *call.Pay:
+		if r.Terms.Remittance.Refund() { // its total is kept for a year, so a commit does not earn that back
+			return paymentBytes(&r.Terms) + 2*rowBytes
+		}
 		return paymentBytes(&r.Terms)
-	case *call.Cancel, *call.DeletePool, *call.SetGuard:
+	case *call.Cancel, *call.DeletePool, *call.SetGuard, *call.SetDailyLimit:
 		return rowBytes
 	case *call.Put:
 		return lease.RowSize(r.Resource, len(r.Data))

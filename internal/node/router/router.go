@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/node/trace"
@@ -141,6 +142,15 @@ func timeLeft(waited time.Duration) time.Duration {
 func (r *Router) submit(c call.Call, waited time.Duration, done Done) *domain.Problem {
 	if problem := c.Check(); problem != nil {
 		return problem
+	}
+	if pay, ok := c.Request.(*call.Pay); ok && pay.Sale == nil && pay.Terms.Remittance.Refund() {
+		return r.submitRefund(c, *pay, waited, done)
+	}
+	if call.NeedsSecondVersion(c.Request) && r.mesh.Version() < version.Second {
+		if r.mesh.Version() == 0 {
+			return leaderless(c.Request.Shard(r.topology))
+		}
+		return call.NotYetUpgraded()
 	}
 	now := r.clock.Now()
 	r.mu.Lock()

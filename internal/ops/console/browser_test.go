@@ -136,18 +136,21 @@ func TestInABrowser(t *testing.T) {
 	held := client.Transfer(1, 4, 900, "EUR")
 	held.CaptureWithin = time.Hour
 	held.Reference = markup
-	held.Refunds = id
 	heldID := must(alice.Pay(ctx, alice.NewID(held), held)).ID
-	lookUp := func() {
+	lookUp := func(id client.PaymentID) {
 		b.click("#found form button")
 		must(chromedp.Run(b.tab, chromedp.Evaluate[string](`document.querySelector("#find input").value = ""`)))
-		b.do(chromedp.SendKeys("#find input", heldID.String()+"\r"))
+		b.do(chromedp.SendKeys("#find input", id.String()+"\r"))
 	}
-	lookUp()
-	b.shows("found", `authorised.*member 1 to capture or void it.*Reference\s+"<b>bold</b>".*Refunds\s+1\.1:1:`)
+	lookUp(heldID)
+	b.shows("found", `authorised.*member 1 to capture or void it.*Reference\s+"<b>bold</b>"`)
 	must(bob.CapturePart(ctx, heldID, 400))
-	lookUp()
+	lookUp(heldID)
 	b.shows("found", `committed.*Captured\s+4\.00 EUR`)
+	back := client.Transfer(4, 1, 100, "EUR")
+	back.Refunds = heldID
+	lookUp(must(alice.Pay(ctx, alice.NewID(back), back)).ID)
+	b.shows("found", `committed.*Refunds\s+1\.1:1:`)
 
 	if err := operator.OpenAccounts(ctx, client.AccountRun{First: 5, Count: 1, Owner: 2, Currency: "EUR"}); err != nil {
 		t.Fatal(err)

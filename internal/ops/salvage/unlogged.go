@@ -88,7 +88,7 @@ func (l *later) addPartActs(ends cut) {
 		for _, list := range []call.ActList{call.ByOperators, call.ByMembers} {
 			shard.ScanActs(end.part.View, list, func(a call.Act) {
 				switch a.Request.(type) {
-				case *call.SetConfinement, *call.SetInviters, *call.SetBudget:
+				case *call.SetConfinement, *call.SetInviters, *call.SetRequirement, *call.SetBudget:
 					what := actLine(domain.ShardID(id), a)
 					words := fmt.Sprint(what.Caller, what.Act, what.Details)
 					has[id][words] = true

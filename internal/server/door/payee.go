@@ -10,7 +10,11 @@ import (
 // mayBePayee reports whether a request is a Status whose caller may have a right to the payment without being a party.
 func (r *request) mayBePayee() bool {
 	status, ok := r.call.(*call.Status)
-	return ok && !r.caller.id.Operator() && status.ID.Member() != r.caller.id.Member()
+	return ok && r.caller.mayBePayeeOf(status.ID)
+}
+
+func (c *caller) mayBePayeeOf(id domain.PaymentID) bool {
+	return !c.id.Operator() && id.Member() != c.id.Member()
 }
 
 // coordinatorAnswered takes the first answer to such a Status.

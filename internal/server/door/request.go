@@ -154,9 +154,15 @@ func (r *request) send() {
 	case *call.GetSettlement:
 		r.run(func(e *errand) call.Answer { return e.readSettlement(*asked) })
 	case *call.GetConfinement:
-		r.run(func(e *errand) call.Answer { return e.getConfinement(*asked) })
+		r.run(func(e *errand) call.Answer { return e.getSetting(copies(asked), wire.MergeConfinements) })
 	case *call.SetConfinement:
-		r.run(func(e *errand) call.Answer { return e.setConfinement(*asked) })
+		r.run(func(e *errand) call.Answer { return e.setSetting(copies(asked), wire.MergeConfinements) })
+	case *call.GetRequirement:
+		r.run(func(e *errand) call.Answer { return e.getSetting(copies(asked), wire.MergeRequirements) })
+	case *call.SetRequirement:
+		r.run(func(e *errand) call.Answer { return e.setSetting(copies(asked), wire.MergeRequirements) })
+	case *wire.GetRefunds:
+		r.run(func(e *errand) call.Answer { return e.readRefunds(asked.Status) })
 	default:
 		done := r.done
 		if r.mayBePayee() {
@@ -236,7 +242,7 @@ func (r *request) finish(answer call.Answer) {
 // weightOf says roughly how large a request's answer may be.
 func weightOf(r call.Request) int {
 	switch r.(type) {
-	case *call.Statement, *call.ListAccounts, *call.GetSettlement, *call.Inspect, *wire.Feed:
+	case *call.Statement, *call.ListAccounts, *call.ListHolds, *wire.GetRefunds, *call.GetSettlement, *call.Inspect, *wire.Feed:
 		return 32
 	}
 	return 1

@@ -24,7 +24,7 @@ var Roles = map[string][]identity.Role{
 	"Connect": reads, // each request on the stream is checked by its own name
 
 	"Status": reads, "GetReceipt": reads, "GetAccount": reads, "ListAccounts": reads, "Statement": reads, "Feed": reads,
-	"GetInviters": reads, "GetConfinement": reads, "GetSettlement": reads,
+	"GetInviters": reads, "GetConfinement": reads, "GetSettlement": reads, "GetRefunds": reads, "GetRequirement": reads, "ListHolds": reads,
 	"Inspect": reads, "Watch": reads, "Get": reads, "CheckToken": reads,
 	"Survey": reads, "ListActs": reads, "GetBudgets": reads, "Describe": reads, "Top": reads,
 
@@ -32,7 +32,7 @@ var Roles = map[string][]identity.Role{
 	"Upgrade": servers, "Activate": servers, "CloseGap": servers, "SetBudget": servers,
 
 	"OpenAccounts": accounts, "SetDelegates": accounts, "SetGuard": accounts, "SetControls": accounts,
-	"SetConfinement": accounts, "Revoke": accounts, "ClosePeriod": accounts,
+	"SetConfinement": accounts, "SetDailyLimit": accounts, "SetRequirement": accounts, "Revoke": accounts, "ClosePeriod": accounts,
 	"DeclarePool": accounts, "DeletePool": accounts,
 
 	"EndLease": either,

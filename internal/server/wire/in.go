@@ -75,6 +75,16 @@ func BodyOf(r *pb.Request) proto.Message {
 		return b.GetConfinement
 	case *pb.Request_SetConfinement:
 		return b.SetConfinement
+	case *pb.Request_GetRefunds:
+		return b.GetRefunds
+	case *pb.Request_SetDailyLimit:
+		return b.SetDailyLimit
+	case *pb.Request_GetRequirement:
+		return b.GetRequirement
+	case *pb.Request_SetRequirement:
+		return b.SetRequirement
+	case *pb.Request_ListHolds:
+		return b.ListHolds
 	}
 	return nil
 }
@@ -112,6 +122,18 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 	case *pb.GetReceiptRequest:
 		id, p := idIn(caller, m.Id)
 		return &call.Status{ID: id, Detail: true, Receipt: true}, p
+	case *pb.GetRefundsRequest:
+		id, p := idIn(caller, m.Id)
+		return &GetRefunds{call.Status{ID: id, Detail: true}}, p
+	case *pb.ListHoldsRequest:
+		on, after, p := listCursorIn(t, m.Cursor)
+		return &call.ListHolds{OnShard: on, After: after, Member: domain.MemberID(m.Member)}, p
+	case *pb.GetRequirementRequest:
+		return &call.GetRequirement{Member: domain.MemberID(m.Member)}, nil
+	case *pb.SetRequirementRequest:
+		return setRequirementIn(m), nil
+	case *pb.SetDailyLimitRequest:
+		return &call.SetDailyLimit{OnAccount: account(m.Account), Limit: m.Limit, Replaces: domain.Revision(m.Replaces)}, nil
 	case *pb.GetInvitersRequest:
 		return &call.GetInviters{}, nil
 	case *pb.SetInvitersRequest:
@@ -222,6 +244,10 @@ func purposeIn(in *pb.Terms) domain.Purpose {
 	if in.GetRefunds() != nil {
 		id, _ := idIn(0, in.Refunds) // if it is not whole, Check refuses the terms
 		purpose.Refunds = &id
+	}
+	if in.GetDrawsOn() != nil {
+		id, _ := idIn(0, in.DrawsOn) // likewise
+		purpose.DrawsOn = &id
 	}
 	return purpose
 }

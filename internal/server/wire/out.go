@@ -47,6 +47,12 @@ func ResponseOut(tag uint64, answer call.Answer) *pb.Response {
 		out.Body = &pb.Response_Inviters{Inviters: m}
 	case *pb.Confinement:
 		out.Body = &pb.Response_Confinement{Confinement: m}
+	case *pb.Refunds:
+		out.Body = &pb.Response_Refunds{Refunds: m}
+	case *pb.Requirement:
+		out.Body = &pb.Response_Requirement{Requirement: m}
+	case *pb.HoldPage:
+		out.Body = &pb.Response_Holds{Holds: m}
 	default:
 		panic(fmt.Sprintf("a stream cannot carry a %T", m))
 	}
@@ -78,6 +84,12 @@ func AnswerOut(answer call.Answer) proto.Message {
 		return &pb.Inviters{Members: numbers[uint32](a.Members), Version: uint32(a.Version), Partial: a.partial}
 	case *mergedConfinement:
 		return confinementOut(a)
+	case *mergedRequirement:
+		return requirementOut(a)
+	case *Refunds:
+		return &pb.Refunds{Totals: a.totals}
+	case *domain.Holds:
+		return holdsOut(a)
 	case *domain.Standing:
 		out := &pb.Standing{Position: a.Position}
 		if a.Lease != nil {
@@ -130,7 +142,7 @@ func paymentOut(p *domain.Payment) *pb.Payment {
 		out.Detail = &pb.PaymentDetail{
 			AwaitedVoters: each(d.AwaitedVoters, TerminalOut), AwaitedShards: numbers[uint32](d.AwaitedShards), CastBy: each(d.CastBy, TerminalOut),
 			ProposedAtUs: microsOut(d.Proposed), DeadlineUs: microsOut(d.Deadline),
-			DecidedAtUs: microsOut(d.Decided), SettledAtUs: microsOut(d.Settled),
+			DecidedAtUs: microsOut(d.Decided), SettledAtUs: microsOut(d.Settled), Undrawn: d.Undrawn,
 		}
 		if len(d.Terms.Legs) > 0 {
 			out.Detail.Terms = TermsOut(&d.Terms)
@@ -152,14 +164,14 @@ func IDOut(id *domain.PaymentID) *pb.PaymentId {
 
 // TermsOut returns terms as the API has them.
 func TermsOut(t *domain.Terms) *pb.Terms {
-	reference, refunds := purposeOut(t.Remittance)
+	reference, refunds, drawsOn := purposeOut(t.Remittance)
 	return &pb.Terms{
 		Legs: each(t.Legs, legOut),
 		Fences: each(t.Fences, func(f domain.Fence) *pb.Fence {
 			return &pb.Fence{Resource: resourceOut(f.Resource), Token: uint64(f.Token), Holder: TerminalOut(f.Holder)}
 		}),
 		Voters: each(t.Voters, TerminalOut), VoteTimeoutMs: millisOut(t.VoteTimeout), Memo: t.Memo, VoteLater: t.VoteLater,
-		Proposer: TerminalOut(t.Proposer), Reference: reference, Refunds: refunds, CaptureWithinMs: millisOut(t.CaptureWithin),
+		Proposer: TerminalOut(t.Proposer), Reference: reference, Refunds: refunds, DrawsOn: drawsOn, CaptureWithinMs: millisOut(t.CaptureWithin),
 	}
 }
 
@@ -167,12 +179,15 @@ func legOut(l domain.Leg) *pb.Leg {
 	return &pb.Leg{Account: uint64(l.Account), Amount: l.Amount, Currency: l.Currency.String(), Signer: TerminalOut(l.Signer)}
 }
 
-func purposeOut(r domain.Remittance) (reference string, refunds *pb.PaymentId) {
+func purposeOut(r domain.Remittance) (reference string, refunds, drawsOn *pb.PaymentId) {
 	purpose := r.Purpose()
 	if purpose.Refunds != nil {
 		refunds = IDOut(purpose.Refunds)
 	}
-	return purpose.Reference, refunds
+	if purpose.DrawsOn != nil {
+		drawsOn = IDOut(purpose.DrawsOn)
+	}
+	return purpose.Reference, refunds, drawsOn
 }
 
 func accountOut(a *domain.Account) *pb.Account {
@@ -192,7 +207,7 @@ func postingsOut(page *domain.Postings) []*pb.Posting {
 		}
 		if p.Act == 0 {
 			out.Payment = IDOut(&p.Payment)
-			out.Reference, out.Refunds = purposeOut(p.Remittance)
+			out.Reference, out.Refunds, out.DrawsOn = purposeOut(p.Remittance)
 		}
 		return out
 	})

@@ -62,8 +62,8 @@ func MergeConfinements(answers []call.Answer) call.Answer {
 }
 
 func confinementOut(c *mergedConfinement) *pb.Confinement {
-	r := &pb.Restrictions{Suspended: c.Suspended, ReceiveOnly: c.ReceiveOnly, Accounts: numbers[uint64](c.Accounts), Limit: c.Limit}
-	if c.Limit != 0 {
+	r := &pb.Restrictions{Suspended: c.Suspended, ReceiveOnly: c.ReceiveOnly, Accounts: numbers[uint64](c.Accounts), Limit: c.Limit, DailyLimit: c.DailyLimit}
+	if c.Currency.Valid() {
 		r.Currency = c.Currency.String()
 	}
 	return &pb.Confinement{Terminal: TerminalOut(c.Terminal), Restrictions: r, Version: c.Version, Partial: c.partial, SilentShards: c.silent}
@@ -73,7 +73,7 @@ func setConfinementIn(in *pb.SetConfinementRequest) (call.Request, *domain.Probl
 	r := in.Restrictions
 	set := &call.SetConfinement{Terminal: TerminalIn(in.Terminal), Replaces: in.Replaces, Restrictions: domain.Restrictions{
 		Suspended: r.GetSuspended(), ReceiveOnly: r.GetReceiveOnly(), Accounts: numbers[domain.AccountID](r.GetAccounts()),
-		Limit: r.GetLimit(), Currency: domain.CurrencyOf(r.GetCurrency()),
+		Limit: r.GetLimit(), DailyLimit: r.GetDailyLimit(), Currency: domain.CurrencyOf(r.GetCurrency()),
 	}}
 	if r.GetCurrency() != "" && !set.Currency.Valid() { // or it could pass for none, and lift the confinement
 		return set, domain.Refuse(domain.Malformed, "the limit has no valid currency: use three capital letters")

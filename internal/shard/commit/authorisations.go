@@ -92,6 +92,7 @@ func (c *Coordinator) authorise(p *Payment) {
 	p.leaptBefore = c.gaps.leapt
 	c.deadlines.Set(p, c.clock.Add(p.Terms.CaptureWithin))
 	c.Authorised = append(c.Authorised, p)
+	c.endDraw(p)
 }
 
 // capture commits an authorised payment, whose payee has said yes to an amount that checkCapture has passed.
@@ -104,6 +105,9 @@ func (c *Coordinator) capture(p *Payment, amount int64) {
 
 // checkCapture refuses the payee's yes to an authorisation. An amount of zero means all.
 func (p *Payment) checkCapture(amount int64) *domain.Problem {
+	if problem := p.checkUndrawn(); problem != nil {
+		return problem
+	}
 	least, all := p.Terms.Capturable()
 	amount = cmp.Or(amount, all)
 	switch {

@@ -39,6 +39,7 @@ type Coordinator struct {
 	open           index[*Payment]
 	rooms          rooms // which count each payment's places
 	authorisations int   // that are open
+	listed         []Ref // those, and some that have ended, in order of arrival
 
 	// Invariant (termination): an open payment either is undecided and in deadlines,
 	// or is decided and in owed for each shard that has not acknowledged that.
@@ -85,6 +86,7 @@ func LoadCoordinator(env *Env, dirty *rows.DirtySet) *Coordinator {
 	c.evidence.load(dirty)
 	rows.Load(dirty.Disk(), rows.Open, func(p *Payment) { c.track(p.derive(c.Topology)) })
 	c.sortOwed()
+	c.sortListed()
 	return c
 }
 
@@ -113,6 +115,9 @@ func (c *Coordinator) track(p *Payment) {
 	} else {
 		c.deadlines.Set(p, p.Due)
 		c.invited.add(p)
+	}
+	if p.Terms.Authorisation() {
+		c.listAuthorisation(p)
 	}
 }
 
@@ -185,8 +190,8 @@ func (c *Coordinator) checkTime(id domain.PaymentID) *domain.Problem {
 }
 
 // Propose starts a payment, or finds the one that has this id and these terms.
-// certain has a bit for each leg that is a credit to an account known to exist in its currency.
-func (c *Coordinator) Propose(id domain.PaymentID, terms *domain.Terms, certain uint16) (*Payment, *domain.Problem) {
+// certain has a bit for each leg that is a credit to an account known to exist in its currency. A refund comes with its sale.
+func (c *Coordinator) Propose(id domain.PaymentID, terms *domain.Terms, certain uint16, sale *domain.Sale) (*Payment, *domain.Problem) {
 	if p := c.Find(id); p != nil {
 		if problem := p.CheckRepeat(terms); problem != nil {
 			if terms.Proposer == p.Terms.Proposer {
@@ -203,7 +208,7 @@ func (c *Coordinator) Propose(id domain.PaymentID, terms *domain.Terms, certain 
 	p.ID = id
 	p.certain = items(certain)
 	p.adopt(terms)
-	if problem := c.admit(p.derive(c.Topology)); problem != nil {
+	if problem := c.admit(p.derive(c.Topology), sale); problem != nil {
 		c.spare.Put(p)
 		return nil, problem
 	}
@@ -220,17 +225,23 @@ func (c *Coordinator) Propose(id domain.PaymentID, terms *domain.Terms, certain 
 	p.Deadline = c.Now.Wall + domain.WallTime(timeout)
 	c.track(p)
 	c.Proposed = append(c.Proposed, p)
-	c.agree(p, terms.Proposer)
+	c.begin(p)
 	return p, nil
 }
 
-func (c *Coordinator) admit(p *Payment) *domain.Problem {
+func (c *Coordinator) admit(p *Payment, sale *domain.Sale) *domain.Problem {
 	if p.Terms.VoteTimeout > c.Limits.MaxVoteTimeout {
 		return domain.Refuse(domain.TooLarge, "a vote timeout of %s: give at most %s, which is this cluster's max_vote_timeout",
 			p.Terms.VoteTimeout, c.Limits.MaxVoteTimeout)
 	}
-	member := p.ID.Member()
-	for _, voter := range p.Parties()[1:] {
+	if problem := c.admitKin(p, sale); problem != nil {
+		return problem
+	}
+	member, invited := p.ID.Member(), p.Parties()[1:]
+	if c.Captures(&p.Terms) {
+		invited = nil
+	}
+	for _, voter := range invited {
 		if voter.WholeMember() && c.Version < version.Second {
 			return domain.Refuse(domain.NotPermitted, "in version %v a member cannot vote: name one of its terminals, or ask an operator to run tollgate upgrade finish", c.Version)
 		}
@@ -241,7 +252,7 @@ func (c *Coordinator) admit(p *Payment) *domain.Problem {
 	if !c.rooms.admit(member, p.Terms.Authorisation(), &c.Limits) {
 		return domain.Refuse(domain.Quota, "member %d has its share of shard %d's room for such payments: finish or cancel some", member, c.Self).After(retryAfter)
 	}
-	for _, voter := range p.Parties()[1:] {
+	for _, voter := range invited {
 		if !c.invited.admits(voter, member, c.Limits.InvitationsPerVoter) {
 			return domain.Refuse(domain.Quota, "member %d has its share of voter %s's invitations: wait for its votes", member, voter).After(retryAfter)
 		}
@@ -361,7 +372,7 @@ func (c *Coordinator) saveSettled(p *Payment) {
 }
 
 // Prepared takes another shard's yes.
-func (c *Coordinator) Prepared(m *Prepared) { c.prepared(c.open.get(m.ID), m.Items) }
+func (c *Coordinator) Prepared(m *Prepared) { c.prepared(c.open.get(m.ID), m.Items, m.Bound) }
 
 // PrepareRejected takes another shard's no.
 func (c *Coordinator) PrepareRejected(m *PrepareRejected) {
@@ -369,8 +380,8 @@ func (c *Coordinator) PrepareRejected(m *PrepareRejected) {
 }
 
 // prepared counts a participant's yes. One that was on its way at a split comes from both halves, and must not authorise twice.
-func (c *Coordinator) prepared(p *Payment, part items) {
-	if c.undecided(p) && part&^p.prepared != 0 {
+func (c *Coordinator) prepared(p *Payment, part items, bound []domain.MemberID) {
+	if c.undecided(p) && part&^p.prepared != 0 && c.meetsRequirements(p, bound...) {
 		p.prepared |= part
 		c.advance(p)
 	}
@@ -398,6 +409,10 @@ func (c *Coordinator) advance(p *Payment) {
 	for shard, part := range p.byShard(p.signed() &^ p.asked &^ p.certain) {
 		p.asked |= part
 		c.askToPrepare(p, shard, part)
+	}
+	if p.falseRefund() {
+		c.abort(p, domain.Outcome{Reason: domain.NotRefundable})
+		return
 	}
 	if !p.agreed() {
 		return

@@ -40,6 +40,7 @@ func (c *Coordinator) decide(p *Payment, outcome domain.Outcome) {
 		c.sendDecision(p, shard, part)
 	}
 	c.noteOwed(p)
+	c.endDraw(p)
 	if len(p.owed) == 0 {
 		c.settle(p)
 	}

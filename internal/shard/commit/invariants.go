@@ -79,6 +79,8 @@ func (p *Payment) checkProgress() error {
 		wrong = "asked for what is not signed"
 	case slices.ContainsFunc(p.Parties(), p.castByNobody):
 		wrong = "a member's vote that no gateway cast"
+	case p.kin != nil && (p.kin.claimed < 0 || p.undrawn() < 0):
+		wrong = "been drawn on for more than it holds"
 	case p.prepared&^p.asked != 0:
 		wrong = "prepared what was not asked for"
 	case p.State == domain.Committed && !p.mayCommit():
@@ -145,9 +147,9 @@ func (s *Participant) CheckInvariants() error {
 // HeldLegs returns the legs that are prepared in the ledger.
 func (s *Participant) HeldLegs() (legs []domain.Leg) {
 	for _, p := range s.partsInOrder() {
-		for i, leg := range p.Legs {
+		for i := range p.Legs {
 			if p.held.has(i) {
-				legs = append(legs, leg)
+				legs = append(legs, p.inLedger(i))
 			}
 		}
 	}

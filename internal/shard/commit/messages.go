@@ -49,6 +49,7 @@ type Env struct {
 	Accepts func(domain.TerminalID, domain.MemberID) bool
 	// Confinements are bounded by Limits.Confinements, shared out by member. Operators may add more.
 	Confinements domain.Confinements
+	Requirements domain.Requirements // only operators can add to them
 
 	steps   []step
 	warming warming
@@ -70,6 +71,8 @@ type (
 		Fences []domain.Fence
 		// Payee is an authorisation's, on whichever shard that is. For any other payment it is zero.
 		Payee domain.AccountID
+		// Origin is nil unless the payment is a refund or a draw.
+		Origin *Origin
 	}
 	// Decision ends every part of a payment.
 	Decision struct {
@@ -77,7 +80,7 @@ type (
 		Commit bool
 		// KeepPins is set when a third shard has yet to apply the commit. Settled follows.
 		KeepPins bool
-		// Credits are those of a commit that needed no prepare.
+		// Credits are the legs of a commit that needed no prepare. Only a further capture has a debit among them.
 		Credits    []domain.Leg
 		Remittance domain.Remittance // for the postings of a commit
 		// Left is how much of the held amount the capture of an authorisation did not take.
@@ -93,6 +96,8 @@ type (
 	Prepared struct {
 		ID    domain.PaymentID
 		Items items
+		// Bound are the owners and signers of its debits of whom something is required. Only the coordinator has the terms to judge.
+		Bound []domain.MemberID
 	}
 	// PrepareRejected is a participant's no: a part cannot be prepared, or its lease
 	// has ended. It has no effect if the payment is already decided.
@@ -149,6 +154,9 @@ func (m *Prepare) Fields(c *codec.Coder) {
 	codec.Slice(c, &m.Legs)
 	codec.Slice(c, &m.Fences)
 	codec.Uint(c, &m.Payee)
+	if c.Version >= version.Second {
+		codec.Optional(c, &m.Origin)
+	}
 }
 
 func (m *Decision) Fields(c *codec.Coder) {
@@ -165,6 +173,9 @@ func (m *Settled) Fields(c *codec.Coder) { m.ID.Fields(c) }
 func (m *Prepared) Fields(c *codec.Coder) {
 	m.ID.Fields(c)
 	codec.Uint(c, &m.Items)
+	if c.Version >= version.Second {
+		codec.Uints(c, &m.Bound)
+	}
 }
 
 func (m *PrepareRejected) Fields(c *codec.Coder) {

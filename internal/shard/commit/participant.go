@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/quota"
 	"github.com/tollgate-clearing/tollgate/internal/base/spare"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -51,6 +52,7 @@ type part struct {
 	held    items // of Legs: prepared in the ledger
 	waiting items // of Legs: debits that wait for a lease to end
 	pinned  items // of Fences
+	tab     *tab  // nil for most
 	rows.Mark
 	next *part // of the same payment
 	// payment is nil unless this shard coordinates it. Invariant: then the part ends in the entry that settles it, or before.
@@ -67,6 +69,9 @@ func (p *part) Fields(c *codec.Coder) {
 	codec.Uint(c, &p.held)
 	codec.Uint(c, &p.waiting)
 	codec.Uint(c, &p.pinned)
+	if c.Version >= version.Second {
+		codec.Optional(c, &p.tab)
+	}
 }
 
 var participantKey = rows.Globals.Key('p')
@@ -82,7 +87,7 @@ func LoadParticipant(c *Coordinator, dirty *rows.DirtySet, accounts *ledger.Ledg
 		s.retrack(p)
 		for i, leg := range p.Legs {
 			if p.held.has(i) {
-				p.accounts[i] = accounts.Restore(leg)
+				p.accounts[i] = accounts.Restore(p.inLedger(i))
 			}
 		}
 	})
@@ -137,6 +142,9 @@ func (s *Participant) Prepare(m *Prepare) {
 	p := s.spare.Get()
 	p.Prepare = *m
 	p.Legs = slices.Clone(m.Legs)
+	if p.refunds() {
+		p.Origin.Sale.Posted = slices.Clone(p.Origin.Sale.Posted)
+	}
 	s.prepare(p)
 }
 
@@ -210,7 +218,7 @@ func (p *part) leg(id domain.AccountID) int {
 func (s *Participant) hold(p *part, i int) bool {
 	code := s.checkSigner(p, p.Legs[i])
 	if code == domain.OK {
-		p.accounts[i], code = s.ledger.Prepare(p.Legs[i])
+		p.accounts[i], code = s.prepareLeg(p, p.Legs[i])
 	}
 	if code != domain.OK {
 		s.reject(p, code, p.Legs[i].Account)
@@ -232,8 +240,8 @@ func (s *Participant) Decision(m *Decision, period domain.Period) {
 // finish posts what this shard prepared for a payment, or frees it. Unless it keeps the pins, the parts are to be forgotten.
 func (s *Participant) finish(m *Decision, first *part, period domain.Period) (keptPins bool) {
 	cause := ledger.Cause{Payment: m.ID, Remittance: m.Remittance, Period: period, At: s.Now.Wall}
-	for _, credit := range m.Credits {
-		s.ledger.Credit(credit, &cause)
+	for _, leg := range m.Credits {
+		s.postCertain(leg, &cause)
 	}
 	if m.Commit && first == nil && len(m.Credits) == 0 {
 		panic(fmt.Sprintf("commit: payment %s committed with nothing prepared on shard %d", m.ID, s.Self))
@@ -242,11 +250,14 @@ func (s *Participant) finish(m *Decision, first *part, period domain.Period) (ke
 		for i, leg := range p.Legs {
 			switch {
 			case p.held.has(i) && m.Commit:
-				s.ledger.Commit(p.accounts[i], leg, leg.Less(m.Left, p.Payee).Amount, &cause)
+				posted := leg.Less(m.Left, p.Payee).Amount
+				s.ledger.Commit(p.accounts[i], leg, posted, &cause)
+				s.closeTab(p, i, posted)
 			case m.Commit:
 				panic(fmt.Sprintf("commit: payment %s committed though %+v was not prepared", m.ID, leg))
 			case p.held.has(i):
-				s.ledger.Abort(p.accounts[i], leg)
+				s.ledger.Abort(p.accounts[i], p.inLedger(i))
+				s.closeTab(p, i, 0)
 			case p.waiting.has(i):
 				untie(s, s.blocked, leg.Account, p)
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/timers"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
@@ -65,6 +66,7 @@ type Payment struct {
 	standIn domain.TerminalID
 
 	parts *part // the first of those on this shard
+	kin   *kin  // nil unless it is a refund, a draw, or a hold that has been drawn on
 
 	// The rest follows from the terms.
 	digest domain.Digest // zero until it is needed
@@ -135,6 +137,9 @@ func (p *Payment) Fields(c *codec.Coder) {
 	codec.Slice(c, &p.owed)
 	p.standIn.Fields(c)
 	codec.Int(c, &p.leaptBefore)
+	if c.Version >= version.Second {
+		codec.Optional(c, &p.kin)
+	}
 }
 
 // locate appends the shard of each item.
@@ -257,6 +262,9 @@ func (p *Payment) signed() (s items) {
 			s |= 1 << (len(p.Terms.Legs) + i)
 		}
 	}
+	if p.sale() != nil && !p.mayReserveRefund() {
+		return s &^ p.credits()
+	}
 	return s
 }
 
@@ -303,6 +311,9 @@ func (p *Payment) legs(set items, room []domain.Leg) []domain.Leg {
 // describe fills in the request for a part. Its legs are in the payment's memory, or in room.
 func (p *Payment) describe(m *Prepare, part items, room []domain.Leg) {
 	*m = Prepare{ID: p.ID, Items: part, Legs: p.signedByCasters(p.legs(part, room)), Payee: p.Terms.Payee()}
+	if p.kin != nil {
+		m.Origin = p.origin()
+	}
 	for i, fence := range p.Terms.Fences {
 		if part.has(len(p.Terms.Legs) + i) {
 			m.Fences = append(m.Fences, fence)
@@ -352,6 +363,9 @@ func (p *Payment) Detail(acknowledged func(domain.ShardID) uint64) *domain.Payme
 	d := &domain.PaymentDetail{Terms: p.Terms, Digest: p.Digest(), CastBy: p.CastBy(), PaymentTimes: p.PaymentTimes}
 	d.Terms.Legs = slices.Clone(p.Terms.Legs)
 	d.Terms.Voters = slices.Clone(p.Terms.Voters)
+	if p.State == domain.Authorised {
+		d.Undrawn = p.undrawn()
+	}
 	for i, party := range p.Parties() {
 		if p.Yes&(1<<i) == 0 {
 			d.AwaitedVoters = append(d.AwaitedVoters, party)

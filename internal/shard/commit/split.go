@@ -51,6 +51,7 @@ func (c *Coordinator) Split(grown *domain.Topology, self domain.ShardID) {
 		c.noteOwed(p)
 	}
 	c.sortOwed()
+	c.listed = slices.DeleteFunc(c.listed, func(r Ref) bool { return r.Undecided() == nil || !c.Owns(r.payment.ID.Anchor) })
 	for self == child && len(c.evidence.against) > 0 { // the parent goes on showing it
 		c.evidence.forgetOldest()
 	}
@@ -139,7 +140,7 @@ func (s *Participant) narrow(p *part) {
 		if item := nextItem(); !s.Owns(leg.Account) {
 			p.Items &^= item
 			if old.held.has(i) {
-				s.ledger.Abort(old.accounts[i], leg)
+				s.ledger.Abort(old.accounts[i], old.inLedger(i))
 			}
 			continue
 		}

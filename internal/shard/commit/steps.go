@@ -13,6 +13,7 @@ type step struct {
 	payment *Payment
 	reason  domain.Code
 	account domain.AccountID
+	bound   []domain.MemberID
 }
 
 // There is a kind of step for each message about a payment.
@@ -24,6 +25,7 @@ const (
 	rejectedStep
 	decisionStep
 	settledStep
+	drawnStep // which ends a hold that its draws have used up or replaced
 )
 
 // Steps returns how many steps have yet to be taken.
@@ -39,7 +41,7 @@ func (s *Participant) TakeSteps(period domain.Period) {
 			next.payment.describe(&p.Prepare, next.items, nil)
 			s.prepare(p)
 		case preparedStep:
-			s.coordinator.prepared(next.payment, next.items)
+			s.coordinator.prepared(next.payment, next.items, next.bound)
 		case rejectedStep:
 			s.coordinator.rejected(next.payment, next.reason, next.account)
 		case decisionStep:
@@ -47,6 +49,8 @@ func (s *Participant) TakeSteps(period domain.Period) {
 			if !keptPins {
 				s.forgetOwn(next.payment)
 			}
+		case drawnStep:
+			s.coordinator.endDrawnHold(next.payment)
 		case settledStep:
 			s.forgetOwn(next.payment)
 		}
@@ -93,9 +97,9 @@ func (s *Participant) answerIfPrepared(p *part) {
 	switch {
 	case p.held != 1<<len(p.Legs)-1:
 	case p.payment != nil:
-		s.steps = append(s.steps, step{kind: preparedStep, payment: p.payment, items: p.Items})
+		s.steps = append(s.steps, step{kind: preparedStep, payment: p.payment, items: p.Items, bound: s.bound(p)})
 	default:
-		s.Links.Send(s.Topology.ShardOfAccount(p.ID.Anchor), &Prepared{p.ID, p.Items})
+		s.Links.Send(s.Topology.ShardOfAccount(p.ID.Anchor), &Prepared{p.ID, p.Items, s.bound(p)})
 	}
 }
 

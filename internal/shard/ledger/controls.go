@@ -21,9 +21,10 @@ const (
 	// Otherwise: a link has stopped, so no answer comes; the account takes credits again, and cannot be read.
 	repeated
 	guarded // no stranger's authorisation may credit it
+	limited // it has a daily limit
 )
 
-// A ControlRow is written when an account's controls or guard are first set, so most accounts have none.
+// A ControlRow is written when an account's controls, guard or limits are first set, so most accounts have none.
 type ControlRow struct {
 	Version    domain.Revision
 	FirstFloor int64 // that the account was opened with
@@ -31,6 +32,7 @@ type ControlRow struct {
 	Awaited uint32
 	// GuardVersion is apart from Version. Otherwise an owner could make an operator's freeze conflict, again and again.
 	GuardVersion domain.Revision
+	DailyLimits  domain.DailyLimits
 }
 
 func (r *ControlRow) Fields(c *codec.Coder) {
@@ -39,6 +41,7 @@ func (r *ControlRow) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.Awaited)
 	if c.Version >= version.Second {
 		codec.Uint(c, &r.GuardVersion)
+		r.DailyLimits.Fields(c)
 	}
 }
 
@@ -83,7 +86,7 @@ func (l *Ledger) SetControls(id domain.AccountID, controls domain.Controls, awai
 	row.Awaited += uint32(await)
 	l.dirty.Put(rows.Controls.Key(uint64(id)), &row)
 	a.Floor = controls.Floor
-	a.marks = a.marks&(repeated|guarded) | controlled
+	a.marks = a.marks&(repeated|guarded|limited) | controlled
 	if await > 0 {
 		a.marks &^= repeated
 	}

@@ -22,6 +22,10 @@ type Ledger struct {
 	opened       int // since the last checkpoint
 	periods      periods
 	sweep        sweep
+	refunds      refundOrder
+
+	// Clock is the id clock. The shard keeps it up to date.
+	Clock domain.IDTime
 }
 
 // Opened returns how many accounts have been opened since the last checkpoint.
@@ -97,7 +101,7 @@ func (l *Ledger) Account(id domain.AccountID) *domain.Account {
 	return &domain.Account{ID: id, AccountSettings: a.settings(), Delegates: l.delegates.members(a.delegates),
 		DelegatesVersion: a.delegatesVersion, Balance: a.balance, Held: a.held, Incoming: a.incoming,
 		Frozen: a.marks&frozen != 0, Closing: a.marks&closing != 0, Closed: a.closed(row), ControlsVersion: row.Version,
-		Guarded: a.marks&guarded != 0, GuardVersion: row.GuardVersion}
+		Guarded: a.marks&guarded != 0, GuardVersion: row.GuardVersion, DailyLimits: row.DailyLimits, SpentToday: l.spentToday(a)}
 }
 
 // maxListed bounds the accounts that one page of a list looks through, since no payment is applied meanwhile.

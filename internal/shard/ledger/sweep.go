@@ -84,11 +84,12 @@ func (l *Ledger) Sweep(limit int, owns func(domain.AccountID) bool, removed func
 	l.dirty.Put(sweepKey, s)
 }
 
-// remove takes an account away, with all its rows.
+// remove takes an account away, with its rows. Its refunds' totals go in their turn, and its terminals' spending stays, unread.
 func (l *Ledger) remove(place int) {
 	a := l.at(place)
 	if a.marks&controlled != 0 {
 		l.dirty.Delete(rows.Controls.Key(uint64(a.id)))
+		l.dirty.Delete(Spender{Account: a.id}.key())
 	}
 	if a.delegatesVersion != 0 {
 		l.dirty.Delete(rows.FirstDelegates.Key(uint64(a.id)))

@@ -48,6 +48,9 @@ const (
 	Periods        Table = 'x' // each member's net positions in each settled period
 	Confinements   Table = 'y' // of terminals, and suspensions of members
 	Controls       Table = 'z' // for each account whose controls have been set
+	Spending       Table = '{' // what a day has taken of an account's limit, or of a terminal's on it
+	Refunds        Table = '|' // what an account has been given back of a sale and, under account 0, the order in which that is forgotten
+	Requirements   Table = '}' // the fees and voters that members' payments must have
 )
 
 // Key returns a key of the table made of numbers, which sort as numbers.

@@ -147,6 +147,12 @@ func (c *Cluster) Call(k call.Call) call.Answer {
 			}
 		}
 	}
+	if pay, ok := k.Request.(*call.Pay); ok && pay.Terms.Remittance.Refund() { // as a door does
+		pay.Sale = new(domain.Sale)
+		if sale, found := c.Call(call.Call{Caller: Operator, Request: &call.Status{ID: *pay.Terms.Remittance.Purpose().Refunds, Detail: true}}).(*domain.Payment); found {
+			pay.Sale = commit.SaleOf(sale, pay.Terms.Legs)
+		}
+	}
 	await, awaits := k.Request.(*call.Await)
 	accepts := awaits && c.Shard(id).Leases.Unaccepted(lease.Key{Resource: await.Resource, Terminal: k.Caller, Ticket: await.Ticket})
 	if accepts || !call.Reads(k.Request) {

@@ -599,6 +599,626 @@ func (x *ReceiptStatement) GetSignedAtUs() int64 {
 	return 0
 }
 
+type GetRefundsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sale's.
+	Id            *PaymentId `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRefundsRequest) Reset() {
+	*x = GetRefundsRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRefundsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRefundsRequest) ProtoMessage() {}
+
+func (x *GetRefundsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRefundsRequest.ProtoReflect.Descriptor instead.
+func (*GetRefundsRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetRefundsRequest) GetId() *PaymentId {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+type Refunds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each account that the sale charged. There are none unless it has committed.
+	Totals        []*RefundTotal `protobuf:"bytes,1,rep,name=totals,proto3" json:"totals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refunds) Reset() {
+	*x = Refunds{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refunds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refunds) ProtoMessage() {}
+
+func (x *Refunds) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refunds.ProtoReflect.Descriptor instead.
+func (*Refunds) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Refunds) GetTotals() []*RefundTotal {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
+type RefundTotal struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Account  uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Currency string                 `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
+	Charged  int64                  `protobuf:"zigzag64,3,opt,name=charged,proto3" json:"charged,omitempty"`
+	// The sum of the refunds that have committed, and their number.
+	Refunded int64  `protobuf:"zigzag64,4,opt,name=refunded,proto3" json:"refunded,omitempty"`
+	Count    uint64 `protobuf:"varint,5,opt,name=count,proto3" json:"count,omitempty"`
+	// The last 16 of them, oldest first.
+	Latest        []*Refund `protobuf:"bytes,6,rep,name=latest,proto3" json:"latest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefundTotal) Reset() {
+	*x = RefundTotal{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefundTotal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefundTotal) ProtoMessage() {}
+
+func (x *RefundTotal) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefundTotal.ProtoReflect.Descriptor instead.
+func (*RefundTotal) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RefundTotal) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *RefundTotal) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *RefundTotal) GetCharged() int64 {
+	if x != nil {
+		return x.Charged
+	}
+	return 0
+}
+
+func (x *RefundTotal) GetRefunded() int64 {
+	if x != nil {
+		return x.Refunded
+	}
+	return 0
+}
+
+func (x *RefundTotal) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *RefundTotal) GetLatest() []*Refund {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
+type Refund struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *PaymentId             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Amount        int64                  `protobuf:"zigzag64,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refund) Reset() {
+	*x = Refund{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refund) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refund) ProtoMessage() {}
+
+func (x *Refund) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refund.ProtoReflect.Descriptor instead.
+func (*Refund) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Refund) GetId() *PaymentId {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Refund) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+type ListHoldsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the last page; empty for the first.
+	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The caller's if left out. An operator may name any member, or none for all holds.
+	Member        uint32 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHoldsRequest) Reset() {
+	*x = ListHoldsRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHoldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHoldsRequest) ProtoMessage() {}
+
+func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
+func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListHoldsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListHoldsRequest) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+// The holds come shard by shard, oldest first.
+type HoldPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 200, with their detail.
+	Holds  []*Payment `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	Cursor string     `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// A page may be empty and still have more.
+	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldPage) Reset() {
+	*x = HoldPage{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldPage) ProtoMessage() {}
+
+func (x *HoldPage) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldPage.ProtoReflect.Descriptor instead.
+func (*HoldPage) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *HoldPage) GetHolds() []*Payment {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *HoldPage) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *HoldPage) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+type GetRequirementRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller's if left out.
+	Member        uint32 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRequirementRequest) Reset() {
+	*x = GetRequirementRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRequirementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRequirementRequest) ProtoMessage() {}
+
+func (x *GetRequirementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRequirementRequest.ProtoReflect.Descriptor instead.
+func (*GetRequirementRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GetRequirementRequest) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+type SetRequirementRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	// As in Requirement. They replace the present ones.
+	Voter *Terminal `protobuf:"bytes,2,opt,name=voter,proto3" json:"voter,omitempty"`
+	Fees  []*Fee    `protobuf:"bytes,3,rep,name=fees,proto3" json:"fees,omitempty"`
+	// The version that GetRequirement gave. A shard that has a later one refuses
+	// the request, so an abandoned attempt can never undo a later one.
+	Replaces      uint32 `protobuf:"varint,4,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRequirementRequest) Reset() {
+	*x = SetRequirementRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRequirementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRequirementRequest) ProtoMessage() {}
+
+func (x *SetRequirementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRequirementRequest.ProtoReflect.Descriptor instead.
+func (*SetRequirementRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SetRequirementRequest) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *SetRequirementRequest) GetVoter() *Terminal {
+	if x != nil {
+		return x.Voter
+	}
+	return nil
+}
+
+func (x *SetRequirementRequest) GetFees() []*Fee {
+	if x != nil {
+		return x.Fees
+	}
+	return nil
+}
+
+func (x *SetRequirementRequest) GetReplaces() uint32 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+// A Requirement holds for each payment that a member proposes or signs a debit of,
+// or that debits an account which it owns. One that falls short aborts as REQUIREMENT_UNMET.
+type Requirement struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	// If set, this terminal or member must be a party.
+	Voter *Terminal `protobuf:"bytes,2,opt,name=voter,proto3" json:"voter,omitempty"`
+	// Up to 32. If there are any, each currency that a payment moves must have one, which may be zero. Refunds pay none.
+	Fees []*Fee `protobuf:"bytes,3,rep,name=fees,proto3" json:"fees,omitempty"`
+	// As in Confinement.
+	Version       uint32   `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Partial       bool     `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
+	SilentShards  []uint32 `protobuf:"varint,6,rep,packed,name=silent_shards,json=silentShards,proto3" json:"silent_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Requirement) Reset() {
+	*x = Requirement{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Requirement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Requirement) ProtoMessage() {}
+
+func (x *Requirement) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Requirement.ProtoReflect.Descriptor instead.
+func (*Requirement) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Requirement) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Requirement) GetVoter() *Terminal {
+	if x != nil {
+		return x.Voter
+	}
+	return nil
+}
+
+func (x *Requirement) GetFees() []*Fee {
+	if x != nil {
+		return x.Fees
+	}
+	return nil
+}
+
+func (x *Requirement) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Requirement) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *Requirement) GetSilentShards() []uint32 {
+	if x != nil {
+		return x.SilentShards
+	}
+	return nil
+}
+
+// A Fee is the least that a payment must credit to an account: a fixed amount, plus a share of each debit, rounded up.
+type Fee struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Currency string                 `protobuf:"bytes,1,opt,name=currency,proto3" json:"currency,omitempty"`
+	Account  uint64                 `protobuf:"varint,2,opt,name=account,proto3" json:"account,omitempty"`
+	Fixed    int64                  `protobuf:"zigzag64,3,opt,name=fixed,proto3" json:"fixed,omitempty"`
+	// The share, in hundredths of a percent.
+	BasisPoints   uint32 `protobuf:"varint,4,opt,name=basis_points,json=basisPoints,proto3" json:"basis_points,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fee) Reset() {
+	*x = Fee{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fee) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fee) ProtoMessage() {}
+
+func (x *Fee) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fee.ProtoReflect.Descriptor instead.
+func (*Fee) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Fee) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *Fee) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *Fee) GetFixed() int64 {
+	if x != nil {
+		return x.Fixed
+	}
+	return 0
+}
+
+func (x *Fee) GetBasisPoints() uint32 {
+	if x != nil {
+		return x.BasisPoints
+	}
+	return 0
+}
+
 type GetInvitersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -607,7 +1227,7 @@ type GetInvitersRequest struct {
 
 func (x *GetInvitersRequest) Reset() {
 	*x = GetInvitersRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +1239,7 @@ func (x *GetInvitersRequest) String() string {
 func (*GetInvitersRequest) ProtoMessage() {}
 
 func (x *GetInvitersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[10]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +1252,7 @@ func (x *GetInvitersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInvitersRequest.ProtoReflect.Descriptor instead.
 func (*GetInvitersRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{10}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
 }
 
 type SetInvitersRequest struct {
@@ -648,7 +1268,7 @@ type SetInvitersRequest struct {
 
 func (x *SetInvitersRequest) Reset() {
 	*x = SetInvitersRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +1280,7 @@ func (x *SetInvitersRequest) String() string {
 func (*SetInvitersRequest) ProtoMessage() {}
 
 func (x *SetInvitersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[11]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +1293,7 @@ func (x *SetInvitersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetInvitersRequest.ProtoReflect.Descriptor instead.
 func (*SetInvitersRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{11}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetInvitersRequest) GetMembers() []uint32 {
@@ -706,7 +1326,7 @@ type Inviters struct {
 
 func (x *Inviters) Reset() {
 	*x = Inviters{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +1338,7 @@ func (x *Inviters) String() string {
 func (*Inviters) ProtoMessage() {}
 
 func (x *Inviters) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[12]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +1351,7 @@ func (x *Inviters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inviters.ProtoReflect.Descriptor instead.
 func (*Inviters) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{12}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Inviters) GetMembers() []uint32 {
@@ -765,7 +1385,7 @@ type GetConfinementRequest struct {
 
 func (x *GetConfinementRequest) Reset() {
 	*x = GetConfinementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +1397,7 @@ func (x *GetConfinementRequest) String() string {
 func (*GetConfinementRequest) ProtoMessage() {}
 
 func (x *GetConfinementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[13]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +1410,7 @@ func (x *GetConfinementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfinementRequest.ProtoReflect.Descriptor instead.
 func (*GetConfinementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{13}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetConfinementRequest) GetTerminal() *Terminal {
@@ -816,7 +1436,7 @@ type SetConfinementRequest struct {
 
 func (x *SetConfinementRequest) Reset() {
 	*x = SetConfinementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +1448,7 @@ func (x *SetConfinementRequest) String() string {
 func (*SetConfinementRequest) ProtoMessage() {}
 
 func (x *SetConfinementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +1461,7 @@ func (x *SetConfinementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetConfinementRequest.ProtoReflect.Descriptor instead.
 func (*SetConfinementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetConfinementRequest) GetTerminal() *Terminal {
@@ -879,15 +1499,17 @@ type Restrictions struct {
 	Accounts []uint64 `protobuf:"varint,3,rep,packed,name=accounts,proto3" json:"accounts,omitempty"`
 	// Unless zero, the most that all the debits which it signs in one payment may
 	// come to. They must be in this currency.
-	Limit         int64  `protobuf:"zigzag64,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	Currency      string `protobuf:"bytes,5,opt,name=currency,proto3" json:"currency,omitempty"`
+	Limit    int64  `protobuf:"zigzag64,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Currency string `protobuf:"bytes,5,opt,name=currency,proto3" json:"currency,omitempty"`
+	// Unless zero, the most that it may take from each of its accounts in a day. It needs accounts and currency.
+	DailyLimit    int64 `protobuf:"zigzag64,6,opt,name=daily_limit,json=dailyLimit,proto3" json:"daily_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restrictions) Reset() {
 	*x = Restrictions{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1521,7 @@ func (x *Restrictions) String() string {
 func (*Restrictions) ProtoMessage() {}
 
 func (x *Restrictions) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1534,7 @@ func (x *Restrictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restrictions.ProtoReflect.Descriptor instead.
 func (*Restrictions) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Restrictions) GetSuspended() bool {
@@ -950,6 +1572,13 @@ func (x *Restrictions) GetCurrency() string {
 	return ""
 }
 
+func (x *Restrictions) GetDailyLimit() int64 {
+	if x != nil {
+		return x.DailyLimit
+	}
+	return 0
+}
+
 type Confinement struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Terminal     *Terminal              `protobuf:"bytes,1,opt,name=terminal,proto3" json:"terminal,omitempty"`
@@ -966,7 +1595,7 @@ type Confinement struct {
 
 func (x *Confinement) Reset() {
 	*x = Confinement{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1607,7 @@ func (x *Confinement) String() string {
 func (*Confinement) ProtoMessage() {}
 
 func (x *Confinement) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1620,7 @@ func (x *Confinement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confinement.ProtoReflect.Descriptor instead.
 func (*Confinement) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Confinement) GetTerminal() *Terminal {
@@ -1041,7 +1670,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1682,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1695,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetAccountRequest) GetAccount() uint64 {
@@ -1095,7 +1724,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1736,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1749,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListAccountsRequest) GetCursor() string {
@@ -1151,7 +1780,7 @@ type AccountPage struct {
 
 func (x *AccountPage) Reset() {
 	*x = AccountPage{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1792,7 @@ func (x *AccountPage) String() string {
 func (*AccountPage) ProtoMessage() {}
 
 func (x *AccountPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1805,7 @@ func (x *AccountPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPage.ProtoReflect.Descriptor instead.
 func (*AccountPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AccountPage) GetAccounts() []*Account {
@@ -1214,7 +1843,7 @@ type SetDelegatesRequest struct {
 
 func (x *SetDelegatesRequest) Reset() {
 	*x = SetDelegatesRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1855,7 @@ func (x *SetDelegatesRequest) String() string {
 func (*SetDelegatesRequest) ProtoMessage() {}
 
 func (x *SetDelegatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1868,7 @@ func (x *SetDelegatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDelegatesRequest.ProtoReflect.Descriptor instead.
 func (*SetDelegatesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetDelegatesRequest) GetAccount() uint64 {
@@ -1277,7 +1906,7 @@ type SetGuardRequest struct {
 
 func (x *SetGuardRequest) Reset() {
 	*x = SetGuardRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1918,7 @@ func (x *SetGuardRequest) String() string {
 func (*SetGuardRequest) ProtoMessage() {}
 
 func (x *SetGuardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1931,7 @@ func (x *SetGuardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGuardRequest.ProtoReflect.Descriptor instead.
 func (*SetGuardRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetGuardRequest) GetAccount() uint64 {
@@ -1320,6 +1949,68 @@ func (x *SetGuardRequest) GetGuarded() bool {
 }
 
 func (x *SetGuardRequest) GetReplaces() uint32 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+type SetDailyLimitRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	// In the smallest unit of the account's currency. Zero lifts the limit.
+	Limit int64 `protobuf:"zigzag64,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The daily_limit_version that GetAccount gave or, for an operator, the operator_daily_limit_version.
+	Replaces      uint32 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetDailyLimitRequest) Reset() {
+	*x = SetDailyLimitRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetDailyLimitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetDailyLimitRequest) ProtoMessage() {}
+
+func (x *SetDailyLimitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetDailyLimitRequest.ProtoReflect.Descriptor instead.
+func (*SetDailyLimitRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *SetDailyLimitRequest) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *SetDailyLimitRequest) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *SetDailyLimitRequest) GetReplaces() uint32 {
 	if x != nil {
 		return x.Replaces
 	}
@@ -1344,7 +2035,7 @@ type SetControlsRequest struct {
 
 func (x *SetControlsRequest) Reset() {
 	*x = SetControlsRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +2047,7 @@ func (x *SetControlsRequest) String() string {
 func (*SetControlsRequest) ProtoMessage() {}
 
 func (x *SetControlsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +2060,7 @@ func (x *SetControlsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetControlsRequest.ProtoReflect.Descriptor instead.
 func (*SetControlsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetControlsRequest) GetAccount() uint64 {
@@ -1428,7 +2119,7 @@ type StatementRequest struct {
 
 func (x *StatementRequest) Reset() {
 	*x = StatementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +2131,7 @@ func (x *StatementRequest) String() string {
 func (*StatementRequest) ProtoMessage() {}
 
 func (x *StatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +2144,7 @@ func (x *StatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRequest.ProtoReflect.Descriptor instead.
 func (*StatementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StatementRequest) GetAccount() uint64 {
@@ -1512,7 +2203,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +2215,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +2228,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FeedRequest) GetCursor() string {
@@ -1573,7 +2264,7 @@ type PostingPage struct {
 
 func (x *PostingPage) Reset() {
 	*x = PostingPage{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +2276,7 @@ func (x *PostingPage) String() string {
 func (*PostingPage) ProtoMessage() {}
 
 func (x *PostingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +2289,7 @@ func (x *PostingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostingPage.ProtoReflect.Descriptor instead.
 func (*PostingPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PostingPage) GetPostings() []*Posting {
@@ -1636,7 +2327,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +2339,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +2352,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetSettlementRequest) GetPeriod() uint32 {
@@ -1708,7 +2399,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +2411,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +2424,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Settlement) GetPeriod() uint32 {
@@ -1805,7 +2496,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +2508,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +2521,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Position) GetMember() uint32 {
@@ -1876,7 +2567,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +2579,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2592,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AcquireRequest) GetResource() *Resource {
@@ -1954,7 +2645,7 @@ type AwaitRequest struct {
 
 func (x *AwaitRequest) Reset() {
 	*x = AwaitRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2657,7 @@ func (x *AwaitRequest) String() string {
 func (*AwaitRequest) ProtoMessage() {}
 
 func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2670,7 @@ func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AwaitRequest) GetResource() *Resource {
@@ -2023,7 +2714,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2726,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2739,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Standing) GetLease() *Lease {
@@ -2076,7 +2767,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2779,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2792,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RenewRequest) GetResource() *Resource {
@@ -2141,7 +2832,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2844,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2857,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReleaseRequest) GetResource() *Resource {
@@ -2207,7 +2898,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2910,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2923,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Released) GetEnded() bool {
@@ -2251,7 +2942,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2954,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2967,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{35}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *InspectRequest) GetResource() *Resource {
@@ -2301,7 +2992,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +3004,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +3017,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{36}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WatchRequest) GetResource() *Resource {
@@ -2384,7 +3075,7 @@ type ResourceState struct {
 
 func (x *ResourceState) Reset() {
 	*x = ResourceState{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +3087,7 @@ func (x *ResourceState) String() string {
 func (*ResourceState) ProtoMessage() {}
 
 func (x *ResourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +3100,7 @@ func (x *ResourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceState.ProtoReflect.Descriptor instead.
 func (*ResourceState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{37}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ResourceState) GetResource() *Resource {
@@ -2515,7 +3206,7 @@ type DeclarePoolRequest struct {
 
 func (x *DeclarePoolRequest) Reset() {
 	*x = DeclarePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +3218,7 @@ func (x *DeclarePoolRequest) String() string {
 func (*DeclarePoolRequest) ProtoMessage() {}
 
 func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +3231,7 @@ func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeclarePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{38}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *DeclarePoolRequest) GetResource() *Resource {
@@ -2589,7 +3280,7 @@ type DeletePoolRequest struct {
 
 func (x *DeletePoolRequest) Reset() {
 	*x = DeletePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +3292,7 @@ func (x *DeletePoolRequest) String() string {
 func (*DeletePoolRequest) ProtoMessage() {}
 
 func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +3305,7 @@ func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeletePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{39}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DeletePoolRequest) GetResource() *Resource {
@@ -2650,7 +3341,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +3353,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +3366,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{40}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PutRequest) GetResource() *Resource {
@@ -2731,7 +3422,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +3434,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +3447,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{41}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetRequest) GetResource() *Resource {
@@ -2789,7 +3480,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +3492,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +3505,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{42}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Value) GetVersion() uint64 {
@@ -2857,7 +3548,7 @@ type CheckTokenRequest struct {
 
 func (x *CheckTokenRequest) Reset() {
 	*x = CheckTokenRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +3560,7 @@ func (x *CheckTokenRequest) String() string {
 func (*CheckTokenRequest) ProtoMessage() {}
 
 func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +3573,7 @@ func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTokenRequest.ProtoReflect.Descriptor instead.
 func (*CheckTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{43}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CheckTokenRequest) GetResource() *Resource {
@@ -2918,7 +3609,7 @@ type ClientBatch struct {
 
 func (x *ClientBatch) Reset() {
 	*x = ClientBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3621,7 @@ func (x *ClientBatch) String() string {
 func (*ClientBatch) ProtoMessage() {}
 
 func (x *ClientBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3634,7 @@ func (x *ClientBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientBatch.ProtoReflect.Descriptor instead.
 func (*ClientBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{44}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ClientBatch) GetHello() *Hello {
@@ -2985,7 +3676,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2997,7 +3688,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3701,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{45}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Hello) GetListen() bool {
@@ -3089,6 +3780,11 @@ type Request struct {
 	//	*Request_GetConfinement
 	//	*Request_SetConfinement
 	//	*Request_SetGuard
+	//	*Request_GetRefunds
+	//	*Request_SetDailyLimit
+	//	*Request_GetRequirement
+	//	*Request_SetRequirement
+	//	*Request_ListHolds
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3096,7 +3792,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3804,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3817,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{46}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -3390,6 +4086,51 @@ func (x *Request) GetSetGuard() *SetGuardRequest {
 	return nil
 }
 
+func (x *Request) GetGetRefunds() *GetRefundsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetRefunds); ok {
+			return x.GetRefunds
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSetDailyLimit() *SetDailyLimitRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_SetDailyLimit); ok {
+			return x.SetDailyLimit
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetRequirement() *GetRequirementRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetRequirement); ok {
+			return x.GetRequirement
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSetRequirement() *SetRequirementRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_SetRequirement); ok {
+			return x.SetRequirement
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListHolds() *ListHoldsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ListHolds); ok {
+			return x.ListHolds
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -3506,6 +4247,26 @@ type Request_SetGuard struct {
 	SetGuard *SetGuardRequest `protobuf:"bytes,33,opt,name=set_guard,json=setGuard,proto3,oneof"`
 }
 
+type Request_GetRefunds struct {
+	GetRefunds *GetRefundsRequest `protobuf:"bytes,34,opt,name=get_refunds,json=getRefunds,proto3,oneof"`
+}
+
+type Request_SetDailyLimit struct {
+	SetDailyLimit *SetDailyLimitRequest `protobuf:"bytes,35,opt,name=set_daily_limit,json=setDailyLimit,proto3,oneof"`
+}
+
+type Request_GetRequirement struct {
+	GetRequirement *GetRequirementRequest `protobuf:"bytes,36,opt,name=get_requirement,json=getRequirement,proto3,oneof"`
+}
+
+type Request_SetRequirement struct {
+	SetRequirement *SetRequirementRequest `protobuf:"bytes,37,opt,name=set_requirement,json=setRequirement,proto3,oneof"`
+}
+
+type Request_ListHolds struct {
+	ListHolds *ListHoldsRequest `protobuf:"bytes,38,opt,name=list_holds,json=listHolds,proto3,oneof"`
+}
+
 func (*Request_Pay) isRequest_Body() {}
 
 func (*Request_Vote) isRequest_Body() {}
@@ -3562,6 +4323,16 @@ func (*Request_SetConfinement) isRequest_Body() {}
 
 func (*Request_SetGuard) isRequest_Body() {}
 
+func (*Request_GetRefunds) isRequest_Body() {}
+
+func (*Request_SetDailyLimit) isRequest_Body() {}
+
+func (*Request_GetRequirement) isRequest_Body() {}
+
+func (*Request_SetRequirement) isRequest_Body() {}
+
+func (*Request_ListHolds) isRequest_Body() {}
+
 type ServerBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the first batch. Another follows when a server has come, gone, moved or been
@@ -3612,7 +4383,7 @@ type ServerBatch struct {
 
 func (x *ServerBatch) Reset() {
 	*x = ServerBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3624,7 +4395,7 @@ func (x *ServerBatch) String() string {
 func (*ServerBatch) ProtoMessage() {}
 
 func (x *ServerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3637,7 +4408,7 @@ func (x *ServerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerBatch.ProtoReflect.Descriptor instead.
 func (*ServerBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{47}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ServerBatch) GetWelcome() *Welcome {
@@ -3753,7 +4524,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +4536,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +4549,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{48}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Reach) GetMissing() []uint32 {
@@ -3825,7 +4596,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3837,7 +4608,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3850,7 +4621,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{49}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Welcome) GetYou() *Terminal {
@@ -3916,7 +4687,7 @@ type Withdrawals struct {
 
 func (x *Withdrawals) Reset() {
 	*x = Withdrawals{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[50]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +4699,7 @@ func (x *Withdrawals) String() string {
 func (*Withdrawals) ProtoMessage() {}
 
 func (x *Withdrawals) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[50]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +4712,7 @@ func (x *Withdrawals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawals.ProtoReflect.Descriptor instead.
 func (*Withdrawals) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{50}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Withdrawals) GetText() []byte {
@@ -3977,6 +4748,9 @@ type Response struct {
 	//	*Response_Accounts
 	//	*Response_Settlement
 	//	*Response_Receipt
+	//	*Response_Refunds
+	//	*Response_Requirement
+	//	*Response_Holds
 	Body isResponse_Body `protobuf_oneof:"body"`
 	// Set on a pending payment, for a request with wait. A second response with this
 	// tag will bring the outcome, however long that takes, unless the stream ends
@@ -3988,7 +4762,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[51]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4000,7 +4774,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[51]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4013,7 +4787,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{51}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -4156,6 +4930,33 @@ func (x *Response) GetReceipt() *Receipt {
 	return nil
 }
 
+func (x *Response) GetRefunds() *Refunds {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Refunds); ok {
+			return x.Refunds
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetRequirement() *Requirement {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Requirement); ok {
+			return x.Requirement
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetHolds() *HoldPage {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Holds); ok {
+			return x.Holds
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetMore() bool {
 	if x != nil {
 		return x.More
@@ -4223,6 +5024,18 @@ type Response_Receipt struct {
 	Receipt *Receipt `protobuf:"bytes,14,opt,name=receipt,proto3,oneof"`
 }
 
+type Response_Refunds struct {
+	Refunds *Refunds `protobuf:"bytes,31,opt,name=refunds,proto3,oneof"`
+}
+
+type Response_Requirement struct {
+	Requirement *Requirement `protobuf:"bytes,32,opt,name=requirement,proto3,oneof"`
+}
+
+type Response_Holds struct {
+	Holds *HoldPage `protobuf:"bytes,33,opt,name=holds,proto3,oneof"`
+}
+
 func (*Response_Problem) isResponse_Body() {}
 
 func (*Response_Payment) isResponse_Body() {}
@@ -4251,6 +5064,12 @@ func (*Response_Settlement) isResponse_Body() {}
 
 func (*Response_Receipt) isResponse_Body() {}
 
+func (*Response_Refunds) isResponse_Body() {}
+
+func (*Response_Requirement) isResponse_Body() {}
+
+func (*Response_Holds) isResponse_Body() {}
+
 // An Invitation asks a terminal to vote. Its terms have every default filled in.
 type Invitation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -4270,7 +5089,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[52]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +5101,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[52]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +5114,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{52}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Invitation) GetId() *PaymentId {
@@ -4384,7 +5203,47 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\apayment\x18\x01 \x01(\v2\x14.tollgate.v1.PaymentR\apayment\x12(\n" +
 	"\x06posted\x18\x02 \x03(\v2\x10.tollgate.v1.LegR\x06posted\x12 \n" +
 	"\fsigned_at_us\x18\x03 \x01(\x03R\n" +
-	"signedAtUs\"\x14\n" +
+	"signedAtUs\";\n" +
+	"\x11GetRefundsRequest\x12&\n" +
+	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\";\n" +
+	"\aRefunds\x120\n" +
+	"\x06totals\x18\x01 \x03(\v2\x18.tollgate.v1.RefundTotalR\x06totals\"\xbc\x01\n" +
+	"\vRefundTotal\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1a\n" +
+	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
+	"\acharged\x18\x03 \x01(\x12R\acharged\x12\x1a\n" +
+	"\brefunded\x18\x04 \x01(\x12R\brefunded\x12\x14\n" +
+	"\x05count\x18\x05 \x01(\x04R\x05count\x12+\n" +
+	"\x06latest\x18\x06 \x03(\v2\x13.tollgate.v1.RefundR\x06latest\"H\n" +
+	"\x06Refund\x12&\n" +
+	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x12R\x06amount\"B\n" +
+	"\x10ListHoldsRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\rR\x06member\"b\n" +
+	"\bHoldPage\x12*\n" +
+	"\x05holds\x18\x01 \x03(\v2\x14.tollgate.v1.PaymentR\x05holds\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"/\n" +
+	"\x15GetRequirementRequest\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\"\x9e\x01\n" +
+	"\x15SetRequirementRequest\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12+\n" +
+	"\x05voter\x18\x02 \x01(\v2\x15.tollgate.v1.TerminalR\x05voter\x12$\n" +
+	"\x04fees\x18\x03 \x03(\v2\x10.tollgate.v1.FeeR\x04fees\x12\x1a\n" +
+	"\breplaces\x18\x04 \x01(\rR\breplaces\"\xd1\x01\n" +
+	"\vRequirement\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12+\n" +
+	"\x05voter\x18\x02 \x01(\v2\x15.tollgate.v1.TerminalR\x05voter\x12$\n" +
+	"\x04fees\x18\x03 \x03(\v2\x10.tollgate.v1.FeeR\x04fees\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\rR\aversion\x12\x18\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\x12#\n" +
+	"\rsilent_shards\x18\x06 \x03(\rR\fsilentShards\"t\n" +
+	"\x03Fee\x12\x1a\n" +
+	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\x14\n" +
+	"\x05fixed\x18\x03 \x01(\x12R\x05fixed\x12!\n" +
+	"\fbasis_points\x18\x04 \x01(\rR\vbasisPoints\"\x14\n" +
 	"\x12GetInvitersRequest\"J\n" +
 	"\x12SetInvitersRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\rR\amembers\x12\x1a\n" +
@@ -4398,13 +5257,15 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x15SetConfinementRequest\x121\n" +
 	"\bterminal\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\bterminal\x12=\n" +
 	"\frestrictions\x18\x02 \x01(\v2\x19.tollgate.v1.RestrictionsR\frestrictions\x12\x1a\n" +
-	"\breplaces\x18\x03 \x01(\x04R\breplaces\"\x9d\x01\n" +
+	"\breplaces\x18\x03 \x01(\x04R\breplaces\"\xbe\x01\n" +
 	"\fRestrictions\x12\x1c\n" +
 	"\tsuspended\x18\x01 \x01(\bR\tsuspended\x12!\n" +
 	"\freceive_only\x18\x02 \x01(\bR\vreceiveOnly\x12\x1a\n" +
 	"\baccounts\x18\x03 \x03(\x04R\baccounts\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\x12R\x05limit\x12\x1a\n" +
-	"\bcurrency\x18\x05 \x01(\tR\bcurrency\"\xd8\x01\n" +
+	"\bcurrency\x18\x05 \x01(\tR\bcurrency\x12\x1f\n" +
+	"\vdaily_limit\x18\x06 \x01(\x12R\n" +
+	"dailyLimit\"\xd8\x01\n" +
 	"\vConfinement\x121\n" +
 	"\bterminal\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\bterminal\x12=\n" +
 	"\frestrictions\x18\x02 \x01(\v2\x19.tollgate.v1.RestrictionsR\frestrictions\x12\x18\n" +
@@ -4428,6 +5289,10 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x0fSetGuardRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x18\n" +
 	"\aguarded\x18\x02 \x01(\bR\aguarded\x12\x1a\n" +
+	"\breplaces\x18\x03 \x01(\rR\breplaces\"b\n" +
+	"\x14SetDailyLimitRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\x12R\x05limit\x12\x1a\n" +
 	"\breplaces\x18\x03 \x01(\rR\breplaces\"\x92\x01\n" +
 	"\x12SetControlsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
@@ -4566,7 +5431,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\n" +
 	"for_member\x18\x05 \x01(\bR\tforMember\x12\x1a\n" +
 	"\bpreviews\x182 \x01(\bR\bpreviewsB\x14\n" +
-	"\x12_known_withdrawals\"\xd6\r\n" +
+	"\x12_known_withdrawals\"\xc4\x10\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x03pay\x18\x02 \x01(\v2\x17.tollgate.v1.PayRequestH\x00R\x03pay\x12.\n" +
@@ -4601,7 +5466,14 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\fset_controls\x18\x1e \x01(\v2\x1f.tollgate.v1.SetControlsRequestH\x00R\vsetControls\x12M\n" +
 	"\x0fget_confinement\x18\x1f \x01(\v2\".tollgate.v1.GetConfinementRequestH\x00R\x0egetConfinement\x12M\n" +
 	"\x0fset_confinement\x18  \x01(\v2\".tollgate.v1.SetConfinementRequestH\x00R\x0esetConfinement\x12;\n" +
-	"\tset_guard\x18! \x01(\v2\x1c.tollgate.v1.SetGuardRequestH\x00R\bsetGuardB\x06\n" +
+	"\tset_guard\x18! \x01(\v2\x1c.tollgate.v1.SetGuardRequestH\x00R\bsetGuard\x12A\n" +
+	"\vget_refunds\x18\" \x01(\v2\x1e.tollgate.v1.GetRefundsRequestH\x00R\n" +
+	"getRefunds\x12K\n" +
+	"\x0fset_daily_limit\x18# \x01(\v2!.tollgate.v1.SetDailyLimitRequestH\x00R\rsetDailyLimit\x12M\n" +
+	"\x0fget_requirement\x18$ \x01(\v2\".tollgate.v1.GetRequirementRequestH\x00R\x0egetRequirement\x12M\n" +
+	"\x0fset_requirement\x18% \x01(\v2\".tollgate.v1.SetRequirementRequestH\x00R\x0esetRequirement\x12>\n" +
+	"\n" +
+	"list_holds\x18& \x01(\v2\x1d.tollgate.v1.ListHoldsRequestH\x00R\tlistHoldsB\x06\n" +
 	"\x04body\"\x8d\x04\n" +
 	"\vServerBatch\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.tollgate.v1.WelcomeR\awelcome\x123\n" +
@@ -4635,7 +5507,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x04text\x18\x01 \x01(\fR\x04text\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\fR\n" +
-	"signatures\"\x9a\x06\n" +
+	"signatures\"\xb9\a\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x120\n" +
 	"\aproblem\x18\x02 \x01(\v2\x14.tollgate.v1.ProblemH\x00R\aproblem\x120\n" +
@@ -4654,7 +5526,10 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\n" +
 	"settlement\x18\r \x01(\v2\x17.tollgate.v1.SettlementH\x00R\n" +
 	"settlement\x120\n" +
-	"\areceipt\x18\x0e \x01(\v2\x14.tollgate.v1.ReceiptH\x00R\areceipt\x12\x12\n" +
+	"\areceipt\x18\x0e \x01(\v2\x14.tollgate.v1.ReceiptH\x00R\areceipt\x120\n" +
+	"\arefunds\x18\x1f \x01(\v2\x14.tollgate.v1.RefundsH\x00R\arefunds\x12<\n" +
+	"\vrequirement\x18  \x01(\v2\x18.tollgate.v1.RequirementH\x00R\vrequirement\x12-\n" +
+	"\x05holds\x18! \x01(\v2\x15.tollgate.v1.HoldPageH\x00R\x05holds\x12\x12\n" +
 	"\x04more\x18\x0f \x01(\bR\x04moreB\x06\n" +
 	"\x04body\"\xcd\x01\n" +
 	"\n" +
@@ -4665,7 +5540,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\x12\x13\n" +
 	"\x05as_of\x18\x05 \x01(\x04R\x04asOf\x12\x1d\n" +
 	"\n" +
-	"for_member\x18\x06 \x01(\bR\tforMember2\xf8\x0f\n" +
+	"for_member\x18\x06 \x01(\bR\tforMember2\xe9\x12\n" +
 	"\bClearing\x12A\n" +
 	"\aConnect\x12\x18.tollgate.v1.ClientBatch\x1a\x18.tollgate.v1.ServerBatch(\x010\x01\x12:\n" +
 	"\x05NewId\x12\x19.tollgate.v1.NewIdRequest\x1a\x16.tollgate.v1.PaymentId\x124\n" +
@@ -4675,16 +5550,22 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x06Cancel\x12\x1a.tollgate.v1.CancelRequest\x1a\x14.tollgate.v1.Payment\x12:\n" +
 	"\x06Status\x12\x1a.tollgate.v1.StatusRequest\x1a\x14.tollgate.v1.Payment\x12B\n" +
 	"\n" +
-	"GetReceipt\x12\x1e.tollgate.v1.GetReceiptRequest\x1a\x14.tollgate.v1.Receipt\x12E\n" +
+	"GetReceipt\x12\x1e.tollgate.v1.GetReceiptRequest\x1a\x14.tollgate.v1.Receipt\x12B\n" +
+	"\n" +
+	"GetRefunds\x12\x1e.tollgate.v1.GetRefundsRequest\x1a\x14.tollgate.v1.Refunds\x12A\n" +
+	"\tListHolds\x12\x1d.tollgate.v1.ListHoldsRequest\x1a\x15.tollgate.v1.HoldPage\x12E\n" +
 	"\vGetInviters\x12\x1f.tollgate.v1.GetInvitersRequest\x1a\x15.tollgate.v1.Inviters\x12E\n" +
 	"\vSetInviters\x12\x1f.tollgate.v1.SetInvitersRequest\x1a\x15.tollgate.v1.Inviters\x12N\n" +
 	"\x0eGetConfinement\x12\".tollgate.v1.GetConfinementRequest\x1a\x18.tollgate.v1.Confinement\x12N\n" +
-	"\x0eSetConfinement\x12\".tollgate.v1.SetConfinementRequest\x1a\x18.tollgate.v1.Confinement\x12B\n" +
+	"\x0eSetConfinement\x12\".tollgate.v1.SetConfinementRequest\x1a\x18.tollgate.v1.Confinement\x12N\n" +
+	"\x0eGetRequirement\x12\".tollgate.v1.GetRequirementRequest\x1a\x18.tollgate.v1.Requirement\x12N\n" +
+	"\x0eSetRequirement\x12\".tollgate.v1.SetRequirementRequest\x1a\x18.tollgate.v1.Requirement\x12B\n" +
 	"\n" +
 	"GetAccount\x12\x1e.tollgate.v1.GetAccountRequest\x1a\x14.tollgate.v1.Account\x12J\n" +
 	"\fListAccounts\x12 .tollgate.v1.ListAccountsRequest\x1a\x18.tollgate.v1.AccountPage\x12F\n" +
 	"\fSetDelegates\x12 .tollgate.v1.SetDelegatesRequest\x1a\x14.tollgate.v1.Account\x12>\n" +
-	"\bSetGuard\x12\x1c.tollgate.v1.SetGuardRequest\x1a\x14.tollgate.v1.Account\x12D\n" +
+	"\bSetGuard\x12\x1c.tollgate.v1.SetGuardRequest\x1a\x14.tollgate.v1.Account\x12H\n" +
+	"\rSetDailyLimit\x12!.tollgate.v1.SetDailyLimitRequest\x1a\x14.tollgate.v1.Account\x12D\n" +
 	"\vSetControls\x12\x1f.tollgate.v1.SetControlsRequest\x1a\x14.tollgate.v1.Account\x12D\n" +
 	"\tStatement\x12\x1d.tollgate.v1.StatementRequest\x1a\x18.tollgate.v1.PostingPage\x12:\n" +
 	"\x04Feed\x12\x18.tollgate.v1.FeedRequest\x1a\x18.tollgate.v1.PostingPage\x12K\n" +
@@ -4715,7 +5596,7 @@ func file_tollgate_v1_clearing_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_clearing_proto_rawDescData
 }
 
-var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*NewIdRequest)(nil),          // 0: tollgate.v1.NewIdRequest
 	(*PayRequest)(nil),            // 1: tollgate.v1.PayRequest
@@ -4727,216 +5608,254 @@ var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*GetReceiptRequest)(nil),     // 7: tollgate.v1.GetReceiptRequest
 	(*Receipt)(nil),               // 8: tollgate.v1.Receipt
 	(*ReceiptStatement)(nil),      // 9: tollgate.v1.ReceiptStatement
-	(*GetInvitersRequest)(nil),    // 10: tollgate.v1.GetInvitersRequest
-	(*SetInvitersRequest)(nil),    // 11: tollgate.v1.SetInvitersRequest
-	(*Inviters)(nil),              // 12: tollgate.v1.Inviters
-	(*GetConfinementRequest)(nil), // 13: tollgate.v1.GetConfinementRequest
-	(*SetConfinementRequest)(nil), // 14: tollgate.v1.SetConfinementRequest
-	(*Restrictions)(nil),          // 15: tollgate.v1.Restrictions
-	(*Confinement)(nil),           // 16: tollgate.v1.Confinement
-	(*GetAccountRequest)(nil),     // 17: tollgate.v1.GetAccountRequest
-	(*ListAccountsRequest)(nil),   // 18: tollgate.v1.ListAccountsRequest
-	(*AccountPage)(nil),           // 19: tollgate.v1.AccountPage
-	(*SetDelegatesRequest)(nil),   // 20: tollgate.v1.SetDelegatesRequest
-	(*SetGuardRequest)(nil),       // 21: tollgate.v1.SetGuardRequest
-	(*SetControlsRequest)(nil),    // 22: tollgate.v1.SetControlsRequest
-	(*StatementRequest)(nil),      // 23: tollgate.v1.StatementRequest
-	(*FeedRequest)(nil),           // 24: tollgate.v1.FeedRequest
-	(*PostingPage)(nil),           // 25: tollgate.v1.PostingPage
-	(*GetSettlementRequest)(nil),  // 26: tollgate.v1.GetSettlementRequest
-	(*Settlement)(nil),            // 27: tollgate.v1.Settlement
-	(*Position)(nil),              // 28: tollgate.v1.Position
-	(*AcquireRequest)(nil),        // 29: tollgate.v1.AcquireRequest
-	(*AwaitRequest)(nil),          // 30: tollgate.v1.AwaitRequest
-	(*Standing)(nil),              // 31: tollgate.v1.Standing
-	(*RenewRequest)(nil),          // 32: tollgate.v1.RenewRequest
-	(*ReleaseRequest)(nil),        // 33: tollgate.v1.ReleaseRequest
-	(*Released)(nil),              // 34: tollgate.v1.Released
-	(*InspectRequest)(nil),        // 35: tollgate.v1.InspectRequest
-	(*WatchRequest)(nil),          // 36: tollgate.v1.WatchRequest
-	(*ResourceState)(nil),         // 37: tollgate.v1.ResourceState
-	(*DeclarePoolRequest)(nil),    // 38: tollgate.v1.DeclarePoolRequest
-	(*DeletePoolRequest)(nil),     // 39: tollgate.v1.DeletePoolRequest
-	(*PutRequest)(nil),            // 40: tollgate.v1.PutRequest
-	(*GetRequest)(nil),            // 41: tollgate.v1.GetRequest
-	(*Value)(nil),                 // 42: tollgate.v1.Value
-	(*CheckTokenRequest)(nil),     // 43: tollgate.v1.CheckTokenRequest
-	(*ClientBatch)(nil),           // 44: tollgate.v1.ClientBatch
-	(*Hello)(nil),                 // 45: tollgate.v1.Hello
-	(*Request)(nil),               // 46: tollgate.v1.Request
-	(*ServerBatch)(nil),           // 47: tollgate.v1.ServerBatch
-	(*Reach)(nil),                 // 48: tollgate.v1.Reach
-	(*Welcome)(nil),               // 49: tollgate.v1.Welcome
-	(*Withdrawals)(nil),           // 50: tollgate.v1.Withdrawals
-	(*Response)(nil),              // 51: tollgate.v1.Response
-	(*Invitation)(nil),            // 52: tollgate.v1.Invitation
-	(*PaymentId)(nil),             // 53: tollgate.v1.PaymentId
-	(*Terms)(nil),                 // 54: tollgate.v1.Terms
-	(*Payment)(nil),               // 55: tollgate.v1.Payment
-	(*Leg)(nil),                   // 56: tollgate.v1.Leg
-	(*Terminal)(nil),              // 57: tollgate.v1.Terminal
-	(*Account)(nil),               // 58: tollgate.v1.Account
-	(*Posting)(nil),               // 59: tollgate.v1.Posting
-	(*Resource)(nil),              // 60: tollgate.v1.Resource
-	(*Lease)(nil),                 // 61: tollgate.v1.Lease
-	(*Problem)(nil),               // 62: tollgate.v1.Problem
+	(*GetRefundsRequest)(nil),     // 10: tollgate.v1.GetRefundsRequest
+	(*Refunds)(nil),               // 11: tollgate.v1.Refunds
+	(*RefundTotal)(nil),           // 12: tollgate.v1.RefundTotal
+	(*Refund)(nil),                // 13: tollgate.v1.Refund
+	(*ListHoldsRequest)(nil),      // 14: tollgate.v1.ListHoldsRequest
+	(*HoldPage)(nil),              // 15: tollgate.v1.HoldPage
+	(*GetRequirementRequest)(nil), // 16: tollgate.v1.GetRequirementRequest
+	(*SetRequirementRequest)(nil), // 17: tollgate.v1.SetRequirementRequest
+	(*Requirement)(nil),           // 18: tollgate.v1.Requirement
+	(*Fee)(nil),                   // 19: tollgate.v1.Fee
+	(*GetInvitersRequest)(nil),    // 20: tollgate.v1.GetInvitersRequest
+	(*SetInvitersRequest)(nil),    // 21: tollgate.v1.SetInvitersRequest
+	(*Inviters)(nil),              // 22: tollgate.v1.Inviters
+	(*GetConfinementRequest)(nil), // 23: tollgate.v1.GetConfinementRequest
+	(*SetConfinementRequest)(nil), // 24: tollgate.v1.SetConfinementRequest
+	(*Restrictions)(nil),          // 25: tollgate.v1.Restrictions
+	(*Confinement)(nil),           // 26: tollgate.v1.Confinement
+	(*GetAccountRequest)(nil),     // 27: tollgate.v1.GetAccountRequest
+	(*ListAccountsRequest)(nil),   // 28: tollgate.v1.ListAccountsRequest
+	(*AccountPage)(nil),           // 29: tollgate.v1.AccountPage
+	(*SetDelegatesRequest)(nil),   // 30: tollgate.v1.SetDelegatesRequest
+	(*SetGuardRequest)(nil),       // 31: tollgate.v1.SetGuardRequest
+	(*SetDailyLimitRequest)(nil),  // 32: tollgate.v1.SetDailyLimitRequest
+	(*SetControlsRequest)(nil),    // 33: tollgate.v1.SetControlsRequest
+	(*StatementRequest)(nil),      // 34: tollgate.v1.StatementRequest
+	(*FeedRequest)(nil),           // 35: tollgate.v1.FeedRequest
+	(*PostingPage)(nil),           // 36: tollgate.v1.PostingPage
+	(*GetSettlementRequest)(nil),  // 37: tollgate.v1.GetSettlementRequest
+	(*Settlement)(nil),            // 38: tollgate.v1.Settlement
+	(*Position)(nil),              // 39: tollgate.v1.Position
+	(*AcquireRequest)(nil),        // 40: tollgate.v1.AcquireRequest
+	(*AwaitRequest)(nil),          // 41: tollgate.v1.AwaitRequest
+	(*Standing)(nil),              // 42: tollgate.v1.Standing
+	(*RenewRequest)(nil),          // 43: tollgate.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 44: tollgate.v1.ReleaseRequest
+	(*Released)(nil),              // 45: tollgate.v1.Released
+	(*InspectRequest)(nil),        // 46: tollgate.v1.InspectRequest
+	(*WatchRequest)(nil),          // 47: tollgate.v1.WatchRequest
+	(*ResourceState)(nil),         // 48: tollgate.v1.ResourceState
+	(*DeclarePoolRequest)(nil),    // 49: tollgate.v1.DeclarePoolRequest
+	(*DeletePoolRequest)(nil),     // 50: tollgate.v1.DeletePoolRequest
+	(*PutRequest)(nil),            // 51: tollgate.v1.PutRequest
+	(*GetRequest)(nil),            // 52: tollgate.v1.GetRequest
+	(*Value)(nil),                 // 53: tollgate.v1.Value
+	(*CheckTokenRequest)(nil),     // 54: tollgate.v1.CheckTokenRequest
+	(*ClientBatch)(nil),           // 55: tollgate.v1.ClientBatch
+	(*Hello)(nil),                 // 56: tollgate.v1.Hello
+	(*Request)(nil),               // 57: tollgate.v1.Request
+	(*ServerBatch)(nil),           // 58: tollgate.v1.ServerBatch
+	(*Reach)(nil),                 // 59: tollgate.v1.Reach
+	(*Welcome)(nil),               // 60: tollgate.v1.Welcome
+	(*Withdrawals)(nil),           // 61: tollgate.v1.Withdrawals
+	(*Response)(nil),              // 62: tollgate.v1.Response
+	(*Invitation)(nil),            // 63: tollgate.v1.Invitation
+	(*PaymentId)(nil),             // 64: tollgate.v1.PaymentId
+	(*Terms)(nil),                 // 65: tollgate.v1.Terms
+	(*Payment)(nil),               // 66: tollgate.v1.Payment
+	(*Leg)(nil),                   // 67: tollgate.v1.Leg
+	(*Terminal)(nil),              // 68: tollgate.v1.Terminal
+	(*Account)(nil),               // 69: tollgate.v1.Account
+	(*Posting)(nil),               // 70: tollgate.v1.Posting
+	(*Resource)(nil),              // 71: tollgate.v1.Resource
+	(*Lease)(nil),                 // 72: tollgate.v1.Lease
+	(*Problem)(nil),               // 73: tollgate.v1.Problem
 }
 var file_tollgate_v1_clearing_proto_depIdxs = []int32{
-	53,  // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
-	54,  // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
-	52,  // 2: tollgate.v1.Mail.invitations:type_name -> tollgate.v1.Invitation
-	55,  // 3: tollgate.v1.Mail.outcomes:type_name -> tollgate.v1.Payment
-	53,  // 4: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
-	53,  // 5: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
-	53,  // 6: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
-	53,  // 7: tollgate.v1.GetReceiptRequest.id:type_name -> tollgate.v1.PaymentId
-	55,  // 8: tollgate.v1.ReceiptStatement.payment:type_name -> tollgate.v1.Payment
-	56,  // 9: tollgate.v1.ReceiptStatement.posted:type_name -> tollgate.v1.Leg
-	57,  // 10: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
-	57,  // 11: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
-	15,  // 12: tollgate.v1.SetConfinementRequest.restrictions:type_name -> tollgate.v1.Restrictions
-	57,  // 13: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
-	15,  // 14: tollgate.v1.Confinement.restrictions:type_name -> tollgate.v1.Restrictions
-	58,  // 15: tollgate.v1.AccountPage.accounts:type_name -> tollgate.v1.Account
-	59,  // 16: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
-	28,  // 17: tollgate.v1.Settlement.positions:type_name -> tollgate.v1.Position
-	60,  // 18: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
-	60,  // 19: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
-	61,  // 20: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
-	60,  // 21: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
-	60,  // 22: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
-	60,  // 23: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
-	60,  // 24: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
-	60,  // 25: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
-	61,  // 26: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
-	57,  // 27: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
-	60,  // 28: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
-	60,  // 29: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
-	60,  // 30: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
-	60,  // 31: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
-	60,  // 32: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
-	57,  // 33: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
-	45,  // 34: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
-	46,  // 35: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
-	1,   // 36: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
-	4,   // 37: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
-	5,   // 38: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
-	6,   // 39: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
-	17,  // 40: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
-	20,  // 41: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
-	23,  // 42: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
-	24,  // 43: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
-	29,  // 44: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
-	30,  // 45: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
-	32,  // 46: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
-	33,  // 47: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
-	35,  // 48: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
-	38,  // 49: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
-	40,  // 50: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
-	41,  // 51: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
-	43,  // 52: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
-	10,  // 53: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
-	11,  // 54: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
-	18,  // 55: tollgate.v1.Request.list_accounts:type_name -> tollgate.v1.ListAccountsRequest
-	26,  // 56: tollgate.v1.Request.get_settlement:type_name -> tollgate.v1.GetSettlementRequest
-	7,   // 57: tollgate.v1.Request.get_receipt:type_name -> tollgate.v1.GetReceiptRequest
-	36,  // 58: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
-	39,  // 59: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
-	22,  // 60: tollgate.v1.Request.set_controls:type_name -> tollgate.v1.SetControlsRequest
-	13,  // 61: tollgate.v1.Request.get_confinement:type_name -> tollgate.v1.GetConfinementRequest
-	14,  // 62: tollgate.v1.Request.set_confinement:type_name -> tollgate.v1.SetConfinementRequest
-	21,  // 63: tollgate.v1.Request.set_guard:type_name -> tollgate.v1.SetGuardRequest
-	49,  // 64: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
-	51,  // 65: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
-	52,  // 66: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
-	55,  // 67: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
-	48,  // 68: tollgate.v1.ServerBatch.reach:type_name -> tollgate.v1.Reach
-	52,  // 69: tollgate.v1.ServerBatch.previews:type_name -> tollgate.v1.Invitation
-	57,  // 70: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
-	50,  // 71: tollgate.v1.Welcome.withdrawals:type_name -> tollgate.v1.Withdrawals
-	62,  // 72: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
-	55,  // 73: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
-	58,  // 74: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
-	25,  // 75: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
-	31,  // 76: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
-	61,  // 77: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
-	34,  // 78: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
-	37,  // 79: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
-	42,  // 80: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
-	12,  // 81: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
-	16,  // 82: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
-	19,  // 83: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
-	27,  // 84: tollgate.v1.Response.settlement:type_name -> tollgate.v1.Settlement
-	8,   // 85: tollgate.v1.Response.receipt:type_name -> tollgate.v1.Receipt
-	53,  // 86: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
-	54,  // 87: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
-	44,  // 88: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
-	0,   // 89: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
-	1,   // 90: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
-	2,   // 91: tollgate.v1.Clearing.Poll:input_type -> tollgate.v1.PollRequest
-	4,   // 92: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
-	5,   // 93: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
-	6,   // 94: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
-	7,   // 95: tollgate.v1.Clearing.GetReceipt:input_type -> tollgate.v1.GetReceiptRequest
-	10,  // 96: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
-	11,  // 97: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
-	13,  // 98: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
-	14,  // 99: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
-	17,  // 100: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
-	18,  // 101: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
-	20,  // 102: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
-	21,  // 103: tollgate.v1.Clearing.SetGuard:input_type -> tollgate.v1.SetGuardRequest
-	22,  // 104: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
-	23,  // 105: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
-	24,  // 106: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
-	26,  // 107: tollgate.v1.Clearing.GetSettlement:input_type -> tollgate.v1.GetSettlementRequest
-	29,  // 108: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
-	30,  // 109: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
-	32,  // 110: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
-	33,  // 111: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
-	35,  // 112: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
-	36,  // 113: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
-	38,  // 114: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
-	39,  // 115: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
-	40,  // 116: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
-	41,  // 117: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
-	43,  // 118: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
-	47,  // 119: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
-	53,  // 120: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
-	55,  // 121: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
-	3,   // 122: tollgate.v1.Clearing.Poll:output_type -> tollgate.v1.Mail
-	55,  // 123: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
-	55,  // 124: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
-	55,  // 125: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
-	8,   // 126: tollgate.v1.Clearing.GetReceipt:output_type -> tollgate.v1.Receipt
-	12,  // 127: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
-	12,  // 128: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
-	16,  // 129: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
-	16,  // 130: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
-	58,  // 131: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
-	19,  // 132: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
-	58,  // 133: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
-	58,  // 134: tollgate.v1.Clearing.SetGuard:output_type -> tollgate.v1.Account
-	58,  // 135: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
-	25,  // 136: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
-	25,  // 137: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
-	27,  // 138: tollgate.v1.Clearing.GetSettlement:output_type -> tollgate.v1.Settlement
-	31,  // 139: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
-	31,  // 140: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
-	61,  // 141: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
-	34,  // 142: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
-	37,  // 143: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
-	37,  // 144: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
-	37,  // 145: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
-	37,  // 146: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
-	42,  // 147: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
-	42,  // 148: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
-	61,  // 149: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
-	119, // [119:150] is the sub-list for method output_type
-	88,  // [88:119] is the sub-list for method input_type
-	88,  // [88:88] is the sub-list for extension type_name
-	88,  // [88:88] is the sub-list for extension extendee
-	0,   // [0:88] is the sub-list for field type_name
+	64,  // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
+	65,  // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
+	63,  // 2: tollgate.v1.Mail.invitations:type_name -> tollgate.v1.Invitation
+	66,  // 3: tollgate.v1.Mail.outcomes:type_name -> tollgate.v1.Payment
+	64,  // 4: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
+	64,  // 5: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
+	64,  // 6: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
+	64,  // 7: tollgate.v1.GetReceiptRequest.id:type_name -> tollgate.v1.PaymentId
+	66,  // 8: tollgate.v1.ReceiptStatement.payment:type_name -> tollgate.v1.Payment
+	67,  // 9: tollgate.v1.ReceiptStatement.posted:type_name -> tollgate.v1.Leg
+	64,  // 10: tollgate.v1.GetRefundsRequest.id:type_name -> tollgate.v1.PaymentId
+	12,  // 11: tollgate.v1.Refunds.totals:type_name -> tollgate.v1.RefundTotal
+	13,  // 12: tollgate.v1.RefundTotal.latest:type_name -> tollgate.v1.Refund
+	64,  // 13: tollgate.v1.Refund.id:type_name -> tollgate.v1.PaymentId
+	66,  // 14: tollgate.v1.HoldPage.holds:type_name -> tollgate.v1.Payment
+	68,  // 15: tollgate.v1.SetRequirementRequest.voter:type_name -> tollgate.v1.Terminal
+	19,  // 16: tollgate.v1.SetRequirementRequest.fees:type_name -> tollgate.v1.Fee
+	68,  // 17: tollgate.v1.Requirement.voter:type_name -> tollgate.v1.Terminal
+	19,  // 18: tollgate.v1.Requirement.fees:type_name -> tollgate.v1.Fee
+	68,  // 19: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	68,  // 20: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	25,  // 21: tollgate.v1.SetConfinementRequest.restrictions:type_name -> tollgate.v1.Restrictions
+	68,  // 22: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
+	25,  // 23: tollgate.v1.Confinement.restrictions:type_name -> tollgate.v1.Restrictions
+	69,  // 24: tollgate.v1.AccountPage.accounts:type_name -> tollgate.v1.Account
+	70,  // 25: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
+	39,  // 26: tollgate.v1.Settlement.positions:type_name -> tollgate.v1.Position
+	71,  // 27: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
+	71,  // 28: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
+	72,  // 29: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
+	71,  // 30: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
+	71,  // 31: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
+	71,  // 32: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
+	71,  // 33: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
+	71,  // 34: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
+	72,  // 35: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
+	68,  // 36: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
+	71,  // 37: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
+	71,  // 38: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
+	71,  // 39: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
+	71,  // 40: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
+	71,  // 41: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
+	68,  // 42: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
+	56,  // 43: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
+	57,  // 44: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
+	1,   // 45: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
+	4,   // 46: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
+	5,   // 47: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
+	6,   // 48: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
+	27,  // 49: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
+	30,  // 50: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
+	34,  // 51: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
+	35,  // 52: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
+	40,  // 53: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
+	41,  // 54: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
+	43,  // 55: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
+	44,  // 56: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
+	46,  // 57: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
+	49,  // 58: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
+	51,  // 59: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
+	52,  // 60: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
+	54,  // 61: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
+	20,  // 62: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
+	21,  // 63: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
+	28,  // 64: tollgate.v1.Request.list_accounts:type_name -> tollgate.v1.ListAccountsRequest
+	37,  // 65: tollgate.v1.Request.get_settlement:type_name -> tollgate.v1.GetSettlementRequest
+	7,   // 66: tollgate.v1.Request.get_receipt:type_name -> tollgate.v1.GetReceiptRequest
+	47,  // 67: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
+	50,  // 68: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
+	33,  // 69: tollgate.v1.Request.set_controls:type_name -> tollgate.v1.SetControlsRequest
+	23,  // 70: tollgate.v1.Request.get_confinement:type_name -> tollgate.v1.GetConfinementRequest
+	24,  // 71: tollgate.v1.Request.set_confinement:type_name -> tollgate.v1.SetConfinementRequest
+	31,  // 72: tollgate.v1.Request.set_guard:type_name -> tollgate.v1.SetGuardRequest
+	10,  // 73: tollgate.v1.Request.get_refunds:type_name -> tollgate.v1.GetRefundsRequest
+	32,  // 74: tollgate.v1.Request.set_daily_limit:type_name -> tollgate.v1.SetDailyLimitRequest
+	16,  // 75: tollgate.v1.Request.get_requirement:type_name -> tollgate.v1.GetRequirementRequest
+	17,  // 76: tollgate.v1.Request.set_requirement:type_name -> tollgate.v1.SetRequirementRequest
+	14,  // 77: tollgate.v1.Request.list_holds:type_name -> tollgate.v1.ListHoldsRequest
+	60,  // 78: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
+	62,  // 79: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
+	63,  // 80: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
+	66,  // 81: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
+	59,  // 82: tollgate.v1.ServerBatch.reach:type_name -> tollgate.v1.Reach
+	63,  // 83: tollgate.v1.ServerBatch.previews:type_name -> tollgate.v1.Invitation
+	68,  // 84: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
+	61,  // 85: tollgate.v1.Welcome.withdrawals:type_name -> tollgate.v1.Withdrawals
+	73,  // 86: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
+	66,  // 87: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
+	69,  // 88: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
+	36,  // 89: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
+	42,  // 90: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
+	72,  // 91: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
+	45,  // 92: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
+	48,  // 93: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
+	53,  // 94: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
+	22,  // 95: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
+	26,  // 96: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
+	29,  // 97: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
+	38,  // 98: tollgate.v1.Response.settlement:type_name -> tollgate.v1.Settlement
+	8,   // 99: tollgate.v1.Response.receipt:type_name -> tollgate.v1.Receipt
+	11,  // 100: tollgate.v1.Response.refunds:type_name -> tollgate.v1.Refunds
+	18,  // 101: tollgate.v1.Response.requirement:type_name -> tollgate.v1.Requirement
+	15,  // 102: tollgate.v1.Response.holds:type_name -> tollgate.v1.HoldPage
+	64,  // 103: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
+	65,  // 104: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
+	55,  // 105: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
+	0,   // 106: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
+	1,   // 107: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
+	2,   // 108: tollgate.v1.Clearing.Poll:input_type -> tollgate.v1.PollRequest
+	4,   // 109: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
+	5,   // 110: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
+	6,   // 111: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
+	7,   // 112: tollgate.v1.Clearing.GetReceipt:input_type -> tollgate.v1.GetReceiptRequest
+	10,  // 113: tollgate.v1.Clearing.GetRefunds:input_type -> tollgate.v1.GetRefundsRequest
+	14,  // 114: tollgate.v1.Clearing.ListHolds:input_type -> tollgate.v1.ListHoldsRequest
+	20,  // 115: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
+	21,  // 116: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
+	23,  // 117: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
+	24,  // 118: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
+	16,  // 119: tollgate.v1.Clearing.GetRequirement:input_type -> tollgate.v1.GetRequirementRequest
+	17,  // 120: tollgate.v1.Clearing.SetRequirement:input_type -> tollgate.v1.SetRequirementRequest
+	27,  // 121: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
+	28,  // 122: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
+	30,  // 123: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
+	31,  // 124: tollgate.v1.Clearing.SetGuard:input_type -> tollgate.v1.SetGuardRequest
+	32,  // 125: tollgate.v1.Clearing.SetDailyLimit:input_type -> tollgate.v1.SetDailyLimitRequest
+	33,  // 126: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
+	34,  // 127: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
+	35,  // 128: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
+	37,  // 129: tollgate.v1.Clearing.GetSettlement:input_type -> tollgate.v1.GetSettlementRequest
+	40,  // 130: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
+	41,  // 131: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
+	43,  // 132: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
+	44,  // 133: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
+	46,  // 134: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
+	47,  // 135: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
+	49,  // 136: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
+	50,  // 137: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
+	51,  // 138: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
+	52,  // 139: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
+	54,  // 140: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
+	58,  // 141: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
+	64,  // 142: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
+	66,  // 143: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
+	3,   // 144: tollgate.v1.Clearing.Poll:output_type -> tollgate.v1.Mail
+	66,  // 145: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
+	66,  // 146: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
+	66,  // 147: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
+	8,   // 148: tollgate.v1.Clearing.GetReceipt:output_type -> tollgate.v1.Receipt
+	11,  // 149: tollgate.v1.Clearing.GetRefunds:output_type -> tollgate.v1.Refunds
+	15,  // 150: tollgate.v1.Clearing.ListHolds:output_type -> tollgate.v1.HoldPage
+	22,  // 151: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
+	22,  // 152: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
+	26,  // 153: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
+	26,  // 154: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
+	18,  // 155: tollgate.v1.Clearing.GetRequirement:output_type -> tollgate.v1.Requirement
+	18,  // 156: tollgate.v1.Clearing.SetRequirement:output_type -> tollgate.v1.Requirement
+	69,  // 157: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
+	29,  // 158: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
+	69,  // 159: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
+	69,  // 160: tollgate.v1.Clearing.SetGuard:output_type -> tollgate.v1.Account
+	69,  // 161: tollgate.v1.Clearing.SetDailyLimit:output_type -> tollgate.v1.Account
+	69,  // 162: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
+	36,  // 163: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
+	36,  // 164: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
+	38,  // 165: tollgate.v1.Clearing.GetSettlement:output_type -> tollgate.v1.Settlement
+	42,  // 166: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
+	42,  // 167: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
+	72,  // 168: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
+	45,  // 169: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
+	48,  // 170: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
+	48,  // 171: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
+	48,  // 172: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
+	48,  // 173: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
+	53,  // 174: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
+	53,  // 175: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
+	72,  // 176: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
+	141, // [141:177] is the sub-list for method output_type
+	105, // [105:141] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_clearing_proto_init() }
@@ -4946,10 +5865,10 @@ func file_tollgate_v1_clearing_proto_init() {
 	}
 	file_tollgate_v1_types_proto_init()
 	file_tollgate_v1_clearing_proto_msgTypes[4].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[40].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[41].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[45].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[46].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[51].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[52].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[56].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[57].OneofWrappers = []any{
 		(*Request_Pay)(nil),
 		(*Request_Vote)(nil),
 		(*Request_Cancel)(nil),
@@ -4978,8 +5897,13 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Request_GetConfinement)(nil),
 		(*Request_SetConfinement)(nil),
 		(*Request_SetGuard)(nil),
+		(*Request_GetRefunds)(nil),
+		(*Request_SetDailyLimit)(nil),
+		(*Request_GetRequirement)(nil),
+		(*Request_SetRequirement)(nil),
+		(*Request_ListHolds)(nil),
 	}
-	file_tollgate_v1_clearing_proto_msgTypes[51].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[62].OneofWrappers = []any{
 		(*Response_Problem)(nil),
 		(*Response_Payment)(nil),
 		(*Response_Account)(nil),
@@ -4994,6 +5918,9 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Response_Accounts)(nil),
 		(*Response_Settlement)(nil),
 		(*Response_Receipt)(nil),
+		(*Response_Refunds)(nil),
+		(*Response_Requirement)(nil),
+		(*Response_Holds)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -5001,7 +5928,7 @@ func file_tollgate_v1_clearing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_clearing_proto_rawDesc), len(file_tollgate_v1_clearing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   53,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,14 +27,19 @@ const (
 	Clearing_Cancel_FullMethodName         = "/tollgate.v1.Clearing/Cancel"
 	Clearing_Status_FullMethodName         = "/tollgate.v1.Clearing/Status"
 	Clearing_GetReceipt_FullMethodName     = "/tollgate.v1.Clearing/GetReceipt"
+	Clearing_GetRefunds_FullMethodName     = "/tollgate.v1.Clearing/GetRefunds"
+	Clearing_ListHolds_FullMethodName      = "/tollgate.v1.Clearing/ListHolds"
 	Clearing_GetInviters_FullMethodName    = "/tollgate.v1.Clearing/GetInviters"
 	Clearing_SetInviters_FullMethodName    = "/tollgate.v1.Clearing/SetInviters"
 	Clearing_GetConfinement_FullMethodName = "/tollgate.v1.Clearing/GetConfinement"
 	Clearing_SetConfinement_FullMethodName = "/tollgate.v1.Clearing/SetConfinement"
+	Clearing_GetRequirement_FullMethodName = "/tollgate.v1.Clearing/GetRequirement"
+	Clearing_SetRequirement_FullMethodName = "/tollgate.v1.Clearing/SetRequirement"
 	Clearing_GetAccount_FullMethodName     = "/tollgate.v1.Clearing/GetAccount"
 	Clearing_ListAccounts_FullMethodName   = "/tollgate.v1.Clearing/ListAccounts"
 	Clearing_SetDelegates_FullMethodName   = "/tollgate.v1.Clearing/SetDelegates"
 	Clearing_SetGuard_FullMethodName       = "/tollgate.v1.Clearing/SetGuard"
+	Clearing_SetDailyLimit_FullMethodName  = "/tollgate.v1.Clearing/SetDailyLimit"
 	Clearing_SetControls_FullMethodName    = "/tollgate.v1.Clearing/SetControls"
 	Clearing_Statement_FullMethodName      = "/tollgate.v1.Clearing/Statement"
 	Clearing_Feed_FullMethodName           = "/tollgate.v1.Clearing/Feed"
@@ -88,6 +93,10 @@ type ClearingClient interface {
 	// GetReceipt has the server sign a payment's outcome and terms, for anyone who may
 	// call Status. It is refused as BUSY while the payment is pending or authorised.
 	GetReceipt(ctx context.Context, in *GetReceiptRequest, opts ...grpc.CallOption) (*Receipt, error)
+	// GetRefunds says what each payer of a sale has been given back, to anyone who may call Status for it.
+	GetRefunds(ctx context.Context, in *GetRefundsRequest, opts ...grpc.CallOption) (*Refunds, error)
+	// ListHolds pages through the authorised payments to which the caller's member is a party.
+	ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*HoldPage, error)
 	// GetInviters and SetInviters read and replace the members that may invite
 	// the caller. Every shard keeps a copy, so they need every shard.
 	GetInviters(ctx context.Context, in *GetInvitersRequest, opts ...grpc.CallOption) (*Inviters, error)
@@ -96,6 +105,10 @@ type ClearingClient interface {
 	// do. They are for its member and operators. Every shard keeps a copy.
 	GetConfinement(ctx context.Context, in *GetConfinementRequest, opts ...grpc.CallOption) (*Confinement, error)
 	SetConfinement(ctx context.Context, in *SetConfinementRequest, opts ...grpc.CallOption) (*Confinement, error)
+	// GetRequirement and SetRequirement read and replace the fee and the voter that a member's
+	// payments must have. The member may read them, and operators set them. Every shard keeps a copy.
+	GetRequirement(ctx context.Context, in *GetRequirementRequest, opts ...grpc.CallOption) (*Requirement, error)
+	SetRequirement(ctx context.Context, in *SetRequirementRequest, opts ...grpc.CallOption) (*Requirement, error)
 	// Reads of an account are for its owner, its delegates and operators.
 	GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*Account, error)
 	// ListAccounts pages through those that the caller's member owns, or is a delegate of.
@@ -104,6 +117,8 @@ type ClearingClient interface {
 	SetDelegates(ctx context.Context, in *SetDelegatesRequest, opts ...grpc.CallOption) (*Account, error)
 	// SetGuard says whether other members' authorisations may credit an account. It is for the owner and operators.
 	SetGuard(ctx context.Context, in *SetGuardRequest, opts ...grpc.CallOption) (*Account, error)
+	// SetDailyLimit replaces the owner's limit on an account or, if an operator calls, the operators'. The lower holds.
+	SetDailyLimit(ctx context.Context, in *SetDailyLimitRequest, opts ...grpc.CallOption) (*Account, error)
 	// SetControls freezes or closes an account, or changes its floor. It is for operators.
 	SetControls(ctx context.Context, in *SetControlsRequest, opts ...grpc.CallOption) (*Account, error)
 	// Statement pages through one account's postings, newest first.
@@ -231,6 +246,26 @@ func (c *clearingClient) GetReceipt(ctx context.Context, in *GetReceiptRequest, 
 	return out, nil
 }
 
+func (c *clearingClient) GetRefunds(ctx context.Context, in *GetRefundsRequest, opts ...grpc.CallOption) (*Refunds, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Refunds)
+	err := c.cc.Invoke(ctx, Clearing_GetRefunds_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clearingClient) ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*HoldPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HoldPage)
+	err := c.cc.Invoke(ctx, Clearing_ListHolds_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clearingClient) GetInviters(ctx context.Context, in *GetInvitersRequest, opts ...grpc.CallOption) (*Inviters, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Inviters)
@@ -271,6 +306,26 @@ func (c *clearingClient) SetConfinement(ctx context.Context, in *SetConfinementR
 	return out, nil
 }
 
+func (c *clearingClient) GetRequirement(ctx context.Context, in *GetRequirementRequest, opts ...grpc.CallOption) (*Requirement, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Requirement)
+	err := c.cc.Invoke(ctx, Clearing_GetRequirement_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clearingClient) SetRequirement(ctx context.Context, in *SetRequirementRequest, opts ...grpc.CallOption) (*Requirement, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Requirement)
+	err := c.cc.Invoke(ctx, Clearing_SetRequirement_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clearingClient) GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*Account, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Account)
@@ -305,6 +360,16 @@ func (c *clearingClient) SetGuard(ctx context.Context, in *SetGuardRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Account)
 	err := c.cc.Invoke(ctx, Clearing_SetGuard_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clearingClient) SetDailyLimit(ctx context.Context, in *SetDailyLimitRequest, opts ...grpc.CallOption) (*Account, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Account)
+	err := c.cc.Invoke(ctx, Clearing_SetDailyLimit_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -497,6 +562,10 @@ type ClearingServer interface {
 	// GetReceipt has the server sign a payment's outcome and terms, for anyone who may
 	// call Status. It is refused as BUSY while the payment is pending or authorised.
 	GetReceipt(context.Context, *GetReceiptRequest) (*Receipt, error)
+	// GetRefunds says what each payer of a sale has been given back, to anyone who may call Status for it.
+	GetRefunds(context.Context, *GetRefundsRequest) (*Refunds, error)
+	// ListHolds pages through the authorised payments to which the caller's member is a party.
+	ListHolds(context.Context, *ListHoldsRequest) (*HoldPage, error)
 	// GetInviters and SetInviters read and replace the members that may invite
 	// the caller. Every shard keeps a copy, so they need every shard.
 	GetInviters(context.Context, *GetInvitersRequest) (*Inviters, error)
@@ -505,6 +574,10 @@ type ClearingServer interface {
 	// do. They are for its member and operators. Every shard keeps a copy.
 	GetConfinement(context.Context, *GetConfinementRequest) (*Confinement, error)
 	SetConfinement(context.Context, *SetConfinementRequest) (*Confinement, error)
+	// GetRequirement and SetRequirement read and replace the fee and the voter that a member's
+	// payments must have. The member may read them, and operators set them. Every shard keeps a copy.
+	GetRequirement(context.Context, *GetRequirementRequest) (*Requirement, error)
+	SetRequirement(context.Context, *SetRequirementRequest) (*Requirement, error)
 	// Reads of an account are for its owner, its delegates and operators.
 	GetAccount(context.Context, *GetAccountRequest) (*Account, error)
 	// ListAccounts pages through those that the caller's member owns, or is a delegate of.
@@ -513,6 +586,8 @@ type ClearingServer interface {
 	SetDelegates(context.Context, *SetDelegatesRequest) (*Account, error)
 	// SetGuard says whether other members' authorisations may credit an account. It is for the owner and operators.
 	SetGuard(context.Context, *SetGuardRequest) (*Account, error)
+	// SetDailyLimit replaces the owner's limit on an account or, if an operator calls, the operators'. The lower holds.
+	SetDailyLimit(context.Context, *SetDailyLimitRequest) (*Account, error)
 	// SetControls freezes or closes an account, or changes its floor. It is for operators.
 	SetControls(context.Context, *SetControlsRequest) (*Account, error)
 	// Statement pages through one account's postings, newest first.
@@ -581,6 +656,12 @@ func (UnimplementedClearingServer) Status(context.Context, *StatusRequest) (*Pay
 func (UnimplementedClearingServer) GetReceipt(context.Context, *GetReceiptRequest) (*Receipt, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReceipt not implemented")
 }
+func (UnimplementedClearingServer) GetRefunds(context.Context, *GetRefundsRequest) (*Refunds, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRefunds not implemented")
+}
+func (UnimplementedClearingServer) ListHolds(context.Context, *ListHoldsRequest) (*HoldPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListHolds not implemented")
+}
 func (UnimplementedClearingServer) GetInviters(context.Context, *GetInvitersRequest) (*Inviters, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetInviters not implemented")
 }
@@ -593,6 +674,12 @@ func (UnimplementedClearingServer) GetConfinement(context.Context, *GetConfineme
 func (UnimplementedClearingServer) SetConfinement(context.Context, *SetConfinementRequest) (*Confinement, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetConfinement not implemented")
 }
+func (UnimplementedClearingServer) GetRequirement(context.Context, *GetRequirementRequest) (*Requirement, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRequirement not implemented")
+}
+func (UnimplementedClearingServer) SetRequirement(context.Context, *SetRequirementRequest) (*Requirement, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetRequirement not implemented")
+}
 func (UnimplementedClearingServer) GetAccount(context.Context, *GetAccountRequest) (*Account, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetAccount not implemented")
 }
@@ -604,6 +691,9 @@ func (UnimplementedClearingServer) SetDelegates(context.Context, *SetDelegatesRe
 }
 func (UnimplementedClearingServer) SetGuard(context.Context, *SetGuardRequest) (*Account, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetGuard not implemented")
+}
+func (UnimplementedClearingServer) SetDailyLimit(context.Context, *SetDailyLimitRequest) (*Account, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetDailyLimit not implemented")
 }
 func (UnimplementedClearingServer) SetControls(context.Context, *SetControlsRequest) (*Account, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetControls not implemented")
@@ -804,6 +894,42 @@ func _Clearing_GetReceipt_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Clearing_GetRefunds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRefundsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).GetRefunds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_GetRefunds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).GetRefunds(ctx, req.(*GetRefundsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Clearing_ListHolds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListHoldsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).ListHolds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_ListHolds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).ListHolds(ctx, req.(*ListHoldsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Clearing_GetInviters_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetInvitersRequest)
 	if err := dec(in); err != nil {
@@ -876,6 +1002,42 @@ func _Clearing_SetConfinement_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Clearing_GetRequirement_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRequirementRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).GetRequirement(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_GetRequirement_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).GetRequirement(ctx, req.(*GetRequirementRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Clearing_SetRequirement_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetRequirementRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).SetRequirement(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_SetRequirement_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).SetRequirement(ctx, req.(*SetRequirementRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Clearing_GetAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetAccountRequest)
 	if err := dec(in); err != nil {
@@ -944,6 +1106,24 @@ func _Clearing_SetGuard_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClearingServer).SetGuard(ctx, req.(*SetGuardRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Clearing_SetDailyLimit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetDailyLimitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).SetDailyLimit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_SetDailyLimit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).SetDailyLimit(ctx, req.(*SetDailyLimitRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1254,6 +1434,14 @@ var Clearing_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Clearing_GetReceipt_Handler,
 		},
 		{
+			MethodName: "GetRefunds",
+			Handler:    _Clearing_GetRefunds_Handler,
+		},
+		{
+			MethodName: "ListHolds",
+			Handler:    _Clearing_ListHolds_Handler,
+		},
+		{
 			MethodName: "GetInviters",
 			Handler:    _Clearing_GetInviters_Handler,
 		},
@@ -1270,6 +1458,14 @@ var Clearing_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Clearing_SetConfinement_Handler,
 		},
 		{
+			MethodName: "GetRequirement",
+			Handler:    _Clearing_GetRequirement_Handler,
+		},
+		{
+			MethodName: "SetRequirement",
+			Handler:    _Clearing_SetRequirement_Handler,
+		},
+		{
 			MethodName: "GetAccount",
 			Handler:    _Clearing_GetAccount_Handler,
 		},
@@ -1284,6 +1480,10 @@ var Clearing_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetGuard",
 			Handler:    _Clearing_SetGuard_Handler,
+		},
+		{
+			MethodName: "SetDailyLimit",
+			Handler:    _Clearing_SetDailyLimit_Handler,
 		},
 		{
 			MethodName: "SetControls",

@@ -181,6 +181,13 @@ const (
 	// A voter has more invitations than it can answer in time, so the payment was not started.
 	// The same id may be sent again, but clients leave that to their callers.
 	Code_CODE_VOTER_BEHIND Code = 36
+	// Why a payment aborts, by the scheme's rules.
+	Code_CODE_NOT_REFUNDABLE    Code = 37 // it reverses no sale that has committed in the last 400 days
+	Code_CODE_EXCESS_REFUND     Code = 38 // the account would get back more than the sale charged it
+	Code_CODE_OVER_LIMIT        Code = 39 // the account's daily limit, or its signer's
+	Code_CODE_REQUIREMENT_UNMET Code = 40 // it lacks a fee or a voter that operators require
+	Code_CODE_NOT_HELD          Code = 41 // the hold that it draws on has ended, or has too little left
+	Code_CODE_DRAWN             Code = 42 // a hold's end, when other payments have taken all of it, or a raise has replaced it
 )
 
 // Enum value maps for Code.
@@ -223,6 +230,12 @@ var (
 		34: "CODE_CONFINED",
 		35: "CODE_SUSPENDED",
 		36: "CODE_VOTER_BEHIND",
+		37: "CODE_NOT_REFUNDABLE",
+		38: "CODE_EXCESS_REFUND",
+		39: "CODE_OVER_LIMIT",
+		40: "CODE_REQUIREMENT_UNMET",
+		41: "CODE_NOT_HELD",
+		42: "CODE_DRAWN",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":        0,
@@ -262,6 +275,12 @@ var (
 		"CODE_CONFINED":           34,
 		"CODE_SUSPENDED":          35,
 		"CODE_VOTER_BEHIND":       36,
+		"CODE_NOT_REFUNDABLE":     37,
+		"CODE_EXCESS_REFUND":      38,
+		"CODE_OVER_LIMIT":         39,
+		"CODE_REQUIREMENT_UNMET":  40,
+		"CODE_NOT_HELD":           41,
+		"CODE_DRAWN":              42,
 	}
 )
 
@@ -648,16 +667,24 @@ type Terms struct {
 	// Up to 64 bytes of printable text, such as an order's number. Every posting of
 	// the payment carries it. It need not be unique, and prevents no duplicate.
 	Reference string `protobuf:"bytes,8,opt,name=reference,proto3" json:"reference,omitempty"`
-	// The whole id of the payment that this one gives back, in whole or in part. Every
-	// posting carries it. Like the reference, it is the proposer's word: no shard checks it.
+	// The whole id of the payment that this one gives back, in whole or in part, within 400 days.
+	// It may debit only accounts that the sale paid, and credit only those that the sale charged,
+	// in all by no more than they were charged. Every posting carries it.
 	Refunds *PaymentId `protobuf:"bytes,9,opt,name=refunds,proto3" json:"refunds,omitempty"`
 	// Unless zero, the payment is an authorisation, and this is how long its payee has
 	// to capture it once it is authorised: at most 30 days. It implies vote_later.
 	// It has one debit and no fences. Its first credit is the payee's: the proposer's
 	// member must own that account or be a delegate.
+	// With a debit as its only leg it is a reservation, of the proposer's own money.
 	CaptureWithinMs uint32 `protobuf:"varint,10,opt,name=capture_within_ms,json=captureWithinMs,proto3" json:"capture_within_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The whole id of a hold: an authorisation or a reservation that the caller's member proposed. This
+	// payment's id has the same anchor, and its one debit comes out of that hold. Every posting carries it.
+	// With capture_within_ms it is a raise, which needs every yes again and then replaces the hold.
+	// Otherwise, on an authorisation it is a further capture. That has the same signer and voters, who
+	// are not asked again. It credits the payee, and the first also pays the other credits in full.
+	DrawsOn       *PaymentId `protobuf:"bytes,11,opt,name=draws_on,json=drawsOn,proto3" json:"draws_on,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Terms) Reset() {
@@ -758,6 +785,13 @@ func (x *Terms) GetCaptureWithinMs() uint32 {
 		return x.CaptureWithinMs
 	}
 	return 0
+}
+
+func (x *Terms) GetDrawsOn() *PaymentId {
+	if x != nil {
+		return x.DrawsOn
+	}
+	return nil
 }
 
 // A Payment is what the coordinator knows of one.
@@ -884,7 +918,9 @@ type PaymentDetail struct {
 	// When the coordinator logged that every shard had applied the outcome.
 	SettledAtUs int64 `protobuf:"varint,8,opt,name=settled_at_us,json=settledAtUs,proto3" json:"settled_at_us,omitempty"`
 	// For each party that is a member and has voted, the gateway whose vote counted.
-	CastBy        []*Terminal `protobuf:"bytes,9,rep,name=cast_by,json=castBy,proto3" json:"cast_by,omitempty"`
+	CastBy []*Terminal `protobuf:"bytes,9,rep,name=cast_by,json=castBy,proto3" json:"cast_by,omitempty"`
+	// While it is authorised, how much it has left for payments that draw on it.
+	Undrawn       int64 `protobuf:"varint,10,opt,name=undrawn,proto3" json:"undrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -982,6 +1018,13 @@ func (x *PaymentDetail) GetCastBy() []*Terminal {
 	return nil
 }
 
+func (x *PaymentDetail) GetUndrawn() int64 {
+	if x != nil {
+		return x.Undrawn
+	}
+	return 0
+}
+
 // Balances are 128-bit, so they travel as decimal strings.
 type Account struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1015,7 +1058,15 @@ type Account struct {
 	// Any other aborts as NOT_PERMITTED. Anyone can still pay it outright.
 	Guarded bool `protobuf:"varint,15,opt,name=guarded,proto3" json:"guarded,omitempty"`
 	// Counts the times that guarded has been set.
-	GuardVersion  uint32 `protobuf:"varint,16,opt,name=guard_version,json=guardVersion,proto3" json:"guard_version,omitempty"`
+	GuardVersion uint32 `protobuf:"varint,16,opt,name=guard_version,json=guardVersion,proto3" json:"guard_version,omitempty"`
+	// The most that its debits may come to in a day, by its owner's wish and by the operators'.
+	// Zero is no limit. Each version counts the times that its limit has been set.
+	DailyLimit                int64  `protobuf:"zigzag64,17,opt,name=daily_limit,json=dailyLimit,proto3" json:"daily_limit,omitempty"`
+	DailyLimitVersion         uint32 `protobuf:"varint,18,opt,name=daily_limit_version,json=dailyLimitVersion,proto3" json:"daily_limit_version,omitempty"`
+	OperatorDailyLimit        int64  `protobuf:"zigzag64,19,opt,name=operator_daily_limit,json=operatorDailyLimit,proto3" json:"operator_daily_limit,omitempty"`
+	OperatorDailyLimitVersion uint32 `protobuf:"varint,20,opt,name=operator_daily_limit_version,json=operatorDailyLimitVersion,proto3" json:"operator_daily_limit_version,omitempty"`
+	// What has counted towards those today.
+	SpentToday    int64 `protobuf:"zigzag64,21,opt,name=spent_today,json=spentToday,proto3" json:"spent_today,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1162,6 +1213,41 @@ func (x *Account) GetGuardVersion() uint32 {
 	return 0
 }
 
+func (x *Account) GetDailyLimit() int64 {
+	if x != nil {
+		return x.DailyLimit
+	}
+	return 0
+}
+
+func (x *Account) GetDailyLimitVersion() uint32 {
+	if x != nil {
+		return x.DailyLimitVersion
+	}
+	return 0
+}
+
+func (x *Account) GetOperatorDailyLimit() int64 {
+	if x != nil {
+		return x.OperatorDailyLimit
+	}
+	return 0
+}
+
+func (x *Account) GetOperatorDailyLimitVersion() uint32 {
+	if x != nil {
+		return x.OperatorDailyLimitVersion
+	}
+	return 0
+}
+
+func (x *Account) GetSpentToday() int64 {
+	if x != nil {
+		return x.SpentToday
+	}
+	return 0
+}
+
 // A Posting is one committed leg.
 type Posting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1183,7 +1269,9 @@ type Posting struct {
 	Reference string     `protobuf:"bytes,10,opt,name=reference,proto3" json:"reference,omitempty"`
 	Refunds   *PaymentId `protobuf:"bytes,11,opt,name=refunds,proto3" json:"refunds,omitempty"`
 	// The period of settlement that the payment is in. Zero for an opening balance.
-	Period        uint32 `protobuf:"varint,12,opt,name=period,proto3" json:"period,omitempty"`
+	Period uint32 `protobuf:"varint,12,opt,name=period,proto3" json:"period,omitempty"`
+	// From the payment's terms.
+	DrawsOn       *PaymentId `protobuf:"bytes,13,opt,name=draws_on,json=drawsOn,proto3" json:"draws_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1300,6 +1388,13 @@ func (x *Posting) GetPeriod() uint32 {
 		return x.Period
 	}
 	return 0
+}
+
+func (x *Posting) GetDrawsOn() *PaymentId {
+	if x != nil {
+		return x.DrawsOn
+	}
+	return nil
 }
 
 // A Lease is the right to a resource, or to one slot of a pool, for a time.
@@ -1499,7 +1594,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x05Fence\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12-\n" +
-	"\x06holder\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\"\x92\x03\n" +
+	"\x06holder\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\"\xc5\x03\n" +
 	"\x05Terms\x12$\n" +
 	"\x04legs\x18\x01 \x03(\v2\x10.tollgate.v1.LegR\x04legs\x12-\n" +
 	"\x06voters\x18\x02 \x03(\v2\x15.tollgate.v1.TerminalR\x06voters\x12*\n" +
@@ -1512,7 +1607,8 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\treference\x18\b \x01(\tR\treference\x120\n" +
 	"\arefunds\x18\t \x01(\v2\x16.tollgate.v1.PaymentIdR\arefunds\x12*\n" +
 	"\x11capture_within_ms\x18\n" +
-	" \x01(\rR\x0fcaptureWithinMs\"\xc8\x02\n" +
+	" \x01(\rR\x0fcaptureWithinMs\x121\n" +
+	"\bdraws_on\x18\v \x01(\v2\x16.tollgate.v1.PaymentIdR\adrawsOn\"\xc8\x02\n" +
 	"\aPayment\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.tollgate.v1.StateR\x05state\x12)\n" +
@@ -1521,7 +1617,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x0fculprit_account\x18\x05 \x01(\x04R\x0eculpritAccount\x122\n" +
 	"\x06detail\x18\x06 \x01(\v2\x1a.tollgate.v1.PaymentDetailR\x06detail\x12\x1a\n" +
 	"\bcaptured\x18\a \x01(\x03R\bcaptured\x12\x16\n" +
-	"\x06digest\x18\b \x01(\fR\x06digest\"\xf5\x02\n" +
+	"\x06digest\x18\b \x01(\fR\x06digest\"\x8f\x03\n" +
 	"\rPaymentDetail\x12(\n" +
 	"\x05terms\x18\x01 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12<\n" +
@@ -1532,7 +1628,9 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"deadlineUs\x12\"\n" +
 	"\rdecided_at_us\x18\a \x01(\x03R\vdecidedAtUs\x12\"\n" +
 	"\rsettled_at_us\x18\b \x01(\x03R\vsettledAtUs\x12.\n" +
-	"\acast_by\x18\t \x03(\v2\x15.tollgate.v1.TerminalR\x06castBy\"\xc8\x03\n" +
+	"\acast_by\x18\t \x03(\v2\x15.tollgate.v1.TerminalR\x06castBy\x12\x18\n" +
+	"\aundrawn\x18\n" +
+	" \x01(\x03R\aundrawn\"\xad\x05\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\x12\x1c\n" +
@@ -1550,7 +1648,14 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x06closed\x18\r \x01(\bR\x06closed\x12)\n" +
 	"\x10controls_version\x18\x0e \x01(\rR\x0fcontrolsVersion\x12\x18\n" +
 	"\aguarded\x18\x0f \x01(\bR\aguarded\x12#\n" +
-	"\rguard_version\x18\x10 \x01(\rR\fguardVersion\"\xed\x02\n" +
+	"\rguard_version\x18\x10 \x01(\rR\fguardVersion\x12\x1f\n" +
+	"\vdaily_limit\x18\x11 \x01(\x12R\n" +
+	"dailyLimit\x12.\n" +
+	"\x13daily_limit_version\x18\x12 \x01(\rR\x11dailyLimitVersion\x120\n" +
+	"\x14operator_daily_limit\x18\x13 \x01(\x12R\x12operatorDailyLimit\x12?\n" +
+	"\x1coperator_daily_limit_version\x18\x14 \x01(\rR\x19operatorDailyLimitVersion\x12\x1f\n" +
+	"\vspent_today\x18\x15 \x01(\x12R\n" +
+	"spentToday\"\xa0\x03\n" +
 	"\aPosting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x120\n" +
@@ -1565,7 +1670,8 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\treference\x18\n" +
 	" \x01(\tR\treference\x120\n" +
 	"\arefunds\x18\v \x01(\v2\x16.tollgate.v1.PaymentIdR\arefunds\x12\x16\n" +
-	"\x06period\x18\f \x01(\rR\x06period\"\xb5\x01\n" +
+	"\x06period\x18\f \x01(\rR\x06period\x121\n" +
+	"\bdraws_on\x18\r \x01(\v2\x16.tollgate.v1.PaymentIdR\adrawsOn\"\xb5\x01\n" +
 	"\x05Lease\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12-\n" +
 	"\x06holder\x18\x02 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\x12\x14\n" +
@@ -1590,7 +1696,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x04Fate\x12\x14\n" +
 	"\x10FATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fFATE_REFUSED\x10\x01\x12\x10\n" +
-	"\fFATE_UNKNOWN\x10\x02*\x98\x06\n" +
+	"\fFATE_UNKNOWN\x10\x02*\x9d\a\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CODE_UNAVAILABLE\x10\x01\x12\x13\n" +
@@ -1630,7 +1736,14 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x13CODE_ACCOUNT_CLOSED\x10!\x12\x11\n" +
 	"\rCODE_CONFINED\x10\"\x12\x12\n" +
 	"\x0eCODE_SUSPENDED\x10#\x12\x15\n" +
-	"\x11CODE_VOTER_BEHIND\x10$BDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
+	"\x11CODE_VOTER_BEHIND\x10$\x12\x17\n" +
+	"\x13CODE_NOT_REFUNDABLE\x10%\x12\x16\n" +
+	"\x12CODE_EXCESS_REFUND\x10&\x12\x13\n" +
+	"\x0fCODE_OVER_LIMIT\x10'\x12\x1a\n" +
+	"\x16CODE_REQUIREMENT_UNMET\x10(\x12\x11\n" +
+	"\rCODE_NOT_HELD\x10)\x12\x0e\n" +
+	"\n" +
+	"CODE_DRAWN\x10*BDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
 
 var (
 	file_tollgate_v1_types_proto_rawDescOnce sync.Once
@@ -1673,25 +1786,27 @@ var file_tollgate_v1_types_proto_depIdxs = []int32{
 	7,  // 6: tollgate.v1.Terms.fences:type_name -> tollgate.v1.Fence
 	3,  // 7: tollgate.v1.Terms.proposer:type_name -> tollgate.v1.Terminal
 	4,  // 8: tollgate.v1.Terms.refunds:type_name -> tollgate.v1.PaymentId
-	4,  // 9: tollgate.v1.Payment.id:type_name -> tollgate.v1.PaymentId
-	0,  // 10: tollgate.v1.Payment.state:type_name -> tollgate.v1.State
-	2,  // 11: tollgate.v1.Payment.reason:type_name -> tollgate.v1.Code
-	3,  // 12: tollgate.v1.Payment.culprit:type_name -> tollgate.v1.Terminal
-	10, // 13: tollgate.v1.Payment.detail:type_name -> tollgate.v1.PaymentDetail
-	8,  // 14: tollgate.v1.PaymentDetail.terms:type_name -> tollgate.v1.Terms
-	3,  // 15: tollgate.v1.PaymentDetail.awaited_voters:type_name -> tollgate.v1.Terminal
-	3,  // 16: tollgate.v1.PaymentDetail.cast_by:type_name -> tollgate.v1.Terminal
-	4,  // 17: tollgate.v1.Posting.payment:type_name -> tollgate.v1.PaymentId
-	4,  // 18: tollgate.v1.Posting.refunds:type_name -> tollgate.v1.PaymentId
-	6,  // 19: tollgate.v1.Lease.resource:type_name -> tollgate.v1.Resource
-	3,  // 20: tollgate.v1.Lease.holder:type_name -> tollgate.v1.Terminal
-	1,  // 21: tollgate.v1.Problem.fate:type_name -> tollgate.v1.Fate
-	2,  // 22: tollgate.v1.Problem.code:type_name -> tollgate.v1.Code
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	4,  // 9: tollgate.v1.Terms.draws_on:type_name -> tollgate.v1.PaymentId
+	4,  // 10: tollgate.v1.Payment.id:type_name -> tollgate.v1.PaymentId
+	0,  // 11: tollgate.v1.Payment.state:type_name -> tollgate.v1.State
+	2,  // 12: tollgate.v1.Payment.reason:type_name -> tollgate.v1.Code
+	3,  // 13: tollgate.v1.Payment.culprit:type_name -> tollgate.v1.Terminal
+	10, // 14: tollgate.v1.Payment.detail:type_name -> tollgate.v1.PaymentDetail
+	8,  // 15: tollgate.v1.PaymentDetail.terms:type_name -> tollgate.v1.Terms
+	3,  // 16: tollgate.v1.PaymentDetail.awaited_voters:type_name -> tollgate.v1.Terminal
+	3,  // 17: tollgate.v1.PaymentDetail.cast_by:type_name -> tollgate.v1.Terminal
+	4,  // 18: tollgate.v1.Posting.payment:type_name -> tollgate.v1.PaymentId
+	4,  // 19: tollgate.v1.Posting.refunds:type_name -> tollgate.v1.PaymentId
+	4,  // 20: tollgate.v1.Posting.draws_on:type_name -> tollgate.v1.PaymentId
+	6,  // 21: tollgate.v1.Lease.resource:type_name -> tollgate.v1.Resource
+	3,  // 22: tollgate.v1.Lease.holder:type_name -> tollgate.v1.Terminal
+	1,  // 23: tollgate.v1.Problem.fate:type_name -> tollgate.v1.Fate
+	2,  // 24: tollgate.v1.Problem.code:type_name -> tollgate.v1.Code
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_types_proto_init() }

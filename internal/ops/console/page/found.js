@@ -22,6 +22,7 @@ function payment(p) {
       ['Captured', Number(p.captured) > 0 && amount(p.captured, terms.legs[0].currency)],
       ['Reference', terms?.reference && quoted(terms.reference)],
       ['Refunds', terms?.refunds && paymentLink(terms.refunds)],
+      ['Draws on', terms?.draws_on && paymentLink(terms.draws_on)],
       ['Memo', terms?.memo && quoted(terms.memo)],
       ['Further voters', terms?.voters.map(terminal).join(', ')],
       ['Fences', terms?.fences.map(f => html('div', {}, quoted(resource(f.resource)), ` with token ${f.token}`))],

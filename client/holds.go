@@ -1,0 +1,115 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// Reservation returns the terms that hold some of the caller's own money, for up to 30 days. Once they are Authorised,
+// payments that name their id in [Terms.DrawsOn] cannot lack funds, and no others can spend it. Cancel frees what is left.
+func Reservation(account uint64, amount int64, currency string, within time.Duration) Terms {
+	return Terms{Legs: []Leg{{Account: account, Amount: -amount, Currency: currency}}, CaptureWithin: within}
+}
+
+// CaptureMore takes part of an authorisation, and leaves the rest held. The payer is charged the amount, and is not asked again.
+// The first capture also pays the credits other than the payee's, in full. Cancel the hold to free what is left.
+//
+// Each capture is a payment with an id of its own, from FreshID(ctx, Terms{DrawsOn: hold}). After ErrUnknown, call again with
+// the same id and amount. It aborts as NotHeld if the hold has ended, or has too little left.
+func (c *Client) CaptureMore(ctx context.Context, id, hold PaymentID, amount int64) (Payment, error) {
+	p, err := c.captureMore(ctx, id, hold, amount)
+	if errors.Is(err, BadAmount) && errors.Is(err, ErrRefused) { // another capture may have become the first
+		return c.captureMore(ctx, id, hold, amount)
+	}
+	return p, err
+}
+
+func (c *Client) captureMore(ctx context.Context, id, hold PaymentID, amount int64) (Payment, error) {
+	terms, untouched, err := c.drawOn(ctx, hold)
+	if err != nil {
+		return Payment{ID: id}, err
+	}
+	if len(terms.Legs) > 2 {
+		// A repeat needs the terms that it had before. The hold was read first, so it shows no capture that this read misses.
+		earlier, err := c.Explain(ctx, id)
+		if err != nil && !errors.Is(err, NotFound) {
+			return Payment{ID: id}, err
+		}
+		if repeat := err == nil; repeat && len(earlier.Detail.Terms.Legs) <= 2 || !repeat && !untouched {
+			terms.Legs = terms.Legs[:2]
+		}
+	}
+	terms.CaptureWithin = 0
+	terms.VoteLater = false
+	return c.payAmount(ctx, id, terms, amount)
+}
+
+// Raise asks the payer and the voters of a hold to agree to a new total, in place of what it has left. If they do, the
+// payment with this id is Authorised, and is the hold from then on. The old one ends as Drawn. If they do not, the old one stands.
+//
+// The id is as for CaptureMore. The difference goes to the payee's credit. To change anything else, call Pay with [Terms.DrawsOn] and [Terms.CaptureWithin].
+func (c *Client) Raise(ctx context.Context, id, hold PaymentID, total int64) (Payment, error) {
+	terms, _, err := c.drawOn(ctx, hold)
+	if err != nil {
+		return Payment{ID: id}, err
+	}
+	if terms.Legs[0].Signer == terms.Proposer {
+		terms.Legs[0].Signer = Terminal{}
+	}
+	return c.payAmount(ctx, id, terms, total)
+}
+
+// drawOn returns a hold's terms as those of a draw on it, with the debit first, and whether all of it is left.
+func (c *Client) drawOn(ctx context.Context, hold PaymentID) (_ Terms, untouched bool, _ error) {
+	p, err := c.Explain(ctx, hold)
+	if err != nil {
+		return Terms{}, false, err
+	}
+	terms := p.Detail.Terms
+	if terms.CaptureWithin == 0 {
+		return Terms{}, false, refusal(Malformed, "payment %s is no authorisation: give the id of a hold", hold)
+	}
+	slices.SortStableFunc(terms.Legs, func(a, b Leg) int { return cmp.Compare(min(a.Amount, 0), min(b.Amount, 0)) })
+	terms.DrawsOn = p.ID
+	return terms, p.Detail.Undrawn == -terms.Legs[0].Amount, nil
+}
+
+// payAmount changes the debit, and the payee's credit by as much, and pays.
+func (c *Client) payAmount(ctx context.Context, id PaymentID, terms Terms, amount int64) (Payment, error) {
+	var fixed int64
+	if len(terms.Legs) > 1 {
+		fixed = -terms.Legs[0].Amount - terms.Legs[1].Amount
+		terms.Legs[1].Amount = amount - fixed
+	}
+	if amount <= fixed {
+		return Payment{ID: id}, refusal(BadAmount, "an amount of %d leaves nothing for the payee: give more than %d", amount, fixed)
+	}
+	terms.Legs[0].Amount = -amount
+	return c.Pay(ctx, id, terms)
+}
+
+// Holds yields the Authorised payments to which a member is a party, with their Detail, in no useful order.
+// Zero means the caller's member or, for an operator, every hold. If a page cannot be read, it yields an error last.
+func (c *Client) Holds(ctx context.Context, member uint32) iter.Seq2[Payment, error] {
+	return func(yield func(Payment, error) bool) {
+		for page := (&pb.HoldPage{More: true}); page.More; {
+			response, err := c.doPage(ctx, &pb.Request{Body: &pb.Request_ListHolds{ListHolds: &pb.ListHoldsRequest{Member: member, Cursor: page.Cursor}}})
+			if err != nil {
+				yield(Payment{}, err)
+				return
+			}
+			page = response.GetHolds()
+			for _, p := range page.Holds {
+				if !yield(paymentFrom(p), nil) {
+					return
+				}
+			}
+		}
+	}
+}

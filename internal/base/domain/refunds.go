@@ -1,0 +1,68 @@
+package domain
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+)
+
+const (
+	// RefundWithin is for how long a sale can be refunded, from the time in its id.
+	RefundWithin = 400 * 24 * time.Hour
+	// MaxListedRefunds is how many of its refunds a total names.
+	MaxListedRefunds = 16
+)
+
+// A Sale is what a door has found of the payment that a refund names.
+type Sale struct {
+	// Posted is what that moved on the refund's accounts. It is empty unless it committed.
+	Posted []Leg
+}
+
+func (s *Sale) Fields(c *codec.Coder) { codec.Slice(c, &s.Posted) }
+
+// ReversedBy reports whether each of a refund's debits is of an account that the sale paid, and each credit is to one that it charged.
+func (s *Sale) ReversedBy(refund []Leg) bool {
+	for _, leg := range refund {
+		opposite := func(l Leg) bool {
+			return l.Account == leg.Account && l.Currency == leg.Currency && l.Debit() != leg.Debit()
+		}
+		if !slices.ContainsFunc(s.Posted, opposite) {
+			return false
+		}
+	}
+	return true
+}
+
+// Charged returns what the sale took from one of its payers.
+func (s *Sale) Charged(account AccountID) int64 {
+	return -s.Posted[slices.IndexFunc(s.Posted, func(l Leg) bool { return l.Account == account })].Amount
+}
+
+// Refunded is what one of a sale's payers has been given back.
+type Refunded struct {
+	// Invariant (refunds): the two together are at most what the sale charged.
+	Committed, Reserved int64
+
+	Count  uint64   // of the refunds that have committed
+	Latest []Refund // oldest first
+}
+
+// A Refund is one credit to a sale's payer.
+type Refund struct {
+	ID     PaymentID
+	Amount int64
+}
+
+func (r *Refunded) Fields(c *codec.Coder) {
+	codec.Int(c, &r.Committed)
+	codec.Int(c, &r.Reserved)
+	codec.Uint(c, &r.Count)
+	codec.Slice(c, &r.Latest)
+}
+
+func (r *Refund) Fields(c *codec.Coder) {
+	r.ID.Fields(c)
+	codec.Int(c, &r.Amount)
+}

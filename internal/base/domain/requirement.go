@@ -1,0 +1,114 @@
+package domain
+
+import (
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+)
+
+const (
+	// MaxFees bounds the currencies in which one member has a fee.
+	MaxFees = 32
+	// WholeInBasisPoints is a fee of 100%.
+	WholeInBasisPoints = 10_000
+)
+
+// Demands are what operators require of a member's payments. The zero value requires nothing.
+type Demands struct {
+	// Voter, unless it is zero, must be a party.
+	Voter TerminalID
+	// Fees, unless there are none, have each currency that a payment may move.
+	Fees []Fee
+}
+
+// A Fee is the least that a payment must credit to an account.
+type Fee struct {
+	Currency Currency
+	Account  AccountID
+	Fixed    int64
+	// BasisPoints are hundredths of a percent of all the payment's debits in the currency.
+	BasisPoints uint32
+}
+
+// A Requirement is one member's demands. One that has been lifted is kept, because its version must go on refusing late calls.
+type Requirement struct {
+	Member MemberID
+	Demands
+	Version Revision
+}
+
+// Requirements are all that a shard has.
+type Requirements map[MemberID]*Requirement
+
+// Bind reports whether anything is required of a member.
+func (all Requirements) Bind(member MemberID) bool {
+	r := all[member]
+	return r != nil && !r.Equal(&Demands{})
+}
+
+// Equal reports whether two require the same.
+func (d *Demands) Equal(other *Demands) bool {
+	return d.Voter == other.Voter && slices.Equal(d.Fees, other.Fees)
+}
+
+// Unmet returns why a payment with these terms must abort, if it must. That names the voter, or the fee's account.
+// A refund pays no fee, since it can credit only the sale's payers. A reservation moves nothing, and each draw on it is judged.
+func (d *Demands) Unmet(t *Terms) (why Outcome, unmet bool) {
+	switch {
+	case t.Reservation():
+		return why, false
+	case d.Voter != 0 && !slices.Contains(t.PartiesIn(make([]TerminalID, 0, 8)), d.Voter):
+		return Outcome{Reason: RequirementUnmet, Culprit: d.Voter}, true
+	case len(d.Fees) == 0 || t.Remittance.Refund():
+		return why, false
+	}
+	for _, leg := range t.Legs {
+		i := slices.IndexFunc(d.Fees, func(f Fee) bool { return f.Currency == leg.Currency })
+		if i < 0 {
+			return Outcome{Reason: RequirementUnmet}, true
+		}
+		if leg.Debit() && !d.Fees[i].paidBy(t) {
+			return Outcome{Reason: RequirementUnmet, Account: d.Fees[i].Account}, true
+		}
+	}
+	return why, false
+}
+
+// paidBy does not count an authorisation's first credit, since a partial capture shrinks that.
+func (f Fee) paidBy(t *Terms) bool {
+	due, paid := SumOf(f.Fixed), int64(0)
+	for _, leg := range t.Legs {
+		switch {
+		case leg.Currency != f.Currency:
+		case leg.Debit():
+			due = due.Plus(SumOf(f.shareOf(-leg.Amount)))
+		case leg.Account == f.Account && leg.Account != t.Payee():
+			paid = leg.Amount
+		}
+	}
+	return !SumOf(paid).Less(due)
+}
+
+// shareOf rounds up, or a payment in small parts would pay nothing.
+func (f Fee) shareOf(debit int64) int64 {
+	rate := int64(f.BasisPoints)
+	return debit/WholeInBasisPoints*rate + (debit%WholeInBasisPoints*rate+WholeInBasisPoints-1)/WholeInBasisPoints
+}
+
+func (f *Fee) Fields(c *codec.Coder) {
+	c.Fixed(f.Currency[:])
+	codec.Uint(c, &f.Account)
+	codec.Int(c, &f.Fixed)
+	codec.Uint(c, &f.BasisPoints)
+}
+
+func (d *Demands) Fields(c *codec.Coder) {
+	d.Voter.Fields(c)
+	codec.Slice(c, &d.Fees)
+}
+
+func (r *Requirement) Fields(c *codec.Coder) {
+	codec.Uint(c, &r.Member)
+	r.Demands.Fields(c)
+	codec.Uint(c, &r.Version)
+}

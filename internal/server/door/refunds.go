@@ -1,0 +1,44 @@
+package door
+
+import (
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+)
+
+// readRefunds reads a sale as its caller, and so shows the totals only to those who may see the sale.
+func (e *errand) readRefunds(status call.Status) call.Answer {
+	answer := <-e.ask(new(status))
+	if problem, refused := answer.(*domain.Problem); refused && problem.Reason == domain.NotFound && e.caller.mayBePayeeOf(status.ID) {
+		answer = e.readViaAccount(status, problem)
+	}
+	sale, found := answer.(*domain.Payment)
+	if !found {
+		return answer
+	}
+	refunds := new(wire.Refunds)
+	if sale.State != domain.Committed {
+		return refunds
+	}
+	if e.waited() > call.AnswerWithin-call.LeastTry {
+		return domain.Refuse(domain.Unavailable, "the shards did not answer in time: ask again")
+	}
+	var debits []domain.Leg
+	var replies []<-chan call.Answer
+	for _, leg := range (&commit.Record{Terms: sale.Detail.Terms, Outcome: sale.Outcome}).Posted() {
+		if leg.Debit() {
+			debits = append(debits, leg)
+			replies = append(replies, e.ask(&call.GetRefunded{OnAccount: call.OnAccount{Account: leg.Account}, Sale: sale.ID}))
+		}
+	}
+	for i, reply := range replies {
+		answer := <-reply
+		total, ok := answer.(*domain.Refunded)
+		if !ok {
+			return answer
+		}
+		refunds.Add(debits[i], total)
+	}
+	return refunds
+}

@@ -1,0 +1,137 @@
+package commit
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// A hold is a payment that is authorised. A draw is a payment of the same member whose debit comes out of a hold.
+// It has the hold's anchor, so one log orders the draws, the hold's capture and its deadline, and one link carries them to the payer.
+//
+//   - A further capture pays an authorisation's own credits. It has the yeses that the hold was given, and commits at once.
+//   - A draw on a reservation pays anyone. It is signed, prepared and judged as any payment is, but cannot lack funds.
+//   - A raise is itself an authorisation, and needs every yes again. Once it is authorised it replaces the hold. If it aborts, the hold stands.
+//
+// A hold that has been drawn on never commits, so its record, its receipt and the audit need know nothing of its draws.
+
+// undrawn returns how much a hold has left for draws.
+func (p *Payment) undrawn() int64 {
+	if p.kin == nil {
+		return -p.Terms.Payer().Amount
+	}
+	return -p.Terms.Payer().Amount - p.kin.taken - p.kin.claimed
+}
+
+// holdOf returns the hold that some terms draw on, or nil if that is not authorised now.
+func (c *Coordinator) holdOf(draw *domain.Terms) *Payment {
+	hold := c.open.get(*draw.Remittance.Purpose().DrawsOn)
+	if hold == nil || hold.State != domain.Authorised || c.timedOut(hold) {
+		return nil
+	}
+	return hold
+}
+
+// Captures reports whether a payment with these terms would be a further capture, and so invite nobody.
+func (c *Coordinator) Captures(t *domain.Terms) bool {
+	if !t.Remittance.Draw() || t.Authorisation() {
+		return false
+	}
+	hold := c.holdOf(t)
+	return hold != nil && !hold.Terms.Reservation()
+}
+
+func (c *Coordinator) admitDraw(p *Payment) *domain.Problem {
+	hold := c.holdOf(&p.Terms)
+	if hold == nil {
+		if early := c.open.get(*p.Terms.Remittance.Purpose().DrawsOn); early != nil && early.State == domain.Pending {
+			return domain.Refuse(domain.Busy, "payment %s is not authorised yet: wait until it is, and then draw on it", early.ID)
+		}
+		return nil
+	}
+	held, debit := hold.Terms.Payer(), p.Terms.Payer()
+	switch {
+	case debit.Account != held.Account || debit.Currency != held.Currency:
+		return domain.Refuse(domain.Malformed, "payment %s holds %s of account %d: debit that", hold.ID, held.Currency, held.Account)
+	case !c.Captures(&p.Terms):
+		return nil
+	case debit.Signer != held.Signer || !slices.Equal(p.Terms.Voters, hold.Terms.Voters) || p.Terms.VoteLater:
+		return domain.Refuse(domain.Malformed, "a further capture of %s asks for no new vote: give it the same signer and voters, and do not vote later", hold.ID)
+	case !hold.creditedBy(p.Terms.Credits()):
+		return domain.Refuse(domain.BadAmount, "a further capture of %s credits its payee, and only the first also pays its other credits, in full: read the hold again", hold.ID)
+	}
+	return c.checkStandIn(hold, p.Terms.Proposer, true)
+}
+
+// creditedBy reports whether a further capture has the right credits.
+// Otherwise: the payee captures everything for itself, in parts, and then voids the fee.
+func (p *Payment) creditedBy(credits []domain.Leg) bool {
+	fixed := p.Terms.Credits()[1:]
+	if p.kin != nil && p.kin.taken != 0 {
+		fixed = nil
+	}
+	return credits[0].Account == p.Terms.Payee() && slices.Equal(credits[1:], fixed)
+}
+
+// draw claims a new payment's share of its hold, or aborts it. A further capture commits.
+func (c *Coordinator) draw(p *Payment) {
+	hold, debit := c.holdOf(&p.Terms), p.Terms.Payer()
+	if hold == nil || hold.undrawn() == 0 || hold.undrawn() < -debit.Amount && !p.Terms.Authorisation() {
+		c.abort(p, domain.Outcome{Reason: domain.NotHeld, Account: debit.Account})
+		return
+	}
+	p.kin = &kin{covered: min(-debit.Amount, hold.undrawn())}
+	hold.kin = cmp.Or(hold.kin, new(kin))
+	hold.kin.claimed += p.kin.covered
+	c.dirty.Touch(hold)
+	if c.Captures(&p.Terms) {
+		// Invariant (atomicity): every leg is certain, since the hold has one prepared on each of these accounts, and its end follows this decision down each link.
+		p.certain = p.allItems()
+		p.Yes = 1<<len(p.Parties()) - 1
+		p.castBy = hold.castBy
+		c.decide(p, domain.Outcome{State: domain.Committed})
+	}
+}
+
+// endDraw tells a payment's hold, if it has one, that the payment has been decided or authorised.
+func (c *Coordinator) endDraw(p *Payment) {
+	if p.kin == nil || p.kin.covered == 0 {
+		return
+	}
+	covered := p.kin.covered
+	p.kin.covered = 0
+	hold := c.open.get(*p.Terms.Remittance.Purpose().DrawsOn)
+	if hold == nil || hold.Final() {
+		return
+	}
+	hold.kin.claimed -= covered
+	if p.State != domain.Aborted {
+		hold.kin.taken += covered
+	}
+	c.dirty.Touch(hold)
+	if p.State == domain.Authorised || hold.kin.taken == -hold.Terms.Payer().Amount {
+		c.steps = append(c.steps, step{kind: drawnStep, payment: hold}) // after the step that takes the debit from it
+	}
+}
+
+func (c *Coordinator) endDrawnHold(hold *Payment) {
+	if !hold.Final() {
+		c.abort(hold, domain.Outcome{Reason: domain.Drawn})
+	}
+}
+
+// checkUndrawn refuses to capture a hold under its own id, if that would take money which its draws have.
+func (p *Payment) checkUndrawn() *domain.Problem {
+	switch {
+	case p.Final():
+	case p.Terms.Reservation():
+		return domain.Refuse(domain.NotPermitted, "payment %s is a reservation, and has no payee: draw on it, or void it", p.ID)
+	case p.kin == nil:
+	case p.kin.taken != 0:
+		return domain.Refuse(domain.IDReused, "part of authorisation %s has been captured: give the next capture an id of its own, or void the rest", p.ID)
+	case p.kin.claimed != 0:
+		return domain.Refuse(domain.Busy, "authorisation %s is being raised: wait for that, or cancel it", p.ID)
+	}
+	return nil
+}

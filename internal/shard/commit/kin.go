@@ -1,0 +1,70 @@
+package commit
+
+import (
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+)
+
+// kin is what a coordinator keeps of a payment's relations to others.
+type kin struct {
+	// A refund has the sale that it names. One that was proposed in version 1 has none, and nothing checks it.
+	sale *domain.Sale
+	// A draw has how much of its debit comes out of its hold, until it is decided or authorised.
+	covered int64
+	// A hold has the sums of its draws: those that have committed, and those that are undecided.
+	// Invariant (holds): together they are at most its debit.
+	taken, claimed int64
+}
+
+func (k *kin) Fields(c *codec.Coder) {
+	codec.Optional(c, &k.sale)
+	codec.Int(c, &k.covered)
+	codec.Int(c, &k.taken)
+	codec.Int(c, &k.claimed)
+}
+
+// An Origin is what a participant is told of the sale that a payment refunds, or of the hold that it draws on.
+type Origin struct {
+	ID      domain.PaymentID
+	Sale    *domain.Sale // nil for a draw
+	Covered int64        // zero for a refund
+}
+
+func (o *Origin) Fields(c *codec.Coder) {
+	o.ID.Fields(c)
+	codec.Optional(c, &o.Sale)
+	codec.Int(c, &o.Covered)
+}
+
+func (p *Payment) origin() *Origin {
+	switch purpose := p.Terms.Remittance.Purpose(); {
+	case p.kin.sale != nil:
+		return &Origin{ID: *purpose.Refunds, Sale: p.kin.sale}
+	case p.kin.covered != 0:
+		return &Origin{ID: *purpose.DrawsOn, Covered: p.kin.covered}
+	}
+	return nil
+}
+
+// admitKin refuses a refund or a draw that is not worth an outcome.
+func (c *Coordinator) admitKin(p *Payment, sale *domain.Sale) *domain.Problem {
+	switch {
+	case c.Version < version.Second:
+	case p.Terms.Remittance.Refund():
+		return admitRefund(p, sale)
+	case p.Terms.Remittance.Draw():
+		return c.admitDraw(p)
+	}
+	return nil
+}
+
+// begin goes on from a proposal that has been admitted.
+func (c *Coordinator) begin(p *Payment) {
+	if p.Terms.Remittance.Draw() {
+		c.draw(p)
+	}
+	if !p.Final() && c.meetsRequirements(p, p.ID.Member()) {
+		c.agree(p, p.Terms.Proposer)
+	}
+}

@@ -1,0 +1,209 @@
+package commit
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
+)
+
+// This is how a participant prepares and ends one leg, with all that the leg counts towards: a hold, daily limits, or a sale's refunds.
+
+// A tab is what a part keeps if its debits have counted towards a limit, or have been drawn on.
+type tab struct {
+	// lent is how much of a hold's debit its draws have taken, or hold in its place.
+	lent   int64
+	counts []count
+}
+
+// A count is how much of a debit has counted towards a limit, and on which day.
+type count struct {
+	ledger.Spender
+	ledger.Spent
+	inherited int64 // how much of it was counted for the hold that the debit draws on
+}
+
+func (t *tab) Fields(c *codec.Coder) {
+	codec.Int(c, &t.lent)
+	codec.Slice(c, &t.counts)
+}
+
+func (k *count) Fields(c *codec.Coder) {
+	codec.Uint(c, &k.Account)
+	k.Terminal.Fields(c)
+	k.Spent.Fields(c)
+	codec.Int(c, &k.inherited)
+}
+
+func (p *part) openTab() *tab {
+	if p.tab == nil {
+		p.tab = new(tab)
+	}
+	return p.tab
+}
+
+// countOf returns what a part, which may be nil, has counted for a spender on a day, or nil.
+func (p *part) countOf(spender ledger.Spender, day domain.Day) *count {
+	if p == nil || p.tab == nil {
+		return nil
+	}
+	if i := slices.IndexFunc(p.tab.counts, func(k count) bool { return k.Spender == spender && k.Day == day }); i >= 0 {
+		return &p.tab.counts[i]
+	}
+	return nil
+}
+
+// inLedger returns a leg as the ledger holds it.
+func (p *part) inLedger(i int) domain.Leg {
+	leg := p.Legs[i]
+	if p.tab != nil && leg.Debit() {
+		leg.Amount += p.tab.lent
+	}
+	return leg
+}
+
+// covered returns how much of a leg comes out of a hold.
+func (p *part) covered(leg domain.Leg) int64 {
+	if p.Origin == nil || !leg.Debit() {
+		return 0
+	}
+	return p.Origin.Covered
+}
+
+// holdOn returns the part of a hold that has an account's money, or nil if the hold has ended.
+func (s *Participant) holdOn(account domain.AccountID, id domain.PaymentID) *part {
+	hold := s.parts.get(id)
+	if own := s.coordinator.FindOpen(id); own != nil {
+		hold = own.parts
+	}
+	for hold != nil && (hold.leg(account) < 0 || !hold.held.has(hold.leg(account))) {
+		hold = hold.next
+	}
+	return hold
+}
+
+// lend frees some of a hold's money, for a draw to take in the same step. A negative amount is held again.
+func (s *Participant) lend(hold *part, account domain.AccountID, amount int64) {
+	i := hold.leg(account)
+	s.ledger.Abort(hold.accounts[i], hold.inLedger(i))
+	hold.openTab().lent += amount
+	hold.accounts[i] = s.ledger.Restore(hold.inLedger(i))
+	s.dirty.Touch(hold)
+}
+
+// prepareLeg changes nothing unless it returns OK.
+func (s *Participant) prepareLeg(p *part, leg domain.Leg) (ledger.Ref, domain.Code) {
+	var hold *part
+	if p.covered(leg) != 0 {
+		hold = s.holdOn(leg.Account, p.Origin.ID)
+		if hold == nil {
+			return 0, domain.NotHeld
+		}
+		s.lend(hold, leg.Account, p.covered(leg))
+	}
+	account, code := s.ledger.Prepare(leg)
+	if code == domain.OK {
+		if leg.Debit() {
+			code = s.countDebit(p, account, leg, hold)
+		} else if p.refunds() {
+			code = s.ledger.ReserveRefund(p.purchase(leg), leg.Amount, p.Origin.Sale.Charged(leg.Account))
+		}
+		if code != domain.OK {
+			s.ledger.Abort(account, leg)
+		}
+	}
+	if code != domain.OK && hold != nil {
+		s.lend(hold, leg.Account, -p.covered(leg))
+	}
+	return account, code
+}
+
+// countDebit counts a debit towards its account's limit and its signer's, or towards neither.
+func (s *Participant) countDebit(p *part, account ledger.Ref, leg domain.Leg, hold *part) domain.Code {
+	limits := [2]int64{s.ledger.DailyLimit(account)}
+	if c := s.Confinements[leg.Signer]; c != nil {
+		limits[1] = c.DailyLimit
+	}
+	if limits == [2]int64{} {
+		return domain.OK
+	}
+	// What a hold covers has counted already, but not for a terminal that draws on another's reservation.
+	fresh := [2]int64{-leg.Amount - p.covered(leg), -leg.Amount}
+	if hold != nil && hold.Legs[hold.leg(leg.Account)].Signer == leg.Signer {
+		fresh[1] = fresh[0]
+	}
+	spenders := [2]ledger.Spender{{Account: leg.Account}, {Account: leg.Account, Terminal: leg.Signer}}
+	var spent [2]int64
+	for i, spender := range spenders {
+		if limits[i] == 0 {
+			continue
+		}
+		spent[i] = s.ledger.SpentToday(spender)
+		if fresh[i] > max(limits[i]-spent[i], 0) {
+			return domain.OverLimit
+		}
+	}
+	for i, spender := range spenders {
+		if limits[i] == 0 {
+			continue
+		}
+		s.ledger.SetSpentToday(spender, spent[i]+fresh[i])
+		own := count{Spender: spender, Spent: ledger.Spent{Day: s.IDClock.Day(), Amount: fresh[i]}}
+		if holds := hold.countOf(spender, own.Day); holds != nil {
+			own.inherited = min(holds.Amount, p.covered(leg))
+			own.Amount += own.inherited
+			holds.Amount -= own.inherited
+		}
+		p.openTab().counts = append(p.openTab().counts, own)
+	}
+	return domain.OK
+}
+
+// closeTab follows the end of a prepared leg, of which an amount was posted. It gives the rest back to the hold and the limits that it came from.
+func (s *Participant) closeTab(p *part, i int, posted int64) {
+	leg := p.Legs[i]
+	if !leg.Debit() {
+		if p.refunds() {
+			s.ledger.EndRefund(p.purchase(leg), domain.Refund{ID: p.ID, Amount: leg.Amount}, posted != 0)
+		}
+		return
+	}
+	var hold *part
+	if p.covered(leg) != 0 && posted == 0 {
+		hold = s.holdOn(leg.Account, p.Origin.ID)
+	}
+	if hold != nil {
+		s.lend(hold, leg.Account, -p.covered(leg))
+	}
+	if p.tab == nil {
+		return
+	}
+	for _, own := range p.tab.counts {
+		freed := min(own.Amount, posted-p.inLedger(i).Amount)
+		if own.Account != leg.Account || own.Day != s.IDClock.Day() || freed == 0 {
+			continue
+		}
+		if holds := hold.countOf(own.Spender, own.Day); holds != nil {
+			holds.Amount += own.inherited
+			freed -= own.inherited
+		}
+		s.ledger.SetSpentToday(own.Spender, max(s.ledger.SpentToday(own.Spender)-freed, 0))
+	}
+}
+
+// postCertain posts a leg that was not prepared. A debit is a further capture's, and comes out of its hold.
+func (s *Participant) postCertain(leg domain.Leg, cause *ledger.Cause) {
+	if !leg.Debit() {
+		s.ledger.Credit(leg, cause)
+		return
+	}
+	hold := s.holdOn(leg.Account, *cause.Remittance.Purpose().DrawsOn)
+	if hold == nil || leg.Amount < hold.inLedger(hold.leg(leg.Account)).Amount {
+		panic(fmt.Sprintf("commit: payment %s captures %+v, which is not held", cause.Payment, leg))
+	}
+	s.ledger.Commit(hold.accounts[hold.leg(leg.Account)], leg, leg.Amount, cause)
+	hold.openTab().lent -= leg.Amount
+	s.dirty.Touch(hold)
+}

@@ -1,0 +1,71 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
+)
+
+// A refund takes money from accounts that a sale paid, and gives it to accounts that the sale charged. The door finds the sale.
+// The shard of each account that is paid back keeps its total, so a refund's credits are always prepared, and they come last.
+//
+// Invariant (refunds): the sale is looked at only once every party has said yes, and every debit is held. Otherwise a stranger could name the
+// shop as signer, and reserve the whole total until the vote timed out. The reason for an abort would also tell it whether the sale exists.
+
+func admitRefund(p *Payment, sale *domain.Sale) *domain.Problem {
+	switch {
+	case p.Terms.Authorisation():
+		return domain.Refuse(domain.Malformed, "a refund cannot be an authorisation: pay it at once")
+	case sale == nil: // its door had yet to hear of the upgrade
+		return domain.Refuse(domain.Unavailable, "the sale that payment %s refunds was not looked up: ask again with the same id", p.ID).After(retryAfter)
+	}
+	p.kin = &kin{sale: &domain.Sale{Posted: slices.Clone(sale.Posted)}}
+	p.certain = 0
+	return nil
+}
+
+// SaleOf returns what a refund needs to know of the payment that it names, given that with its detail.
+func SaleOf(p *domain.Payment, refund []domain.Leg) *domain.Sale {
+	sale := new(domain.Sale)
+	if p.State != domain.Committed {
+		return sale
+	}
+	for _, leg := range (&Record{Terms: p.Detail.Terms, Outcome: p.Outcome}).Posted() {
+		if slices.ContainsFunc(refund, func(l domain.Leg) bool { return l.Account == leg.Account }) {
+			leg.Signer = 0
+			sale.Posted = append(sale.Posted, leg)
+		}
+	}
+	return sale
+}
+
+func (p *Payment) sale() *domain.Sale {
+	if p.kin == nil {
+		return nil
+	}
+	return p.kin.sale
+}
+
+func (p *Payment) credits() (credits items) {
+	for i, leg := range p.Terms.Legs {
+		if !leg.Debit() {
+			credits |= 1 << i
+		}
+	}
+	return credits
+}
+
+// funded reports whether a refund lacks nothing but its credits.
+func (p *Payment) funded() bool { return p.allSaidYes() && p.prepared|p.credits() == p.allItems() }
+
+func (p *Payment) mayReserveRefund() bool { return p.funded() && p.sale().ReversedBy(p.Terms.Legs) }
+
+// falseRefund reports whether a refund has come far enough to be told that it reverses no sale.
+func (p *Payment) falseRefund() bool { return p.sale() != nil && p.funded() && !p.mayReserveRefund() }
+
+func (p *part) refunds() bool { return p.Origin != nil && p.Origin.Sale != nil }
+
+func (p *part) purchase(credit domain.Leg) ledger.Purchase {
+	return ledger.Purchase{Account: credit.Account, Sale: p.Origin.ID}
+}

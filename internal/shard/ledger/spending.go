@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// A debit counts towards a daily limit on the day on which it is held. So nothing that is held can be refused later,
+// and debits that race cannot pass the limit together. What a void or a partial capture frees on that day is given back.
+
+// A Spender is an account, or one terminal's use of it.
+type Spender struct {
+	Account  domain.AccountID
+	Terminal domain.TerminalID // zero for the whole account
+}
+
+func (s Spender) key() []byte { return rows.Spending.Key(uint64(s.Account), uint64(s.Terminal)) }
+
+// Spent is the row of a spender that has, or has had, a limit. A later day replaces it.
+type Spent struct {
+	Day    domain.Day
+	Amount int64
+}
+
+func (s *Spent) Fields(c *codec.Coder) {
+	codec.Uint(c, &s.Day)
+	codec.Int(c, &s.Amount)
+}
+
+// SpentToday returns what has counted towards a spender's limit.
+func (l *Ledger) SpentToday(s Spender) int64 {
+	var spent Spent
+	if !l.dirty.Get(s.key(), &spent) || spent.Day != l.Clock.Day() {
+		return 0
+	}
+	return spent.Amount
+}
+
+// SetSpentToday replaces that.
+func (l *Ledger) SetSpentToday(s Spender, amount int64) {
+	l.dirty.Put(s.key(), &Spent{l.Clock.Day(), amount})
+}
+
+func (l *Ledger) spentToday(a *account) int64 {
+	if a.marks&limited == 0 {
+		return 0
+	}
+	return l.SpentToday(Spender{Account: a.id})
+}
+
+// DailyLimit returns the one that is in effect on an account that has just been prepared, or zero.
+func (l *Ledger) DailyLimit(account Ref) int64 {
+	a := l.at(int(account))
+	if a.marks&limited == 0 {
+		return 0
+	}
+	limits := l.controlRow(a).DailyLimits
+	return limits.InEffect()
+}
+
+// SetDailyLimits replaces those of an existing account. What has counted today still does.
+func (l *Ledger) SetDailyLimits(id domain.AccountID, limits domain.DailyLimits) {
+	a := l.find(id)
+	row := l.controlRow(a)
+	row.DailyLimits = limits
+	l.dirty.Put(rows.Controls.Key(uint64(id)), &row)
+
+	a.marks = a.marks&^limited | controlled
+	if limits.InEffect() != 0 {
+		a.marks |= limited
+	}
+	l.noteChanged(l.placeOf(id))
+}
