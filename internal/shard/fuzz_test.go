@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -67,6 +68,7 @@ type generator struct {
 	input    []byte
 	granted  []domain.Fence
 	proposed []domain.PaymentID
+	pays     []*call.Pay
 	digests  map[domain.PaymentID]domain.Digest
 }
 
@@ -110,6 +112,9 @@ func (g *generator) step(c *shardtest.Cluster) {
 	switch r := request.(type) {
 	case *call.Pay:
 		g.makeLikely(r, k.Caller)
+		if len(g.pays) > 0 && g.below(3) == 0 {
+			g.relate(r, pick(g, latest(g.pays)...))
+		}
 		c.KnowsAccounts = g.below(2) == 1
 	case *call.Vote:
 		if !g.rarely() {
@@ -127,6 +132,7 @@ func (g *generator) step(c *shardtest.Cluster) {
 	}
 	if r, ok := request.(*call.Pay); ok {
 		g.proposed = append(g.proposed, r.ID)
+		g.pays = append(g.pays, r)
 		g.digests[r.ID] = r.Terms.Digest(r.ID)
 	}
 }
@@ -154,6 +160,33 @@ func (g *generator) makeLikely(r *call.Pay, caller domain.TerminalID) {
 			leg.Signer = 0
 		}
 		sum += leg.Amount
+	}
+}
+
+// relate makes a proposal a refund of an earlier one, a draw on it, or a reservation.
+func (g *generator) relate(r, earlier *call.Pay) {
+	t := &r.Terms
+	if len(earlier.Terms.Legs) == 0 || len(t.Legs) == 0 {
+		return
+	}
+	t.Fences = nil
+	t.Voters = earlier.Terms.Voters
+	t.VoteLater = g.rarely()
+	if len(earlier.Terms.Legs) > 1 {
+		t.Legs = slices.Clone(earlier.Terms.Legs)
+	}
+	switch g.below(4) {
+	case 0:
+		t.Legs = []domain.Leg{{Account: t.Legs[0].Account, Amount: -int64(g.number()), Currency: t.Legs[0].Currency}}
+		t.CaptureWithin = time.Minute
+	case 1:
+		t.Remittance = domain.Purpose{Refunds: &earlier.ID}.Remittance()
+		for i, leg := range t.Legs {
+			t.Legs[i] = domain.Leg{Account: leg.Account, Amount: -leg.Amount, Currency: leg.Currency}
+		}
+	default:
+		t.Remittance = domain.Purpose{DrawsOn: &earlier.ID}.Remittance()
+		r.ID.Anchor = earlier.ID.Anchor
 	}
 }
 
@@ -189,6 +222,7 @@ func (g *generator) fill(v reflect.Value) {
 		for i := range v.NumField() {
 			g.fill(v.Field(i))
 		}
+	case v.Type() == reflect.TypeFor[*domain.Sale](): // the cluster looks it up, as a door does
 	default:
 		panic("no way to make a " + v.Type().String())
 	}

@@ -164,7 +164,13 @@ func (s story) lookFor(p client.Payment, t client.Terms) {
 func (s story) plain() {
 	from := s.hot()
 	who, t := s.signer(from), s.terms(from)
-	s.pay(who, s.newID(who, t), t)
+	if p := s.pay(who, s.newID(who, t), t); p.Committed() && s.chance(10) {
+		payee := t.Legs[len(t.Legs)-1].Account
+		shop, back := s.signer(payee), client.Transfer(payee, from, 1, "EUR")
+		back.VoteTimeout = t.VoteTimeout
+		back.Refunds = p.ID
+		s.pay(shop, s.newID(shop, back), back)
+	}
 }
 
 func (s story) votedTerms() (terminal, client.Terms) {

@@ -85,7 +85,7 @@ func LoadParticipant(c *Coordinator, dirty *rows.DirtySet, accounts *ledger.Ledg
 	dirty.Get(participantKey, s)
 	rows.Load(dirty.Disk(), rows.Parts, func(p *part) {
 		s.retrack(p)
-		for i, leg := range p.Legs {
+		for i := range p.Legs {
 			if p.held.has(i) {
 				p.accounts[i] = accounts.Restore(p.inLedger(i))
 			}
