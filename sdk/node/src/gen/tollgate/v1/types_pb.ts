@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tollgate/v1/types.proto.
  */
 export const file_tollgate_v1_types: GenFile = /*@__PURE__*/
-  fileDesc("Chd0b2xsZ2F0ZS92MS90eXBlcy5wcm90bxILdG9sbGdhdGUudjEiKgoIVGVybWluYWwSDgoGbWVtYmVyGAEgASgNEg4KBm51bWJlchgCIAEoDSJfCglQYXltZW50SWQSJwoIcHJvcG9zZXIYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIOCgZhbmNob3IYAiABKAQSCwoDa2V5GAMgASgMEgwKBHRpbWUYBCABKAQiXwoDTGVnEg8KB2FjY291bnQYASABKAQSDgoGYW1vdW50GAIgASgSEhAKCGN1cnJlbmN5GAMgASgJEiUKBnNpZ25lchgEIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsIjgKCFJlc291cmNlEg8KB2FjY291bnQYASABKAQSDQoFb3duZXIYAiABKA0SDAoEbmFtZRgDIAEoCSJmCgVGZW5jZRInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEiUKBmhvbGRlchgDIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsIq0CCgVUZXJtcxIeCgRsZWdzGAEgAygLMhAudG9sbGdhdGUudjEuTGVnEiUKBnZvdGVycxgCIAMoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEiIKBmZlbmNlcxgDIAMoCzISLnRvbGxnYXRlLnYxLkZlbmNlEhcKD3ZvdGVfdGltZW91dF9tcxgEIAEoDRIMCgRtZW1vGAUgASgJEhIKCnZvdGVfbGF0ZXIYBiABKAgSJwoIcHJvcG9zZXIYByABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIRCglyZWZlcmVuY2UYCCABKAkSJwoHcmVmdW5kcxgJIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIZChFjYXB0dXJlX3dpdGhpbl9tcxgKIAEoDSKCAgoHUGF5bWVudBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIhCgVzdGF0ZRgCIAEoDjISLnRvbGxnYXRlLnYxLlN0YXRlEiEKBnJlYXNvbhgDIAEoDjIRLnRvbGxnYXRlLnYxLkNvZGUSJgoHY3VscHJpdBgEIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEhcKD2N1bHByaXRfYWNjb3VudBgFIAEoBBIqCgZkZXRhaWwYBiABKAsyGi50b2xsZ2F0ZS52MS5QYXltZW50RGV0YWlsEhAKCGNhcHR1cmVkGAcgASgDEg4KBmRpZ2VzdBgIIAEoDCKMAgoNUGF5bWVudERldGFpbBIhCgV0ZXJtcxgBIAEoCzISLnRvbGxnYXRlLnYxLlRlcm1zEg4KBmRpZ2VzdBgCIAEoDBItCg5hd2FpdGVkX3ZvdGVycxgDIAMoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEhYKDmF3YWl0ZWRfc2hhcmRzGAQgAygNEhYKDnByb3Bvc2VkX2F0X3VzGAUgASgDEhMKC2RlYWRsaW5lX3VzGAYgASgDEhUKDWRlY2lkZWRfYXRfdXMYByABKAMSFQoNc2V0dGxlZF9hdF91cxgIIAEoAxImCgdjYXN0X2J5GAkgAygLMhUudG9sbGdhdGUudjEuVGVybWluYWwiqgIKB0FjY291bnQSCgoCaWQYASABKAQSDQoFb3duZXIYAiABKA0SEQoJZGVsZWdhdGVzGAMgAygNEhAKCGN1cnJlbmN5GAQgASgJEg0KBWZsb29yGAUgASgSEg8KB2JhbGFuY2UYBiABKAkSDAoEaGVsZBgHIAEoCRIRCglhdmFpbGFibGUYCCABKAkSEAoIaW5jb21pbmcYCSABKAkSGQoRZGVsZWdhdGVzX3ZlcnNpb24YCiABKA0SDgoGZnJvemVuGAsgASgIEg8KB2Nsb3NpbmcYDCABKAgSDgoGY2xvc2VkGA0gASgIEhgKEGNvbnRyb2xzX3ZlcnNpb24YDiABKA0SDwoHZ3VhcmRlZBgPIAEoCBIVCg1ndWFyZF92ZXJzaW9uGBAgASgNIoQCCgdQb3N0aW5nEg0KBXNoYXJkGAEgASgNEg4KBm51bWJlchgCIAEoBBInCgdwYXltZW50GAMgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEg8KB2FjY291bnQYBCABKAQSDgoGYW1vdW50GAUgASgSEhAKCGN1cnJlbmN5GAYgASgJEg8KB2JhbGFuY2UYByABKAkSFAoMcG9zdGVkX2F0X3VzGAggASgDEgsKA2FjdBgJIAEoBBIRCglyZWZlcmVuY2UYCiABKAkSJwoHcmVmdW5kcxgLIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIOCgZwZXJpb2QYDCABKA0iigEKBUxlYXNlEicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USJQoGaG9sZGVyGAIgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwSDQoFdG9rZW4YAyABKAQSDAoEc2xvdBgEIAEoDRIUCgx2YWxpZF9mb3JfdXMYBSABKAMimQEKB1Byb2JsZW0SHwoEZmF0ZRgBIAEoDjIRLnRvbGxnYXRlLnYxLkZhdGUSHwoEY29kZRgCIAEoDjIRLnRvbGxnYXRlLnYxLkNvZGUSDwoHbWVzc2FnZRgDIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgEIAEoDRISCgpmcm9tX3NoYXJkGAYgASgIEg8KB2N1cnJlbnQYByABKAQqbwoFU3RhdGUSFQoRU1RBVEVfVU5TUEVDSUZJRUQQABIRCg1TVEFURV9QRU5ESU5HEAESEwoPU1RBVEVfQ09NTUlUVEVEEAISEQoNU1RBVEVfQUJPUlRFRBADEhQKEFNUQVRFX0FVVEhPUklTRUQQBCpACgRGYXRlEhQKEEZBVEVfVU5TUEVDSUZJRUQQABIQCgxGQVRFX1JFRlVTRUQQARIQCgxGQVRFX1VOS05PV04QAiqYBgoEQ29kZRIUChBDT0RFX1VOU1BFQ0lGSUVEEAASFAoQQ09ERV9VTkFWQUlMQUJMRRABEhMKD0NPREVfT1ZFUkxPQURFRBACEg4KCkNPREVfUVVPVEEQAxISCg5DT0RFX0RJU0tfRlVMTBAfEhIKDkNPREVfTUFMRk9STUVEEAQSEwoPQ09ERV9VTkJBTEFOQ0VEEAUSEwoPQ09ERV9CQURfQU1PVU5UEAYSEgoOQ09ERV9UT09fTEFSR0UQBxIWChJDT0RFX05PVF9QRVJNSVRURUQQCBIQCgxDT0RFX1JFVk9LRUQQCRISCg5DT0RFX0lEX1JFVVNFRBAKEhIKDkNPREVfTk9UX0ZPVU5EEAsSFQoRQ09ERV9XUk9OR19ESUdFU1QQDBIXChNDT0RFX0FDQ09VTlRfRVhJU1RTEA0SGAoUQ09ERV9VTktOT1dOX0FDQ09VTlQQDhIXChNDT0RFX1dST05HX0NVUlJFTkNZEA8SGwoXQ09ERV9JTlNVRkZJQ0lFTlRfRlVORFMQEBIRCg1DT0RFX0RFQ0xJTkVEEBESEgoOQ09ERV9USU1FRF9PVVQQEhISCg5DT0RFX0NBTkNFTExFRBATEhEKDUNPREVfUkVDQUxMRUQQFBIUChBDT0RFX1NUQUxFX1RPS0VOEBUSEwoPQ09ERV9OT1RfSE9MREVSEBYSDQoJQ09ERV9CVVNZEBcSEwoPQ09ERV9RVUVVRV9GVUxMEBgSFAoQQ09ERV9OT1RfV0FJVElORxAZEhkKFUNPREVfVkVSU0lPTl9DT05GTElDVBAaEhUKEUNPREVfU1RBTEVfU0VSSUFMEBsSEAoMQ09ERV9FWFBJUkVEEBwSDQoJQ09ERV9MT1NUEB0SEQoNQ09ERV9JRF9BSEVBRBAeEhcKE0NPREVfQUNDT1VOVF9GUk9aRU4QIBIXChNDT0RFX0FDQ09VTlRfQ0xPU0VEECESEQoNQ09ERV9DT05GSU5FRBAiEhIKDkNPREVfU1VTUEVOREVEECMSFQoRQ09ERV9WT1RFUl9CRUhJTkQQJEJEWkJnaXRodWIuY29tL3RvbGxnYXRlLWNsZWFyaW5nL3RvbGxnYXRlL3Byb3RvL3RvbGxnYXRlL3YxO3RvbGxnYXRldjFiBnByb3RvMw");
+  fileDesc("Chd0b2xsZ2F0ZS92MS90eXBlcy5wcm90bxILdG9sbGdhdGUudjEiKgoIVGVybWluYWwSDgoGbWVtYmVyGAEgASgNEg4KBm51bWJlchgCIAEoDSJfCglQYXltZW50SWQSJwoIcHJvcG9zZXIYASABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIOCgZhbmNob3IYAiABKAQSCwoDa2V5GAMgASgMEgwKBHRpbWUYBCABKAQiXwoDTGVnEg8KB2FjY291bnQYASABKAQSDgoGYW1vdW50GAIgASgSEhAKCGN1cnJlbmN5GAMgASgJEiUKBnNpZ25lchgEIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsIjgKCFJlc291cmNlEg8KB2FjY291bnQYASABKAQSDQoFb3duZXIYAiABKA0SDAoEbmFtZRgDIAEoCSJmCgVGZW5jZRInCghyZXNvdXJjZRgBIAEoCzIVLnRvbGxnYXRlLnYxLlJlc291cmNlEg0KBXRva2VuGAIgASgEEiUKBmhvbGRlchgDIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsItcCCgVUZXJtcxIeCgRsZWdzGAEgAygLMhAudG9sbGdhdGUudjEuTGVnEiUKBnZvdGVycxgCIAMoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEiIKBmZlbmNlcxgDIAMoCzISLnRvbGxnYXRlLnYxLkZlbmNlEhcKD3ZvdGVfdGltZW91dF9tcxgEIAEoDRIMCgRtZW1vGAUgASgJEhIKCnZvdGVfbGF0ZXIYBiABKAgSJwoIcHJvcG9zZXIYByABKAsyFS50b2xsZ2F0ZS52MS5UZXJtaW5hbBIRCglyZWZlcmVuY2UYCCABKAkSJwoHcmVmdW5kcxgJIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIZChFjYXB0dXJlX3dpdGhpbl9tcxgKIAEoDRIoCghkcmF3c19vbhgLIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZCKCAgoHUGF5bWVudBIiCgJpZBgBIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIhCgVzdGF0ZRgCIAEoDjISLnRvbGxnYXRlLnYxLlN0YXRlEiEKBnJlYXNvbhgDIAEoDjIRLnRvbGxnYXRlLnYxLkNvZGUSJgoHY3VscHJpdBgEIAEoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEhcKD2N1bHByaXRfYWNjb3VudBgFIAEoBBIqCgZkZXRhaWwYBiABKAsyGi50b2xsZ2F0ZS52MS5QYXltZW50RGV0YWlsEhAKCGNhcHR1cmVkGAcgASgDEg4KBmRpZ2VzdBgIIAEoDCKdAgoNUGF5bWVudERldGFpbBIhCgV0ZXJtcxgBIAEoCzISLnRvbGxnYXRlLnYxLlRlcm1zEg4KBmRpZ2VzdBgCIAEoDBItCg5hd2FpdGVkX3ZvdGVycxgDIAMoCzIVLnRvbGxnYXRlLnYxLlRlcm1pbmFsEhYKDmF3YWl0ZWRfc2hhcmRzGAQgAygNEhYKDnByb3Bvc2VkX2F0X3VzGAUgASgDEhMKC2RlYWRsaW5lX3VzGAYgASgDEhUKDWRlY2lkZWRfYXRfdXMYByABKAMSFQoNc2V0dGxlZF9hdF91cxgIIAEoAxImCgdjYXN0X2J5GAkgAygLMhUudG9sbGdhdGUudjEuVGVybWluYWwSDwoHdW5kcmF3bhgKIAEoAyK1AwoHQWNjb3VudBIKCgJpZBgBIAEoBBINCgVvd25lchgCIAEoDRIRCglkZWxlZ2F0ZXMYAyADKA0SEAoIY3VycmVuY3kYBCABKAkSDQoFZmxvb3IYBSABKBISDwoHYmFsYW5jZRgGIAEoCRIMCgRoZWxkGAcgASgJEhEKCWF2YWlsYWJsZRgIIAEoCRIQCghpbmNvbWluZxgJIAEoCRIZChFkZWxlZ2F0ZXNfdmVyc2lvbhgKIAEoDRIOCgZmcm96ZW4YCyABKAgSDwoHY2xvc2luZxgMIAEoCBIOCgZjbG9zZWQYDSABKAgSGAoQY29udHJvbHNfdmVyc2lvbhgOIAEoDRIPCgdndWFyZGVkGA8gASgIEhUKDWd1YXJkX3ZlcnNpb24YECABKA0SEwoLZGFpbHlfbGltaXQYESABKBISGwoTZGFpbHlfbGltaXRfdmVyc2lvbhgSIAEoDRIcChRvcGVyYXRvcl9kYWlseV9saW1pdBgTIAEoEhIkChxvcGVyYXRvcl9kYWlseV9saW1pdF92ZXJzaW9uGBQgASgNEhMKC3NwZW50X3RvZGF5GBUgASgSIq4CCgdQb3N0aW5nEg0KBXNoYXJkGAEgASgNEg4KBm51bWJlchgCIAEoBBInCgdwYXltZW50GAMgASgLMhYudG9sbGdhdGUudjEuUGF5bWVudElkEg8KB2FjY291bnQYBCABKAQSDgoGYW1vdW50GAUgASgSEhAKCGN1cnJlbmN5GAYgASgJEg8KB2JhbGFuY2UYByABKAkSFAoMcG9zdGVkX2F0X3VzGAggASgDEgsKA2FjdBgJIAEoBBIRCglyZWZlcmVuY2UYCiABKAkSJwoHcmVmdW5kcxgLIAEoCzIWLnRvbGxnYXRlLnYxLlBheW1lbnRJZBIOCgZwZXJpb2QYDCABKA0SKAoIZHJhd3Nfb24YDSABKAsyFi50b2xsZ2F0ZS52MS5QYXltZW50SWQiigEKBUxlYXNlEicKCHJlc291cmNlGAEgASgLMhUudG9sbGdhdGUudjEuUmVzb3VyY2USJQoGaG9sZGVyGAIgASgLMhUudG9sbGdhdGUudjEuVGVybWluYWwSDQoFdG9rZW4YAyABKAQSDAoEc2xvdBgEIAEoDRIUCgx2YWxpZF9mb3JfdXMYBSABKAMimQEKB1Byb2JsZW0SHwoEZmF0ZRgBIAEoDjIRLnRvbGxnYXRlLnYxLkZhdGUSHwoEY29kZRgCIAEoDjIRLnRvbGxnYXRlLnYxLkNvZGUSDwoHbWVzc2FnZRgDIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgEIAEoDRISCgpmcm9tX3NoYXJkGAYgASgIEg8KB2N1cnJlbnQYByABKAQqbwoFU3RhdGUSFQoRU1RBVEVfVU5TUEVDSUZJRUQQABIRCg1TVEFURV9QRU5ESU5HEAESEwoPU1RBVEVfQ09NTUlUVEVEEAISEQoNU1RBVEVfQUJPUlRFRBADEhQKEFNUQVRFX0FVVEhPUklTRUQQBCpACgRGYXRlEhQKEEZBVEVfVU5TUEVDSUZJRUQQABIQCgxGQVRFX1JFRlVTRUQQARIQCgxGQVRFX1VOS05PV04QAiqdBwoEQ29kZRIUChBDT0RFX1VOU1BFQ0lGSUVEEAASFAoQQ09ERV9VTkFWQUlMQUJMRRABEhMKD0NPREVfT1ZFUkxPQURFRBACEg4KCkNPREVfUVVPVEEQAxISCg5DT0RFX0RJU0tfRlVMTBAfEhIKDkNPREVfTUFMRk9STUVEEAQSEwoPQ09ERV9VTkJBTEFOQ0VEEAUSEwoPQ09ERV9CQURfQU1PVU5UEAYSEgoOQ09ERV9UT09fTEFSR0UQBxIWChJDT0RFX05PVF9QRVJNSVRURUQQCBIQCgxDT0RFX1JFVk9LRUQQCRISCg5DT0RFX0lEX1JFVVNFRBAKEhIKDkNPREVfTk9UX0ZPVU5EEAsSFQoRQ09ERV9XUk9OR19ESUdFU1QQDBIXChNDT0RFX0FDQ09VTlRfRVhJU1RTEA0SGAoUQ09ERV9VTktOT1dOX0FDQ09VTlQQDhIXChNDT0RFX1dST05HX0NVUlJFTkNZEA8SGwoXQ09ERV9JTlNVRkZJQ0lFTlRfRlVORFMQEBIRCg1DT0RFX0RFQ0xJTkVEEBESEgoOQ09ERV9USU1FRF9PVVQQEhISCg5DT0RFX0NBTkNFTExFRBATEhEKDUNPREVfUkVDQUxMRUQQFBIUChBDT0RFX1NUQUxFX1RPS0VOEBUSEwoPQ09ERV9OT1RfSE9MREVSEBYSDQoJQ09ERV9CVVNZEBcSEwoPQ09ERV9RVUVVRV9GVUxMEBgSFAoQQ09ERV9OT1RfV0FJVElORxAZEhkKFUNPREVfVkVSU0lPTl9DT05GTElDVBAaEhUKEUNPREVfU1RBTEVfU0VSSUFMEBsSEAoMQ09ERV9FWFBJUkVEEBwSDQoJQ09ERV9MT1NUEB0SEQoNQ09ERV9JRF9BSEVBRBAeEhcKE0NPREVfQUNDT1VOVF9GUk9aRU4QIBIXChNDT0RFX0FDQ09VTlRfQ0xPU0VEECESEQoNQ09ERV9DT05GSU5FRBAiEhIKDkNPREVfU1VTUEVOREVEECMSFQoRQ09ERV9WT1RFUl9CRUhJTkQQJBIXChNDT0RFX05PVF9SRUZVTkRBQkxFECUSFgoSQ09ERV9FWENFU1NfUkVGVU5EECYSEwoPQ09ERV9PVkVSX0xJTUlUECcSGgoWQ09ERV9SRVFVSVJFTUVOVF9VTk1FVBAoEhEKDUNPREVfTk9UX0hFTEQQKRIOCgpDT0RFX0RSQVdOECpCRFpCZ2l0aHViLmNvbS90b2xsZ2F0ZS1jbGVhcmluZy90b2xsZ2F0ZS9wcm90by90b2xsZ2F0ZS92MTt0b2xsZ2F0ZXYxYgZwcm90bzM");
 
 /**
  * A Terminal is any untrusted identity. It is written "member.number", as in
@@ -259,8 +259,9 @@ export type Terms = Message<"tollgate.v1.Terms"> & {
   reference: string;
 
   /**
-   * The whole id of the payment that this one gives back, in whole or in part. Every
-   * posting carries it. Like the reference, it is the proposer's word: no shard checks it.
+   * The whole id of the payment that this one gives back, in whole or in part, within 400 days.
+   * It may debit only accounts that the sale paid, and credit only those that the sale charged,
+   * in all by no more than they were charged. Every posting carries it.
    *
    * @generated from field: tollgate.v1.PaymentId refunds = 9;
    */
@@ -271,10 +272,22 @@ export type Terms = Message<"tollgate.v1.Terms"> & {
    * to capture it once it is authorised: at most 30 days. It implies vote_later.
    * It has one debit and no fences. Its first credit is the payee's: the proposer's
    * member must own that account or be a delegate.
+   * With a debit as its only leg it is a reservation, of the proposer's own money.
    *
    * @generated from field: uint32 capture_within_ms = 10;
    */
   captureWithinMs: number;
+
+  /**
+   * The whole id of a hold: an authorisation or a reservation that the caller's member proposed. This
+   * payment's id has the same anchor, and its one debit comes out of that hold. Every posting carries it.
+   * With capture_within_ms it is a raise, which needs every yes again and then replaces the hold.
+   * Otherwise, on an authorisation it is a further capture. That has the same signer and voters, who
+   * are not asked again. It credits the payee, and the first also pays the other credits in full.
+   *
+   * @generated from field: tollgate.v1.PaymentId draws_on = 11;
+   */
+  drawsOn?: PaymentId | undefined;
 };
 
 /**
@@ -410,6 +423,13 @@ export type PaymentDetail = Message<"tollgate.v1.PaymentDetail"> & {
    * @generated from field: repeated tollgate.v1.Terminal cast_by = 9;
    */
   castBy: Terminal[];
+
+  /**
+   * While it is authorised, how much it has left for payments that draw on it.
+   *
+   * @generated from field: int64 undrawn = 10;
+   */
+  undrawn: bigint;
 };
 
 /**
@@ -532,6 +552,36 @@ export type Account = Message<"tollgate.v1.Account"> & {
    * @generated from field: uint32 guard_version = 16;
    */
   guardVersion: number;
+
+  /**
+   * The most that its debits may come to in a day, by its owner's wish and by the operators'.
+   * Zero is no limit. Each version counts the times that its limit has been set.
+   *
+   * @generated from field: sint64 daily_limit = 17;
+   */
+  dailyLimit: bigint;
+
+  /**
+   * @generated from field: uint32 daily_limit_version = 18;
+   */
+  dailyLimitVersion: number;
+
+  /**
+   * @generated from field: sint64 operator_daily_limit = 19;
+   */
+  operatorDailyLimit: bigint;
+
+  /**
+   * @generated from field: uint32 operator_daily_limit_version = 20;
+   */
+  operatorDailyLimitVersion: number;
+
+  /**
+   * What has counted towards those today.
+   *
+   * @generated from field: sint64 spent_today = 21;
+   */
+  spentToday: bigint;
 };
 
 /**
@@ -619,6 +669,13 @@ export type Posting = Message<"tollgate.v1.Posting"> & {
    * @generated from field: uint32 period = 12;
    */
   period: number;
+
+  /**
+   * From the payment's terms.
+   *
+   * @generated from field: tollgate.v1.PaymentId draws_on = 13;
+   */
+  drawsOn?: PaymentId | undefined;
 };
 
 /**
@@ -1050,6 +1107,50 @@ export enum Code {
    * @generated from enum value: CODE_VOTER_BEHIND = 36;
    */
   VOTER_BEHIND = 36,
+
+  /**
+   * Why a payment aborts, by the scheme's rules.
+   *
+   * it reverses no sale that has committed in the last 400 days
+   *
+   * @generated from enum value: CODE_NOT_REFUNDABLE = 37;
+   */
+  NOT_REFUNDABLE = 37,
+
+  /**
+   * the account would get back more than the sale charged it
+   *
+   * @generated from enum value: CODE_EXCESS_REFUND = 38;
+   */
+  EXCESS_REFUND = 38,
+
+  /**
+   * the account's daily limit, or its signer's
+   *
+   * @generated from enum value: CODE_OVER_LIMIT = 39;
+   */
+  OVER_LIMIT = 39,
+
+  /**
+   * it lacks a fee or a voter that operators require
+   *
+   * @generated from enum value: CODE_REQUIREMENT_UNMET = 40;
+   */
+  REQUIREMENT_UNMET = 40,
+
+  /**
+   * the hold that it draws on has ended, or has too little left
+   *
+   * @generated from enum value: CODE_NOT_HELD = 41;
+   */
+  NOT_HELD = 41,
+
+  /**
+   * a hold's end, when other payments have taken all of it, or a raise has replaced it
+   *
+   * @generated from enum value: CODE_DRAWN = 42;
+   */
+  DRAWN = 42,
 }
 
 /**
