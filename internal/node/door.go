@@ -68,9 +68,9 @@ func (m *Machine) TickDoor() {
 	if m.Witness != nil {
 		m.Witness.Tick()
 	}
-	dark := func(id domain.ReplicaID) bool { return m.Mesh.ReplicaHealth(id).Lateness >= peer.Dark }
+	late := func(id domain.ReplicaID) bool { return m.Mesh.ReplicaHealth(id).Lateness > 0 }
 	for _, r := range m.Replicas() {
-		if slices.ContainsFunc(r.others, dark) || r.Port.WritingFor() > DoorTick/2 {
+		if slices.ContainsFunc(r.others, late) || r.Port.WritingFor() > DoorTick/2 {
 			r.Wake() // that may be its leader, or its timers may be waiting for the write
 		}
 	}

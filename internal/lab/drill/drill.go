@@ -31,6 +31,7 @@ var All = []Drill{
 	{"liars", "a third of the terminals lie in four ways while leaders are killed", liars},
 	{"failover", "the busiest leader is killed, frozen and cut off; then comes a rolling restart", failover},
 	{"drained", "leaders are killed while some or all of their replicas are drained", drained},
+	{"lost-machine", "the server that leads most shards freezes", lostMachine},
 	{"lost-site", "a whole site freezes, with and without standbys", lostSite},
 	{"slow-disk", "every sync of a follower takes 200 ms, and then every sync of a leader", slowDisk},
 	{"flaky", "one server or path at a time goes dark for a moment, or loses packets", flaky},
@@ -110,7 +111,7 @@ type Result struct {
 var ownWindow = []string{"backup-restore", "long-life"}
 
 // Sharing names the drills that take a Spread. The rest count on a server's being one replica, or on its being where terminals connect.
-var Sharing = []string{"liars", "failover", "drained", "lost-site", "slow-disk", "blackout", "cut-site", "old-disk", "empty-disk", "lost-disks", "disaster",
+var Sharing = []string{"liars", "failover", "drained", "lost-machine", "lost-site", "slow-disk", "blackout", "cut-site", "old-disk", "empty-disk", "lost-disks", "disaster",
 	"chaos", "hot-account", "paused-holder", "pools", "melee", "business-day"}
 
 // needWitnesses names the drills whose shards must have witnesses, and so a second group of machines.

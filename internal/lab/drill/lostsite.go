@@ -48,7 +48,7 @@ func lostSite(r *run) {
 	r.figure("clean", float64(len(with)))
 	r.atMost("failed", float64(with.failed()), 0)
 	r.atMost("outage_max_ms", ms(outage), 400)
-	r.atMost("p999_ms", ms(with.wait(0.999)), 1500)
+	r.atMost("p999_ms", ms(with.wait(0.999)), 400)
 	r.atMost("failed_after_thaw", float64(thawed.failed()), 0)
 }
 

@@ -25,6 +25,8 @@ type Health struct {
 	// Lateness says how many times over it had used up, at the last Tick, the time that it has to
 	// acknowledge messages. It is 0 if nothing is late, or nothing has been sent. One that has stopped is Dark at once.
 	Lateness int
+	// Once it is late, that is up to the moment, and will rise in LaterIn unless it answers.
+	LaterIn time.Duration
 	// RoundTrip is the last one, or the one under way if that is longer. It follows a change at once, which Fitness must not.
 	RoundTrip time.Duration
 	// Round is the longest that it has lately worked without reading a message, and Applying the longest that it has spent on entries.
@@ -84,6 +86,11 @@ func (m *Mesh) health(id domain.MachineID, now time.Duration) (Health, *Report) 
 	p.sending.Lock()
 	defer p.sending.Unlock()
 	h.Answers = now < p.answersUntil
+	if h.Lateness > 0 && p.waiting {
+		waited := p.waited(now, p.awakeSince)
+		h.Lateness = max(h.Lateness, int(min(waited/p.patience(), math.MaxInt32)))
+		h.LaterIn = p.patience() - waited%p.patience()
+	}
 	h.RoundTrip = max(p.lastRoundTrip, p.waited(now, 0))
 	return h, report
 }

@@ -224,6 +224,7 @@ func (m *Mesh) tickPath(to domain.MachineID, now time.Duration, pinging bool) {
 	if to == m.self {
 		return
 	}
+	p.awakeSince = m.awakeSince
 	lateness := min(p.waited(now, m.awakeSince)/p.patience(), math.MaxInt32)
 	p.lateness.Store(int32(lateness))
 	if lateness > 0 {

@@ -61,6 +61,7 @@ type timing struct {
 	// waiting is set while a packet with messages is unacknowledged. The oldest left at waitingSince.
 	waiting        bool
 	waitingSince   time.Duration
+	awakeSince     time.Duration // the mesh's, at the last Tick
 	lateUntil      time.Duration // it has lately been late, one way or the other
 	foundLateUntil time.Duration // this end has lately found it late
 	got            uint64        // the last packet that the other end has acknowledged

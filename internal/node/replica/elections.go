@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -127,30 +128,31 @@ func (r *Replica) patience(status raft.BasicStatus) time.Duration {
 
 // leadersLateness is the mesh's Lateness for the leader of this term, or else for the candidate that has its vote. A busy follower finds one
 // dark in about 100 ms. The mesh gets used to a slow path, so one that it no longer hears, or that is distant, is past everybody's turn.
-func (r *Replica) leadersLateness(status raft.BasicStatus) int {
+// It also says how soon to look again.
+func (r *Replica) leadersLateness(status raft.BasicStatus) (_ int, laterIn time.Duration) {
 	leader := r.elections.last.leader
 	if status.GetTerm() != r.elections.last.term {
 		leader = domain.ReplicaID(status.GetVote())
 	}
 	o := r.others[leader]
 	if o == nil || o.heardAt < 0 {
-		return 0
+		return 0, maxTimeout
 	}
 	h := r.health(leader)
 	gone := !h.Alive && r.Clock.Now()-o.heardAt >= electionTimeout
 	if h.Lateness < peer.Dark && (gone || r.isDistant(h)) {
-		return peer.Dark + 2*len(r.Replicas)
+		return peer.Dark + 2*len(r.Replicas), tick
 	}
-	return h.Lateness
+	return h.Lateness, cmp.Or(h.LaterIn, maxTimeout)
 }
 
 // campaignIfDue follows the first two rules.
-func (r *Replica) campaignIfDue(now time.Duration) {
+func (r *Replica) campaignIfDue(lateness int, now time.Duration) {
 	e, status := &r.elections, r.raft.BasicStatus()
 	if status.RaftState == raft.StateLeader {
 		return
 	}
-	lateness, waited := r.leadersLateness(status), now-e.waitingSince
+	waited := now - e.waitingSince
 	if lateness < peer.Dark && waited < electionTimeout {
 		return
 	}
@@ -187,7 +189,8 @@ func (r *Replica) place() int {
 // doubtLeader lets this replica vote before its patience has run out, if its leader is late, or is the one that asks.
 func (r *Replica) doubtLeader(request *raftpb.Message) {
 	status := r.raft.BasicStatus()
-	if request.GetFrom() == status.Lead && request.GetTerm() > status.GetTerm() || r.leadersLateness(status) > 0 {
+	lateness, _ := r.leadersLateness(status)
+	if request.GetFrom() == status.Lead && request.GetTerm() > status.GetTerm() || lateness > 0 {
 		_ = r.raft.ForgetLeader()
 	}
 }

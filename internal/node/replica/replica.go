@@ -343,7 +343,8 @@ func (r *Replica) Work() time.Duration {
 	if r.raft == nil { // the end of a snapshot can show that it must rejoin
 		return tick
 	}
-	r.campaignIfDue(now)
+	lateness, laterIn := r.leadersLateness(r.raft.BasicStatus())
+	r.campaignIfDue(lateness, now)
 	if r.gate.WantsEntry() && !r.raft.HasReady() {
 		_ = r.raft.Propose(nil) // Raft declines during a handover, and the next leader's first entry will do
 	}
@@ -364,7 +365,7 @@ func (r *Replica) Work() time.Duration {
 	if r.raft.HasReady() || r.unapplied.overdue {
 		return 0
 	}
-	return min(r.elections.tickAt, askAt) - r.Clock.Now()
+	return min(min(r.elections.tickAt, askAt)-r.Clock.Now(), laterIn)
 }
 
 // maxInOneGo is how many more replicated entries Work may take before it returns to its caller.
