@@ -23,6 +23,8 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Files and names](files-and-names.md) | Shares of the limit on files; look-ups that outlast their attempts | Closing idle connections; longer time limits |
 | [Sums in the log](sums.md) | A running hash in every position, sent beside each append | Counting syncs; a random number in each entry |
 | [Witnesses](witnesses.md) | Quorums of a majority and one more, which may be another shard's servers | More replicas; telling the witnesses only afterwards |
+| [Writing the log beside Raft](asynchronous-writes.md) | Only votes and acknowledgements wait for the disk | Syncing between messages; a goroutine that only writes |
+| [Elections](elections.md) | Three rules, and timeouts that follow the writes under way | A second mode for slow shards; only doubling |
 | [Rejoining](rejoining.md) | A sync marker in memory, or else ask the other replicas and the witnesses | Believing the disk |
 | [Lives](lives.md) | A hash of format nonces, ordered by activation | Clocks; signed certificates |
 | [Handovers and readiness](handovers-and-readiness.md) | Asking first, and resting between attempts; ReadIndex for readiness | Trusting peers; the commit index in heartbeats |

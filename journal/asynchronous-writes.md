@@ -22,3 +22,22 @@
 | A replica has reached its recovery point, or a follower says that it is ready | The log, through that position | `sound-before-the-sync` |
 
 Heartbeats, their answers, appends, trial votes and refusals promise nothing about a disk, and leave at once.
+
+Views of the rows wait for their checkpoint, and so for the log. That covers cuts, backups, snapshots that are sent, and sealing. A shipped log may have entries that its leader's disk lacks, but only settled ones.
+Rejoining and salvage count disks and floors, and never assume that the leader's is among them. [Two models](../spec/README.md#writes-beside-raft-writespml) check the rest.
+
+The writer's queue is bounded at 32 MiB of entries, beyond which a leader proposes nothing and a follower drops appends. A later promise replaces an earlier one that waits for the same write.
+
+## What the library does not do
+
+- **It applies nothing that is not stored locally,** so with `AsyncStorageWrites` as documented, a leader's slow disk would still slow every payment. The log's memory is therefore its storage, and it is told at once that entries are stored.
+  We use the option to learn which messages are promises, the leader's own acknowledgement among them.
+- **It sends a request for votes before the term is synced.** A candidate can then crash, lose entries, campaign in the same term, and win by a vote for its longer log. The model shows that.
+  So a request names its campaign, and the vote brings that back.
+
+## Reads
+
+A read that has waited 200 ms for its entry is confirmed by heartbeats. It used to wait until the log's end was applied, in case the leader had been resumed from a snapshot, and a slow leader kept its log drained for that.
+Now each follower and witness says how far it has synced, and counts once that much is applied. One of them is in any quorum that settled an entry.
+With no witnesses that may be only the resumed leader itself, so such a read can be stale. Such a shard could already lose payments by that fault.
+Requiring both followers there left 8 of 100 reads unanswered with syncs of 1.3 s.

@@ -34,5 +34,5 @@ Pebble's compactions, and the flushes that it starts when a memtable fills, are 
 so the simulator took the rest for unsynced, and a power loss cut it off. A real disk keeps the file, not the path. The simulator now looks for the file under its earlier name too.
 
 **A stalled sync outlasts the faults.** Seed 29 stalled a leader's disk for 2.5 s just before the faults ended, and the lasting fault then took another of the three replicas. The 5 s in which a shard with "one fault" must commit
-began while it had no majority. The faults still overlap, and the 5 s now begin when that sync returns, on every shard.
-That shard then took 3.7 s to elect a leader. We take that for the longer timeouts that follow a slow sync, and did not trace it.
+began while it had no majority. The faults still overlap, and the 5 s now begin when every shard has a quorum without the fault and the stalled disks.
+That shard then took 3.7 s to elect a leader, probably for the longer timeouts that followed a slow sync. [Those are gone](elections.md): in a story of the same two faults, it commits within 32 ms.

@@ -133,6 +133,18 @@ byte r, p, i, j, n, replicas, witnesses;
 #define QUORUM (replicas > MAJORITY || replicas == MAJORITY && witnesses >= MAJORITY)
 #define BARE_MAJORITY (replicas >= MAJORITY)
 
+/* With LATE_LEADER, a leader syncs its own entries at any later moment, and may be killed without them. */
+#if defined(LATE_LEADER) && !defined(COUNT_OWN_MEMORY)
+#define HAS_SYNCED(index) (party[j].acked[r] >= index)
+#else
+#define HAS_SYNCED(index) (j == r || party[j].acked[r] >= index)
+#endif
+#ifdef LATE_LEADER
+#define syncOwn(x) party[x].acked[x] = LENGTH(party[x].log)
+#else
+#define syncOwn(x) skip
+#endif
+
 /* ---- Raft, and its quorums ---- */
 
 inline endRead() {
@@ -198,6 +210,7 @@ inline lead() {
 	winner[R.term] = BIT(r);
 	A.campaigns = false; A.leads = true;
 	forgetQuorums(r);
+	syncOwn(r);
 	propose()
 }
 
@@ -264,7 +277,7 @@ inline confirm(index) {
 
 inline settle() {
 	for (i : 1 .. 2) {
-		tally(j == r || party[j].acked[r] >= i);
+		tally(HAS_SYNCED(i));
 		when(TERM_AT(R.log, i) == R.term && SETTLED, confirm(i))
 	}
 }
@@ -352,6 +365,7 @@ inline askToRejoin() {
 #else
 	learn(p, BIT(r));
 #endif
+	when(p < ACTORS && actor[p].leads, syncOwn(p));
 	when(R.unproven, R.term = MAX(R.term, P.term));
 	put(P.answered, r, true); put(P.saidSound, r, SOUND(p)); put(P.saidLost, r, P.lost);
 	if
@@ -427,7 +441,7 @@ inline mark() {
 	learn(r, P.knows);      /* a witness refuses a mark that names an old incarnation, and says why */
 	n = 0;
 	for (i : 1 .. 2) {
-		tally(j == r || party[j].acked[r] >= i);
+		tally(HAS_SYNCED(i));
 		when(MAY_MARK, n = PREFIX(R.log, i))
 	};
 	if
@@ -445,11 +459,7 @@ inline mark() {
 
 inline startRead() {
 	reader = BIT(r); confirmedBeforeRead = confirmed;
-#ifdef READ_AT_COMMIT
 	readFrom = PREFIX(R.log, A.commit)
-#else
-	readFrom = R.log
-#endif
 }
 
 #ifdef BARE_READS
@@ -468,6 +478,9 @@ inline confirmLeading() {
 	:: IS_WITNESS -> learn(r, P.knows); when(COVERS(R.log, P.log), P.stoodBy = true)
 	:: else       -> meet(); when(FOLLOWER_STANDS_BY, P.stoodBy = true)
 	fi;
+#ifndef READ_AT_COMMIT
+	when(P.stoodBy, readFrom = MAX(readFrom, PREFIX(R.log, LENGTH(P.log))));
+#endif
 	tally(j == r || party[j].stoodBy);
 	when(STILL_LEADS, check(ReadsAreFresh, EXTENDS(readFrom, confirmedBeforeRead)); endRead())
 }
@@ -594,6 +607,10 @@ inline actAlone() {
 	if
 	:: turn(HAS(CANDIDATES, r) && SOUND(r) && R.term < TERMS, campaign())
 	:: turn(A.leads && LENGTH(R.log) < ENTRIES, propose())
+#ifdef LATE_LEADER
+	:: turn(A.leads, syncOwn(r); settle())
+	:: turn(A.leads, R.log = PREFIX(R.log, R.acked[r]); stepDown(r))
+#endif
 #ifdef READS
 	:: turn(A.commit > 0 && reader == 0 && wentBack != 0, startRead())
 #endif

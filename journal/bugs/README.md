@@ -38,7 +38,6 @@ The first run of `43b0987` waited 66 core-seconds for its host. That of `07d7c75
 - A restored cluster serves almost nothing [until it is activated](committed-then-expired.md), keeps earlier terminals out [until the revocations are repeated](revoked-keys-return-after-restore.md), and [grants no lease](lease-granted-twice-across-a-restore.md) for `max_lease` after that.
 - A shard that has lost most of its disks needs [`vouch --accept-loss`](vouch-forgets.md). [More old disks are now known for that](two-old-disks-outrun-their-proof.md), so it refuses in more cases.
 - While a shard is down, [a closing account](credit-after-a-read-showed-closing.md) cannot be read, nor [the settlements](open-period-read-too-soon.md) if a period was just being closed.
-- While most of a shard's disks are slow, [its leader is replaced later](slow-syncs-endless-elections.md), and has [one batch in flight](slow-shard-never-answers-a-repeat.md).
 - A waiter's lease takes [one more call and one more round of the log](dead-waiter-costs-a-lease.md). That was not measured.
 - With a stopped link there is [no backup](backup-of-a-lost-shard-replaces-the-sound-one.md).
 - If a shard dies just as an account begins to close, [credits go on arriving](abort-shows-a-closing-early.md) until it is back.
@@ -300,7 +299,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [search-walks-a-dead-shard](search-walks-a-dead-shard.md) | fixed | See the entry |
 | [slow-link-copy-collapses](slow-link-copy-collapses.md) | fixed | `TestACopyUsesMostOfAnyLinkAndSendsNothingTwice` |
 | [slow-rotation](slow-rotation.md) | refuted | None |
-| [slow-shard-never-answers-a-repeat](slow-shard-never-answers-a-repeat.md) | **partly fixed** | `TestAShardThatSyncsSlowlyAnswersReadsAndRepeats` |
+| [slow-shard-never-answers-a-repeat](slow-shard-never-answers-a-repeat.md) | fixed | `TestAShardThatSyncsSlowlyAnswersReadsAndRepeats` |
 | [slow-sync-shields-a-hung-leader](slow-sync-shields-a-hung-leader.md) | fixed | `TestOneSlowSyncDoesNotShieldAHungLeader` |
 | [slow-syncs-begin-with-an-election](slow-syncs-begin-with-an-election.md) | fixed | `TestDisksThatTurnSlowOneAfterAnotherDoNotStopAShard` |
 | [slow-syncs-endless-elections](slow-syncs-endless-elections.md) | fixed | `TestAShardWhoseMajoritySyncsSlowlyStillDecides` |
@@ -396,7 +395,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [simulator-cuts-a-missing-leader](simulator-cuts-a-missing-leader.md) | fixed | See the entry |
 | [simulator-hides-a-wait-for-the-manifest](simulator-hides-a-wait-for-the-manifest.md) | fixed | See the entry |
 | [slow-door-reconnect-storm](slow-door-reconnect-storm.md) | **partly fixed** | `TestAPauseOfThePollerIsNotChargedToTheOwnerThatItWasReading` |
-| [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | **partly fixed** | `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` |
+| [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | fixed | `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` |
 | [slow-rounds-hold-expiry-up](slow-rounds-hold-expiry-up.md) | **partly fixed** | `TestSlowRoundsHaveMoreOverdueEntriesInFlight` |
 | [slow-supervisor-drops-the-job](slow-supervisor-drops-the-job.md) | fixed | `TestASupervisorThatStartsLateGoesByTheNewestOrder` |
 | [slower-voter-stays-behind](slower-voter-stays-behind.md) | **partly fixed** | `TestAVoterThatOnlyThinksForLongerIsNotRefused` |

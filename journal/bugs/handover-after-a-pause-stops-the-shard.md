@@ -14,3 +14,5 @@
 **Tried and dropped.** Nothing else was built. Repeating the order would not help if the successor dies or stalls. Disregarding one long sync would leave the handover to a fitter replica, which the same sync brings about.
 
 **Cost.** The handover is still needless, and in that seed it stopped the shard for 2 s with this fix alone. A successor that turns slow just after it was chosen may be given up on sooner than before. One that an operator or a drain picks while its own last sync seems very long is still allowed the whole timeout.
+
+**Since then,** [three rules](../elections.md) have replaced this fix. Its tests stay.

@@ -11,3 +11,5 @@
 **Test.** `TestOneSlowSyncDoesNotHoldUpAnElection`.
 
 **Cost.** A disk that really is that slow makes syncs that carry nothing while its shard has no leader, and a vote may wait behind one.
+
+**Since then,** [three rules](../elections.md) have replaced this fix. Its tests stay.

@@ -1,6 +1,6 @@
 # An election among slow disks misses the 5 s
 
-**Kind:** broken promise (Termination). **State:** partly fixed. **Found by:** the simulator, once it held payments to the 5 s while faults last. A tester then showed it on real processes, in two runs of two, by killing the leader of a shard whose syncs took 950 ms.
+**Kind:** broken promise (Termination). **State:** fixed. **Found by:** the simulator, once it held payments to the 5 s while faults last. A tester then showed it on real processes, in two runs of two, by killing the leader of a shard whose syncs took 950 ms.
 
 **How it showed.** A shard's syncs began to take 0.72 to 0.80 s, its leader was replaced, and a payment was still open 5 s after its deadline. Nobody had died. That was 3 of 583 seeds that were all given such a spell, or slow round trips.
 One in 1,351 missed them in an election with round trips of 0.9 s, and one in 2,785 under a leader that stayed, with syncs of 0.97 s. Those seeds were not kept.
@@ -15,7 +15,7 @@ Random stories with syncs or round trips of 0.9 to 0.99 s showed more. After a l
 5. Compacting the log took a sync of its own, before which entries and votes waited.
 6. A leader could give a handover up just after telling its successor to campaign. That one then deposed it, and lost.
 
-**Fix.** In that order:
+**First fix.** In that order:
 
 1. A slow shard's replica that would vote for a rival stays out for two answers' time (`yieldTo`).
 2. A follower campaigns against a dark leader only while a majority is not late.
@@ -26,20 +26,20 @@ Random stories with syncs or round trips of 0.9 to 0.99 s showed more. After a l
 
 Of 260 such deaths, one now took a second election. The latest abort was still over 5 s late in 85, by up to 9.1 s.
 
-**What is left.** A change of leader makes a decision wait for up to seven writes or round trips, one after another: two entries in flight, the candidate's vote, a write under way, the other's vote, the new leader's first entry, and the abort.
+A change of leader still made a decision wait for up to seven writes or round trips, one after another: two entries in flight, the candidate's vote, a write under way, the other's vote, the new leader's first entry, and the abort.
 Seven fit in 5 s only up to 0.7 s each. If the leader's disk hangs, its followers first wait for three more, so then the limit is 0.5 s, and less for a shard that is wholly drained, whose turns come later.
-Not all of those steps are needed in every safe protocol, so this is a bug and no law.
+
+**Fix.** [Writes beside Raft](../asynchronous-writes.md) and [three rules](../elections.md) replaced most of that. A change of leader takes four writes, and a leader whose disk hangs goes on serving until it has handed over.
 
 **Test.** `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` fails without 1 or 2, `TestASlowShardWhoseLeaderDiesDecidesInTime` without 4, `TestASlowReplicaCompactsItsLogWithNoSyncOfItsOwn` without 5, and `TestASuccessorThatCatchesUpAtTheLastMomentWins` without 6.
 3 has no test of its own: without it, 4 of 156 random deaths among slow disks took a second election, and with it none of 162.
-`TestASlowShardThatChangesItsLeaderDecidesInTime` and `TestASlowShardWhoseLeadersDiskHangsDecidesInTime` are expected to fail.
+`TestASlowShardThatChangesItsLeaderDecidesInTime` and `TestASlowShardWhoseLeadersDiskHangsDecidesInTime` failed until the second fix.
 
-The seeds used to excuse a crawling shard whenever it elected, and also whenever its writes took over 0.7 s. `load.crawl` now excuses it only while both are so, counting round trips as writes. That is the first of those two tests.
+The seeds used to excuse a crawling shard whenever it elected, and also whenever its writes took over 0.7 s. They no longer excuse it at all.
 With no excuse at all, and before 6, 1 of 2,052 spells of 0.6 to 0.99 s that followed other faults failed, by cause 6. Five more came within a second of the limit, and the three of them that were traced were handovers.
 
 **Tried and dropped.** None of these was built:
 
-- Asking for votes before the candidate's own sync has ended would save one step. But a request also tells which sync of its sender's disk it follows, on which the detection of old disks rests.
 - A drained leader could stay while its shard is slow. But then nobody could drain a server to replace its slow disk.
 - Waiting less for a leader that is in a sync would depose slow leaders that work, and waiting longer would make every shard bear a stalled disk.
 

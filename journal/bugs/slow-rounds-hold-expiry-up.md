@@ -9,16 +9,18 @@ Lead L32.
 **Cause.** That number was chosen for a leader that is short of processor time, and not for one that waits for distant followers or slow disks.
 
 **Fix.** While anything is overdue, a leader has an entry in flight for each 5 ms of its last round that it did not spend applying, from 4 up to the 16 that any leader may have.
-Beyond that its entries take more slices each, and say how many. A leader sends no heartbeat while it applies them, so it times a slice, and keeps what is in flight to a second's work.
+Beyond that its entries take more slices each, and say how many. Other calls wait behind them, so it times a slice, and keeps what is in flight to a second's work.
 With 200 ms added to each direction between three servers on four cores, 300,999 payments that fell due together were over after 4.0 s. Without the extra slices they took 10.0 s. Each was run once.
 
-**Test.** `TestSlowRoundsHaveMoreOverdueEntriesInFlight`, `TestAGreatExpiryEndsInTimeThoughRoundsAreSlow` and `TestSlowRoundsNeverGiveALeaderOverASecondOfExpiries` in `internal/node/leader`.
-`TestAFullRoomExpiresInTimeThoughRoundsAreSlow` is expected to fail: with rounds of a second and 7 µs for each payment, 350,000 miss the 5 s.
+A leader now also applies in time slices, with heartbeats and new entries in between, and [never waits for its disk](../asynchronous-writes.md). So applying overlaps with waiting.
+A deadline that passes during a slow round gets entries at once, which take more slices in case a pile is due.
 
-**Tried and dropped.** Twice as many slices. That run took 4.3 s, since the processors were the limit. More than a second's work would have followers take the leader for dead.
-What is left to try is a leader that applies in time slices, as followers do, so that applying overlaps with waiting.
-That would help with slow paths, but not with slow disks, since one goroutine both syncs and applies. Heartbeats between entries would lift the limit of a second, and were worked through and not built.
-The test's pile would then take two rounds and 2.45 s of applying, during which no other call is answered. A full room of 500,000 would still take 5.5 s.
+**Test.** `TestSlowRoundsHaveMoreOverdueEntriesInFlight`, `TestAGreatExpiryEndsInTimeThoughRoundsAreSlow` and `TestSlowRoundsNeverGiveALeaderOverASecondOfExpiries` in `internal/node/leader`.
+With rounds of a second and 7 µs for each payment, the 350,000 that one member may have are decided in 4.5 s: `TestOneMembersRoomExpiresInTimeThoughRoundsAreSlow`.
+`TestAFullRoomExpiresInTimeThoughRoundsAreSlow` is expected to fail: 500,000 take 5.7 s.
+
+**Tried and dropped.** Twice as many slices. That run took 4.3 s, since the processors were the limit. A full room takes a round and 3.5 s of applying, so it fits only if
+nearly all of it is in flight at once. No other call would be answered for that long, so this was not built.
 
 **Cost.** The rules and the entry's format changed. With slow rounds, other calls wait behind up to a second of expiries.
 A vote that comes late is refused meanwhile, and [other members' timeouts take turns](saved-up-deadlines.md) with the pile.

@@ -12,3 +12,5 @@ In the simulator, with stalls of 0.5 to 20 s, the next leader came at most 3.1 s
 **Test.** `TestOneSlowSyncDoesNotShieldAHungLeader`.
 
 **Cost.** No more.
+
+**Since then,** [three rules](../elections.md) have replaced this fix. Its tests stay.

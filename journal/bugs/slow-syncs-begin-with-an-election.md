@@ -19,3 +19,5 @@ Its own sync of the new term was slow. Meanwhile the leader came back and gave t
 
 **Cost.** One more sync before a campaign against a leader that is silent and alive. If the disks turn slow in that window and the log also begins a new file during the election, which takes a second sync, the 5 s can still be missed:
 5.3 s, with the simulator's files of 8 KB. Real ones have 16 MB.
+
+**Since then,** [three rules](../elections.md) have replaced this fix. Its tests stay.

@@ -18,3 +18,5 @@ The first version forgot a slow sync after 2 s, and let the timeout fall at once
 
 **Cost.** A header has one more number. While a majority is slow, and for a few seconds after its next quick sync, a leader that is stuck or idle is replaced later.
 No timeout makes slow hardware quick: an entry takes up to two syncs and an election three more, so the 5 s are missed if syncs take 2.5 s, or if a leader is also lost while they take over about a second.
+
+**Since then,** [three rules](../elections.md) have replaced this fix. Its tests stay.

@@ -13,3 +13,5 @@
 **Tried and dropped.** Going by fitness, which rises too slowly: the longest wait was still 13.1 s. And going by the last two syncs. A tester varied every disk between 50 and 900 ms: there were 5 to 8 handovers in 70 s, and the longest wait rose from 3 s to as much as 10. With the 5 s, three such runs had two handovers each, and no wait over 3 s.
 
 **Cost.** A handover, which stops a slow shard for a few of its syncs.
+
+**Since then,** [three rules](../elections.md) have replaced this fix. Its tests stay.

@@ -13,3 +13,5 @@
 **Tried and dropped.** Nothing.
 
 **Cost.** None.
+
+**Since then,** [three rules](../elections.md) have replaced this fix. Its tests stay.

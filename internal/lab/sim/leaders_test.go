@@ -4,6 +4,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/node"
 )
 
 func TestADegradedLeaderHandsOver(t *testing.T) {
@@ -140,20 +142,31 @@ func TestTheOnlyReplicaThatCanWinDoesNotWaitForItsTurn(t *testing.T) {
 
 func TestElectionsEndThoughEachNewLeaderStandsStillForASecond(t *testing.T) {
 	t.Parallel()
-	s := newStory(t, calm(1, 3))
-	s.keepBusy(s.servers[0])
-	var last *server
-	leaders := 0
-	s.repeat(time.Millisecond, func() {
-		if leader := s.leaderOf(0); leader != nil && leader != last {
-			last = leader
-			leader.stalledTo = s.now + time.Second
-			leaders++
+	for what, stall := range map[string]func(*server){
+		"disk": func(leader *server) { leader.stalledTo = leader.world.now + time.Second },
+		"replica": func(leader *server) {
+			p := leader.process
+			leader.post(func(*node.Replica) {
+				p.inDisk = true // so that no message cuts it short
+				p.sleep(time.Second)
+			})
+		},
+	} {
+		s := newStory(t, calm(1, 3))
+		s.keepBusy(s.servers[0])
+		var last *server
+		leaders := 0
+		s.repeat(time.Millisecond, func() {
+			if leader := s.leaderOf(0); leader != nil && leader != last {
+				last = leader
+				stall(leader)
+				leaders++
+			}
+		})
+		s.runFor(15 * time.Second)
+		if leaders < 2 || leaders > 6 {
+			t.Errorf("when each one's %s stalls, there were %d leaders", what, leaders)
 		}
-	})
-	s.runFor(15 * time.Second)
-	if leaders < 2 || leaders > 6 {
-		t.Errorf("there were %d leaders", leaders)
 	}
 }
 
@@ -186,4 +199,23 @@ func TestAHeavyEntryDeposesNobodyUnlessItsLeaderIsStuckInIt(t *testing.T) {
 		}
 		s.expect("committed", s.clear(first))
 	}
+}
+
+// Stalled disks let entries gather, which are then replicated together. They take the leader longer than followers wait for one.
+func TestALeaderIsHeardBetweenHeavyEntries(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(1, 3))
+	leader, followers := s.cast(0)
+	s.keepBusy(followers[0])
+	first, term := leader.status().LastIndex+1, leader.status().Term
+	for _, server := range s.servers {
+		server.stalledTo = s.now + 200*time.Millisecond
+	}
+	leader.heavyEntry = func(index uint64) time.Duration {
+		if index < first || index >= first+15 {
+			return 0
+		}
+		return 250 * time.Millisecond
+	}
+	s.throughout(5*time.Second, "nobody is elected", func() bool { return followers[0].status().Term == term })
 }

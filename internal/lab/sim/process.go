@@ -218,6 +218,9 @@ func (p *process) work(n *node.Replica) {
 		if rejoining && p.status.Role != "rejoining" {
 			p.checkRecoveryPoint()
 		}
+		if disk := n.Raft.Store; !disk.State.Saving() && disk.State.Applied().Index > disk.Log.SyncedThrough() {
+			p.world.fail("durability", "%v has saved the rows of entry %d, which its log has not synced", p.server, disk.State.Applied().Index)
+		}
 		if n.Shard.Diverged != 0 {
 			p.world.fail("replicas agree", "%v's checksum differed from its leader's after %d entries", p.server, n.Shard.Diverged)
 		}

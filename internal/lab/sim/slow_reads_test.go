@@ -101,3 +101,28 @@ func TestAShardWhoseSyncsTakeSecondsStillTellsWhoHoldsALock(t *testing.T) {
 	s.runFor(20 * time.Second)
 	s.expect("done", s.once(s.alice, s.servers[0], inspect))
 }
+
+// No entry is applied for 4 s at a time, and the lease runs out during one.
+func TestASlowShardNeverOverstatesALease(t *testing.T) {
+	t.Parallel()
+	s := steadilySyncing(t, 3)
+	lock := on(domain.Resource{Owner: s.alice.id.Member(), Name: "lock"})
+	s.expect("lease", s.once(s.alice, s.servers[0], &call.Acquire{OnResource: lock, Ticket: 1, TTL: 3 * time.Second}))
+	ends, told := s.now+3*time.Second, 0
+	s.slowDisks(4 * time.Second)
+	for range 40 {
+		asked := s.now
+		s.alice.send(s.servers[0], &call.Inspect{OnResource: lock}, func(answer call.Answer) {
+			if state, ok := answer.(*domain.ResourceState); ok && len(state.Holders) > 0 {
+				told++
+				if left := state.Holders[0].ValidFor; asked+left > ends {
+					t.Errorf("%v before its end, the lease is said to last %v", ends-asked, left)
+				}
+			}
+		})
+		s.runFor(100 * time.Millisecond)
+	}
+	if told < 25 {
+		t.Errorf("the holder was named %d times in its 3 s", told)
+	}
+}

@@ -16,6 +16,9 @@ func rigWithAPileDue(payments uint64) *rig {
 	pile := &shard.Entry{Version: r.version, Limits: &r.Limits.Shard}
 	for n := range payments {
 		k := shardtest.Transfer(hostile, n, 1, 2, 1, domain.Terminal(9, uint32(n+1)))
+		if n >= 350_000 { // one member's share of the room
+			k = shardtest.Transfer(honest, n, 2, 1, 1, domain.Terminal(9, uint32(n+1)))
+		}
 		k.Request.(*call.Pay).Terms.VoteTimeout = time.Second
 		pile.Calls = append(pile.Calls, k)
 	}
@@ -43,7 +46,7 @@ func TestAGreatExpiryEndsInTimeThoughRoundsAreSlow(t *testing.T) {
 	}
 }
 
-// A leader sends no heartbeat while it applies a round's entries, so it must not make up for a slow round all at once.
+// Other calls wait while a leader applies a round's entries, so it must not make up for a slow round all at once.
 func TestSlowRoundsNeverGiveALeaderOverASecondOfExpiries(t *testing.T) {
 	const payments, perPayment = 150_000, 15 * time.Microsecond
 	r := rigWithAPileDue(payments)
@@ -65,10 +68,38 @@ func (r *rig) slowRound(wait, perPayment time.Duration) time.Duration {
 	r.time += wait
 	began := r.time
 	for _, e := range entries {
-		r.NoteReplicated()
-		results := r.shard.Apply(e)
-		r.time += time.Duration(len(r.shard.Coordinator.Decided)) * perPayment
-		r.Applied(results)
+		r.applySlowly(e, perPayment)
 	}
 	return r.time - began
+}
+
+// With quick rounds, this leader would need 2.5 s.
+func TestOneMembersRoomExpiresInTimeThoughRoundsAreSlow(t *testing.T) {
+	expireWithSlowRounds(t, 350_000)
+}
+
+// expireWithSlowRounds has each entry replicated a second after it is proposed. As a replica does, it proposes between two that it applies.
+func expireWithSlowRounds(t *testing.T, payments uint64) {
+	r := rigWithAPileDue(payments)
+	due := r.time
+	for r.shard.Coordinator.Open() > 0 {
+		for r.Propose() != nil {
+		}
+		if early := r.Oldest().Lease.Add(time.Second).Sub(r.now()); early > 0 {
+			r.time += min(early, r.Due())
+			continue
+		}
+		r.applySlowly(r.Oldest(), 7*time.Microsecond)
+	}
+	t.Logf("the last was decided %v after its deadline", r.time-due)
+	if r.time-due > 5*time.Second {
+		t.Error("that is over 5 s")
+	}
+}
+
+func (r *rig) applySlowly(e *shard.Entry, perPayment time.Duration) {
+	r.NoteReplicated()
+	results := r.shard.Apply(e)
+	r.time += time.Duration(len(r.shard.Coordinator.Decided)) * perPayment
+	r.Applied(results)
 }

@@ -286,6 +286,8 @@ func (l *Leader) Due() time.Duration {
 		return 0
 	case l.urgent || l.Network.Version() > l.version:
 		wanted = 0
+	case len(l.inFlight) > 0 && timing: // a deadline need not wait for a slow round to end
+		wanted = min(wanted, max(due, l.stamped.Add(tickEvery)).Sub(now))
 	case len(l.inFlight) > 0: // which will move the time on
 	case timing:
 		wanted = min(due, l.stamped.Add(tickEvery)).Sub(now)
@@ -368,7 +370,7 @@ func (l *Leader) Propose() *shard.Entry {
 	l.date(&r.entry)
 	r.entry.CutOff = l.silence.cutOff
 	r.entry.Acks = l.takeAcks()
-	r.entry.ExtraSlices = l.pace.extraSlices()
+	r.entry.ExtraSlices = l.extraSlices(now)
 	l.moment = l.Clock.Now()
 	l.lookOut()
 	most := min(l.queue.Len(), l.entryCost())

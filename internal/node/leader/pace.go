@@ -15,9 +15,10 @@ const (
 	quickestSpan = 2 * time.Second
 	// While payments are overdue, a leader has an entry in flight for each overdueEvery that it waits for disks and networks.
 	overdueEvery = 5 * time.Millisecond
-	// Beyond maxInFlight, its entries take more slices instead. It sends no heartbeat while it applies
-	// those that were replicated together, so they must fit in maxOverdueWork, for which followers will wait.
+	// Beyond maxInFlight, its entries take more slices instead. Other calls wait behind
+	// all that are in flight, so those must fit in maxOverdueWork.
 	maxOverdueWork = time.Second
+	untimedSlice   = 15 * time.Millisecond // about twice what one takes
 	maxSlices      = 16
 )
 
@@ -32,6 +33,8 @@ type pacer struct {
 	waited        time.Duration    // the last round, without that
 	// perSlice is how long the last entry took to apply, for each of its slices. It is zero unless that entry left something overdue.
 	perSlice time.Duration
+	// longestWait is the most of waited while something has been overdue. That one falls once applying fills the rounds.
+	longestWait time.Duration
 }
 
 // untilTurn returns how long it is until an entry that is in no hurry may be made.
@@ -65,6 +68,10 @@ func (p *pacer) noteApplied(r *round, now domain.LeaseTime, overdue bool) {
 		p.perSlice = max(took/(1+time.Duration(r.entry.ExtraSlices)), 1)
 	}
 	p.waited = now.Sub(r.entry.Lease) - (p.applying - r.appliedBefore)
+	p.longestWait = max(p.longestWait, p.waited)
+	if !overdue {
+		p.longestWait = 0
+	}
 }
 
 // overdueInFlight is how many entries may be in flight for the sake of what is overdue. Each expires one slice, so
@@ -72,12 +79,16 @@ func (p *pacer) noteApplied(r *round, now domain.LeaseTime, overdue bool) {
 func (p *pacer) overdueInFlight() int { return max(int(p.waited/overdueEvery), fullInFlight) }
 
 // extraSlices is how many the next entry takes, so that there is still one in flight for each overdueEvery.
-func (p *pacer) extraSlices() uint8 {
-	if p.perSlice == 0 {
-		return 0
+func (l *Leader) extraSlices(now domain.LeaseTime) uint8 {
+	perSlice, waited := l.pace.perSlice, l.pace.longestWait
+	if perSlice == 0 { // only the end of this round will show how much has fallen due, and slices that find nothing cost nothing
+		if due, timing := l.shard.NextDue(); !timing || due > now || len(l.inFlight) == 0 {
+			return 0
+		}
+		perSlice, waited = untimedSlice, now.Sub(l.Oldest().Lease)
 	}
-	wanted := 1 + p.waited/(maxInFlight*overdueEvery)
-	affordable := maxOverdueWork / (maxInFlight * p.perSlice)
+	wanted := 1 + waited/(maxInFlight*overdueEvery)
+	affordable := maxOverdueWork / (maxInFlight * perSlice)
 	return uint8(max(min(wanted, affordable, maxSlices), 1) - 1)
 }
 

@@ -15,7 +15,7 @@ const (
 	// it applies, so a batch is limited to maxGathered bytes: about a millisecond of work.
 	maxGathered = 32 << 10
 	// After a restart there may be seconds of entries to apply, and a short entry can be slow:
-	// it may open thousands of accounts. So entries are applied in time slices, with heartbeats
+	// it may open or expire thousands. So entries are applied in time slices, with heartbeats
 	// and votes in between, unless more than maxUnapplied bytes are waiting.
 	sliceTime, sliceEntries = tick / 2, 64
 	maxUnapplied            = 8 << 20
@@ -23,7 +23,6 @@ const (
 
 // unapplied are replicated entries, which follow the last one applied.
 type unapplied struct {
-	// Invariant: a replica that is leading has none.
 	entries []*raftpb.Entry
 	bytes   int
 	overdue bool // the last time slice ended before they were applied
@@ -45,7 +44,7 @@ func (r *Replica) apply(entries []*raftpb.Entry, status raft.BasicStatus) {
 func (r *Replica) applySlice(status raft.BasicStatus) {
 	until := r.Clock.Now() + sliceTime
 	r.applyWhile(func(done int) bool {
-		return r.leading != 0 || r.unapplied.bytes > maxUnapplied || done < sliceEntries && r.Clock.Now() < until
+		return r.unapplied.bytes > maxUnapplied || done < sliceEntries && r.Clock.Now() < until
 	})
 	if r.leading == 0 && status.RaftState == raft.StateLeader && r.applied.Term == status.GetTerm() {
 		r.leading = status.GetTerm()

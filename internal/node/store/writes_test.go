@@ -55,6 +55,7 @@ func TestTheDiskHasWhatIsCalledSynced(t *testing.T) {
 				want = append(want, &raftpb.Entry{Term: new(term), Index: new(uint64(len(want)) + 1), Data: bytes.Repeat([]byte{byte(term)}, random.IntN(900))})
 				l.Stage(want[len(want)-1:])
 			}
+			l.files.store.syncDir("/" + logDir) // as a file system may at any time
 			left, err := logOn(fs.CrashClone(vfs.CrashCloneCfg{}))
 			if err != nil || !hasEntries(left, want, l.SyncedThrough()) || !hasEntries(l, want, uint64(len(want))) {
 				t.Fatalf("seed %d, step %d: the log or its disk lacks entries through %d: %v", seed, term, l.SyncedThrough(), err)
