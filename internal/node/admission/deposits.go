@@ -35,19 +35,30 @@ type Ledger struct {
 	byOwner intmap.Map[domain.MemberID, *account]
 	// A caller that has been idle for savedFor is as good as new, and is forgotten:
 	// every savedFor, older is dropped and newer takes its place.
-	newer, older intmap.Map[domain.TerminalID, *account]
+	newer, older intmap.Map[domain.TerminalID, *depositor]
 	agedAt       time.Duration
 
 	spenders  int // members that have used over half of their savings, and so share the total
 	countedAt time.Duration
 	pardons   uint32 // see ForgiveDebts
+
+	// Rates are worked out once for each caller at each moment that the ledger is told of.
+	moment time.Duration
 }
 
 type account struct {
 	saved   ratelimit.Bucket
 	earned  int
-	gateway bool
 	pardons uint32 // that it has had
+}
+
+// A depositor is a caller's account, and the way to its member's.
+type depositor struct {
+	account
+	member           *account
+	gateway          bool
+	rate, memberRate int // zero until they are worked out
+	ratedAt          time.Duration
 }
 
 // NewLedger returns a ledger in which nothing has been spent.
@@ -55,38 +66,32 @@ func NewLedger(budgets Budgets) *Ledger { return &Ledger{budgets: budgets} }
 
 // Deposit takes bytes from a caller and its member. If either is short, it takes nothing and says for how long.
 func (l *Ledger) Deposit(caller domain.TerminalID, gateway bool, bytes int, now time.Duration) (wait time.Duration) {
-	l.age(now)
-	own, member := l.accounts(caller)
-	own.gateway = gateway
+	own := l.payer(caller, gateway, now)
 	own.pardon(l.pardons, now)
-	member.pardon(l.pardons, now)
-	ownRate, memberRate := l.rates(caller, gateway)
-	wait = max(own.short(bytes, now), member.short(bytes, now))
+	own.member.pardon(l.pardons, now)
+	wait = max(own.short(bytes, now), own.member.short(bytes, now))
 	if wait == 0 {
-		own.pay(bytes, ownRate, now)
-		member.pay(bytes, memberRate, now)
+		own.pay(bytes, own.rate, now)
+		own.member.pay(bytes, own.memberRate, now)
 	}
 	return wait
 }
 
 // Record takes a deposit that another replica allowed while it led. It leaves no debt, since a log that is replayed seems to come all at once.
 func (l *Ledger) Record(caller domain.TerminalID, gateway bool, bytes int, now time.Duration) {
-	l.age(now)
-	own, member := l.accounts(caller)
-	own.gateway = gateway
-	ownRate, memberRate := l.rates(caller, gateway)
-	own.pay(bytes, ownRate, now)
-	member.pay(bytes, memberRate, now)
+	own := l.payer(caller, gateway, now)
+	own.pay(bytes, own.rate, now)
+	own.member.pay(bytes, own.memberRate, now)
 	own.saved.Forgive(now, savedFor)
-	member.saved.Forgive(now, savedFor)
+	own.member.saved.Forgive(now, savedFor)
 }
 
 // Return gives a deposit back, because its call was refused through no fault of its caller's.
 func (l *Ledger) Return(caller domain.TerminalID, bytes int) {
-	own, member := l.accounts(caller)
-	ownRate, memberRate := l.rates(caller, own.gateway)
-	own.earn(bytes, ownRate)
-	member.earn(bytes, memberRate)
+	own := l.find(caller)
+	l.rate(own, caller, own.gateway)
+	own.earn(bytes, own.rate)
+	own.member.earn(bytes, own.memberRate)
 }
 
 // Reward gives a deposit back with interest, because its call was useful.
@@ -112,33 +117,47 @@ func (a *account) earn(bytes, rate int) {
 	a.earned = min(a.earned+bytes, mostEarned*rate*int(savedFor/time.Second))
 }
 
-func (l *Ledger) rates(caller domain.TerminalID, gateway bool) (own, member int) {
-	budget := l.budgets.Of(caller.Member())
-	member = shareOf(l.budgets.Total().KeptBytes, l.spenders, budget.KeptBytes)
-	if gateway {
-		return budget.GatewayKeptBytes, member
+// find returns a caller's record, whose rates may be out of date.
+func (l *Ledger) find(caller domain.TerminalID) *depositor {
+	if own := l.newer.Get(caller); own != nil {
+		return own
 	}
-	return budget.TerminalKeptBytes, member
+	own := l.older.Get(caller)
+	if own == nil {
+		member := l.byOwner.At(caller.Member())
+		if *member == nil {
+			*member = new(account)
+		}
+		own = &depositor{member: *member}
+	}
+	*l.newer.At(caller) = own
+	return own
 }
 
-func (l *Ledger) accounts(caller domain.TerminalID) (own, member *account) {
-	own = l.newer.Get(caller)
-	member = l.byOwner.Get(caller.Member())
-	if own == nil {
-		own = l.older.Get(caller)
-		if own == nil {
-			own = new(account)
-		}
-		*l.newer.At(caller) = own
+func (l *Ledger) rate(own *depositor, caller domain.TerminalID, gateway bool) {
+	if own.rate != 0 && own.ratedAt == l.moment && own.gateway == gateway {
+		return
 	}
-	if member == nil {
-		member = new(account)
-		*l.byOwner.At(caller.Member()) = member
+	budget := l.budgets.Of(caller.Member())
+	own.ratedAt = l.moment
+	own.gateway = gateway
+	own.memberRate = shareOf(l.budgets.Total().KeptBytes, l.spenders, budget.KeptBytes)
+	own.rate = budget.TerminalKeptBytes
+	if gateway {
+		own.rate = budget.GatewayKeptBytes
 	}
-	return own, member
+}
+
+// payer returns the record of a caller that is about to pay.
+func (l *Ledger) payer(caller domain.TerminalID, gateway bool, now time.Duration) *depositor {
+	l.age(now)
+	own := l.find(caller)
+	l.rate(own, caller, gateway)
+	return own
 }
 
 func (l *Ledger) age(now time.Duration) {
+	l.moment = now
 	if now-l.agedAt >= savedFor {
 		l.newer, l.older = l.older, l.newer
 		l.newer.Clear()
