@@ -17,12 +17,6 @@ import (
 // mostReused bounds the values of each type whose memory is kept. A leader puts fewer calls in an entry.
 const mostReused = 4096
 
-func reusingReader(slabs ...codec.Slab) *codec.Coder {
-	reader := codec.Reader(nil)
-	reader.Arena = codec.NewArena(slabs...)
-	return reader
-}
-
 // An EntryReader decodes a log's entries. Its zero value is ready.
 type EntryReader struct {
 	reader *codec.Coder
@@ -32,7 +26,7 @@ type EntryReader struct {
 // Read returns an entry, which is good until the next Read. After an error, only its version is.
 func (r *EntryReader) Read(data []byte) (*Entry, error) {
 	if r.reader == nil {
-		r.reader = reusingReader(codec.SlabOf[call.Pay](mostReused), codec.SlabOf[call.Vote](mostReused), codec.SlabOf[domain.Leg](mostReused),
+		r.reader = codec.ReaderIn(codec.SlabOf[call.Pay](mostReused), codec.SlabOf[call.Vote](mostReused), codec.SlabOf[domain.Leg](mostReused),
 			codec.SlabOf[domain.TerminalID](mostReused), codec.SlabOf[call.Call](mostReused), codec.SlabOf[[]byte](mostReused))
 	}
 	r.reader.Arena.Reset()
@@ -42,7 +36,7 @@ func (r *EntryReader) Read(data []byte) (*Entry, error) {
 }
 
 func newMessageReader() *codec.Coder {
-	return reusingReader(codec.SlabOf[commit.Decision](commit.WarmAtOnce), codec.SlabOf[domain.Leg](mostReused),
+	return codec.ReaderIn(codec.SlabOf[commit.Decision](commit.WarmAtOnce), codec.SlabOf[domain.Leg](mostReused),
 		codec.SlabOf[commit.Prepare](commit.WarmAtOnce), codec.SlabOf[commit.Prepared](commit.WarmAtOnce))
 }
 

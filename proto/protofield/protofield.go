@@ -48,6 +48,11 @@ func (r *Reader) Uint(field byte) uint64 {
 	if !r.next(field, protowire.VarintType) {
 		return 0
 	}
+	if len(r.data) > 1 && r.data[1] < 0x80 { // most take one byte
+		value := r.data[1]
+		r.data = r.data[2:]
+		return uint64(value)
+	}
 	value, size := protowire.ConsumeVarint(r.data[1:])
 	r.skip(size)
 	return value
@@ -60,6 +65,11 @@ func (r *Reader) Flag(field byte) bool { return r.Uint(field) != 0 }
 func (r *Reader) Bytes(field byte) []byte {
 	if !r.Has(field) {
 		return nil
+	}
+	if len(r.data) > 1 && r.data[1] < 0x80 && 2+int(r.data[1]) <= len(r.data) { // most are short
+		value := r.data[2 : 2+int(r.data[1])]
+		r.data = r.data[2+len(value):]
+		return value
 	}
 	value, size := protowire.ConsumeBytes(r.data[1:])
 	r.skip(size)

@@ -249,6 +249,12 @@ func (c *Coder) Bytes(v *[]byte) {
 	}
 }
 
+// WriteBytes writes what Bytes would, for bytes of a known length that a function appends. That saves a copy.
+func (c *Coder) WriteBytes(length int, appendTo func([]byte) []byte) {
+	c.length(length)
+	c.buf = appendTo(c.buf)
+}
+
 // String codes a string.
 func (c *Coder) String(v *string) {
 	if *v == "" && c.staysEmpty() {

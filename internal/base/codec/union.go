@@ -43,7 +43,7 @@ func (u *Union[I]) Fields(c *Coder, v *I) {
 			c.Fail()
 			return
 		}
-		*v = c.Arena.newOf(u.types[tag]).(I)
+		*v = c.Arena.newOf(u.types[tag], u.addresses[tag]).(I)
 	} else {
 		tag := slices.Index(u.addresses, addressOfType(*v))
 		if tag < 0 {

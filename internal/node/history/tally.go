@@ -3,6 +3,7 @@ package history
 import (
 	"iter"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
@@ -25,6 +26,7 @@ func RowsOf(disk rows.RangeDisk, its shard.SegmentRows) (Postings, Payments) {
 // Tallied returns the same rows, and adds each to a tally as it passes.
 func Tallied(tally *shard.Tally, postings Postings, payments Payments) (Postings, Payments) {
 	var record commit.Record
+	reader := rows.NewDecoder(codec.SlabOf[domain.Leg](domain.MaxLegs), codec.SlabOf[domain.TerminalID](domain.MaxVoters))
 	addPosting := func(p domain.Posting) { tally.AddPosting(&p) }
 	addPayment := func(p segment.Payment) {
 		if shard.IsSealedAct(p.Key) {
@@ -32,7 +34,7 @@ func Tallied(tally *shard.Tally, postings Postings, payments Payments) (Postings
 			return
 		}
 		record = commit.Record{}
-		rows.Decode(p.Key, p.Row, &record)
+		reader.Decode(p.Key, p.Row, &record)
 		tally.AddPayment(&record)
 	}
 	return watched(postings, addPosting), watched(payments, addPayment)

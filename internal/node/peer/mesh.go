@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/beat"
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
@@ -179,6 +180,7 @@ type path struct {
 
 	receiving  sync.Mutex
 	overtaking overtaking
+	arena      *codec.Arena
 	taken      []ReplicaReport // from its last report
 	boots      []bootCursor    // the last few, since a late packet may come from an earlier one
 }
@@ -207,7 +209,7 @@ func (m *Mesh) path(id domain.MachineID) *path {
 	defer m.growing.Unlock()
 	paths := *m.paths.Load()
 	for int(id) >= len(paths) {
-		p := &path{sentAt: -pingEvery}
+		p := &path{sentAt: -pingEvery, arena: newArena()}
 		p.report.Store(unheard)
 		paths = append(paths, p)
 	}
@@ -319,8 +321,17 @@ func (m *Mesh) Receive(via domain.MachineID, packet []byte, deliver func(Deliver
 	return nil
 }
 
+// newArena has the calls of one packet share a few pieces of memory. None is kept for longer than a call lasts.
+// Answers and invitations are left out, since a door may keep one for long, and counts only its own size.
+func newArena() *codec.Arena {
+	return codec.NewArena(codec.SlabOf[domain.Leg](16), codec.SlabOf[domain.TerminalID](16),
+		codec.SlabOf[Ask](128), codec.SlabOf[Reply](128), codec.SlabOf[call.Pay](32), codec.SlabOf[call.Vote](32))
+}
+
 // readLetters leaves out those of replicas that the topology does not put on the sender.
 func (m *Mesh) readLetters(sender domain.MachineID, c *codec.Coder) (letters []Letter) {
+	c.Arena = m.path(sender).arena
+	defer c.Arena.Leave()
 	const usualSize, most = 80, 256 // one of Raft's may take the whole packet
 	letters = slices.Grow(letters, min(len(c.Buffer())/usualSize, most))
 	for len(c.Buffer()) > 0 {

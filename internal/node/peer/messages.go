@@ -300,16 +300,18 @@ func (m *Raft) Fields(c *codec.Coder) {
 	codec.Int(c, &m.Wall)
 	codec.Int(c, &m.Uptime)
 	codec.Int(c, &m.YourUptime)
-	var body []byte
 	if !c.Reading() {
-		body, _ = proto.Marshal(m.Message) // fails only on bad UTF-8, and there are no strings
+		c.WriteBytes(proto.Size(m.Message), func(b []byte) []byte {
+			b, _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(b, m.Message) // fails only on bad UTF-8, and there are no strings
+			return b
+		})
+		return
 	}
+	var body []byte
 	c.Bytes(&body)
-	if c.Reading() {
-		m.Message = new(raftpb.Message)
-		if proto.Unmarshal(body, m.Message) != nil {
-			c.Fail()
-		}
+	m.Message = new(raftpb.Message)
+	if proto.Unmarshal(body, m.Message) != nil {
+		c.Fail()
 	}
 }
 

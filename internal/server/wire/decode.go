@@ -37,6 +37,7 @@ type Ask struct {
 // BatchIn reads a ClientBatch. It keeps no reference to data.
 func BatchIn(t *domain.Topology, caller domain.TerminalID, data []byte) (b Batch, _ *domain.Problem) {
 	var rest []byte
+	var memory batchMemory
 	for len(data) > 0 {
 		number, request, size := protofield.Cut(data)
 		if size < 0 {
@@ -51,7 +52,7 @@ func BatchIn(t *domain.Topology, caller domain.TerminalID, data []byte) (b Batch
 		if len(b.Asks) == MaxBatch {
 			return b, domain.Refuse(domain.TooLarge, "too many requests in a batch: send at most %d at a time", MaxBatch)
 		}
-		a, usual := usualAsk(caller, request)
+		a, usual := memory.usualAsk(caller, request)
 		if !usual {
 			in := new(pb.Request)
 			if proto.Unmarshal(request, in) != nil {
@@ -86,19 +87,32 @@ func Undecodable(message string) *domain.Problem {
 	return domain.Refuse(domain.Malformed, "these bytes are not a %s: encode it as the proto files say", message)
 }
 
-func usualAsk(caller domain.TerminalID, data []byte) (a Ask, usual bool) {
+// A batch's payments and votes share a few pieces of memory.
+type batchMemory struct {
+	pays   protofield.Slab[call.Pay]
+	votes  protofield.Slab[call.Vote]
+	legs   protofield.Slab[domain.Leg]
+	voters protofield.Slab[domain.TerminalID]
+}
+
+func (b *batchMemory) usualAsk(caller domain.TerminalID, data []byte) (a Ask, usual bool) {
 	r := protofield.Read(data)
 	a.Tag = r.Uint(1)
 	switch {
 	case r.Has(2):
 		m := r.Enter(2)
 		a.Method = "Pay"
-		a.Call = &call.Pay{ID: readID(&m, 1, caller), Terms: readTerms(&m, 2), Wait: m.Flag(3)}
+		pay := b.pays.New()
+		pay.ID = readID(&m, 1, caller)
+		b.readTerms(&m, 2, &pay.Terms)
+		pay.Wait = m.Flag(3)
+		a.Call = pay
 		r.Leave(&m)
 	case r.Has(3):
 		m := r.Enter(3)
 		a.Method = "Vote"
-		vote := &call.Vote{ID: readID(&m, 1, caller)}
+		vote := b.votes.New()
+		vote.ID = readID(&m, 1, caller)
 		m.Exactly(2, vote.Digest[:])
 		m.Require(vote.Digest != domain.Digest{})
 		vote.Yes = m.Flag(3)
@@ -131,8 +145,8 @@ func readID(r *protofield.Reader, field byte, caller domain.TerminalID) domain.P
 	return id
 }
 
-// terms leaves fences, refunds and authorisations to the generated code.
-func readTerms(r *protofield.Reader, field byte) (t domain.Terms) {
+// readTerms leaves fences, refunds and authorisations to the generated code.
+func (b *batchMemory) readTerms(r *protofield.Reader, field byte, t *domain.Terms) {
 	m := r.Enter(field)
 	var space [domain.MaxLegs]domain.Leg
 	legs := space[:0]
@@ -145,14 +159,20 @@ func readTerms(r *protofield.Reader, field byte) (t domain.Terms) {
 		m.Leave(&l)
 		legs = append(legs, leg)
 	}
-	t.Legs = append(t.Legs, legs...)
-	for m.Has(2) {
-		t.Voters = append(t.Voters, readTerminal(&m, 2))
+	t.Legs = b.legs.Clone(legs)
+	voters := make([]domain.TerminalID, 0, domain.MaxVoters)
+	for m.Has(2) && len(voters) < cap(voters) {
+		voters = append(voters, readTerminal(&m, 2))
 	}
+	t.Voters = b.voters.Clone(voters)
 	t.VoteTimeout = millisIn(uint32(m.Uint(4)))
-	t.Memo = m.Text(5)
+	memo := m.Text(5)
 	t.VoteLater = m.Flag(6)
-	t.Remittance = domain.Purpose{Reference: m.Text(8)}.Remittance()
+	reference := m.Text(8)
+	m.Require(len(memo) <= domain.MaxMemo && len(reference) <= domain.MaxReference)
+	if m.Finished() { // or the rest of the batch could keep a long text in memory
+		t.Memo = memo
+		t.Remittance = domain.Purpose{Reference: reference}.Remittance()
+	}
 	r.Leave(&m)
-	return t
 }

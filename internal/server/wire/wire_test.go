@@ -58,7 +58,7 @@ var usualRequests = []string{
 
 func TestCommonRequestsAreReadByHand(t *testing.T) {
 	for _, text := range usualRequests {
-		if _, usual := usualAsk(alice, must(proto.Marshal(wiretest.Parse(new(pb.Request), text)))); !usual {
+		if _, usual := new(batchMemory).usualAsk(alice, must(proto.Marshal(wiretest.Parse(new(pb.Request), text)))); !usual {
 			t.Errorf("%s is left to the generated code", text)
 		}
 	}

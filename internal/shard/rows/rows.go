@@ -110,10 +110,26 @@ func Encode(at version.Number, v codec.Value) []byte {
 }
 
 // Decode reads a row's value.
-func Decode(key, value []byte, v codec.Value) {
-	if err := Reader(value).All(v); err != nil {
+func Decode(key, value []byte, v codec.Value) { decode(Reader(value), key, v) }
+
+func decode(c *codec.Coder, key []byte, v codec.Value) {
+	if err := c.All(v); err != nil {
 		panic(Failure{fmt.Errorf("row %q: %w", key, err)})
 	}
+}
+
+// A Decoder reads one row after another, without allocating. What it reads is good until the next.
+type Decoder struct{ reader *codec.Coder }
+
+// NewDecoder returns one that has the memory for these types.
+func NewDecoder(slabs ...codec.Slab) Decoder { return Decoder{codec.ReaderIn(slabs...)} }
+
+// Decode reads a row's value.
+func (d Decoder) Decode(key, value []byte, v codec.Value) {
+	d.reader.Arena.Reset()
+	d.reader.Reset(value)
+	d.reader.Begin(new(version.Number))
+	decode(d.reader, key, v)
 }
 
 // Load visits every row of a table, each decoded into a new T.
