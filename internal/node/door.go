@@ -20,7 +20,18 @@ type Terminals interface {
 	Check(domain.TerminalID, domain.MachineID)
 }
 
-// receive takes a message that is for none of the replicas.
+// receiveAll takes the messages that are for none of the replicas.
+func (m *Machine) receiveAll(from domain.MachineID, letters []peer.Letter) {
+	for len(letters) > 0 {
+		taken := m.Router.ReceiveReplies(letters)
+		if taken == 0 {
+			m.receive(from, letters[0])
+			taken = 1
+		}
+		letters = letters[taken:]
+	}
+}
+
 func (m *Machine) receive(from domain.MachineID, l peer.Letter) {
 	if l.From != 0 {
 		m.receiveFromReplica(l.From, l.Message)

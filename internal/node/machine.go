@@ -151,9 +151,7 @@ func (m *Machine) deliver(d peer.Delivery) {
 		letters, rest = rest[:n:n], rest[n:]
 		return letters
 	}
-	for _, l := range take(0) {
-		m.receive(d.From, l)
-	}
+	m.receiveAll(d.From, take(0))
 	m.resync(&d)
 	for _, r := range m.Replicas() {
 		d.Letters = take(r.ID)

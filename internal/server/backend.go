@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/router"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
@@ -12,9 +11,7 @@ import (
 
 // This is the server as its door sees it.
 
-func (s *server) Submit(c call.Call, waited time.Duration, done router.Done) {
-	s.node.Router.SubmitLate(c, waited, done)
-}
+func (s *server) Submit(calls ...router.Submission) { s.node.Router.SubmitAll(calls...) }
 
 func (s *server) Arrive(t domain.TerminalID, how domain.Listening) { s.node.Announcer.Arrive(t, how) }
 func (s *server) Depart(t domain.TerminalID)                       { s.node.Announcer.Depart(t) }

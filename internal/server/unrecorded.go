@@ -18,6 +18,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/router"
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 )
 
@@ -182,7 +183,8 @@ func (s *server) record(u *unrecordedAct, tried func()) {
 	for attempt := 0; ; attempt++ {
 		where.To = domain.ShardID((int(first) + attempt) % s.topology.Shards())
 		answer := make(chan call.Answer, 1)
-		s.Submit(call.Call{Caller: u.operator, Request: u.act, Resumptions: s.Resumptions()}, 0, func(a call.Answer, _ bool) { answer <- a })
+		s.Submit(router.Submission{Call: call.Call{Caller: u.operator, Request: u.act, Resumptions: s.Resumptions()},
+			Done: func(a call.Answer, _ bool) { answer <- a }})
 		s.Flush()
 		_, recorded := (<-answer).(*domain.Done)
 		tried()

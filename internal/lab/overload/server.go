@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/beat"
-	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node"
@@ -176,9 +175,7 @@ func (s *server) greet() {
 
 // These make it its door's backend.
 
-func (s *server) Submit(c call.Call, waited time.Duration, done router.Done) {
-	s.machine.Router.SubmitLate(c, waited, done)
-}
+func (s *server) Submit(calls ...router.Submission) { s.machine.Router.SubmitAll(calls...) }
 
 func (s *server) Watch(caller domain.TerminalID, id domain.PaymentID, done func(*domain.Payment)) {
 	s.machine.Router.Watch(caller, id, done)

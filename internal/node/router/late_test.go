@@ -24,7 +24,7 @@ func TestTheTimeThatACallWaitedAtItsDoorCounts(t *testing.T) {
 		r.elect(2, 5)
 		r.submit(change()) // an earlier call, with all its time before it
 		began, answers := r.now, 0
-		r.SubmitLate(call.Call{Caller: bob, Request: change()}, c.waited, func(answer call.Answer, _ bool) {
+		r.submitLate(call.Call{Caller: bob, Request: change()}, c.waited, func(answer call.Answer, _ bool) {
 			answers++
 			if p := answer.(*domain.Problem); r.now-began != c.givenUp || p.Reason != c.code || !p.Unknown {
 				t.Errorf("a call that had waited %v was answered after %v more with %+v; want %v, in doubt, after %v", c.waited, r.now-began, p, c.code, c.givenUp)
@@ -43,11 +43,15 @@ func TestALateCallThatItsLeaderAnswersIsAnsweredOnce(t *testing.T) {
 	r := newRig(t)
 	r.elect(2, 5)
 	var answers []call.Answer
-	r.SubmitLate(call.Call{Caller: bob, Request: change()}, time.Second, func(answer call.Answer, _ bool) { answers = append(answers, answer) })
+	r.submitLate(call.Call{Caller: bob, Request: change()}, time.Second, func(answer call.Answer, _ bool) { answers = append(answers, answer) })
 	r.run(tick)
 	r.answer(2, 0, new(domain.Done))
 	r.run(2 * time.Second)
 	if _, done := answers[0].(*domain.Done); !done || len(answers) != 1 {
 		t.Errorf("the answers are %v", answers)
 	}
+}
+
+func (r *Router) submitLate(c call.Call, waited time.Duration, done Done) {
+	r.SubmitAll(Submission{c, waited, done})
 }

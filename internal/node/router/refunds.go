@@ -8,15 +8,15 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
-// submitRefund looks a refund's sale up, and then submits the refund with what it has found. A shard cannot
-// do that as it applies its log, since the sale may be on another shard, or in the archive.
+// beforeRefund returns a call that looks a refund's sale up, and then submits the refund with what it has found.
+// A shard cannot do that as it applies its log, since the sale may be on another shard, or in the archive.
 //
 // The caller may be no party to the sale, so the question is asked by way of the account that it would debit.
 // The caller is never given the answer, and the coordinator uses it only once that account's signer has said yes.
-func (r *Router) submitRefund(c call.Call, refund call.Pay, waited time.Duration, done Done) *domain.Problem {
+func (r *Router) beforeRefund(c call.Call, refund call.Pay, waited time.Duration, done Done) Submission {
 	question, began := c, r.clock.Now()
 	question.Request = &call.Status{ID: *refund.Terms.Remittance.Purpose().Refunds, Detail: true, Via: refund.Terms.Payer().Account}
-	return r.submit(question, waited, func(answer call.Answer, marked bool) {
+	return Submission{question, waited, func(answer call.Answer, marked bool) {
 		switch a := answer.(type) {
 		case *domain.Payment:
 			refund.Sale = commit.SaleOf(a, refund.Terms.Legs)
@@ -29,7 +29,7 @@ func (r *Router) submitRefund(c call.Call, refund call.Pay, waited time.Duration
 		}
 		c.Request = &refund
 		// The two share one deadline, which a slow look-up must not renew.
-		r.SubmitLate(c, max(waited, min(waited+r.clock.Now()-began, call.AnswerWithin-call.LeastTry)), done)
+		r.SubmitAll(Submission{c, max(waited, min(waited+r.clock.Now()-began, call.AnswerWithin-call.LeastTry)), done})
 		r.mesh.Flush()
-	})
+	}}
 }

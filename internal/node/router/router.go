@@ -68,6 +68,7 @@ type Router struct {
 type pending struct {
 	call      call.Call
 	done      Done
+	refusal   *domain.Problem // why it was never taken on
 	shard     domain.ShardID
 	submitted time.Duration
 	deadline  time.Duration
@@ -112,18 +113,40 @@ func New(topology *domain.Topology, clock domain.Clock, mesh *peer.Mesh, termina
 	return r
 }
 
-// Submit checks a call and queues it for its leader until the mesh is flushed.
-// done is called exactly once.
-func (r *Router) Submit(c call.Call, done Done) { r.SubmitLate(c, 0, done) }
+// A Submission is a call on its way to the router.
+type Submission struct {
+	Call   call.Call
+	Waited time.Duration // at its door, which counts towards call.AnswerWithin
+	Done   Done          // is called exactly once
+}
 
-// SubmitLate is Submit for a call that has already waited at its door.
-func (r *Router) SubmitLate(c call.Call, waited time.Duration, done Done) {
-	if problem := r.submit(c, waited, done); problem != nil {
-		done(problem, false)
-	} else if _, release := c.Request.(*call.Release); release {
-		// A queue moves one place for each release, so a moment's gathering would slow all of it.
-		if leader := r.mesh.Leader(c.Request.Shard(r.topology)).Replica; leader != 0 {
-			r.mesh.HurryToReplica(leader)
+// Submit is SubmitAll for one call that has not waited.
+func (r *Router) Submit(c call.Call, done Done) { r.SubmitAll(Submission{Call: c, Done: done}) }
+
+// SubmitAll checks some calls, and queues each for its leader until the mesh is flushed.
+func (r *Router) SubmitAll(calls ...Submission) {
+	now, batch := r.clock.Now(), make([]pending, len(calls))
+	for i, s := range calls {
+		s, problem := r.check(s)
+		batch[i] = pending{call: s.Call, done: s.Done, refusal: problem, due: true,
+			submitted: now, deadline: now + timeLeft(s.Waited), holdUntil: now + call.HoldFor(s.Waited)}
+	}
+	r.mu.Lock()
+	r.follow()
+	for i := range batch {
+		if p := &batch[i]; p.refusal == nil {
+			p.refusal = r.submit(p, now)
+		}
+	}
+	r.mu.Unlock()
+	for i, s := range calls {
+		if problem := batch[i].refusal; problem != nil {
+			s.Done(problem, false)
+		} else if _, release := s.Call.Request.(*call.Release); release {
+			// A queue moves one place for each release, so a moment's gathering would slow all of it.
+			if leader := r.mesh.Leader(s.Call.Request.Shard(r.topology)).Replica; leader != 0 {
+				r.mesh.HurryToReplica(leader)
+			}
 		}
 	}
 }
@@ -139,23 +162,25 @@ func timeLeft(waited time.Duration) time.Duration {
 	return min(call.TimeLeft(waited), outageAfter)
 }
 
-func (r *Router) submit(c call.Call, waited time.Duration, done Done) *domain.Problem {
-	if problem := c.Check(); problem != nil {
-		return problem
+// check returns what is to be sent for a submission, or why nothing is.
+func (r *Router) check(s Submission) (Submission, *domain.Problem) {
+	if problem := s.Call.Check(); problem != nil {
+		return s, problem
 	}
-	if pay, ok := c.Request.(*call.Pay); ok && pay.Sale == nil && pay.Terms.Remittance.Refund() {
-		return r.submitRefund(c, *pay, waited, done)
+	if pay, ok := s.Call.Request.(*call.Pay); ok && pay.Sale == nil && pay.Terms.Remittance.Refund() {
+		return r.beforeRefund(s.Call, *pay, s.Waited, s.Done), nil
 	}
-	if call.NeedsSecondVersion(c.Request) && r.mesh.Version() < version.Second {
+	if call.NeedsSecondVersion(s.Call.Request) && r.mesh.Version() < version.Second {
 		if r.mesh.Version() == 0 {
-			return leaderless(c.Request.Shard(r.topology))
+			return s, leaderless(s.Call.Request.Shard(r.topology))
 		}
-		return call.NotYetUpgraded()
+		return s, call.NotYetUpgraded()
 	}
-	now := r.clock.Now()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.follow()
+	return s, nil
+}
+
+func (r *Router) submit(p *pending, now time.Duration) *domain.Problem {
+	c := &p.call
 	shard := c.Request.Shard(r.routes)
 	if int(shard) >= len(r.shards) {
 		return domain.Refuse(domain.Malformed, "there is no shard %d: they are numbered 0 to %d", shard, len(r.shards)-1)
@@ -171,8 +196,8 @@ func (r *Router) submit(c call.Call, waited time.Duration, done Done) *domain.Pr
 		}
 		return leaderless(shard) // votes, renewals and waiters must be back as soon as the shard is
 	}
-	p := &pending{call: c, done: done, shard: shard, submitted: now, deadline: now + timeLeft(waited), holdUntil: now + call.HoldFor(waited),
-		tag: r.nextTag(now), due: true}
+	p.shard = shard
+	p.tag = r.nextTag(now)
 	r.calls = append(r.calls, p)
 	r.nextDeadline = min(r.nextDeadline, p.deadline)
 	if r.led(shard) {
@@ -220,7 +245,7 @@ func (r *Router) CutOff() bool {
 func (r *Router) Receive(from domain.ReplicaID, message peer.Message) bool {
 	switch m := message.(type) {
 	case *peer.Reply:
-		r.reply(m)
+		r.ReceiveReplies([]peer.Letter{{From: from, Message: m}})
 	case *peer.Receipt:
 		r.receipt(from, m)
 	case *peer.Outcome:
@@ -237,35 +262,66 @@ func (r *Router) Receive(from domain.ReplicaID, message peer.Message) bool {
 	return true
 }
 
-func (r *Router) reply(m *peer.Reply) {
+// repliesAtOnce bounds how long replies keep the router locked.
+const repliesAtOnce = 64
+
+// ReceiveReplies takes some of the replies with which the letters begin, all under one lock, and returns how many.
+func (r *Router) ReceiveReplies(letters []peer.Letter) (taken int) {
+	replies := make([]*peer.Reply, 0, repliesAtOnce)
+	for _, l := range letters[:min(len(letters), repliesAtOnce)] {
+		m, ok := l.Message.(*peer.Reply)
+		if !ok || l.From == 0 {
+			break
+		}
+		replies = append(replies, m)
+	}
+	if len(replies) == 0 {
+		return 0
+	}
+	var ended [repliesAtOnce]*pending
 	r.mu.Lock()
+	for i, m := range replies {
+		ended[i] = r.endedBy(m)
+	}
+	r.mu.Unlock()
+	now := r.clock.Now()
+	for i, m := range replies {
+		if p := ended[i]; p != nil {
+			r.traceTrip(p, m, now)
+			p.done(p.told(m.Answer), p.marked)
+		}
+	}
+	return len(replies)
+}
+
+// endedBy forgets and returns the call that a reply ends, if there is one.
+func (r *Router) endedBy(m *peer.Reply) *pending {
 	p := r.find(m.Tag)
 	if p == nil {
-		r.mu.Unlock()
-		return
+		return nil
 	}
 	p.marked = p.marked || m.Marked
-	h, inHistory := m.Answer.(*call.InHistory)
-	if inHistory && r.askHistory(m.Tag, p, h) {
-		r.mu.Unlock()
-		return
+	if h, inHistory := m.Answer.(*call.InHistory); inHistory && r.askHistory(m.Tag, p, h) {
+		return nil
 	}
 	r.calls[r.place(m.Tag)] = nil
-	r.mu.Unlock()
-	if inHistory {
-		p.done(domain.Refuse(domain.Unavailable, "the history of shard %d is out of reach: ask again with the same id", p.shard).After(retryAfter).InDoubt(), p.marked)
-		return
-	}
-	if problem, ok := m.Answer.(*domain.Problem); ok {
-		problem.FromShard = problem.Reason == domain.Unavailable
+	return p
+}
+
+// told returns what a caller is told of the answer that ends its call.
+func (p *pending) told(answer call.Answer) call.Answer {
+	switch a := answer.(type) {
+	case *call.InHistory:
+		return domain.Refuse(domain.Unavailable, "the history of shard %d is out of reach: ask again with the same id", p.shard).After(retryAfter).InDoubt()
+	case *domain.Problem:
+		a.FromShard = a.Reason == domain.Unavailable
 		// One copy may be refused while another takes effect. A caller that heard
 		// "refused" would pay again under a new key.
 		if p.sends > 1 && !call.Reads(p.call.Request) {
-			m.Answer = problem.InDoubt()
+			return a.InDoubt()
 		}
 	}
-	r.traceTrip(p, m)
-	p.done(m.Answer, p.marked)
+	return answer
 }
 
 // askHistory takes a call to the next replica of its shard, and reports whether there was one. The

@@ -5,7 +5,6 @@ package door
 import (
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/router"
 	"github.com/tollgate-clearing/tollgate/internal/server/operator"
@@ -13,10 +12,9 @@ import (
 
 // A Backend is the rest of the server. Its methods may be called from any goroutine.
 type Backend interface {
-	// Submit checks a call and queues it for its shard's leader. done is called
-	// exactly once, perhaps before Submit returns. It must not block
-	// or call Submit. The time that the call has waited already counts towards call.AnswerWithin.
-	Submit(c call.Call, waited time.Duration, done router.Done)
+	// Submit checks some calls and queues them for their shards' leaders. It does not keep the slice. Each
+	// one's Done is called exactly once, perhaps before Submit returns, and must not block or call Submit.
+	Submit(...router.Submission)
 	// Watch is router.Router's.
 	Watch(caller domain.TerminalID, id domain.PaymentID, done func(*domain.Payment))
 	// AwaitPostings is router.Router's.

@@ -74,6 +74,7 @@ type caller struct {
 	newWork, finishing, awaits admission.Window[*request]
 	// So do new calls that need a shard which is in trouble, or they would fill the first and hold back those for the others.
 	stranded    admission.Window[*request]
+	mayWait     bool // it is set while any call waits in them
 	due, timing bool // they are in the parking's list; a timer will put them there
 }
 

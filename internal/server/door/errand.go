@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/router"
 )
 
 // An errand makes the calls that one request needs. They need no admission of their own, and share its deadline.
@@ -38,13 +39,13 @@ func (r *request) run(do func(*errand) call.Answer) {
 func (e *errand) ask(r call.Request) <-chan call.Answer {
 	d, reply := e.door, make(chan call.Answer, 1)
 	d.counts.inFlight.Add(1)
-	d.Backend.Submit(e.caller.makes(r), e.waited(), func(a call.Answer, marked bool) {
+	d.Backend.Submit(router.Submission{Call: e.caller.makes(r), Waited: e.waited(), Done: func(a call.Answer, marked bool) {
 		if marked {
 			e.marked.Store(true)
 		}
 		reply <- a
 		d.counts.inFlight.Add(-1)
-	})
+	}})
 	d.Backend.Flush()
 	return reply
 }

@@ -18,12 +18,16 @@ type parking struct {
 
 // tendLater arranges for a caller's windows to be looked at when they next need it. The caller's lock is held.
 func (d *Door) tendLater(c *caller, now time.Duration) {
+	if !c.mayWait {
+		return
+	}
 	first, waits := c.newWork.Due(now)
 	second, finishingWaits := c.finishing.Due(now)
 	third, awaitsWait := c.awaits.Due(now)
 	fourth, strandedWait := c.stranded.Due(now)
+	c.mayWait = waits || finishingWaits || awaitsWait || strandedWait
 	switch wait := min(first, second, third, fourth) - now; {
-	case !waits && !finishingWaits && !awaitsWait && !strandedWait, c.due:
+	case !c.mayWait, c.due:
 	case wait <= 0:
 		d.tendSoon(c)
 	case !c.timing: // a timer that runs already is for a call that has waited longer
@@ -76,7 +80,7 @@ func (d *Door) tend(c *caller, w *admission.Window[*request]) {
 		case admission.None:
 			return
 		case admission.Send:
-			r.send()
+			d.Backend.Submit(r.start(nil, now)...)
 		case admission.Answer:
 			r.finish(r.refusal)
 		case admission.Refuse:

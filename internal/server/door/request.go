@@ -66,7 +66,11 @@ func (c *caller) windowFor(r call.Request) *admission.Window[*request] {
 }
 
 // noteWindow adds the stranded calls, since a client cannot tell which those are. The caller's lock is held.
-func (c *caller) noteWindow() { c.window.Store(int32(c.newWork.Size() + c.stranded.Held())) }
+func (c *caller) noteWindow() {
+	if window := int32(c.newWork.Size() + c.stranded.Held()); window != c.window.Load() { // a store would wait for all of this core's earlier ones
+		c.window.Store(window)
+	}
+}
 
 // needsTroubledShard reports whether a call about a payment will be held for a shard that does not answer.
 func (d *Door) needsTroubledShard(r call.Request) bool {
@@ -86,48 +90,72 @@ func (d *Door) needsTroubledShard(r call.Request) bool {
 	return false
 }
 
-// submit takes a request, which is then no longer the caller's, and sees that it is
-// answered. The backend must be flushed afterwards.
-func (r *request) submit(now time.Duration) {
-	d, c := r.door, r.caller
-	d.counts.requests.Add(1)
-	// Counted first, so that Stop either waits for this request or is seen by it.
-	d.counts.inFlight.Add(1)
-	r.arrived = now
-	r.cost = admission.CreditCost(r.call)
-	d.chargeCredit(c, r.cost, now)
-	if d.stopping.Err() != nil {
-		r.finish(d.stopped())
-		return
-	}
-	if p := checkLong(c, r.call); p != nil {
-		r.finish(p)
-		return
-	}
-	r.window = c.windowFor(r.call)
-	stranded := r.window == &c.newWork && d.needsTroubledShard(r.call)
+// takenAtOnce bounds the requests that are submitted together, and so how long they keep any lock.
+const takenAtOnce = 64
 
+// submissions is the memory for so many. The backend is an interface, so it cannot be on the stack.
+var submissions = sync.Pool{New: func() any { return new([takenAtOnce]router.Submission) }}
+
+func (r *request) submit(now time.Duration) { r.door.submit(r.caller, []*request{r}, now) }
+
+// submit takes up to takenAtOnce requests, which are then no longer its caller's, and sees that they are
+// answered. Each count, account and lock is touched once for them all. The backend must be flushed afterwards.
+func (d *Door) submit(c *caller, batch []*request, now time.Duration) {
+	d.counts.requests.Add(int64(len(batch)))
+	// Counted first, so that Stop either waits for these requests or is seen by them.
+	d.counts.inFlight.Add(int64(len(batch)))
+	cost, stopping := 0, d.stopping.Err() != nil
+	for _, r := range batch {
+		r.arrived = now
+		r.cost = admission.CreditCost(r.call)
+		cost += r.cost
+	}
+	d.chargeCredit(c, cost, now)
+	batch = slices.DeleteFunc(batch, func(r *request) bool {
+		p := checkLong(c, r.call)
+		if stopping {
+			p = d.stopped()
+		}
+		if p != nil {
+			r.finish(p)
+		}
+		return p != nil
+	})
+
+	steps, room := d.offer(c, batch, now), submissions.Get().(*[takenAtOnce]router.Submission)
+	sent := room[:0]
+	for i, r := range batch {
+		switch steps[i] { // one that is parked may have been answered by now, and be another request
+		case admission.Send:
+			sent = r.start(sent, now)
+		case admission.Refuse:
+			d.counts.overQuota.Add(1)
+			r.refuse(domain.Quota, "too many of your requests are in flight at this server: keep within the window")
+		}
+	}
+	d.Backend.Submit(sent...)
+	clear(sent)
+	submissions.Put(room)
+}
+
+// offer puts each request to one of its caller's windows.
+func (d *Door) offer(c *caller, batch []*request, now time.Duration) (steps [takenAtOnce]admission.Step) {
 	c.mu.Lock()
-	if stranded && c.stranded.Held() < c.stranded.Size() {
-		r.window = &c.stranded
+	defer c.mu.Unlock()
+	for i, r := range batch {
+		r.window = c.windowFor(r.call)
+		if r.window == &c.newWork && d.needsTroubledShard(r.call) && c.stranded.Held() < c.stranded.Size() {
+			r.window = &c.stranded
+		}
+		steps[i] = r.window.OfferLate(r, r.unread, now)
+		if steps[i] == admission.None {
+			d.counts.parked.Add(1)
+			c.mayWait = true
+		}
 	}
-	step := r.window.OfferLate(r, r.unread, now)
-	if stranded {
-		c.noteWindow()
-	}
-	if step == admission.None {
-		d.counts.parked.Add(1)
-		d.tendLater(c, now)
-	}
-	c.mu.Unlock()
-
-	switch step {
-	case admission.Send:
-		r.send()
-	case admission.Refuse:
-		d.counts.overQuota.Add(1)
-		r.refuse(domain.Quota, "too many of your requests are in flight at this server: keep within the window")
-	}
+	c.noteWindow()
+	d.tendLater(c, now)
+	return steps
 }
 
 // checkLong refuses a payment with overlong lists before it can be parked, since two bytes of a message make a leg.
@@ -142,7 +170,8 @@ func (d *Door) stopped() *domain.Problem {
 	return domain.Refuse(domain.Unavailable, "server %d is stopping: ask another", d.Server)
 }
 
-func (r *request) send() {
+// start begins a request's errand, or else appends it to those that the backend is to be given.
+func (r *request) start(sent []router.Submission, now time.Duration) []router.Submission {
 	if r.done == nil {
 		r.done = r.answered
 	}
@@ -168,8 +197,9 @@ func (r *request) send() {
 		if r.mayBePayee() {
 			done = r.coordinatorAnswered
 		}
-		r.door.Backend.Submit(r.caller.makes(r.call), r.waited(), done)
+		sent = append(sent, router.Submission{Call: r.caller.makes(r.call), Waited: r.unread + now - r.arrived, Done: done})
 	}
+	return sent
 }
 
 // waited returns how much of call.AnswerWithin the request has used.
@@ -204,6 +234,7 @@ func (r *request) answered(answer call.Answer, marked bool) {
 	c.mu.Lock()
 	if delay {
 		r.refusal = answer
+		c.mayWait = true
 		r.window.Delay(r, r.arrived)
 	} else {
 		r.window.Answered(marked || r.window == &c.newWork && c.hasty(now))

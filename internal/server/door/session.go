@@ -3,6 +3,7 @@ package door
 import (
 	"context"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -206,19 +207,27 @@ func (s *session) take() (pause time.Duration) {
 	s.seat.calls.Add(uint32(len(s.batch.Asks)))
 	s.out.expect(len(s.batch.Asks))
 	d.Hold()
-	for _, a := range s.batch.Asks {
+	for asks := range slices.Chunk(s.batch.Asks, takenAtOnce) {
+		s.submit(asks, now)
+	}
+	d.Backend.Flush()
+	d.Release()
+	return c.chargeRequests(len(s.batch.Asks), now)
+}
+
+func (s *session) submit(asks []wire.Ask, now time.Duration) {
+	d, c, batch := s.door, s.conn.caller(), make([]*request, 0, takenAtOnce)
+	for _, a := range asks {
 		if p := d.permit(s.conn, a.Method, nil); p != nil {
 			a.Problem = p
 		}
 		if a.Problem == nil {
-			s.newRequest(a).submit(now)
+			batch = append(batch, s.newRequest(a))
 		} else {
 			d.countRefusal(c, a.Problem)
 			d.chargeCredit(c, 1, now)
 			s.out.respond(response{tag: a.Tag, weight: 1, answer: a.Problem})
 		}
 	}
-	d.Backend.Flush()
-	d.Release()
-	return c.chargeRequests(len(s.batch.Asks), now)
+	d.submit(c, batch, now)
 }
