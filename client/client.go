@@ -25,11 +25,13 @@ type Client struct {
 	// The core makes every decision. This package gives it sockets, goroutines and a clock.
 	core      *clientcore.Client
 	timer     *time.Timer
-	later     []func()  // to run once the lock is released
-	finished  []*call   // whose callers are told after that
-	closed    []*Conn   // whose Done is closed last
-	failure   *Error    // why the last server that was tried was no good
-	timeHeard time.Time // when the core last took the time from a server
+	stepBegan time.Time
+	later     []func()   // to run once the lock is released
+	answered  []*Attempt // which the observer then sees
+	finished  []*call    // whose callers are told after that
+	closed    []*Conn    // whose Done is closed last
+	failure   *Error     // why the last server that was tried was no good
+	timeHeard time.Time  // when the core last took the time from a server
 
 	voteStates voteStates
 	previews   previews
@@ -101,16 +103,20 @@ func (c *Client) Servers() []string { return slices.Clone(c.welcome.Load().Serve
 func (c *Client) step(event func(now clientcore.Time)) {
 	c.mu.Lock()
 	heardAt := c.core.IDTimeHeardAt()
-	event(time.Since(c.started))
+	c.stepBegan = time.Now()
+	event(c.stepBegan.Sub(c.started))
 	if c.core.IDTimeHeardAt() != heardAt {
 		c.timeHeard = time.Now()
 	}
 	c.welcome.Store(c.core.Welcome())
-	later, finished, closed := c.later, c.finished, c.closed
-	c.later, c.finished, c.closed = nil, nil, nil
+	later, answered, finished, closed := c.later, c.answered, c.finished, c.closed
+	c.later, c.answered, c.finished, c.closed = nil, nil, nil, nil
 	c.mu.Unlock()
 	for _, do := range later {
 		do()
+	}
+	for _, a := range answered {
+		c.cfg.Observer.Answered(a)
 	}
 	for len(finished) > 0 { // calls that were made together are handed back together
 		n := 1

@@ -115,6 +115,11 @@ type Observer struct {
 	// that comes after its attempt has been answered, or given up, counts as pushed.
 	Invited  func(invitation *pb.Invitation, received time.Time)
 	Notified func(outcome *pb.Payment, received time.Time)
+
+	// OnlyBytes is for an observer that keeps messages as they were on the wire. Its attempts may then lack Request and
+	// Response, whose decoding costs more than all else that the client does. InvitedBytes is Invited for such an observer.
+	OnlyBytes    bool
+	InvitedBytes func(invitation []byte, received time.Time)
 }
 
 // An Attempt is one request, sent once to one server.
@@ -127,6 +132,8 @@ type Attempt struct {
 	Response *pb.Response
 	// Received is when the answer came, or was given up.
 	Received time.Time
+	// RequestBytes is Request as it was encoded, without its tag. ResponseBytes is nil if no answer came.
+	RequestBytes, ResponseBytes []byte
 	// Mark is the observer's own: Sending may set it for Answered to read.
 	Mark uint64
 }

@@ -254,6 +254,11 @@ func (c *Conn) receive(batch *serverBatch, received time.Time) error {
 			}}, client.later...)
 		}
 	})
+	if observer.InvitedBytes != nil {
+		for _, raw := range batch.invitations {
+			observer.InvitedBytes(raw, received)
+		}
+	}
 	if observer.Invited != nil {
 		for _, raw := range batch.invitations {
 			invitation := new(pb.Invitation)
@@ -282,7 +287,11 @@ func (c *Conn) answered(now clientcore.Time, r *reply, received time.Time) (firs
 	}
 	call, problem := state.Data.(*call), r.parsed.GetProblem()
 	if first && call.attempt != nil {
-		c.client.finish(call.attempt, r.message(), received)
+		call.attempt.ResponseBytes = r.raw
+		if call.attempt.Request != nil {
+			call.attempt.Response = r.message()
+		}
+		c.client.finish(call.attempt, received)
 	}
 	if problem == nil && !call.Ended() {
 		call.take(r)

@@ -84,7 +84,7 @@ func (p *reply) read() error {
 	}
 	response := new(pb.Response)
 	err := proto.Unmarshal(p.raw, response)
-	*p = reply{tag: response.Tag, payment: paymentFrom(response.GetPayment()), digest: response.GetPayment().GetDigest(), more: response.More, parsed: response}
+	*p = reply{tag: response.Tag, payment: paymentFrom(response.GetPayment()), digest: response.GetPayment().GetDigest(), more: response.More, raw: p.raw, parsed: response}
 	return err
 }
 

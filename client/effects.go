@@ -52,8 +52,10 @@ func (c effects) Send(s *clientcore.Stream, tag uint64, state *clientcore.Call) 
 	}
 	request, encoded := call.message()
 	if o := &c.cfg.Observer; call.raw || o.Sending != nil || o.Answered != nil {
-		body := cmp.Or(request, call.original()).Body
-		call.attempt = &Attempt{Server: conn.welcome.Server, Request: &pb.Request{Tag: tag, Body: body}, Sent: time.Now()}
+		call.attempt = &Attempt{Server: conn.welcome.Server, RequestBytes: encoded, Sent: c.stepBegan}
+		if call.raw || !o.OnlyBytes {
+			call.attempt.Request = &pb.Request{Tag: tag, Body: cmp.Or(request, call.original()).Body}
+		}
 		if o.Sending != nil {
 			o.Sending(call.attempt)
 		}
@@ -63,15 +65,15 @@ func (c effects) Send(s *clientcore.Stream, tag uint64, state *clientcore.Call) 
 
 func (c effects) Lost(_ *clientcore.Stream, state *clientcore.Call) {
 	if a := state.Data.(*call).attempt; a != nil {
-		c.finish(a, nil, time.Now())
+		c.finish(a, time.Now())
 	}
 }
 
 // finish completes an attempt, and has the observer told before the call's caller is.
-func (c *Client) finish(a *Attempt, response *pb.Response, received time.Time) {
-	a.Response, a.Received = response, received
-	if observe := c.cfg.Observer.Answered; observe != nil {
-		c.later = append(c.later, func() { observe(a) })
+func (c *Client) finish(a *Attempt, received time.Time) {
+	a.Received = received
+	if c.cfg.Observer.Answered != nil {
+		c.answered = append(c.answered, a)
 	}
 }
 

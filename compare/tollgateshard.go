@@ -100,7 +100,7 @@ func (t *shard) addGateway(ctx context.Context, y *yard) error {
 			return err
 		}
 		t.records = append(t.records, record)
-		config.Observer = record.Observer(&pb.Terminal{Member: uint32(member), Number: 1})
+		config.Observer = record.BytesObserver(&pb.Terminal{Member: uint32(member), Number: 1})
 	}
 	c, err := dial(ctx, y, t.cluster, identity.Gateway(domain.Terminal(domain.MemberID(member), 1)), config)
 	t.clients = append(t.clients, c)

@@ -18,6 +18,24 @@ func (w *Writer) Observer(self *pb.Terminal) client.Observer {
 	}
 }
 
+// BytesObserver is Observer for a client whose speed is measured. Nothing is decoded for it, so requests are recorded without their tags.
+func (w *Writer) BytesObserver(self *pb.Terminal) client.Observer {
+	caller := TerminalOf(self)
+	return client.Observer{
+		OnlyBytes: true,
+		Sending:   func(a *client.Attempt) { a.Mark = w.SentEncoded(a.Server, caller, a.RequestBytes) },
+		Answered: func(a *client.Attempt) {
+			if a.ResponseBytes == nil {
+				w.Answered(a.Mark, nil)
+			} else {
+				w.AnsweredEncoded(a.Mark, a.ResponseBytes)
+			}
+		},
+		InvitedBytes: func(invitation []byte, _ time.Time) { w.Encoded(KindInvitation, caller, invitation) },
+		Notified:     w.Observer(self).Notified,
+	}
+}
+
 // UntimedObserver is Observer for a client that may be frozen, so that a late answer is no fault of its door's.
 func (w *Writer) UntimedObserver(self *pb.Terminal) client.Observer {
 	observer := w.Observer(self)
