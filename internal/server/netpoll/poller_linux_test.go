@@ -53,8 +53,8 @@ func TestABusyPollerKeepsToItsInterval(t *testing.T) {
 	began := time.Now()
 	again.Wake()
 	time.Sleep(20 * interval)
-	// The runtime's signals end a few sleeps early, so the bound is loose. Without the poll interval there are thousands.
-	if n, most := passes.Load(), burstBeats*quietPasses+4*int64(time.Since(began)/interval); n > most {
+	// Without the beat there are thousands.
+	if n, most := passes.Load(), burstBeats*quietPasses+2*int64(time.Since(began)/interval); n > most {
 		t.Errorf("%d passes, want at most %d", n, most)
 	}
 }

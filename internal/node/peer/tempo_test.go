@@ -1,0 +1,59 @@
+package peer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/beat"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+func TestTheBeatSlowsEverywhereWhileMostLeadersQueue(t *testing.T) {
+	const ms, least = time.Millisecond, 2 * time.Millisecond
+	n := newNetwork(t)
+	for _, m := range n.meshes {
+		m.SetLeastBeat(least)
+	}
+	n.replicas[1].Lead(1)
+	n.replicas[4].Lead(1)
+	for _, c := range []struct {
+		when     string
+		queueing map[domain.MachineID]time.Duration
+		from, to time.Duration
+	}{
+		{"one leader and all followers queue", map[domain.MachineID]time.Duration{1: time.Second, 2: time.Second, 3: time.Second, 5: time.Second, 6: time.Second}, least, least},
+		{"both leaders queue", map[domain.MachineID]time.Duration{1: time.Second, 4: 4 * ms}, 6 * ms, 12 * ms},
+		{"both stand still", map[domain.MachineID]time.Duration{1: time.Second, 4: time.Second}, maxBeat, maxBeat},
+		{"they are idle", nil, least, least},
+	} {
+		for end := n.now + 5*queueingSpan; n.now < end; n.run(ms) {
+			for id, d := range c.queueing {
+				n.meshes[id].NoteQueueing(d)
+			}
+		}
+		for id, m := range n.meshes {
+			if got := m.Beat.Length(); got < c.from || got > c.to || got != n.meshes[1].Beat.Length() {
+				t.Errorf("when %s, machine %d has a beat of %v and machine 1 of %v", c.when, id, got, n.meshes[1].Beat.Length())
+			}
+		}
+	}
+}
+
+// A tick or a hurried call may come while the poller is half way through its terminals.
+func TestOnlyThePollerUsesUpABusyPathsStep(t *testing.T) {
+	n := newNetwork(t)
+	m := n.meshes[1]
+	m.SetLeastBeat(time.Millisecond)
+	for number := range uint64(beat.Burst + 1) {
+		n.send(number)
+	}
+	n.now += m.Beat.Length()
+	m.Flush()
+	n.arrive(n.take()...)
+	n.expect("0 1 2 3")
+	m.Hurry(4)
+	m.Send(4, &LinkQuery{Nonce: 5})
+	m.Work(func(Delivery) {})
+	n.arrive(n.take()...)
+	n.expect("4 5")
+}
