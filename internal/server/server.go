@@ -261,6 +261,7 @@ func (s *server) tickDoor(ctx context.Context) {
 		s.node.TickDoor()
 		s.door.Release()
 		lookout.Tick()
+		s.poller.Glance()
 	}
 }
 

@@ -151,8 +151,8 @@ func (r *Router) tendFeeds() (overdue []*feedWaiter) {
 	for i := range r.shards {
 		s := &r.shards[i]
 		switch wanted := now < f.until; {
-		case !r.led(domain.ShardID(i)):
-		case !wanted && s.feeds.subscription != unsubscribed:
+		case !wanted && s.feeds.subscription == unsubscribed, !r.led(domain.ShardID(i)):
+		case !wanted:
 			s.feeds.subscription = unsubscribed
 			r.mesh.SendToReplica(s.leader.Replica, &peer.Subscribe{End: true})
 		case s.feeds.subscription == reporting:

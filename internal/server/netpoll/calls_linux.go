@@ -48,6 +48,13 @@ func sleepOn(files []unix.PollFd, d time.Duration) {
 	_, _, _ = syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&files[0])), uintptr(len(files)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0) // if it is interrupted, the caller looks again
 }
 
+// anyReadable is also true if it cannot tell.
+func anyReadable(files []unix.PollFd) bool {
+	var noWait unix.Timespec
+	n, _, _ := syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&files[0])), uintptr(len(files)), uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
+	return n != 0
+}
+
 var (
 	reserving sync.Mutex
 	reserved  int

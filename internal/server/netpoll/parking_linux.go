@@ -21,6 +21,7 @@ type parking struct {
 	file   *os.File
 	raw    syscall.RawConn
 	events [4]unix.EpollEvent
+	spent  []unix.EpollEvent // names the files that are not armed
 }
 
 // quiet counts a wait.
@@ -40,7 +41,7 @@ func (n *Notifier) park(d time.Duration) bool {
 	if p == nil {
 		return false
 	}
-	for _, file := range n.files {
+	for _, file := range p.spent {
 		event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: file.Fd}
 		_, _, _ = syscall.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.fd), unix.EPOLL_CTL_MOD, uintptr(file.Fd), uintptr(unsafe.Pointer(&event)), 0, 0) // it is in the set
 	}
@@ -50,6 +51,7 @@ func (n *Notifier) park(d time.Duration) bool {
 		news = takeEvents(p.fd, p.events[:])
 		return len(news) > 0
 	})
+	p.spent = news
 	n.files[0].Revents = 0
 	for _, event := range news {
 		if event.Fd == n.files[0].Fd {
@@ -67,6 +69,7 @@ func newParking(files []unix.PollFd) *parking {
 	err = unix.SetNonblock(fd, true) // so that the runtime watches it
 	p := &parking{fd: int32(fd), file: os.NewFile(uintptr(fd), "epoll")}
 	for i := 0; err == nil && i < len(files); i++ {
+		p.spent = append(p.spent, unix.EpollEvent{Fd: files[i].Fd})
 		err = unix.EpollCtl(fd, unix.EPOLL_CTL_ADD, int(files[i].Fd), &unix.EpollEvent{})
 	}
 	if err == nil {

@@ -43,6 +43,7 @@ type Poller struct {
 	stopped bool
 	// collected is when the epoll sets were last emptied. Whatever they have now has come since.
 	collected time.Time
+	glancing  []unix.PollFd // Glance's copy of the sets
 
 	// Shares count only while the poller is behind: the last pass left untrusted connections unread.
 	behind bool
@@ -51,6 +52,7 @@ type Poller struct {
 	owed time.Duration
 
 	round    round
+	glanced  atomic.Bool // Glance has been called
 	behindAt atomic.Pointer[time.Time]
 }
 
@@ -98,6 +100,7 @@ func NewPoller() (*Poller, error) {
 		}
 		p.sets = append(p.sets, unix.PollFd{Fd: int32(set), Events: unix.POLLIN})
 	}
+	p.glancing = slices.Clone(p.sets)
 	notifier.files = append(notifier.files, p.sets...)
 	return p, nil
 }
@@ -130,6 +133,7 @@ func (t *Task) queue() {
 // calls hold before a pass reads and release after, so that answers can leave together.
 func (p *Poller) Run(ctx context.Context, hold, release func()) {
 	defer p.close()
+	defer context.AfterFunc(ctx, p.notifier.Notify)()
 	events := make([]unix.EpollEvent, 256)
 	var sending time.Duration // in the last pass
 	for ctx.Err() == nil {
@@ -141,7 +145,7 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 		}
 		tasks := p.collect(events)
 		if tasks == 0 {
-			p.notifier.Wait(maxSleep)
+			p.notifier.Wait(p.idleWait())
 			tasks = p.collect(events)
 		}
 		if tasks == 0 {
@@ -161,6 +165,25 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 		sending = time.Since(read)
 		p.notePass(now, read.Add(sending))
 	}
+}
+
+// An idle poller must look at its connections many times a second, or after a pause of the process it could not tell how old their bytes are.
+
+// Glance looks for it, so that it need not wake. A goroutine that wakes anyway may call it, and must then go on doing so.
+func (p *Poller) Glance() {
+	p.glanced.Store(true)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if now := time.Now(); !p.stopped && !anyReadable(p.glancing) {
+		p.collected = now
+	}
+}
+
+func (p *Poller) idleWait() time.Duration {
+	if p.glanced.Load() {
+		return time.Minute
+	}
+	return maxSleep
 }
 
 // collect queues the connections that have news, and returns how many tasks are due.

@@ -252,3 +252,31 @@ func TestAPollerThatCannotKeepUpTakesOnHandsAndLetsThemGo(t *testing.T) {
 		t.Errorf("%d ran at once", most.Load())
 	}
 }
+
+func TestAGlanceMakesOnlyLaterBytesYounger(t *testing.T) {
+	p, s := must(NewPoller()), connect(t)
+	defer p.close()
+	var unread time.Duration
+	must(0, p.Watch(s.Conn, Untrusted, func(task *Task) bool {
+		_, err := io.Copy(&s.got, s.Conn)
+		unread = task.Unread()
+		return err != ErrWouldBlock
+	}))
+	pass := func() {
+		p.collect(make([]unix.EpollEvent, 2))
+		p.runDue(Untrusted, time.Hour)
+	}
+	pass()
+	const pause = 20 * time.Millisecond
+	time.Sleep(pause)
+	lastEmpty := time.Now()
+	p.Glance()
+	s.far.Write([]byte{1})
+	s.awaitBytes()
+	time.Sleep(pause)
+	p.Glance()
+	pass()
+	if most := time.Since(lastEmpty); unread < pause || unread > most {
+		t.Errorf("it was unread for %v, want %v to %v", unread, pause, most)
+	}
+}

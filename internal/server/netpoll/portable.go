@@ -52,6 +52,9 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 // Behind is false, since no connection waits for a turn.
 func (p *Poller) Behind() bool { return false }
 
+// Glance does nothing, since no bytes lie unread.
+func (p *Poller) Glance() {}
+
 func newTask() *Task {
 	return &Task{NewBell()}
 }
