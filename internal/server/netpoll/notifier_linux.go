@@ -58,7 +58,7 @@ func (n *Notifier) Notify() {
 func (n *Notifier) Wait(d time.Duration) {
 	if d > 0 && n.state.CompareAndSwap(awake, asleep) {
 		if !n.quiet() || !n.park(d) {
-			sleepOn(n.files, d)
+			n.sleep(n.files, d)
 		}
 		if n.files[0].Revents != 0 {
 			n.count(unix.SYS_READ)

@@ -138,7 +138,7 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 	var sending time.Duration // in the last pass
 	for ctx.Err() == nil {
 		if early := p.untilPass(); early > 0 && !p.behind {
-			sleepOn(p.sets[:Trusted], early)
+			p.notifier.sleep(p.sets[:Trusted], early)
 			if p.sets[Prompt].Revents == 0 && p.untilPass() > 0 { // it was only the runtime's signal
 				continue
 			}
