@@ -56,3 +56,15 @@ The order of the story's two calls was suspected first. With it swapped, the id 
   The story is now told twice, with the same calls, and only the id that exists differs. Each call must get the same words, within 100 ms either way. It failed on 6 of 48 streams before, and on none of 64 now.
 
 If a story fails after a change, count its failures over many streams before and after. Do not look for a stream on which it passes.
+
+## A run of 77 minutes
+
+CI had grown from 23 minutes to 77, of the 90 that it may take.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| Each planted bug ran 32 seeds at once, and waited for all of them after the first had caught it | Eight at once, and none is waited for | 741 s, beside the other steps | 209 s, alone |
+| The rule of termination tried every choice of majorities, which is exponential in the shards | It starts from a lower bound, and so gives the same result | 97 s for seed 4000000000000004 | 4 s |
+| The race detector made one seed 15 times slower. Pebble then records stacks behind one lock, so a process's seeds slow each other too | Under the detector the simulator runs its short tests, and `lab/overload` those that repeat a scene | Over 8 minutes, and 617 s | |
+
+The last is a loss, if a small one: random seeds and the other scenes still run in CI, but no longer under the detector. Their goroutines take turns through channels, which orders every access, and `lab/overload` starts none.

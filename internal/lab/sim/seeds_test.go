@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"maps"
@@ -57,6 +58,8 @@ func TestSeeds(t *testing.T) {
 	var mu sync.Mutex
 	var workers sync.WaitGroup
 	next, failed, counts := first, 0, map[string]int{}
+	over, stop := context.WithCancel(t.Context())
+	defer stop()
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			mu.Lock()
@@ -73,14 +76,23 @@ func TestSeeds(t *testing.T) {
 				for what, n := range result.Counts {
 					counts[what] += n
 				}
-				if result.Err != nil && strings.HasPrefix(result.Err.Error(), *onlyRule) {
+				if result.Err != nil && strings.HasPrefix(result.Err.Error(), *onlyRule) && failed < *failures {
 					failed++
 					t.Errorf("seed %d: %v\nreplay: go test ./internal/lab/sim -run TestSeeds -seed %d", seed, result.Err, seed)
 				}
 			}
+			if failed == *failures { // the seeds that are still running can change nothing
+				stop()
+			}
 		})
 	}
-	workers.Wait()
+	go func() {
+		workers.Wait()
+		stop()
+	}()
+	<-over.Done()
+	mu.Lock()
+	defer mu.Unlock()
 	t.Logf("%d seeds from %d, of which %d failed", next-first, first, failed)
 	for _, what := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%12d  %s", counts[what], what)
@@ -110,13 +122,22 @@ func withTwin(first Result, seed uint64) (Result, uint64) {
 	return twin, seed
 }
 
+func replaysExactly(t *testing.T, seed uint64) {
+	t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		t.Parallel()
+		other := make(chan Result, 1)
+		go func() { other <- Run(seed, nil) }()
+		if once, again := Run(seed, nil), <-other; once.Digest != again.Digest {
+			t.Errorf("it gave packets %x and %x", once.Digest, again.Digest)
+		}
+	})
+}
+
 func TestASeedThatSealsReplaysExactly(t *testing.T) {
 	shorttest.Skip(t)
 	t.Parallel()
 	for seed := uint64(Sealing); seed < Sealing+*seedCount/12; seed++ {
-		if once, again := Run(seed, nil), Run(seed, nil); once.Digest != again.Digest {
-			t.Errorf("seed %d gave packets %x and then %x", seed, once.Digest, again.Digest)
-		}
+		replaysExactly(t, seed)
 	}
 }
 
@@ -124,10 +145,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 	shorttest.Skip(t)
 	t.Parallel()
 	for n := range *seedCount / 6 {
-		seed := *firstSeed + n + n%4/3*Sharing
-		if once, again := Run(seed, nil), Run(seed, nil); once.Digest != again.Digest {
-			t.Errorf("seed %d gave packets %x and then %x", seed, once.Digest, again.Digest)
-		}
+		replaysExactly(t, *firstSeed+n+n%4/3*Sharing)
 	}
 }
 

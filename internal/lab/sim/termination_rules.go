@@ -189,7 +189,12 @@ func (r *terminationRules) soundSince(groups [][]*server, chosen []*server) time
 			choose(groups[1:], chosen, majority, since)
 		}
 	}
-	choose(groups, nil, chosen, 0)
+	// No choice for all the groups is better than the best for one. Without that bound, the search can take minutes.
+	var bound time.Duration
+	for i := 1; i < len(groups); i++ {
+		bound = max(bound, r.soundSince(groups[i:i+1], chosen))
+	}
+	choose(groups, nil, chosen, bound)
 	return earliest
 }
 
