@@ -26,14 +26,13 @@ func (f *Folder) SetFront(front clusterfile.Front) error {
 	return f.publishAfter(f.reissue())
 }
 
-// MoveReplica has a shard's replica begin again on another server, and copy from the others.
-func (f *Folder) MoveReplica(shard domain.ShardID, from, to domain.MachineID) error {
-	return f.publishAfter(f.Config.MoveReplica(shard, from, to))
-}
-
-// MoveWitness has another server witness a shard, in place of one that does.
-func (f *Folder) MoveWitness(shard domain.ShardID, from, to domain.MachineID) error {
-	return f.publishAfter(f.Config.MoveWitness(shard, from, to))
+// Make moves replicas and witnesses. A replica begins again on its new server, and copies from the others.
+func (f *Folder) Make(moves ...clusterfile.Move) error {
+	next, err := f.Config.After(moves...)
+	if err == nil {
+		f.Config = next
+	}
+	return f.publishAfter(err)
 }
 
 // AddDoor makes the bundle of a new server that is only a door. With port 0 it takes the next that are free on its host.
@@ -58,9 +57,14 @@ func (f *Folder) add(on clusterfile.Host, port int, doorOnly bool) (domain.Machi
 	return id, f.noteRevoked(nil) // which gives the bundle its copy
 }
 
-// RemoveDoor has the other servers refuse one that is only a door, and it stop. Its certificate still vouches for its receipts.
-func (f *Folder) RemoveDoor(id domain.MachineID) error {
-	return f.publishAfter(f.Config.Remove(id))
+// Remove has the other servers refuse some that hold nothing, and those stop. Their certificates still vouch for their receipts.
+func (f *Folder) Remove(ids ...domain.MachineID) error {
+	for _, id := range ids {
+		if err := f.Config.Remove(id); err != nil {
+			return err
+		}
+	}
+	return f.Publish()
 }
 
 func (f *Folder) publishAfter(err error) error {
@@ -70,7 +74,7 @@ func (f *Folder) publishAfter(err error) error {
 	return f.Publish()
 }
 
-// bundled returns the servers that have bundles. A removed door's may have been deleted.
+// bundled returns the servers that have bundles. A removed one's may have been deleted.
 func (f *Folder) bundled() (servers []clusterfile.Server) {
 	for _, s := range f.Config.Servers {
 		if _, err := os.Stat(f.Bundle(s.ID)); err == nil || !s.Removed {

@@ -57,9 +57,6 @@ func (c *Config) checkServers() error {
 		if int(s.ID) != i+1 {
 			return fmt.Errorf("entry %d of the servers has id %d: number the servers 1, 2, 3... in order", i+1, s.ID)
 		}
-		if s.Removed && !s.DoorOnly {
-			return fmt.Errorf("server %d is marked as removed, which only a door can be: move what it holds, and leave it listed", s.ID)
-		}
 	}
 	return nil
 }

@@ -38,27 +38,25 @@ func (c *Config) Move(id domain.MachineID, to Host, port int) error {
 	})
 }
 
-// MoveReplica has a shard's replica begin again on another server, in an empty folder.
-func (c *Config) MoveReplica(shard domain.ShardID, from, to domain.MachineID) error {
-	return c.edit(func(c *Config) error {
-		i := slices.IndexFunc(c.Replicas, func(r Replica) bool { return r.Shard == shard && r.Machine == from })
-		switch {
-		case i < 0:
-			return fmt.Errorf("server %d has no replica of shard %d: see tollgate status", from, shard)
-		case to == from:
-			return fmt.Errorf("the replica is on server %d already", to)
-		case len(c.MachinesOf(shard)) == 1:
-			return fmt.Errorf("shard %d has no other replica to copy from: move the whole server, with its data folder", shard)
-		}
-		r := &c.Replicas[i]
-		r.Machine = to
-		r.Data = ""
-		r.Moves++
-		if moves := c.movesOf(shard); moves > 1 { // an earlier one may have left the usual folder there, with another replica's label
-			r.Data = fmt.Sprintf("shard-%d-move-%d", shard, moves)
-		}
-		return nil
-	})
+// moveReplica has a shard's replica begin again on another server, in an empty folder.
+func (c *Config) moveReplica(shard domain.ShardID, from, to domain.MachineID) error {
+	i := slices.IndexFunc(c.Replicas, func(r Replica) bool { return r.Shard == shard && r.Machine == from })
+	switch {
+	case i < 0:
+		return fmt.Errorf("server %d has no replica of shard %d: see tollgate status", from, shard)
+	case to == from:
+		return fmt.Errorf("the replica is on server %d already", to)
+	case len(c.MachinesOf(shard)) == 1:
+		return fmt.Errorf("shard %d has no other replica to copy from: move the whole server, with its data folder", shard)
+	}
+	r := &c.Replicas[i]
+	r.Machine = to
+	r.Data = ""
+	r.Moves++
+	if moves := c.movesOf(shard); moves > 1 { // an earlier one may have left the usual folder there, with another replica's label
+		r.Data = fmt.Sprintf("shard-%d-move-%d", shard, moves)
+	}
+	return nil
 }
 
 // movesOf counts the moves of a shard's replicas.
@@ -71,21 +69,19 @@ func (c *Config) movesOf(shard domain.ShardID) (moves uint32) {
 	return moves
 }
 
-// MoveWitness has another server witness a shard, in place of one that does.
-func (c *Config) MoveWitness(shard domain.ShardID, from, to domain.MachineID) error {
-	return c.edit(func(c *Config) error {
-		if int(shard) >= c.Shards() {
-			return fmt.Errorf("there is no shard %d: the last is %d", shard, c.Shards()-1)
-		}
-		switch witnesses := c.Topology().Witnesses(shard); {
-		case !slices.Contains(witnesses, from):
-			return fmt.Errorf("server %d is no witness of shard %d, whose witnesses are %v", from, shard, witnesses)
-		case to == from:
-			return fmt.Errorf("the witness is on server %d already", to)
-		}
-		c.WitnessMoves = append(c.WitnessMoves, WitnessMove{shard, from, to})
-		return nil
-	})
+// moveWitness has another server witness a shard, in place of one that does.
+func (c *Config) moveWitness(shard domain.ShardID, from, to domain.MachineID) error {
+	if int(shard) >= c.Shards() {
+		return fmt.Errorf("there is no shard %d: the last is %d", shard, c.Shards()-1)
+	}
+	switch witnesses := c.Topology().Witnesses(shard); {
+	case !slices.Contains(witnesses, from):
+		return fmt.Errorf("server %d is no witness of shard %d, whose witnesses are %v", from, shard, witnesses)
+	case to == from:
+		return fmt.Errorf("the witness is on server %d already", to)
+	}
+	c.WitnessMoves = append(c.WitnessMoves, WitnessMove{shard, from, to})
+	return nil
 }
 
 // Add adds a server that holds nothing yet, or only a door. With port 0 it takes the first ports that are free on its host.
@@ -115,16 +111,21 @@ func (c *Config) freePort(name string) (free int) {
 	return cmp.Or(free, DefaultPort)
 }
 
-// Remove removes a server that is only a door. Its number is not used again.
+// Holds reports whether a server has a replica or a witness.
+func (c *Config) Holds(id domain.MachineID) bool {
+	return len(c.ReplicasOn(id))+len(c.Topology().Witnessed(id)) > 0
+}
+
+// Remove removes a server that holds nothing. Its number is not used again.
 func (c *Config) Remove(id domain.MachineID) error {
 	return c.edit(func(c *Config) error {
 		if err := c.Known(id); err != nil {
 			return err
 		}
-		if !c.Server(id).DoorOnly {
-			return fmt.Errorf("server %d is not only a door, so it cannot be removed: to replace its machine, use tollgate move", id)
+		if c.Holds(id) {
+			return fmt.Errorf("server %d still has a replica or a witness", id)
 		}
-		c.Servers[id-1] = Server{ID: id, DoorOnly: true, Removed: true}
+		c.Servers[id-1] = Server{ID: id, DoorOnly: c.Server(id).DoorOnly, Removed: true}
 		return nil
 	})
 }

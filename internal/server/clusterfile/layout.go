@@ -80,7 +80,7 @@ func New(layout Layout) (*Config, error) {
 		return nil, err
 	}
 	c := &Config{ID: newID(), Pace: DefaultPace, Limits: domain.DefaultLimits(), Archive: defaultArchive()}
-	groups := make([][]domain.MachineID, cmp.Or(layout.Machines/layout.Replicas, layout.Shards))
+	groups := make([]Machines, cmp.Or(layout.Machines/layout.Replicas, layout.Shards))
 	for i := range groups {
 		for range layout.Replicas {
 			groups[i] = append(groups[i], c.place(layout, layout.Hosts, groups[i]))
@@ -95,7 +95,7 @@ func New(layout Layout) (*Config, error) {
 			}
 			c.Replicas = append(c.Replicas, r)
 		}
-		c.witness(shard, c.witnessesFor(groups, group))
+		c.witness(shard, c.firstApart(slices.Concat(groups[group+1:], groups[:group]), groups[group]))
 	}
 	c.placeDoors(layout)
 	if !slices.ContainsFunc(layout.Hosts, Host.remote) {
@@ -149,7 +149,8 @@ func (c *Config) like(id domain.MachineID) Server {
 	if c.Known(id) == nil {
 		return c.Server(id)
 	}
-	s := Server{ID: id, Data: c.Servers[0].Data, SyncMarker: c.Servers[0].SyncMarker}
+	first := c.Present()[0]
+	s := Server{ID: id, Data: first.Data, SyncMarker: first.SyncMarker}
 	if filepath.IsAbs(s.Data) {
 		s.Data = filepath.Join(filepath.Dir(s.Data), strconv.Itoa(int(id)))
 	}
@@ -177,7 +178,7 @@ func (c *Config) complete(layout Layout) Layout {
 
 func hostsOf(servers []Server) (hosts []Host) {
 	for _, s := range servers {
-		if h := (Host{host(s.Peer), s.Site}); !slices.Contains(hosts, h) {
+		if h := s.place(); !slices.Contains(hosts, h) {
 			hosts = append(hosts, h)
 		}
 	}
@@ -199,24 +200,27 @@ func (l Layout) dataOf(id domain.MachineID, otherwise string) string {
 
 func (h Host) remote() bool { return h.Name != "localhost" && !net.ParseIP(h.Name).IsLoopback() }
 
+// crowding counts the servers of a group that share a host's site, and then those on the host itself.
+func (c *Config) crowding(h Host, group []domain.MachineID) []int {
+	var onSite, onHost int
+	for _, id := range group {
+		if s := c.Server(id); host(s.Peer) == h.Name {
+			onHost++
+			onSite++
+		} else if h.Site != "" && s.Site == h.Site {
+			onSite++
+		}
+	}
+	return []int{onSite, onHost}
+}
+
 // place adds a server, on the host that shares least with the rest of its group.
 func (c *Config) place(layout Layout, hosts []Host, group []domain.MachineID) domain.MachineID {
 	running := map[string]int{}
 	for _, s := range c.Servers {
 		running[host(s.Peer)]++
 	}
-	crowding := func(h Host) []int {
-		var onSite, onHost int
-		for _, id := range group {
-			if s := c.Server(id); host(s.Peer) == h.Name {
-				onHost++
-				onSite++
-			} else if h.Site != "" && s.Site == h.Site {
-				onSite++
-			}
-		}
-		return []int{onSite, onHost, running[h.Name]}
-	}
+	crowding := func(h Host) []int { return append(c.crowding(h, group), running[h.Name]) }
 	h := slices.MinFunc(hosts, func(a, b Host) int { return slices.Compare(crowding(a), crowding(b)) })
 
 	s := Server{ID: domain.MachineID(len(c.Servers) + 1), Site: h.Site, SyncMarker: layout.SyncMarker}

@@ -65,13 +65,13 @@ func TestShardsSitOnTriosThatSpanTheSitesAndAreWitnessedByAnother(t *testing.T) 
 func TestAFileKeepsItsShortFormUntilAReplicaMoves(t *testing.T) {
 	c := onHosts(t, 3, 3, 9)
 	must(c.Add(Host{Name: "door"}, 0, true))
-	if err := c.MoveWitness(0, 4, 7); err != nil {
+	if err := move(c, 0, 4, 7); err != nil {
 		t.Fatal(err)
 	}
 	if text := saved(t, c); !strings.Contains(text, "\nservers:") || strings.Contains(text, "replicas:") {
 		t.Errorf("with a door, it is:\n%s", text)
 	}
-	if err := c.MoveReplica(0, 1, 4); err != nil {
+	if err := move(c, 0, 1, 4); err != nil {
 		t.Fatal(err)
 	}
 	saved(t, c)
@@ -83,14 +83,14 @@ func TestAFileKeepsItsShortFormUntilAReplicaMoves(t *testing.T) {
 func TestAMovedReplicaNeverGetsAFolderThatWasLeftBehind(t *testing.T) {
 	c := shared(2, 9)
 	used := map[string]bool{"1 " + c.DataOf(1): true, "2 " + c.DataOf(2): true}
-	for _, move := range [][2]domain.MachineID{{1, 7}, {2, 1}, {7, 2}, {1, 7}, {2, 1}} {
-		if err := c.MoveReplica(0, move[0], move[1]); err != nil {
+	for _, hop := range [][2]domain.MachineID{{1, 7}, {2, 1}, {7, 2}, {1, 7}, {2, 1}} {
+		if err := move(c, 0, hop[0], hop[1]); err != nil {
 			t.Fatal(err)
 		}
 		saved(t, c)
-		place := fmt.Sprint(move[1], " ", c.DataOf(c.Topology().ReplicaOn(move[1], 0)))
+		place := fmt.Sprint(hop[1], " ", c.DataOf(c.Topology().ReplicaOn(hop[1], 0)))
 		if used[place] {
-			t.Errorf("the move %v gives server and folder %s again", move, place)
+			t.Errorf("the move %v gives server and folder %s again", hop, place)
 		}
 		used[place] = true
 	}
@@ -114,7 +114,7 @@ func TestBrokenLayoutsSayWhatToDo(t *testing.T) {
 		{"0: [4, 5, 6]", "0: [4, 5]", "gives 2 servers to shard 0"},
 		{"{id: 2, shard", "{id: 3, shard", "in order"},
 		{"shard: 0, machine: 2", "shard: 0, machine: 2, data: 's3://bucket'", "URL"},
-		{"door_only: true", "removed: true", "only a door can be"},
+		{"site: s0", "removed: true", "on machine 1, which is not listed"},
 		{"replicas:", "servers: [{id: 9}]\nreplicas:", "both servers and replicas"},
 	} {
 		_, err := parse([]byte(strings.Replace(text, test[0], test[1], 1)))
@@ -134,8 +134,8 @@ func TestARunningServerFollowsEditsButNeverGoesBack(t *testing.T) {
 	for name, edit := range map[string]func() error{
 		"add":     func() error { _, err := c.Add(Host{Name: "db0"}, 0, false); return err },
 		"remove":  func() error { return c.Remove(10) },
-		"replica": func() error { return c.MoveReplica(0, 1, 7) },
-		"witness": func() error { return c.MoveWitness(0, 4, 8) },
+		"replica": func() error { return move(c, 0, 1, 7) },
+		"witness": func() error { return move(c, 0, 4, 8) },
 	} {
 		before := c.clone()
 		if err := edit(); err != nil {

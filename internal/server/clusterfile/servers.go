@@ -16,7 +16,7 @@ type Server struct {
 	Site string           `yaml:"site,omitempty"`
 	// A server that is DoorOnly holds no replica and no witness, and its certificate says so.
 	DoorOnly bool `yaml:"door_only,omitempty"`
-	// A door that is Removed has only its number left, and is refused.
+	// A server that is Removed has only its number left, and is refused.
 	Removed bool `yaml:"removed,omitempty"`
 
 	Door    string `yaml:"door,omitempty"`    // host:port for terminals and operators
@@ -83,7 +83,7 @@ func (c *Config) Present() []Server {
 
 // Holders returns the servers that may hold replicas and witnesses: all that are not only doors.
 func (c *Config) Holders() []Server {
-	return where(c.Servers, func(s Server) bool { return !s.DoorOnly })
+	return where(c.Present(), func(s Server) bool { return !s.DoorOnly })
 }
 
 // ReplicasOn returns a server's replicas.
@@ -150,6 +150,8 @@ func where[T any](items []T, wanted func(T) bool) (some []T) {
 
 // site takes a host with no site for a site of its own.
 func (s Server) site() string { return cmp.Or(s.Site, host(s.Peer)) }
+
+func (s Server) place() Host { return Host{host(s.Peer), s.Site} }
 
 // Hosts returns the hosts in the server's addresses.
 func (s Server) Hosts() []string { return []string{host(s.Door), host(s.Peer), host(s.Monitor)} }

@@ -47,13 +47,12 @@ func (c *Config) checkWitnesses() error {
 	return nil
 }
 
-// witnessesFor returns the first group of servers after one that shares no host with it or, failing that, the next.
-func (c *Config) witnessesFor(groups [][]domain.MachineID, own int) []domain.MachineID {
-	others := slices.Concat(groups[own+1:], groups[:own])
+// firstApart returns the first of the other groups that shares no host with one or, failing that, the first of all.
+func (c *Config) firstApart(others []Machines, own Machines) Machines {
 	if len(others) == 0 {
 		return nil
 	}
-	apart := slices.IndexFunc(others, func(other []domain.MachineID) bool { return !c.shareAHost(groups[own], other) })
+	apart := slices.IndexFunc(others, func(other Machines) bool { return !c.shareAHost(own, other) })
 	return others[max(apart, 0)]
 }
 

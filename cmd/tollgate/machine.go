@@ -1,0 +1,157 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
+	"github.com/tollgate-clearing/tollgate/internal/ops/rearrange"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+)
+
+func machineCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "machine", Short: "Add servers, spread the shards over them, or remove them, while the cluster runs"}
+	cmd.AddCommand(addMachineCommand(), spreadCommand(), removeMachineCommand())
+	return cmd
+}
+
+func addMachineCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add HOST[=SITE]",
+		Short: "Add a door, or a server to move replicas and witnesses to",
+		Long: `Make the bundle of a new server, and list it in every other. It holds nothing until "tollgate machine spread" or "tollgate move" gives it something.
+
+With --door-only it never does, and its certificate lets it do only what a door does. Terminals then keep to
+such doors. A door is still trusted to say who its callers are: whoever has its key can act as any terminal.`,
+		Example: "  tollgate machine add door3=north --door-only\n  tollgate machine add db7=east",
+		Args:    cobra.ExactArgs(1),
+	}
+	change := authorityFlags(cmd)
+	doorOnly := cmd.Flags().Bool("door-only", false, "it is to be only a door")
+	port := cmd.Flags().Int("port", 0, "the first of its three ports (default: the next on its host)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return change(func(folder *provision.Folder) error {
+			add := folder.AddServer
+			if *doorOnly {
+				add = folder.AddDoor
+			}
+			id, err := add(clusterfile.ParseHost(args[0]), *port)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), `Server %d is added, at %s. Next:
+  1. Copy %s to its host and run "tollgate server" there. Do not format.
+  2. Copy %s to every other server's bundle. They need no restart.
+`, id, folder.Config.Server(id).Door, folder.Bundle(id), clusterfile.FileName)
+			return nil
+		})
+	}
+	return cmd
+}
+
+func spreadCommand() *cobra.Command {
+	return spreading(&cobra.Command{
+		Use:   "spread",
+		Short: "Share the shards evenly among the servers, after adding some",
+		Long: `Move replicas and witnesses until every group of servers has as many shards, while payments go on. A group has
+a server for each of a shard's replicas, in different sites, so add three at a time.
+
+It prints its plan, and works in rounds. Each changes cluster.yaml, which must then reach every server's bundle,
+and waits until every shard is whole again. If it is cut short, run it again.`,
+		Example: "  tollgate machine spread --plan\n  tollgate machine spread --copy ./push-cluster-file",
+		Args:    cobra.NoArgs,
+	})
+}
+
+func removeMachineCommand() *cobra.Command {
+	return spreading(&cobra.Command{
+		Use:   "remove SERVER...",
+		Short: "Move what some servers hold to the others, and remove them",
+		Long: `Move the servers' replicas and witnesses away, as "tollgate machine spread" does, and remove them from every bundle.
+They may be down. The others then refuse them, and their numbers are not used again.
+
+Their receipts stay good. If a key is out of your hands, also run "tollgate authority revoke-server".`,
+		Example: "  tollgate machine remove 9\n  tollgate machine remove 4 5 6 --copy ./push-cluster-file",
+		Args:    cobra.MinimumNArgs(1),
+	})
+}
+
+// spreading has a command spread the shards over all but the servers that it names, and then remove those.
+func spreading(cmd *cobra.Command) *cobra.Command {
+	dir := folderFlag(cmd)
+	as := cmd.Flags().String("as", "0.1", "an `operator` who is enrolled in --dir")
+	onlyPlan := cmd.Flags().Bool("plan", false, "print the moves, and change nothing")
+	copier := cmd.Flags().String("copy", "", "a shell `command` that copies cluster.yaml to every server's bundle (default: wait for you to)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		folder, err := provision.Open(*dir)
+		if err != nil {
+			return err
+		}
+		s := &rearrange.Spread{Dir: *dir, Out: cmd.OutOrStdout(), Copy: copyBy(cmd, *copier)}
+		s.Config = folder.Config
+		for _, arg := range args {
+			id, err := parseServerID(arg)
+			if err == nil {
+				err = folder.Config.Known(id)
+			}
+			if err != nil {
+				return err
+			}
+			if !slices.Contains(s.Leaving, id) {
+				s.Leaving = append(s.Leaving, id)
+			}
+		}
+		if len(args) == 0 || slices.ContainsFunc(s.Leaving, folder.Config.Holds) {
+			s.Servers, err = serversOf(folder, *as)
+			if err != nil {
+				return err
+			}
+			rounds, err := s.Plan(cmd.Context())
+			if err == nil && !*onlyPlan {
+				err = s.Run(cmd.Context(), rounds)
+			}
+			if err != nil {
+				return err
+			}
+			warnOfWeakSpot(cmd, s.Config)
+		} else if *onlyPlan {
+			fmt.Fprintln(s.Out, "Nothing needs to move.")
+		}
+		if len(args) == 0 || *onlyPlan {
+			return nil
+		}
+		return removeLeaving(cmd.Context(), s)
+	}
+	return cmd
+}
+
+func copyBy(cmd *cobra.Command, line string) func(context.Context) error {
+	return func(ctx context.Context) error {
+		if line == "" {
+			return nil
+		}
+		shell := exec.CommandContext(ctx, "sh", "-c", line)
+		shell.Stdout, shell.Stderr = cmd.ErrOrStderr(), cmd.ErrOrStderr()
+		if err := shell.Run(); err != nil {
+			return fmt.Errorf("the folder has been changed, but --copy failed (%v): copy %s yourself, or mend that and run this again", err, clusterfile.FileName)
+		}
+		return nil
+	}
+}
+
+func removeLeaving(ctx context.Context, s *rearrange.Spread) error {
+	if err := s.Change(ctx, func(folder *provision.Folder) error { return folder.Remove(s.Leaving...) }); err != nil {
+		return err
+	}
+	for _, id := range s.Leaving {
+		fmt.Fprintf(s.Out, "Server %d is removed. ", id)
+	}
+	fmt.Fprintf(s.Out, `Next:
+  Copy %s to every bundle, unless --copy has. A removed server sends its terminals elsewhere and stops. The others need no restart.
+`, clusterfile.FileName)
+	return nil
+}

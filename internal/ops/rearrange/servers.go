@@ -1,0 +1,162 @@
+// Package rearrange moves replicas and witnesses between the servers of a running cluster, never faster than their shards can bear.
+package rearrange
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+)
+
+// Servers are those of a cluster file, as an operator reaches them.
+type Servers struct {
+	Config   *clusterfile.Config
+	Operator *tls.Config
+}
+
+// askWithin bounds each call.
+const askWithin = 5 * time.Second
+
+func (s Servers) ask(ctx context.Context, id domain.MachineID, call func(context.Context, *client.Server) error) error {
+	server, err := client.OpenServer(s.Config.Server(id).Door, client.Config{TLS: s.Operator})
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	defer cancel()
+	return call(ctx, server)
+}
+
+// A survey has what each server said of itself, by its number.
+type survey struct {
+	config  *clusterfile.Config
+	answers []answer
+}
+
+type answer struct {
+	client.ServerState
+	err error
+}
+
+func (s Servers) survey(ctx context.Context) survey {
+	answers := make([]answer, len(s.Config.Servers)+1)
+	var all sync.WaitGroup
+	for _, server := range s.Config.Present() {
+		a := &answers[server.ID]
+		all.Go(func() {
+			a.err = s.ask(ctx, server.ID, func(ctx context.Context, asked *client.Server) (err error) {
+				a.ServerState, err = asked.Describe(ctx)
+				return err
+			})
+		})
+	}
+	all.Wait()
+	return survey{s.Config, answers}
+}
+
+// inService returns the state of a replica, and fails unless its shard can count on it.
+func (v survey) inService(r clusterfile.Replica) (client.ServerState, error) {
+	a := v.answers[r.Machine]
+	states := a.ByReplica()
+	i := slices.IndexFunc(states, func(state client.ServerState) bool { return state.Shard == uint32(r.Shard) })
+	switch {
+	case a.err != nil:
+		return client.ServerState{}, fmt.Errorf("server %d: %w", r.Machine, a.err)
+	case i >= 0 && (states[i].Leader == 0 || states[i].Role != "leader" && states[i].Role != "follower"):
+		return client.ServerState{}, fmt.Errorf("server %d: its replica of shard %d is not in service (%s)", r.Machine, r.Shard, states[i].Role)
+	// Otherwise: it is moved away and back; no server has read that; it counts, though it is about to begin on an empty folder.
+	case i < 0 || states[i].Metrics["replica_moves"] != int64(r.Moves):
+		return client.ServerState{}, fmt.Errorf("server %d: it has yet to follow a move of its replica: give it the newest %s", r.Machine, clusterfile.FileName)
+	}
+	return states[i], nil
+}
+
+// leaderWithout returns the server that leads a shard, and fails unless most of its replicas are in service, not counting one server's.
+func (v survey) leaderWithout(shard domain.ShardID, gone domain.MachineID) (leader domain.MachineID, _ error) {
+	inService := 0
+	var failures error
+	for _, r := range v.config.Replicas {
+		if r.Shard != shard || r.Machine == gone {
+			continue
+		}
+		state, err := v.inService(r)
+		failures = errors.Join(failures, err)
+		if err == nil {
+			inService++
+			leader = domain.MachineID(state.Leader)
+		}
+	}
+	if inService <= len(v.config.MachinesOf(shard))/2 {
+		return 0, fmt.Errorf("most of shard %d's replicas must stay in service meanwhile: %w", shard, failures)
+	}
+	return leader, nil
+}
+
+// Prepare fails unless each shard can do without what moves, and the servers that are to have it are up. A replica that is to move stops leading.
+// Otherwise: a second replica is moved before the first has caught up; the shard has one copy, and stops.
+func (s Servers) Prepare(ctx context.Context, moves ...clusterfile.Move) error {
+	v := s.survey(ctx)
+	for _, m := range moves {
+		if err := v.answers[m.To].err; err != nil {
+			return fmt.Errorf("start the server that is to have it: server %d: %w", m.To, err)
+		}
+		leader, err := v.leaderWithout(m.Shard, m.From)
+		if leader == m.From {
+			err = s.ask(ctx, leader, func(ctx context.Context, asked *client.Server) error {
+				return asked.Shard(uint32(m.Shard)).HandOver(ctx, 0)
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// settled says what keeps the cluster from being whole, and as its file has it. Doors, and servers that are leaving, may be down.
+func (v survey) settled(leaving []domain.MachineID) error {
+	var excused, behind []domain.MachineID
+	for _, server := range v.config.Present() {
+		switch a := v.answers[server.ID]; {
+		case a.err != nil && (server.DoorOnly || slices.Contains(leaving, server.ID)):
+			excused = append(excused, server.ID)
+		case a.err != nil:
+			return fmt.Errorf("server %d does not answer: start it, or remove it", server.ID)
+		case a.Metrics["layout_edition"] < v.config.Edition():
+			behind = append(behind, server.ID)
+		case a.Metrics["layout_edition"] > v.config.Edition():
+			return fmt.Errorf("server %d has a newer %s than this folder: use the folder that made it", server.ID, clusterfile.FileName)
+		}
+	}
+	if behind != nil {
+		return fmt.Errorf("servers %v have yet to follow %s: copy it to their bundles", behind, clusterfile.FileName)
+	}
+	topology := v.config.Topology()
+	for _, r := range v.config.Replicas {
+		state, err := v.inService(r)
+		if err != nil && !slices.Contains(leaving, r.Machine) {
+			return err
+		}
+		down := slices.DeleteFunc(slices.Clone(topology.Witnesses(r.Shard)), func(id domain.MachineID) bool { return !slices.Contains(excused, id) })
+		if state.Metrics["witnesses_missing"] > int64(len(down)) {
+			return fmt.Errorf("a witness of shard %d is not in service", r.Shard)
+		}
+	}
+	return nil
+}
+
+// sound reports whether a server answers, with all its replicas in service.
+func (v survey) sound(id domain.MachineID) bool {
+	return v.answers[id].err == nil && !slices.ContainsFunc(v.config.ReplicasOn(id), func(r clusterfile.Replica) bool {
+		_, err := v.inService(r)
+		return err != nil
+	})
+}
