@@ -91,10 +91,15 @@ func (m *Machine) noteAdmission() {
 			latest = k
 		}
 	}
-	if len(m.Replicas()) > 0 {
+	if m.holdsAShard() {
 		m.admission.admitsAll.Store(latest.admitsAll)
 		m.admission.informed.Store(true)
 	}
+}
+
+// holdsAShard leaves out an unborn one, which may know nothing, or be far behind its parent.
+func (m *Machine) holdsAShard() bool {
+	return slices.ContainsFunc(m.Replicas(), func(r *Replica) bool { return !r.Unborn() })
 }
 
 // followAdmission tells other doors that there is news or, on a machine with no replica, asks for it.
@@ -102,7 +107,7 @@ func (m *Machine) followAdmission() {
 	a, now := &m.admission, m.Clock.Now()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if len(m.Replicas()) > 0 {
+	if m.holdsAShard() {
 		m.Mesh.SetAdmission(a.edition())
 		return
 	}
@@ -176,7 +181,7 @@ func (m *Machine) learnAdmission(from domain.MachineID, r *peer.AdmissionReport)
 	}
 	a.taken += uint64(len(r.Revoked))
 	a.askAt = 0
-	if !r.More && len(m.Replicas()) == 0 {
+	if !r.More && !m.holdsAShard() {
 		a.heard = r.Admission
 		a.admitsAll.Store(!r.KeepsOut)
 	}

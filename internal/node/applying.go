@@ -16,7 +16,7 @@ type state struct{ *Replica }
 func (n state) Load(disk rows.HaltingDisk) {
 	n.cuts.drop(func(*cut) bool { return true })
 	n.mustApply("this replica's data", shard.VersionOf(disk))
-	n.Shard = shard.Load(n.ShardID, n.Machine.Topology, disk)
+	n.loadShard(disk)
 	n.deposits = leader.NewDeposits(n.Shard, &n.Machine.Limits)
 	n.Port.Raise(n.Shard.Version)
 	n.Machine.recallIDTime(n.Shard.Catalogue.IDClock, n.Shard.Now.Wall)
@@ -26,6 +26,9 @@ func (n state) Load(disk rows.HaltingDisk) {
 }
 
 func (n state) Apply(data []byte) {
+	if n.Shard.Unborn() && n.applyUnborn(data) {
+		return
+	}
 	var entry *shard.Entry
 	if n.leader != nil {
 		entry = n.leader.Oldest()
@@ -37,7 +40,7 @@ func (n state) Apply(data []byte) {
 	if raises {
 		n.raise(entry.Version)
 	}
-	if entry.Cut > n.Shard.Cut {
+	if entry.Cut > n.Shard.Cut && !n.Shard.Unborn() {
 		n.keepCut(entry.Cut)
 	}
 	diverged, keptOut := n.Shard.Diverged, n.Shard.Catalogue.KeepsOut
@@ -54,6 +57,9 @@ func (n state) Apply(data []byte) {
 		n.Raft.SaveSoon()
 	}
 	n.publishRecovery()
+	if entry.Split != nil && n.noteSplit(entry) {
+		return
+	}
 	if n.leader != nil {
 		n.leader.Applied(results)
 	} else {
@@ -99,7 +105,7 @@ func (n state) revoke(terminals []domain.TerminalID) {
 // publishRecovery lets other goroutines read it. An empty disk knows of no restore, and so admits nobody from before one.
 func (n state) publishRecovery() {
 	k := &n.Shard.Catalogue
-	now := recovery{life: k.Lives.Current(), activated: len(k.Lives) > 0 && !k.AwaitsActivation, admitsAll: len(k.Lives) > 0 && !k.KeepsOut}
+	now := recovery{unborn: n.Shard.Unborn(), life: k.Lives.Current(), activated: len(k.Lives) > 0 && !k.AwaitsActivation, admitsAll: len(k.Lives) > 0 && !k.KeepsOut}
 	if now == *n.recovery.Load() {
 		return
 	}
@@ -109,8 +115,20 @@ func (n state) publishRecovery() {
 	n.Machine.noteAdmission()
 }
 
-func (n state) Checkpoint(w rows.Writer) { n.Shard.Checkpoint(w) }
-func (n state) Pending() int             { return n.Shard.Pending() }
+func (n state) Checkpoint(w rows.Writer) {
+	if seeding := n.growth.seeding; seeding != nil {
+		seeding.Checkpoint(w)
+	} else {
+		n.Shard.Checkpoint(w)
+	}
+}
+
+func (n state) Pending() int {
+	if seeding := n.growth.seeding; seeding != nil {
+		return seeding.Pending()
+	}
+	return n.Shard.Pending()
+}
 
 func (n state) Activated() domain.Generation {
 	if k := &n.Shard.Catalogue; !k.AwaitsActivation {
@@ -120,14 +138,20 @@ func (n state) Activated() domain.Generation {
 }
 
 func (n state) Lead(term uint64) {
+	n.growth.term = term
+	defer n.Port.Lead(term)
+	if n.Shard.Unborn() {
+		return
+	}
 	n.leading.Store(true) // first, so that whoever arrives is either in the table for it, or announced to it
 	n.leader = leader.New(leader.Config{Clock: n.Machine.Clock, Suspended: n.Suspended, OtherClocks: n.Raft.OtherClocks, OtherClocksAtMost: n.Raft.OtherClocksAtMost, Network: n.Port,
 		Newest: n.Machine.Release.Newest, Limits: n.Machine.Limits, Beat: n.Port.Beat, NoteQueueing: n.Port.NoteQueueing, Threads: n.Threads, Tally: &n.tally, Deposits: n.deposits, Trace: n.Trace, Log: n.Log,
-		Presence: &n.Machine.presence}, n.Shard, term)
-	n.Port.Lead(term)
+		Growth: n.Port, Presence: &n.Machine.presence}, n.Shard, term)
 }
 
 func (n state) Follow() {
+	n.growth.term = 0
+	n.growth.copier = nil
 	n.leader = nil
 	n.leading.Store(false)
 	n.subscribers = subscribers{}

@@ -57,6 +57,8 @@ func (m *Machine) receiveFromReplica(from domain.ReplicaID, message peer.Message
 		m.Bar(message.Terminal)
 	case *peer.RevocationReport:
 		m.hear(from, message)
+	case *peer.Divided:
+		m.Router.Resync(from)
 	case *peer.Resync:
 		m.Announcer.Retell(m.Topology.MachineOf(from))
 		m.Router.Resync(from)

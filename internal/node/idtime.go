@@ -1,11 +1,12 @@
 package node
 
 import (
-	"time"
+"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/codec"
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/shard"
+"github.com/tollgate-clearing/tollgate/internal/base/codec"
+"github.com/tollgate-clearing/tollgate/internal/base/domain"
+"github.com/tollgate-clearing/tollgate/internal/shard"
+"github.com/tollgate-clearing/tollgate/internal/node/birth"
 )
 
 // A loggedIDTime is the id clock in an entry, and that entry's date.
@@ -25,7 +26,7 @@ func (n *Machine) recallIDTime(time domain.IDTime, wall domain.WallTime) {
 // recallLastIDTime looks at the end of the log, which is applied only once there is a leader.
 func (n *Replica) recallLastIDTime() {
 	var last shard.Entry
-	if data := n.Raft.LastUnapplied(); data != nil && codec.Decode(data, &last) == nil {
+	if data := n.Raft.LastUnapplied(); data != nil && !birth.IsSeed(data) && codec.Decode(data, &last) == nil {
 		n.Machine.recallIDTime(last.IDClock, last.Wall)
 	}
 }

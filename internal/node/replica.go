@@ -1,23 +1,24 @@
 package node
 
 import (
-	"cmp"
-	"fmt"
-	"log/slog"
-	"slices"
-	"sync/atomic"
-	"time"
+"cmp"
+"fmt"
+"log/slog"
+"slices"
+"sync/atomic"
+"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/version"
-	"github.com/tollgate-clearing/tollgate/internal/node/history"
-	"github.com/tollgate-clearing/tollgate/internal/node/leader"
-	"github.com/tollgate-clearing/tollgate/internal/node/peer"
-	"github.com/tollgate-clearing/tollgate/internal/node/replica"
-	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
-	"github.com/tollgate-clearing/tollgate/internal/node/store"
-	"github.com/tollgate-clearing/tollgate/internal/node/trace"
-	"github.com/tollgate-clearing/tollgate/internal/shard"
+"github.com/tollgate-clearing/tollgate/internal/base/domain"
+"github.com/tollgate-clearing/tollgate/internal/base/version"
+"github.com/tollgate-clearing/tollgate/internal/node/history"
+"github.com/tollgate-clearing/tollgate/internal/node/leader"
+"github.com/tollgate-clearing/tollgate/internal/node/peer"
+"github.com/tollgate-clearing/tollgate/internal/node/replica"
+"github.com/tollgate-clearing/tollgate/internal/node/shipper"
+"github.com/tollgate-clearing/tollgate/internal/node/store"
+"github.com/tollgate-clearing/tollgate/internal/node/trace"
+"github.com/tollgate-clearing/tollgate/internal/shard"
+"github.com/tollgate-clearing/tollgate/internal/node/birth"
 )
 
 // ReplicaConfig is what a replica needs beside its machine.
@@ -89,12 +90,14 @@ type Replica struct {
 	encoded       []byte
 	entries       shard.EntryReader
 	subscribers   subscribers
+	growth        growth
 }
 
 // A recovery is how far a shard has come since it was last restored.
 type recovery struct {
 	life                 domain.Generation
 	activated, admitsAll bool
+	unborn               bool
 }
 
 // OpenReplica loads a replica from its data folder, and has it join the machine, which may be running. One that has stopped must be closed first.
@@ -113,12 +116,13 @@ func (m *Machine) OpenReplica(cfg ReplicaConfig) (*Replica, error) {
 		n.raftLog.Store(s.Log)
 		s.Log.Writer = writer{n.Port, n}
 		n.History = history.New(history.Config{Shard: n.ShardID, Topology: m.Topology, Store: s, Clock: m.Clock, Network: n.Port, Log: n.Log,
-			Others: n.others, Place: n.placeAfterLeader, Wake: n.Wake, Archive: n.Archive, Keep: n.Keep})
+			Others: n.others, Parents: m.Topology.ParentsReplicas(n.ShardID), Place: n.placeAfterLeader, Wake: n.Wake, Archive: n.Archive, Keep: n.Keep})
 		n.shipper = n.newShipper()
 		state{n}.Load(s.State)
 		n.Raft = replica.Start(replica.Config{Self: n.ID, Replicas: replicas, MachineOf: m.Topology.MachineOf, Neighbours: len(m.Topology.ReplicasOn(m.Self)), Witnesses: m.Topology.FoundingWitnesses(n.ShardID),
 			Store: s, SyncMarker: n.SyncMarker, Machine: state{n}, History: n.History, Network: network{n.Port, n},
-			Clock: m.Clock, Suspended: n.Suspended, Rand: random, Log: n.Log, KeepEntries: n.KeepEntries, LogBytes: n.LogBytes, Unshipped: n.unshipped, EnoughPending: n.EnoughPending, Observe: n.Observe})
+			Clock: m.Clock, Suspended: n.Suspended, Rand: random, Log: n.Log, KeepEntries: n.KeepEntries, LogBytes: n.LogBytes, Unshipped: n.unshipped, Uncopied: n.uncopied, EnoughPending: n.EnoughPending, Observe: n.Observe})
+		n.growth.donor = birth.NewDonor(n.birthConfig())
 		n.recallLastIDTime()
 	})
 	if err != nil {
@@ -207,6 +211,9 @@ func (n *Replica) work() time.Duration {
 	if w := n.Machine.Witness; w != nil {
 		w.NoteHost(n.ShardID, n.Raft.Life())
 	}
+	if n.tendGrowth() {
+		wait = 0
+	}
 	written := n.History.Work(n.Shard, n.Raft.NeedsNoSnapshot())
 	if n.leader != nil {
 		n.leader.Seal(written)
@@ -281,7 +288,7 @@ func (n *Replica) receiveFromReplica(from domain.ReplicaID, message peer.Message
 	case *peer.CopiesMended:
 		n.History.NoteCopiesMended(m)
 	default:
-		if !n.History.ReceiveCopy(from, m) && !n.Raft.Receive(from, m) && n.leader != nil {
+		if !n.History.ReceiveCopy(from, m) && !n.receiveFromKin(from, m) && !n.Raft.Receive(from, m) && n.leader != nil {
 			n.leader.ReceiveFromLeader(from, m)
 		}
 	}
@@ -289,7 +296,7 @@ func (n *Replica) receiveFromReplica(from domain.ReplicaID, message peer.Message
 
 // askHistory passes a read on until the replica has caught up. Before that its rows may be of a history that the shard has given up.
 func (n *Replica) askHistory(door domain.MachineID, m *peer.HistoryAsk) {
-	if n.Raft.Sound() {
+	if n.Raft.Sound() && !n.Shard.Unborn() {
 		n.History.Ask(door, m)
 		return
 	}

@@ -1,14 +1,15 @@
 package node
 
 import (
-	"fmt"
-	"maps"
-	"slices"
-	"sync"
+"fmt"
+"maps"
+"slices"
+"sync"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/call"
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+"github.com/tollgate-clearing/tollgate/internal/base/call"
+"github.com/tollgate-clearing/tollgate/internal/base/domain"
+"github.com/tollgate-clearing/tollgate/internal/node/peer"
+"github.com/tollgate-clearing/tollgate/internal/node/birth"
 )
 
 // A shard judges the calls that it is sent. But some of an operator's calls go to
@@ -72,7 +73,7 @@ func (q *Inquiry) heardFrom(id domain.ReplicaID) bool {
 func (q *Inquiry) Verdict() Verdict {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	verdict, topology := TooFew, q.machine.Topology
+	verdict, topology, allHeard := TooFew, q.machine.Topology.Fixed(), true
 	for id := range domain.ShardID(topology.Shards()) {
 		replicas := topology.Replicas(id)
 		heard := 0
@@ -90,12 +91,16 @@ func (q *Inquiry) Verdict() Verdict {
 				sound++
 			}
 		}
+		allHeard = allHeard && heard == len(replicas)
 		switch {
-		case sound > len(replicas)/2 || len(q.reports) == topology.ReplicaCount():
+		case sound > len(replicas)/2:
 			verdict = Cleared
 		case heard > len(replicas)/2:
 			verdict = max(verdict, Probably)
 		}
+	}
+	if allHeard {
+		return Cleared
 	}
 	return verdict
 }
@@ -139,7 +144,7 @@ type query struct {
 // receiveQuery belongs to the replica's side, as does all that follows.
 func (n *Replica) receiveQuery(from domain.MachineID, m *peer.RevocationQuery) {
 	if l := &n.logged; len(l.queries) < maxQueries {
-		l.queries = append(l.queries, query{*m, from, n.store.Log.End().Index, n.Raft.Sound()})
+		l.queries = append(l.queries, query{*m, from, n.store.Log.End().Index, n.Raft.Sound() && !n.Shard.Unborn()})
 	}
 }
 
@@ -180,7 +185,7 @@ func (n *Replica) readRevocations() {
 	}
 	for _, e := range entries {
 		l.read = domain.Position{Term: e.GetTerm(), Index: e.GetIndex()}
-		if len(e.Data) == 0 {
+		if len(e.Data) == 0 || birth.IsSeed(e.Data) {
 			continue
 		}
 		for _, c := range n.decode(e.Data).Calls {

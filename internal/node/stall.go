@@ -16,7 +16,7 @@ type stallWatch struct {
 func (n *Replica) watchForStall() {
 	// While a deadline or a lease runs, a leader logs the time. Every replica can see whether it does.
 	_, timerRuns := n.Shard.NextDue()
-	waiting := timerRuns || n.leader != nil && n.leader.HasWork()
+	waiting := timerRuns && !n.Shard.Unborn() || n.leader != nil && n.leader.HasWork()
 	if waiting != n.stall.waiting {
 		n.stall = stallWatch{waiting, n.Machine.Clock.Now()}
 	}

@@ -156,6 +156,8 @@ func (s *Shard) carryOut(c call.Call) Result {
 		return Result{Answer: &domain.Done{}}
 	case call.ServerAct, *call.Upgrade: // the leader has raised the entry's version
 		return Result{Answer: &domain.Done{}}
+	case *call.Split: // only recorded, since the leader does the rest
+		return Result{Answer: &domain.Done{}}
 	case *call.Cut:
 		if s.Cut != r.Number { // the leader has put it in the entry, unless there was a higher one
 			return Result{Answer: domain.Refuse(domain.Busy, "cut %d has been overtaken by cut %d: take another", r.Number, s.Cut)}

@@ -61,6 +61,7 @@ var Requests = codec.NewUnion[Request](
 	&ClosePeriod{}, &GetSettlement{},
 	&SetGuard{}, &FindReadable{},
 	&GetRefunded{}, &SetDailyLimit{}, &GetRequirement{}, &SetRequirement{}, &ListHolds{},
+	&Split{},
 )
 
 // Answers codes any answer.

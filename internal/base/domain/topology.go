@@ -108,6 +108,20 @@ func (t *Topology) ListedShards() int { return len(t.places.Load().replicas) }
 // Born reports whether a shard owns anything yet.
 func (t *Topology) Born(shard ShardID) bool { return int(shard) < t.Shards() }
 
+// ParentsReplicas returns those of the shard that one is split from, or none for a founder.
+func (t *Topology) ParentsReplicas(of ShardID) []ReplicaID {
+	if s := t.Sharding(); int(of) >= s.Founded {
+		return t.Replicas(s.ParentOf(of))
+	}
+	return nil
+}
+
+// IsChild reports whether a replica is of a shard that is split from another.
+func (t *Topology) IsChild(id ReplicaID, of ShardID) bool {
+	s, shard := t.Sharding(), t.ShardOf(id)
+	return int(shard) >= s.Founded && s.ParentOf(shard) == of
+}
+
 // ReplicaCount returns the number of replicas of all listed shards.
 func (t *Topology) ReplicaCount() int { return len(t.places.Load().shardOf) }
 

@@ -31,8 +31,8 @@ func (h *History) beginCopy(g shard.Seal) {
 
 // turnToDonor asks the present donor for the rest of a file, unless all have failed.
 func (h *History) turnToDonor(c *copying) {
-	if m := &h.mender; c.donors < len(h.Others) {
-		m.receiver.Begin(h.Clock.Now(), h.Others[m.donor], peer.Item{Segment: c.Number, Hash: c.Hash}, placeAt(c.written))
+	if m := &h.mender; c.donors < len(h.mender.donors) {
+		m.receiver.Begin(h.Clock.Now(), h.mender.donors[m.donor], peer.Item{Segment: c.Number, Hash: c.Hash}, placeAt(c.written))
 		h.askDonor()
 	}
 }
@@ -41,19 +41,19 @@ func (h *History) askDonor() {
 	h.mender.receiver.Sharers = h.Network.CopyFrom
 	wanted := h.mender.receiver.Ask(h.Clock.Now())
 	if wanted != nil {
-		h.Network.SendToReplica(h.Others[h.mender.donor], wanted)
+		h.Network.SendToReplica(h.mender.donors[h.mender.donor], wanted)
 	}
 }
 
 func (h *History) nextDonor(c *copying) {
-	h.mender.donor = (h.mender.donor + 1) % len(h.Others)
+	h.mender.donor = (h.mender.donor + 1) % len(h.mender.donors)
 	c.donors++
 	h.turnToDonor(c)
 }
 
 func (h *History) continueCopy(now time.Duration) {
 	c, receiver := h.mender.copying, &h.mender.receiver
-	if c.donors >= len(h.Others) {
+	if c.donors >= len(h.mender.donors) {
 		h.copyFromArchive(c)
 		return
 	}
@@ -72,7 +72,7 @@ func (h *History) continueCopy(now time.Duration) {
 func (h *History) ReceiveCopy(from domain.ReplicaID, message peer.Message) bool {
 	switch m := message.(type) {
 	case *peer.BurstWanted:
-		if m.Item.IsSegment() && slices.Contains(h.Others, from) {
+		if m.Item.IsSegment() && (slices.Contains(h.Others, from) || h.Topology.IsChild(from, h.Shard)) {
 			h.donor.Answer(from, m, h.Files.source(m.Item))
 			return true
 		}
@@ -106,7 +106,7 @@ func (h *History) writeBurst(c *copying, burst copier.Burst) {
 	}, func() {
 		switch {
 		case errors.Is(err, segment.ErrDamaged):
-			h.Log.Warn("a copy of a segment did not verify", "segment", c.Number, "from", h.Others[donor], "error", err)
+			h.Log.Warn("a copy of a segment did not verify", "segment", c.Number, "from", h.mender.donors[donor], "error", err)
 			delete(m.partial, c.Seal)
 			m.copying = &copying{Seal: c.Seal, donors: c.donors} // any other has written nothing yet
 			m.lastCopied = c.Number

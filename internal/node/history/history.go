@@ -31,8 +31,8 @@ type Config struct {
 	Clock    domain.Clock
 	Network  Network
 	Log      *slog.Logger
-	// Others are the shard's other replicas.
-	Others []domain.ReplicaID
+	// Others are the shard's other replicas, and Parents those of the shard that it is split from.
+	Others, Parents []domain.ReplicaID
 	// Place returns how many of the shard's replicas come before this one, counting round from its leader.
 	Place func() int
 	// Archive is nil if there is none.
@@ -106,9 +106,12 @@ func (h *History) Work(s *shard.Shard, caughtUp bool) shard.Sealing {
 	if caughtUp {
 		h.checkInherited(&s.Catalogue)
 	}
+	h.mender.unborn = s.Unborn()
 	h.mend(&s.Catalogue)
-	h.offerMended()
-	h.startTidying(&s.Catalogue)
+	if !s.Unborn() { // the archive is still its parent's to mend
+		h.offerMended()
+		h.startTidying(&s.Catalogue)
+	}
 	h.startReclaiming()
 	return h.startSealing(&s.Catalogue)
 }
@@ -126,12 +129,18 @@ func (h *History) start(job func()) {
 
 // Close stops the jobs, and waits for them.
 func (h *History) Close() {
-	h.state.stopped.Store(true)
+	h.state.stopped.Store(true) // first, so that no job reports its ending as a failure
 	h.Files.stopped.Store(true)
 	h.archiver.stop()
+	h.Stop()
+	h.Files.Close()
+}
+
+// Stop waits for the jobs, so that none touches the rows until the next Load.
+func (h *History) Stop() {
+	h.state.stopped.Store(true)
 	h.Store.Scheduler.Yield(func() bool { return h.running.Load() == 0 })
 	h.jobs.Wait()
-	h.Files.Close()
 }
 
 // catalogue lists at least the segments that are sealed in a view.

@@ -1,15 +1,16 @@
 package history
 
 import (
-	"fmt"
-	"slices"
-	"sync"
-	"time"
+"fmt"
+"slices"
+"sync"
+"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/codec"
-	"github.com/tollgate-clearing/tollgate/internal/node/copier"
-	"github.com/tollgate-clearing/tollgate/internal/node/store"
-	"github.com/tollgate-clearing/tollgate/internal/shard"
+"github.com/tollgate-clearing/tollgate/internal/base/codec"
+"github.com/tollgate-clearing/tollgate/internal/node/copier"
+"github.com/tollgate-clearing/tollgate/internal/node/store"
+"github.com/tollgate-clearing/tollgate/internal/shard"
+"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
 const (
@@ -52,7 +53,9 @@ type mender struct {
 	// Copies and scrubs each go round, so that a segment which nobody has holds up no other.
 	lastCopied, lastScrubbed uint64
 	scrubAt                  time.Duration
-	donor                    int // an index into Others, which is kept while it serves
+	donors                   []domain.ReplicaID // the shard's other replicas, and its parent's
+	unborn                   bool               // so a file that it lacks has yet to be copied
+	donor                    int                // an index into donors, which is kept while it serves
 	copied                   int64
 	// swept means that no copy has left part of a file behind, as one does if its segment is archived meanwhile.
 	swept bool
@@ -62,6 +65,7 @@ type mender struct {
 }
 
 func (h *History) prepareMending() {
+	h.mender.donors = slices.Concat(h.Others, h.Parents)
 	h.mender.conditions = map[shard.Seal]condition{}
 	h.mender.partial = map[shard.Seal]int64{}
 	h.mender.failed = map[shard.Seal]bool{}
@@ -257,7 +261,7 @@ func (h *History) examine(list []shard.Seal, hoped condition) {
 				m.note(g, lacking)
 				m.partial[g] = partial[i]
 			}
-			if errs[i] != nil && slices.Contains(m.own, g) {
+			if errs[i] != nil && slices.Contains(m.own, g) && !m.unborn {
 				h.Log.Error("a segment of history is missing or damaged; copying it again", "segment", g.Number, "error", errs[i])
 			}
 		}
@@ -278,7 +282,7 @@ func (h *History) runJob(work, then func()) {
 }
 
 func (m *mender) healthProblems() (problems []string) {
-	if n := m.count(m.own, lacking); n > 0 {
+	if n := m.count(m.own, lacking); n > 0 && !m.unborn {
 		problems = append(problems, fmt.Sprintf("%d of its segments of history are missing or damaged, and it is copying them from other replicas: "+
 			"empty no other disk of its shard until it has", n))
 	}

@@ -50,6 +50,9 @@ func (l *Leader) receiveAsk(door domain.MachineID, m *peer.Ask) {
 	a.reached = l.tracer.message
 	a.arrived = domain.LeaseTime(l.moment + l.offset)
 	a.Timer = timers.Timer{Due: a.arrived.Add(m.Hold), Arrival: l.arrivals}
+	if l.splitting.dividedAt != 0 && l.misrouted(a) {
+		return
+	}
 	if problem := l.shard.Barred(a.call); problem != nil {
 		l.reply(a, problem)
 		return
@@ -91,6 +94,8 @@ func (l *Leader) receiveAsk(door domain.MachineID, m *peer.Ask) {
 		l.receivePut(a, r)
 	case *call.Upgrade:
 		l.receiveUpgrade(a, r)
+	case *call.Split:
+		l.receiveSplit(a, r)
 	default:
 		l.enqueueWithDeposit(a, call.Other)
 	}
@@ -198,6 +203,11 @@ func (l *Leader) takeResult(a *ask, result shard.Result) {
 		l.heardFrom(keyOf(a, r.Resource, r.Ticket), a.door)
 	case *call.Await:
 		l.heardFrom(keyOf(a, r.Resource, r.Ticket), a.door)
+	case *call.Split:
+		if _, recorded := result.Answer.(*domain.Done); recorded {
+			l.pauseForSplit(a)
+			return
+		}
 	case *call.SetBudget:
 		l.queue.ForgiveDebts(l.Clock.Now())
 	case *call.ClosePeriod:

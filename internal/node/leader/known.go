@@ -98,7 +98,7 @@ func (l *Leader) answerLookup(from domain.ReplicaID, m *peer.AccountLookup) {
 	if l.checkCredit(m.Account, m.Currency) != domain.OK {
 		return
 	}
-	found := &peer.AccountFound{AccountLookup: *m, Block: l.hasBlock(m.Account, m.Currency), Cut: l.shard.Cut, Clock: l.shard.Catalogue.IDClock, Closings: l.shard.Closings(l.shard.Self)}
+	found := &peer.AccountFound{AccountLookup: *m, Block: l.hasBlock(m.Account, m.Currency), Cut: l.shard.Cut, Clock: l.shard.Catalogue.IDClock, Closings: l.shard.Closings(l.shard.Self), Splits: l.splits()}
 	if found.Block {
 		found.Except = l.known.newer[fact{blockOf(m.Account), l.shard.Self, m.Currency, true}]
 	}
@@ -136,6 +136,9 @@ func (l *Leader) hasBlock(around domain.AccountID, currency domain.Currency) boo
 }
 
 func (l *Leader) receiveAccountFound(from domain.ShardID, m *peer.AccountFound) {
+	if m.Splits > l.splits() { // its block lacks accounts that this shard takes to be there
+		return
+	}
 	if m.Closings < l.shard.Closings(from) { // a Closing has overtaken it
 		return
 	}

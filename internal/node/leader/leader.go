@@ -63,6 +63,12 @@ type Network interface {
 	Lacking(version.Number) []domain.MachineID
 }
 
+// Growth is what the mesh knows of splits.
+type Growth interface {
+	Growth() peer.Growth
+	Unaware(of domain.ShardID) []domain.MachineID
+}
+
 // Config is what outlasts a term.
 type Config struct {
 	Clock domain.Clock
@@ -73,6 +79,7 @@ type Config struct {
 	OtherClocks, OtherClocksAtMost func([]domain.WallTime) []domain.WallTime
 	Network                        Network
 	Presence                       *presence.Table // the machine's
+	Growth                         Growth          // may be nil if no shard splits
 	Limits                         domain.Limits
 	// Newest is the release's newest version, at which a new cluster starts.
 	Newest version.Number
@@ -141,7 +148,8 @@ type Leader struct {
 	tracer   tracer
 	calendar calendar
 
-	outlook outlook
+	outlook   outlook
+	splitting splitting
 	// moment is the Clock as the present message or entry was taken up. Reading it at each step would cost a tenth of a payment.
 	moment time.Duration
 
@@ -214,6 +222,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 	l.tracer = tracer{message: cfg.Clock.Now()}
 	l.initVoters()
 	l.initLinks()
+	l.initSplits()
 	for waiter := range s.Leases.Waiters() {
 		l.waiters[waiter] = lastHeard{}
 	}
@@ -250,6 +259,9 @@ func (l *Leader) Receive(from domain.MachineID, message peer.Message) {
 
 // ReceiveFromLeader takes a message from another shard's leader.
 func (l *Leader) ReceiveFromLeader(from domain.ReplicaID, message peer.Message) {
+	if !l.shard.Topology.Born(l.shard.Topology.ShardOf(from)) {
+		return
+	}
 	l.moment = l.Clock.Now()
 	switch m := message.(type) {
 	case *peer.Link:
@@ -270,6 +282,9 @@ func (l *Leader) Lost(from domain.MachineID) { l.Network.Send(from, &peer.Resync
 
 // Due returns how long it is until Propose has an entry, at most tickEvery.
 func (l *Leader) Due() time.Duration {
+	if l.paused() {
+		return l.splitDue()
+	}
 	now := l.now()
 	wanted := tickEvery
 	queued := l.queue.Wait(l.Clock.Now())
@@ -284,7 +299,7 @@ func (l *Leader) Due() time.Duration {
 		return 0
 	case len(l.inFlight) < l.pace.overdueInFlight() && timing && due <= l.shard.Now.Lease:
 		return 0
-	case l.urgent || l.Network.Version() > l.version:
+	case l.urgent || l.Network.Version() > l.version || l.behindOnSplits():
 		wanted = 0
 	case len(l.inFlight) > 0 && timing: // a deadline need not wait for a slow round to end
 		wanted = min(wanted, max(due, l.stamped.Add(tickEvery)).Sub(now))
@@ -352,6 +367,9 @@ func (l *Leader) Propose() *shard.Entry {
 	if l.Due() > 0 {
 		return nil
 	}
+	if l.splitting.phase == awaitingChild {
+		return l.proposeSplit()
+	}
 	r := new(round)
 	*r = l.next
 	l.next = round{entry: shard.Entry{Cut: l.next.entry.Cut}}
@@ -367,6 +385,7 @@ func (l *Leader) Propose() *shard.Entry {
 	r.appliedBefore = l.pace.applying
 	l.handover = false
 	r.entry.Lease = l.stamped
+	l.logSplits(&r.entry)
 	l.date(&r.entry)
 	r.entry.CutOff = l.silence.cutOff
 	r.entry.Acks = l.takeAcks()
@@ -445,6 +464,9 @@ func (l *Leader) Applied(results []shard.Result) {
 	}
 	l.inFlight[0] = nil
 	l.inFlight = l.inFlight[1:]
+	if r.entry.Split != nil {
+		l.cloneLinks()
+	}
 	due, timing := l.shard.NextDue()
 	l.pace.noteApplied(r, l.now(), timing && due <= l.shard.Now.Lease)
 	l.noteRound()

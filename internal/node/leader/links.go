@@ -28,7 +28,8 @@ const (
 
 // linkState is this term's progress on the two links with another shard.
 type linkState struct {
-	peer peer.Leader // that the cursors below are about
+	peer   peer.Leader // that the cursors below are about
+	splits int         // that the other shard is known to have applied
 
 	// Outgoing. Invariant (durability): trimmed <= ackLogged <= acked <= sent <= last,
 	// where trimmed and last are the outbox's. So "committed" is told, and a message is
@@ -66,10 +67,14 @@ type query struct {
 func (l *Leader) initLinks() {
 	l.links = make([]linkState, l.shard.Topology.Shards())
 	for i := range l.links {
-		other, ends := domain.ShardID(i), l.shard.Ends
-		trimmed := ends.Trimmed(other)
-		l.links[i] = linkState{sent: trimmed, acked: trimmed, ackLogged: trimmed, logged: ends.Applied(other), loggedSum: ends.AppliedSum(other)}
+		l.links[i] = l.newLink(domain.ShardID(i))
 	}
+}
+
+func (l *Leader) newLink(other domain.ShardID) linkState {
+	ends := l.shard.Ends
+	trimmed := ends.Trimmed(other)
+	return linkState{sent: trimmed, acked: trimmed, ackLogged: trimmed, logged: ends.Applied(other), loggedSum: ends.AppliedSum(other)}
 }
 
 func (l *Leader) acknowledged(shard domain.ShardID) uint64 { return l.links[shard].acked }
@@ -91,7 +96,7 @@ func (l *Leader) comeAfter(cut uint64, clock domain.IDTime) {
 
 func (l *Leader) receiveLink(from domain.ShardID, m *peer.Link) {
 	k := &l.links[from]
-	if k.broken != "" || l.linksRest() {
+	if k.broken != "" || l.linksRest() || !l.hearsOut(from, m.Splits) {
 		return
 	}
 	l.comeAfter(m.Cut, m.Clock)
@@ -223,7 +228,7 @@ func (l *Leader) tendLinks(now domain.LeaseTime) {
 			k.rewind()
 		}
 
-		m := peer.Link{Cut: l.shard.Cut, Clock: l.shard.Catalogue.IDClock, Applied: l.shard.Ends.Applied(to), First: k.sent + 1}
+		m := peer.Link{Splits: l.splits(), Cut: l.shard.Cut, Clock: l.shard.Catalogue.IDClock, Applied: l.shard.Ends.Applied(to), First: k.sent + 1}
 		last := k.sent
 		for end := min(l.shard.Ends.Last(to), k.acked+window); last < end && k.sentBytes < windowBytes; {
 			last++

@@ -29,6 +29,7 @@ var Messages = codec.NewUnion[Message](
 	&CopiesQuery{}, &CopiesSeen{}, &CopiesMended{},
 	&Revoked{}, &AdmissionQuery{}, &AdmissionReport{},
 	&WitnessRequest{}, &WitnessAnswer{}, &WitnessRejoin{}, &WitnessRejoinAnswer{},
+	&CopyWanted{}, &Seed{}, &Applied{}, &CopyReport{}, &Divided{},
 	&Probe{},
 )
 

@@ -198,6 +198,7 @@ func (m *Mesh) measure(now, elapsed time.Duration) (news bool) {
 	news = admission != m.own.Admission
 	m.own.Admission = admission
 	m.own.ListedShards = m.topology.ListedShards()
+	m.topology.Grow(m.own.Growth.Shards) // the word may have come before the file
 	m.own.Reach, m.own.AlsoHears = m.measureReach(now)
 	m.own.Queueing = m.tempo.measure(m.own.Queueing, elapsed)
 	m.own.Witnessing = m.Witnessing.read(now)

@@ -89,6 +89,8 @@ type Config struct {
 	KeepEntries uint64
 	// Unshipped, if set, says after which index the log should be kept for the backups.
 	Unshipped func() (after uint64, kept bool)
+	// Uncopied does the same for an unborn shard.
+	Uncopied func() (after uint64, kept bool)
 	// LogBytes bounds the log, even while a replica that is catching up holds it back.
 	LogBytes int64
 	// EnoughPending is the weight of changes that calls for an early checkpoint, if not the usual.

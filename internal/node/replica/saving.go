@@ -93,6 +93,11 @@ func (r *Replica) compactLog(durable uint64) {
 			through = min(through, index)
 		}
 	}
+	if r.Uncopied != nil {
+		if index, kept := r.Uncopied(); kept && index >= bound {
+			through = min(through, index)
+		}
+	}
 	if r.Unshipped != nil {
 		if index, kept := r.Unshipped(); kept && index >= log.Tail(applied, r.LogBytes/unshippedShare) {
 			through = min(through, index)
