@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/cutpart"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -24,10 +25,13 @@ const (
 	chunkSize = 2 << 20
 )
 
-func (s *server) DescribeCut(number uint64) *pb.Cut {
+func (s *server) DescribeCut(number uint64, shards int) *pb.Cut {
 	config := s.current()
-	cut := &pb.Cut{Number: number, Cluster: s.keeper.Cluster(), Origin: config.Origin()}
+	cut := &pb.Cut{Number: number, Cluster: s.keeper.Cluster(), Origin: config.Origin(), Founded: uint32(s.topology.Sharding().Founded)}
 	for _, r := range config.Replicas {
+		if int(r.Shard) >= shards { // it was unborn
+			break
+		}
 		cut.Servers = append(cut.Servers, &pb.CutHolder{Shard: uint32(r.Shard), Server: uint32(r.Machine), Address: config.Server(r.Machine).Door})
 	}
 	return cut
@@ -67,7 +71,7 @@ func (s *server) ReleaseCut(_ context.Context, in *pb.ReleaseCutRequest) (*pb.Do
 }
 
 func (v *pacedView) part() cutpart.Part {
-	return cutpart.Part{Shard: v.of.Shard, Topology: v.of.server.topology, Disk: v, Lender: v.Segments, Sources: v.Sources, Pause: v.pause}
+	return cutpart.Part{Shard: v.of.Shard, Topology: shard.LineageOf(v).In(v.of.server.topology), Disk: v, Lender: v.Segments, Sources: v.Sources, Pause: v.pause}
 }
 
 // readCut runs read on the caller's goroutine, once the replica has the cut.

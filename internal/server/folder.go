@@ -85,8 +85,17 @@ func (s *server) mark(dir, name string, on bool) {
 	}
 }
 
+// formatIfUnborn gives a shard that tollgate grow has listed its empty beginning. If it has been born after all, the
+// folder counts as a lost disk. Even if all its replicas were formatted so, no parent would seed it, and it would never serve.
+func (h *hosted) formatIfUnborn(disk store.Options) error {
+	if _, err := store.ReadLabel(disk.Dir); h.server.topology.Born(h.Shard) || !errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return store.Format(disk, nil)
+}
+
 // Format creates a server's replicas of new, empty shards. Nothing but Format
-// and Restore ever creates a shard.
+// and Restore ever creates a shard that serves.
 func Format(o Options) error {
 	b, err := openBundle(o)
 	if err != nil {

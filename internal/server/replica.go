@@ -155,6 +155,9 @@ func (h *hosted) runOnce(ctx context.Context) (closed chan struct{}, _ error) {
 func (h *hosted) openAndWork(ctx context.Context, disk store.Options) error {
 	s, report := h.server, disk.Failed
 	disk.Failed = func(err error) { report(explainStop(err)) }
+	if err := h.formatIfUnborn(disk); err != nil {
+		return err
+	}
 	marker, err := s.openMarkerOf(h.Replica)
 	if err != nil {
 		return err
@@ -246,7 +249,7 @@ func (h *hosted) work(r *run) (wait time.Duration, err error) {
 // explainStop adds nothing for a full disk or the wrong release: emptying the disk would be the wrong remedy.
 func explainStop(err error) error {
 	_, wrongRelease := errors.AsType[version.Mismatch](err)
-	if wrongRelease || store.IsFull(err) {
+	if wrongRelease || store.IsFull(err) || errors.Is(err, node.ErrUnlisted) {
 		return err
 	}
 	if outOfFiles(err) {

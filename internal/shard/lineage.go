@@ -54,6 +54,9 @@ func LineageOf(disk rows.Disk) Lineage {
 	return g.Lineage
 }
 
+// LineageKey is where a segment that was begun after a fork has its Lineage, for readers that have only the file. IsSealedAct holds for it.
+var LineageKey = SealedActKey(0)
+
 // In returns a cluster's topology as this shard has it.
 func (l Lineage) In(cluster *domain.Topology) *domain.Topology {
 	founded := cluster.Sharding().Founded

@@ -179,11 +179,15 @@ func SegmentOn(disk rows.Disk, number uint64) (g Segment) {
 }
 
 // SegmentRows are the rows of some consecutive segments. Once those are sealed, a disk may have them or not.
-type SegmentRows struct{ Acts, Late, Owners, Postings, Settled rows.Range }
+type SegmentRows struct {
+	Acts, Late, Owners, Postings, Settled rows.Range
+	Through                               uint64 // the last of them
+}
 
 // RowsBetween returns the rows of the segments after one, up to and including another.
 func RowsBetween(after, through Segment) SegmentRows {
 	return SegmentRows{
+		Through:  through.Number,
 		Acts:     rows.Range{From: MemberActKey(after.Acts + 1), To: MemberActKey(through.Acts + 1)},
 		Late:     rows.Range{From: rows.Late.Key(after.Number + 1), To: rows.Late.Key(through.Number + 1)},
 		Owners:   rows.Range{From: ledger.SpanKey(after.Postings + 1), To: ledger.SpanKey(through.Postings + 1)},

@@ -63,10 +63,16 @@ func (t *Tally) AddPayment(r *commit.Record) {
 
 // AddPosting counts a posting.
 func (t *Tally) AddPosting(p *domain.Posting) {
-	t.Books += Position{p.Account, p.Currency, p.Number, p.Balance}.Hash() - PositionBefore(p).Hash()
+	t.AddToBooks(p)
 	if p.Act == 0 {
 		t.Legs -= MovementOf(p).Hash()
-	} else {
+	}
+}
+
+// AddToBooks is all that is counted of a posting whose account a split has given to another shard.
+func (t *Tally) AddToBooks(p *domain.Posting) {
+	t.Books += Position{p.Account, p.Currency, p.Number, p.Balance}.Hash() - PositionBefore(p).Hash()
+	if p.Act != 0 {
 		t.Books += OpeningHash(p.Account, p.Act, p.Amount)
 	}
 }

@@ -93,7 +93,7 @@ func (b backups) Survey(ctx context.Context, now shipper.Standing) (found shippe
 	if _, err := b.reach(ctx, backupPlace); err != nil {
 		return found, err
 	}
-	for id := range domain.ShardID(b.world.shards) {
+	for id := range domain.ShardID(b.world.topology.Shards()) {
 		if id != b.shard && len(b.world.backupsOf(id).bases) == 0 {
 			found.Lacking = append(found.Lacking, id)
 		}

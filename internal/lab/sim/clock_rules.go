@@ -63,6 +63,9 @@ func (o *oracle) timingOf(t *truth) timing {
 }
 
 func (o *oracle) proposing(s *server, entry *shard.Entry) {
+	if entry.Bare() { // which keeps the last stamp
+		return
+	}
 	now := stamping{at: o.world.now}
 	// Until a resumed leader hears its followers' clocks again, it goes by what they read before the snapshot.
 	if past := o.world.resumed; past != nil && s.process != nil && past.program == s.process.program {
@@ -81,6 +84,10 @@ func (o *oracle) proposing(s *server, entry *shard.Entry) {
 func (o *oracle) checkClocks(t *truth, entry *shard.Entry) {
 	c := &t.clocks
 	now := o.stamped[stampKey{t.Self, entry.Stamp}]
+	if entry.Bare() {
+		o.checkDeadlines(t)
+		return
+	}
 	now.wrong = max(now.wrong, c.wrong)
 	if entry.NewLeader {
 		c.ledSince = entry.Lease

@@ -168,7 +168,7 @@ func newControlRules(o *oracle) controlRules {
 
 func (r *controlRules) applied(t *truth, entry *shard.Entry, results []shard.Result) {
 	for id := firstControlled; id < firstControlled+controlled; id++ {
-		if now := t.Ledger.Account(id); now != nil {
+		if now := t.Ledger.Account(id); now != nil && t.Owns(id) {
 			r.checkAccount(r.accounts[id], now)
 			r.accounts[id] = now
 		}

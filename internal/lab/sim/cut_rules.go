@@ -39,7 +39,7 @@ func (o *oracle) takeCut(t *truth, number uint64) {
 	}
 	for _, other := range o.truths {
 		theirs, taken := other.cuts[number]
-		if !taken {
+		if !taken || len(theirs.applied) != len(mine.applied) { // a split came between, so no door would hand this cut out
 			continue
 		}
 		o.world.counts["links checked in cuts"]++
@@ -55,15 +55,23 @@ func (sender cutPart) agrees(from domain.ShardID, receiver cutPart, to domain.Sh
 	return sender.trimmed[to] <= receiver.applied[from] && receiver.applied[from] <= sender.last[to]
 }
 
-// audit runs the operators' audit on a cut, once every shard has its part.
-func (o *oracle) audit(number uint64) {
-	var parts []rows.Memory
-	for _, t := range o.truths {
-		part, taken := t.cuts[number]
-		if !taken {
-			return
+// partsOf returns nil unless every shard that a cut knows of has its part, and knows of the same shards.
+func (o *oracle) partsOf(number uint64) (parts []rows.Memory) {
+	shards := len(o.truths[0].cuts[number].applied)
+	for _, t := range o.truths[:shards] {
+		if len(t.cuts[number].applied) != shards {
+			return nil
 		}
-		parts = append(parts, part.rows)
+		parts = append(parts, t.cuts[number].rows)
+	}
+	return parts
+}
+
+// audit runs the operators' audit on a cut, once it is whole.
+func (o *oracle) audit(number uint64) {
+	parts := o.partsOf(number)
+	if parts == nil {
+		return
 	}
 	o.world.counts["cuts audited"]++
 	if report := cuttest.Audit(parts); !report.Passed() {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -41,7 +42,7 @@ func (l *load) readHistory() {
 	home := l.topology.ShardOfAccount(account)
 	postings := l.oracle.payments.postings[home]
 	from, limit := pick(l.world, postings...), pick(l.world, 1, 7, 300)
-	var request call.Request = &call.Feed{OnShard: call.OnShard{To: home}, Cursor: from.Number, Limit: limit}
+	var request call.Request = &call.Feed{OnShard: call.OnShard{To: home}, Cursor: from.Number, Limit: limit, ParentsCursor: math.MaxUint32}
 	switch l.rand.IntN(6) {
 	case 0:
 		request = &call.Statement{OnAccount: call.OnAccount{Account: from.Account}, Cursor: pick(l.world, 0, from.Number), Limit: limit}
@@ -80,7 +81,7 @@ func (w *world) follow(door *server, member domain.MemberID, from []uint64, then
 		return
 	}
 	p.whenAwake(func() {
-		cursors, pauses, ended := slices.Clone(from), p.pauses, false
+		cursors, pauses, ended := slices.Clone(from[:min(len(from), p.topology.Shards())]), p.pauses, false
 		end := func(more bool) {
 			if p.world != w {
 				return // as in submit
@@ -199,7 +200,8 @@ func (r *historyRules) sent(a *attempt) func(call.Answer) {
 func (r *historyRules) checkFeed(caller domain.TerminalID, request *call.Feed, page *domain.Postings, before uint64) {
 	var want []domain.Posting
 	for _, p := range r.payments.postings[request.To][request.Cursor:page.Cursor] {
-		if caller.Operator() || r.truths[request.To].Ledger.Account(p.Account).Owner == caller.Member() {
+		made := p.Number > r.truths[request.To].Lineage().Birth().Postings
+		if made && (caller.Operator() || r.ofAccount(p.Account).Ledger.Account(p.Account).Owner == caller.Member()) {
 			want = append(want, p)
 		}
 	}
@@ -210,7 +212,8 @@ func (r *historyRules) checkFeed(caller domain.TerminalID, request *call.Feed, p
 
 // checkStatement wants exactly the account's postings that are in the range of dates, from the request's cursor down to the page's.
 func (r *historyRules) checkStatement(request *call.Statement, page *domain.Postings, before []domain.Posting, took time.Duration) {
-	all, top := r.payments.postings[page.Shard], request.Cursor
+	home := r.ofAccount(request.Account)
+	all, top := r.payments.postings[home.Self], request.Cursor
 	if top == 0 { // it is no older than the question
 		top = uint64(len(before))
 		if len(page.Postings) > 0 {
@@ -245,7 +248,10 @@ func (r *historyRules) checkStatement(request *call.Statement, page *domain.Post
 	}
 	next := want[len(want)-1].Previous
 	searched := next != 0 && !wanted(all[next-1])
-	short := len(want) < request.Limit && !(r.world.archives && took >= slowPage)
+	if maker := home.Lineage().Maker(home.Self, want[0].Number); maker != page.Shard && !home.Unborn() {
+		r.world.fail("history", "%+v should name shard %d, and is %+v", request, maker, page)
+	}
+	short := len(want) < request.Limit && home.Lineage().Maker(home.Self, next) == page.Shard && !(r.world.archives && took >= slowPage)
 	if !searched && (page.Cursor != next || short) {
 		r.world.fail("history", "%+v should be full, and go on at posting %d, and is %+v", request, next, page)
 	}
@@ -254,7 +260,7 @@ func (r *historyRules) checkStatement(request *call.Statement, page *domain.Post
 // awaitCollection checks that every replica of a quiet cluster deletes the rows that are sealed.
 func (l *load) awaitCollection() {
 	for _, s := range l.servers {
-		sealed, collected := l.oracle.truths[s.shard].Catalogue.Sealed.Number, uint64(0)
+		sealed, collected := l.oracle.listed[s.shard].Catalogue.Sealed.Number, uint64(0)
 		for collected < sealed && l.failure == nil {
 			before := collected
 			moved := l.poll(collectWithin, func() bool {
@@ -299,7 +305,7 @@ func (r *historyRules) soundLender(n *node.Replica) history.Lender {
 // readThrough has one replica, by itself, give every posting and the outcome of every old payment.
 func (r *historyRules) readThrough(n *node.Replica) {
 	home := n.ShardID
-	reader := past.Reader{Shard: home, Topology: r.world.topology, Recent: n.Shard.Ledger.Recent(), Segments: r.soundLender(n)}
+	reader := past.Reader{Shard: home, Topology: r.world.topology, Lineage: n.Shard.Lineage(), Recent: n.Shard.Ledger.Recent(), Segments: r.soundLender(n)}
 	view := n.Raft.View()
 	defer view.Close()
 	reader.Rows = view

@@ -51,8 +51,9 @@ func newLoad(w *world) *load {
 	}
 	var runs []domain.AccountRun
 	settings := domain.AccountSettings{Owner: l.prober.id.Member(), Currency: euro, Opening: opening}
+	grown := domain.Sharding{Founded: w.topology.Sharding().Founded, Count: w.shards}
 	for id := domain.AccountID(1); len(l.accounts) < (accountsPerShard+2)*w.shards; id++ {
-		if int(w.topology.ShardOfAccount(id)) == len(l.accounts)%w.shards {
+		if int(grown.Owner(domain.BucketOfAccount(id))) == len(l.accounts)%w.shards {
 			l.accounts = append(l.accounts, id)
 			runs = append(runs, domain.AccountRun{First: id, Count: 1, Delegates: everyone, AccountSettings: settings})
 			if len(l.accounts) <= accountsPerShard*w.shards { // idle ones between, so that these are not all in one row
@@ -60,7 +61,7 @@ func newLoad(w *world) *load {
 			}
 		}
 	}
-	for shard := range domain.ShardID(w.shards) {
+	for shard := range domain.ShardID(w.topology.Shards()) {
 		l.arrange(&call.OpenAccounts{OnShard: call.OnShard{To: shard}, Runs: runs})
 	}
 	l.resources = []domain.Resource{{Account: l.accounts[0]}, {Owner: 1, Name: "lock"}, {Owner: 1, Name: "pool"}, {Owner: 1, Name: "passing"}}

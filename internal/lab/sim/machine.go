@@ -76,7 +76,7 @@ func (w *world) layOut() {
 	}
 	w.topology = topologyOf(w.layout)
 	for range w.layout.Machines {
-		w.addMachine()
+		w.addMachine().file = onlyShards(w.layout, w.topology.Shards())
 	}
 	for i, place := range w.layout.Replicas {
 		s := w.server(place.Machine)
@@ -85,7 +85,7 @@ func (w *world) layOut() {
 		}
 		s.replica = domain.ReplicaID(i + 1)
 		s.shard = place.Shard
-		s.listed = true
+		s.listed = w.topology.Born(s.shard)
 		w.servers = append(w.servers, s)
 	}
 	for shard := range domain.ShardID(w.shards) {

@@ -21,7 +21,8 @@ import (
 // and what it does must keep the promises.
 type oracle struct {
 	world       *world
-	truths      []*truth // by shard
+	listed      []*truth // by shard
+	truths      []*truth // those of them that own buckets
 	payments    paymentRules
 	leases      leaseRules
 	late        lateRules
@@ -41,6 +42,7 @@ type oracle struct {
 // A truth is one shard's log and state.
 type truth struct {
 	*shard.Shard
+	Self    domain.ShardID // even while it is unborn
 	rows    summedRows
 	origin  rows.Memory // the rows before its first entry, if it was restored
 	log     []logged    // from the origin
@@ -71,13 +73,14 @@ func newOracle(w *world) *oracle {
 	o.members = memberRules{o, map[memberSeat]call.Call{}}
 	o.history = newHistoryRules(o)
 	for id := range domain.ShardID(w.shards) {
-		t := &truth{rows: summedRows{Memory: rows.Memory{}}, log: []logged{{term: store.Origin.Term}},
+		t := &truth{Self: id, rows: summedRows{Memory: rows.Memory{}}, log: []logged{{term: store.Origin.Term}},
 			cuts: map[uint64]cutPart{}, leaders: map[uint64]domain.ReplicaID{}}
 		t.Shard = shard.Load(id, w.topology, &t.rows)
 		t.Checkpoint(&t.rows)
 		t.log[0].sum = t.rows.sum
-		o.truths = append(o.truths, t)
+		o.listed = append(o.listed, t)
 	}
+	o.truths = o.listed[:w.topology.Shards()]
 	return o
 }
 
@@ -109,7 +112,7 @@ func (o *oracle) reported(s *server, status replica.Status) {
 	if status.Leader == 0 {
 		return
 	}
-	leaders := o.truths[s.shard].leaders
+	leaders := o.listed[s.shard].leaders
 	if other := leaders[status.Term]; other != 0 && other != status.Leader {
 		o.world.fail("one leader a term", "replicas %d and %d both lead in term %d", other, status.Leader, status.Term)
 	}
@@ -122,7 +125,7 @@ func (o *oracle) reported(s *server, status replica.Status) {
 
 // checkReadiness fails if a replica that says it is ready lacks an entry that was applied elsewhere long ago.
 func (o *oracle) checkReadiness(s *server, status replica.Status) {
-	t := o.truths[s.shard]
+	t := o.listed[s.shard]
 	// Readiness rests on a bare majority, and a resumed machine can make one with those that missed what it forgot.
 	if past := o.world.resumed; past.ofShard(s.shard) && status.Term <= past.terms[s.shard] {
 		s.process.misledAt = o.world.now
@@ -139,7 +142,7 @@ func (o *oracle) checkReadiness(s *server, status replica.Status) {
 
 // applying is told of every entry that any replica applies.
 func (o *oracle) applying(s *server, at domain.Position, data []byte) {
-	t := o.truths[s.shard]
+	t := o.listed[s.shard]
 	switch {
 	case at.Index > t.last()+1:
 		o.world.fail("durability", "%v applies entry %d, and nobody has applied %d", s, at.Index, t.last()+1)
@@ -147,7 +150,7 @@ func (o *oracle) applying(s *server, at domain.Position, data []byte) {
 		o.checkQuorum(s, at)
 		before := t.lastNews
 		t.lastNews = at.Index
-		if len(data) > 0 {
+		if len(data) > 0 && (!t.Unborn() || o.copyEntry(t, data)) {
 			if idle := o.apply(t, data); idle {
 				t.lastNews = before
 			}
@@ -170,9 +173,13 @@ func (o *oracle) apply(t *truth, data []byte) (idle bool) {
 		o.world.counts["shards upgraded"]++
 	}
 	_, timing := t.NextDue()
-	idle = !timing && !entry.NewLeader && entry.Version == t.Version && entry.Cut == t.Cut && entry.Seal == nil && entry.Archival == nil &&
+	idle = !timing && !entry.NewLeader && entry.Version == t.Version && entry.Cut == t.Cut && entry.Seal == nil && entry.Archival == nil && entry.Split == nil &&
 		len(entry.Acks)+len(entry.Batches)+len(entry.Silent)+len(entry.Calls) == 0
 	o.beginTimelines()
+	if entry.Bare() && !t.Unborn() {
+		o.checkHandOver(t)
+		defer o.handOver(t)
+	}
 	results := t.Apply(&entry)
 	o.checkCauses(t, &entry, data)
 	o.history.checkpoint(t)
@@ -199,9 +206,9 @@ func (o *oracle) apply(t *truth, data []byte) (idle bool) {
 
 // checkRows compares a replica's rows, and those of the cut that it keeps, with the truth at the same index.
 func (o *oracle) checkRows(n *node.Replica) {
-	t := o.truths[n.ShardID]
+	t := o.listed[n.ShardID]
 	check := func(view *store.View) {
-		if view.Applied.Index <= store.Origin.Index {
+		if view.Applied.Index <= store.Origin.Index || n.Unborn() && shard.VersionOf(view) == 0 {
 			return
 		}
 		found := summedRows{Memory: rows.Memory{}}

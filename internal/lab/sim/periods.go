@@ -91,6 +91,9 @@ func (r *periodRules) finish() {
 	for period := domain.Period(1); period <= last; period++ {
 		var all []domain.NetPosition
 		for _, t := range r.truths {
+			if period <= t.Lineage().Birth().Settled {
+				continue
+			}
 			r.checkShare(t, period)
 			for _, p := range t.Ledger.Settlement(period, 0, 0).Positions {
 				all = append(all, domain.NetPosition{Currency: p.Currency, Net: p.Net})

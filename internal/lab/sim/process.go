@@ -256,6 +256,11 @@ func (p *process) exit(err error) {
 		w.after(300*time.Millisecond, p.server.start)
 		return
 	}
+	if errors.Is(err, node.ErrUnlisted) && p.topology.ListedShards() < w.topology.Shards() {
+		w.counts["replicas stopped for want of the file"]++
+		w.after(300*time.Millisecond, p.server.start)
+		return
+	}
 	w.counts["replicas stopped by their disks"]++
 	if w.resumed.ofShard(p.shard) && errors.Is(err, rows.ErrCorrupt) {
 		w.counts["forks set aside"]++

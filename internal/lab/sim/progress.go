@@ -123,7 +123,7 @@ func (l *load) leftOver() string {
 		}
 	}
 	for _, s := range l.servers {
-		if last := l.oracle.truths[s.shard].lastNews; s.status().AppliedIndex < last {
+		if last := l.oracle.listed[s.shard].lastNews; s.status().AppliedIndex < last {
 			return fmt.Sprintf("%v has not reached entry %d: %+v", s, last, s.status())
 		}
 	}

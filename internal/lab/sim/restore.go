@@ -25,7 +25,7 @@ const (
 func (old *load) restore() *world {
 	var complete []uint64
 	for _, number := range slices.Sorted(maps.Keys(old.oracle.truths[0].cuts)) {
-		if !slices.ContainsFunc(old.oracle.truths, func(t *truth) bool { return t.cuts[number].rows == nil }) {
+		if old.oracle.partsOf(number) != nil {
 			complete = append(complete, number)
 		}
 	}
@@ -36,7 +36,10 @@ func (old *load) restore() *world {
 	old.note("RESTORE of cut %d", number)
 	old.counts["restores"]++
 
-	w := newWorld(old.rand, old.shape, old.trace)
+	shape := old.shape
+	shape.shards = len(old.oracle.partsOf(number))
+	shape.founding = onlyShards(shape.founding, shape.shards)
+	w := newWorld(old.rand, shape, old.trace)
 	w.now = old.now
 	w.digest = old.digest
 	w.counts = old.counts
@@ -44,7 +47,7 @@ func (old *load) restore() *world {
 	w.oracle.inherit(old.oracle, number)
 	defer w.survive()
 	for _, s := range w.servers {
-		s.formatWith(w.oracle.truths[s.shard].rows.Memory)
+		s.formatWith(w.oracle.listed[s.shard].rows.Memory)
 	}
 	w.startAll()
 	old.moveTo(w).carryOn(old)
@@ -132,7 +135,7 @@ func (o *oracle) inherit(old *oracle, cut uint64) {
 	r := &o.payments
 	for _, last := range old.payments.all {
 		p := r.payment(last.id)
-		if then, known := old.ofAccount(last.id.Anchor).cuts[cut].payments[last]; known {
+		if then, known := old.truths[o.ofAccount(last.id.Anchor).Self].cuts[cut].payments[last]; known {
 			*p = then
 		}
 		p.posted = nil
@@ -142,9 +145,9 @@ func (o *oracle) inherit(old *oracle, cut uint64) {
 		p.captures = last.captures
 		p.lost = last.outcome.State == domain.Committed && !p.proposed
 	}
-	for i, t := range old.truths {
+	for i, t := range old.truths[:len(o.truths)] {
 		r.postings[i] = slices.Clone(old.payments.postings[i][:t.cuts[cut].postings])
-		for _, posting := range r.postings[i] {
+		for _, posting := range r.postings[i][t.Lineage().Birth().Postings:] {
 			r.balances[posting.Account] = append(r.balances[posting.Account], posting.Balance)
 			if posting.Act == 0 {
 				p := r.payment(posting.Payment)
@@ -156,12 +159,20 @@ func (o *oracle) inherit(old *oracle, cut uint64) {
 
 // beginWith makes the truth that of some restored rows.
 func (t *truth) beginWith(restored rows.Memory) {
-	t.rows = summedRows{Memory: rows.Memory{}}
-	shard.Unsealed(restored).Scan(nil, t.rows.Set)
 	t.origin = maps.Clone(restored)
-	t.rows.Memory = restored
-	t.Shard = shard.Load(t.Self, t.Topology, &t.rows)
+	t.load(restored, true)
 	t.log[0].sum = t.rows.sum
+}
+
+// load gives the truth other rows. Unless they are whole, its shard is an empty one.
+func (t *truth) load(all rows.Memory, whole bool) {
+	t.rows = summedRows{Memory: rows.Memory{}}
+	t.Shard = shard.Load(t.Self, t.Topology, rows.Memory{})
+	shard.Unsealed(all).Scan(nil, t.rows.Set)
+	t.rows.Memory = all
+	if whole {
+		t.Shard = shard.Load(t.Self, t.Topology, &t.rows)
+	}
 }
 
 // checkRestored follows each entry of the new life.

@@ -36,6 +36,9 @@ const Archiving = 2 * Sealing
 // Sharing is the first seed whose replicas share machines. The ranges above begin again from it.
 const Sharing = 4 * Sealing
 
+// Growing is the first seed whose shards split. Their replicas share machines. Two in three seal, and one of those archives.
+const Growing = 2 * Sharing
+
 // A Result is what came of one seed.
 type Result struct {
 	// Err is the first breach of a promise, if any.
@@ -66,7 +69,10 @@ func worldOf(seed uint64, trace io.Writer) *world {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	shape := randomShape(rng)
 	kind := seed % Sharing
-	if kind >= Forgetting && kind < Sealing {
+	if seed >= Growing {
+		kind = seed % 3 * Sealing
+	}
+	if kind >= Forgetting && kind < Sealing && seed < Growing {
 		shape.onlyForgets = true
 		shape.shards = 2
 		shape.replicas = [...]int{3, 3, 3, 5}[seed%4]
@@ -80,7 +86,13 @@ func worldOf(seed uint64, trace io.Writer) *world {
 		shape.ships = true
 		shape.keep = history.Keep{Bytes: int64(rng.IntN(2)) * 20_000, For: time.Hour}
 	}
-	if seed >= Sharing {
+	if seed >= Growing {
+		growth := [...]domain.Sharding{{Founded: 1, Count: 2}, {Founded: 1, Count: 3}, {Founded: 1, Count: 4}, {Founded: 2, Count: 3}, {Founded: 2, Count: 4}, {Founded: 3, Count: 5}}[rng.IntN(6)]
+		shape.shards = growth.Count
+		shape.founding = randomLayout(rng, shape)
+		shape.founding.Founded = growth.Founded
+		shape.founding.Unborn = growth.Splits()
+	} else if seed >= Sharing {
 		if shape.replicas < 5 {
 			shape.shards = [...]int{1, 2, 2, 3, 3, 4, 4, 6}[rng.IntN(8)]
 		}
@@ -151,7 +163,10 @@ func (w *world) play() (l *load) {
 		l.awaitPayments()
 		return l
 	}
-	if w.hasWitnesses() {
+	if w.grows() {
+		w.runFor(w.between(0, 3*time.Second))
+		l.startGrowing()
+	} else if w.hasWitnesses() {
 		l.forget(w.rand.IntN(3))
 	}
 	if w.failure != nil { // as in a twin that has given up its machine
@@ -171,6 +186,9 @@ func (w *world) play() (l *load) {
 	w.awaitRecovery()
 	if w.shares() {
 		w.mendDisks()
+	}
+	if w.grows() {
+		l.awaitGrowth()
 	}
 
 	// Faults that come and go can hide a cluster that works only once all are gone.

@@ -103,7 +103,7 @@ func TestSeeds(t *testing.T) {
 func twinOf(seed uint64) (_ uint64, has bool) {
 	kind := seed % Sharing
 	switch {
-	case kind >= Forgetting:
+	case kind >= Forgetting || seed >= Growing:
 		return 0, false
 	case seed%2 == 0:
 		return seed + [...]uint64{Sealing, Archiving}[seed/2%2], true

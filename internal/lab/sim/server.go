@@ -185,7 +185,7 @@ func (s *server) swapDisk(files image) {
 // spoilDisk is swapDisk within what the promises allow for.
 func (s *server) spoilDisk(files image) {
 	s.swapDisk(files)
-	t := s.world.oracle.truths[s.shard]
+	t := s.world.oracle.listed[s.shard]
 	s.owed = domain.Position{Term: t.at(t.last()).term, Index: t.last()}
 }
 

@@ -57,7 +57,8 @@ func (o *oracle) checkCauses(t *truth, e *shard.Entry, data []byte) {
 	o.world.counts["id-clock cuts checked"]++
 	for _, other := range o.truths {
 		then := other.timeline.through(now.Clock)
-		if now.applied[other.Self] > then.last[t.Self] || now.trimmed[other.Self] > then.applied[t.Self] {
+		there, here := o.slotOf(other, now.cursors), o.slotOf(t, then.cursors)
+		if now.applied[there] > then.last[here] || now.trimmed[there] > then.applied[here] {
 			o.world.fail("id-clock cuts", "at %d, shard %d has %+v and shard %d has %+v", now.Clock, t.Self, now.cursors, other.Self, then.cursors)
 		}
 	}
@@ -76,6 +77,11 @@ func (o *oracle) checkCauses(t *truth, e *shard.Entry, data []byte) {
 	if e.Shipped != nil {
 		o.checkShipment(t, e.Shipped)
 	}
+}
+
+// slotOf returns which of some cursors are a shard's, or will be copied to it.
+func (o *oracle) slotOf(t *truth, among cursors) domain.ShardID {
+	return domain.Sharding{Founded: o.world.topology.Sharding().Founded, Count: len(among.applied)}.Forebear(t.Self)
 }
 
 func (t *truth) noteOpened(runs []domain.AccountRun) {

@@ -125,7 +125,7 @@ func (s *server) resumeAs(past *server, forgotten time.Duration) {
 	w.note("%v is resumed from %v ago, as a %s", s, forgotten, s.status().Role)
 	w.counts["servers resumed as a "+s.status().Role]++
 	if s.replica != 0 {
-		w.oracle.truths[s.shard].clocks.excused += forgotten
+		w.oracle.listed[s.shard].clocks.excused += forgotten
 	}
 	if p := s.process; p != nil {
 		p.server = s

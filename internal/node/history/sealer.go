@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
@@ -143,7 +144,7 @@ func (h *History) seal(s *state, turn time.Duration) (err error) {
 		tally := g.Tally
 		postings, payments := h.newPacer(turn).spread(last, g, s.postings(view, its), s.payments(view, its))
 		if !sealed { // otherwise the log has the tally, as it usually does by a follower's turn, and the hash covers the same rows
-			postings, payments = Tallied(&tally, postings, payments)
+			postings, payments = Tallied(&tally, shard.LineageOf(view).OfSegment(number), postings, payments)
 		}
 		hash, err := h.Files.Create(number, func(w io.Writer) (segment.Hash, error) {
 			summary, err := segment.Write(w, g.Version, postings, payments)
@@ -185,7 +186,7 @@ func (s *sealer) postings(view rows.RangeDisk, its shard.SegmentRows) iter.Seq2[
 	}
 }
 
-// payments merges those that settled late with the rest. The members' acts follow them.
+// payments merges those that settled late with the rest. The lineage and the members' acts follow them.
 func (s *sealer) payments(view rows.RangeDisk, its shard.SegmentRows) iter.Seq2[segment.Payment, error] {
 	return func(yield func(segment.Payment, error) bool) {
 		var late []segment.Payment
@@ -210,6 +211,10 @@ func (s *sealer) payments(view rows.RangeDisk, its shard.SegmentRows) iter.Seq2[
 			}
 		}
 		if !yieldLateBefore(nil) {
+			return
+		}
+		lineage := shard.LineageOf(view).OfSegment(its.Through)
+		if len(lineage.Forks) > 0 && !yield(segment.Payment{Key: shard.LineageKey, Row: rows.Encode(version.Second, &lineage)}, nil) {
 			return
 		}
 		for key, value := range view.Range(its.Acts) {

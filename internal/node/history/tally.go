@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"iter"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
@@ -23,19 +24,30 @@ func RowsOf(disk rows.RangeDisk, its shard.SegmentRows) (Postings, Payments) {
 	return s.postings(disk, its), s.payments(disk, its)
 }
 
-// Tallied returns the same rows, and adds each to a tally as it passes.
-func Tallied(tally *shard.Tally, postings Postings, payments Payments) (Postings, Payments) {
+// Tallied returns the same rows, and adds each to a tally as it passes. The lineage is the segment's.
+func Tallied(tally *shard.Tally, lineage shard.Lineage, postings Postings, payments Payments) (Postings, Payments) {
 	var record commit.Record
 	reader := rows.NewDecoder(codec.SlabOf[domain.Leg](domain.MaxLegs), codec.SlabOf[domain.TerminalID](domain.MaxVoters))
-	addPosting := func(p domain.Posting) { tally.AddPosting(&p) }
+	addPosting := func(p domain.Posting) {
+		if lineage.Counts(p.Account) {
+			tally.AddPosting(&p)
+		} else {
+			tally.AddToBooks(&p)
+		}
+	}
 	addPayment := func(p segment.Payment) {
+		if bytes.Equal(p.Key, shard.LineageKey) {
+			return
+		}
 		if shard.IsSealedAct(p.Key) {
 			tally.Acts++
 			return
 		}
 		record = commit.Record{}
 		reader.Decode(p.Key, p.Row, &record)
-		tally.AddPayment(&record)
+		if lineage.Counts(record.ID.Anchor) {
+			tally.AddPayment(&record)
+		}
 	}
 	return watched(postings, addPosting), watched(payments, addPayment)
 }

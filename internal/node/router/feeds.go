@@ -62,6 +62,7 @@ func (r *Router) AwaitPostings(member domain.MemberID, cursors []uint64, waited 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	f, now := &r.following, r.clock.Now()
+	r.follow()
 	f.until = now + subscribeFor
 	for i, cursor := range cursors {
 		s := &r.shards[i]

@@ -25,7 +25,7 @@ type Label struct {
 	Cluster string           `json:"cluster"`
 	Server  domain.ReplicaID `json:"server"`
 	Shard   domain.ShardID   `json:"shard"`
-	// Keys would belong to other shards, and majorities be others, if these changed.
+	// Keys would belong to other shards, and majorities be others, if these changed. Shards is how many the cluster was founded with.
 	Shards   int                `json:"shards"`
 	Replicas []domain.ReplicaID `json:"replicas"`
 	// Witnesses are those that it was founded with, or nil if they are the default ones.
@@ -35,7 +35,7 @@ type Label struct {
 // LabelOf returns the label of a replica's folder.
 func LabelOf(cluster string, topology *domain.Topology, server domain.ReplicaID) Label {
 	shard := topology.ShardOf(server)
-	return Label{cluster, server, shard, topology.Shards(), topology.Replicas(shard), topology.ChosenWitnesses(shard)}
+	return Label{cluster, server, shard, topology.Sharding().Founded, topology.Replicas(shard), topology.ChosenWitnesses(shard)}
 }
 
 func (l Label) String() string {

@@ -2,6 +2,7 @@ package cut
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -239,6 +240,9 @@ func (a *auditor) compareReplicas(s *shard) bool {
 func (a *auditor) summary(s *shard) bool {
 	var err error
 	s.summary, err = a.Replica(s.speaker, s.id).SummariseCut(a.ctx, &pb.SummariseCutRequest{Cut: a.Number})
+	if err == nil && len(s.summary.Links) != len(a.shards) {
+		err = errors.New("a shard split while the cut was being taken: audit again")
+	}
 	return a.answered(s.speaker, s.id, err)
 }
 

@@ -79,7 +79,7 @@ func open(taken *pb.Cut, operator *tls.Config) (_ *Cut, err error) {
 	c.Replica = func(id domain.MachineID, shard domain.ShardID) pb.OperatorClient {
 		return pb.NewOperatorClient(partLine{c.conns[id], shard})
 	}
-	var layout domain.Layout
+	layout := domain.Layout{Founded: int(taken.Founded)}
 	for i, holder := range taken.Servers {
 		id := domain.MachineID(cmp.Or(holder.Server, uint32(i+1)))
 		layout.Replicas = append(layout.Replicas, domain.Place{Shard: domain.ShardID(holder.Shard), Machine: id})

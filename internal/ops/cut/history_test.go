@@ -82,7 +82,7 @@ func (s *agedScene) age() {
 
 func write(w io.Writer, disk rows.Memory, g shard.Segment) (sealing shard.Sealing, _ error) {
 	postings, payments := history.RowsOf(disk, shard.RowsBetween(shard.SegmentOn(disk, g.Number-1), g))
-	postings, payments = history.Tallied(&sealing.Tally, postings, payments)
+	postings, payments = history.Tallied(&sealing.Tally, shard.LineageOf(disk).OfSegment(g.Number), postings, payments)
 	summary, err := segment.Write(w, g.Version, postings, payments)
 	sealing.Seal = shard.Seal{Number: g.Number, Hash: summary.Hash}
 	return sealing, err

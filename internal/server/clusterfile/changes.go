@@ -3,7 +3,6 @@ package clusterfile
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -12,7 +11,7 @@ import (
 )
 
 // takenAtOnce are the settings that a running server reads again. Any other waits for a restart, and so does a new one until it is listed here.
-var takenAtOnce = []string{"no_tickets", "reserve_megabytes", "machines", "replicas", "witness_moves", "its own moves", "its own advertise", "names", "proxies", "leader_sites"}
+var takenAtOnce = []string{"no_tickets", "reserve_megabytes", "machines", "replicas", "witness_moves", "witnesses", "founded", "unborn", "its own moves", "its own advertise", "names", "proxies", "leader_sites"}
 
 // ChangesSince compares the file with the one that a server started with, and names the settings that wait for its restart.
 // It fails if the file differs in what may never change.
@@ -35,16 +34,16 @@ func (c *Config) ChangesSince(started *Config, self domain.MachineID) (waiting [
 	return append(waiting, differences("its own ", reflect.ValueOf(c.Server(self)), reflect.ValueOf(started.Server(self)))...), nil
 }
 
-// Follows fails unless an earlier file can have become this one, by moves and by the adding and removing of servers.
+// Follows fails unless an earlier file can have become this one, by moves, by growth, and by the adding and removing of servers.
 func (c *Config) Follows(earlier *Config) error {
 	sameKind := func(now, was Server) bool { return now.DoorOnly == was.DoorOnly && (now.Removed || !was.Removed) }
 	sameReplica := func(now, was Replica) bool {
 		return now.Shard == was.Shard && (now.Moves > was.Moves || now.Moves == was.Moves && now.Machine == was.Machine)
 	}
 	sameMove := func(now, was WitnessMove) bool { return now == was }
-	if !beginsWith(c.Servers, earlier.Servers, sameKind) || !slices.EqualFunc(c.Replicas, earlier.Replicas, sameReplica) ||
-		!maps.EqualFunc(c.Witnesses, earlier.Witnesses, slices.Equal) || !beginsWith(c.WitnessMoves, earlier.WitnessMoves, sameMove) {
-		return errors.New("the cluster file has other servers, shards or witnesses than it had, and only tollgate move and tollgate machine may change those: copy the newest file")
+	if !beginsWith(c.Servers, earlier.Servers, sameKind) || !beginsWith(c.Replicas, earlier.Replicas, sameReplica) ||
+		!c.grewFrom(earlier) || !beginsWith(c.WitnessMoves, earlier.WitnessMoves, sameMove) {
+		return errors.New("the cluster file has other servers, shards or witnesses than it had, and only tollgate move, machine and grow may change those: copy the newest file")
 	}
 	return nil
 }
@@ -69,10 +68,11 @@ func differences(prefix string, a, b reflect.Value) (names []string) {
 	return names
 }
 
-// Edition rises with each move of a replica or witness, and each server that is added or removed.
+// Edition rises with each move of a replica or witness, each server that is added or removed, and each shard that is listed or born.
 func (c *Config) Edition() int64 {
 	removed := len(c.Servers) - len(c.Present())
 	edition := int64(len(c.Servers) + removed + len(c.WitnessMoves))
+	edition += int64(2*(c.Shards()-c.founded()) - c.Unborn)
 	for _, r := range c.Replicas {
 		edition += int64(r.Moves)
 	}
@@ -82,5 +82,5 @@ func (c *Config) Edition() int64 {
 // ArrangedLike reports whether a file that Follows another has the same servers, all on each that it had, and the same home for leaders.
 func (c *Config) ArrangedLike(earlier *Config) bool {
 	return len(c.Servers) == len(earlier.Servers) && len(c.Present()) == len(earlier.Present()) &&
-		slices.Equal(c.Replicas, earlier.Replicas) && len(c.WitnessMoves) == len(earlier.WitnessMoves) && reflect.DeepEqual(c.home(), earlier.home())
+		c.Unborn == earlier.Unborn && slices.Equal(c.Replicas, earlier.Replicas) && len(c.WitnessMoves) == len(earlier.WitnessMoves) && reflect.DeepEqual(c.home(), earlier.home())
 }

@@ -44,6 +44,11 @@ type Config struct {
 	Archive          Archive       `yaml:"archive"`
 	Backups          Backups       `yaml:"backups,omitempty"`
 	Restore          *Restore      `yaml:"restore,omitempty"`
+	// Founded is how many shards the cluster began with, if it has grown since. It decides where every key is, and never changes.
+	Founded int `yaml:"founded,omitempty"`
+	// Unborn is how many of the last shards tollgate grow has listed, and has yet to see born.
+	Unborn int `yaml:"unborn,omitempty"`
+
 	// Invariant: server N is at index N-1, and so is replica N. No number is ever given to another.
 	Servers  []Server  `yaml:"machines,omitempty"`
 	Replicas []Replica `yaml:"replicas,omitempty"`

@@ -101,7 +101,7 @@ func (c *Config) MachinesOf(shard domain.ShardID) (ids []domain.MachineID) {
 	return ids
 }
 
-// Shards returns how many there are.
+// Shards returns how many are listed, born or not.
 func (c *Config) Shards() (n int) {
 	for _, r := range c.Replicas {
 		n = max(n, int(r.Shard)+1)
@@ -111,7 +111,7 @@ func (c *Config) Shards() (n int) {
 
 // Layout returns who replicates and witnesses what.
 func (c *Config) Layout() domain.Layout {
-	l := domain.Layout{Witnesses: make([][]domain.MachineID, c.Shards()), Home: c.home()}
+	l := domain.Layout{Witnesses: make([][]domain.MachineID, c.Shards()), Home: c.home(), Founded: c.Founded, Unborn: c.Unborn}
 	for _, s := range c.Present() {
 		l.Machines = append(l.Machines, s.ID)
 		if s.DoorOnly {

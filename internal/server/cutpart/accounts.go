@@ -32,17 +32,20 @@ func (s *sums) sumAccounts() {
 
 	s.PostingsFrom = make([]uint64, s.Topology.Shards())
 	number := s.unread
-	s.Postings = s.unread
-	s.scanPostings(s.withSealed, func(p domain.Posting) {
+	s.Postings = s.unread - s.lineage.Birth().Postings // which may wrap around, until the live ones are added
+	s.tally.Books -= shard.SweptOn(s.Disk)
+	s.scanPostings(s.withSealed, func(p domain.Posting, counts bool) {
 		if p.Number != number+1 {
 			s.find("posting %d follows posting %d", p.Number, number)
 		}
 		number = p.Number
 		s.Postings++
-		if p.Act == 0 {
+		if p.Act == 0 && counts {
 			s.PostingsFrom[s.Topology.ShardOfAccount(p.Payment.Anchor)] += shard.MovementOf(&p).Hash()
 		}
-		if place := accounts.Place(p.Account); place >= 0 {
+		if s.hasLeft(p.Account) {
+			s.tally.AddToBooks(&p)
+		} else if place := accounts.Place(p.Account); place >= 0 {
 			s.begin(&books[place], shard.PositionBefore(&p))
 			s.post(&books[place], p)
 		} else {
@@ -51,7 +54,12 @@ func (s *sums) sumAccounts() {
 	})
 
 	accounts.Rows(func(place int, a ledger.AccountRow) {
-		s.begin(&books[place], shard.Position{Account: a.ID, Currency: a.Currency, Posting: a.LastPosting, Balance: a.Balance})
+		at := shard.Position{Account: a.ID, Currency: a.Currency, Posting: a.LastPosting, Balance: a.Balance}
+		if s.hasLeft(a.ID) {
+			s.tally.Books -= at.Hash()
+			return
+		}
+		s.begin(&books[place], at)
 		s.compare(&a, books[place])
 		s.Accounts++
 		m := s.in(a.Currency)

@@ -25,6 +25,7 @@ func (s *sums) sumActs(accounts *ledger.Ledger, books []book) {
 			switch request := act.Request.(type) {
 			case *call.OpenAccounts:
 				s.openBooks(act, request, accounts, books)
+				s.openLeft(act, request)
 			case *call.SetControls:
 				s.moveFloor(act, request, accounts, books)
 			}
@@ -62,6 +63,9 @@ func (s *sums) openBooks(act call.Act, request *call.OpenAccounts, accounts *led
 
 // moveFloor charges an operator with whatever it adds to an overdraft, since that can be spent.
 func (s *sums) moveFloor(act call.Act, request *call.SetControls, accounts *ledger.Ledger, books []book) {
+	if s.hasLeft(request.Account) {
+		return
+	}
 	place := accounts.Place(request.Account)
 	if place < 0 {
 		s.find("act %d set the controls of account %d, which does not exist", act.Number, request.Account)

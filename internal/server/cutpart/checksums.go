@@ -56,8 +56,8 @@ func (p Part) RangeChecksums(in *pb.ChecksumCutRequest) (*pb.CutChecksums, error
 			}
 		})
 	case in.List == pb.CutList_CUT_LIST_POSTINGS:
-		p.scanPostings(in.WithSealed, func(posting domain.Posting) {
-			if l := shard.MovementOf(&posting); posting.Act == 0 && p.Topology.ShardOfAccount(l.Payment.Anchor) == other {
+		p.scanPostings(in.WithSealed, func(posting domain.Posting, counts bool) {
+			if l := shard.MovementOf(&posting); counts && posting.Act == 0 && p.Topology.ShardOfAccount(l.Payment.Anchor) == other {
 				s.addLeg(l)
 			}
 		})

@@ -80,6 +80,9 @@ type sums struct {
 	// Unless the sealed rows are read, they are the postings through this one, and have this tally.
 	unread uint64
 	tally  shard.Tally
+
+	lineage shard.Lineage
+	left    map[domain.AccountID]bool // whose openings have been found
 }
 
 type money struct {
@@ -93,14 +96,14 @@ func (p Part) Sum(in *pb.SumCutRequest) (*pb.CutSums, error) {
 	if len(in.Delivered) != shards {
 		return nil, malformed("delivered")
 	}
-	s := &sums{Part: p, money: map[string]*money{}, withSealed: in.WithSealed,
+	s := &sums{Part: p, money: map[string]*money{}, withSealed: in.WithSealed, lineage: shard.LineageOf(p.Disk), left: map[domain.AccountID]bool{},
 		CutSums: new(pb.CutSums)}
 	if len(in.Credited) > 0 {
 		return s.CutSums, s.findLost(in.Credited)
 	}
 	if !in.WithSealed {
 		s.unread = shard.CatalogueOf(p.Disk).Sealed.Postings
-		rows.Load(p.Disk, rows.Segments, func(g *shard.Segment) { s.tally.Add(g.Tally) })
+		s.addTallies()
 	}
 	for _, hold := range in.Holds {
 		var id domain.PaymentID

@@ -120,7 +120,7 @@ func (p Part) CheckSegment(in *pb.CheckSegmentRequest) (*pb.SegmentCheck, error)
 	}
 	var tally shard.Tally
 	check := func(r sealedRows) error {
-		postings, payments := history.Tallied(&tally, r.postings, r.payments)
+		postings, payments := history.Tallied(&tally, shard.LineageOf(p.Disk).OfSegment(g.Number), r.postings, r.payments)
 		if r.file != nil {
 			return r.file.VerifyWith(postings, payments)
 		}
@@ -206,14 +206,16 @@ func (p Part) ReadRows(in *pb.ReadCutRequest, size int) *pb.CutChunk {
 }
 
 // scanSealed reads every segment, in order. Like a disk, it fails by panicking.
-func scanSealed[Row any](p Part, choose func(sealedRows) iter.Seq2[Row, error], visit func(Row)) {
+func scanSealed[Row any](p Part, choose func(sealedRows) iter.Seq2[Row, error], visit func(Row, func(domain.AccountID) bool)) {
+	lineage := shard.LineageOf(p.Disk)
 	rows.Load(p.Disk, rows.Segments, func(g *shard.Segment) {
+		counts := countedIn(lineage, g.Number)
 		err := p.readSegment(g, func(r sealedRows) error {
 			for row, err := range choose(r) {
 				if err != nil {
 					return err
 				}
-				visit(row)
+				visit(row, counts)
 			}
 			return nil
 		})
@@ -224,24 +226,34 @@ func scanSealed[Row any](p Part, choose func(sealedRows) iter.Seq2[Row, error], 
 }
 
 // scanPostings visits the live postings in order, after the sealed ones if those are wanted.
-func (p Part) scanPostings(withSealed bool, visit func(domain.Posting)) {
+func (p Part) scanPostings(withSealed bool, visit func(_ domain.Posting, counts bool)) {
 	if withSealed {
-		scanSealed(p, func(r sealedRows) iter.Seq2[domain.Posting, error] { return r.postings }, visit)
+		scanSealed(p, func(r sealedRows) iter.Seq2[domain.Posting, error] { return r.postings }, func(posting domain.Posting, counts func(domain.AccountID) bool) {
+			visit(posting, counts(posting.Account))
+		})
 	}
-	ledger.ScanPostings(p.live(), visit)
+	lineage := shard.LineageOf(p.Disk)
+	ledger.ScanPostings(p.live(), func(posting domain.Posting) { visit(posting, lineage.Counts(posting.Account)) })
 }
 
 // scanPayments is commit.ScanPayments, with the sealed ones if those are wanted.
 func (p Part) scanPayments(withSealed bool, delivered []uint64, visit func(r *commit.Record, awaited []domain.ShardID)) {
 	if withSealed {
-		scanSealed(p, func(r sealedRows) iter.Seq2[segment.Payment, error] { return r.payments }, func(payment segment.Payment) {
+		scanSealed(p, func(r sealedRows) iter.Seq2[segment.Payment, error] { return r.payments }, func(payment segment.Payment, counts func(domain.AccountID) bool) {
 			if shard.IsSealedAct(payment.Key) {
 				return
 			}
 			record := new(commit.Record)
 			rows.Decode(payment.Key, payment.Row, record)
-			visit(record, nil)
+			if counts(record.ID.Anchor) {
+				visit(record, nil)
+			}
 		})
 	}
-	commit.ScanPayments(p.live(), func(to domain.ShardID) uint64 { return delivered[to] }, visit)
+	lineage := shard.LineageOf(p.Disk)
+	commit.ScanPayments(p.live(), func(to domain.ShardID) uint64 { return delivered[to] }, func(r *commit.Record, awaited []domain.ShardID) {
+		if lineage.Counts(r.ID.Anchor) {
+			visit(r, awaited)
+		}
+	})
 }

@@ -13,7 +13,7 @@ import (
 // Cuts is the part of a Backend that audits and backups use.
 type Cuts interface {
 	// DescribeCut says whose a cut is, and where it can be read.
-	DescribeCut(number uint64) *pb.Cut
+	DescribeCut(number uint64, shards int) *pb.Cut
 
 	// These serve the operator's calls of the same names.
 	ReadCut(context.Context, *pb.ReadCutRequest) (*pb.CutChunk, error)
@@ -39,7 +39,10 @@ func (o *Service) takeCut(c Caller) (proto.Message, *domain.Problem) {
 		number = max(number, answer.(*domain.CutNumber).Number+1)
 	}
 	o.Log.Info("taking a cut", "operator", c.ID(), "number", number)
-	return o.Backend.DescribeCut(number), changeAll(c, func(s call.OnShard) call.Request { return &call.Cut{OnShard: s, Number: number} })
+	return o.Backend.DescribeCut(number, len(answers)), changeAll(c, func(s call.OnShard) call.Request {
+		s.Among = len(answers) // so it is refused if a shard has split meanwhile
+		return &call.Cut{OnShard: s, Number: number}
+	})
 }
 
 // readCut serves a call that no shard sees, and so none would refuse to a revoked operator.

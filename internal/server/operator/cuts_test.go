@@ -14,7 +14,7 @@ var topology = domain.NewTopology([]domain.ShardID{0, 1, 2, 3})
 
 type fakeBackend struct{ Backend }
 
-func (fakeBackend) DescribeCut(number uint64) *pb.Cut { return &pb.Cut{Number: number} }
+func (fakeBackend) DescribeCut(number uint64, _ int) *pb.Cut { return &pb.Cut{Number: number} }
 
 // A fakeCaller lets a test answer for the shards.
 type fakeCaller struct {

@@ -124,7 +124,9 @@ type Cut struct {
 	// One for each replica, in order.
 	Servers []*CutHolder `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`
 	// The id of the cluster of generation 0 from which this one descends.
-	Origin        string `protobuf:"bytes,10,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin string `protobuf:"bytes,10,opt,name=origin,proto3" json:"origin,omitempty"`
+	// How many shards the cluster began with. The others were split from those.
+	Founded       uint32 `protobuf:"varint,60,opt,name=founded,proto3" json:"founded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +187,13 @@ func (x *Cut) GetOrigin() string {
 		return x.Origin
 	}
 	return ""
+}
+
+func (x *Cut) GetFounded() uint32 {
+	if x != nil {
+		return x.Founded
+	}
+	return 0
 }
 
 type CutHolder struct {
@@ -1564,13 +1573,14 @@ var File_tollgate_v1_cut_proto protoreflect.FileDescriptor
 const file_tollgate_v1_cut_proto_rawDesc = "" +
 	"\n" +
 	"\x15tollgate/v1/cut.proto\x12\vtollgate.v1\"\x10\n" +
-	"\x0eTakeCutRequest\"\x81\x01\n" +
+	"\x0eTakeCutRequest\"\x9b\x01\n" +
 	"\x03Cut\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x120\n" +
 	"\aservers\x18\x04 \x03(\v2\x16.tollgate.v1.CutHolderR\aservers\x12\x16\n" +
 	"\x06origin\x18\n" +
-	" \x01(\tR\x06origin\"S\n" +
+	" \x01(\tR\x06origin\x12\x18\n" +
+	"\afounded\x18< \x01(\rR\afounded\"S\n" +
 	"\tCutHolder\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +

@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/ops/cut"
 	"github.com/tollgate-clearing/tollgate/internal/server/cutpart"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -41,7 +42,7 @@ func New(shards []rows.Memory, replicas int) (*cut.Cut, []*Server) {
 	for i := range len(shards) * replicas {
 		shardOf = append(shardOf, domain.ShardID(i/replicas))
 	}
-	topology := domain.NewTopology(shardOf)
+	topology := shard.LineageOf(shards[0]).In(domain.NewTopology(shardOf))
 	var servers []*Server
 	for _, shard := range shardOf {
 		disk := maps.Clone(shards[shard])

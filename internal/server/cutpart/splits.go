@@ -1,0 +1,49 @@
+package cutpart
+
+import (
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// After a split both halves have the earlier rows. Each counts only its own, so the shards' sums add up as ever. The
+// postings of an account that has left must still lead from its opening to where it stood then, or the tallies would prove nothing of the rest.
+
+// hasLeft reports whether a split has given an account to another shard.
+func (s *sums) hasLeft(account domain.AccountID) bool { return !s.lineage.Counts(account) }
+
+// addTallies takes only the Books of a segment that was inherited.
+func (s *sums) addTallies() {
+	rows.Load(s.Disk, rows.Segments, func(g *shard.Segment) {
+		if g.Number <= s.lineage.Birth().Begun {
+			g.Tally = shard.Tally{Books: g.Tally.Books}
+		}
+		s.tally.Add(g.Tally)
+	})
+}
+
+// openLeft takes from the tally the opening balance of each account that an act opened here, and that has since left.
+func (s *sums) openLeft(act call.Act, request *call.OpenAccounts) {
+	then := s.lineage.OfAct(act.Number)
+	if len(then.Forks) == len(s.lineage.Forks) {
+		return
+	}
+	for id, run := range request.Accounts(then.In(s.Topology), then.Self) {
+		if !s.hasLeft(id) || s.left[id] {
+			continue
+		}
+		s.left[id] = true
+		if run.Opening != 0 {
+			s.tally.Books -= shard.OpeningHash(id, act.Number, run.Opening)
+		}
+	}
+}
+
+// countedIn returns which accounts' rows in a segment count on this shard.
+func countedIn(lineage shard.Lineage, segment uint64) func(domain.AccountID) bool {
+	if segment <= lineage.Birth().Begun {
+		return func(domain.AccountID) bool { return false }
+	}
+	return lineage.OfSegment(segment).Counts
+}
