@@ -133,7 +133,7 @@ func (o *oracle) checkHandOver(parent *truth) {
 	o.world.counts["payments open at a split"] += parent.Coordinator.Open()
 }
 
-// handOver follows it. The child owns its buckets from now on, and all that the rules knew of the parent holds for it too.
+// handOver does too. The child owns its buckets from now on, and all that the rules knew of the parent holds for it too.
 func (o *oracle) handOver(parent *truth) {
 	child := o.listed[len(o.truths)]
 	o.world.note("SPLIT of shard %d from shard %d", child.Self, parent.Self)
@@ -143,8 +143,7 @@ func (o *oracle) handOver(parent *truth) {
 
 	child.clocks = parent.clocks
 	child.clocks.idClocks = slices.Clone(parent.clocks.idClocks)
-	moments := parent.timeline.moments
-	child.timeline = timeline{slices.Clone(moments[:len(moments)-1]), maps.Clone(parent.timeline.opened)}
+	child.timeline = timeline{slices.Clone(parent.timeline.moments), maps.Clone(parent.timeline.opened)}
 	inherited := child.Ledger.Recent().Count
 	o.payments.postings[child.Self] = slices.Clone(o.payments.postings[parent.Self][:inherited])
 	o.periods.shards[child.Self].seen = inherited

@@ -178,7 +178,7 @@ func (o *oracle) apply(t *truth, data []byte) (idle bool) {
 	o.beginTimelines()
 	if entry.Bare() && !t.Unborn() {
 		o.checkHandOver(t)
-		defer o.handOver(t)
+		o.handOver(t)
 	}
 	results := t.Apply(&entry)
 	o.checkCauses(t, &entry, data)

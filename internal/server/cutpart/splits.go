@@ -47,3 +47,29 @@ func countedIn(lineage shard.Lineage, segment uint64) func(domain.AccountID) boo
 	}
 	return lineage.OfSegment(segment).Counts
 }
+
+// A share is some of the live rows, and says whose count on this shard.
+type share struct {
+	rows.Disk
+	has    func(key []byte) bool
+	counts func(domain.AccountID) bool
+}
+
+func (s share) Scan(prefix []byte, visit func(key, value []byte)) {
+	s.Disk.Scan(prefix, func(key, value []byte) {
+		if s.has(key) {
+			visit(key, value)
+		}
+	})
+}
+
+// liveShares sets apart the rows of a segment that was begun before a split, since the other half may have sealed it already.
+func (p Part) liveShares() []share {
+	lineage, k := shard.LineageOf(p.Disk), shard.CatalogueOf(p.Disk)
+	if k.Sealed.Number == k.Begun.Number || len(lineage.OfSegment(k.Begun.Number).Forks) == len(lineage.Forks) {
+		return []share{{p.live(), func([]byte) bool { return true }, lineage.Counts}}
+	}
+	ranges := shard.RowsBetween(k.Sealed, k.Begun).All()
+	begun := func(key []byte) bool { return slices.ContainsFunc(ranges, func(r rows.Range) bool { return r.Has(key) }) }
+	return []share{{p.live(), begun, countedIn(lineage, k.Begun.Number)}, {p.live(), func(key []byte) bool { return !begun(key) }, lineage.Counts}}
+}
