@@ -1,15 +1,15 @@
 package node
 
 import (
-"errors"
-"time"
-"slices"
+	"errors"
+	"slices"
+	"time"
 
-"github.com/tollgate-clearing/tollgate/internal/shard/rows"
-"github.com/tollgate-clearing/tollgate/internal/node/birth"
-"github.com/tollgate-clearing/tollgate/internal/shard"
-"github.com/tollgate-clearing/tollgate/internal/base/domain"
-"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/birth"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // copyReportEvery is how often an unborn shard's replicas tell the parent's how far they are. Its leader does after each entry too.

@@ -1,12 +1,12 @@
 package node
 
 import (
-"time"
+	"time"
 
-"github.com/tollgate-clearing/tollgate/internal/base/codec"
-"github.com/tollgate-clearing/tollgate/internal/base/domain"
-"github.com/tollgate-clearing/tollgate/internal/shard"
-"github.com/tollgate-clearing/tollgate/internal/node/birth"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/birth"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
 // A loggedIDTime is the id clock in an entry, and that entry's date.

@@ -1,24 +1,24 @@
 package node
 
 import (
-"cmp"
-"fmt"
-"log/slog"
-"slices"
-"sync/atomic"
-"time"
+	"cmp"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
 
-"github.com/tollgate-clearing/tollgate/internal/base/domain"
-"github.com/tollgate-clearing/tollgate/internal/base/version"
-"github.com/tollgate-clearing/tollgate/internal/node/history"
-"github.com/tollgate-clearing/tollgate/internal/node/leader"
-"github.com/tollgate-clearing/tollgate/internal/node/peer"
-"github.com/tollgate-clearing/tollgate/internal/node/replica"
-"github.com/tollgate-clearing/tollgate/internal/node/shipper"
-"github.com/tollgate-clearing/tollgate/internal/node/store"
-"github.com/tollgate-clearing/tollgate/internal/node/trace"
-"github.com/tollgate-clearing/tollgate/internal/shard"
-"github.com/tollgate-clearing/tollgate/internal/node/birth"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/node/birth"
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
+	"github.com/tollgate-clearing/tollgate/internal/node/leader"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/replica"
+	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/node/trace"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
 // ReplicaConfig is what a replica needs beside its machine.

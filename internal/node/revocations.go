@@ -1,15 +1,15 @@
 package node
 
 import (
-"fmt"
-"maps"
-"slices"
-"sync"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
 
-"github.com/tollgate-clearing/tollgate/internal/base/call"
-"github.com/tollgate-clearing/tollgate/internal/base/domain"
-"github.com/tollgate-clearing/tollgate/internal/node/peer"
-"github.com/tollgate-clearing/tollgate/internal/node/birth"
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/birth"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 )
 
 // A shard judges the calls that it is sent. But some of an operator's calls go to

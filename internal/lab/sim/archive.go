@@ -173,13 +173,20 @@ func (w *world) decayArchive(until time.Duration) {
 	if t.Catalogue.Archived == 0 {
 		return
 	}
-	sound := slices.DeleteFunc(shard.CopiesOn(t.rows, 1+w.rand.Uint64N(t.Catalogue.Archived)), func(c shard.Copy) bool {
-		return sha256.Sum256(w.place(c.Place).objects[c.Name]) != c.SHA256
-	})
+	number := 1 + w.rand.Uint64N(t.Catalogue.Archived)
+	soundFor := func(t *truth) []shard.Copy {
+		return slices.DeleteFunc(shard.CopiesOn(t.rows, number), func(c shard.Copy) bool {
+			return sha256.Sum256(w.place(c.Place).objects[c.Name]) != c.SHA256
+		})
+	}
+	sound := soundFor(t)
 	if len(sound) < 2 {
 		return
 	}
 	c := pick(w, sound...)
+	if slices.ContainsFunc(w.oracle.listed, func(other *truth) bool { return slices.Equal(soundFor(other), []shard.Copy{c}) }) {
+		return // it is the last that the other half of a split knows of
+	}
 	objects, at := w.place(c.Place).objects, w.rand.Int64N(c.Size)
 	w.note("the archive's copy %s in %s decays", c.Name, c.Place)
 	w.counts["archived copies that decayed"]++

@@ -35,7 +35,7 @@ func (l *load) crawl() {
 	l.note("LASTING FAULT: shard %d takes %v, for syncs: %v", replicas[0].shard, by, disks)
 	l.counts["lasting spells of slow syncs or round trips"]++
 	slow(by)
-	t, movedAt := l.oracle.truths[replicas[0].shard], l.now
+	t, movedAt := l.oracle.listed[replicas[0].shard], l.now
 	for end := l.now + crawlFor; l.now < end && l.failure == nil; {
 		before := t.Progress.Entries
 		l.prober.send(pick(l.world, replicas...), l.transfer(l.prober, l.account(int(t.Self), accountsPerShard), l.account(int(t.Self), accountsPerShard+1)), ignore)

@@ -1,14 +1,14 @@
 package birth
 
 import (
-"log/slog"
-"time"
+	"log/slog"
+	"time"
 
-"github.com/tollgate-clearing/tollgate/internal/base/domain"
-"github.com/tollgate-clearing/tollgate/internal/node/copier"
-"github.com/tollgate-clearing/tollgate/internal/node/store"
-"github.com/tollgate-clearing/tollgate/internal/node/peer"
-"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/copier"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
 const (

@@ -6,10 +6,10 @@
 package birth
 
 import (
-"bytes"
+	"bytes"
 
-"github.com/tollgate-clearing/tollgate/internal/shard/rows"
-"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // An entry that seeds a copy begins with a zero, which is no version, and then has one of these.

@@ -1,16 +1,16 @@
 package history
 
 import (
-"fmt"
-"slices"
-"sync"
-"time"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
 
-"github.com/tollgate-clearing/tollgate/internal/base/codec"
-"github.com/tollgate-clearing/tollgate/internal/node/copier"
-"github.com/tollgate-clearing/tollgate/internal/node/store"
-"github.com/tollgate-clearing/tollgate/internal/shard"
-"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/copier"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
 const (

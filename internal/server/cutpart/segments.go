@@ -233,12 +233,12 @@ func (p Part) scanPostings(withSealed bool, visit func(_ domain.Posting, counts 
 		})
 	}
 	shares, begun := p.liveShares(), shard.CatalogueOf(p.Disk).Begun
-ledger.ScanPostings(p.live(), func(posting domain.Posting) {
-if posting.Number > begun.Postings {
-shares = shares[len(shares)-1:]
-}
-visit(posting, shares[0].counts(posting.Account))
-})
+	ledger.ScanPostings(p.live(), func(posting domain.Posting) {
+		if posting.Number > begun.Postings {
+			shares = shares[len(shares)-1:]
+		}
+		visit(posting, shares[0].counts(posting.Account))
+	})
 }
 
 // scanPayments is commit.ScanPayments, with the sealed ones if those are wanted.
@@ -256,10 +256,10 @@ func (p Part) scanPayments(withSealed bool, delivered []uint64, visit func(r *co
 		})
 	}
 	for _, live := range p.liveShares() {
-commit.ScanPayments(live, func(to domain.ShardID) uint64 { return delivered[to] }, func(r *commit.Record, awaited []domain.ShardID) {
-		if live.counts(r.ID.Anchor) {
-visit(r, awaited)
-}
-})
-}
+		commit.ScanPayments(live, func(to domain.ShardID) uint64 { return delivered[to] }, func(r *commit.Record, awaited []domain.ShardID) {
+			if live.counts(r.ID.Anchor) {
+				visit(r, awaited)
+			}
+		})
+	}
 }

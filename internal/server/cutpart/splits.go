@@ -1,6 +1,8 @@
 package cutpart
 
 import (
+	"slices"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
@@ -70,6 +72,8 @@ func (p Part) liveShares() []share {
 		return []share{{p.live(), func([]byte) bool { return true }, lineage.Counts}}
 	}
 	ranges := shard.RowsBetween(k.Sealed, k.Begun).All()
-	begun := func(key []byte) bool { return slices.ContainsFunc(ranges, func(r rows.Range) bool { return r.Has(key) }) }
+	begun := func(key []byte) bool {
+		return slices.ContainsFunc(ranges, func(r rows.Range) bool { return r.Has(key) })
+	}
 	return []share{{p.live(), begun, countedIn(lineage, k.Begun.Number)}, {p.live(), func(key []byte) bool { return !begun(key) }, lineage.Counts}}
 }

@@ -62,6 +62,7 @@ func (c *Coordinator) giveUp(p *Payment) {
 	c.invited.remove(p)
 	c.open.remove(p.ID)
 	c.dirty.Drop(p)
+	p.Arrival = 0 // so that no Ref leads to it
 }
 
 // mayOvertake reports whether some shard could grant one of these fences' leases again before another has applied the commit.
