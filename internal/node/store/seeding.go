@@ -27,7 +27,8 @@ func IsPosition(key []byte) bool { return bytes.Equal(key, appliedKey) || bytes.
 
 // Back returns the index that is followed by so many entries with data, through another. It reports false if the log lacks some.
 func (l *Log) Back(through, entries uint64) (index uint64, kept bool) {
-	for index = through; entries > 0 && index > l.start.Index && index <= l.end.Index; index-- {
+	index = through
+	for ; entries > 0 && index > l.start.Index && index <= l.end.Index; index-- {
 		if l.places[index-l.start.Index-1].length > 0 {
 			entries--
 		}
