@@ -115,6 +115,9 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Receipts](receipts.md) | A door signs the answer to a status, with its server's own key | Signing every outcome; a key for the cluster; a proof from the chain of segments |
 | [Following a feed](following.md) | Followers wait at the door, which each leader tells whose postings are new | Pushing postings; holding calls at a replica; polling by the door |
 | [Reading history](reading.md) | Followers read after the leader checks; two levels of owners; each posting says how far its date is set back | An index row for each posting; dates that never fall |
+| [Refunds](refunds.md) | The door finds the sale, and the payer's shard keeps the total | A row for every sale; a total at the sale's coordinator |
+| [Daily limits and requirements](limits-and-requirements.md) | Counted when held, on the account's shard; judged by the coordinator | A rolling day; one limit over all accounts; rules on credits |
+| [Drawing on a hold](drawing-on-holds.md) | A draw is a payment with the hold's anchor | Changing a hold's terms; a capture with many postings |
 | [Guarding an account](guards.md) | An owner opts out of strangers' authorisations | Opting in; refusing all strangers' credits; a list of members |
 | [Amounts](amounts.md) | Refusing whatever has two readings; strings only for integers that would be rounded | Changing what `20` means; warnings; strings for every 64-bit field |
 

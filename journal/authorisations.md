@@ -26,7 +26,7 @@ Scaling every leg needs a rule for rounding, and shrinks a fee that was meant to
 That was not enough. The payee could list the fee first, and the coordinator does not know whose an account is. The account's own shard does, and now refuses to prepare
 that credit unless the proposer's member may use the account. A fee in proportion to the captured amount cannot be expressed: it needs a second payment.
 
-There is one capture. When two tills race with different amounts, the log picks one. The other must not hear "committed", which it would take for its own amount, so it is refused as `id_reused`.
+There is one capture under its id, and [others have their own](drawing-on-holds.md). When two tills race with different amounts, the log picks one. The other must not hear "committed", which it would take for its own amount, so it is refused as `id_reused`.
 The amount is part of the outcome, so that holds after sealing too.
 
 ## What may not undo it

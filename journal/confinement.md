@@ -34,5 +34,5 @@ A cluster that has none pays for a few look-ups in an empty map. On a busy machi
 11.5 µs before (median; 11.3 to 16.8) and 11.4 µs after (10.0 to 12.0). With a limit on each of 100,000 proposers, `BenchmarkConfinedPayment` gave 13.7 µs (13.1 to 15.1).
 I guessed that the number of look-ups was the cause, but cutting them to three gained nothing that I could measure.
 
-**Left out.** The limit is for each payment. A budget for each day would need one shard to see all of a terminal's payments; give the terminal its own account with little in it instead.
+**Left out.** [A daily limit](limits-and-requirements.md) is for each account, since no shard sees all of a terminal's payments.
 Reads are not confined, nor are a member's named locks.

@@ -30,7 +30,7 @@ import (
 // answer, and then what followed.
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		s := &story{Cluster: shardtest.New(t, 3), t: t, limits: domain.DefaultLimits().Shard, payments: map[string]domain.PaymentID{}}
+		s := newStory(t)
 		s.Applied = s.observe
 		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
 			s.line = d
@@ -55,6 +55,13 @@ type story struct {
 	line   *datadriven.TestData
 	events []string
 }
+
+func newStory(t *testing.T) *story {
+	return &story{Cluster: shardtest.New(t, 3), t: t, limits: domain.DefaultLimits().Shard, payments: map[string]domain.PaymentID{}}
+}
+
+// founded names the accounts, whatever has split since.
+var founded = &shardtest.Cluster{Topology: domain.Unreplicated(3)}
 
 func (s *story) run() string {
 	switch s.line.Cmd {
@@ -377,7 +384,7 @@ func (s *story) link() shardtest.Link {
 }
 
 func (s *story) account(name string) domain.AccountID {
-	return s.Account(shardNamed(name), int(s.integer(name[1:])))
+	return founded.Account(shardNamed(name), int(s.integer(name[1:])))
 }
 
 func (s *story) resource(name string) domain.Resource {

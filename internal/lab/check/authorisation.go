@@ -41,17 +41,23 @@ func (p *payment) posted(q *proposal) []*pb.Leg {
 	return legs
 }
 
-// checkBinding checks that a payment was authorised only with every other yes, and that only its payee or its time then ended it.
-func (w *worker) checkBinding(p *payment, q *proposal) {
-	if p.authorisedBy == never {
-		return
-	}
+// authorisedFrom returns the earliest that every party but the proposer can have said yes.
+func (p *payment) authorisedFrom(q *proposal) instant {
 	from := q.from
 	for _, voter := range q.voters() {
 		if !slices.Contains(q.senders, voter) {
 			from = max(from, p.yesFrom(q, voter))
 		}
 	}
+	return from
+}
+
+// checkBinding checks that a payment was authorised only with every other yes, and that only its payee or its time then ended it.
+func (w *worker) checkBinding(p *payment, q *proposal) {
+	if p.authorisedBy == never {
+		return
+	}
+	from := p.authorisedFrom(q)
 	if p.authorisedBy < from {
 		w.paymentBreach(EveryYes, p, "authorised by %v, without a yes to these terms that could count", p.authorisedBy)
 		return
@@ -63,6 +69,8 @@ func (w *worker) checkBinding(p *payment, q *proposal) {
 		case told.GetState() != pb.State_STATE_ABORTED || told.Reason == pb.Code_CODE_CANCELLED:
 			continue
 		case told.Reason == pb.Code_CODE_DECLINED && told.GetCulprit().GetMember() == p.id.member:
+			continue
+		case told.Reason == pb.Code_CODE_DRAWN && w.setup.origins[p.id] != nil: // checkDraws judges it
 			continue
 		case told.Reason != pb.Code_CODE_TIMED_OUT:
 			w.paymentBreach(Binding, p, "authorised by %v, and then aborted as %v", p.authorisedBy, told.Reason)

@@ -82,3 +82,51 @@ func TestAuthorisations(t *testing.T) {
 		}},
 	})
 }
+
+// next gives the story another payment, and returns the last one's id.
+func (s *story) next() *pb.PaymentId {
+	last := s.id
+	s.id = &pb.PaymentId{Proposer: last.Proposer, Anchor: last.Anchor, Key: last.Key, Time: last.Time + 1}
+	return last
+}
+
+func moving(from, to uint64, amount int64, signer *pb.Terminal) []*pb.Leg {
+	return []*pb.Leg{{Account: from, Amount: -amount, Currency: "EUR", Signer: signer}, {Account: to, Amount: amount, Currency: "EUR"}}
+}
+
+func TestRefundsAndDraws(t *testing.T) {
+	refund := func(s *story, to uint64, amount int64) {
+		s.authorise()
+		s.do(alice, s.capture(40), captured(40))
+		sale := s.next()
+		s.do(alice, s.pay(&pb.Terms{Legs: moving(1, 2, 30, nil), Refunds: sale}), committed)
+		s.next()
+		s.do(alice, s.pay(&pb.Terms{Legs: moving(1, to, amount, nil), Refunds: sale}), committed)
+	}
+	draw := func(s *story, to uint64, amount int64) {
+		hold := s.next()
+		s.do(alice, s.pay(&pb.Terms{Legs: moving(2, to, amount, bob), DrawsOn: hold}), committed)
+		s.id = hold
+	}
+	runPlants(t, []plant{
+		{"refunds exceed what was captured", Refunded, func(s *story) { refund(s, 2, either[int64](s, 10, 11)) }},
+		{"a refund goes to a third account", Refunded, func(s *story) { refund(s, either[uint64](s, 2, 3), 1) }},
+		{"a capture exceeds its hold", Drawn, func(s *story) {
+			s.authorise()
+			draw(s, 1, either[int64](s, 50, 51))
+		}},
+		{"a hold ends with money left", Drawn, func(s *story) {
+			s.authorise()
+			draw(s, 1, either[int64](s, 50, 49))
+			s.do(alice, s.status(), told(pb.State_STATE_ABORTED, pb.Code_CODE_DRAWN))
+		}},
+		{"a capture pays an account that the payer never saw", EveryYes, func(s *story) {
+			s.authorise()
+			draw(s, either[uint64](s, 1, 4), 10)
+		}},
+		{"a capture's hold was never agreed to", EveryYes, func(s *story) {
+			either(s, s.authorise, s.askForAuthorisation)()
+			draw(s, 1, 10)
+		}},
+	})
+}

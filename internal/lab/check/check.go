@@ -62,6 +62,7 @@ func Run(dir string, options Options) (*Report, error) {
 			w.checkPayment(newPayment(id, events))
 		}
 	})
+	r.workers[0].checkOrigins()
 	r.eachPart((*worker).checkResources)
 	for _, w := range r.workers {
 		w.postFencedPayments()

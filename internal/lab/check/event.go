@@ -137,13 +137,17 @@ func paymentOf(e *event) (paymentID, bool) {
 	if id == nil {
 		return paymentID{}, false
 	}
-	found := paymentID{member: orCaller(id.Proposer, e.Terminal).Member(), anchor: id.Anchor, time: id.Time, keySize: uint32(len(id.Key))}
+	return newPaymentID(id, e.Terminal), true
+}
+
+func newPaymentID(id *pb.PaymentId, caller terminal) paymentID {
+	found := paymentID{member: orCaller(id.Proposer, caller).Member(), anchor: id.Anchor, time: id.Time, keySize: uint32(len(id.Key))}
 	if len(id.Key) == len(found.key) {
 		found.key = [16]byte(id.Key)
 	} else {
 		found.oddKey = string(id.Key)
 	}
-	return found, true
+	return found
 }
 
 type doorID uint32

@@ -114,6 +114,7 @@ func (w *worker) file(ref recording.Ref) {
 	}
 	w.setup.note(&e)
 	w.setup.noteControls(&e)
+	w.setup.noteOrigin(&e)
 	if e.Kind == recording.KindAttempt {
 		w.timeAnswer(&e)
 	}

@@ -17,6 +17,7 @@ func (w *worker) checkPayment(p *payment) {
 	if q := p.logged(); q != nil {
 		w.checkBinding(p, q)
 		w.checkFirstVotes(p, q)
+		w.setup.noteKin(p, q)
 	}
 
 	switch q := p.logged(); {
@@ -158,14 +159,16 @@ func (w *worker) checkDecided(p *payment) {
 	w.checkDecidedInTime(p)
 }
 
+// silentVoters returns those whose yes cannot have come before a payment committed.
+func (p *payment) silentVoters(q *proposal) []terminal {
+	return slices.DeleteFunc(q.voters(), func(voter terminal) bool { return p.committedBy >= p.yesFrom(q, voter) })
+}
+
 // checkVotes checks that a commit had every yes, and no acknowledged no.
 func (w *worker) checkVotes(p *payment, q *proposal) {
 	voters := q.voters()
-	for _, voter := range voters {
-		if p.committedBy < p.yesFrom(q, voter) {
-			w.paymentBreach(EveryYes, p, "committed by %v, without a yes from %v to these terms that could count", p.committedBy, voter)
-			break
-		}
+	if silent := p.silentVoters(q); len(silent) > 0 && !q.takesFromHold() { // checkDraws judges that
+		w.paymentBreach(EveryYes, p, "committed by %v, without a yes from %v to these terms that could count", p.committedBy, silent[0])
 	}
 	for _, e := range p.events {
 		if e.told().GetState() != pb.State_STATE_PENDING {

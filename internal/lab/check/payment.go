@@ -202,6 +202,9 @@ func (p *payment) preparedFrom(q *proposal, signer terminal) instant {
 // commitFrom returns the earliest that a proposal can have committed.
 func (p *payment) commitFrom(q *proposal) instant {
 	from := q.from
+	if q.takesFromHold() {
+		return from
+	}
 	for _, voter := range q.voters() {
 		from = max(from, p.yesFrom(q, voter))
 	}

@@ -19,6 +19,8 @@ const (
 	NoMeansNo      Rule = "atomicity/no-means-no"
 	Binding        Rule = "atomicity/binding"
 	Captured       Rule = "atomicity/captured"
+	Refunded       Rule = "atomicity/refunded"
+	Drawn          Rule = "atomicity/drawn"
 	NoCause        Rule = "atomicity/effect-without-cause"
 	SoundTerms     Rule = "atomicity/sound-terms"
 	Floor          Rule = "atomicity/floor"

@@ -19,10 +19,12 @@ type setup struct {
 
 	controls     map[uint64][]change[*pb.SetControlsRequest]
 	confinements map[terminal][]change[*pb.Restrictions]
+
+	origins map[paymentID]*origin // which are filled in as payments are judged
 }
 
 func newSetup() setup {
-	return setup{delegates: map[uint64][]uint32{}, leased: map[uint64]bool{},
+	return setup{delegates: map[uint64][]uint32{}, leased: map[uint64]bool{}, origins: map[paymentID]*origin{},
 		controls: map[uint64][]change[*pb.SetControlsRequest]{}, confinements: map[terminal][]change[*pb.Restrictions]{}}
 }
 

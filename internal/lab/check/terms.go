@@ -47,7 +47,7 @@ func (t terms) standsIn(vote *event) bool {
 func (t terms) same(u terms) bool {
 	sameRole := func(a, b terminal) bool { return a == b || a == t.proposer && b == u.proposer }
 	return t.Terms == u.Terms || t.GetMemo() == u.GetMemo() && t.votesLater() == u.votesLater() && t.captureWithin() == u.captureWithin() &&
-		t.GetReference() == u.GetReference() && proto.Equal(t.GetRefunds(), u.GetRefunds()) &&
+		t.GetReference() == u.GetReference() && proto.Equal(t.GetRefunds(), u.GetRefunds()) && proto.Equal(t.GetDrawsOn(), u.GetDrawsOn()) &&
 		slices.EqualFunc(t.GetLegs(), u.GetLegs(), func(a, b *pb.Leg) bool {
 			return a.Account == b.Account && a.Amount == b.Amount && a.Currency == b.Currency && sameRole(t.signer(a), u.signer(b))
 		}) &&

@@ -40,7 +40,7 @@ type counter struct {
 var counterStories = []func(*counter){
 	(*counter).sellAndRefund, (*counter).captureAll, (*counter).captureTwice, (*counter).voidOrCapture,
 	(*counter).captureAtTheDeadline, (*counter).freeze, (*counter).confine, (*counter).closeAnAccount, (*counter).prove,
-	(*counter).sellThroughTheBank,
+	(*counter).sellThroughTheBank, (*counter).refundTooMuch, (*counter).spendTooMuch, (*counter).captureInParts, (*counter).drawOnAReservation,
 }
 
 func (d *day) newCounter(i int, currency string, fees uint64) *counter {
@@ -236,13 +236,17 @@ func (c *counter) authorise(within time.Duration) (o order, ok bool) {
 	terms := c.purchase(c.takings)
 	terms.Legs[0].Signer = c.bank[0].Self()
 	terms.CaptureWithin = within
+	return c.askToHold(terms)
+}
+
+func (c *counter) askToHold(terms client.Terms) (o order, ok bool) {
 	o = c.newOrder(c.shop[0], terms)
 	if c.answer(c.shop[0].Propose(c.ctx, o.id, terms)).Decided() {
 		return o, false
 	}
 	o.digest = c.answer(c.bank[0].Explain(c.ctx, o.id)).Detail.Digest
 	debit := client.Debit{Account: c.customer, Currency: c.currency, AtMost: o.price()}
-	c.answer(c.bank[0].Sign(c.ctx, o.id, o.digest, client.Consent{Debits: []client.Debit{debit}, CaptureWithin: within}))
+	c.answer(c.bank[0].Sign(c.ctx, o.id, o.digest, client.Consent{Debits: []client.Debit{debit}, CaptureWithin: terms.CaptureWithin}))
 	if c.answer(c.shop[0].Wait(c.ctx, o.id)).State != client.Authorised {
 		return o, false
 	}

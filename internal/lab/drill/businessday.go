@@ -75,21 +75,29 @@ func businessDay(r *run) {
 type deed string
 
 const (
-	sale              deed = "sales"
-	refund            deed = "refunds"
-	authorisation     deed = "authorisations"
-	fullCapture       deed = "full_captures"
-	partialCapture    deed = "partial_captures"
-	void              deed = "voids"
-	lapse             deed = "lapses"
-	withdrawalRefused deed = "withdrawals_refused"
-	freeze            deed = "freezes"
-	confinement       deed = "confinements"
-	closing           deed = "closings"
-	receiptVerified   deed = "receipts_verified"
-	forgeryRefused    deed = "forged_receipts_refused"
-	saleThroughABank  deed = "sales_through_banks"
-	gatewayKilled     deed = "gateways_killed"
+	sale                 deed = "sales"
+	refund               deed = "refunds"
+	authorisation        deed = "authorisations"
+	fullCapture          deed = "full_captures"
+	partialCapture       deed = "partial_captures"
+	void                 deed = "voids"
+	lapse                deed = "lapses"
+	withdrawalRefused    deed = "withdrawals_refused"
+	freeze               deed = "freezes"
+	confinement          deed = "confinements"
+	closing              deed = "closings"
+	receiptVerified      deed = "receipts_verified"
+	forgeryRefused       deed = "forged_receipts_refused"
+	saleThroughABank     deed = "sales_through_banks"
+	gatewayKilled        deed = "gateways_killed"
+	excessRefundRefused  deed = "excess_refunds_refused"
+	strayRefundRefused   deed = "stray_refunds_refused"
+	overLimitRefused     deed = "over_limit_refused"
+	tillOverLimitRefused deed = "tills_over_limit_refused"
+	missingFeeRefused    deed = "missing_fees_refused"
+	raise                deed = "raises"
+	furtherCapture       deed = "further_captures"
+	excessDrawRefused    deed = "excess_draws_refused"
 	// failedByLostGateway must never be done.
 	failedByLostGateway deed = "failed_by_lost_gateway"
 
@@ -102,7 +110,7 @@ const (
 var (
 	// Each of these is done in every period.
 	counterDeeds = []deed{sale, refund, authorisation, fullCapture, partialCapture, void, lapse, withdrawalRefused, freeze, confinement, closing, receiptVerified, forgeryRefused,
-		saleThroughABank, gatewayKilled}
+		saleThroughABank, gatewayKilled, excessRefundRefused, strayRefundRefused, overLimitRefused, tillOverLimitRefused, missingFeeRefused, raise, furtherCapture, excessDrawRefused}
 	wholeDayDeeds = []deed{settlement, rotation, lie, oldReceiptVerified}
 )
 
@@ -164,9 +172,13 @@ func (d *day) settleWithoutALeader() {
 func (d *day) openShops(n int) (closeShops func()) {
 	currencies := []string{"EUR", "JPY"}
 	fees := map[string]uint64{}
+	var demands client.Demands
 	for _, currency := range currencies {
 		fees[currency] = d.openAccount(network, currency, 0)
+		demands.Fees = append(demands.Fees, client.Fee{Currency: currency, Account: fees[currency], Fixed: fee})
 	}
+	_, err := d.operator.Require(d.ctx, uint32(network), demands)
+	d.must(err)
 	for i := range d.offices {
 		d.offices[i] = d.openOffice(firstBank + domain.MemberID(i))
 	}

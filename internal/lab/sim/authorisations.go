@@ -62,7 +62,8 @@ func (r *paymentRules) checkEnding(p *payment) {
 	p.legs = slices.Clone(p.terms.Legs)
 	outcome := p.outcome
 	if outcome.State == domain.Aborted {
-		if p.authorised && outcome.Reason != domain.TimedOut && outcome.Culprit.Member() != p.id.Member() {
+		drawn := outcome.Reason == domain.Drawn && len(r.naming(p)) > 0
+		if p.authorised && outcome.Reason != domain.TimedOut && !drawn && outcome.Culprit.Member() != p.id.Member() {
 			r.world.fail("authorisations", "%v was authorised, and has aborted as %+v without its payee", p.id, outcome)
 		}
 		return

@@ -29,6 +29,7 @@ type oracle struct {
 	history     historyRules
 	controls    controlRules
 	guards      guardRules
+	scheme      schemeRules
 	periods     periodRules
 	revocations revocationRules
 	members     memberRules
@@ -68,6 +69,7 @@ func newOracle(w *world) *oracle {
 	o.late = newLateRules(o)
 	o.controls = newControlRules(o)
 	o.guards = newGuardRules(o)
+	o.scheme = schemeRules{oracle: o, days: map[domain.Day]bool{}}
 	o.periods = newPeriodRules(o)
 	o.revocations = revocationRules{o, map[domain.ShardID]bool{}}
 	o.members = memberRules{o, map[memberSeat]call.Call{}}
@@ -186,6 +188,7 @@ func (o *oracle) apply(t *truth, data []byte) (idle bool) {
 	o.world.counts["entries"]++
 	o.payments.applied(t, &entry, results)
 	o.guards.applied(t, &entry, results)
+	o.scheme.applied(t)
 	if o.earlier == nil {
 		o.leases.applied(t, &entry, results)
 		o.late.applied(t, &entry, results)

@@ -241,7 +241,11 @@ func (r *paymentRules) decided(p *payment, outcome domain.Outcome, now domain.Le
 		return
 	}
 	r.world.counts["committed"]++
+	hold := r.holdCapturedBy(p)
 	for _, party := range p.terms.Parties() {
+		if hold != nil && slices.Contains(hold.terms.Parties(), party) && party != p.terms.Proposer {
+			continue
+		}
 		if !p.yes[yes{party, p.digest}] && (party != p.terms.Proposer || !p.bareYes) {
 			r.world.fail("atomicity", "%v committed, and %v never said yes to its terms", p.id, party)
 		}

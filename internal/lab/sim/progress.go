@@ -59,7 +59,7 @@ func (l *load) awaitPayments() {
 // finish is awaitPayments, and then checks all that the cluster keeps.
 func (l *load) finish() {
 	l.awaitPayments()
-	l.oracle.payments.checkBooks(slices.Concat(l.oracle.controls.finish(), l.oracle.guards.accounts(), l.accounts))
+	l.oracle.payments.checkBooks(slices.Concat(l.oracle.controls.finish(), l.oracle.guards.accounts(), l.oracle.scheme.accounts(), l.accounts))
 	l.oracle.periods.finish()
 	l.awaitDoors()
 	l.awaitFloors()

@@ -83,6 +83,7 @@ func (l *load) carryOn(old *load) {
 	}
 	l.listen()
 	l.startGuards()
+	l.repeat(300*time.Millisecond, l.sell)
 	l.repeat(100*time.Millisecond, func() { l.pay(l.anyone(), nil) })
 	l.repeat(300*time.Millisecond, func() { l.acquire(l.anyone()) })
 	l.repeat(time.Second, l.operate)
@@ -102,7 +103,7 @@ func (l *load) carryOn(old *load) {
 		l.arrange(activate(shard))
 	}
 	l.awaitPayments()
-	l.oracle.payments.checkBooks(slices.Concat(l.oracle.controlledAccounts(), l.oracle.guards.accounts(), l.accounts))
+	l.oracle.payments.checkBooks(slices.Concat(l.oracle.controlledAccounts(), l.oracle.guards.accounts(), l.oracle.scheme.accounts(), l.accounts))
 	for _, s := range l.servers {
 		s.post(l.oracle.checkRows)
 	}
@@ -122,6 +123,7 @@ func (o *oracle) controlledAccounts() (opened []domain.AccountID) {
 // replicas, cuts, guards and revocations hold in the new life, with checkRestored.
 func (o *oracle) inherit(old *oracle, cut uint64) {
 	o.earlier = old
+	o.scheme.days = old.scheme.days
 	o.guards.version = old.guards.atCut[cut]
 	for i, t := range o.truths {
 		part := old.truths[i].cuts[cut]

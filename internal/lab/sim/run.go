@@ -148,6 +148,7 @@ func (w *world) play() (l *load) {
 	l = w.begin()
 	l.arrange(&call.DeclarePool{OnResource: l.awaitedLock(), Slots: 1, MaxHold: domain.NoMaxHold})
 	w.oracle.termination.start(w.oracle)
+	l.startScheme()
 	l.lying = pick(w, 0, 0.1, 0.4)
 	l.start(pick(w, 20*time.Millisecond, 50*time.Millisecond, 150*time.Millisecond))
 	l.startGuards()

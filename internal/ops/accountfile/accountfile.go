@@ -1,5 +1,5 @@
-// Package accountfile reads a file of accounts to open, as a person types it or a spreadsheet saves it.
-// An opening cannot be undone, so the whole file is checked first, and nothing in it is guessed.
+// Package accountfile reads a file of accounts to open or to pay, as a person types it or a spreadsheet saves it.
+// Neither can be undone, so the whole file is checked first, and nothing in it is guessed.
 package accountfile
 
 import (
@@ -31,26 +31,30 @@ type lineError struct {
 
 // Read reads a file that has at least one account, and none twice.
 func Read(path string, notation amount.Notation) (File, error) {
+	return readFile(path, func(data []byte) (File, error) { return parse(data, notation) })
+}
+
+func readFile[T any](path string, parse func([]byte) (T, error)) (none T, _ error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return File{}, err
+		return none, err
 	}
-	file, err := parse(data, notation)
+	file, err := parse(data)
 	if at, ok := errors.AsType[lineError](err); ok {
-		return File{}, fmt.Errorf("%s:%d: %w", path, at.line, err)
+		return none, fmt.Errorf("%s:%d: %w", path, at.line, err)
 	}
 	if err != nil {
-		return File{}, fmt.Errorf("%s: %w", path, err)
+		return none, fmt.Errorf("%s: %w", path, err)
 	}
 	return file, nil
 }
 
 func parse(data []byte, notation amount.Notation) (File, error) {
-	s, err := readSheet(data)
+	s, err := accounts.readSheet(data)
 	if err != nil {
 		return File{}, err
 	}
-	l, rows, err := layoutOf(s, notation)
+	l, rows, err := accounts.layoutOf(s, notation)
 	if err != nil {
 		return File{}, err
 	}

@@ -30,15 +30,32 @@ const (
 	ignored  field = "ignored" // under another heading, such as a customer's name
 )
 
-var (
-	usualOrder = []field{first, count, owner, currency, balance, floor, delegate}
-	required   = []field{first, owner, currency, balance}
-	headings   = map[string]field{
+// A form is one kind of file.
+type form struct {
+	usualOrder, required []field
+	headings             map[string]field
+	// isItem tells a row that is to be read, even one with a mistake in it, from a title.
+	isItem func(row) bool
+	// isWhole reports whether some cells could be read as they stand.
+	isWhole func(*layout, []string) bool
+}
+
+var required = []field{first, owner, currency, balance}
+
+var accounts = &form{
+	usualOrder: []field{first, count, owner, currency, balance, floor, delegate},
+	required:   required,
+	headings: map[string]field{
 		"first": first, "account": first, "first account": first, "account number": first,
 		"count": count, "owner": owner, "member": owner, "currency": currency,
 		"balance": balance, "opening balance": balance, "floor": floor, "delegate": delegate, "delegates": delegate,
-	}
-)
+	},
+	isItem: row.isAccount,
+	isWhole: func(l *layout, cells []string) bool {
+		_, err := l.run(cells)
+		return err == nil
+	},
+}
 
 type column struct {
 	field field
@@ -46,12 +63,12 @@ type column struct {
 }
 
 // columnOf reads a heading by its words alone, so "Balance (major)" is "balance_major", and "Delegate 2" is "delegate".
-func columnOf(heading string) (c column) {
+func (f *form) columnOf(heading string) (c column) {
 	words := strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool { return !unicode.IsLetter(r) })
 	if n := len(words); n > 1 && c.unit.Set(words[n-1]) == nil {
 		words = words[:n-1]
 	}
-	c.field = cmp.Or(headings[strings.Join(words, " ")], ignored)
+	c.field = cmp.Or(f.headings[strings.Join(words, " ")], ignored)
 	if c.field != delegate && strings.ContainsFunc(heading, unicode.IsDigit) { // "Balance ('000)" counts thousands
 		return column{field: ignored}
 	}
@@ -60,6 +77,7 @@ func columnOf(heading string) (c column) {
 
 // A layout says what each cell of a row means.
 type layout struct {
+	*form
 	columns   []column
 	ignored   []string
 	headed    bool
@@ -69,18 +87,18 @@ type layout struct {
 }
 
 // layoutOf returns a sheet's layout, and the rows that have accounts.
-func layoutOf(s sheet, notation amount.Notation) (*layout, []row, error) {
-	l := &layout{separator: s.separator, mark: notation.Mark}
+func (f *form) layoutOf(s sheet, notation amount.Notation) (*layout, []row, error) {
+	l := &layout{form: f, separator: s.separator, mark: notation.Mark}
 	// Whatever comes before the headings is a title, unless it looks like an account.
-	at := slices.IndexFunc(s.rows, func(r row) bool { return r.isAccount() || r.isHeading() })
-	if at < 0 || !s.rows[at].isHeading() {
-		for _, f := range usualOrder {
-			l.columns = append(l.columns, column{f, notation.Unit})
+	at := slices.IndexFunc(s.rows, func(r row) bool { return f.isItem(r) || f.isHeading(r) })
+	if at < 0 || !f.isHeading(s.rows[at]) {
+		for _, field := range f.usualOrder {
+			l.columns = append(l.columns, column{field, notation.Unit})
 		}
 		for len(s.rows) > 0 && s.rows[0].isTitle() {
 			s.rows = s.rows[1:]
 		}
-		dropSpacers(s.rows)
+		f.dropSpacers(s.rows)
 		return l, s.rows, nil
 	}
 	heading := s.rows[at]
@@ -95,7 +113,7 @@ func layoutOf(s sheet, notation amount.Notation) (*layout, []row, error) {
 // checkComments refuses one that is a whole account as it stands, as when the first column has names, and one is "#1 Pizza".
 func (l *layout) checkComments(comments []row) error {
 	for _, r := range comments {
-		if _, err := l.run(r.cells); err == nil {
+		if l.isWhole(l, r.cells) {
 			return lineError{r.line, fmt.Errorf("%q could begin a comment or an account: remove the #, or the line", r.cells[0])}
 		}
 	}
@@ -104,11 +122,11 @@ func (l *layout) checkComments(comments []row) error {
 
 // dropSpacers removes empty columns from rows that have no headings, until the currency is in its usual place.
 // After the currency, nothing tells a spacer from a balance or floor that was left out.
-func dropSpacers(rows []row) {
-	for column := 0; len(rows) > 0; {
+func (f *form) dropSpacers(rows []row) {
+	for column := 0; len(rows) > 0 && slices.Contains(f.usualOrder, currency); {
 		at := slices.IndexFunc(rows[0].cells, title.MatchString)
 		switch {
-		case at <= slices.Index(usualOrder, currency) || column == at:
+		case at <= slices.Index(f.usualOrder, currency) || column == at:
 			return
 		case slices.ContainsFunc(rows, func(r row) bool { return column >= len(r.cells) || isFilled(r.cells[column]) }):
 			column++
@@ -123,7 +141,7 @@ func dropSpacers(rows []row) {
 func (l *layout) readHeadings(cells []string, unit amount.Unit) error {
 	l.headed = true
 	for _, heading := range cells {
-		c := columnOf(heading)
+		c := l.columnOf(heading)
 		switch {
 		case heading == "":
 			c = l.column(len(l.columns))
@@ -137,7 +155,7 @@ func (l *layout) readHeadings(cells []string, unit amount.Unit) error {
 		c.unit = cmp.Or(c.unit, unit)
 		l.columns = append(l.columns, c)
 	}
-	for _, f := range required {
+	for _, f := range l.required {
 		if l.index(f) < 0 {
 			return fmt.Errorf("no column has the heading %s: the headings are %q", f, cells)
 		}
@@ -243,7 +261,7 @@ func (l *layout) checkWhole(cells []string, i int, code string) error {
 	next := strings.TrimRightFunc(strings.TrimSuffix(strings.ToUpper(cells[i+1]), code), func(r rune) bool { return unicode.In(r, unicode.Sc, unicode.Z) })
 	// Rows that all fill their headings exactly are as they were meant, unless the next cell looks like an amount's end, or nobody would read it.
 	likeAnEnd := strings.HasPrefix(next, "0") || strings.ContainsAny(next, ".-\u2212")
-	if mayLackItsLast := !slices.Contains(required, l.columns[len(l.columns)-1].field); mayLackItsLast && len(next) == len("000") {
+	if mayLackItsLast := !slices.Contains(l.required, l.columns[len(l.columns)-1].field); mayLackItsLast && len(next) == len("000") {
 		likeAnEnd = true
 	}
 	if rest := strings.Join(cells[i:], ","); inLakhs.MatchString(rest) {

@@ -35,8 +35,8 @@ var (
 	digits       = regexp.MustCompile(`^\d+([.,]0+)?$`)
 )
 
-// readSheet splits a file at the first separator that gives it a heading or an account.
-func readSheet(data []byte) (sheet, error) {
+// readSheet splits a file at the first separator that gives it a heading or an item.
+func (f *form) readSheet(data []byte) (sheet, error) {
 	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	if err != nil {
 		return sheet{}, err
@@ -50,17 +50,17 @@ func readSheet(data []byte) (sheet, error) {
 	}
 	text = numberedRows.ReplaceAllString(text, `"#"$1`)
 	for _, separator := range ",;\t" {
-		s, err := split(text, separator)
-		if slices.ContainsFunc(s.rows, func(r row) bool { return r.isAccount() && r.count(hasSeparator) == 0 || r.isHeading() }) {
-			s.addPlainComments(text)
+		s, err := f.split(text, separator)
+		if slices.ContainsFunc(s.rows, func(r row) bool { return f.isItem(r) && r.count(hasSeparator) == 0 || f.isHeading(r) }) {
+			f.addPlainComments(&s, text)
 			return s, err
 		}
 	}
-	return split(text, ',')
+	return f.split(text, ',')
 }
 
 // addPlainComments adds the lines that split has skipped. It reads each alone, since a comment may have a stray quote.
-func (s *sheet) addPlainComments(text string) {
+func (f *form) addPlainComments(s *sheet, text string) {
 	number := 0
 	for line := range strings.Lines(text) {
 		number++
@@ -68,7 +68,7 @@ func (s *sheet) addPlainComments(text string) {
 		if !isComment {
 			continue
 		}
-		if alone, err := split(rest, s.separator); err == nil && len(alone.rows) > 0 {
+		if alone, err := f.split(rest, s.separator); err == nil && len(alone.rows) > 0 {
 			cells := alone.rows[0].cells
 			cells[0] = "#" + cells[0]
 			s.comments = append(s.comments, row{number, cells})
@@ -77,7 +77,7 @@ func (s *sheet) addPlainComments(text string) {
 }
 
 // split returns the rows before a mistake too.
-func split(text string, separator rune) (sheet, error) {
+func (f *form) split(text string, separator rune) (sheet, error) {
 	s := sheet{separator: separator}
 	lines := csv.NewReader(strings.NewReader(text))
 	lines.Comma = separator
@@ -96,7 +96,7 @@ func split(text string, separator rune) (sheet, error) {
 			cells[i] = strings.TrimSpace(width.Fold.String(cells[i]))
 		}
 		line, _ := lines.FieldPos(0)
-		if r := (row{line, cells}); r.isComment() {
+		if r := (row{line, cells}); f.isComment(r) {
 			s.comments = append(s.comments, r)
 		} else if r.count(isFilled) > 0 {
 			s.rows = append(s.rows, r)
@@ -123,14 +123,14 @@ func (r row) isAccount() bool {
 	return r.count(isFilled) >= len(required) && r.count(digits.MatchString) >= 2
 }
 
-func (r row) isHeading() bool {
-	return r.count(func(cell string) bool { return columnOf(cell).field != ignored }) >= 2
+func (f *form) isHeading(r row) bool {
+	return r.count(func(cell string) bool { return f.columnOf(cell).field != ignored }) >= 2
 }
 
 // isComment finds those that have quotes round them, as a spreadsheet may save them.
-func (r row) isComment() bool {
+func (f *form) isComment(r row) bool {
 	if r.cells[0] == "#" {
-		return !r.isHeading()
+		return !f.isHeading(r)
 	}
 	return strings.HasPrefix(r.cells[0], "#")
 }

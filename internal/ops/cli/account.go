@@ -106,6 +106,9 @@ func (r *run) printAccounts(accounts ...client.Account) error {
 		if err == nil && !r.json && (a.Frozen || a.Closing || a.Guarded) {
 			err = r.say(nil, "account %d is %s", a.ID, condition(a))
 		}
+		if err == nil && !r.json && max(a.DailyLimit, a.OperatorDailyLimit) != 0 {
+			err = r.say(nil, "%s", limitsInWords(a))
+		}
 	}
 	return err
 }
@@ -250,6 +253,9 @@ func (r *run) printPage(page client.Page) error {
 			}
 			if p.Refunds != (client.PaymentID{}) {
 				cause += " refunds " + p.Refunds.String()
+			}
+			if p.DrawsOn != (client.PaymentID{}) {
+				cause += " draws on " + p.DrawsOn.String()
 			}
 			fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\n",
 				timestamp(p.Posted), p.Account, amount.Change(p.Amount, p.Currency), amount.Format(p.Balance, p.Currency), cause)

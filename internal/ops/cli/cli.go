@@ -12,7 +12,7 @@ import (
 
 // PaymentCommands returns the commands that make and read payments and accounts.
 func PaymentCommands() []*cobra.Command {
-	return []*cobra.Command{accountCommand(), payCommand(), listenCommand(), voteCommand(), invitersCommand(), confinementCommand(), captureCommand(), cancelCommand(), paymentCommand(), receiptCommand(), settlementCommand()}
+	return []*cobra.Command{accountCommand(), payCommand(), listenCommand(), voteCommand(), invitersCommand(), confinementCommand(), captureCommand(), holdCommand(), cancelCommand(), paymentCommand(), receiptCommand(), settlementCommand()}
 }
 
 // LeaseCommands returns the commands that take leases and write under them.

@@ -27,6 +27,7 @@ stranger can keep it from closing for weeks. Anyone can still pay it outright. T
 and operators. Do not guard an account that takes fees from other members' authorisations.`, (*client.Client).Guard),
 		controlCommand("unguard", "Let any member's authorisations credit an account again", "", (*client.Client).Unguard),
 		floorCommand(),
+		limitCommand(),
 	}
 }
 
@@ -76,23 +77,15 @@ func floorCommand() *cobra.Command {
 		Use: "floor ACCOUNT --to AMOUNT", Short: "Change the least that may be available in an account (for operators)",
 		Example: "  tollgate account floor 7 --to -500.00", Args: cobra.ExactArgs(1),
 	}, func(r *run) error {
-		number, err := parseAccount(r.args[0])
+		account, floor, err := r.accountAndAmount(text, unit)
 		if err != nil {
 			return err
 		}
-		account, err := r.Account(r.ctx, number)
+		account, err = r.SetFloor(r.ctx, account.ID, floor)
 		if err != nil {
 			return err
 		}
-		floor, err := amount.Parse(text, account.Currency, unit)
-		if err != nil {
-			return err
-		}
-		account, err = r.SetFloor(r.ctx, number, floor)
-		if err != nil {
-			return err
-		}
-		return r.say(account, "account %d has a floor of %s %s", number, amount.Format(account.Floor, account.Currency), account.Currency)
+		return r.say(account, "account %d has a floor of %s", account.ID, money(account.Floor, account.Currency))
 	})
 	cmd.Flags().StringVar(&text, "to", "", "the new floor: zero, or a negative `amount` to allow an overdraft")
 	addUnitFlag(cmd, &unit)
@@ -114,14 +107,14 @@ func confinementCommand() *cobra.Command {
 
 func confineCommand() *cobra.Command {
 	var (
-		to       client.Restrictions
-		accounts []string
-		limit    string
-		unit     amount.Unit
+		to           client.Restrictions
+		accounts     []string
+		limit, daily string
+		unit         amount.Unit
 	)
 	cmd := connected(&cobra.Command{
 		Use:   "set TERMINAL",
-		Short: "Confine a terminal to receiving, to some accounts, or to an amount for each payment",
+		Short: "Confine a terminal to receiving, to some accounts, or to an amount for each payment or day",
 		Long: `Replace a terminal's restrictions. Use an operator's credentials, or those of another terminal of
 the same member that is not confined. A confined terminal cannot change delegates, pools or confinements.
 ` + amountHelp,
@@ -129,9 +122,18 @@ the same member that is not confined. A confined terminal cannot change delegate
   tollgate confinement set 12.4 --account 7 --limit 50.00 --currency EUR --as 12.1`,
 		Args: cobra.ExactArgs(1),
 	}, func(r *run) (err error) {
+		if (limit != "" || daily != "") != (to.Currency != "") {
+			return errors.New("--currency goes with --limit or --daily-limit: give both")
+		}
 		to.Accounts, err = parseAll(accounts, parseAccount)
 		if err == nil && limit != "" {
 			to.Limit, err = amount.Parse(limit, to.Currency, unit)
+		}
+		if err == nil && daily != "" {
+			to.DailyLimit, err = amount.Parse(daily, to.Currency, unit)
+		}
+		if err == nil && limit != "" && daily != "" && min(to.Limit, to.DailyLimit) == 0 {
+			err = errors.New("a limit of zero would be no limit: give at least the smallest unit, or --receive-only")
 		}
 		if err != nil {
 			return err
@@ -145,10 +147,10 @@ the same member that is not confined. A confined terminal cannot change delegate
 	f.BoolVar(&to.ReceiveOnly, "receive-only", false, "it may sign no debit, and lease no account")
 	f.StringSliceVar(&accounts, "account", nil, "an `account` that it may debit and lease; it may use no others")
 	f.StringVar(&limit, "limit", "", "the largest `amount` that it may sign for in one payment")
+	f.StringVar(&daily, "daily-limit", "", "the largest `amount` that it may take from each --account in a day")
 	addUnitFlag(cmd, &unit)
 	f.StringVar(&to.Currency, "currency", "", "of the limit; it may sign for no other")
 	f.BoolVar(&to.Suspended, "suspend", false, "it may only read, and end what it has begun")
-	cmd.MarkFlagsRequiredTogether("limit", "currency")
 	return cmd
 }
 
@@ -213,6 +215,9 @@ func inWords(to client.Restrictions) (words []string) {
 	if to.Limit != 0 {
 		words = append(words, "may sign for at most "+amount.Format(to.Limit, to.Currency)+" "+to.Currency+" in each payment")
 	}
+	if to.DailyLimit != 0 {
+		words = append(words, "may take at most "+money(to.DailyLimit, to.Currency)+" from each account in a day")
+	}
 	return words
 }
 
@@ -241,7 +246,7 @@ func memberCommand() *cobra.Command {
 			return r.Confine(r.ctx, client.Terminal{Member: member}, client.Restrictions{Suspended: suspended})
 		}
 	}
-	return family("member", "Suspend a member, or end that",
+	return family("member", "Suspend a member, or require a fee or a voter of it", requireCommand(), requirementCommand(),
 		command("suspend", "Stop a member's terminals, and debits of its accounts",
 			`Stop a member's terminals from agreeing to payments, leasing and changing settings, and its accounts
 from taking new debits. It can still read, and be paid. What is held already may still commit.`, suspend(true)),

@@ -18,7 +18,9 @@ type termFlags struct {
 	amount               string
 	unit                 amount.Unit
 	currency, signer     string
-	refunds              string
+	refunds, drawsOn     string
+	file                 string
+	mark                 amount.Mark
 	legs, voters, fences []string
 }
 
@@ -38,7 +40,9 @@ The exit code is 0 if the payment committed or is authorised (or, with --no-wait
 pending), 3 if it aborted, 1 if it was refused, and 4 if its outcome is unknown. After 4, repeat
 the command with --id; without it, the command makes a second payment. A new id is
 printed on standard error before anything is sent. A script should make one first,
-with "tollgate payment new-id", and store all of it.`,
+with "tollgate payment new-id", and store all of it.
+
+` + payrollHelp,
 		Example: `  tollgate pay --from 7 --to 8 --amount 2.50 --currency EUR
 
   # The merchant asks, the customer's terminal 1.1 must agree, and a fee is taken.
@@ -48,9 +52,18 @@ with "tollgate payment new-id", and store all of it.`,
   tollgate pay --from 7 --signer 1 --to 8 --amount 2.50 --currency EUR
 
   # Have the customer authorise it now, and capture it later with "tollgate capture ID".
-  tollgate pay --from 7 --signer 1.1 --to 8 --amount 2.50 --currency EUR --capture-within 168h`,
+  tollgate pay --from 7 --signer 1.1 --to 8 --amount 2.50 --currency EUR --capture-within 168h
+
+  # Pay a payroll, if all of it can be paid.
+  tollgate pay --from 7 --file wages.csv`,
 		Args: cobra.NoArgs,
 	}, func(r *run) error {
+		switch given := r.cmd.Flags().Changed; {
+		case given("file"):
+			return r.payFile(&t)
+		case given("from") != given("to") || given("from") != given("amount"):
+			return errors.New("--from, --to and --amount go together: give all three, or use --leg or --file")
+		}
 		terms, err := t.parse()
 		if err != nil {
 			return err
@@ -67,14 +80,7 @@ with "tollgate payment new-id", and store all of it.`,
 			pay = r.Propose
 		}
 		p, err := pay(r.ctx, paymentID, terms)
-		if errors.Is(err, client.ErrUnknown) {
-			r.printUnknown(paymentID, err)
-			return exit{exitUnknown, fmt.Errorf("%w\nThe payment may yet commit. Repeat the command with --id %s, or cancel that id", err, paymentID)}
-		}
-		if err != nil {
-			return err
-		}
-		return r.printWanting(p, client.Committed)
+		return r.printPaid(paymentID, p, err)
 	})
 	f := cmd.Flags()
 	f.Uint64Var(&t.from, "from", 0, "the `account` that pays")
@@ -89,12 +95,17 @@ with "tollgate payment new-id", and store all of it.`,
 	f.StringVar(&t.terms.Memo, "memo", "", "up to 140 bytes")
 	f.StringVar(&t.terms.Reference, "reference", "", "up to 64 bytes that every posting carries, such as an order's number")
 	f.StringVar(&t.refunds, "refunds", "", "the `id` of the payment that this one gives back")
+	f.StringVar(&t.drawsOn, "draws-on", "", "the `id` of the hold that the debit comes out of (see: tollgate hold)")
 	f.DurationVar(&t.terms.VoteTimeout, "vote-timeout", 0, "how long voters have (default 10s)")
 	f.DurationVar(&t.terms.CaptureWithin, "capture-within", 0, "make it an authorisation, which the caller's member has so long to capture; at most 720h")
 	f.BoolVar(&t.terms.VoteLater, "vote-later", false, "hold back the caller's own yes; implies --no-wait")
 	f.StringVar(&id, "id", "", "the payment's whole id, for a retry (see: tollgate payment new-id)")
 	f.BoolVar(&noWait, "no-wait", false, "return once the payment is logged")
-	cmd.MarkFlagsRequiredTogether("from", "to", "amount")
+	f.StringVar(&t.file, "file", "", "a CSV `file` of accounts to pay")
+	f.Var(&t.mark, "decimal-mark", "point or comma: what comes before the decimals in the file, if it has amounts such as 1,250")
+	for _, other := range []string{"to", "amount", "signer", "leg", "fence", "refunds", "draws-on", "capture-within", "vote-later", "id", "no-wait"} {
+		cmd.MarkFlagsMutuallyExclusive("file", other)
+	}
 	cmd.MarkFlagsOneRequired("from", "leg")
 	cmd.MarkFlagsMutuallyExclusive("from", "leg")
 	cmd.MarkFlagsMutuallyExclusive("signer", "leg")
@@ -113,6 +124,18 @@ func (r *run) paymentID(given string, terms client.Terms) (client.PaymentID, err
 	}
 	_, err = fmt.Fprintf(r.cmd.ErrOrStderr(), "paying with --id %s\n", id)
 	return id, err
+}
+
+// printPaid prints what came of a proposal.
+func (r *run) printPaid(id client.PaymentID, p client.Payment, err error) error {
+	if errors.Is(err, client.ErrUnknown) {
+		r.printUnknown(id, err)
+		return exit{exitUnknown, fmt.Errorf("%w\nThe payment may yet commit. Repeat the command with --id %s, or cancel that id", err, id)}
+	}
+	if err != nil {
+		return err
+	}
+	return r.printWanting(p, client.Committed)
 }
 
 // printUnknown gives a script the id that it must ask about.
@@ -147,6 +170,12 @@ func (t *termFlags) parse() (terms client.Terms, err error) {
 		terms.Refunds, err = client.ParsePaymentID(t.refunds)
 		if err != nil {
 			return terms, fmt.Errorf("--refunds: %w", err)
+		}
+	}
+	if t.drawsOn != "" {
+		terms.DrawsOn, err = client.ParsePaymentID(t.drawsOn)
+		if err != nil {
+			return terms, fmt.Errorf("--draws-on: %w", err)
 		}
 	}
 	terms.Voters, err = parseAll(t.voters, client.ParseParty)

@@ -65,13 +65,18 @@ func whyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return r.print(p, func(w io.Writer) {
+		both := struct {
+			client.Payment
+			Refunds []client.RefundTotal `json:"refunds,omitempty"`
+		}{p, r.refundsOf(p)}
+		return r.print(both, func(w io.Writer) {
 			fmt.Fprintln(w, headline(p))
 			writeTerms(w, p.Detail.Terms)
 			if proposer := p.Detail.Terms.Proposer; proposer != p.ID.Proposer && proposer != (client.Terminal{}) {
 				fmt.Fprintf(w, "  proposer\t%s\n", proposer)
 			}
 			writeProgress(w, p)
+			writeRefunds(w, both.Refunds)
 		})
 	})
 }
@@ -232,6 +237,24 @@ func reason(p client.Payment) string {
 			return "the owner of " + account + " is suspended, or its signer is: ask an operator"
 		}
 		return voter + " or its member is suspended: see `tollgate confinement show`"
+	case client.NotRefundable:
+		return "it reverses no sale of the last 400 days: debit only accounts that the sale paid, and credit only those that it charged"
+	case client.ExcessRefund:
+		return account + " would get back more than it was charged: see `tollgate payment why` of the sale"
+	case client.OverLimit:
+		return "it would pass the daily limit of " + account + ", or of its signer: pay less, or after midnight UTC"
+	case client.RequirementUnmet:
+		lack := "it is in a currency that has no fee"
+		if p.CulpritAccount != 0 {
+			lack = "it lacks the required fee for " + account
+		} else if p.Culprit != (client.Terminal{}) {
+			lack = "it lacks the required vote of " + voter
+		}
+		return lack + ": see `tollgate member requirement`"
+	case client.NotHeld:
+		return "the hold that it draws on has ended, or has too little left: see `tollgate hold list`"
+	case client.Drawn:
+		return "the payments that drew on it have taken all of it, or have replaced it"
 	case client.Declined:
 		return voter + " voted no"
 	case client.TimedOut:
@@ -309,6 +332,9 @@ func writeTerms(w io.Writer, t client.Terms) {
 	}
 	if t.Refunds != (client.PaymentID{}) {
 		fmt.Fprintf(w, "  refunds\t%s\n", t.Refunds)
+	}
+	if t.DrawsOn != (client.PaymentID{}) {
+		fmt.Fprintf(w, "  draws on\t%s\n", t.DrawsOn)
 	}
 	if t.Memo != "" {
 		fmt.Fprintf(w, "  memo\t%q\n", t.Memo) // quoted, because a stranger wrote it

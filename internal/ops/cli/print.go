@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +14,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/exactjson"
 )
@@ -42,9 +43,10 @@ func (p *printer) write(value any, text func(io.Writer)) error {
 	if p.json {
 		return exactjson.Encode(p.cmd.OutOrStdout(), value)
 	}
-	w := tabwriter.NewWriter(p.cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	out := bufio.NewWriter(p.cmd.OutOrStdout())
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	text(w)
-	return w.Flush()
+	return cmp.Or(w.Flush(), out.Flush())
 }
 
 // unprinted gives a failure to print the exit code for "unknown". The call may have had its effect,

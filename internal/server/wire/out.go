@@ -196,6 +196,8 @@ func accountOut(a *domain.Account) *pb.Account {
 		Balance: a.Balance.String(), Held: a.Held.String(), Available: a.Available().String(), Incoming: a.Incoming.String(),
 		DelegatesVersion: uint32(a.DelegatesVersion), Frozen: a.Frozen, Closing: a.Closing, Closed: a.Closed, ControlsVersion: uint32(a.ControlsVersion),
 		Guarded: a.Guarded, GuardVersion: uint32(a.GuardVersion),
+		DailyLimit: a.DailyLimits.Owners.Amount, DailyLimitVersion: uint32(a.DailyLimits.Owners.Version), SpentToday: a.SpentToday,
+		OperatorDailyLimit: a.DailyLimits.Operators.Amount, OperatorDailyLimitVersion: uint32(a.DailyLimits.Operators.Version),
 	}
 }
 

@@ -5,7 +5,7 @@ import { checkConsent, type Consent } from "./consent.js";
 import type { RequestBody } from "./core/call.js";
 import type { Credentials } from "./credentials.js";
 import { SettlementMismatch, TollgateError } from "./errors.js";
-import type { AccountPage, Confinement, Invitation, Inviters, PostingPage, Receipt, ResourceState, Settlement, Value } from "./gen/tollgate/v1/clearing_pb.js";
+import type { AccountPage, Confinement, HoldPage, Invitation, Inviters, PostingPage, Receipt, Refunds, RefundTotal, Requirement, ResourceState, Settlement, Value } from "./gen/tollgate/v1/clearing_pb.js";
 import {
   type Account,
   Code,
@@ -17,6 +17,7 @@ import {
   type Terminal,
   TermsSchema,
 } from "./gen/tollgate/v1/types_pb.js";
+import { drawOn, heldBy } from "./holds.js";
 import { formatId, type ResourceInit, type TermsInit } from "./ids.js";
 import { acquire, type Lease, type LeaseOptions } from "./lease.js";
 import { type Preview, Previews } from "./previews.js";
@@ -42,7 +43,17 @@ export interface RestrictionsInit {
   accounts?: bigint[];
   /** The most that all the debits which it signs in one payment may come to. They must be in `currency`. */
   limit?: bigint;
+  /** The most that it may take from each of its `accounts` in a day. It needs those, and `currency`. */
+  dailyLimit?: bigint;
   currency?: string;
+}
+
+/** What operators require of each payment that a member proposes or signs a debit of, or that debits an account which it owns. */
+export interface Demands {
+  /** This terminal or whole member must be a party. */
+  voter?: { member: number; number?: number };
+  /** If there are any, each currency that a payment moves needs one: a fixed amount, plus hundredths of a percent of each debit, rounded up. */
+  fees?: { currency: string; account?: bigint; fixed?: bigint; basisPoints?: number }[];
 }
 
 export interface Config {
@@ -170,7 +181,7 @@ export class Client {
   }
 
   /**
-   * A new id, anchored at the first payer that another terminal signs for, or else at the first payer.
+   * A new id, anchored at the first payer that another terminal signs for, or else at the first payer. A draw has its hold's anchor.
    * Store all of it before paying, as formatId writes it, and use it on every retry. A key alone prevents
    * no duplicate, since the same key with another time is another payment. It may wait for a server, as freshTime does.
    */
@@ -183,10 +194,10 @@ export class Client {
    * Is like freshId, but never waits, and so may use a time that is out of date. If the client has been cut off
    * since before a restore, the id may be answered LOST. If its machine has been suspended, the id may have expired.
    */
-  newId({ legs = [] }: TermsInit): PaymentId {
+  newId({ legs = [], drawsOn }: TermsInit): PaymentId {
     const debits = legs.filter((leg) => (leg.amount ?? 0n) < 0n);
     const another = debits.find(({ signer }) => signer && (signer.member !== this.self.member || signer.number !== this.self.number));
-    const anchor = (another ?? debits[0] ?? legs[0])?.account;
+    const anchor = drawsOn?.anchor ?? (another ?? debits[0] ?? legs[0])?.account;
     return create(PaymentIdSchema, { proposer: this.self, anchor, time: this.time, key: randomBytes(16) });
   }
 
@@ -219,6 +230,50 @@ export class Client {
   async capturePart(id: PaymentId, amount: bigint, signal?: AbortSignal): Promise<Payment> {
     if (!(amount > 0n)) throw new TollgateError(Code.BAD_AMOUNT, false, `an amount of ${amount} cannot be captured: give a positive one, or cancel the authorisation`);
     return this.#session.decide({ case: "vote", value: { id, yes: true, wait: true, amount } }, signal);
+  }
+
+  /**
+   * Takes part of an authorisation, and leaves the rest held. The payer is charged the amount, and is not asked again. The first
+   * capture also pays the credits other than the payee's, in full. Each has an id of its own, from `freshId({ drawsOn: hold })`,
+   * and is repeated with that id and amount. It aborts as NOT_HELD if the hold has ended, or has too little left.
+   */
+  async captureMore(id: PaymentId, hold: PaymentId, amount: bigint, signal?: AbortSignal): Promise<Payment> {
+    const attempt = async () => {
+      const held = await this.status(hold, signal);
+      let first = heldBy(held) === held.detail!.undrawn;
+      if (held.detail!.terms!.legs.length > 2) {
+        // A repeat needs the terms that it had before. The hold was read first, so it shows no capture that this read misses.
+        const earlier = await this.status(id, signal).catch(unless(Code.NOT_FOUND));
+        if (earlier) first = (earlier.detail!.terms?.legs.length ?? 0) > 2;
+      }
+      return this.pay(id, { ...drawOn(held, amount, first), captureWithinMs: 0, voteLater: false }, signal);
+    };
+    return (await attempt().catch(unless(Code.BAD_AMOUNT))) ?? attempt(); // another capture may have become the first
+  }
+
+  /**
+   * Asks the payer and the voters of a hold to agree to a new total, in place of what it has left. If they do, the payment with this id
+   * is AUTHORISED, and is the hold from then on. If they do not, the old one stands. The id is as for captureMore.
+   */
+  async raise(id: PaymentId, hold: PaymentId, total: bigint, signal?: AbortSignal): Promise<Payment> {
+    const terms = drawOn(await this.status(hold, signal), total, true);
+    const [debit] = terms.legs;
+    if (debit.signer?.member === terms.proposer?.member && debit.signer?.number === terms.proposer?.number) debit.signer = undefined;
+    return this.pay(id, terms, signal);
+  }
+
+  /** Yields the AUTHORISED payments to which a member is a party, with their detail. Zero means the caller's member or, for an operator, every hold. */
+  async *holds(member = 0, signal?: AbortSignal): AsyncGenerator<Payment> {
+    for (let cursor = "", more = true; more; ) {
+      const page = await this.call<HoldPage>({ case: "listHolds", value: { member, cursor } }, signal);
+      ({ cursor, more } = page);
+      yield* page.holds;
+    }
+  }
+
+  /** Says what each payer of a sale has been given back. To make a refund, pay with `refunds` in the terms. */
+  async refunds(sale: PaymentId, signal?: AbortSignal): Promise<RefundTotal[]> {
+    return (await this.call<Refunds>({ case: "getRefunds", value: { id: sale } }, signal)).totals;
   }
 
   /** Aborts a payment of the caller's member unless it is decided. The outcome may be committed. */
@@ -363,6 +418,30 @@ export class Client {
       ({ version }) => this.call({ case: "setConfinement", value: { terminal, restrictions, replaces: version } }, signal),
       ({ silentShards }) => silentShards.length === 0,
     );
+  }
+
+  /** Reads what is required of a member's payments. Zero means the caller's member. */
+  requirement(member = 0, signal?: AbortSignal): Promise<Requirement> {
+    return this.call({ case: "getRequirement", value: { member } }, signal);
+  }
+
+  /** Replaces what is required of a member's payments. With `{}`, it lifts that. It is for operators, and succeeds once every shard has the change. */
+  async require(member: number, demands: Demands, signal?: AbortSignal): Promise<Requirement> {
+    if (typeof demands !== "object" || demands === null) throw new TollgateError(Code.MALFORMED, false, "the demands are missing: give {} to require nothing");
+    return replaceEverywhere(
+      () => this.requirement(member, signal),
+      ({ version }) => this.call({ case: "setRequirement", value: { ...demands, member, replaces: version } }, signal),
+      ({ silentShards }) => silentShards.length === 0,
+    );
+  }
+
+  /** Replaces the most that an account's debits may come to in a day, or with `null` lifts that. The owner and the operators each have their own limit, and the lower holds. */
+  async setDailyLimit(account: bigint, limit: bigint | null, signal?: AbortSignal): Promise<Account> {
+    if (limit !== null && !(limit > 0n)) throw new TollgateError(Code.BAD_AMOUNT, false, `${limit} is no daily limit: give a positive one, or null to lift it`);
+    return this.#changeAccount(account, signal, (present) => {
+      const replaces = this.self.member === 0 ? present.operatorDailyLimitVersion : present.dailyLimitVersion;
+      return { case: "setDailyLimit", value: { account, limit: limit ?? 0n, replaces } };
+    });
   }
 
   /** Freezes or closes an account, or changes its floor. It is for operators. */
@@ -554,6 +633,7 @@ function checkRestrictions(restrictions: RestrictionsInit): void {
   if (values.length > 0 && values.every((value) => value === undefined || value === null)) throw slip("no restriction has a value");
   if (restrictions.accounts?.length === 0) throw slip("the list of accounts is empty");
   if (Number(restrictions.limit ?? 1) === 0) throw slip("the limit is zero");
+  if (Number(restrictions.dailyLimit ?? 1) === 0) throw slip("the daily limit is zero");
 }
 
 function checkUint32(what: string, value: number): void {
@@ -589,4 +669,11 @@ async function replaceEverywhere<T>(read: () => Promise<T>, change: (present: T)
       if (error.code !== Code.VERSION_CONFLICT) throw error.withFate(unknown);
     }
   }
+}
+
+/** Returns a handler that swallows a refusal with one code. */
+function unless(code: Code): (error: unknown) => undefined {
+  return (error) => {
+    if (!(error instanceof TollgateError) || error.code !== code || error.unknown) throw error;
+  };
 }

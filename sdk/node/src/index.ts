@@ -1,7 +1,8 @@
-export { Client, type Config, type Controls, type RestrictionsInit, type PoolSettings, type StatementOptions } from "./client.js";
+export { Client, type Config, type Controls, type Demands, type RestrictionsInit, type PoolSettings, type StatementOptions } from "./client.js";
 export { checkConsent, type Consent } from "./consent.js";
 export { loadCredentials, type Credentials } from "./credentials.js";
 export { SettlementMismatch, TollgateError } from "./errors.js";
+export { reservation } from "./holds.js";
 export { formatId, parseId, sameId, transfer, type ResourceInit, type TermsInit } from "./ids.js";
 export { Lease, type LeaseOptions } from "./lease.js";
 export { BadReceipt, formatReceipt, parseReceipt, verifyReceipt, type Proof } from "./receipt.js";

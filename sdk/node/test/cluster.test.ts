@@ -17,7 +17,7 @@ import { Connection, type Met } from "../src/connection.js";
 import type { Withdrawals } from "../src/gen/tollgate/v1/clearing_pb.js";
 import { withWithdrawals } from "../src/withdrawals.js";
 import { Client, Code, type Config, type Consent, formatId, loadCredentials, parseId, type Payment, RequestSchema, sameId, State, type TermsInit, transfer } from "../src/index.js";
-import { formatReceipt, parseReceipt, type Receipt, ReceiptStatementSchema, verifyReceipt } from "../src/index.js";
+import { formatReceipt, parseReceipt, type Receipt, ReceiptStatementSchema, reservation, verifyReceipt } from "../src/index.js";
 
 const cluster: { id: string; binary: string; dir: string; foreign: string; servers: string[]; pids: number[] } = JSON.parse(process.env.TEST_CLUSTER!);
 
@@ -372,6 +372,45 @@ test("a payee finds a payment by its reference, reads it and refunds it", async 
   const refund = { ...transfer(2n, 1n, 1n, "EUR"), reference: "order 7", refunds: received.payment };
   await shop.pay(shop.newId(refund), refund);
   assert.deepEqual((await all(payer.find(1n, "order 7"))).map((p) => p.refunds), [paid.id, undefined]);
+  assert.equal((await payer.pay(payer.newId(ownPayment), ownPayment)).state, State.COMMITTED);
+  assert.equal((await shop.pay(shop.newId(refund), refund)).reason, Code.EXCESS_REFUND);
+  assert.deepEqual((await shop.refunds(paid.id!)).map(({ account, charged, refunded }) => [account, charged, refunded]), [[1n, 1n, 1n]]);
+});
+
+test("a hold is raised, listed and captured in parts, and a reservation is drawn on", async (t) => {
+  const payer = await connect(t, "1.1", { vote: () => true, consent: () => ({ ...upTo(50n), captureWithinMs: 60_000 }), error: () => {} });
+  const shop = await connect(t, "2.1");
+  const terms = { ...charge(30n), captureWithinMs: 60_000, reference: "in parts" };
+  const first = (await shop.pay(shop.newId(terms), terms)).id!;
+  const next = () => shop.newId({ drawsOn: first });
+  assert.equal((await shop.raise(next(), first, 51n)).reason, Code.DECLINED);
+  const hold = (await shop.raise(next(), first, 50n)).id!;
+  const box = next();
+  for (const id of [box, box, next()]) assert.equal((await shop.captureMore(id, hold, 20n)).state, State.COMMITTED);
+  assert.equal((await shop.captureMore(next(), hold, 20n)).reason, Code.NOT_HELD);
+  const listed = (await all(payer.holds())).filter(({ detail }) => detail!.terms!.reference === "in parts");
+  assert.deepEqual(listed.map(({ id, detail }) => [formatId(id!), detail!.undrawn]), [[formatId(hold), 10n]]);
+  await shop.cancel(hold);
+
+  const pot = reservation(2n, 3n, "EUR", 60_000);
+  const wage = { ...transfer(2n, 1n, 2n, "EUR"), drawsOn: (await shop.pay(shop.newId(pot), pot)).id! };
+  assert.equal((await shop.pay(shop.newId(wage), wage)).state, State.COMMITTED);
+  assert.equal((await shop.pay(shop.newId(wage), wage)).reason, Code.NOT_HELD);
+  await shop.cancel(wage.drawsOn);
+});
+
+test("a daily limit and a required voter stop a payment until they are lifted", async (t) => {
+  const payer = await connect(t, "1.1");
+  const operator = await connect(t, "1.1", { credentials: loadCredentials(join(cluster.dir, "operator")) });
+  const pay = async () => (await payer.pay(payer.newId(ownPayment), ownPayment)).reason;
+  await assert.rejects(payer.setDailyLimit(1n, 0n), { code: Code.BAD_AMOUNT });
+  await payer.setDailyLimit(1n, 1n);
+  assert.deepEqual([await pay(), await pay()], [Code.UNSPECIFIED, Code.OVER_LIMIT]);
+  await payer.setDailyLimit(1n, null);
+  await operator.require(1, { voter: { member: 2 } });
+  assert.deepEqual([(await payer.requirement()).voter?.member, await pay()], [2, Code.REQUIREMENT_UNMET]);
+  await operator.require(1, {});
+  assert.equal(await pay(), Code.UNSPECIFIED);
 });
 
 test("a lease renews itself, excludes, hands over and fences", async (t) => {

@@ -1,0 +1,110 @@
+package accountfile
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"unicode"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/amount"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/ops/payroll"
+)
+
+const (
+	payee     field = "ACCOUNT"
+	pay       field = "AMOUNT"
+	reference field = "REFERENCE"
+
+	payrollHelp = "write ACCOUNT,AMOUNT[,REFERENCE]"
+)
+
+// A Payroll is what was read of a file of accounts to pay.
+type Payroll struct {
+	Lines []payroll.Line
+	// Ignored are the headings of columns that say nothing about a payment.
+	Ignored []string
+}
+
+// ReadPayroll reads a file that has at least one payment, and none twice. All are in one currency.
+func ReadPayroll(path, code string, notation amount.Notation) (Payroll, error) {
+	return readFile(path, func(data []byte) (Payroll, error) { return parsePayroll(data, code, notation) })
+}
+
+func payrollIn(code string) *form {
+	hasDigit := func(cell string) bool { return strings.ContainsFunc(cell, unicode.IsDigit) }
+	return &form{
+		usualOrder: []field{payee, pay, reference},
+		required:   []field{payee, pay},
+		headings:   map[string]field{"account": payee, "account number": payee, "to": payee, "amount": pay, "reference": reference, "currency": currency},
+		isItem:     func(r row) bool { return r.count(hasDigit) >= 2 && r.count(digits.MatchString) >= 1 },
+		isWhole: func(l *layout, cells []string) bool {
+			_, err := l.payment(cells, code)
+			return err == nil
+		},
+	}
+}
+
+func parsePayroll(data []byte, code string, notation amount.Notation) (Payroll, error) {
+	form := payrollIn(code)
+	s, err := form.readSheet(data)
+	if err != nil {
+		return Payroll{}, err
+	}
+	l, rows, err := form.layoutOf(s, notation)
+	if err != nil {
+		return Payroll{}, err
+	}
+	file, seen := Payroll{Ignored: l.ignored}, map[payroll.Line]int{}
+	for _, row := range rows {
+		line, err := l.payment(row.cells, code)
+		key := payroll.Line{Account: line.Account, Reference: line.Reference}
+		if err == nil && seen[key] != 0 {
+			err = fmt.Errorf("account %d is also on line %d: to pay it twice, give the two lines different references", line.Account, seen[key])
+		}
+		if err != nil {
+			return Payroll{}, lineError{row.line, err}
+		}
+		seen[key] = row.line
+		line.Number = row.line
+		file.Lines = append(file.Lines, line)
+	}
+	if len(file.Lines) == 0 {
+		return Payroll{}, errors.New("it has no payments: " + payrollHelp)
+	}
+	return file, nil
+}
+
+// payment reads one row.
+func (l *layout) payment(cells []string, code string) (line payroll.Line, err error) {
+	for i := 0; i < len(cells) && err == nil; i++ {
+		switch cell, f := cells[i], l.column(i).field; {
+		case cell == "":
+		case f == "":
+			err = fmt.Errorf("%q is under no heading: if it is part of an amount or a reference, put quotes round that", cell)
+		case f == payee:
+			line.Account, err = number[uint64](l.mark, "an account's number", cell)
+		case f == pay:
+			line.Amount, err = l.amount(cells, i, code)
+		case f == currency && !strings.EqualFold(cell, code):
+			err = fmt.Errorf("%q is not %s, which is the payer's currency: make a file for each", cell, code)
+		case f == reference && !l.headed && digitsAndMarks(cell):
+			err = fmt.Errorf("%s could be a reference or an amount: begin the file with the headings ACCOUNT,AMOUNT,REFERENCE", cell)
+		case f == reference:
+			line.Reference = cell
+		}
+	}
+	switch problem := domain.CheckReference(line.Reference); {
+	case err != nil:
+		return line, err
+	case problem != nil:
+		return line, errors.New(problem.Message)
+	case line.Account == 0:
+		return line, errors.New("ACCOUNT is empty or zero: remove the line if it is a total, or " + payrollHelp)
+	case line.Amount <= 0:
+		return line, errors.New("AMOUNT is empty, zero or negative: remove the line if nothing is to be paid")
+	}
+	return line, nil
+}
+
+func digitsAndMarks(cell string) bool { return strings.Trim(cell, "0123456789.,") == "" }
