@@ -84,7 +84,9 @@ func (c *Client) drawOn(ctx context.Context, hold PaymentID) (_ Terms, untouched
 func (c *Client) payAmount(ctx context.Context, id PaymentID, terms Terms, amount int64) (Payment, error) {
 	var fixed int64
 	if len(terms.Legs) > 1 {
-		fixed = -terms.Legs[0].Amount - terms.Legs[1].Amount
+		for _, leg := range terms.Legs[2:] {
+			fixed += leg.Amount
+		}
 		terms.Legs[1].Amount = amount - fixed
 	}
 	if amount <= fixed {

@@ -18,7 +18,7 @@ func TestAPayrollThatIsCutShortAgainAndAgainPaysEachLineOnce(t *testing.T) {
 	c := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 1})
 	localtest.Open(t, c, client.AccountRun{First: payer, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: opening},
 		client.AccountRun{First: fees, Count: 1 + lines, Owner: 2, Currency: "EUR"})
-	employer, operator := localtest.Dial(t, c, "1.1", client.Config{}), localtest.Dial(t, c, "0.1", client.Config{})
+	employer, operator := localtest.Dial(t, c, "1.1", client.Config{}), localtest.Operator(t, c)
 	if _, err := operator.Require(t.Context(), 1, client.Demands{Fees: []client.Fee{{Currency: "EUR", Account: fees, Fixed: 1, BasisPoints: 33}}}); err != nil {
 		t.Fatal(err)
 	}
