@@ -5,7 +5,7 @@ A slow shard had a second mode, with its own reads, batches and route to history
 
 **Chosen.** [Heartbeats no longer wait for a disk](asynchronous-writes.md), which leaves three rules and nine fields.
 
-1. Followers campaign, each in its turn, when the mesh finds their leader's machine dark. A candidate that has their vote counts as the leader.
+1. Followers campaign, each in its turn, when the mesh finds their leader's machine dark, or that machine says that it no longer leads. A candidate that has their vote counts as the leader.
 2. A silent leader or a campaign has a timeout of 400 ms, which doubles with each term that fails, twice at most. It is never less than three answers of the quickest quorum.
 3. A leader hands over when its present write has taken 350 ms longer than two of most others'.
 
@@ -40,3 +40,6 @@ Detection is most of it. One patience in place of two would save 55 ms, but ever
 - That one measure of slowness would do. With disks in it, a stall of 2.5 s put the next trial off by 2.2 s after it had ended. Trials and turns need no disk, so only a campaign's timeout counts them.
 - That a replica which has given way to a rival may try again after 200 ms. On slow paths the answers to its first trial then elect it too, and the votes are split.
 - That a leader which the mesh does not hear is gone, even while its Raft messages arrive.
+- That a leader which steps down needs no rule of its own. In a fresh seed, round trips jumped to 992 ms, so it did; its followers waited three of those for it; and a decision was late. The old excuse would have hidden that.
+  Such a leader now also waits a second for followers that it still hears, and a drained one serves for two rounds before it hands over.
+- That turns must grow with the round trip. With every replica drained, the first came after four. Rivals whose trials cross break the tie anyway.

@@ -395,7 +395,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [simulator-cuts-a-missing-leader](simulator-cuts-a-missing-leader.md) | fixed | See the entry |
 | [simulator-hides-a-wait-for-the-manifest](simulator-hides-a-wait-for-the-manifest.md) | fixed | See the entry |
 | [slow-door-reconnect-storm](slow-door-reconnect-storm.md) | **partly fixed** | `TestAPauseOfThePollerIsNotChargedToTheOwnerThatItWasReading` |
-| [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | fixed | `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` |
+| [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | **partly fixed** | `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` |
 | [slow-rounds-hold-expiry-up](slow-rounds-hold-expiry-up.md) | **partly fixed** | `TestSlowRoundsHaveMoreOverdueEntriesInFlight` |
 | [slow-supervisor-drops-the-job](slow-supervisor-drops-the-job.md) | fixed | `TestASupervisorThatStartsLateGoesByTheNewestOrder` |
 | [slower-voter-stays-behind](slower-voter-stays-behind.md) | **partly fixed** | `TestAVoterThatOnlyThinksForLongerIsNotRefused` |

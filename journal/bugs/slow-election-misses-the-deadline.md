@@ -1,6 +1,6 @@
 # An election among slow disks misses the 5 s
 
-**Kind:** broken promise (Termination). **State:** fixed. **Found by:** the simulator, once it held payments to the 5 s while faults last. A tester then showed it on real processes, in two runs of two, by killing the leader of a shard whose syncs took 950 ms.
+**Kind:** broken promise (Termination). **State:** partly fixed. **Found by:** the simulator, once it held payments to the 5 s while faults last. A tester then showed it on real processes, in two runs of two, by killing the leader of a shard whose syncs took 950 ms.
 
 **How it showed.** A shard's syncs began to take 0.72 to 0.80 s, its leader was replaced, and a payment was still open 5 s after its deadline. Nobody had died. That was 3 of 583 seeds that were all given such a spell, or slow round trips.
 One in 1,351 missed them in an election with round trips of 0.9 s, and one in 2,785 under a leader that stayed, with syncs of 0.97 s. Those seeds were not kept.
@@ -30,6 +30,10 @@ A change of leader still made a decision wait for up to seven writes or round tr
 Seven fit in 5 s only up to 0.7 s each. If the leader's disk hangs, its followers first wait for three more, so then the limit is 0.5 s, and less for a shard that is wholly drained, whose turns come later.
 
 **Fix.** [Writes beside Raft](../asynchronous-writes.md) and [three rules](../elections.md) replaced most of that. A change of leader takes four writes, and a leader whose disk hangs goes on serving until it has handed over.
+
+**What is left.** In 300 random stories, syncs or round trips took 0.7 to 0.995 s, and the leader was left alone, killed, drained or given a hung disk. None with slow disks missed the 5 s.
+Seven did in which the leader was killed and round trips took 0.87 s or more. A death is then known after half a round trip and 700 ms, and four more follow. Only appending the abort with the leader's first entry would save one.
+`TestAShardWithVerySlowPathsWhoseLeaderDiesDecidesInTime` is expected to fail.
 
 **Test.** `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` fails without 1 or 2, `TestASlowShardWhoseLeaderDiesDecidesInTime` without 4, `TestASlowReplicaCompactsItsLogWithNoSyncOfItsOwn` without 5, and `TestASuccessorThatCatchesUpAtTheLastMomentWins` without 6.
 3 has no test of its own: without it, 4 of 156 random deaths among slow disks took a second election, and with it none of 162.

@@ -180,3 +180,18 @@ func TestASlowShardThatChangesItsLeaderDecidesInTime(t *testing.T) {
 		})
 	}
 }
+
+// No answer comes for a second, so the leader may step down. Its followers would wait three round trips for it.
+func TestAShardWhosePathsTurnSlowDecidesInTime(t *testing.T) {
+	t.Parallel()
+	for phase := range 8 {
+		crawlingStory(t, []int{3, 5}[phase%2], func(s *story) {
+			for _, each := range s.servers {
+				each.setDrained(phase%4 >= 2)
+			}
+			s.trickle(s.servers[0])
+			s.runFor(time.Duration(phase) * 50 * time.Millisecond)
+			s.slowPaths(990 * time.Millisecond)
+		})
+	}
+}

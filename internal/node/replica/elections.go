@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 
 // Three rules change a shard's leader. None affects safety.
 //
-//  1. Followers campaign, each in its turn, when their leader's machine is down: leadersLateness.
+//  1. Followers campaign, each in its turn, when their leader's machine is down, or says that it has stepped down: suspectLeader.
 //  2. A leader or a campaign that gets nowhere has a timeout, which doubles with each term that fails: patience.
 //  3. A leader whose disk is stuck, or much the worst, hands over: diskLags. Heartbeats prove nothing about a disk.
 //
@@ -126,41 +127,51 @@ func (r *Replica) patience(status raft.BasicStatus) time.Duration {
 	return patience
 }
 
-// leadersLateness is the mesh's Lateness for the leader of this term, or else for the candidate that has its vote. A busy follower finds one
-// dark in about 100 ms. The mesh gets used to a slow path, so one that it no longer hears, or that is distant, is past everybody's turn.
-// It also says how soon to look again.
-func (r *Replica) leadersLateness(status raft.BasicStatus) (_ int, laterIn time.Duration) {
+// A suspicion is what a follower's machine knows against the leader of its term, or else against the candidate that has its vote.
+type suspicion struct {
+	// lateness is as in peer.Health, and rises in laterIn. A busy follower finds it Dark in about 100 ms, and each step after that is a turn.
+	lateness int
+	laterIn  time.Duration
+	// sure means that slow paths cannot explain it.
+	sure bool
+}
+
+func (r *Replica) suspectLeader() suspicion {
+	status, now := r.raft.BasicStatus(), r.Clock.Now()
 	leader := r.elections.last.leader
 	if status.GetTerm() != r.elections.last.term {
 		leader = domain.ReplicaID(status.GetVote())
 	}
 	o := r.others[leader]
 	if o == nil || o.heardAt < 0 {
-		return 0, maxTimeout
+		return suspicion{laterIn: maxTimeout}
+	}
+	if r.Network.Leader(r.Store.Label.Shard) == (peer.Leader{Term: status.GetTerm()}) { // its machine says that it has stepped down
+		return suspicion{peer.Dark + int((now-o.heardAt)/tick), tick, true}
 	}
 	h := r.health(leader)
-	gone := !h.Alive && r.Clock.Now()-o.heardAt >= electionTimeout
-	if h.Lateness < peer.Dark && (gone || r.isDistant(h)) {
-		return peer.Dark + 2*len(r.Replicas), tick
+	if !h.Alive && now-o.heardAt >= electionTimeout || r.isDistant(h) { // the mesh gets used to a slow path, and may not yet call it late
+		return suspicion{math.MaxInt, tick, true}
 	}
-	return h.Lateness, cmp.Or(h.LaterIn, maxTimeout)
+	return suspicion{h.Lateness, cmp.Or(h.LaterIn, maxTimeout), false}
 }
 
 // campaignIfDue follows the first two rules.
-func (r *Replica) campaignIfDue(lateness int, now time.Duration) {
+func (r *Replica) campaignIfDue(leader suspicion, now time.Duration) {
 	e, status := &r.elections, r.raft.BasicStatus()
 	if status.RaftState == raft.StateLeader {
 		return
 	}
 	waited := now - e.waitingSince
-	if lateness < peer.Dark && waited < electionTimeout {
+	if leader.lateness < peer.Dark && waited < electionTimeout {
 		return
 	}
 	overdue, place := waited-r.patience(status), r.place()
 	if overdue >= 0 {
 		_ = r.raft.ForgetLeader() // so that it may vote
 	}
-	if lateness >= peer.Dark+place && r.majorityIsPrompt() || overdue >= tick+time.Duration(place)*(turn+e.slowness) {
+	down := leader.lateness >= peer.Dark+place && (leader.sure || r.majorityIsPrompt())
+	if down || overdue >= tick+time.Duration(place)*turn {
 		r.campaign(now)
 	}
 }
@@ -168,8 +179,12 @@ func (r *Replica) campaignIfDue(lateness int, now time.Duration) {
 // campaign begins a trial. That needs a quorum's consent to raise the term, so a wrong guess disturbs nobody.
 func (r *Replica) campaign(now time.Duration) {
 	e := &r.elections
-	// It waits longer for its own trial, so a rival that cannot win leaves it a gap.
-	if answer := min(tick/2+2*e.slowness, maxTimeout/2); now < e.yieldedAt+answer || now < e.triedAt+2*answer || !r.caughtUp() {
+	answer := min(tick/2+e.slowness*5/4, maxTimeout/2)
+	ownAnswer := 2 * answer                                   // so a rival that cannot win leaves the others a gap
+	if r.raft.BasicStatus().RaftState == raft.StateFollower { // its last trial is over: it was refused, or the leader spoke
+		ownAnswer = electionTimeout
+	}
+	if now < e.yieldedAt+answer || now < e.triedAt+ownAnswer || !r.caughtUp() {
 		return
 	}
 	e.triedAt = now
@@ -189,8 +204,7 @@ func (r *Replica) place() int {
 // doubtLeader lets this replica vote before its patience has run out, if its leader is late, or is the one that asks.
 func (r *Replica) doubtLeader(request *raftpb.Message) {
 	status := r.raft.BasicStatus()
-	lateness, _ := r.leadersLateness(status)
-	if request.GetFrom() == status.Lead && request.GetTerm() > status.GetTerm() || lateness > 0 {
+	if request.GetFrom() == status.Lead && request.GetTerm() > status.GetTerm() || r.suspectLeader().lateness > 0 {
 		_ = r.raft.ForgetLeader()
 	}
 }

@@ -118,9 +118,10 @@ func (r *Replica) tickHandovers() {
 			h.rest = 0 // another has taken over, and stayed
 		}
 	case h.worked < h.rest:
+	case r.leading == 0 || r.Clock.Now()-h.ledSince < min(2*r.quorumSlowness(withWrite), maxAttempt): // it first decides what fell due between leaders
 	case r.elections.draining:
 		_ = r.HandOver(0) // if none is willing now, the next tick looks again
-	case r.leading == 0 || r.Clock.Now()-h.ledSince < settleFor:
+	case r.Clock.Now()-h.ledSince < settleFor:
 	case r.diskLags():
 		r.handOverForDisk()
 	case r.quorumSlowness(withWrite) < tooSlowToHandOver:

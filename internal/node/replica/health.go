@@ -22,17 +22,22 @@ func (r *Replica) health(id domain.ReplicaID) peer.Health { return r.Network.Rep
 // withWrite is how long a replica may take over an answer that needs a write.
 func withWrite(h peer.Health) time.Duration { return h.Slowness() + h.Writing }
 
+// mayAnswer allows for a path that has just turned slow: its packets still come, but acknowledge nothing new for a round trip.
+func mayAnswer(h peer.Health) bool {
+	return h.Answers || h.Alive && h.RoundTrip < distantRoundTrip+heartbeatEvery
+}
+
 // quorumSlowness returns how long the quickest quorum of the living may now take to answer, by some
 // measure of a replica. If too few live for a quorum, it is that of their quickest majority, or else 0.
 func (r *Replica) quorumSlowness(measure func(peer.Health) time.Duration) time.Duration {
 	replicas, witnesses := make([]time.Duration, 0, 8), make([]time.Duration, 0, 8)
 	for _, id := range r.Replicas {
-		if h := r.health(id); h.Answers {
+		if h := r.health(id); mayAnswer(h) {
 			replicas = append(replicas, measure(h))
 		}
 	}
 	for _, id := range r.Witnesses {
-		if h := r.Network.WitnessHealth(id); h.Answers {
+		if h := r.Network.WitnessHealth(id); mayAnswer(h) {
 			witnesses = append(witnesses, h.Slowness())
 		}
 	}

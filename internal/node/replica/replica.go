@@ -62,6 +62,7 @@ type Network interface {
 	// UntilRound says when periodic work is next due, so that it falls together with that of other replicas.
 	UntilRound(period time.Duration) time.Duration
 	ReplicaHealth(domain.ReplicaID) peer.Health
+	Leader(domain.ShardID) peer.Leader
 	WitnessHealth(domain.MachineID) peer.Health
 	Applying() *peer.Stopwatch
 	WritingFor() time.Duration
@@ -345,8 +346,8 @@ func (r *Replica) Work() time.Duration {
 	if r.raft == nil { // the end of a snapshot can show that it must rejoin
 		return tick
 	}
-	lateness, laterIn := r.leadersLateness(r.raft.BasicStatus())
-	r.campaignIfDue(lateness, now)
+	leader := r.suspectLeader()
+	r.campaignIfDue(leader, now)
 	if r.gate.WantsEntry() && !r.raft.HasReady() {
 		_ = r.raft.Propose(nil) // Raft declines during a handover, and the next leader's first entry will do
 	}
@@ -367,7 +368,7 @@ func (r *Replica) Work() time.Duration {
 	if r.raft.HasReady() || r.unapplied.overdue {
 		return 0
 	}
-	return min(min(r.elections.tickAt, askAt)-r.Clock.Now(), laterIn)
+	return min(min(r.elections.tickAt, askAt)-r.Clock.Now(), leader.laterIn)
 }
 
 // maxInOneGo is how many more replicated entries Work may take before it returns to its caller.
