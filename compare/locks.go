@@ -37,14 +37,14 @@ func compareLocks(ctx context.Context, args []string) error {
 		warmup    = flags.Duration("warmup", 15*time.Second, "how long to run before timing, which Java needs")
 		length    = flags.Duration("duration", 5*time.Second, "how long to time")
 		classPath = flags.String("zookeeper", "", "ZooKeeper's class `path`, such as /usr/share/java/zookeeper.jar")
-		program   string
+		options   localcluster.Options
 	)
-	declareTollgate(flags, &program)
+	declareTollgate(flags, &options)
 	_ = flags.Parse(args) // it exits on an error
 	starters := map[string]func(*yard) (lockService, error){
 		"etcd":      func(y *yard) (lockService, error) { return startEtcdLocks(ctx, y) },
 		"zookeeper": func(y *yard) (lockService, error) { return startZooKeeper(ctx, y, *classPath) },
-		"tollgate":  func(y *yard) (lockService, error) { return startTollgateLocks(ctx, y, program) },
+		"tollgate":  func(y *yard) (lockService, error) { return startTollgateLocks(ctx, y, options) },
 	}
 	return inTurn(*rounds, list(*rows), list(*systems), func(y *yard, row, system string) (timing, error) {
 		sharing, number, _ := strings.Cut(row, ":")
@@ -107,9 +107,9 @@ func startEtcdLocks(ctx context.Context, y *yard) (lockService, error) {
 	}, err
 }
 
-// startTollgateLocks leaves every setting of the servers, the clients and the leases as it comes.
-func startTollgateLocks(ctx context.Context, y *yard, program string) (lockService, error) {
-	cluster, err := startCluster(ctx, y, localcluster.Options{Binary: program})
+// startTollgateLocks leaves every setting of the clients and the leases as it comes.
+func startTollgateLocks(ctx context.Context, y *yard, options localcluster.Options) (lockService, error) {
+	cluster, err := startCluster(ctx, y, options)
 	return func(i int) (locker, error) {
 		c, err := dial(ctx, y, cluster, identity.Terminal(domain.Terminal(1, uint32(i+1))), client.Config{})
 		return func(ctx context.Context, name string) (func() error, error) {

@@ -1,8 +1,9 @@
 // Command compare gives the same work to Tollgate and to other systems, in turn. Run it in this folder:
 //
-//	go run .         finds the best rates of etcd, PostgreSQL and four shards
-//	go run . shard   gives TigerBeetle and one shard all that they will take
-//	go run . locks   times the locks of etcd, ZooKeeper and Tollgate
+//	go run .            finds the best rates of etcd, PostgreSQL and four shards
+//	go run . shard      gives TigerBeetle and one shard all that they will take
+//	go run . locks      times the locks of etcd, ZooKeeper and Tollgate
+//	go run . features   times Tollgate's other features, through each of its interfaces
 package main
 
 import (
@@ -69,8 +70,10 @@ func run(ctx context.Context) error {
 		return compareShards(ctx, flag.Args()[1:])
 	case "locks":
 		return compareLocks(ctx, flag.Args()[1:])
+	case "features":
+		return compareInterfaces(ctx, flag.Args()[1:])
 	}
-	return fmt.Errorf("no comparison %q: choose shard, locks or none", flag.Arg(0))
+	return fmt.Errorf("no comparison %q: choose shard, locks, features or none", flag.Arg(0))
 }
 
 func compareRates(ctx context.Context) error {

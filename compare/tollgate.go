@@ -36,14 +36,15 @@ func buildTollgate(ctx context.Context, program string) error {
 	return runQuietly(exec.CommandContext(ctx, "go", "build", "-C", "..", "-o", program, "./cmd/tollgate"))
 }
 
-func declareTollgate(flags *flag.FlagSet, program *string) {
+func declareTollgate(flags *flag.FlagSet, options *localcluster.Options) {
+	flags.DurationVar(&options.Pace, "pace", clusterfile.DefaultPace, "the pace in Tollgate's cluster file")
 	flags.Func("tollgate", "the `path` of a tollgate program, instead of building this one", func(path string) (err error) {
-		*program, err = filepath.Abs(path)
+		options.Binary, err = filepath.Abs(path)
 		return err
 	})
 }
 
-// startCluster starts one shard of three servers, with the pace of a cluster on machines of its own.
+// startCluster starts one shard of three servers.
 func startCluster(ctx context.Context, y *yard, options localcluster.Options) (*localcluster.Cluster, error) {
 	if options.Binary == "" {
 		options.Binary = y.path("tollgate")
@@ -51,7 +52,6 @@ func startCluster(ctx context.Context, y *yard, options localcluster.Options) (*
 			return nil, err
 		}
 	}
-	options.Pace = clusterfile.DefaultPace
 	cluster, err := localcluster.Start(ctx, options)
 	if err != nil {
 		return nil, err

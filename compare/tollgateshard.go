@@ -22,14 +22,15 @@ import (
 const currency = "EUR"
 
 type shardSettings struct {
-	program                  string
+	options                  localcluster.Options
 	gateways, callers, batch int
 	window                   time.Duration
+	segmentRows              int // 0 for the default
 	history                  bool
 }
 
 func (s *shardSettings) declare(flags *flag.FlagSet) {
-	declareTollgate(flags, &s.program)
+	declareTollgate(flags, &s.options)
 	flags.IntVar(&s.gateways, "gateways", 16, "how many members pay Tollgate, each through one gateway")
 	flags.IntVar(&s.callers, "callers", 2, "how many batches each gateway keeps under way")
 	flags.IntVar(&s.batch, "batch", 256, "the payments in each of those")
@@ -48,14 +49,20 @@ type shard struct {
 	records  []*recording.Writer
 }
 
-func (s *shardSettings) start(ctx context.Context, y *yard, m *market) (_ batchLedger, err error) {
+func (s *shardSettings) start(ctx context.Context, y *yard, m *market) (batchLedger, error) {
+	return s.open(ctx, y, m)
+}
+
+func (s *shardSettings) open(ctx context.Context, y *yard, m *market) (_ *shard, err error) {
 	if min(s.gateways-1, s.callers, s.batch) < 1 || uint64(s.gateways) > m.payers {
 		return nil, errors.New("give at least two gateways, one caller and a batch of one, and no more gateways than payers")
 	}
 	limits := domain.DefaultLimits()
 	limits.Shard.Window = s.window
+	limits.Shard.SegmentRows = cmp.Or(s.segmentRows, limits.Shard.SegmentRows)
 	t := &shard{market: m, shardSettings: *s, folder: y.path("history")}
-	t.cluster, err = startCluster(ctx, y, localcluster.Options{Binary: s.program, Limits: &limits})
+	t.options.Limits = &limits
+	t.cluster, err = startCluster(ctx, y, t.options)
 	if err != nil {
 		return nil, err
 	}
@@ -114,9 +121,20 @@ func (t *shard) lanes() (lanes []lane) {
 	return lanes
 }
 
-func (t *shard) pay(ctx context.Context, gateway int, watch *stopwatch) (err error) {
-	c, voter := t.clients[gateway], t.clients[(gateway+1)%t.gateways].Self()
-	first, count := t.payersOf(gateway)
+func (t *shard) pay(ctx context.Context, gateway int, watch *stopwatch) error {
+	for batch := t.newBatch(gateway); !watch.stopped.Load(); {
+		began := time.Now()
+		if err := t.payBatch(ctx, gateway, batch); err != nil {
+			return err
+		}
+		watch.done(len(batch), began)
+	}
+	return nil
+}
+
+// newBatch leaves the accounts and the ids to payBatch.
+func (t *shard) newBatch(gateway int) []client.Proposal {
+	voter := t.clients[(gateway+1)%t.gateways].Self()
 	proposals := make([]client.Proposal, t.batch)
 	for i := range proposals {
 		terms := client.Transfer(0, 0, price, currency)
@@ -129,20 +147,21 @@ func (t *shard) pay(ctx context.Context, gateway int, watch *stopwatch) (err err
 		}
 		proposals[i].Terms = terms
 	}
-	for !watch.stopped.Load() && err == nil {
-		began := time.Now()
-		for i := range proposals {
-			legs := proposals[i].Terms.Legs
-			legs[0].Account, legs[1].Account = t.draw(first, count)
-		}
-		c.NewIDs(proposals)
-		c.PayEach(ctx, proposals, func(_ int, r client.Result) {
-			if !r.Committed() {
-				err = cmp.Or(err, r.Err, fmt.Errorf("a payment did not commit: %+v", r.Payment))
-			}
-		})
-		watch.done(len(proposals), began)
+	return proposals
+}
+
+func (t *shard) payBatch(ctx context.Context, gateway int, batch []client.Proposal) (err error) {
+	first, count := t.payersOf(gateway)
+	for i := range batch {
+		legs := batch[i].Terms.Legs
+		legs[0].Account, legs[1].Account = t.draw(first, count)
 	}
+	t.clients[gateway].NewIDs(batch)
+	t.clients[gateway].PayEach(ctx, batch, func(_ int, r client.Result) {
+		if !r.Committed() {
+			err = cmp.Or(err, r.Err, fmt.Errorf("a payment did not commit: %+v", r.Payment))
+		}
+	})
 	return err
 }
 
