@@ -15,7 +15,8 @@ import (
 
 // hotAccount passes one account's lease along a queue as fast as it will go,
 // first a short queue and then a long one. Each waiter has its own connection,
-// releases at once, and queues again.
+// releases at once, and queues again. These waiters never renew, so each must accept its
+// lease with a second entry. Last comes a queue of the Go client's own, which need only one.
 func hotAccount(r *run) {
 	r.startForLeases(nil)
 	few := sized(r, 10, 100)
@@ -40,6 +41,7 @@ func hotAccount(r *run) {
 		r.sleep(length)
 		long = span{calm.from, r.now()}
 	})
+	shipped := q.circulateByDefault(waiters[:sized(r, 40, 1000)], length/2)
 	stopCredits()
 
 	report := r.finish().Report
@@ -52,6 +54,7 @@ func hotAccount(r *run) {
 	handoffs := q.handoffs(long)
 	rate := func(s span) float64 { return float64(len(q.handoffs(s))) / (s.to - s.from).Seconds() }
 	r.atLeast("handoffs_per_s", rate(long), 500)
+	r.atLeast("handoffs_per_s_by_default", shipped, 1000)
 	r.figure("handoffs_per_s_short_queue", rate(short))
 	r.atLeast("handoffs_per_s_before_kill", rate(calm), rate(short))
 	r.figure("handoff_p50_ms", ms(quantile(handoffs, 0.5)))
@@ -121,6 +124,33 @@ func (q *hotQueue) circulate(waiters []*client.Client, measure func()) {
 	served()
 	stopDebits()
 	q.must(nil)
+}
+
+// circulateByDefault returns the hand-offs a second among waiters that leave everything to the Go client.
+func (q *hotQueue) circulateByDefault(waiters []*client.Client, length time.Duration) float64 {
+	first, err := q.owner.Acquire(q.ctx, q.account, client.LeaseOptions{})
+	q.must(err)
+	var lastRound atomic.Bool
+	var turns atomic.Int64
+	served := q.crowd(len(waiters), func(i int) {
+		for !lastRound.Load() {
+			ctx, cancel := context.WithTimeout(q.ctx, patience)
+			lease, err := waiters[i].Acquire(ctx, q.account, client.LeaseOptions{})
+			cancel()
+			q.must(err)
+			turns.Add(1)
+			q.must(lease.Release(q.ctx))
+		}
+	})
+	q.awaitQueue(q.owner, q.account, len(waiters))
+	began := time.Now()
+	q.must(first.Release(q.ctx))
+	q.sleep(length)
+	rate := float64(turns.Load()) / time.Since(began).Seconds()
+	lastRound.Store(true)
+	served()
+	q.must(nil)
+	return rate
 }
 
 func (q *hotQueue) debit(c *client.Client, fences ...client.Fence) (committed bool) {

@@ -87,9 +87,7 @@ func (l *Leader) receiveAsk(door domain.MachineID, m *peer.Ask) {
 	case *call.Renew:
 		l.enqueue(a, l.claim(a, l.renewalIsDue(a.call.Caller, r)))
 	case *call.Release:
-		class := l.claim(a, l.holds(a.call.Caller, r.Resource, r.Token, r.Ticket))
-		l.handover = l.handover || class == call.Finishing && l.queueMoving()
-		l.enqueue(a, class)
+		l.receiveRelease(a, r)
 	case *call.Put:
 		l.receivePut(a, r)
 	case *call.Upgrade:

@@ -86,11 +86,13 @@ type Config struct {
 	Beat   *beat.Beat // nil to wait for none
 	// NoteQueueing, if set, is told how much longer each entry took to be replicated than the quickest of late.
 	NoteQueueing func(time.Duration)
-	Threads      int // that the server has
-	Tally        *Tally
-	Deposits     *Deposits       // nil to start with full budgets
-	Trace        *trace.Recorder // may be nil
-	Log          *slog.Logger
+	// NoteHandOff, if set, is told of each lease that is released as soon as it has come from the queue.
+	NoteHandOff func()
+	Threads     int // that the server has
+	Tally       *Tally
+	Deposits    *Deposits       // nil to start with full budgets
+	Trace       *trace.Recorder // may be nil
+	Log         *slog.Logger
 }
 
 // A Tally counts what a server has done while leading.
@@ -128,8 +130,9 @@ type Leader struct {
 
 	pace     pacer
 	next     round
-	urgent   bool // next has something that should not wait for a tick
-	handover bool // a release is queued that a waiter may be waiting for
+	urgent   bool            // next has something that should not wait for a tick
+	handedOn domain.Resource // the last whose queue moved
+	handover bool            // a release is queued that a waiter may be waiting for
 	// Invariant (durability): the shard applies these entries in order, oldest first,
 	// and no others while this Leader lives. So each ask gets its own call's result.
 	inFlight []*round

@@ -74,6 +74,35 @@ func TestOnlyFullEntriesOfCallsSkipThePace(t *testing.T) {
 	}
 }
 
+func TestAHolderThatQueuesAgainSharesTheNextReleasesEntry(t *testing.T) {
+	const round, waiters = 500 * time.Microsecond, 6
+	r := newRig()
+	lock := call.OnResource{Resource: domain.Resource{Owner: honest.Member(), Name: "hot"}}
+	join := func(n int) uint64 {
+		return r.ask(call.Call{Caller: honest, Request: &call.Acquire{OnResource: lock, Ticket: domain.Ticket(n), Serial: domain.Serial(n), TTL: time.Minute, WaitLimit: time.Minute}}, time.Second)
+	}
+	for n := 1; n <= waiters; n++ {
+		join(n)
+		r.slowRound(round, 0)
+		r.ask(call.Call{Caller: honest, Request: &call.Await{OnResource: lock, Ticket: domain.Ticket(n), Wait: true, Renews: true}}, time.Second)
+	}
+	var joined uint64
+	for n := 1; n < waiters; n++ {
+		before := r.Tally.Entries
+		released := r.ask(call.Call{Caller: honest, Request: &call.Release{OnResource: lock, Token: domain.Token(n)}}, time.Second)
+		r.slowRound(round, 0)
+		joined = join(waiters + n)
+		r.slowRound(round, 0)
+		if entries := r.Tally.Entries - before; !r.served(released) || n > 1 && entries != 1 {
+			t.Fatalf("release %d got %v, and took %d entries", n, r.answers[released], entries)
+		}
+	}
+	r.pass(longestRide)
+	if !r.served(joined) {
+		t.Error("the queue has stopped, and a call still waits for its next release")
+	}
+}
+
 func TestALargerServerMakesLargerEntries(t *testing.T) {
 	for threads, want := range map[int]int{1: 256, 2: 512, 64: 1024} {
 		r := newRig()

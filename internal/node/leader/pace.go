@@ -9,6 +9,9 @@ import (
 
 const (
 	unpacedFor = 10 * time.Millisecond
+	// After a lease has been passed straight on, other calls wait a few rounds, and at most longestRide, to share the next release's entry. Otherwise: the
+	// last holder queues again; that is logged at once; the next release waits for its sync; each hand-off takes two.
+	rideRounds, longestRide = 4, 5 * time.Millisecond
 	// Distant replicas have at most usualInFlight entries in a round. Otherwise maxInFlight would bunch them at its start.
 	usualInFlight = 12
 	// The quickest round is remembered for up to twice quickestSpan.
@@ -26,7 +29,8 @@ const (
 type pacer struct {
 	beat     *beat.Beat
 	turn     beat.Turn
-	quickest beat.Least // of the times in waited
+	riding   time.Duration // until when, on the beat's clock
+	quickest beat.Least    // of the times in waited
 
 	applying      time.Duration    // all the time that this leader has spent applying entries
 	applyingSince domain.LeaseTime // or 0 between entries
@@ -40,7 +44,8 @@ type pacer struct {
 // untilTurn returns how long it is until an entry that is in no hurry may be made.
 func (l *Leader) untilTurn() time.Duration {
 	p := &l.pace
-	wait := p.turn.Wait(p.beat, beat.Log, l.Clock.Now())
+	now := l.Clock.Now()
+	wait := max(p.turn.Wait(p.beat, beat.Log, now), p.riding-now)
 	if len(l.inFlight) >= beat.Burst {
 		wait = max(wait, l.stamped.Add(p.quickest.Get()/usualInFlight).Sub(l.now()))
 	}
@@ -99,6 +104,18 @@ func (l *Leader) Resting() time.Duration {
 		return 0
 	}
 	return min(l.untilTurn(), l.pace.beat.Until(beat.Settle))
+}
+
+// hurryQueue is for a call that accepts or releases a lease, which others may be waiting for.
+func (l *Leader) hurryQueue(r domain.Resource) {
+	l.handover = l.handover || l.queueMoving()
+	if !l.queueMoving() || r != l.handedOn {
+		return
+	}
+	l.pace.riding = l.Clock.Now() + min(rideRounds*l.pace.waited, longestRide)
+	if l.NoteHandOff != nil {
+		l.NoteHandOff()
+	}
 }
 
 // queueMoving reports whether a lease was handed over just now. A queue moves one

@@ -78,6 +78,14 @@ func (l *Leader) renewalIsDue(holder domain.TerminalID, r *call.Renew) bool {
 	return left < min(r.TTL, l.shard.Limits.MaxLease)*7/8
 }
 
+func (l *Leader) receiveRelease(a *ask, r *call.Release) {
+	class := l.claim(a, l.holds(a.call.Caller, r.Resource, r.Token, r.Ticket))
+	if class == call.Finishing {
+		l.hurryQueue(r.Resource)
+	}
+	l.enqueue(a, class)
+}
+
 // receivePut keeps a value out of the log unless its token is good.
 func (l *Leader) receivePut(a *ask, r *call.Put) {
 	a.read = !l.holds(a.call.Caller, r.Resource, r.Token, 0)
@@ -121,7 +129,9 @@ func (l *Leader) receiveAwait(a *ask, r *call.Await) {
 	default: // the grant may have come between two of its calls
 		class := l.claim(a, l.holds(k.Terminal, k.Resource, 0, k.Ticket))
 		a.read = !l.shard.Leases.Unaccepted(k)
-		l.handover = l.handover || !a.read && class == call.Finishing && l.queueMoving()
+		if !a.read && class == call.Finishing {
+			l.hurryQueue(r.Resource)
+		}
 		l.enqueue(a, class)
 	}
 }
@@ -149,6 +159,7 @@ func (l *Leader) waiterMoved(k lease.Key) {
 	}
 	if a := l.onLease[k]; a != nil {
 		l.unpacedUntil = l.now().Add(unpacedFor)
+		l.handedOn = k.Resource
 		l.answerAwait(a, k)
 	}
 }

@@ -104,8 +104,8 @@ type Mesh struct {
 	// Wake asks for Work to be called soon. It must not block.
 	Wake func()
 
-	// Beat is the cluster's, which Tick keeps.
-	Beat *beat.Beat
+	// Beat is the cluster's, which Tick keeps. Leaders log by LogBeat, which differs only while a lock's queue moves briskly.
+	Beat, LogBeat *beat.Beat
 	// Copies counts the packets that were sent a second way.
 	Copies atomic.Int64
 	// Witnessing times the witness's rounds of work.
@@ -194,6 +194,7 @@ type bootCursor struct {
 func NewMesh(self domain.MachineID, boot uint32, topology *domain.Topology, clock domain.Clock, wire Wire) *Mesh {
 	m := &Mesh{Release: version.This, Wake: func() {}, self: self, boot: boot, topology: topology, clock: clock, wire: wire, own: *unheard, tickedAt: clock.Now()}
 	m.Beat = beat.New(clock.Now, 0)
+	m.LogBeat = beat.New(clock.Now, 0)
 	m.Witnessing.clock = clock
 	m.paths.Store(new([]*path))
 	m.publish()

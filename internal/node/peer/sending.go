@@ -201,6 +201,9 @@ func (m *Mesh) measure(now, elapsed time.Duration) (news bool) {
 	m.topology.Grow(m.own.Growth.Shards) // the word may have come before the file
 	m.own.Reach, m.own.AlsoHears = m.measureReach(now)
 	m.own.Queueing = m.tempo.measure(m.own.Queueing, elapsed)
+	brisk := m.tempo.measureBrisk(m.own.Brisk, elapsed)
+	news = news || brisk != m.own.Brisk
+	m.own.Brisk = brisk
 	m.own.Witnessing = m.Witnessing.read(now)
 	m.own.RoundTrip = usualRoundTrip(m.own.RoundTrip, m.delays, elapsed)
 	m.own.Distance = m.distanceToMost(m.topology.Mates(m.self))

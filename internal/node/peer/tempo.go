@@ -17,12 +17,19 @@ const (
 	beatUnit = 500 * time.Microsecond
 	// A machine's queueing is an average over about queueingSpan.
 	queueingSpan = time.Second
+	// A lock's queue moves one place in a beat, however much is batched. So while a machine's leaders make briskFrom
+	// hand-offs in about briskSpan, the beat sheds its least length, down to one part in briskShare of that.
+	// Leaders keep the whole beat, which a release skips anyway. Otherwise every shard would sync for each call.
+	briskFrom, briskSpan = 16, 250 * time.Millisecond
+	briskShare           = 8
 )
 
 // tempo is what a machine needs to choose the length of the beat.
 type tempo struct {
 	least           time.Duration
 	queued, entries atomic.Int64    // since the last Tick
+	handOffs        atomic.Int64    // likewise
+	briskness       float64         // the hand-offs of about the last briskSpan
 	reported        []time.Duration // scratch space
 }
 
@@ -44,13 +51,25 @@ func (t *tempo) measure(old, elapsed time.Duration) time.Duration {
 	return old + (mean-old)*min(elapsed, queueingSpan/8)/queueingSpan
 }
 
+// NoteHandOff says that a lease was released as soon as its waiter had it.
+func (m *Mesh) NoteHandOff() { m.tempo.handOffs.Add(1) }
+
+// measureBrisk moves Report.Brisk on.
+func (t *tempo) measureBrisk(was bool, elapsed time.Duration) bool {
+	t.briskness *= 1 - float64(min(elapsed, briskSpan))/float64(briskSpan)
+	t.briskness += float64(t.handOffs.Swap(0))
+	return t.briskness >= briskFrom || was && t.briskness >= briskFrom/2
+}
+
 // keepTime sets the beat by the median of the shards' leaders. Every machine has their
 // reports, so all choose alike, and one machine that is in trouble does not slow the rest.
 func (m *Mesh) keepTime(now time.Duration) {
-	reported := m.tempo.reported[:0]
+	reported, brisk := m.tempo.reported[:0], false
 	for shard := range domain.ShardID(m.topology.Shards()) {
 		if leader := m.Leader(shard).Replica; leader != 0 {
-			reported = append(reported, m.path(m.topology.MachineOf(leader)).report.Load().Queueing.Truncate(fitnessUnit))
+			report := m.path(m.topology.MachineOf(leader)).report.Load()
+			reported = append(reported, report.Queueing.Truncate(fitnessUnit))
+			brisk = brisk || report.Brisk
 		}
 	}
 	m.tempo.reported = reported
@@ -60,5 +79,10 @@ func (m *Mesh) keepTime(now time.Duration) {
 		usual := reported[(len(reported)-1)/2]
 		length = max(length, min(time.Duration(beatPerQueueing*float64(usual)), maxBeat).Truncate(beatUnit))
 	}
-	m.Beat.Set(length, m.phase(now)-now)
+	offset := m.phase(now) - now
+	m.LogBeat.Set(length, offset)
+	if brisk {
+		length = max(length-m.tempo.least, m.tempo.least/briskShare)
+	}
+	m.Beat.Set(length, offset)
 }

@@ -57,3 +57,34 @@ func TestOnlyThePollerUsesUpABusyPathsStep(t *testing.T) {
 	n.arrive(n.take()...)
 	n.expect("4 5")
 }
+
+func TestABriskQueueQuickensOnlyABeatThatHasTimeToSpare(t *testing.T) {
+	const ms, least = time.Millisecond, 2 * time.Millisecond
+	n := newNetwork(t)
+	for _, m := range n.meshes {
+		m.SetLeastBeat(least)
+	}
+	n.replicas[1].Lead(1)
+	for _, c := range []struct {
+		when                       string
+		every, queueing, beat, log time.Duration
+	}{
+		{"a lock changes hands now and then", 100 * ms, 0, least, least},
+		{"it does so in every beat", least, 0, least / briskShare, least},
+		{"entries queue as well", least, time.Second, maxBeat - least, maxBeat},
+		{"it has slowed again", 100 * ms, 0, least, least},
+	} {
+		for next, end := n.now, n.now+5*queueingSpan; n.now < end; n.run(ms) {
+			for next <= n.now {
+				n.meshes[1].NoteHandOff()
+				next += c.every
+			}
+			n.meshes[1].NoteQueueing(c.queueing)
+		}
+		for id, m := range n.meshes {
+			if m.Beat.Length() != c.beat || m.LogBeat.Length() != c.log {
+				t.Errorf("when %s, machine %d has beats of %v and %v", c.when, id, m.Beat.Length(), m.LogBeat.Length())
+			}
+		}
+	}
+}
