@@ -29,8 +29,13 @@ func (l *Leader) enqueueFor(member domain.MemberID, a *ask, class call.Class) {
 	var queued bool
 	switch {
 	case a.call.Class() != call.Control:
+		l.memberCalledAt = now
+		l.queue.ReadRate = operatorReadRate
 		queued = l.queue.Add(a, admission.Work{Member: member, Class: class, Cost: cost}, now)
 	case a.read:
+		if now-l.memberCalledAt > membersGoneAfter {
+			l.queue.ReadRate = loneReadRate
+		}
 		queued = l.queue.AddRead(a, a.call.Caller, cost, now)
 	default:
 		queued = l.queue.Add(a, admission.Work{Class: call.Control, Cost: cost}, now)
@@ -116,8 +121,9 @@ const (
 	maxCounted = 1024
 	// surveyedPerCost is how many leases or open payments a survey looks at for the cost of a small payment.
 	surveyedPerCost = 16
-	// operatorReadRate is what all operators' reads may cost a leader in a second.
-	operatorReadRate = 50_000
+	// operatorReadRate is what all operators' reads may cost a leader in a second. Once no member has called for membersGoneAfter, it is loneReadRate.
+	operatorReadRate, loneReadRate = 50_000, 500_000
+	membersGoneAfter               = time.Second
 )
 
 // cost adds what only the shard knows to a call's cost.

@@ -128,11 +128,12 @@ type Leader struct {
 	// Invariant (exclusion): the stamp of the last entry proposed never falls.
 	stamped domain.LeaseTime
 
-	pace     pacer
-	next     round
-	urgent   bool            // next has something that should not wait for a tick
-	handedOn domain.Resource // the last whose queue moved
-	handover bool            // a release is queued that a waiter may be waiting for
+	pace           pacer
+	next           round
+	urgent         bool // next has something that should not wait for a tick
+	memberCalledAt time.Duration
+	handedOn       domain.Resource // the last whose queue moved
+	handover       bool            // a release is queued that a waiter may be waiting for
 	// Invariant (durability): the shard applies these entries in order, oldest first,
 	// and no others while this Leader lives. So each ask gets its own call's result.
 	inFlight []*round
@@ -209,6 +210,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 		waiters: map[lease.Key]lastHeard{}, silence: silenceClock{appliedAt: s.Now.Lease}}
 	l.queue = admission.NewQueue[*ask](budgets{s, &l.Limits})
 	l.queue.ReadRate = operatorReadRate
+	l.memberCalledAt = l.moment
 	l.queue.Reprice = l.reprice
 	if cfg.Deposits != nil {
 		l.queue.Ledger = cfg.Deposits.ledger

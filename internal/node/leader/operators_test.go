@@ -32,6 +32,27 @@ func TestOperatorsLeaveRoomForMembersAndEachOther(t *testing.T) {
 	}
 }
 
+func TestOperatorsReadFasterOnlyWhileNoMemberCalls(t *testing.T) {
+	const steps, each = 100, 4 * operatorReadRate / 1000
+	read := &call.GetAccount{OnAccount: call.OnAccount{Account: 1}}
+	for _, alone := range []bool{true, false} {
+		r := newRig()
+		r.passInSteps(2 * membersGoneAfter)
+		for range steps {
+			if !alone {
+				r.ask(call.Call{Caller: honest, Request: read}, time.Second)
+			}
+			for range each {
+				r.ask(call.Call{Caller: shardtest.Operator, Request: read}, time.Second)
+			}
+			r.pass(time.Millisecond)
+		}
+		if left := r.queue.Len() + r.count(refusedAs(domain.Overloaded)); (left == 0) != alone {
+			t.Errorf("alone is %v, and %d of %d reads were not served", alone, left, steps*each)
+		}
+	}
+}
+
 func TestASurveyIsChargedForTheLeases(t *testing.T) {
 	const leases, surveys = 16_000, 100
 	r := newRig()
