@@ -179,8 +179,15 @@ func dateBound(t time.Time) int64 {
 	return max(t.UnixMicro(), 1)
 }
 
+// NextLimit returns a limit for the feed's next page: twice what this one has. So a reader
+// that is behind soon gets long pages, and one that is not is never charged for them.
+func (p Page) NextLimit() uint32 { return uint32(max(2*len(p.Postings), usualPage)) }
+
+const usualPage = 200
+
 // Feed reads a page of the postings of all the member's accounts, oldest first
 // on each shard. A cursor is good for ever: store it with what was read.
+// A limit of zero means 200, and the most is 4,000. [Page.NextLimit] chooses one.
 func (c *Client) Feed(ctx context.Context, cursor string, limit uint32) (Page, error) {
 	return c.page(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: &pb.FeedRequest{Cursor: cursor, Limit: limit}}})
 }
@@ -200,7 +207,7 @@ func (c *Client) Follow(ctx context.Context, cursor string) iter.Seq2[Page, erro
 			if len(page.Postings) > 0 && !yield(page, nil) {
 				return
 			}
-			request = &pb.FeedRequest{Cursor: page.Cursor, Wait: true}
+			request = &pb.FeedRequest{Cursor: page.Cursor, Limit: page.NextLimit(), Wait: true}
 		}
 	}
 }

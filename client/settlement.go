@@ -95,7 +95,7 @@ func (c *Client) SettledPostings(ctx context.Context, period uint32) iter.Seq2[P
 	return func(yield func(Posting, error) bool) {
 		s, err := c.Settlement(ctx, period)
 		for page := (Page{Cursor: s.feedCursor, More: true}); err == nil && page.More; {
-			page, err = c.Feed(ctx, page.Cursor, 0)
+			page, err = c.Feed(ctx, page.Cursor, page.NextLimit())
 			for _, p := range page.Postings {
 				if !yield(p, nil) {
 					return

@@ -67,44 +67,45 @@ func (t *tour) read() {
 	}
 	command := func(args ...string) *exec.Cmd { return t.program(append(args, "--as", reader.String(), "--json")...) }
 
-	t.timePages("statement", "Go", paged(func(cursor string) (int, string, bool, error) {
-		return countGo(t.clients[0].Statement(t.ctx, feeAccount, cursor, 0))
+	t.timePages("statement", "Go", paged(func(cursor string, limit uint32) (int, string, bool, error) {
+		return countGo(t.clients[0].Statement(t.ctx, feeAccount, cursor, limit))
 	}))
 	t.timePages("statement", "Node", node("statement", fmt.Sprint(feeAccount)))
-	t.timePages("statement", "gRPC", paged(func(cursor string) (int, string, bool, error) {
-		return countProto(stub.Statement(t.ctx, &pb.StatementRequest{Account: feeAccount, Cursor: cursor}))
+	t.timePages("statement", "gRPC", paged(func(cursor string, limit uint32) (int, string, bool, error) {
+		return countProto(stub.Statement(t.ctx, &pb.StatementRequest{Account: feeAccount, Cursor: cursor, Limit: limit}))
 	}))
-	t.timePages("statement", "JSON", paged(func(cursor string) (int, string, bool, error) {
-		return post("Statement", &pb.StatementRequest{Account: feeAccount, Cursor: cursor})
+	t.timePages("statement", "JSON", paged(func(cursor string, limit uint32) (int, string, bool, error) {
+		return post("Statement", &pb.StatementRequest{Account: feeAccount, Cursor: cursor, Limit: limit})
 	}))
-	t.timePages("statement", "command", paged(func(cursor string) (int, string, bool, error) {
-		return countJSON(command("account", "statement", fmt.Sprint(feeAccount), "--limit", "200", "--cursor", cursor).Output())
-	}))
+	t.timePages("statement", "command", lines(command("account", "statement", fmt.Sprint(feeAccount), "--all"), countLine))
 
-	t.timePages("feed", "Go", paged(func(cursor string) (int, string, bool, error) { return countGo(t.clients[0].Feed(t.ctx, cursor, 0)) }))
+	t.timePages("feed", "Go", paged(func(cursor string, limit uint32) (int, string, bool, error) {
+		return countGo(t.clients[0].Feed(t.ctx, cursor, limit))
+	}))
 	t.timePages("feed", "Node", node("feed"))
-	t.timePages("feed", "gRPC", paged(func(cursor string) (int, string, bool, error) {
-		return countProto(stub.Feed(t.ctx, &pb.FeedRequest{Cursor: cursor}))
+	t.timePages("feed", "gRPC", paged(func(cursor string, limit uint32) (int, string, bool, error) {
+		return countProto(stub.Feed(t.ctx, &pb.FeedRequest{Cursor: cursor, Limit: limit}))
 	}))
-	t.timePages("feed", "JSON", paged(func(cursor string) (int, string, bool, error) { return post("Feed", &pb.FeedRequest{Cursor: cursor}) }))
-	t.timePages("feed", "command", lines(command("account", "feed"), func(line []byte) (int, error) {
-		items, _, _, err := countJSON(line, nil)
-		return items, err
+	t.timePages("feed", "JSON", paged(func(cursor string, limit uint32) (int, string, bool, error) {
+		return post("Feed", &pb.FeedRequest{Cursor: cursor, Limit: limit})
 	}))
+	t.timePages("feed", "command", lines(command("account", "feed"), countLine))
 
-	t.timePages("settlement", "Go", paged(func(string) (int, string, bool, error) {
+	t.timePages("settlement", "Go", paged(func(string, uint32) (int, string, bool, error) {
 		s, err := t.clients[0].Settlement(t.ctx, 1)
 		return len(s.Positions), "", false, err
 	}))
 	t.timePages("settlement", "Node", node("settlement", "1"))
-	t.timePages("settlement", "gRPC", paged(func(string) (int, string, bool, error) {
+	t.timePages("settlement", "gRPC", paged(func(string, uint32) (int, string, bool, error) {
 		s, err := stub.GetSettlement(t.ctx, &pb.GetSettlementRequest{Period: 1})
 		return len(s.GetPositions()), "", false, err
 	}))
-	t.timePages("settlement", "JSON", paged(func(string) (int, string, bool, error) {
+	t.timePages("settlement", "JSON", paged(func(string, uint32) (int, string, bool, error) {
 		return post("GetSettlement", &pb.GetSettlementRequest{Period: 1})
 	}))
-	t.timePages("settlement", "command", paged(func(string) (int, string, bool, error) { return countJSON(command("settlement", "show", "1").Output()) }))
+	t.timePages("settlement", "command", paged(func(string, uint32) (int, string, bool, error) {
+		return countJSON(command("settlement", "show", "1").Output())
+	}))
 }
 
 // timePages prints the wait for the first page, which includes starting a program and connecting, and the rate after that.
@@ -141,11 +142,11 @@ func (t *tour) timePages(feature, way string, read pages) {
 	}
 }
 
-func paged(ask func(cursor string) (items int, next string, more bool, _ error)) pages {
+func paged(ask func(cursor string, limit uint32) (items int, next string, more bool, _ error)) pages {
 	return func(yield func(int, error) bool) {
-		items, cursor, more, err := ask("")
+		items, cursor, more, err := ask("", 0)
 		for yield(items, err) && more {
-			items, cursor, more, err = ask(cursor)
+			items, cursor, more, err = ask(cursor, uint32(2*items)) // as the clients do
 		}
 	}
 }
@@ -191,6 +192,11 @@ func countJSON(text []byte, err error) (int, string, bool, error) {
 		err = json.Unmarshal(text, &p)
 	}
 	return len(p.Postings) + len(p.Positions), p.Cursor, p.More, err
+}
+
+func countLine(line []byte) (int, error) {
+	items, _, _, err := countJSON(line, nil)
+	return items, err
 }
 
 func (t *tour) post(web *http.Client, url string, message proto.Message) ([]byte, error) {

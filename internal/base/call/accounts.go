@@ -105,7 +105,7 @@ func (r *SetDelegates) Check(caller domain.TerminalID) *domain.Problem {
 }
 
 func (r *Statement) Check(caller domain.TerminalID) *domain.Problem {
-	r.Limit = pageLimit(r.Limit)
+	r.Limit = pageLimit(r.Limit, domain.MaxPage)
 	return cmp.Or(r.OnAccount.Check(caller), domain.CheckReference(r.Reference))
 }
 
@@ -115,15 +115,15 @@ func (r *ListAccounts) Check(caller domain.TerminalID) *domain.Problem {
 }
 
 func (r *Feed) Check(domain.TerminalID) *domain.Problem {
-	r.Limit = pageLimit(r.Limit)
+	r.Limit = pageLimit(r.Limit, domain.MaxFeedPage)
 	return nil
 }
 
-func pageLimit(asked int) int {
+func pageLimit(asked, most int) int {
 	if asked <= 0 {
 		return domain.MaxPage
 	}
-	return min(asked, domain.MaxPage)
+	return min(asked, most)
 }
 
 func (r *GetAccount) Fields(c *codec.Coder) {

@@ -138,7 +138,7 @@ func (r *EndLease) Check(caller domain.TerminalID) *domain.Problem {
 }
 
 func (r *Survey) Check(caller domain.TerminalID) *domain.Problem {
-	r.Limit = pageLimit(r.Limit)
+	r.Limit = pageLimit(r.Limit, domain.MaxPage)
 	return operatorsOnly(caller)
 }
 

@@ -19,6 +19,7 @@ const (
 	MaxInviters   = 256
 	MaxSlots      = 10_000
 	MaxPage       = 200
+	MaxFeedPage   = 4000 // if that is asked for
 
 	MaxCaptureWithin = 30 * 24 * time.Hour
 

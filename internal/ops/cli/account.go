@@ -118,11 +118,12 @@ func statementCommand() *cobra.Command {
 		cursor string
 		dates  dateFlags
 		limit  uint32
+		all    bool
 	)
 	cmd := connected(&cobra.Command{
 		Use: "statement ACCOUNT", Short: "Show an account's postings, newest first",
 		Example: `  tollgate account statement 7 --limit 50
-  tollgate account statement 7 --from 2027-01-01 --until 2027-02-01`,
+  tollgate account statement 7 --from 2027-01-01 --until 2027-02-01 --all`,
 		Args: cobra.ExactArgs(1),
 	}, func(r *run) error {
 		number, err := parseAccount(r.args[0])
@@ -133,15 +134,19 @@ func statementCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if all && !r.cmd.Flags().Changed("limit") {
+			limit = 0
+		}
 		page := client.Page{Cursor: cursor, More: true}
-		for err == nil && page.More && len(page.Postings) == 0 {
+		for printed := false; page.More && (all || !printed); {
 			page, err = r.StatementBetween(r.paged(), number, from, until, page.Cursor, limit)
-		}
-		if err != nil {
-			return err
-		}
-		if err := r.printPage(page); err != nil {
-			return err
+			if err == nil && (len(page.Postings) > 0 || !page.More && (!printed || r.json)) {
+				printed = true
+				err = r.printPage(page)
+			}
+			if err != nil {
+				return err
+			}
 		}
 		if page.More && !r.json {
 			r.note("there is more: add --cursor %s", page.Cursor)
@@ -150,6 +155,7 @@ func statementCommand() *cobra.Command {
 	})
 	cmd.Flags().StringVar(&cursor, "cursor", "", "where the last page ended")
 	cmd.Flags().Uint32Var(&limit, "limit", 20, "postings on the page, at most 200")
+	cmd.Flags().BoolVar(&all, "all", false, "go on to the last page; with --json, each line is one")
 	dates.addFlags(cmd)
 	return cmd
 }
@@ -202,14 +208,15 @@ cursor. Store the cursor with what you read: it is good for ever.`,
 		if follow {
 			return r.follow(cursor)
 		}
-		for {
+		for limit := uint32(0); ; {
 			ctx, cancel := r.step()
-			page, err := r.Feed(ctx, cursor, 0)
+			page, err := r.Feed(ctx, cursor, limit)
 			cancel()
 			if err != nil {
 				return err
 			}
 			cursor = page.Cursor
+			limit = page.NextLimit()
 			last := !page.More
 			if len(page.Postings) > 0 || last && r.json {
 				if err := r.printPage(page); err != nil {

@@ -32,11 +32,12 @@ const (
 
 // A member is what one member's callers have in common at this door.
 type member struct {
-	share    netpoll.Share // of the poller
-	pressure admission.Pressure
-	lag      admission.Lag
-	account  admission.Account
-	signing  chan struct{} // is full while one of its receipts is signed, or waits to be
+	share     netpoll.Share // of the poller
+	pressure  admission.Pressure
+	lag       admission.Lag
+	account   admission.Account
+	longPages atomic.Int32  // of its feed, that are being read
+	signing   chan struct{} // is full while one of its receipts is signed, or waits to be
 }
 
 // A caller is one identity, over all its connections to this door. It outlives

@@ -8,6 +8,9 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 )
 
+// A member may have maxLongPages read at once. Any more are cut to the usual length, so long pages add little to what it can make a door hold.
+const maxLongPages = 2
+
 // readFeed asks every shard, or for a follower only those that may have something for it. One that
 // does not answer holds up only its own postings, until the others have no more.
 //
@@ -29,6 +32,13 @@ func (e *errand) readFeed(f *wire.Feed) call.Answer {
 			if !f.Ended(shard) {
 				unread = append(unread, domain.ShardID(shard))
 			}
+		}
+	}
+	if f.Limit > domain.MaxPage {
+		reading := e.caller.member.longPages.Add(1)
+		defer e.caller.member.longPages.Add(-1)
+		if reading > maxLongPages {
+			f.Limit = domain.MaxPage
 		}
 	}
 	answers := e.askForParts(f, unread)

@@ -197,6 +197,29 @@ func TestFeedGivesEachPostingOnceThoughAShardFails(t *testing.T) {
 	}
 }
 
+func TestAMemberReadsOnlyAFewLongPagesAtOnce(t *testing.T) {
+	r := newRig(t)
+	client, full := r.clearing(alice), func(c call.Call) call.Answer {
+		f := c.Request.(*call.Feed)
+		return &domain.Postings{Shard: f.To, Cursor: uint64(f.Limit), More: true, Postings: make([]domain.Posting, f.Limit)}
+	}
+	r.backend.answerWith(full)
+	read := func(limit uint32, want int) {
+		t.Helper()
+		if got := len(must(client.Feed(t.Context(), &pb.FeedRequest{Limit: limit})).Postings); got != want {
+			t.Errorf("asked for %d postings and got %d, want %d", limit, got, want)
+		}
+	}
+	read(0, domain.MaxPage)
+	for range maxLongPages + 1 {
+		read(1<<32-1, domain.MaxFeedPage)
+	}
+	for _, m := range r.door.members.Range {
+		m.(*member).longPages.Add(maxLongPages)
+	}
+	read(domain.MaxFeedPage, domain.MaxPage)
+}
+
 func TestReflectionListsTheServices(t *testing.T) {
 	s := must(reflectionpb.NewServerReflectionClient(newRig(t).dial(alice)).ServerReflectionInfo(t.Context()))
 	s.Send(&reflectionpb.ServerReflectionRequest{MessageRequest: &reflectionpb.ServerReflectionRequest_ListServices{}})

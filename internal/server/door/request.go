@@ -272,8 +272,10 @@ func (r *request) finish(answer call.Answer) {
 
 // weightOf says roughly how large a request's answer may be.
 func weightOf(r call.Request) int {
-	switch r.(type) {
-	case *call.Statement, *call.ListAccounts, *call.ListHolds, *wire.GetRefunds, *call.GetSettlement, *call.Inspect, *wire.Feed:
+	switch r := r.(type) {
+	case *wire.Feed:
+		return 32 * max(r.Limit, domain.MaxPage) / domain.MaxPage
+	case *call.Statement, *call.ListAccounts, *call.ListHolds, *wire.GetRefunds, *call.GetSettlement, *call.Inspect:
 		return 32
 	}
 	return 1

@@ -42,7 +42,7 @@ type feedPage struct {
 
 func feedIn(in *pb.FeedRequest, t *domain.Topology) (call.Request, *domain.Problem) {
 	shards := t.Shards()
-	f := &Feed{sharding: t.Sharding(), Feed: call.Feed{Limit: int(min(in.Limit, domain.MaxPage))}, Wait: in.Wait, Cursors: make([]uint64, shards), behind: make([]bool, shards)}
+	f := &Feed{sharding: t.Sharding(), Feed: call.Feed{Limit: int(min(in.Limit, domain.MaxFeedPage))}, Wait: in.Wait, Cursors: make([]uint64, shards), behind: make([]bool, shards)}
 	if f.Limit == 0 {
 		f.Limit = domain.MaxPage
 	}

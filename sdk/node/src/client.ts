@@ -328,9 +328,10 @@ export class Client {
    * on any shard. No posting is missed or repeated, whichever servers fail. Store each cursor with what was read.
    */
   async *follow(cursor = "", signal?: AbortSignal): AsyncGenerator<PostingPage, never> {
-    for (;;) {
-      const page = await this.call<PostingPage>({ case: "feed", value: { cursor, wait: true } }, signal);
+    for (let limit = 0; ; ) {
+      const page: PostingPage = await this.call({ case: "feed", value: { cursor, limit, wait: true } }, signal);
       cursor = page.cursor;
+      limit = limitAfter(page);
       if (page.postings.length > 0) yield page;
     }
   }
@@ -357,9 +358,10 @@ export class Client {
   /** Yields the part of the caller's feed that is in a closed period, and reads no other. */
   async *settledPostings(period: number, signal?: AbortSignal): AsyncGenerator<Posting> {
     const { feedCursor } = await this.settlement(period, signal);
-    for (let cursor = feedCursor, more = true; more; ) {
-      const page = await this.call<PostingPage>({ case: "feed", value: { cursor } }, signal);
+    for (let cursor = feedCursor, more = true, limit = 0; more; ) {
+      const page: PostingPage = await this.call({ case: "feed", value: { cursor, limit } }, signal);
       ({ cursor, more } = page);
+      limit = limitAfter(page);
       yield* page.postings;
     }
   }
@@ -676,4 +678,9 @@ function unless(code: Code): (error: unknown) => undefined {
   return (error) => {
     if (!(error instanceof TollgateError) || error.code !== code || error.unknown) throw error;
   };
+}
+
+/** A reader of the feed that is behind soon gets long pages, and one that is not is never charged for them. */
+function limitAfter(page: PostingPage): number {
+  return Math.max(2 * page.postings.length, 200);
 }
