@@ -2193,7 +2193,8 @@ type FeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From the last page; empty for the beginning of time. Good for ever.
 	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Limit  uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Up to 4,000 postings, or 200 if left out. Budgets charge for what is asked, so ask for many only after a full page.
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Follows the feed. If there is nothing to read, the answer waits until there is, or for about a second.
 	// It is then an empty page. Ask again at once with each page's cursor, whatever its more says.
 	Wait          bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`

@@ -1121,6 +1121,8 @@ export type FeedRequest = Message<"tollgate.v1.FeedRequest"> & {
   cursor: string;
 
   /**
+   * Up to 4,000 postings, or 200 if left out. Budgets charge for what is asked, so ask for many only after a full page.
+   *
    * @generated from field: uint32 limit = 2;
    */
   limit: number;
