@@ -238,13 +238,15 @@ func (c *Conn) receive(batch *serverBatch, received time.Time) error {
 			c.nextBatch = nil
 		}
 		client.finished = slices.Grow(client.finished, len(batch.replies))
-		for i := range batch.replies {
-			r := &batch.replies[i]
-			first := c.answered(now, r, received)
-			if !first && observer.Notified != nil && r.payment.State != Pending && r.message().GetPayment() != nil {
-				outcomes = append(outcomes, r.message().GetPayment())
+		client.core.Together(now, func() {
+			for i := range batch.replies {
+				r := &batch.replies[i]
+				first := c.answered(now, r, received)
+				if !first && observer.Notified != nil && r.payment.State != Pending && r.message().GetPayment() != nil {
+					outcomes = append(outcomes, r.message().GetPayment())
+				}
 			}
-		}
+		})
 		// The observer hears of an outcome before the caller that waits for it does.
 		if observer.Notified != nil && len(outcomes) > 0 {
 			client.later = append([]func(){func() {

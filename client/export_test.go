@@ -22,8 +22,11 @@ func (c *Client) Socket() *net.TCPConn {
 	return connOf(c.core.First()).tcp.Load()
 }
 
-func (c *Client) VotesRemembered() int {
+func (c *Client) VotesRemembered() (count int) {
 	c.voteStates.mu.Lock()
 	defer c.voteStates.mu.Unlock()
-	return len(c.voteStates.of)
+	for _, span := range c.voteStates.of {
+		count += max(len(span), 1)
+	}
+	return count
 }

@@ -72,10 +72,12 @@ func (c *Client) decideAll(ctx context.Context, n int, done func(int, Result), p
 				if len(begun) > 2*mostUnderWay {
 					begun = slices.DeleteFunc(begun, (*call).Ended)
 				}
-				for _, call := range calls {
-					call.done = ended
-					c.core.Start(now, &call.Call)
-				}
+				c.core.Together(now, func() {
+					for _, call := range calls {
+						call.done = ended
+						c.core.Start(now, &call.Call)
+					}
+				})
 			})
 			begun = append(begun, calls...)
 			next += count

@@ -16,13 +16,20 @@ const voteMemory = 10 * time.Second
 // cluster bounds how many are open. Finished ones are forgotten after voteMemory.
 type voteStates struct {
 	mu sync.Mutex
-	of map[voteKey]Choice // Undecided while the program thinks
+	// A choice is Undecided while the program thinks. They are kept by their ids' times, so
+	// that however many there are, the new ones meet in the processor's caches. No map is empty.
+	of map[uint64]map[voteHash]Choice
 	// Invariant: no invitation to a forgotten vote is dated after forgottenTo, which is in the cluster's time.
 	forgottenTo uint64
 }
 
-// A voteKey is a hash of what a vote is about. A busy gateway keeps a million, so it is small and has no pointer.
-type voteKey [16]byte
+// A voteKey stands for what a vote is about. A busy gateway keeps a million, so it is small and has no pointer.
+type voteKey struct {
+	span uint64 // of 64 ms, in which its id was made
+	hash voteHash
+}
+
+type voteHash [16]byte
 
 func keyOf(i *Invitation) voteKey {
 	b := make([]byte, 0, 2*sha256.BlockSize)
@@ -30,7 +37,7 @@ func keyOf(i *Invitation) voteKey {
 		b = binary.LittleEndian.AppendUint64(b, n)
 	}
 	sum := sha256.Sum256(append(append(b, i.ID.Key[:]...), i.Digest...))
-	return voteKey(sum[:])
+	return voteKey{i.ID.Time / 64, voteHash(sum[:])}
 }
 
 // take returns what is known of a vote, and notes that the program is thinking if nothing is.
@@ -39,11 +46,16 @@ func (vs *voteStates) take(key voteKey, asOf uint64) (choice Choice, known, mayH
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
 	if vs.of == nil {
-		vs.of = map[voteKey]Choice{}
+		vs.of = map[uint64]map[voteHash]Choice{}
 	}
-	choice, known = vs.of[key]
+	span := vs.of[key.span]
+	if span == nil {
+		span = map[voteHash]Choice{}
+		vs.of[key.span] = span
+	}
+	choice, known = span[key.hash]
 	if !known {
-		vs.of[key] = Undecided
+		span[key.hash] = Undecided
 	}
 	return choice, known, asOf != 0 && asOf <= vs.forgottenTo
 }
@@ -54,9 +66,9 @@ func (vs *voteStates) record(questions ...question) {
 	defer vs.mu.Unlock()
 	for i := range questions {
 		if q := &questions[i]; q.choice == Undecided {
-			delete(vs.of, q.key)
+			vs.forget(q.key)
 		} else {
-			vs.of[q.key] = q.choice
+			vs.of[q.key.span][q.key.hash] = q.choice
 		}
 	}
 }
@@ -69,8 +81,16 @@ func (vs *voteStates) finish(keys []voteKey, answeredAt uint64) {
 		vs.mu.Lock()
 		defer vs.mu.Unlock()
 		for _, key := range keys {
-			delete(vs.of, key)
+			vs.forget(key)
 		}
 		vs.forgottenTo = max(vs.forgottenTo, answeredAt+margin)
 	})
+}
+
+func (vs *voteStates) forget(key voteKey) {
+	span := vs.of[key.span]
+	delete(span, key.hash)
+	if len(span) == 0 {
+		delete(vs.of, key.span)
+	}
 }

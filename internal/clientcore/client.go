@@ -71,10 +71,11 @@ type Config struct {
 
 // A Client is one terminal's state. It is not safe for concurrent use.
 type Client struct {
-	config Config
-	out    Effects
-	closed bool
-	wakeAt Time // of the Tick that has been asked for
+	config   Config
+	out      Effects
+	closed   bool
+	together bool // see Together
+	wakeAt   Time // of the Tick that has been asked for
 
 	// streams are all that are not closed, oldest first. Besides the two in use,
 	// at most two are being opened, and any other only answers what it has taken.
@@ -131,8 +132,19 @@ func (c *Client) Tick(now Time) {
 	c.settle(now)
 }
 
+// Together takes many starts, or the responses of one batch, as one event. It changes nothing but their cost.
+func (c *Client) Together(now Time, report func()) {
+	c.together = true
+	report()
+	c.together = false
+	c.settle(now)
+}
+
 // settle ends every event. It does what has become possible or needful, and asks for the next Tick.
 func (c *Client) settle(now Time) {
+	if c.together {
+		return
+	}
 	c.arrange(now)
 	c.release(now)
 	next := c.seek(now)
