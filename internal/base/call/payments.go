@@ -30,6 +30,9 @@ type (
 		Amount int64
 		// ForMember makes it the vote of the caller's member, and not the caller's own.
 		ForMember bool
+		// Checked says that the digest is the payment's, whose terms can no longer change. Only the leader sets it.
+		// The digest then stays out of the log, and followers need not work it out.
+		Checked bool
 	}
 	// Cancel aborts a payment unless it is decided.
 	Cancel struct{ ID domain.PaymentID }
@@ -108,7 +111,14 @@ func (r *Pay) Fields(c *codec.Coder) {
 
 func (r *Vote) Fields(c *codec.Coder) {
 	r.ID.Fields(c)
-	c.Fixed(r.Digest[:])
+	if c.Version >= version.Second {
+		c.Bool(&r.Checked)
+	}
+	if !r.Checked || c.Version < version.Second {
+		c.Fixed(r.Digest[:])
+	} else if c.Reading() {
+		r.Digest = domain.Digest{1} // all that still matters is that it had one
+	}
 	c.Bool(&r.Yes)
 	codec.Int(c, &r.Amount)
 	c.Bool(&r.Wait)

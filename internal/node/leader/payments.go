@@ -45,10 +45,12 @@ func (l *Leader) receiveCancel(a *ask, r *call.Cancel) {
 // receiveVote lets only an invited voter's first yes and first no into the log, and charges them to the
 // member that invited it. Any other vote is answered as a read, and the disk is not looked at until its turn.
 func (l *Leader) receiveVote(a *ask, r *call.Vote) {
+	r.Checked = false // whatever the door says
 	if p := l.shard.Coordinator.FindOpen(r.ID); p != nil {
 		_, news, _ := l.shard.Coordinator.Weigh(a.call.Caller, r)
 		if l.claim(a, news) == call.Finishing {
 			a.inviter = p.Terms.Proposer
+			r.Checked = r.Digest != domain.Digest{} // it is news, so it was not refused
 			l.noteVote(a.call.Caller, r, p)
 			l.enqueueFor(r.ID.Member(), a, call.Finishing)
 			return

@@ -60,7 +60,7 @@ func (p *Payment) CheckVote(voter domain.TerminalID, v *call.Vote) *domain.Probl
 		return domain.Refuse(domain.NotPermitted, "%s is not a voter on payment %s, but its member is: have a gateway vote for the member", voter, p.ID)
 	case seat == 0:
 		return domain.Refuse(domain.NotPermitted, "%s is not a voter on payment %s: vote only when invited", voter, p.ID)
-	case v.Digest != p.Digest() && (seat != proposerBit || v.Digest != domain.Digest{}):
+	case !v.Checked && v.Digest != p.Digest() && (seat != proposerBit || v.Digest != domain.Digest{}):
 		return domain.Refuse(domain.WrongDigest, "the vote is for other terms than payment %s has: use the digest in the invitation", p.ID)
 	case p.Terms.Authorisation() && seat == proposerBit && v.Yes:
 		return p.checkCapture(v.Amount)

@@ -188,7 +188,7 @@ func (p *Payment) invitations() []invitation {
 	return p.inline.invitations[:]
 }
 
-// Digest returns the digest of the terms. Followers never need that of a payment without voters.
+// Digest returns the digest of the terms. Followers seldom need it.
 func (p *Payment) Digest() domain.Digest {
 	if p.digest == (domain.Digest{}) {
 		p.digest = p.Terms.Digest(p.ID)
