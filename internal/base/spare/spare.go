@@ -20,6 +20,14 @@ func (p *Pool[T]) Get() *T {
 	return v
 }
 
+// Warm reads what the next n calls of Get will return.
+func (p *Pool[T]) Warm(n int) (sum uint64) {
+	for _, v := range p.free[max(len(p.free)-n, 0):] {
+		sum += Warm(v)
+	}
+	return sum
+}
+
 // Put wipes a value, which nothing may point to any more.
 func (p *Pool[T]) Put(v *T) {
 	var zero T

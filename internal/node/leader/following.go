@@ -91,3 +91,10 @@ func (f *following) warm(payments []*commit.Payment) {
 	}
 	f.warmed += sum
 }
+
+// warmFree reads the places that the next n payments will take.
+func (f *following) warmFree(n int) {
+	for _, tag := range f.free[max(len(f.free)-n, 0):] {
+		f.warmed += spare.Warm(&f.places[tag-1])
+	}
+}

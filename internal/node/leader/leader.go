@@ -506,6 +506,7 @@ func (l *Leader) Applied(results []shard.Result) {
 	}
 	for payments := range slices.Chunk(l.shard.Coordinator.Decided, commit.WarmAtOnce) {
 		l.moment = l.Clock.Now()
+		l.following.warm(payments)
 		for _, p := range payments {
 			l.decided(p)
 		}

@@ -22,6 +22,7 @@ func (l *Leader) Warm(next []peer.Letter, later []peer.Delivery) (covered int) {
 	for i := 0; i < len(later) && covered < commit.WarmAtOnce; i++ {
 		gather(later[i].Letters)
 	}
+	l.following.warmed += l.spareAsks.Warm(len(l.warming))
 	l.shard.Coordinator.Warm(l.warming)
 	clear(l.warming)
 	l.warming = l.warming[:0]
@@ -37,5 +38,6 @@ func (l *Leader) warmResults(asks []*ask, results []shard.Result) {
 			payments = append(payments, p)
 		}
 	}
+	l.following.warmFree(len(payments))
 	l.following.warm(payments)
 }

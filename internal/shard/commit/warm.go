@@ -111,12 +111,15 @@ func (c *Coordinator) warmNamed() {
 // WarmCalls reads all that applying some calls will.
 func (s *Participant) WarmCalls(calls []call.Call) {
 	s.coordinator.warmCalls(calls)
+	proposals := 0
 	for i := range calls {
 		if r, ok := calls[i].Request.(*call.Pay); ok {
+			proposals++
 			s.warming.sum += s.coordinator.settled.warm(&r.ID)
 			s.noteAccounts(r.Terms.Legs)
 		}
 	}
+	s.warming.sum += s.coordinator.spare.Warm(proposals) + s.spare.Warm(proposals)
 	s.warmRest()
 }
 
