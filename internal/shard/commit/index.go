@@ -34,12 +34,14 @@ var indexSeed = [...]uint64{secret(), secret(), secret(), secret(), secret(), se
 
 func secret() uint64 { return new(maphash.Hash).Sum64() } // each Hash draws its own seed
 
-// hashOf mixes as wyhash does. Package maphash would need a copy of the id without its label.
-func hashOf(id *domain.PaymentID) uint32 {
+// fingerprintOf mixes as wyhash does. Package maphash would need a copy of the id without its label.
+func fingerprintOf(id *domain.PaymentID) uint64 {
 	key := mix(binary.LittleEndian.Uint64(id.Key[:8])^indexSeed[0], binary.LittleEndian.Uint64(id.Key[8:])^indexSeed[1])
 	place := mix(uint64(id.Time)^indexSeed[2], uint64(id.Anchor)^indexSeed[3])
-	return uint32(mix(key^place^indexSeed[4], uint64(id.Maker.Member())^indexSeed[5])) | 1<<31
+	return mix(key^place^indexSeed[4], uint64(id.Maker.Member())^indexSeed[5])
 }
+
+func hashOf(id *domain.PaymentID) uint32 { return uint32(fingerprintOf(id)) | 1<<31 }
 
 func mix(a, b uint64) uint64 {
 	high, low := bits.Mul64(a, b)

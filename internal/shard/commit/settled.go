@@ -37,7 +37,7 @@ type keyRange struct {
 	number uint64
 	// Invariant: while whole is set, this has every settled id in the range. Each leads to
 	// the record that was last put under that fingerprint, or is onDisk.
-	fingerprints intmap.Map[uint32, int32]
+	fingerprints intmap.Map[uint64, int32] // with 32 bits, some two in a busy range would match, and have every unsaved row indexed
 	whole        bool
 	records      []byte
 }
@@ -57,9 +57,9 @@ func (r *keyRange) note(id *domain.PaymentID, record []byte) {
 	case !r.whole || r.fingerprints.Len() >= maxInRange:
 		r.whole = false
 	case record == nil || len(r.records)+len(record) > maxRecordBytes:
-		*r.fingerprints.At(hashOf(id)) = onDisk
+		*r.fingerprints.At(fingerprintOf(id)) = onDisk
 	default:
-		*r.fingerprints.At(hashOf(id)) = int32(len(r.records))
+		*r.fingerprints.At(fingerprintOf(id)) = int32(len(r.records))
 		r.records = append(r.records, record...)
 	}
 }
@@ -74,7 +74,7 @@ func (s *settled) put(record *Record) {
 }
 
 func (s *settled) warm(id *domain.PaymentID) uint64 {
-	return s.recent[rangeOf(*id)%ranges].fingerprints.Warm(hashOf(id))
+	return s.recent[rangeOf(*id)%ranges].fingerprints.Warm(fingerprintOf(id))
 }
 
 // begin has a range take the place of an older one.
@@ -105,7 +105,7 @@ func (s *settled) get(id domain.PaymentID, now domain.IDTime) *Record {
 		s.begin(r, id)
 	}
 	if r.number == n && r.whole {
-		at := r.fingerprints.Find(hashOf(&id))
+		at := r.fingerprints.Find(fingerprintOf(&id))
 		if at == nil {
 			return nil
 		}
