@@ -78,10 +78,11 @@ func (h *History) startSealing(k *shard.Catalogue) (written shard.Sealing) {
 	if !begun || s.busy.Load() || int64(h.Clock.Now()) < s.next.Load() {
 		return written
 	}
+	leads := h.Place() == 0
 	s.busy.Store(true)
 	h.start(func() {
 		defer s.busy.Store(false)
-		err := h.seal(s, turn)
+		err := h.seal(s, turn, leads)
 		if err == nil || s.stopped.Load() {
 			s.failure.Store(nil)
 			s.next.Store(int64(h.Clock.Now() + sealEvery))
@@ -124,7 +125,7 @@ func (s *state) reclaim(through uint64) (err error) {
 }
 
 // seal takes the oldest segment whose rows are still here as far as it can go.
-func (h *History) seal(s *state, turn time.Duration) (err error) {
+func (h *History) seal(s *state, turn time.Duration, leads bool) (err error) {
 	defer store.Recover(&err)
 	view := s.rows.Current()
 	defer view.Close()
@@ -136,6 +137,8 @@ func (h *History) seal(s *state, turn time.Duration) (err error) {
 	g, sealed := k.Begun, number <= k.Sealed.Number
 	if sealed {
 		g = shard.SegmentOn(view, number)
+	} else if !leads { // it waits for the leader's tally, since taking its own would add a third to the work
+		return nil
 	}
 	its := shard.RowsBetween(last, g)
 
@@ -143,7 +146,7 @@ func (h *History) seal(s *state, turn time.Duration) (err error) {
 	if written == nil || written.Number != number {
 		tally := g.Tally
 		postings, payments := h.newPacer(turn).spread(last, g, s.postings(view, its), s.payments(view, its))
-		if !sealed { // otherwise the log has the tally, as it usually does by a follower's turn, and the hash covers the same rows
+		if !sealed { // otherwise the log has the tally, and the hash covers the same rows
 			postings, payments = Tallied(&tally, shard.LineageOf(view).OfSegment(number), postings, payments)
 		}
 		hash, err := h.Files.Create(number, func(w io.Writer) (segment.Hash, error) {

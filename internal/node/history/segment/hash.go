@@ -22,32 +22,50 @@ func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 // A posting is hashed as it is encoded at that version. A payment's key and row each follow their length.
 type Hasher struct {
 	coder              codec.Coder
-	posting            Posting // here so that encoding it allocates nothing
-	buffer             []byte
-	postings, payments hash.Hash
+	postings, payments summer
+}
+
+// A summer gathers small pieces, since SHA-256 is far quicker over a long one.
+type summer struct {
+	hash     hash.Hash
+	gathered []byte
+}
+
+// room returns the bytes that have been gathered, for more to be appended.
+func (s *summer) room() []byte {
+	if len(s.gathered) < 8<<10 {
+		return s.gathered
+	}
+	s.hash.Write(s.gathered)
+	return s.gathered[:0]
+}
+
+func (s *summer) Sum(b []byte) []byte {
+	s.hash.Write(s.gathered)
+	s.gathered = s.gathered[:0]
+	return s.hash.Sum(b)
 }
 
 // NewHasher returns a Hasher for a segment that is written at a version.
 func NewHasher(at version.Number) *Hasher {
-	return &Hasher{coder: codec.Coder{Version: at}, postings: sha256.New(), payments: sha256.New()}
+	return &Hasher{coder: codec.Coder{Version: at}, postings: summer{hash: sha256.New()}, payments: summer{hash: sha256.New()}}
 }
 
 // AddPosting adds the next posting.
-func (h *Hasher) AddPosting(p Posting) { h.addPosting(p) }
+func (h *Hasher) AddPosting(p Posting) { h.addPosting(&p) }
 
 // addPosting also returns the posting's encoding, which is good until the next call.
-func (h *Hasher) addPosting(p Posting) []byte {
-	h.posting = p
-	h.coder.Reset(h.coder.Buffer()[:0])
-	h.posting.Fields(&h.coder)
-	h.postings.Write(h.coder.Buffer())
-	return h.coder.Buffer()
+func (h *Hasher) addPosting(p *Posting) []byte {
+	before := h.postings.room()
+	h.coder.Reset(before)
+	p.Fields(&h.coder)
+	h.postings.gathered = h.coder.Buffer()
+	return h.postings.gathered[len(before):]
 }
 
 // AddPayment adds the next payment.
 func (h *Hasher) AddPayment(p Payment) {
-	h.buffer = appendWithLength(appendWithLength(h.buffer[:0], p.Key), p.Row)
-	h.payments.Write(h.buffer)
+	h.payments.gathered = appendWithLength(appendWithLength(h.payments.room(), p.Key), p.Row)
 }
 
 // Sum returns the Hash of the rows so far.

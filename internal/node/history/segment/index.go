@@ -9,7 +9,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+	"github.com/tollgate-clearing/tollgate/internal/base/intmap"
 )
 
 // Both indexes are lists of entries, sorted by group and then by order, and stored in pages. A page's
@@ -43,21 +43,39 @@ func (e *entry) code(c *codec.Coder, index byte, before entry) {
 // newestFirst turns a time into a number that is lower for later times.
 func newestFirst(t domain.WallTime) uint64 { return math.MaxInt64 - uint64(t) }
 
-// An indexer gathers both indexes while the postings are written, in 28 bytes for each, and 8 more to sort them.
+// An indexer gathers both indexes while the postings are written, in 20 bytes for each, and 32 more to sort them.
 type indexer struct {
-	members  map[domain.MemberID][]uint32
-	accounts []entry
+	members  intmap.Map[domain.MemberID, []uint32]
+	accounts [][]mention // in blocks, so that none is copied as they grow
+	orders   []uint64    // of each run of postings that have one time
+	count    uint32
 }
 
+// A mention is an entry of the index by account, in two thirds of the memory.
+type mention struct {
+	account    uint64
+	place, run uint32
+}
+
+const mentionsPerBlock = 1024
+
 func (x *indexer) add(p *Posting) {
-	place := uint32(len(x.accounts))
-	x.members[p.Owner] = append(x.members[p.Owner], place)
-	x.accounts = append(rows.Room(x.accounts, 1), entry{uint64(p.Account), newestFirst(p.At), place})
+	places := x.members.At(p.Owner)
+	*places = append(*places, x.count)
+	if order := newestFirst(p.At); x.count == 0 || order != x.orders[len(x.orders)-1] {
+		x.orders = append(x.orders, order)
+	}
+	if x.count%mentionsPerBlock == 0 {
+		x.accounts = append(x.accounts, make([]mention, 0, mentionsPerBlock))
+	}
+	block := &x.accounts[len(x.accounts)-1]
+	*block = append(*block, mention{uint64(p.Account), x.count, uint32(len(x.orders) - 1)})
+	x.count++
 }
 
 func (x *indexer) memberEntries(yield func(entry) bool) {
-	for _, member := range slices.Sorted(maps.Keys(x.members)) {
-		for _, place := range x.members[member] {
+	for _, member := range slices.Sorted(maps.Keys(maps.Collect(x.members.All()))) {
+		for _, place := range x.members.Get(member) {
 			if !yield(entry{uint64(member), uint64(place), place}) {
 				return
 			}
@@ -70,8 +88,8 @@ func (x *indexer) memberEntries(yield func(entry) bool) {
 // the others are in the same order by time as by number.
 func (x *indexer) accountEntries(yield func(entry) bool) {
 	var last entry
-	for i, place := range x.byAccount() {
-		e := x.accounts[place]
+	for i, m := range x.byAccount() {
+		e := entry{m.account, x.orders[m.run], m.place}
 		if i > 0 && e.group == last.group && e.order <= last.order {
 			continue
 		}
@@ -82,32 +100,39 @@ func (x *indexer) accountEntries(yield func(entry) bool) {
 	}
 }
 
-// byAccount returns the places in order of account, and each account's last first. It is a radix sort, which keeps the order of equals.
-func (x *indexer) byAccount() []uint32 {
+// byAccount returns the mentions in order of account, and each account's last first. It is a radix sort, which keeps the order of equals.
+func (x *indexer) byAccount() []mention {
 	const bits = 11
-	places, sorted := make([]uint32, len(x.accounts)), make([]uint32, len(x.accounts))
 	var differing uint64
-	for i, e := range x.accounts {
-		places[len(places)-1-i] = e.place
-		differing |= e.group ^ x.accounts[0].group
+	slices.Reverse(x.accounts)
+	for _, block := range x.accounts {
+		slices.Reverse(block)
+		for _, m := range block {
+			differing |= m.account ^ x.accounts[0][0].account
+		}
 	}
-	for shift := 0; differing>>shift != 0; shift += bits {
-		digit := func(e *entry) uint64 { return e.group >> shift % (1 << bits) }
-		var next [1<<bits + 1]int // for each digit, where the next place with it goes
-		for i := range x.accounts {
-			next[digit(&x.accounts[i])+1]++
+	var sorted, spare []mention
+	for shift := 0; shift == 0 || differing>>shift != 0; shift += bits {
+		var next [1<<bits + 1]int // for each digit, where the next mention with it goes
+		for _, block := range x.accounts {
+			for _, m := range block {
+				next[m.account>>shift%(1<<bits)+1]++
+			}
 		}
 		for d := 1; d < len(next); d++ {
 			next[d] += next[d-1]
 		}
-		for _, place := range places {
-			d := digit(&x.accounts[place])
-			sorted[next[d]] = place
-			next[d]++
+		sorted, spare = slices.Grow(spare[:0], int(x.count))[:x.count], sorted
+		for _, block := range x.accounts {
+			for _, m := range block {
+				digit := m.account >> shift % (1 << bits)
+				sorted[next[digit]] = m
+				next[digit]++
+			}
 		}
-		places, sorted = sorted, places
+		x.accounts = [][]mention{sorted}
 	}
-	return places
+	return sorted
 }
 
 func writeIndex(set setFunc, index byte, entries iter.Seq[entry]) error {

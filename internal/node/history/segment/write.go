@@ -7,7 +7,6 @@ import (
 	"io"
 	"iter"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
@@ -50,7 +49,7 @@ type builder struct {
 
 // build turns rows into the keys and values of a table, for Write to store or for Verify to compare.
 func build(set setFunc, at version.Number, postings iter.Seq2[Posting, error], payments iter.Seq2[Payment, error]) (Summary, error) {
-	b := builder{Summary: Summary{Version: at}, set: set, hasher: NewHasher(at), index: indexer{members: map[domain.MemberID][]uint32{}}}
+	b := builder{Summary: Summary{Version: at}, set: set, hasher: NewHasher(at)}
 	if err := b.addPostings(postings); err != nil {
 		return Summary{}, err
 	}
@@ -87,7 +86,7 @@ func (b *builder) addPostings(postings iter.Seq2[Posting, error]) error {
 		b.Earliest = min(b.Earliest, p.At)
 		b.Latest = max(b.Latest, p.At)
 		b.index.add(&p)
-		page = appendWithLength(page, b.hasher.addPosting(p))
+		page = appendWithLength(page, b.hasher.addPosting(&p))
 		if b.Postings%postingsPerPage == 0 {
 			if err := setPage(); err != nil {
 				return err
