@@ -246,10 +246,9 @@ func (p *player) wait(until Time) {
 	for p.wakeAt <= until {
 		p.now, p.wakeAt = max(p.now, p.wakeAt), never
 		p.client.Tick(p.now)
-		for _, s := range p.pinged {
-			p.client.Heard(p.now, s, Batch{Reach: s.reach})
+		for ; len(p.pinged) > 0; p.pinged = p.pinged[1:] { // an answer may cause another ping
+			p.client.Heard(p.now, p.pinged[0], Batch{Reach: p.pinged[0].reach})
 		}
-		p.pinged = nil
 	}
 	p.now = until
 }

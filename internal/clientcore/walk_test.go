@@ -56,7 +56,7 @@ func (w *walk) step(n int) {
 	case kind == 7 && n%2 == 0:
 		w.do("broken %s", address)
 	case kind > 12:
-		w.do("heard %s %s %s", address, w.oneOf("", "", "", "invited", "invited", "take_over", "check", "leave", "servers=s1,s2,s3,s5"), w.hints())
+		w.do("heard %s %s %s", address, w.oneOf("", "", "", "invited", "invited", "take_over", "check", "leave", "move_to=s2", "move_to=s3", "move_to=s1", "move_to=s4", "servers=s1,s2,s3,s5"), w.hints())
 	}
 }
 

@@ -120,7 +120,7 @@ class Player implements Effects {
       this.#now = Math.max(this.#now, this.#wakeAt);
       this.#wakeAt = Infinity;
       this.#core.tick(this.#now);
-      for (const s of this.#pinged?.splice(0) ?? []) this.#core.heard(this.#now, s, { reach: s.reach });
+      for (let s = this.#pinged?.shift(); s; s = this.#pinged?.shift()) this.#core.heard(this.#now, s, { reach: s.reach });
     }
     this.#now = until;
   }
