@@ -15,8 +15,8 @@ const (
 	measureProcessorsEvery = time.Second
 	// What a host withholds is averaged over about this many measurements, since a moment of it is no reason to move.
 	withheldMemory = 5
-	// leastWanted is the least work, in processors, that the withheld time is taken for a share of. An idle machine has too few ticks to judge by.
-	leastWanted = 0.2
+	// leastWanted is the least work, in processors, that the withheld time is taken for a share of. An idle machine loses a little at each wake-up, even on a sound host.
+	leastWanted = 0.8
 )
 
 // processorTimes are totals, in seconds: of this process, and of all the machine's processors.
@@ -53,6 +53,8 @@ func (m *processorMeter) take(now processorTimes, threads int) peer.Processors {
 	rate := func(now, last float64) float64 { return max(now-last, 0) / elapsed }
 	used, stolen := rate(now.own, last.own), rate(now.stolen, last.stolen)
 	spare := min(max(float64(threads)-used, 0), rate(now.idle, last.idle))
+	// A virtual network takes about as much again, outside the process. Any more is taken to be other programs'.
+	used = min(max(float64(threads)-spare, used), 2*used)
 	m.withheld += (stolen/max(stolen+rate(now.busy, last.busy), leastWanted) - m.withheld) / withheldMemory
 	return peer.Processors{Used: peer.Millicores(1000 * used), Spare: peer.Millicores(1000 * spare), Withheld: uint32(100 * m.withheld)}
 }

@@ -13,10 +13,11 @@ func TestWhatAMachineReportsOfItsProcessors(t *testing.T) {
 		threads int
 		want    peer.Processors
 	}{
-		"alone":             {processorTimes{own: 1, busy: 1.5, idle: 2.5}, 4, peer.Processors{Used: 1000, Spare: 2500}},
+		"alone":             {processorTimes{own: 1, busy: 1.5, idle: 2.5}, 4, peer.Processors{Used: 1500, Spare: 2500}},
 		"with a quota":      {processorTimes{own: 1.5, busy: 2, idle: 30}, 2, peer.Processors{Used: 1500, Spare: 500}},
-		"starved":           {processorTimes{own: 1, busy: 1, stolen: 1, idle: 2}, 4, peer.Processors{Used: 1000, Spare: 2000, Withheld: 49}},
-		"with little to do": {processorTimes{busy: 0.01, stolen: 0.01, idle: 4}, 2, peer.Processors{Spare: 2000, Withheld: 4}},
+		"beside others":     {processorTimes{own: 0.25, busy: 31, idle: 1}, 4, peer.Processors{Used: 500, Spare: 1000}},
+		"starved":           {processorTimes{own: 1, busy: 1, stolen: 1, idle: 2}, 4, peer.Processors{Used: 2000, Spare: 2000, Withheld: 49}},
+		"with little to do": {processorTimes{busy: 0.01, stolen: 0.01, idle: 4}, 2, peer.Processors{Spare: 2000, Withheld: 1}},
 	} {
 		var meter processorMeter
 		var got peer.Processors

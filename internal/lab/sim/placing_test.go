@@ -86,7 +86,7 @@ func TestACrowdedMachineKeepsOnlyTheLeadersThatItHasTimeFor(t *testing.T) {
 	following := peer.Millicores(200)
 	s.measureProcessors(func(_ domain.MachineID, leads int) peer.Processors {
 		used := following * peer.Millicores(6+2*leads)
-		return peer.Processors{Used: used, Spare: 4000 - used}
+		return peer.Processors{Used: used, Spare: 7000 - used}
 	})
 	s.runFor(20 * time.Second)
 	if led := s.ledOn(2); led < 3 || led > 4 || s.ledOn(3) != 6-led {

@@ -46,7 +46,7 @@ func (f Fitness) Fitter(other Fitness) bool {
 
 // AsFit reports whether f would make a leader that is at most a little worse than other. It is then well short of giving way to that one.
 func (f Fitness) AsFit(other Fitness) bool {
-	return f.Distance+f.Delay() <= other.Distance+other.Delay()*3/2+margin*3/4
+	return f.Distance+f.Delay() <= other.Distance+other.Delay()*5/4+margin/2
 }
 
 // usualRoundTrip moves a machine's Fitness.RoundTrip on. It reorders the paths' round trips.

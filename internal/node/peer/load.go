@@ -12,7 +12,7 @@ type Millicores uint32
 
 // Processors is what a machine has lately measured of its own.
 type Processors struct {
-	// Used is what its process took, and Spare how much more it could have had.
+	// Used is what its process took, with the network's work for it, and Spare how much more it could have had.
 	Used, Spare Millicores
 	// Withheld is the percentage of the time in which they had work that a virtual machine's host ran something else.
 	Withheld uint32
@@ -31,8 +31,12 @@ func (m *Mesh) SetProcessors(p Processors) {
 	m.own.Processors = p
 }
 
-// A machine gives leads away while it uses over crowdedAt percent of the processor time that it could have. It takes them for being preferred up to roomUpTo.
-const crowdedAt, roomUpTo = 70, 55
+// These are percentages of the processor time that a machine could have. It gives terminals away above crowdedAt, and takes them up to roomUpTo.
+// Its bounds for leads are lower, since every payment waits for a leader a dozen times. journal/gathering.md has the runs.
+const (
+	crowdedAt, roomUpTo          = 70, 55
+	givesLeadsAt, takesLeadsUpTo = 40, 30
+)
 
 // Load is how busy a machine is, and with what.
 type Load struct {
@@ -50,14 +54,17 @@ func (l Load) Crowded() bool { return l.percentWith(0) > crowdedAt }
 // Roomy reports whether the machine is far from crowded.
 func (l Load) Roomy() bool { return l.percentWith(0) <= roomUpTo }
 
-// HasRoomFor reports whether the machine would be far from crowded with one of another's leads.
-func (l Load) HasRoomFor(giver Load) bool { return l.percentWith(giver.leadCost()) <= roomUpTo }
+// TooBusyToLead reports whether the machine's leaders would be quicker on one that has less to do.
+func (l Load) TooBusyToLead() bool { return l.percentWith(0) > givesLeadsAt }
 
-// Relieves reports whether the machine would have room for one of another's leads, or else still have
-// more to spare than that one by a margin. A load that would merely crowd the next machine stays where it is.
+// HasRoomFor reports whether the machine would be well short of that with one of another's leads.
+func (l Load) HasRoomFor(giver Load) bool { return l.percentWith(giver.leadCost()) <= takesLeadsUpTo }
+
+// Relieves reports whether the machine would still have more to spare than another, if it took one of that one's
+// leads. So a load that would merely crowd the next machine stays where it is, and so does one on a shared host.
 func (l Load) Relieves(giver Load) bool {
 	const margin = 100
-	return l.HasRoomFor(giver) || l.Spare >= giver.Spare+2*giver.leadCost()+margin
+	return l.Spare >= giver.Spare+2*giver.leadCost()+margin
 }
 
 // leadCost is about what one of the machine's leaders takes beyond a follower. A leader takes about three times as much.

@@ -15,7 +15,7 @@ import (
 
 // A leader moves for the sake of place or load only at its shard's moment in each placingRound. Otherwise: all of a
 // machine's leaders find it crowded at once; all leave before it is measured again; so the next machine is crowded.
-const placingRound = 8 * time.Second
+const placingRound = 4 * time.Second
 
 type placing struct {
 	round   time.Duration // the number of the last placingRound in which its moment came
@@ -52,11 +52,11 @@ func (r *Replica) leadOrder(last domain.ReplicaID) []domain.ReplicaID {
 // moveIfMisplaced has a leader give way if another replica should lead.
 func (r *Replica) moveIfMisplaced() {
 	own, moment := r.health(r.Self), r.momentHasCome()
-	to, why := r.fitterReplica(own.Fitness), "is fitter"
+	to, why := r.fitterReplica(own), "is fitter"
 	giveWay := r.GiveWay
 	switch {
 	case to != 0 || !moment:
-	case own.Load.Crowded():
+	case own.Load.TooBusyToLead():
 		to, why = r.roomierReplica(own, r.leadOrder(r.Self), peer.Load.Relieves), "has more processor time to spare"
 	default:
 		preferred := r.Network.Preferred()
@@ -76,14 +76,20 @@ func (r *Replica) momentHasCome() bool {
 	return r.placing.round != last && at%placingRound < placingRound/16 // or else it was not leading then
 }
 
-// fitterReplica returns the fittest that is much fitter than this one, or 0. A slow follower costs
+// fitterReplica returns one that is much fitter than this one, or 0. A slow follower costs
 // little, since a majority need not include it. A slow leader slows every payment on its shard.
-func (r *Replica) fitterReplica(own peer.Fitness) domain.ReplicaID {
-	fitter := func(id domain.ReplicaID) bool { return r.health(id).Fitness.Fitter(own) && r.isSoundSuccessor(id) }
+func (r *Replica) fitterReplica(own peer.Health) domain.ReplicaID {
+	fitter := func(id domain.ReplicaID) bool {
+		return r.health(id).Fitness.Fitter(own.Fitness) && r.isSoundSuccessor(id)
+	}
 	if !slices.ContainsFunc(r.Replicas, fitter) {
 		return 0
 	}
-	return firstOf(r.leadOrder(r.Self), fitter)
+	order := r.leadOrder(r.Self)
+	if own.Load.TooBusyToLead() && own.Load.Leads > 1 { // together they would be too much for the next machine too
+		r.Rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	}
+	return firstOf(order, fitter)
 }
 
 // roomierReplica returns the first of some that is about as fit as this one, and whose machine can take the lead from this one's. Or it returns 0.
