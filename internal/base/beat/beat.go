@@ -30,8 +30,8 @@ const (
 	Settle Steps = 1 << 22
 	// Answer is when leaders' answers and invitations go to the doors.
 	Answer Steps = 1 << 24
-	// Deliver is when doors pass those on.
-	Deliver Steps = 1 << 28
+	// Deliver is when doors pass those on. What has just missed it goes with the next calls.
+	Deliver Steps = 1<<28 | Call
 
 	// DoorReads and MachineReads are when a machine reads its connections, if it is only a door and if not.
 	DoorReads          = Call | Deliver

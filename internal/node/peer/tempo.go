@@ -10,9 +10,11 @@ import (
 
 // The beat slows while entries queue, whether for processors, networks or disks. Each commit then costs less of all three.
 const (
-	// A beat lasts beatPerQueueing times as long as the usual entry queues, up to maxBeat.
-	beatPerQueueing = 2.5
-	maxBeat         = 20 * time.Millisecond
+	// Entries queue for about harmlessQueueing on hosts and networks that merely jitter, and a slower beat would not mend that.
+	// A beat lasts beatPerQueueing times as long as the usual entry queues beyond it, up to maxBeat.
+	harmlessQueueing = 2 * time.Millisecond
+	beatPerQueueing  = 3
+	maxBeat          = 20 * time.Millisecond
 	// The beat changes by whole units, so that machines seldom differ.
 	beatUnit = 500 * time.Microsecond
 	// A machine's queueing is an average over about queueingSpan.
@@ -77,7 +79,7 @@ func (m *Mesh) keepTime(now time.Duration) {
 	if len(reported) > 0 {
 		slices.Sort(reported)
 		usual := reported[(len(reported)-1)/2]
-		length = max(length, min(time.Duration(beatPerQueueing*float64(usual)), maxBeat).Truncate(beatUnit))
+		length = max(length, min(beatPerQueueing*(usual-harmlessQueueing), maxBeat).Truncate(beatUnit))
 	}
 	offset := m.phase(now) - now
 	m.LogBeat.Set(length, offset)

@@ -22,7 +22,7 @@ func TestTheBeatSlowsEverywhereWhileMostLeadersQueue(t *testing.T) {
 		from, to time.Duration
 	}{
 		{"one leader and all followers queue", map[domain.MachineID]time.Duration{1: time.Second, 2: time.Second, 3: time.Second, 5: time.Second, 6: time.Second}, least, least},
-		{"both leaders queue", map[domain.MachineID]time.Duration{1: time.Second, 4: 4 * ms}, 6 * ms, 12 * ms},
+		{"both leaders queue", map[domain.MachineID]time.Duration{1: time.Second, 4: 5 * ms}, 6 * ms, 12 * ms},
 		{"both stand still", map[domain.MachineID]time.Duration{1: time.Second, 4: time.Second}, maxBeat, maxBeat},
 		{"they are idle", nil, least, least},
 	} {
