@@ -69,13 +69,6 @@ func (r *terminationRules) troubled(from, to *server) time.Duration {
 	return max(r.troubledAt[[2]*server{from, to}], r.pathTroubledAt[[2]domain.MachineID{from.id, to.id}])
 }
 
-// excuse makes the time count from now for payments that need these servers.
-func (r *terminationRules) excuse(servers []*server) {
-	for _, s := range servers {
-		r.troubledAt[[2]*server{s, s}] = r.world.now
-	}
-}
-
 // works reports whether a server's process runs, and its disk answers in time.
 func (s *server) works() bool {
 	return s.process != nil && s.process.core != nil && (s.replica == 0 || s.node() != nil) && !s.process.paused && s.diskError == nil && s.stalledTo <= s.world.now && s.writeTime() <= slowestSound
