@@ -111,3 +111,20 @@ func TestASlowShardTellsAStrangerNoSoonerThatAPaymentIsNotItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestAHungDiskStopsNothingAndIsReported(t *testing.T) {
+	t.Parallel()
+	for hung := range 2 {
+		s := newStory(t, calm(2, 3))
+		leader, followers := s.cast(0)
+		victim := []*server{leader, followers[0]}[hung]
+		victim.stalledTo = s.now + 4*time.Second
+		if longest, _ := s.watchPayments(followers[1], 3*time.Second); longest > 100*time.Millisecond {
+			t.Errorf("the disk of %v stopped its shard for %v", victim, longest)
+		}
+		if !s.says(victim, "check its disk") {
+			t.Errorf("%v says only %+v", victim, victim.status())
+		}
+		s.end()
+	}
+}

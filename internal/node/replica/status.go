@@ -3,11 +3,15 @@ package replica
 import (
 	"fmt"
 	"log/slog"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
+
+// stuckWrite is how long a write may take before it is a health problem. The replica answers all the while, so nothing else would show it.
+const stuckWrite = 2 * time.Second
 
 // A Status is a replica's account of itself.
 type Status struct {
@@ -32,6 +36,9 @@ func (r *Replica) Status() Status {
 	s.Incarnation = r.incarnation().Number
 	if problem := r.waitingFor(); problem != "" {
 		s.HealthProblems = append(s.HealthProblems, problem)
+	}
+	if waited := r.Network.WritingFor(); waited >= stuckWrite {
+		s.HealthProblems = append(s.HealthProblems, fmt.Sprintf("a write to its log has taken %v: check its disk", waited.Truncate(time.Second)))
 	}
 	r.describeWitnesses(&s)
 	if r.raft == nil {
