@@ -95,6 +95,12 @@ func (c *Client) Upgrade(ctx context.Context, version uint32) error {
 	return err
 }
 
+// Split is refused with Busy until a new shard has been born, and brings that nearer. It is for the command tollgate grow.
+func (c *Client) Split(ctx context.Context, child uint32) error {
+	_, err := operate(ctx, c, pb.OperatorClient.Split, &pb.SplitRequest{Child: child})
+	return err
+}
+
 // Activate gives the cluster a new generation of fencing tokens. It is for the command tollgate activate,
 // which keeps a record of generations and signs a warrant for each. Without that, the call is refused.
 func (c *Client) Activate(ctx context.Context, generation uint32, warrant ...byte) error {

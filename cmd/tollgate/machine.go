@@ -80,23 +80,38 @@ Their receipts stay good. If a key is out of your hands, also run "tollgate auth
 	})
 }
 
-// spreading has a command spread the shards over all but the servers that it names, and then remove those.
-func spreading(cmd *cobra.Command) *cobra.Command {
+// spreadFlags gives a command the flags for a rearrangement. The one that open returns can reach the servers only after connect.
+func spreadFlags(cmd *cobra.Command) (open func() (s *rearrange.Spread, connect func() error, _ error), onlyPlan *bool) {
 	dir := folderFlag(cmd)
 	as := cmd.Flags().String("as", "0.1", "an `operator` who is enrolled in --dir")
-	onlyPlan := cmd.Flags().Bool("plan", false, "print the moves, and change nothing")
+	onlyPlan = cmd.Flags().Bool("plan", false, "print the plan, and change nothing")
 	copier := cmd.Flags().String("copy", "", "a shell `command` that copies cluster.yaml to every server's bundle (default: wait for you to)")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	return func() (*rearrange.Spread, func() error, error) {
 		folder, err := provision.Open(*dir)
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
 		s := &rearrange.Spread{Dir: *dir, Out: cmd.OutOrStdout(), Copy: copyBy(cmd, *copier)}
 		s.Config = folder.Config
+		return s, func() (err error) {
+			s.Servers, err = serversOf(folder, *as)
+			return err
+		}, nil
+	}, onlyPlan
+}
+
+// spreading has a command spread the shards over all but the servers that it names, and then remove those.
+func spreading(cmd *cobra.Command) *cobra.Command {
+	newSpread, onlyPlan := spreadFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		s, connect, err := newSpread()
+		if err != nil {
+			return err
+		}
 		for _, arg := range args {
 			id, err := parseServerID(arg)
 			if err == nil {
-				err = folder.Config.Known(id)
+				err = s.Config.Known(id)
 			}
 			if err != nil {
 				return err
@@ -105,9 +120,8 @@ func spreading(cmd *cobra.Command) *cobra.Command {
 				s.Leaving = append(s.Leaving, id)
 			}
 		}
-		if len(args) == 0 || slices.ContainsFunc(s.Leaving, folder.Config.Holds) {
-			s.Servers, err = serversOf(folder, *as)
-			if err != nil {
+		if len(args) == 0 || slices.ContainsFunc(s.Leaving, s.Config.Holds) {
+			if err := connect(); err != nil {
 				return err
 			}
 			rounds, err := s.Plan(cmd.Context())

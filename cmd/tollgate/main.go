@@ -63,7 +63,7 @@ func rootCommand() *cobra.Command {
 	group("Start here", append(demoCommands(), upCommand(), cli.VersionCommand())...)
 	group("Payments", cli.PaymentCommands()...)
 	group("Leases", cli.LeaseCommands()...)
-	group("Deploying", initCommand(), formatCommand(), serverCommand(), requestCommand(), enrolCommand(), renewCommand(), authorityCommand(), moveCommand(), machineCommand(), advertiseCommand())
+	group("Deploying", initCommand(), formatCommand(), serverCommand(), requestCommand(), enrolCommand(), renewCommand(), authorityCommand(), moveCommand(), machineCommand(), growCommand(), advertiseCommand())
 	group("After a disaster", cli.RecoverCommand(), cli.SalvageCommand(), restoreCommand(), activateCommand())
 	group("Operating", append(cli.OperatorCommands(), exportCommand())...)
 	group("Testing", testingCommands()...)

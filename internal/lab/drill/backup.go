@@ -103,7 +103,7 @@ func (r *run) backupFolder() string {
 func (r *run) awaitFirstSeals() {
 	for _, shard := range r.shards() {
 		r.must(localcluster.Poll(r.ctx, func() error {
-			if r.cluster.States(r.ctx, r.leader(shard))[0].GetMetrics()["segments_sealed"] == 0 {
+			if r.stateOf(r.leader(shard), shard).GetMetrics()["segments_sealed"] == 0 {
 				return fmt.Errorf("shard %d seals no history", shard)
 			}
 			return nil

@@ -50,6 +50,7 @@ var All = []Drill{
 	{"long-life", "one shard makes a long history, and is compared with itself when young", longLife},
 	{"late-calls", "abandoned attempts of every call arrive after their clients have moved on", lateCalls},
 	{"upgrade", "a loaded cluster rolls to a release with other rules, back, and forward, and finishes", upgrade},
+	{"grow", "a loaded cluster doubles its shards, first in peace and then as the command and servers are killed", grow},
 	{"chaos", "every fault, at random", chaos},
 	{"hot-account", "thousands wait for one account, which is being paid, while its leader is killed", hotAccount},
 	{"dead-waiters", "a holder and 5,000 waiters die or freeze ahead of a live one", deadWaiters},
@@ -108,11 +109,11 @@ type Result struct {
 }
 
 // ownWindow names the drills whose scripts depend on a window of their own.
-var ownWindow = []string{"backup-restore", "long-life"}
+var ownWindow = []string{"backup-restore", "grow", "long-life"}
 
 // Sharing names the drills that take a Spread. The rest count on a server's being one replica, or on its being where terminals connect.
 var Sharing = []string{"liars", "failover", "drained", "lost-machine", "lost-site", "slow-disk", "blackout", "cut-site", "old-disk", "empty-disk", "lost-disks", "disaster",
-	"chaos", "hot-account", "paused-holder", "pools", "melee", "business-day"}
+	"grow", "chaos", "hot-account", "paused-holder", "pools", "melee", "business-day"}
 
 // needWitnesses names the drills whose shards must have witnesses, and so a second group of machines.
 var needWitnesses = []string{"old-disk", "empty-disk", "lost-disks"}

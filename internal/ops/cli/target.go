@@ -156,5 +156,5 @@ func (c *Context) layout() (shards int, edition int64) {
 	if err != nil {
 		return 0, 0
 	}
-	return config.Shards(), config.Edition()
+	return config.Shards() - config.Unborn, config.Edition()
 }

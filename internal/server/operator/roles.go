@@ -29,7 +29,7 @@ var Roles = map[string][]identity.Role{
 	"Survey": reads, "ListActs": reads, "GetBudgets": reads, "Describe": reads, "Top": reads,
 
 	"Vouch": servers, "HandOver": servers, "Drain": servers,
-	"Upgrade": servers, "Activate": servers, "CloseGap": servers, "SetBudget": servers,
+	"Upgrade": servers, "Split": servers, "Activate": servers, "CloseGap": servers, "SetBudget": servers,
 
 	"OpenAccounts": accounts, "SetDelegates": accounts, "SetGuard": accounts, "SetControls": accounts,
 	"SetConfinement": accounts, "SetDailyLimit": accounts, "SetRequirement": accounts, "Revoke": accounts, "ClosePeriod": accounts,

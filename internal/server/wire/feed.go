@@ -66,8 +66,10 @@ func feedIn(in *pb.FeedRequest, t *domain.Topology) (call.Request, *domain.Probl
 		had /= 2
 	}
 	switch {
-	case len(b) > 0 || had < f.sharding.Founded || had > t.ListedShards() || !ofPeriod && numbers[0] != feedCursor || numbers[1] >= uint64(had):
+	case len(b) > 0 || had < f.sharding.Founded || !ofPeriod && numbers[0] != feedCursor || numbers[1] >= uint64(had):
 		return nil, badCursor()
+	case had > t.ListedShards():
+		return nil, domain.Refuse(domain.Malformed, "this cursor is of a cluster with more shards, such as the one that this was restored from: begin again with none")
 	case had > shards:
 		return nil, unheardSplit()
 	}
@@ -93,7 +95,7 @@ func badCursor() *domain.Problem {
 }
 
 func unheardSplit() *domain.Problem {
-	return domain.Refuse(domain.Unavailable, "this cursor is from after a split that this server has yet to hear of: ask again")
+	return domain.Refuse(domain.Unavailable, "this cursor is from after a split that this server has yet to hear of: ask again or, if the cluster has been restored, begin again with none")
 }
 
 func (f *Feed) cursor() string {

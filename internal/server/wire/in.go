@@ -190,6 +190,8 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 		return &call.EndLease{OnResource: on(m.Resource), Token: domain.Token(m.Token)}, nil
 	case *pb.ClosePeriodRequest:
 		return &call.ClosePeriod{Period: domain.Period(m.Period)}, nil
+	case *pb.SplitRequest:
+		return splitIn(t, m.Child)
 	case *pb.SurveyRequest:
 		on, p := shardIn(t, m.Shard)
 		return &call.Survey{OnShard: on, Limit: int(m.Limit), AuthorisedBy: TerminalIn(m.AuthorisedBy)}, p

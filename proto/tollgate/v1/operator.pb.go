@@ -2253,6 +2253,51 @@ func (x *VouchRequest) GetShard() uint32 {
 	return 0
 }
 
+type SplitRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The new shard. They are born in order.
+	Child         uint32 `protobuf:"varint,1,opt,name=child,proto3" json:"child,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitRequest) Reset() {
+	*x = SplitRequest{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitRequest) ProtoMessage() {}
+
+func (x *SplitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
+func (*SplitRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *SplitRequest) GetChild() uint32 {
+	if x != nil {
+		return x.Child
+	}
+	return 0
+}
+
 type HandOverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A server of the same shard, or 0 for the most up to date.
@@ -2266,7 +2311,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[33]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2323,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[33]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2336,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{33}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HandOverRequest) GetTo() uint32 {
@@ -2327,7 +2372,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[34]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2384,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[34]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2397,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{34}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DrainRequest) GetUndo() bool {
@@ -2566,7 +2611,9 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\vaccept_loss\x18\x02 \x01(\bR\n" +
 	"acceptLoss\x12\x19\n" +
 	"\x05shard\x18\x03 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
-	"\x06_shard\"k\n" +
+	"\x06_shard\"$\n" +
+	"\fSplitRequest\x12\x14\n" +
+	"\x05child\x18\x01 \x01(\rR\x05child\"k\n" +
 	"\x0fHandOverRequest\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\rR\x02to\x12#\n" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\x12\x19\n" +
@@ -2575,7 +2622,7 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04undo\x18\x01 \x01(\bR\x04undo\x12#\n" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\x12\x12\n" +
-	"\x04door\x18\x03 \x01(\rR\x04door2\x9b\f\n" +
+	"\x04door\x18\x03 \x01(\rR\x04door2\xd2\f\n" +
 	"\bOperator\x12S\n" +
 	"\fOpenAccounts\x12 .tollgate.v1.OpenAccountsRequest\x1a!.tollgate.v1.OpenAccountsResponse\x127\n" +
 	"\x06Revoke\x12\x1a.tollgate.v1.RevokeRequest\x1a\x11.tollgate.v1.Done\x12?\n" +
@@ -2583,7 +2630,8 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\x06Survey\x12\x1a.tollgate.v1.SurveyRequest\x1a\x18.tollgate.v1.ShardSurvey\x12>\n" +
 	"\bListActs\x12\x1c.tollgate.v1.ListActsRequest\x1a\x14.tollgate.v1.ActPage\x128\n" +
 	"\aTakeCut\x12\x1b.tollgate.v1.TakeCutRequest\x1a\x10.tollgate.v1.Cut\x129\n" +
-	"\aUpgrade\x12\x1b.tollgate.v1.UpgradeRequest\x1a\x11.tollgate.v1.Done\x12;\n" +
+	"\aUpgrade\x12\x1b.tollgate.v1.UpgradeRequest\x1a\x11.tollgate.v1.Done\x125\n" +
+	"\x05Split\x12\x19.tollgate.v1.SplitRequest\x1a\x11.tollgate.v1.Done\x12;\n" +
 	"\bActivate\x12\x1c.tollgate.v1.ActivateRequest\x1a\x11.tollgate.v1.Done\x12;\n" +
 	"\bCloseGap\x12\x1c.tollgate.v1.CloseGapRequest\x1a\x11.tollgate.v1.Done\x12A\n" +
 	"\vClosePeriod\x12\x1f.tollgate.v1.ClosePeriodRequest\x1a\x11.tollgate.v1.Done\x12B\n" +
@@ -2616,7 +2664,7 @@ func file_tollgate_v1_operator_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_operator_proto_rawDescData
 }
 
-var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*Done)(nil),                 // 0: tollgate.v1.Done
 	(*AccountRun)(nil),           // 1: tollgate.v1.AccountRun
@@ -2651,65 +2699,66 @@ var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*Histogram)(nil),            // 30: tollgate.v1.Histogram
 	(*Bucket)(nil),               // 31: tollgate.v1.Bucket
 	(*VouchRequest)(nil),         // 32: tollgate.v1.VouchRequest
-	(*HandOverRequest)(nil),      // 33: tollgate.v1.HandOverRequest
-	(*DrainRequest)(nil),         // 34: tollgate.v1.DrainRequest
-	nil,                          // 35: tollgate.v1.Act.DetailsEntry
-	nil,                          // 36: tollgate.v1.ServerState.MetricsEntry
-	nil,                          // 37: tollgate.v1.ServerState.HistogramsEntry
-	nil,                          // 38: tollgate.v1.ReplicaState.MetricsEntry
-	nil,                          // 39: tollgate.v1.SlowPayment.StagesUsEntry
-	(*Terminal)(nil),             // 40: tollgate.v1.Terminal
-	(*Resource)(nil),             // 41: tollgate.v1.Resource
-	(*Payment)(nil),              // 42: tollgate.v1.Payment
-	(*ResourceState)(nil),        // 43: tollgate.v1.ResourceState
-	(*PaymentId)(nil),            // 44: tollgate.v1.PaymentId
-	(*TakeCutRequest)(nil),       // 45: tollgate.v1.TakeCutRequest
-	(*ReadCutRequest)(nil),       // 46: tollgate.v1.ReadCutRequest
-	(*SummariseCutRequest)(nil),  // 47: tollgate.v1.SummariseCutRequest
-	(*SumCutRequest)(nil),        // 48: tollgate.v1.SumCutRequest
-	(*ChecksumCutRequest)(nil),   // 49: tollgate.v1.ChecksumCutRequest
-	(*CheckSegmentRequest)(nil),  // 50: tollgate.v1.CheckSegmentRequest
-	(*ReadSegmentRequest)(nil),   // 51: tollgate.v1.ReadSegmentRequest
-	(*ReleaseCutRequest)(nil),    // 52: tollgate.v1.ReleaseCutRequest
-	(*Released)(nil),             // 53: tollgate.v1.Released
-	(*Cut)(nil),                  // 54: tollgate.v1.Cut
-	(*CutChunk)(nil),             // 55: tollgate.v1.CutChunk
-	(*CutSummary)(nil),           // 56: tollgate.v1.CutSummary
-	(*CutSums)(nil),              // 57: tollgate.v1.CutSums
-	(*CutChecksums)(nil),         // 58: tollgate.v1.CutChecksums
-	(*SegmentCheck)(nil),         // 59: tollgate.v1.SegmentCheck
-	(*SegmentPiece)(nil),         // 60: tollgate.v1.SegmentPiece
+	(*SplitRequest)(nil),         // 33: tollgate.v1.SplitRequest
+	(*HandOverRequest)(nil),      // 34: tollgate.v1.HandOverRequest
+	(*DrainRequest)(nil),         // 35: tollgate.v1.DrainRequest
+	nil,                          // 36: tollgate.v1.Act.DetailsEntry
+	nil,                          // 37: tollgate.v1.ServerState.MetricsEntry
+	nil,                          // 38: tollgate.v1.ServerState.HistogramsEntry
+	nil,                          // 39: tollgate.v1.ReplicaState.MetricsEntry
+	nil,                          // 40: tollgate.v1.SlowPayment.StagesUsEntry
+	(*Terminal)(nil),             // 41: tollgate.v1.Terminal
+	(*Resource)(nil),             // 42: tollgate.v1.Resource
+	(*Payment)(nil),              // 43: tollgate.v1.Payment
+	(*ResourceState)(nil),        // 44: tollgate.v1.ResourceState
+	(*PaymentId)(nil),            // 45: tollgate.v1.PaymentId
+	(*TakeCutRequest)(nil),       // 46: tollgate.v1.TakeCutRequest
+	(*ReadCutRequest)(nil),       // 47: tollgate.v1.ReadCutRequest
+	(*SummariseCutRequest)(nil),  // 48: tollgate.v1.SummariseCutRequest
+	(*SumCutRequest)(nil),        // 49: tollgate.v1.SumCutRequest
+	(*ChecksumCutRequest)(nil),   // 50: tollgate.v1.ChecksumCutRequest
+	(*CheckSegmentRequest)(nil),  // 51: tollgate.v1.CheckSegmentRequest
+	(*ReadSegmentRequest)(nil),   // 52: tollgate.v1.ReadSegmentRequest
+	(*ReleaseCutRequest)(nil),    // 53: tollgate.v1.ReleaseCutRequest
+	(*Released)(nil),             // 54: tollgate.v1.Released
+	(*Cut)(nil),                  // 55: tollgate.v1.Cut
+	(*CutChunk)(nil),             // 56: tollgate.v1.CutChunk
+	(*CutSummary)(nil),           // 57: tollgate.v1.CutSummary
+	(*CutSums)(nil),              // 58: tollgate.v1.CutSums
+	(*CutChecksums)(nil),         // 59: tollgate.v1.CutChecksums
+	(*SegmentCheck)(nil),         // 60: tollgate.v1.SegmentCheck
+	(*SegmentPiece)(nil),         // 61: tollgate.v1.SegmentPiece
 }
 var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.OpenAccountsRequest.runs:type_name -> tollgate.v1.AccountRun
-	40, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
-	41, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
-	40, // 3: tollgate.v1.SurveyRequest.authorised_by:type_name -> tollgate.v1.Terminal
-	42, // 4: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
-	43, // 5: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
+	41, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
+	42, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
+	41, // 3: tollgate.v1.SurveyRequest.authorised_by:type_name -> tollgate.v1.Terminal
+	43, // 4: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
+	44, // 5: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
 	10, // 6: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
-	40, // 7: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
-	44, // 8: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
+	41, // 7: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
+	45, // 8: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
 	13, // 9: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
-	40, // 10: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
-	35, // 11: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
+	41, // 10: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
+	36, // 11: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
 	18, // 12: tollgate.v1.Budgets.budgets:type_name -> tollgate.v1.ScopedBudget
 	15, // 13: tollgate.v1.ScopedBudget.set:type_name -> tollgate.v1.Budget
 	15, // 14: tollgate.v1.ScopedBudget.in_effect:type_name -> tollgate.v1.Budget
 	15, // 15: tollgate.v1.SetBudgetRequest.budget:type_name -> tollgate.v1.Budget
 	22, // 16: tollgate.v1.Costs.members:type_name -> tollgate.v1.Cost
 	22, // 17: tollgate.v1.Costs.terminals:type_name -> tollgate.v1.Cost
-	36, // 18: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
+	37, // 18: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
 	25, // 19: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
-	37, // 20: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
+	38, // 20: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
 	29, // 21: tollgate.v1.ServerState.slow_payments:type_name -> tollgate.v1.SlowPayment
 	28, // 22: tollgate.v1.ServerState.keys:type_name -> tollgate.v1.Keys
 	27, // 23: tollgate.v1.ServerState.replicas:type_name -> tollgate.v1.ReplicaState
-	38, // 24: tollgate.v1.ReplicaState.metrics:type_name -> tollgate.v1.ReplicaState.MetricsEntry
-	40, // 25: tollgate.v1.Keys.behind:type_name -> tollgate.v1.Terminal
-	44, // 26: tollgate.v1.SlowPayment.id:type_name -> tollgate.v1.PaymentId
-	39, // 27: tollgate.v1.SlowPayment.stages_us:type_name -> tollgate.v1.SlowPayment.StagesUsEntry
-	40, // 28: tollgate.v1.SlowPayment.last_voter:type_name -> tollgate.v1.Terminal
+	39, // 24: tollgate.v1.ReplicaState.metrics:type_name -> tollgate.v1.ReplicaState.MetricsEntry
+	41, // 25: tollgate.v1.Keys.behind:type_name -> tollgate.v1.Terminal
+	45, // 26: tollgate.v1.SlowPayment.id:type_name -> tollgate.v1.PaymentId
+	40, // 27: tollgate.v1.SlowPayment.stages_us:type_name -> tollgate.v1.SlowPayment.StagesUsEntry
+	41, // 28: tollgate.v1.SlowPayment.last_voter:type_name -> tollgate.v1.Terminal
 	31, // 29: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
 	30, // 30: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
 	2,  // 31: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
@@ -2717,51 +2766,53 @@ var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	7,  // 33: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
 	8,  // 34: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
 	11, // 35: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
-	45, // 36: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
+	46, // 36: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
 	14, // 37: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
-	23, // 38: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
-	4,  // 39: tollgate.v1.Operator.CloseGap:input_type -> tollgate.v1.CloseGapRequest
-	5,  // 40: tollgate.v1.Operator.ClosePeriod:input_type -> tollgate.v1.ClosePeriodRequest
-	16, // 41: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
-	19, // 42: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
-	24, // 43: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
-	20, // 44: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
-	32, // 45: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
-	33, // 46: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
-	34, // 47: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
-	46, // 48: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
-	47, // 49: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
-	48, // 50: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
-	49, // 51: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
-	50, // 52: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
-	51, // 53: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
-	52, // 54: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
-	3,  // 55: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.OpenAccountsResponse
-	0,  // 56: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
-	53, // 57: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
-	9,  // 58: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
-	12, // 59: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
-	54, // 60: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
-	0,  // 61: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
-	0,  // 62: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
-	0,  // 63: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
-	0,  // 64: tollgate.v1.Operator.ClosePeriod:output_type -> tollgate.v1.Done
-	17, // 65: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
-	0,  // 66: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
-	26, // 67: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
-	21, // 68: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
-	0,  // 69: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
-	0,  // 70: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
-	0,  // 71: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
-	55, // 72: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
-	56, // 73: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
-	57, // 74: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
-	58, // 75: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
-	59, // 76: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
-	60, // 77: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
-	0,  // 78: tollgate.v1.Operator.ReleaseCut:output_type -> tollgate.v1.Done
-	55, // [55:79] is the sub-list for method output_type
-	31, // [31:55] is the sub-list for method input_type
+	33, // 38: tollgate.v1.Operator.Split:input_type -> tollgate.v1.SplitRequest
+	23, // 39: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
+	4,  // 40: tollgate.v1.Operator.CloseGap:input_type -> tollgate.v1.CloseGapRequest
+	5,  // 41: tollgate.v1.Operator.ClosePeriod:input_type -> tollgate.v1.ClosePeriodRequest
+	16, // 42: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
+	19, // 43: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
+	24, // 44: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
+	20, // 45: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
+	32, // 46: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
+	34, // 47: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
+	35, // 48: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
+	47, // 49: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
+	48, // 50: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
+	49, // 51: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
+	50, // 52: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
+	51, // 53: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
+	52, // 54: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
+	53, // 55: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
+	3,  // 56: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.OpenAccountsResponse
+	0,  // 57: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
+	54, // 58: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
+	9,  // 59: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
+	12, // 60: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
+	55, // 61: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
+	0,  // 62: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
+	0,  // 63: tollgate.v1.Operator.Split:output_type -> tollgate.v1.Done
+	0,  // 64: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
+	0,  // 65: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
+	0,  // 66: tollgate.v1.Operator.ClosePeriod:output_type -> tollgate.v1.Done
+	17, // 67: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
+	0,  // 68: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
+	26, // 69: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
+	21, // 70: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
+	0,  // 71: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
+	0,  // 72: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
+	0,  // 73: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
+	56, // 74: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
+	57, // 75: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
+	58, // 76: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
+	59, // 77: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
+	60, // 78: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
+	61, // 79: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
+	0,  // 80: tollgate.v1.Operator.ReleaseCut:output_type -> tollgate.v1.Done
+	56, // [56:81] is the sub-list for method output_type
+	31, // [31:56] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
 	31, // [31:31] is the sub-list for extension extendee
 	0,  // [0:31] is the sub-list for field type_name
@@ -2776,14 +2827,14 @@ func file_tollgate_v1_operator_proto_init() {
 	file_tollgate_v1_cut_proto_init()
 	file_tollgate_v1_types_proto_init()
 	file_tollgate_v1_operator_proto_msgTypes[32].OneofWrappers = []any{}
-	file_tollgate_v1_operator_proto_msgTypes[33].OneofWrappers = []any{}
+	file_tollgate_v1_operator_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_operator_proto_rawDesc), len(file_tollgate_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

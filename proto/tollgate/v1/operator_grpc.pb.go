@@ -26,6 +26,7 @@ const (
 	Operator_ListActs_FullMethodName     = "/tollgate.v1.Operator/ListActs"
 	Operator_TakeCut_FullMethodName      = "/tollgate.v1.Operator/TakeCut"
 	Operator_Upgrade_FullMethodName      = "/tollgate.v1.Operator/Upgrade"
+	Operator_Split_FullMethodName        = "/tollgate.v1.Operator/Split"
 	Operator_Activate_FullMethodName     = "/tollgate.v1.Operator/Activate"
 	Operator_CloseGap_FullMethodName     = "/tollgate.v1.Operator/CloseGap"
 	Operator_ClosePeriod_FullMethodName  = "/tollgate.v1.Operator/ClosePeriod"
@@ -70,6 +71,10 @@ type OperatorClient interface {
 	// Upgrade raises the cluster's version, for good. It is refused unless every
 	// server is up, on a release whose newest version that is.
 	Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*Done, error)
+	// Split brings a shard that the cluster file lists as unborn nearer to its birth.
+	// It is refused as BUSY, with what it waits for, until the shard has been born.
+	// `tollgate grow` repeats it several times a second.
+	Split(ctx context.Context, in *SplitRequest, opts ...grpc.CallOption) (*Done, error)
 	// Activate gives the cluster a new generation of fencing tokens. A restored
 	// cluster serves nothing until then. Only `tollgate activate` has the warrant
 	// that it needs, so no generation is given twice or behind the folder's back.
@@ -185,6 +190,16 @@ func (c *operatorClient) Upgrade(ctx context.Context, in *UpgradeRequest, opts .
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Done)
 	err := c.cc.Invoke(ctx, Operator_Upgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorClient) Split(ctx context.Context, in *SplitRequest, opts ...grpc.CallOption) (*Done, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Done)
+	err := c.cc.Invoke(ctx, Operator_Split_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -386,6 +401,10 @@ type OperatorServer interface {
 	// Upgrade raises the cluster's version, for good. It is refused unless every
 	// server is up, on a release whose newest version that is.
 	Upgrade(context.Context, *UpgradeRequest) (*Done, error)
+	// Split brings a shard that the cluster file lists as unborn nearer to its birth.
+	// It is refused as BUSY, with what it waits for, until the shard has been born.
+	// `tollgate grow` repeats it several times a second.
+	Split(context.Context, *SplitRequest) (*Done, error)
 	// Activate gives the cluster a new generation of fencing tokens. A restored
 	// cluster serves nothing until then. Only `tollgate activate` has the warrant
 	// that it needs, so no generation is given twice or behind the folder's back.
@@ -457,6 +476,9 @@ func (UnimplementedOperatorServer) TakeCut(context.Context, *TakeCutRequest) (*C
 }
 func (UnimplementedOperatorServer) Upgrade(context.Context, *UpgradeRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method Upgrade not implemented")
+}
+func (UnimplementedOperatorServer) Split(context.Context, *SplitRequest) (*Done, error) {
+	return nil, status.Error(codes.Unimplemented, "method Split not implemented")
 }
 func (UnimplementedOperatorServer) Activate(context.Context, *ActivateRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method Activate not implemented")
@@ -652,6 +674,24 @@ func _Operator_Upgrade_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(OperatorServer).Upgrade(ctx, req.(*UpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Operator_Split_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SplitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).Split(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_Split_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).Split(ctx, req.(*SplitRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -996,6 +1036,10 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Upgrade",
 			Handler:    _Operator_Upgrade_Handler,
+		},
+		{
+			MethodName: "Split",
+			Handler:    _Operator_Split_Handler,
 		},
 		{
 			MethodName: "Activate",

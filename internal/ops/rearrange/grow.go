@@ -1,0 +1,98 @@
+package rearrange
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
+)
+
+// PlanGrowth prints the splits that lead to a number of shards.
+func (s *Spread) PlanGrowth(shards int) error {
+	after, err := s.Config.Grown(shards)
+	if err != nil {
+		return err
+	}
+	if after.Unborn == 0 {
+		fmt.Fprintf(s.Out, "The cluster has %d shards already.\n", shards)
+	}
+	t := after.Topology()
+	for child := domain.ShardID(t.Shards()); int(child) < shards; child++ {
+		fmt.Fprintf(s.Out, "Shard %d, on servers %v, takes half of shard %d.\n", child, t.MachinesOf(child), t.Sharding().ParentOf(child))
+	}
+	return nil
+}
+
+// Grow splits shards, one at a time, until there are so many. It too goes on from the cluster file, if it was cut short.
+func (s *Spread) Grow(ctx context.Context, shards int) error {
+	if shards > s.Config.Shards() {
+		if err := s.listShards(ctx, shards); err != nil {
+			return err
+		}
+	} else if err := s.Copy(ctx); err != nil {
+		return err
+	}
+	cluster, err := client.Dial(ctx, client.Config{Servers: s.Config.ForOperators(), TLS: s.Operator})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	for child := shards - s.Config.Unborn; child < shards; child++ {
+		began := time.Now()
+		if err := s.split(ctx, cluster, domain.ShardID(child)); err != nil {
+			return err
+		}
+		fmt.Fprintf(s.Out, "Shard %d is serving, after %s.\n", child, time.Since(began).Round(time.Second))
+	}
+	if err := s.Change(ctx, (*provision.Folder).NoteBirths); err != nil {
+		return err
+	}
+	return s.await(ctx, 0, func() error { return s.survey(ctx).settled(nil) })
+}
+
+// listShards cannot be undone, so it first sees that nothing is known to stand in their way.
+func (s *Spread) listShards(ctx context.Context, shards int) error {
+	if err := s.Copy(ctx); err != nil {
+		return err
+	}
+	var last survey
+	err := s.await(ctx, 0, func() error {
+		last = s.survey(ctx)
+		return last.settled(nil)
+	})
+	if err != nil {
+		return err
+	}
+	for _, r := range s.Config.Replicas {
+		if s.Config.Topology().Born(r.Shard) && last.answers[r.Machine].Versions.Current < uint32(version.Second) {
+			return errors.New("the cluster is still at version 1: first run tollgate upgrade finish")
+		}
+	}
+	return s.Change(ctx, func(folder *provision.Folder) error { return folder.Grow(shards) })
+}
+
+// split returns once the child answers as a shard. Until then the file must call it unborn, since that is what has its replicas formatted.
+func (s *Spread) split(ctx context.Context, cluster *client.Client, child domain.ShardID) (refusal error) {
+	err := s.await(ctx, 0, func() error {
+		ctx, cancel := context.WithTimeout(ctx, askWithin)
+		defer cancel()
+		err := cluster.Split(ctx, uint32(child))
+		if err == nil {
+			_, err = cluster.Survey(ctx, uint32(child), 1)
+		}
+		if errors.Is(err, client.NotPermitted) || errors.Is(err, client.Revoked) {
+			refusal = err
+			return nil
+		}
+		if obstacle, is := errors.AsType[*client.Error](err); is {
+			return errors.New(obstacle.Message)
+		}
+		return err
+	})
+	return errors.Join(err, refusal)
+}
