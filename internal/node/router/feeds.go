@@ -89,9 +89,7 @@ func (r *Router) AwaitPostings(member domain.MemberID, cursors []uint64, waited 
 func (r *Router) noteReport(from domain.ReplicaID, m *peer.PostingsReport) (woken []*feedWaiter) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if int(r.topology.ShardOf(from)) >= len(r.shards) { // the door subscribed before it restarted, and has yet to hear of the split again
-		return nil
-	}
+	r.follow()
 	shard := &r.shards[r.topology.ShardOf(from)]
 	s := &shard.feeds
 	if s.subscription == asked && from == shard.leader.Replica {

@@ -95,6 +95,7 @@ func (r *Router) sendCalls(shard domain.ShardID, all bool) {
 
 func (r *Router) receipt(from domain.ReplicaID, m *peer.Receipt) {
 	r.mu.Lock()
+	r.follow()
 	s, now := &r.shards[r.topology.ShardOf(from)], r.clock.Now()
 	s.received = max(s.received, min(m.Sent, s.sent))
 	waited := s.waiting != nil

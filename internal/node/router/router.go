@@ -241,17 +241,24 @@ func (r *Router) CutOff() bool {
 	return r.topology.CutOff(r.mesh.Alive)
 }
 
+// knows reports whether a replica's shard has been born. A door that has restarted can hear from one before it hears of the split again.
+func (r *Router) knows(id domain.ReplicaID) bool { return r.topology.Born(r.topology.ShardOf(id)) }
+
 // Receive takes a leader's message, and reports whether it was one for a door.
 func (r *Router) Receive(from domain.ReplicaID, message peer.Message) bool {
 	switch m := message.(type) {
 	case *peer.Reply:
 		r.ReceiveReplies([]peer.Letter{{From: from, Message: m}})
 	case *peer.Receipt:
-		r.receipt(from, m)
+		if r.knows(from) {
+			r.receipt(from, m)
+		}
 	case *peer.Outcome:
 		r.outcome(&m.Payment)
 	case *peer.PostingsReport:
-		wake(r.noteReport(from, m), true)
+		if r.knows(from) {
+			wake(r.noteReport(from, m), true)
+		}
 	case *peer.Invite:
 		r.terminals.Invite(m.To, &m.Invitation)
 	case *peer.Notice:

@@ -27,6 +27,9 @@ func (c *Config) ChangesSince(started *Config, self domain.MachineID) (waiting [
 		return waiting, nil
 	}
 	for _, r := range c.ReplicasOn(self) {
+		if int(r.ID) > len(started.Replicas) {
+			continue
+		}
 		if was := started.Replica(r.ID); r.Moves == was.Moves && r.Data != was.Data {
 			waiting = append(waiting, fmt.Sprint("the data of its replica of shard ", r.Shard))
 		}
