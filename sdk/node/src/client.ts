@@ -15,6 +15,7 @@ import {
   type Posting,
   State,
   type Terminal,
+  type Terms,
   TermsSchema,
 } from "./gen/tollgate/v1/types_pb.js";
 import { drawOn, heldBy } from "./holds.js";
@@ -56,6 +57,25 @@ export interface Demands {
   fees?: { currency: string; account?: bigint; fixed?: bigint; basisPoints?: number }[];
 }
 
+/** Answers an invitation. A bare `true` may give nothing away. With `undefined` no vote is cast, and a repeated invitation is asked about again. */
+export type Choice = boolean | { yes: true; consent: Consent } | undefined;
+
+/** One of many payments. */
+export interface Proposal {
+  id: PaymentId;
+  terms: TermsInit;
+}
+
+/** An invitation that the application has yet to answer, with copies of what it may change there. */
+interface Question {
+  invitation: Invitation;
+  key: string;
+  id: PaymentId;
+  digest: Buffer;
+  forMember: boolean;
+  terms: Terms;
+}
+
 export interface Config {
   /** Some servers' addresses. The client learns the rest. */
   servers: string[];
@@ -82,7 +102,12 @@ export interface Config {
    * from your own records, and never from the invitation: anyone may invite you, as often as they like.
    */
   consent?(invitation: Invitation, signal: AbortSignal): Consent | Promise<Consent>;
-  /** Told how each payment that `vote` answered has ended, or that it is AUTHORISED. That is neither committed nor aborted, and no second call follows it. */
+  /**
+   * Takes the place of `vote` and `consent`, for less, in a gateway that decides in bulk. It is given the invitations that have
+   * come together, and returns a choice for each, in their order. The signal aborts at the last of their deadlines.
+   */
+  voteAll?(invitations: readonly Invitation[], signal: AbortSignal): Choice[] | Promise<Choice[]>;
+  /** Told how each payment that was voted on has ended, or that it is AUTHORISED. That is neither committed nor aborted, and no second call follows it. */
   outcome?(invitation: Invitation, payment: Payment): void | Promise<void>;
   /**
    * Has a gateway take a share of the invitations that name its whole member, as `{ member: 12 }` does. `vote` and `consent` then speak
@@ -127,12 +152,13 @@ export class Client {
   readonly #session: Session;
   readonly #previews?: Previews;
   readonly #votes = new Map<string, boolean | undefined>(); // undefined while the application thinks
+  readonly #gathered: Question[] = []; // for the next call of voteAll
   // Invariant: no invitation to a forgotten vote is dated after this, which is in the cluster's time.
   #forgottenTo = 0n;
 
   private constructor(private readonly config: Config) {
-    const invited = (invitation: Invitation) => void this.#participate(invitation);
-    this.#session = new Session(config, config.credentials, config.vote && invited);
+    const invited = (invitation: Invitation) => this.#invited(invitation);
+    this.#session = new Session(config, config.credentials, (config.vote ?? config.voteAll) && invited);
     this.#session.forMember = config.forMember === true;
     if (!config.preview) return;
     if (!config.vote) throw new TollgateError(Code.MALFORMED, false, "preview only gives vote a head start: give vote too");
@@ -144,6 +170,7 @@ export class Client {
   /** Tries the servers until one answers, the credentials are rejected or the signal aborts. With no signal, it tries for 20 s. */
   static async connect(config: Config, signal: AbortSignal = AbortSignal.timeout(connectWithinMs)): Promise<Client> {
     if (config.servers.length === 0) throw new TollgateError(Code.MALFORMED, false, "no address to connect to: give servers");
+    if (config.voteAll && (config.vote || config.consent)) throw new TollgateError(Code.MALFORMED, false, "voteAll takes the place of vote and consent: give only one of the two ways");
     config.servers.forEach(splitAddress); // throws if one is malformed
     const client = new Client(config);
     try {
@@ -209,6 +236,22 @@ export class Client {
    */
   pay(id: PaymentId, terms: TermsInit, signal?: AbortSignal): Promise<Payment> {
     return this.#session.decide({ case: "pay", value: { id, terms, wait: true } }, signal);
+  }
+
+  /**
+   * Is pay for each of any number of proposals, with one promise between them. Each has its own outcome or error, in the
+   * same order, and they may be applied in any order. `done` is told of each as soon as it is known, so that one slow voter delays no other.
+   */
+  async payAll(proposals: readonly Proposal[], signal?: AbortSignal, done?: (index: number, result: Payment | TollgateError) => void): Promise<(Payment | TollgateError)[]> {
+    if (!Array.isArray(proposals)) throw new TollgateError(Code.MALFORMED, false, "the proposals are not an array: give one, of { id, terms }");
+    const bodies = Array.from(proposals, (proposal): RequestBody => ({ case: "pay", value: { id: proposal?.id, terms: proposal?.terms, wait: true } }));
+    const results = new Array<Payment | TollgateError>(bodies.length);
+    const tell = (i: number, result: Payment | TollgateError) => {
+      results[i] = result;
+      this.#guarded(() => done?.(i, result));
+    };
+    await this.#session.decideAll(bodies.length, (i) => bodies[i], tell, signal);
+    return results;
   }
 
   /** Pays without the wait. With `voteLater` it stays open until capture or cancel ends it. */
@@ -566,36 +609,81 @@ export class Client {
 
   // The handler is never asked twice, for a terminal that votes both ways is recorded as a liar.
   // A repeat gets the same vote again, since a restore may have lost the first.
-  async #participate(invitation: Invitation): Promise<void> {
-    const [id, digest] = [clone(PaymentIdSchema, invitation.id!), Buffer.from(invitation.digest)]; // the application may change its own copies
+  #invited(invitation: Invitation): void {
+    const [id, digest] = [clone(PaymentIdSchema, invitation.id!), Buffer.from(invitation.digest)];
     // An id alone does not name the terms: a restore can lose a payment, and its proposer can then give the same id others.
     const { forMember } = invitation;
-    const voteKey = `${formatId(id)} ${digest.toString("hex")} ${forMember}`;
-    let yes = this.#votes.get(voteKey);
+    const key = `${formatId(id)} ${digest.toString("hex")} ${forMember}`;
+    const yes = this.#votes.get(key);
     // If this vote is lost, the invitation comes again or the payment times out.
     if (yes !== undefined) this.#session.call({ case: "vote", value: { id, digest, yes, forMember } }).catch(() => {});
-    if (this.#votes.has(voteKey)) return;
-    this.#votes.set(voteKey, undefined);
+    if (this.#votes.has(key)) return;
+    this.#votes.set(key, undefined);
+    const question = { invitation, key, id, digest, forMember, terms: clone(TermsSchema, invitation.terms!) };
+    if (invitation.asOf !== 0n && invitation.asOf <= this.#forgottenTo) void this.#askIfAwaited(question);
+    else this.#ask(question);
+  }
+
+  /** Is for an invitation that may be to a vote which was cast and forgotten. */
+  async #askIfAwaited(question: Question): Promise<void> {
+    const awaited = await this.#stillAwaited(question.id, question.digest, this.#party(question.forMember)).catch((error) => this.#report(error));
+    if (awaited) this.#ask(question);
+    else this.#votes.delete(question.key);
+  }
+
+  #ask(question: Question): void {
+    if (!this.config.voteAll) void this.#answer([question]);
+    else if (this.#gathered.push(question) === 1) queueMicrotask(() => void this.#answer(this.#gathered.splice(0)));
+  }
+
+  /** Asks the application, casts its votes, and tells it the outcomes. */
+  async #answer(questions: Question[]): Promise<void> {
+    const cast: (Question & { yes: boolean })[] = [];
     try {
-      const mayHaveForgotten = invitation.asOf !== 0n && invitation.asOf <= this.#forgottenTo;
-      if (mayHaveForgotten && !(await this.#stillAwaited(id, digest, this.#party(forMember)))) return;
-      yes = await this.#chooseVote(invitation);
-      this.#votes.set(voteKey, yes);
-      const payment = await this.#session.decide({ case: "vote", value: { id, digest, yes, forMember, wait: true } });
-      await this.config.outcome?.(invitation, payment);
+      const invitations = questions.map(({ invitation }) => invitation);
+      const signal = AbortSignal.timeout(invitations.reduce((longest, { remainingMs }) => Math.max(longest, remainingMs), 0));
+      // The list is frozen, since sorting it would give one invitation another's answer.
+      const choices = this.config.voteAll ? await this.config.voteAll(Object.freeze(invitations), signal) : [await this.#choose(invitations[0], signal)];
+      if (!Array.isArray(choices) || choices.length !== questions.length) throw new TypeError("voteAll must return an array, with one choice for each invitation");
+      questions.forEach((question, i) => {
+        if (choices[i] !== undefined) cast.push({ ...question, yes: this.#vetted(question, choices[i]) });
+      });
     } catch (error) {
-      if (!this.#session.closed.aborted) (this.config.error ?? warn)(error);
-    } finally {
-      if (yes === undefined) this.#votes.delete(voteKey);
-      else this.#finishVote(voteKey);
+      this.#report(error);
+    }
+    for (const { key } of questions) this.#votes.delete(key);
+    for (const { key, yes } of cast) this.#votes.set(key, yes);
+    if (cast.length === 0) return;
+    const bodyOf = (i: number): RequestBody => {
+      const { id, digest, yes, forMember } = cast[i];
+      return { case: "vote", value: { id, digest, yes, forMember, wait: true } };
+    };
+    await this.#session.decideAll(cast.length, bodyOf, (i, result) => {
+      if (result instanceof TollgateError) this.#report(result);
+      else this.#guarded(() => this.config.outcome?.(cast[i].invitation, result));
+    });
+    this.#finishVotes(cast.map(({ key }) => key));
+  }
+
+  /** Calls a handler, and reports what it throws, now or later. */
+  #guarded(handler: () => void | Promise<void>): void {
+    try {
+      const result = handler();
+      if (result instanceof Promise) result.catch((error) => this.#report(error));
+    } catch (error) {
+      this.#report(error);
     }
   }
 
-  /** Forgets a vote in time. Its invitations are all dated before its answer, but for the little by which servers' clocks differ. */
-  #finishVote(voteKey: string): void {
+  #report(error: unknown): void {
+    if (!this.#session.closed.aborted) (this.config.error ?? warn)(error);
+  }
+
+  /** Forgets votes in time. Their invitations are all dated before their answers, but for the little by which servers' clocks differ. */
+  #finishVotes(keys: string[]): void {
     const datedBy = this.time + BigInt(voteMemoryMs / 2);
     setTimeout(() => {
-      this.#votes.delete(voteKey);
+      for (const key of keys) this.#votes.delete(key);
       if (datedBy > this.#forgottenTo) this.#forgottenTo = datedBy;
     }, voteMemoryMs).unref();
   }
@@ -612,15 +700,18 @@ export class Client {
     return detail.awaitedVoters.some(({ member, number }) => member === party.member && number === party.number);
   }
 
-  /** Asks the application, and turns a yes that would give away too much into a no. */
-  async #chooseVote(invitation: Invitation): Promise<boolean> {
-    const terms = clone(TermsSchema, invitation.terms!); // the application may change its own copy
-    const party = this.#party(invitation.forMember);
-    const signal = AbortSignal.timeout(invitation.remainingMs);
+  /** Is voteAll for one invitation, made of vote and consent. */
+  async #choose(invitation: Invitation, signal: AbortSignal): Promise<Choice> {
     const thought = this.#previews?.take(invitation);
     if ((await this.config.vote!(invitation, signal, thought && (await thought))) !== true) return false;
-    const consent = (await this.config.consent?.(invitation, signal)) ?? {};
-    const refusal = checkConsent(consent, party, terms);
+    return { yes: true, consent: (await this.config.consent?.(invitation, signal)) ?? {} };
+  }
+
+  /** Turns a yes that would give away too much into a no. Whatever is not plainly a yes is a no too. */
+  #vetted({ forMember, terms }: Question, choice: Choice): boolean {
+    const { yes, consent = {} } = choice && typeof choice === "object" ? choice : { yes: choice };
+    if (yes !== true) return false;
+    const refusal = checkConsent(consent, this.#party(forMember), terms);
     if (refusal) (this.config.error ?? warn)(refusal);
     return !refusal;
   }

@@ -11,6 +11,8 @@ import { withWithdrawals } from "./withdrawals.js";
 import { Code, type Payment, type Problem, ProblemSchema, State } from "./gen/tollgate/v1/types_pb.js";
 
 const renewalCheckMs = 2000;
+// These bound the calls that one decideAll has begun and not finished, and that it begins in one turn of the event loop.
+const [mostUnderWay, startedAtOnce] = [16_384, 512];
 // A time that a server sent needs no confirming for this long, which is the shortest window that a cluster can have.
 const freshForMs = 1000;
 
@@ -134,14 +136,56 @@ export class Session {
   }
 
   /** Is like call, but follows a payment that is pending until its outcome. */
-  async decide(body: RequestBody, signal?: AbortSignal): Promise<Payment> {
-    const job = new Job(body);
-    job.follows = true;
-    const payment = (await this.#run(job, signal)).body.value as Payment;
-    if (payment.state === State.ABORTED || body?.case === "status" || Buffer.from(payment.digest).equals(job.digest)) return payment;
-    return this.#afterOtherTerms(body, signal).catch((error) => {
-      throw error instanceof TollgateError ? error.withFate(true) : error;
+  decide(body: RequestBody, signal?: AbortSignal): Promise<Payment> {
+    return new Promise((resolve, reject) => {
+      this.decideAll(1, () => body, (_, result) => (result instanceof TollgateError ? reject(result) : resolve(result)), signal).catch(reject);
     });
+  }
+
+  /** Is decide for so many requests, with one promise between them. It calls `done` once for each, and that must not throw. */
+  async decideAll(count: number, bodyOf: (index: number) => RequestBody, done: (index: number, result: Payment | TollgateError) => void, signal?: AbortSignal): Promise<void> {
+    const underWay = new Map<Job, number>();
+    const restored: Promise<void>[] = [];
+    const ended: Job[] = [];
+    let wake = () => {};
+    const cancel = () => underWay.forEach((_, job) => this.#core.cancel(performance.now(), job));
+    const start = (index: number) => {
+      const job = new Job(bodyOf(index));
+      if (signal?.aborted) throw notSent();
+      job.follows = true;
+      job.finish = () => {
+        ended.push(job);
+        wake();
+      };
+      underWay.set(job, index);
+      return job;
+    };
+    signal?.addEventListener("abort", cancel);
+    for (let next = 0; next < count || underWay.size > 0; ) {
+      for (const end = Math.min(count, next + startedAtOnce); next < end && underWay.size < mostUnderWay; next++) {
+        try {
+          const job = start(next);
+          this.#core.start(performance.now(), job);
+        } catch (error) {
+          if (!(error instanceof TollgateError)) throw error;
+          done(next, error);
+        }
+      }
+      // Between two runs of starts, sockets are read and written.
+      if (next < count && underWay.size < mostUnderWay) await new Promise(setImmediate);
+      else if (ended.length === 0 && underWay.size > 0) await new Promise<void>((resolve) => (wake = resolve));
+      for (const job of ended.splice(0)) {
+        const index = underWay.get(job)!;
+        underWay.delete(job);
+        const payment = job.result.value as Payment;
+        const tell = (result: Payment | TollgateError) => done(index, result);
+        if (job.problem) tell(this.#explain(job, job.problem));
+        else if (payment.state === State.ABORTED || job.request?.case === "status" || Buffer.compare(payment.digest, job.digest) === 0) tell(payment);
+        else restored.push(this.#afterOtherTerms(job.request, signal).then(tell, (error: TollgateError) => tell(error.withFate(true))));
+      }
+    }
+    signal?.removeEventListener("abort", cancel);
+    await Promise.all(restored);
   }
 
   /** Is for a request that was pending, followed its id, and came to an outcome with another digest. A restore or an accepted loss took its payment, and the id has been proposed again. */
@@ -153,7 +197,7 @@ export class Session {
   }
 
   async #run(job: Job, signal?: AbortSignal): Promise<Answer> {
-    if (signal?.aborted) throw new TollgateError(Code.UNAVAILABLE, false, "gave up before sending");
+    if (signal?.aborted) throw notSent();
     const cancel = () => this.#core.cancel(performance.now(), job);
     signal?.addEventListener("abort", cancel);
     await new Promise<void>((resolve) => {
@@ -294,4 +338,8 @@ export class Session {
 
 function unavailable(message: string): Problem {
   return create(ProblemSchema, { code: Code.UNAVAILABLE, message });
+}
+
+function notSent(): TollgateError {
+  return new TollgateError(Code.UNAVAILABLE, false, "gave up before sending");
 }

@@ -108,6 +108,44 @@ async function requestsInCalm(t: TestContext, client: Client, action: () => Prom
 
 const caNow = () => readFileSync(join(cluster.dir, "terminals", "1.1", "ca.pem"));
 
+test("many payments and their votes each have their own result", async (t) => {
+  const asked: bigint[] = [];
+  const outcomes = new Set<string>();
+  const voteAll: Config["voteAll"] = (invitations) =>
+    invitations.map(({ terms }) => {
+      const { amount } = terms!.legs[1];
+      asked.push(amount);
+      terms!.legs[0].amount = -1n; // which must not widen the consent
+      return amount === 2n ? false : { yes: true, consent: upTo(2n) };
+    });
+  await connect(t, "1.1", { voteAll, outcome: (_, { id }) => void outcomes.add(formatId(id!)), error: () => {} });
+  const shop = await connect(t, "2.1");
+  const proposals = Array.from({ length: 60 }, (_, i) => charge(BigInt(1 + (i % 3)))).map((terms) => ({ id: shop.newId(terms), terms: terms as TermsInit }));
+  proposals.push({ id: shop.newId(ownPayment), terms: { fence: 1 } as TermsInit });
+  const told: number[] = [];
+  const results = await shop.payAll(proposals, t.signal, (i) => told.push(i));
+
+  const fates = results.map((result) => (result instanceof Error ? [result.code, result.unknown] : [result.state, result.reason]));
+  const want = (i: number) => (i === 60 ? [Code.MALFORMED, false] : i % 3 === 0 ? [State.COMMITTED, Code.UNSPECIFIED] : [State.ABORTED, Code.DECLINED]);
+  assert.deepEqual(fates, proposals.map((_, i) => want(i)));
+  assert.ok(results.every((result, i) => result instanceof Error || sameId(result.id!, proposals[i].id)));
+  assert.deepEqual(told.sort((a, b) => a - b), [...proposals.keys()]);
+  assert.equal(asked.length, 60);
+  while (outcomes.size < 60) await sleep(10, undefined, { signal: t.signal });
+});
+
+test("of many payments that are given up, only those that were sent are in doubt", async (t) => {
+  const payer = await connect(t, "1.2");
+  const sent = watchRequests(t);
+  const unbalanced = { legs: [ownPayment.legs[0], { ...ownPayment.legs[1], amount: 2n }] };
+  const stop = new AbortController();
+  const paying = payer.payAll(Array(2000).fill({ id: payer.newId(unbalanced), terms: unbalanced }), stop.signal);
+  stop.abort();
+  const unknown = (await paying).map((result) => result instanceof Error && result.unknown);
+  assert.ok(sent().length > 0 && sent().length < 2000);
+  assert.deepEqual(unknown, Array.from({ length: 2000 }, (_, i) => i < sent().length));
+});
+
 test("a receipt is checked offline, and only a server can make one", async (t) => {
   const payer = await connect(t, "1.1");
   const { id } = await payer.pay(payer.newId(ownPayment), ownPayment);
