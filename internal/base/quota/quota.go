@@ -30,6 +30,9 @@ func (t *Tally[K]) Of(key K) int { return int(t.by.Get(key)) }
 // Total returns the sum of the counts.
 func (t *Tally[K]) Total() int { return t.total }
 
+// Holders returns how many keys have any.
+func (t *Tally[K]) Holders() int { return t.by.Len() }
+
 // Equal reports whether two tallies have the same counts.
 func (t *Tally[K]) Equal(other *Tally[K]) bool {
 	return maps.Equal(maps.Collect(t.by.All()), maps.Collect(other.by.All()))

@@ -11,34 +11,31 @@ import (
 // short lists need no counting.
 const unshared = 64
 
-// shares deals out the room in a list that strangers can fill, by quota.Admits. That alone leaves a thousandth
-// of it after ten members that come one after another. So each may always have an equal part of a quarter
-// of the bound. It would take hundreds of members to make the list twice as long that way.
-type shares map[domain.MemberID]int
+// shares deals out the room in a list that strangers can fill, as all such room is.
+type shares struct {
+	held *quota.Tally[domain.MemberID] // nil while the list is short
+}
 
 // admit reports whether a member may add to a list of the given length.
 func (s *shares) admit(member domain.MemberID, length, bound int) bool {
 	if length < unshared {
-		*s = nil
+		s.held = nil
 		return true
 	}
-	held := (*s)[member]
-	if !quota.Admits(held, length, bound) && held*len(*s) >= bound/4 {
-		return false
+	if s.held == nil {
+		s.held = new(quota.Tally[domain.MemberID])
 	}
-	if *s == nil {
-		*s = make(shares)
+	room := quota.AdmitsAmong(s.held.Of(member), s.held.Holders(), length, bound)
+	if room {
+		s.held.Add(member, 1)
 	}
-	(*s)[member]++
-	return true
+	return room
 }
 
 // release gives back the room of one item that has left the list.
 func (s shares) release(member domain.MemberID) {
-	if s[member] > 1 {
-		s[member]--
-	} else {
-		delete(s, member)
+	if s.held != nil && s.held.Of(member) > 0 {
+		s.held.Add(member, -1)
 	}
 }
 
