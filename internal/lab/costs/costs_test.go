@@ -50,7 +50,7 @@ func TestACommitStaysWithinItsCounts(t *testing.T) {
 		shards, rate int
 		limits       bill
 	}{
-		{"one busy shard", 1, 40_000, bill{"allocations": 28, "heap-B": 17_000, "packets": 0.19, "packet-B": 680, "syncs": 0.068, "log-B": 950}},
+		{"one busy shard", 1, 40_000, bill{"allocations": 19, "heap-B": 13_500, "packets": 0.19, "packet-B": 620, "syncs": 0.068, "log-B": 790}},
 		{"four shards at the peak", 4, 10_000, bill{"allocations": 125, "heap-B": 20_000, "packets": 5.2, "packet-B": 1400, "syncs": 0.95, "log-B": 1750}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
