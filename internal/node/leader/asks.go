@@ -16,11 +16,12 @@ import (
 
 // An ask is a call from a door, until it is answered.
 type ask struct {
-	timers.Timer  // Due is when it must be answered
+	timers.Timer  // Due is answerBy, or at first something sooner
 	door          domain.MachineID
 	tag           uint64
 	call          call.Call
 	arrived       domain.LeaseTime
+	answerBy      domain.LeaseTime
 	reached       time.Duration // this server, on the Clock
 	read          bool          // it waits for an entry, but is not in it
 	waits         bool          // for a payment's outcome
@@ -49,7 +50,8 @@ func (l *Leader) receiveAsk(door domain.MachineID, m *peer.Ask) {
 	a.waits = call.Waits(m.Call.Request)
 	a.reached = l.tracer.message
 	a.arrived = domain.LeaseTime(l.moment + l.offset)
-	a.Timer = timers.Timer{Due: a.arrived.Add(m.Hold), Arrival: l.arrivals}
+	a.answerBy = a.arrived.Add(m.Hold)
+	a.Timer = timers.Timer{Due: a.answerBy, Arrival: l.arrivals}
 	if l.splitting.dividedAt != 0 && l.misrouted(a) {
 		return
 	}
@@ -241,6 +243,10 @@ func (l *Leader) read(a *ask) {
 
 // holdEnded answers an ask that has been held for as long as its door allows.
 func (l *Leader) holdEnded(a *ask) {
+	if a.Due < a.answerBy {
+		l.held.Set(a, a.answerBy)
+		return
+	}
 	if a.closing != 0 {
 		l.closingUnconfirmed(a)
 		return

@@ -3,6 +3,7 @@ package leader
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -124,6 +125,9 @@ func (l *Leader) stopHolding(a *ask) {
 	l.following.forgetIfIdle(one)
 }
 
+// Nearly every payment ends within firstHold. Timers for one length are set in order, which makes them cheap.
+const firstHold = 500 * time.Millisecond
+
 // answerIfReady answers an ask that has just been held, or starts its timer.
 func (l *Leader) answerIfReady(a *ask) {
 	switch {
@@ -131,7 +135,7 @@ func (l *Leader) answerIfReady(a *ask) {
 	case l.tellable(a.payment), !a.payment.Final() && !a.waits:
 		l.answerAboutPayment(a)
 	default:
-		l.held.Set(a, a.Due)
+		l.held.Set(a, min(a.answerBy, domain.LeaseTime(l.moment+l.offset+firstHold)))
 	}
 }
 

@@ -29,15 +29,21 @@ func (s *schedule) Set(p *Payment, due domain.LeaseTime) {
 		m = new(memberSchedule)
 		*s.byMember.At(p.ID.Member()) = m
 	}
+	before, _ := m.payments.First()
 	m.payments.Set(p, due)
-	s.file(m)
+	if first, _ := m.payments.First(); p == before || p == first {
+		s.file(m)
+	}
 }
 
 // Stop stops a payment's timer if it runs.
 func (s *schedule) Stop(p *Payment) {
 	if m := s.byMember.Get(p.ID.Member()); m != nil {
+		first, _ := m.payments.First()
 		m.payments.Stop(p)
-		s.file(m)
+		if p == first {
+			s.file(m)
+		}
 	}
 }
 
