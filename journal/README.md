@@ -64,6 +64,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Protobuf by hand](protobuf.md) | Hand-written code for the common messages | vtprotobuf, which took twice as long |
 | [More than one thread for the sockets](pollers.md) | One poller that takes on hands | A poller for each core |
 | [Machines that are only doors](doors.md) | A mark in the certificate, and a list of what a door may say | A role of its own; a new field in the welcome |
+| [One beat for all machines](beat.md) | Steps in one beat, which slows while entries queue | A timer for each stage; doors that packets wake; machines that take turns |
 | [Tuning machines and doors](tuning-machines.md) | The same local pace as without them | A shorter one; a longer grace; fewer polls or threads; longer gaps |
 | [Moving a replica or a witness](moves.md) | The same number on an empty folder | Raft's changes of membership |
 | [Spreading shards over added machines](spreading.md) | Groups of three, planned afresh from the file | Single replicas; a saved plan |

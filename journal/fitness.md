@@ -46,4 +46,4 @@ A busy leader's batch interval stretches with its rounds, which on VMs are mostl
 | Ignoring distance, at 2 ms | 21.7 / 36.0 | 545 |
 | Ignoring distance, at 1 ms | 18.6 / 33.7 | 641 |
 
-A quarter more processor time buys 1.4 ms of the p99. It may be worth trying again for sites that are far apart.
+A quarter more processor time buys 1.4 ms of the p99. Distant sites need it, and [the beat](beat.md) now ignores distance.

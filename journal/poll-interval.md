@@ -5,7 +5,7 @@ With a goroutine for each connection, one packet wakes the thread that polls, th
 
 **Chosen** (`e518b03`, `internal/server/netpoll`). One goroutine reads every server's and every framed terminal's connection, from epoll sets of its own.
 
-- When it is quiet it reads a packet at once. When it is busy it reads four times in each batch interval, and sleeps between. The shard's other replicas wake it at any time, since every answer waits for them.
+- When it is quiet it reads a packet at once. When it is busy it reads at its steps of [the beat](beat.md), at first four times in each batch interval, and sleeps between. The shard's other replicas wake it at any time, since every answer waits for them.
 - It and the replica's goroutine each keep a processor while they sleep, in a system call that the scheduler does not see. So a wake-up wakes one thread. The runtime's signal ends the sleep when a collection needs it to.
 - A framed session has no goroutine. One that must wait, for its rate or for a reader that does not read, borrows one until it may be read again.
 - Terminals get a slice of each pass, after the servers. A crowd of them cannot keep a heartbeat waiting.

@@ -3,7 +3,7 @@
 **Problem.** `peak.yaml --machines 6 --doors 32` should have a p99 of 100 ms and cost 250 µs a commit on 32 cores. Its pace, gaps, grace and threads had been reasoned, and never tuned.
 
 **Chosen.** Nothing changed. On a scale model a pace of 5 ms, in place of 7.5, halved the p99, so `2663d5db` made it the local default for shared machines.
-**[At full size](#at-full-size) it tipped the cluster over, and was taken out. Both targets are missed at either pace.**
+**[At full size](#at-full-size) it tipped the cluster over, and was taken out. Both targets are missed at either pace.** [One beat](beat.md) has since replaced the pace, the gaps and the polls.
 
 ## The options
 
