@@ -18,8 +18,8 @@ That is 49 ms at 7.5, and [a scale model](tuning-machines.md) had a p50 of 49 to
 **Chosen.** All machines keep one beat, whose phase comes from the id clock. Each stage has its step: doors send calls at 0 of 32, leaders log at 6 and take acknowledgements at 22, answers leave at 24, and doors pass them on at 28.
 The proposal and the vote each wait once, and the decision takes one more beat. That is 3.75 beats, *with* the trips and syncs. A stage that has been quiet acts at once.
 
-The beat lasts three times as long as entries queue beyond 2 ms, from `pace` up to 20 ms. Queueing is what a round takes beyond the quickest of the last seconds, without applying. So distance does not count, and neither does a disk that is always as slow.
-Leaders report it, and every machine takes the median.
+The beat lasts three times as long as entries queue beyond mere jitter, from `pace` up to 20 ms. Queueing is what a round takes beyond the quickest of the last seconds, without applying. So distance does not count, and neither does a disk that is always as slow.
+Jitter may be 7 ms while processors are up to 55% busy, and only 2 ms from 70%. Leaders report the rest, and every machine takes the median.
 
 ## What each part gained
 
@@ -63,7 +63,8 @@ A budget of processor time sees neither a host that is shared nor a network that
 ## What we got wrong
 
 - We expected the steps to halve the wait at the peak. There, 30 threads were waiting to run while 8 cores were idle, on average, and a round took 5.5 ms. So calls often miss their steps.
-- The first rule was 2.5 times all the queueing. On 48 virtual machines, mostly a quarter busy, that slowed the beat to about 7 ms for nothing: their entries queued for about 3 ms.
+- The first rule was 2.5 times all the queueing. On 48 virtual machines, all under 41% busy, it took their jitter for queues and slowed the beat to about 10 ms. The p50 was 71 ms and the worst p99 155, against 39 and 94 at a fixed 2 ms, in one run each.
+  Their rounds vary as much as those of a host that is three quarters full, so rounds alone cannot tell the two apart.
 - Replicas that share one disk pay for being in step. 48 syncs at one moment took 1.9 ms each, against 0.3 when spread out, and 6 larger ones 0.8.
 - A first run of all the options waited 965 core-seconds for its host. It had waits of seconds at every fixed beat from 6 to 16 ms, and recovered when the beat was left to slow to 20.
 

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -15,6 +14,8 @@ const (
 	measureProcessorsEvery = time.Second
 	// What a host withholds is averaged over about this many measurements, since a moment of it is no reason to move.
 	withheldMemory = 5
+	// How busy they are rises at once, and falls over about this many. Otherwise the beat would quicken as soon as slowing it had helped.
+	busyMemory = 4
 	// leastWanted is the least work, in processors, that the withheld time is taken for a share of. An idle machine loses a little at each wake-up, even on a sound host.
 	leastWanted = 0.8
 )
@@ -23,6 +24,8 @@ const (
 type processorTimes struct {
 	at                      time.Time
 	own, busy, idle, stolen float64
+	// These are of the processors on which this process may run.
+	allowedBusy, allowedIdle float64
 }
 
 func readProcessorTimes() (processorTimes, error) {
@@ -34,17 +37,33 @@ func readProcessorTimes() (processorTimes, error) {
 	if err != nil {
 		return processorTimes{}, err
 	}
-	var own syscall.Rusage
-	err = syscall.Getrusage(syscall.RUSAGE_SELF, &own)
-	all := stat.CPUTotal
-	return processorTimes{at: time.Now(), own: time.Duration(own.Utime.Nano() + own.Stime.Nano()).Seconds(),
-		busy: all.User + all.Nice + all.System + all.IRQ + all.SoftIRQ, idle: all.Idle + all.Iowait, stolen: all.Steal}, err
+	self, err := fs.Self()
+	if err != nil {
+		return processorTimes{}, err
+	}
+	status, err := self.NewStatus()
+	if err != nil {
+		return processorTimes{}, err
+	}
+	t := processorTimes{at: time.Now(), own: processorTime().Seconds(), stolen: stat.CPUTotal.Steal}
+	t.busy, t.idle = busyAndIdle(stat.CPUTotal)
+	for _, number := range status.CpusAllowedList {
+		busy, idle := busyAndIdle(stat.CPU[int64(number)])
+		t.allowedBusy += busy
+		t.allowedIdle += idle
+	}
+	return t, nil
+}
+
+func busyAndIdle(s procfs.CPUStat) (busy, idle float64) {
+	return s.User + s.Nice + s.System + s.IRQ + s.SoftIRQ, s.Idle + s.Iowait
 }
 
 // A processorMeter turns totals into what a machine reports.
 type processorMeter struct {
 	last     processorTimes
 	withheld float64
+	busy     float64 // the share of the allowed processors' time
 }
 
 func (m *processorMeter) take(now processorTimes, threads int) peer.Processors {
@@ -56,6 +75,9 @@ func (m *processorMeter) take(now processorTimes, threads int) peer.Processors {
 	// A virtual network takes about as much again, outside the process. Any more is taken to be other programs'.
 	used = min(max(float64(threads)-spare, used), 2*used)
 	m.withheld += (stolen/max(stolen+rate(now.busy, last.busy), leastWanted) - m.withheld) / withheldMemory
+	busy := rate(now.allowedBusy, last.allowedBusy)
+	busy /= max(busy+rate(now.allowedIdle, last.allowedIdle), leastWanted)
+	m.busy = max(busy, m.busy+(busy-m.busy)/busyMemory)
 	return peer.Processors{Used: peer.Millicores(1000 * used), Spare: peer.Millicores(1000 * spare), Withheld: uint32(100 * m.withheld)}
 }
 
@@ -69,6 +91,7 @@ func (s *server) reportProcessors(ctx context.Context) {
 			meter.last = times
 		default:
 			s.node.Mesh.SetProcessors(meter.take(times, netpoll.Threads()))
+			s.node.Mesh.NoteBusy(int(100 * meter.busy))
 		}
 	}
 }

@@ -22,10 +22,21 @@ func TestWhatAMachineReportsOfItsProcessors(t *testing.T) {
 		var meter processorMeter
 		var got peer.Processors
 		for n := 1.0; n <= 20; n++ {
-			got = meter.take(processorTimes{meter.last.at.Add(time.Second), n * c.second.own, n * c.second.busy, n * c.second.idle, n * c.second.stolen}, c.threads)
+			got = meter.take(processorTimes{meter.last.at.Add(time.Second), n * c.second.own, n * c.second.busy, n * c.second.idle, n * c.second.stolen, 0, 0}, c.threads)
 		}
 		if got != c.want {
 			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
 		}
+	}
+}
+
+func TestBusyProcessorsCountAtOnceAndAreForgottenSlowly(t *testing.T) {
+	began := time.Now()
+	m := processorMeter{last: processorTimes{at: began}}
+	m.take(processorTimes{at: began.Add(time.Second), idle: 28, allowedBusy: 4}, 4)
+	full := m.busy
+	m.take(processorTimes{at: began.Add(2 * time.Second), idle: 60, allowedBusy: 4, allowedIdle: 4}, 4)
+	if full != 1 || m.busy != 0.75 {
+		t.Errorf("they were %v busy, and after an idle second %v", full, m.busy)
 	}
 }

@@ -16,7 +16,7 @@ type Report struct {
 	Distance, RoundTrip time.Duration // as in Fitness
 	Processors          Processors
 	Witnessing          time.Duration // the longest that it has lately taken to answer as a witness
-	Queueing            time.Duration // how long its leaders' entries have lately waited for processors, networks and disks
+	Queueing            time.Duration // how long its leaders' entries have lately waited for processors, networks and disks, beyond mere jitter
 	Brisk               bool          // they are handing a lock along its queue as fast as they can
 	Reach               reach         // the machines that it reaches directly
 	AlsoHears           reach         // and the others whose packets reach it directly

@@ -200,7 +200,7 @@ func (m *Mesh) measure(now, elapsed time.Duration) (news bool) {
 	m.own.ListedShards = m.topology.ListedShards()
 	m.topology.Grow(m.own.Growth.Shards) // the word may have come before the file
 	m.own.Reach, m.own.AlsoHears = m.measureReach(now)
-	m.own.Queueing = m.tempo.measure(m.own.Queueing, elapsed)
+	m.own.Queueing = m.tempo.measure(elapsed)
 	brisk := m.tempo.measureBrisk(m.own.Brisk, elapsed)
 	news = news || brisk != m.own.Brisk
 	m.own.Brisk = brisk

@@ -10,11 +10,9 @@ import (
 
 // The beat slows while entries queue, whether for processors, networks or disks. Each commit then costs less of all three.
 const (
-	// Entries queue for about harmlessQueueing on hosts and networks that merely jitter, and a slower beat would not mend that.
-	// A beat lasts beatPerQueueing times as long as the usual entry queues beyond it, up to maxBeat.
-	harmlessQueueing = 2 * time.Millisecond
-	beatPerQueueing  = 3
-	maxBeat          = 20 * time.Millisecond
+	// A beat lasts beatPerQueueing times as long as the usual entry queues beyond what is harmless, up to maxBeat.
+	beatPerQueueing = 3
+	maxBeat         = 20 * time.Millisecond
 	// The beat changes by whole units, so that machines seldom differ.
 	beatUnit = 500 * time.Microsecond
 	// A machine's queueing is an average over about queueingSpan.
@@ -26,9 +24,18 @@ const (
 	briskShare           = 8
 )
 
+// Hosts and networks that merely jitter look like queues, and a slower beat would only add to their delay. So up to mostJitter is harmless
+// while processors are at most roomyUpTo per cent busy. That falls to leastJitter at crowdedFrom.
+const (
+	leastJitter, mostJitter = 2 * time.Millisecond, 7 * time.Millisecond
+	roomyUpTo, crowdedFrom  = 55, 70
+)
+
 // tempo is what a machine needs to choose the length of the beat.
 type tempo struct {
 	least           time.Duration
+	busy            atomic.Int64    // per cent
+	usual           time.Duration   // of what NoteQueueing takes
 	queued, entries atomic.Int64    // since the last Tick
 	handOffs        atomic.Int64    // likewise
 	briskness       float64         // the hand-offs of about the last briskSpan
@@ -47,10 +54,19 @@ func (m *Mesh) NoteQueueing(d time.Duration) {
 	m.tempo.entries.Add(1)
 }
 
-// measure moves Report.Queueing on.
-func (t *tempo) measure(old, elapsed time.Duration) time.Duration {
+// NoteBusy takes how many per cent of their time the machine's processors have lately been busy, with any program.
+func (m *Mesh) NoteBusy(percent int) { m.tempo.busy.Store(int64(percent)) }
+
+func (t *tempo) harmless() time.Duration {
+	beyond := min(max(t.busy.Load(), roomyUpTo), crowdedFrom) - roomyUpTo
+	return mostJitter - (mostJitter-leastJitter)*time.Duration(beyond)/(crowdedFrom-roomyUpTo)
+}
+
+// measure returns Report.Queueing.
+func (t *tempo) measure(elapsed time.Duration) time.Duration {
 	mean := time.Duration(t.queued.Swap(0) / max(t.entries.Swap(0), 1))
-	return old + (mean-old)*min(elapsed, queueingSpan/8)/queueingSpan
+	t.usual += (mean - t.usual) * min(elapsed, queueingSpan/8) / queueingSpan
+	return max(t.usual-t.harmless(), 0)
 }
 
 // NoteHandOff says that a lease was released as soon as its waiter had it.
@@ -79,7 +95,7 @@ func (m *Mesh) keepTime(now time.Duration) {
 	if len(reported) > 0 {
 		slices.Sort(reported)
 		usual := reported[(len(reported)-1)/2]
-		length = max(length, min(beatPerQueueing*(usual-harmlessQueueing), maxBeat).Truncate(beatUnit))
+		length = max(length, min(beatPerQueueing*usual, maxBeat).Truncate(beatUnit))
 	}
 	offset := m.phase(now) - now
 	m.LogBeat.Set(length, offset)

@@ -18,16 +18,19 @@ func TestTheBeatSlowsEverywhereWhileMostLeadersQueue(t *testing.T) {
 	n.replicas[4].Lead(1)
 	for _, c := range []struct {
 		when     string
+		busy     int
 		queueing map[domain.MachineID]time.Duration
 		from, to time.Duration
 	}{
-		{"one leader and all followers queue", map[domain.MachineID]time.Duration{1: time.Second, 2: time.Second, 3: time.Second, 5: time.Second, 6: time.Second}, least, least},
-		{"both leaders queue", map[domain.MachineID]time.Duration{1: time.Second, 4: 5 * ms}, 6 * ms, 12 * ms},
-		{"both stand still", map[domain.MachineID]time.Duration{1: time.Second, 4: time.Second}, maxBeat, maxBeat},
-		{"they are idle", nil, least, least},
+		{"one leader and all followers queue", 100, map[domain.MachineID]time.Duration{1: time.Second, 2: time.Second, 3: time.Second, 5: time.Second, 6: time.Second}, least, least},
+		{"both leaders queue", 100, map[domain.MachineID]time.Duration{1: time.Second, 4: 5 * ms}, 6 * ms, 12 * ms},
+		{"both jitter as much, with processors to spare", 50, map[domain.MachineID]time.Duration{1: 5 * ms, 4: 5 * ms}, least, least},
+		{"both stand still", 0, map[domain.MachineID]time.Duration{1: time.Second, 4: time.Second}, maxBeat, maxBeat},
+		{"they are idle", 100, nil, least, least},
 	} {
 		for end := n.now + 5*queueingSpan; n.now < end; n.run(ms) {
 			for id, d := range c.queueing {
+				n.meshes[id].NoteBusy(c.busy)
 				n.meshes[id].NoteQueueing(d)
 			}
 		}
