@@ -74,19 +74,23 @@ func (p *Plan) Proposer(n uint64) Party {
 	return proposer
 }
 
-func (p *Plan) principals(d *rng) (proposer Party, payer, payee place, byPayee bool) {
+// principals leaves the payee to be looked up, since that misses the cache, and every process does this for every payment.
+func (p *Plan) principals(d *rng) (proposer Party, payer place, payee lot, byPayee bool) {
 	payer = p.payer(d)
-	payee = p.Size.merchant(p.merchants.draw(d))
+	payee = p.merchants.cast(d)
 	if d.chance(p.Payments.ByPayee) {
-		return p.party(p.Size.owner(payee), d), payer, payee, true
+		return p.party(p.Size.owner(p.payee(payee)), d), payer, payee, true
 	}
 	return p.party(p.Size.owner(payer), d), payer, payee, false
 }
 
+func (p *Plan) payee(l lot) place { return p.Size.merchant(p.merchants.rank(l)) }
+
 // Payment returns payment n.
 func (p *Plan) Payment(n uint64) Payment {
 	d, size := p.rng(paymentTerms, n), &p.Size
-	proposer, payer, payee, byPayee := p.principals(&d)
+	proposer, payer, merchant, byPayee := p.principals(&d)
+	payee := p.payee(merchant)
 	pay := Payment{Number: n, Proposer: proposer, Unfunded: d.chance(p.Payments.Unfunded)}
 
 	var total int64

@@ -85,10 +85,18 @@ func newZipf(n int, skew float64) zipf {
 	return z
 }
 
-func (z zipf) draw(d *rng) int {
-	rank := d.below(len(z))
-	if d.chance(float64(z[rank].keep)) {
-		return rank
+// A lot is the chance in one draw.
+type lot struct {
+	column int
+	height float64
+}
+
+func (z zipf) cast(d *rng) lot { return lot{d.below(len(z)), d.fraction()} }
+func (z zipf) draw(d *rng) int { return z.rank(z.cast(d)) }
+
+func (z zipf) rank(l lot) int {
+	if l.height < float64(z[l.column].keep) {
+		return l.column
 	}
-	return int(z[rank].alias)
+	return int(z[l.column].alias)
 }
