@@ -57,15 +57,12 @@ Each segment is verified first. Those that TO has already are skipped, so run it
 			return fmt.Errorf("%s: %w", from, err)
 		}
 		fresh := 0
-		for _, part := range parts {
-			wrote, err := part.Export(cmd.Context(), from, args[1])
-			if err != nil {
-				return err
-			}
-			if wrote {
-				fresh++
-				fmt.Fprintf(cmd.ErrOrStderr(), "shard %d, segment %d\n", part.Shard, part.Number)
-			}
+		err = export.All(cmd.Context(), parts, from, args[1], func(part export.Part) {
+			fresh++
+			fmt.Fprintf(cmd.ErrOrStderr(), "shard %d, segment %d\n", part.Shard, part.Number)
+		})
+		if err != nil {
+			return err
 		}
 		if err := export.Sync(args[1]); err != nil {
 			return err

@@ -6,9 +6,8 @@ package exactjson
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
-	"regexp"
-	"slices"
 	"strconv"
 )
 
@@ -27,18 +26,39 @@ func (w writer) Write(text []byte) (int, error) {
 	return len(text), nil
 }
 
-// stringOrNumber matches strings too, so that the digits in them are passed over.
-var stringOrNumber = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*`)
-
 // Quote puts quotes round each integer in valid JSON that is beyond ±(2^53-1).
 func Quote(text []byte) []byte {
-	return stringOrNumber.ReplaceAllFunc(text, func(token []byte) []byte {
-		if bytes.ContainsAny(token, `".eE`) {
-			return token
+	quoted := make([]byte, 0, len(text))
+	for len(text) > 0 {
+		n, number := next(text)
+		if number && inexact(text[:n]) {
+			quoted = strconv.AppendQuote(quoted, string(text[:n]))
+		} else {
+			quoted = append(quoted, text[:n]...)
 		}
-		if _, err := strconv.ParseUint(string(bytes.TrimLeft(token, "-")), 10, 53); err == nil {
-			return token
+		text = text[n:]
+	}
+	return quoted
+}
+
+// next returns the length of the string or number that text begins with, or else 1. A regular expression took two thirds of the time of printing a feed.
+func next(text []byte) (n int, number bool) {
+	switch first := text[0]; {
+	case first == '"':
+		n = 1
+		for ; n < len(text) && text[n] != '"'; n++ {
+			if text[n] == '\\' {
+				n++
+			}
 		}
-		return slices.Concat([]byte(`"`), token, []byte(`"`))
-	})
+		return min(n+1, len(text)), false
+	case first == '-' || '0' <= first && first <= '9':
+		return len(text) - len(bytes.TrimLeft(text, "0123456789.eE+-")), true
+	}
+	return 1, false
+}
+
+func inexact(number []byte) bool {
+	_, err := strconv.ParseUint(string(bytes.TrimLeft(number, "-")), 10, 53)
+	return errors.Is(err, strconv.ErrRange) && !bytes.ContainsAny(number, ".eE")
 }

@@ -4,6 +4,7 @@ package export
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -143,22 +144,26 @@ func unlessZero[T interface {
 	return v.String()
 }
 
-// rowsPerGroup bounds the memory that an export takes.
-const rowsPerGroup = 128 << 10
+// rowsPerGroup bounds the memory that an export takes. The library is much quicker with rowsPerWrite at a time than with one.
+const rowsPerGroup, rowsPerWrite = 128 << 10, 256
 
 func write[From, To any](w io.Writer, source iter.Seq2[From, error], convert func(From) (To, error)) error {
 	file := parquet.NewGenericWriter[To](w, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowsPerGroup))
-	row := make([]To, 1)
+	batch := make([]To, 0, rowsPerWrite)
 	for from, err := range source {
+		var row To
 		if err == nil {
-			row[0], err = convert(from)
+			row, err = convert(from)
 		}
-		if err == nil {
-			_, err = file.Write(row)
+		batch = append(batch, row)
+		if err == nil && len(batch) == rowsPerWrite {
+			_, err = file.Write(batch)
+			batch = batch[:0]
 		}
 		if err != nil {
 			return fmt.Errorf("exporting to Parquet: %w", err)
 		}
 	}
-	return file.Close()
+	_, err := file.Write(batch)
+	return errors.Join(err, file.Close())
 }

@@ -27,7 +27,7 @@ func TestADraftThatACrashHasLeftHindersNoUploadOrExport(t *testing.T) {
 	must(0, errors.Join(os.Remove(crashed), os.WriteFile(crashed+".draft", file[:len(file)/2], 0o440)))
 	put()
 	parts := must(InArchive(must(place.List(t.Context())), ""))
-	if len(parts) != 1 || len(parts[0].Objects) != 1 || !must(parts[0].Export(t.Context(), place, t.TempDir())) {
+	if len(parts) != 1 || len(parts[0].Objects) != 1 || !must(exportOne(t, parts[0], place, t.TempDir())) {
 		t.Errorf("the archive has %+v", parts)
 	}
 }
@@ -39,7 +39,7 @@ func TestAWrongNumberForAnUnlabelledCopyStopsTheNextExport(t *testing.T) {
 		from, file := t.TempDir(), segmenttest.Peak(payments).Bytes()
 		must(0, os.WriteFile(filepath.Join(from, history.Name(1, open(t, file).Hash)), file, 0o600))
 		place := must(archive.Open(from))
-		_, err := must(InFolder(must(place.List(t.Context())), as))[0].Export(t.Context(), place, to)
+		_, err := exportOne(t, must(InFolder(must(place.List(t.Context())), as))[0], place, to)
 		return err
 	}
 	const ofShard0, ofShard1 = 10, 11

@@ -11,9 +11,12 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
@@ -204,8 +207,40 @@ func Sync(dir string) error {
 	return atomicfile.SyncFolder(dir)
 }
 
-// Export verifies a part, and writes a file for it in each table's folder. It reports false if they were there already.
-func (p Part) Export(ctx context.Context, from *archive.Place, dir string) (wrote bool, _ error) {
+// mostAtOnce bounds an export's memory, since verifying a segment builds its indexes again.
+const mostAtOnce = 16
+
+// All exports several parts at a time, and tells wrote of each that was not there already.
+// Their files still appear in order, and none after a failure, so an export that stops leaves no gap.
+func All(ctx context.Context, parts []Part, from *archive.Place, dir string, wrote func(Part)) error {
+	room := make(chan struct{}, min(runtime.GOMAXPROCS(0), mostAtOnce))
+	var failed atomic.Bool
+	last := func() error { return nil }
+	for _, part := range parts {
+		room <- struct{}{}
+		if failed.Load() {
+			break
+		}
+		earlier, ended := last, make(chan error, 1)
+		last = sync.OnceValue(func() error { return <-ended })
+		go func() {
+			fresh, err := part.export(ctx, from, dir, earlier)
+			err = cmp.Or(earlier(), err)
+			if err != nil {
+				failed.Store(true)
+			} else if fresh {
+				wrote(part)
+			}
+			ended <- err
+			<-room
+		}()
+	}
+	return last()
+}
+
+// export verifies a part, and writes a file for it in each table's folder, which it names
+// only once the earlier parts have succeeded. It reports false if they were there already.
+func (p Part) export(ctx context.Context, from *archive.Place, dir string, earlier func() error) (wrote bool, _ error) {
 	paths := map[string]string{}
 	for table := range tables {
 		folder := filepath.Join(dir, table)
@@ -240,8 +275,24 @@ func (p Part) Export(ctx context.Context, from *archive.Place, dir string) (wrot
 			return false, err
 		}
 	}
+	// A file gets its name only once it is whole, since a later export skips it.
+	drafts := map[string]string{}
 	for table, path := range paths {
-		if err := writeWhole(path, func(w io.Writer) error { return tables[table](w, p.Shard, s) }); err != nil {
+		draft, err := os.CreateTemp(filepath.Dir(path), ".draft-*")
+		if err != nil {
+			return false, err
+		}
+		defer func() { _ = os.Remove(draft.Name()) }() // it is gone already if all went well
+		if err := errors.Join(tables[table](draft, p.Shard, s), draft.Sync(), draft.Close()); err != nil {
+			return false, err
+		}
+		drafts[draft.Name()] = path
+	}
+	if err := earlier(); err != nil {
+		return false, err
+	}
+	for draft, path := range drafts {
+		if err := os.Rename(draft, path); err != nil {
 			return false, err
 		}
 	}
@@ -286,17 +337,4 @@ func (p Part) fetch(ctx context.Context, from *archive.Place, scratch *os.File) 
 		errs = append(errs, fmt.Errorf("%s: %w", o.Name, err))
 	}
 	return nil, fmt.Errorf("there is no sound copy of segment %d of shard %d: %w", p.Number, p.Shard, errors.Join(errs...))
-}
-
-// writeWhole gives a file its name only once it is whole, since a later export skips it.
-func writeWhole(path string, write func(io.Writer) error) error {
-	draft, err := os.CreateTemp(filepath.Dir(path), ".draft-*")
-	if err != nil {
-		return err
-	}
-	defer func() { _ = os.Remove(draft.Name()) }() // it is gone already if all went well
-	if err := errors.Join(write(draft), draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	return os.Rename(draft.Name(), path)
 }

@@ -26,6 +26,30 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+func exportOne(t *testing.T, p Part, from *archive.Place, dir string) (wrote bool, err error) {
+	err = All(t.Context(), []Part{p}, from, dir, func(Part) { wrote = true })
+	return wrote, err
+}
+
+func TestAnExportStopsAtADamagedSegmentAndLeavesNoGap(t *testing.T) {
+	const segments, damaged = 40, 5
+	from, to := t.TempDir(), t.TempDir()
+	for number := uint64(1); number <= segments; number++ {
+		file := segmenttest.Peak(10).Bytes()
+		name := history.Name(number, open(t, file).Hash)
+		if number == damaged {
+			file[len(file)/2]++
+		}
+		must(0, os.WriteFile(filepath.Join(from, name), file, 0o600))
+	}
+	place := must(archive.Open(from))
+	var wrote []uint64
+	err := All(t.Context(), must(InFolder(must(place.List(t.Context())), 3)), place, to, func(p Part) { wrote = append(wrote, p.Number) })
+	if left := must(filepath.Glob(to + "/*/*")); err == nil || !slices.Equal(wrote, []uint64{1, 2, 3, 4}) || len(left) != 2*len(wrote) {
+		t.Errorf("it wrote %v, left %q, and returned %v", wrote, left, err)
+	}
+}
+
 // The old cluster goes on after the backup, and seals other rows under the numbers that the new one uses.
 func TestARestoredClusterSharesAnArchiveWithTheOneThatItReplaced(t *testing.T) {
 	place := must(archive.Open(t.TempDir()))
@@ -58,12 +82,12 @@ func TestARestoredClusterSharesAnArchiveWithTheOneThatItReplaced(t *testing.T) {
 	}
 	for _, want := range []bool{true, false} {
 		for _, part := range parts {
-			if wrote := must(part.Export(t.Context(), place, dir)); wrote != want {
+			if wrote := must(exportOne(t, part, place, dir)); wrote != want {
 				t.Errorf("segment %d was written: %v", part.Number, wrote)
 			}
 		}
 	}
-	if _, err := must(InArchive(objects, "old"))[1].Export(t.Context(), place, dir); err == nil {
+	if _, err := exportOne(t, must(InArchive(objects, "old"))[1], place, dir); err == nil {
 		t.Error("two histories were mixed in one folder")
 	}
 	if _, err := InArchive(slices.DeleteFunc(objects, func(o archive.Object) bool { return o == parts[0].Objects[0] }), "new"); err == nil {
@@ -114,7 +138,7 @@ func TestAReplicasFolderIsExported(t *testing.T) {
 	}
 	place := must(archive.Open(from))
 	for _, part := range must(InFolder(must(place.List(t.Context())), 3)) {
-		must(part.Export(t.Context(), place, to))
+		must(exportOne(t, part, place, to))
 	}
 	if all, named := must(filepath.Glob(to+"/*/*")), must(filepath.Glob(to+"/*/shard-3-00000007-*.parquet")); len(all) != 2 || len(named) != 2 {
 		t.Errorf("the export has %q", all)
@@ -153,7 +177,7 @@ func TestAnExportDuringAnUploadEndsBeforeItAndTheNextGoesOn(t *testing.T) {
 	exportThrough := func(last shard.Segment) {
 		parts := must(InArchive(must(place.List(t.Context())), ""))
 		for _, part := range parts {
-			if _, err := part.Export(t.Context(), place, dir); err != nil {
+			if _, err := exportOne(t, part, place, dir); err != nil {
 				t.Error(err)
 			}
 		}
