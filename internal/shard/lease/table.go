@@ -7,6 +7,7 @@ package lease
 
 import (
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
@@ -67,8 +68,9 @@ type Table struct {
 
 	// Invariant (exclusion): a resource is here exactly while it has a lease, current
 	// or draining. That is what makes a debit of its account need a token.
-	active map[domain.Resource]*pool
-	claims map[claimKey]*claim // the leases and waiters of those pools
+	active   map[domain.Resource]*pool
+	claims   map[claimKey]*claim // the leases and waiters of those pools
+	admitted int                 // since those two were made
 	// Invariant (exclusion): a token stays here while any payment fenced by it may yet land.
 	leases map[domain.Token]*claim
 	// Invariant (termination): every claim's timer runs, unless it is draining.
@@ -143,7 +145,22 @@ func (t *Table) pool(r domain.Resource) *pool {
 }
 
 // admit counts a claim, from when it first waits or holds until forget.
+// A Go map whose keys come and go doubles in the end, though it has no more of them. So the table's are made again after so many turnovers.
+const turnovers, leastTurnover = 16, 1024
+
+func remade[K comparable, V any](old map[K]V) map[K]V {
+	fresh := make(map[K]V, len(old))
+	maps.Copy(fresh, old)
+	return fresh
+}
+
 func (t *Table) admit(c *claim) {
+	t.admitted++
+	if t.admitted > turnovers*max(len(t.claims), leastTurnover) {
+		t.admitted = 0
+		t.active = remade(t.active)
+		t.claims = remade(t.claims)
+	}
 	t.active[c.pool.resource] = c.pool
 	t.claims[c.claimKey] = c
 	t.byTerminal.Add(c.terminal, 1)
