@@ -342,15 +342,21 @@ func (p *packets) next() (packet []byte, _ error) {
 }
 
 func (p *packets) fill(b []byte) error {
-	n, err := io.ReadFull(p.from, b[p.got:])
+	n, err := io.ReadFull(p, b[p.got:])
 	p.got += n
-	if n > 0 {
-		p.heard.Store(true)
-	}
 	if err == nil {
 		p.got = 0
 	}
 	return err
+}
+
+// Read notes each part as it comes, since on systems other than Linux fill waits for the whole.
+func (p *packets) Read(b []byte) (int, error) {
+	n, err := p.from.Read(b)
+	if n > 0 {
+		p.heard.Store(true)
+	}
+	return n, err
 }
 
 // A conn writes packets from the goroutine that flushes them, and never makes it
