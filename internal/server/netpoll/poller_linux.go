@@ -24,9 +24,8 @@ const (
 	maxTurnTime, maxTimePerByte = 50 * time.Microsecond, time.Microsecond
 	// toldEachPass bounds the time that a pass spends on connections that it does not read.
 	toldEachPass = 32
-	// A poller is Behind for behindFor after it has left a connection that has waited behindFrom. Otherwise: terminals
-	// come back after a blackout; nearly every pass leaves some for the next; so their handshakes get a quarter of the time.
-	behindFrom, behindFor = 100 * time.Millisecond, 100 * time.Millisecond
+	// A poller counts as behind for behindFor after such a pass.
+	behindFor = 100 * time.Millisecond
 )
 
 // A Poller runs tasks in passes. A quiet one makes a pass as soon as there is a task. A busy one makes one at each of
@@ -105,7 +104,7 @@ func NewPoller() (*Poller, error) {
 	return p, nil
 }
 
-// Behind reports whether a pass has lately left untrusted connections long unread. Any goroutine may call it.
+// Behind reports whether a pass has lately left untrusted connections unread. Any goroutine may call it.
 func (p *Poller) Behind() bool {
 	at := p.behindAt.Load()
 	return at != nil && time.Since(*at) < behindFor
@@ -247,7 +246,7 @@ func (p *Poller) runDue(rank Rank, within time.Duration) {
 	}
 	if rank == Untrusted {
 		p.behind = ran < n
-		if slices.ContainsFunc((*due)[ran:n], func(t *Task) bool { return p.collected.Sub(t.unreadSince) >= behindFrom }) {
+		if p.behind {
 			p.behindAt.Store(new(began))
 		}
 	}
