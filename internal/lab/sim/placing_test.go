@@ -101,6 +101,18 @@ func TestACrowdedMachineKeepsOnlyTheLeadersThatItHasTimeFor(t *testing.T) {
 	s.within(20*time.Second, "they gather again", func() bool { return s.ledOn(2) == 6 })
 }
 
+func TestTwoBusyLeadersPart(t *testing.T) {
+	t.Parallel()
+	s := gatheredStory(t, 2)
+	s.measureProcessors(func(_ domain.MachineID, leads int) peer.Processors {
+		used := peer.Millicores(800 + 800*leads)
+		return peer.Processors{Used: used, Spare: 4000 - used}
+	})
+	apart := func() bool { return s.ledOn(2) == 1 && s.ledOn(3) == 1 }
+	s.within(30*time.Second, "they are apart", apart)
+	s.throughout(70*time.Second, "they are apart", apart)
+}
+
 func TestALeaderThatWouldCrowdAnyMachineStays(t *testing.T) {
 	t.Parallel()
 	s := gatheredStory(t, 1)

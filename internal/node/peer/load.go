@@ -60,11 +60,15 @@ func (l Load) TooBusyToLead() bool { return l.percentWith(0) > givesLeadsAt }
 // HasRoomFor reports whether the machine would be well short of that with one of another's leads.
 func (l Load) HasRoomFor(giver Load) bool { return l.percentWith(giver.leadCost()) <= takesLeadsUpTo }
 
-// Relieves reports whether the machine would still have more to spare than another, if it took one of that one's
+// Relieves reports whether the machine would not be the busier of the two, if it took one of another's
 // leads. So a load that would merely crowd the next machine stays where it is, and so does one on a shared host.
 func (l Load) Relieves(giver Load) bool {
 	const margin = 100
-	return l.Spare >= giver.Spare+2*giver.leadCost()+margin
+	lead := giver.leadCost()
+	if giver.Leads >= l.Leads+2 { // they may come out about even, and then it does not go back
+		return l.Spare >= giver.Spare+lead+margin
+	}
+	return l.Spare >= giver.Spare+2*lead+margin
 }
 
 // leadCost is about what one of the machine's leaders takes beyond a follower. A leader takes about three times as much.
