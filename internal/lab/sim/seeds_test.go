@@ -141,6 +141,17 @@ func TestASeedThatSealsReplaysExactly(t *testing.T) {
 	}
 }
 
+func TestSeedsThatSplit(t *testing.T) {
+	shorttest.Skip(t)
+	t.Parallel()
+	for seed := uint64(Growing); seed < Growing+*seedCount/16; seed++ {
+		if result := Run(seed, nil); result.Err != nil || result.Counts["splits"] == 0 {
+			t.Errorf("seed %d had %d splits: %v", seed, result.Counts["splits"], result.Err)
+		}
+	}
+	replaysExactly(t, Growing+3)
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	shorttest.Skip(t)
 	t.Parallel()

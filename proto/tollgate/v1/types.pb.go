@@ -1252,6 +1252,7 @@ func (x *Account) GetSpentToday() int64 {
 type Posting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Postings are numbered from 1 on each shard, in the order they were applied.
+	// A shard that was split from another goes on from that one's last number.
 	Shard  uint32 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// Absent for an opening balance.

@@ -599,6 +599,7 @@ export const AccountSchema: GenMessage<Account> = /*@__PURE__*/
 export type Posting = Message<"tollgate.v1.Posting"> & {
   /**
    * Postings are numbered from 1 on each shard, in the order they were applied.
+   * A shard that was split from another goes on from that one's last number.
    *
    * @generated from field: uint32 shard = 1;
    */
