@@ -12,7 +12,9 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
 
@@ -356,6 +358,27 @@ func TestASweepKeepsEveryBalanceAndHold(t *testing.T) {
 	for id := domain.AccountID(1); id <= accounts; id++ {
 		if a := c.Shard(c.Topology.ShardOfAccount(id)).Ledger.Account(id); a.Balance != domain.SumOf(100+gains[id]) || a.Held != (domain.Sum{}) {
 			t.Fatalf("%+v should have gained %d", a, gains[id])
+		}
+	}
+}
+
+// A replica may replay its log from the start on a server that has heard of later splits.
+func TestAShardBeginsAtTheFoundersCount(t *testing.T) {
+	s := shard.Load(0, domain.Unreplicated(1).At(domain.Sharding{Founded: 1, Count: 2}), rows.Memory{})
+	s.Apply(&shard.Entry{Version: version.Second, Limits: &shardtest.New(t, 1).Shard(0).Limits, Calls: []call.Call{{Caller: shardtest.Operator, Request: &call.ClosePeriod{Period: 1}}}})
+	if s.Ledger.LastSettled() != 1 {
+		t.Error("it waits for a shard that had not been born")
+	}
+}
+
+func TestAChildsFeedWaitsForItsParents(t *testing.T) {
+	c := shardtest.New(t, 1)
+	c.Open(1, shardtest.Euros(1, 100))
+	c.Split()
+	for read, waits := range []bool{true, false} {
+		answer := c.Call(call.Call{Caller: splitPayer, Request: &call.Feed{OnShard: call.OnShard{To: 1}, ParentsCursor: uint64(read), Limit: 10}})
+		if answer.(*domain.Postings).More != waits {
+			t.Errorf("after %d of its parent's postings, it answers %+v", read, answer)
 		}
 	}
 }

@@ -149,6 +149,9 @@ func (w *world) troubleArchive(until time.Duration) {
 
 // checkArchived is called when a shard's log lets its replicas drop a segment.
 func (r *historyRules) checkArchived(t *truth, number uint64) {
+	if t.Unborn() { // the entry was checked when its parent applied it
+		return
+	}
 	r.world.counts["segments archived"]++
 	sound, g := map[string]bool{}, shard.SegmentOn(t.rows, number)
 	for _, c := range shard.CopiesOn(t.rows, number) {

@@ -47,7 +47,7 @@ func (l *load) startControls(gap time.Duration) {
 	c := &controlLoad{load: l, till: l.addTerminal(thief), target: firstControlled}
 	run := domain.AccountRun{First: firstControlled, Count: controlled, Delegates: []domain.MemberID{1, 2, 3, 4},
 		AccountSettings: domain.AccountSettings{Owner: l.prober.id.Member(), Currency: euro}}
-	for shard := range domain.ShardID(l.shards) {
+	for shard := range domain.ShardID(l.topology.Shards()) {
 		l.operator.insist(&call.OpenAccounts{OnShard: call.OnShard{To: shard}, Runs: []domain.AccountRun{run}}, 6, ignore)
 	}
 	l.repeat(gap, c.credit)

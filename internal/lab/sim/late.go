@@ -105,7 +105,7 @@ func newLateRules(o *oracle) lateRules {
 }
 
 func (r *lateRules) applied(t *truth, entry *shard.Entry, results []shard.Result) {
-	if account := t.Ledger.Account(r.account); account != nil {
+	if account := t.Ledger.Account(r.account); account != nil && t.Owns(r.account) {
 		r.checkOrder(&r.delegate, account.Delegates)
 	}
 	if r.pool.Name != "" && r.ofResource(r.pool) == t {

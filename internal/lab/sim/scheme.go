@@ -33,7 +33,7 @@ func (l *load) startScheme() {
 		runs = append(runs, run)
 	}
 	demands := domain.Demands{Fees: []domain.Fee{{Currency: euro, Account: schemeFees, Fixed: 1}}}
-	for shard := range domain.ShardID(l.shards) {
+	for shard := range domain.ShardID(l.topology.Shards()) {
 		l.arrange(&call.OpenAccounts{OnShard: call.OnShard{To: shard}, Runs: runs})
 		l.arrange(&call.SetRequirement{OnShard: call.OnShard{To: shard}, Member: boundMember, Demands: demands})
 	}

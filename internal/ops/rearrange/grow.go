@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
@@ -95,4 +96,11 @@ func (s *Spread) split(ctx context.Context, cluster *client.Client, child domain
 		return err
 	})
 	return errors.Join(err, refusal)
+}
+
+// unfounded reports whether a shard is unborn, and has never had a leader. It has nothing to lose, and cannot begin until a lost server's replica is moved.
+func (v survey) unfounded(shard domain.ShardID) bool {
+	led := func(r client.ServerState) bool { return r.Shard == uint32(shard) && r.Term > 1 }
+	return int(shard) >= v.config.Shards()-v.config.Unborn &&
+		!slices.ContainsFunc(v.answers, func(a answer) bool { return a.Shards > uint32(shard) || slices.ContainsFunc(a.ByReplica(), led) })
 }

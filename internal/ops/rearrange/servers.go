@@ -70,7 +70,7 @@ func (v survey) inService(r clusterfile.Replica) (client.ServerState, error) {
 	switch {
 	case a.err != nil:
 		return client.ServerState{}, fmt.Errorf("server %d: %w", r.Machine, a.err)
-	case i >= 0 && (states[i].Leader == 0 || states[i].Role != "leader" && states[i].Role != "follower"):
+	case i >= 0 && !v.unfounded(r.Shard) && (states[i].Leader == 0 || states[i].Role != "leader" && states[i].Role != "follower"):
 		return client.ServerState{}, fmt.Errorf("server %d: its replica of shard %d is not in service (%s)", r.Machine, r.Shard, states[i].Role)
 	// Otherwise: it is moved away and back; no server has read that; it counts, though it is about to begin on an empty folder.
 	case i < 0 || states[i].Metrics["replica_moves"] != int64(r.Moves):

@@ -38,8 +38,12 @@ func (c *Config) Grown(shards int) (*Config, error) {
 	if len(c.Witnesses) > 0 {
 		least = 2
 	}
-	for count := min(len(t.Holders())/size, shards); count >= least; count-- {
-		groups := c.groups(t, t.Holders(), count, size)
+	var holders Machines
+	for _, s := range c.Holders() {
+		holders = append(holders, s.ID)
+	}
+	for count := min(len(holders)/size, shards); count >= least; count-- {
+		groups := c.groups(t, holders, count, size)
 		next := c.with(shards, func(next *Config, _ domain.ShardID) (replicas, witnesses Machines) { return next.emptiest(groups) })
 		if next.Check() == nil && next.weakerThan(c) == "" {
 			return next, nil
