@@ -181,13 +181,19 @@ func TestCallsForADeadShardHoldBackNoneOfAGatewaysOthers(t *testing.T) {
 	}
 }
 
+// Two servers that have lost the third and the witnesses can have no leader, so nobody should try them.
 func TestTerminalsDoNotAllRushAtTheServersOfAShardThatIsCutOff(t *testing.T) {
 	t.Parallel()
-	cut, crowd := Span{2 * second, 4500 * ms}, tills(4000, 1500, Span{2 * second, 4 * second}, 1, 2, 3, 6)
+	cut, crowd := Span{2 * second, 4500 * ms}, tills(4000, 1500, Span{2 * second, 4 * second}, 1, 2, 3)
 	crowd.Standby = false
-	all := run(t, Scene{Shards: 2, Length: cut.To, Crowds: []Crowd{crowd}, Faults: []Fault{{Isolated, servers(4, 5), cut}}})
-	wantTermination(t, all)
-	if n := all.Handshakes(cut); n < 100 || n > 1000 {
-		t.Errorf("%d tried those servers", n)
+	for _, c := range []struct {
+		lost        []domain.MachineID
+		least, most int
+	}{{servers(4, 5, 6), 100, 1000}, {servers(4, 5), 0, 0}} {
+		all := run(t, Scene{Shards: 2, Length: cut.To, Crowds: []Crowd{crowd}, Faults: []Fault{{Isolated, c.lost, cut}}})
+		wantTermination(t, all)
+		if n := all.Handshakes(cut); n < c.least || n > c.most {
+			t.Errorf("%d tried servers %v", n, c.lost)
+		}
 	}
 }

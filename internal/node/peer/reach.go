@@ -24,6 +24,11 @@ func (m *Mesh) hears(receiver, sender domain.MachineID, now time.Duration) bool 
 	return counts(&p.alive, now) && (report.Reach.has(sender) || report.AlsoHears.has(sender))
 }
 
+// Hears is hears, as of now.
+func (m *Mesh) Hears(receiver, sender domain.MachineID) bool {
+	return m.hears(receiver, sender, m.clock.Now())
+}
+
 // measureReach returns the machines to which the direct path is prompt, and the others whose packets come directly.
 func (m *Mesh) measureReach(now time.Duration) (_, alsoHears reach) {
 	machines := m.topology.Machines()

@@ -91,7 +91,8 @@ func (l *Lookout) findReach(now time.Duration) *pb.Reach {
 	}
 	l.unreachedAt = map[domain.ShardID]time.Duration{}
 	reach, topology := new(pb.Reach), l.door.Topology
-	var unheard []domain.MachineID
+	var instead []domain.MachineID
+	deaf := false
 	for _, shard := range unreached {
 		l.unreachedAt[shard] = cmp.Or(before[shard], now)
 		if now-l.unreachedAt[shard] < missingAfter {
@@ -101,18 +102,36 @@ func (l *Lookout) findReach(now time.Duration) *pb.Reach {
 		// Any machine that this one hears would pass its packets on. So if it hears most of the shard's, nobody reaches a leader.
 		machines := topology.MachinesOf(shard)
 		if silent := slices.DeleteFunc(slices.Clone(machines), l.hears); 2*len(silent) > len(machines) {
-			unheard = append(unheard, silent...)
+			deaf = true
+			if l.mayLead(shard, silent) {
+				instead = append(instead, silent...)
+			}
 		}
 	}
 	switch {
 	case len(reach.Missing) == 0:
 		return nil
-	case len(unheard) > 0 && len(reach.Missing) == topology.Shards():
+	case deaf && len(reach.Missing) == topology.Shards():
 		reach.CutOff = true
-	case len(unheard) > 0:
-		reach.Instead = l.addressesOf(unheard)
+	case len(instead) > 0:
+		reach.Instead = l.addressesOf(instead)
 	}
 	return reach
+}
+
+// mayLead reports whether a majority of a shard's machines, which this one does not hear, may have a leader among them.
+// A bare majority needs one more replica, or most witnesses. Those that this machine hears have said whom they hear.
+func (l *Lookout) mayLead(shard domain.ShardID, silent []domain.MachineID) bool {
+	helpers := func(machines []domain.MachineID) (n int) {
+		for _, id := range machines {
+			if !l.hears(id) || slices.ContainsFunc(silent, func(other domain.MachineID) bool { return l.mesh.Hears(id, other) }) {
+				n++
+			}
+		}
+		return n
+	}
+	replicas, witnesses := l.door.Topology.MachinesOf(shard), l.door.Topology.Witnesses(shard)
+	return len(witnesses) == 0 || helpers(replicas) >= min(len(replicas)/2+2, len(replicas)) || 2*helpers(witnesses) > len(witnesses)
 }
 
 func (l *Lookout) hears(id domain.MachineID) bool { return id == l.door.Server || l.mesh.Alive(id) }
