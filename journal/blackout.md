@@ -34,6 +34,22 @@ The whole drill needs 32 cores, and was run only on 16 of a busy machine, where 
 | With tickets, in Go's own cache | 8.75 s | 27 | 1,083 | 338 ms |
 | With all three | 7.25 s | 23 | 7,587 | 892 ms |
 
+## Why it came to take longer
+
+Recovery went from 5 or 6 s to between 7.75 and 11.75 once [handshakes yielded to calls](door-costs.md). They get a quarter of their time for 100 ms after any pass that leaves a socket unread, and in the rush that is always.
+So terminals came back at about 9,000 a second, and each payment waited for its voter. These are `drill blackout --full` on 32 cores that ran nothing else. The first three had a switch on top of `6726154c`, and ended after 15 s.
+
+| Handshakes yield | 60,000 were back after | Recovery, s | Answers over 2 s | Wait for the host, core-seconds |
+|---|---|---|---|---|
+| **To any call that is left unread** | 9.9 s | 10.5 | 0 | 23 |
+| Never | 6.3 s | About 7.5 | Not read, but 5,060 violations | 2 |
+| To calls that have waited 100 ms | 5.6 s | 6 | 0 | 1 |
+| The same, at `526c94b3` | | 8, 6.25, 7.5 | 120, 10, 338 | 36, 2, 36 |
+
+The third row's one good run misled us. The 2 s are a promise and the 5 s a target, so it was taken out again, and **recovery is as slow as it was**. No wait between 0 and 100 ms has been tried.
+That rate is about a millisecond for each step of a handshake, so their short rests are probably rounded up, and they get well under their quarter.
+Terminals that come back sooner bring their held calls sooner, so the next step is probably to start their windows narrow.
+
 ## What it leaves
 
 - **More answers were late in those runs.** That was [the load, which read them late, and doors that did so too](bugs/late-answers-after-a-blackout.md).

@@ -55,6 +55,19 @@ The small `blackout`, `cut-site` and `lost-site` drills missed nothing, in one r
 
 We had aimed at half. What is left is mostly the order of held calls, the finding of addresses, and the judging of refused certificates, which no hint replaces.
 
+## A hint that caused a rush
+
+In `drill no-majority --full`, payments that avoided the shard had 7 to 13 times their usual p99. Every door named the shard's two cut-off servers to every listener, and 10,000 terminals shook hands with those at once.
+For about 2 s the median bystander then waited over 200 ms. These ran on 32 cores that ran nothing else:
+
+| Doors name those servers | Quiet p99, ms | With two servers cut off | With all three killed | Wait for the host, core-seconds |
+|---|---|---|---|---|
+| To nobody (a switch on top of `6726154c`) | 70 | 67 | 67 | 8 |
+| To 500 terminals a second in all, but to gateways and waiters at once (`526c94b3`) | 60, 59 | 138, 183 | 71, 83 | 17, 54 |
+
+So doors now also name them only if they could have a leader, which two that have lost the third and the witnesses cannot. In the simulation nobody then tries them.
+The price of the ration is that, when a whole shard is cut off and still serves, a large cluster's idle terminals take minutes to hear of its doors. Those could not hold them all anyway.
+
 ## What we got wrong
 
 - We thought that a hint in every batch would do. A door that is behind sends no batch to those that it has yet to read.
