@@ -9,3 +9,5 @@
 3. Does a longer pace, with fewer packets, shorten the wait?
 4. How much processor time does the virtual network take, on doors, leaders and load machines?
 5. In the best layout, how do the last release and today's code compare? What do sealing, and the loss of a leader, a door or a site, cost?
+
+The first borrowing answered 1, 3 and 4. Leaders have since been spread and the beat mended, so a second must answer 2 again, and 5.

@@ -156,6 +156,9 @@ func (l *Load) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := l.checkRoom(ctx); err != nil {
+		return err
+	}
 	if l.options.Floor && l.plan.Payments.Rate.Peak() > 0 {
 		l.prober, err = l.newProber()
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -149,5 +150,36 @@ func TestTheLoadFollowsARotationOfTheAuthority(t *testing.T) {
 	t.Logf("%d of %d clean payments failed", r.CleanFailed, r.Clean)
 	if r.Violations > 0 || r.Committed == 0 {
 		t.Fatalf("want payments committed and checked:\n%s%s", &r.Figures, r.Report)
+	}
+}
+
+func TestTheStagesOfPaymentsAndOfTheFloorAreTimed(t *testing.T) {
+	shorttest.Skip(t)
+	o := options(t)
+	o.Floor = true
+	o.Workload.Payments.Rate = workload.Rate{{PerSecond: 600}}
+	result, err := bench.Run(t.Context(), o)
+	requireSound(t, result, err)
+	if result.Floor.Probes == 0 || result.Floor.Traced == 0 || result.Floor.P50MS == 0 {
+		t.Fatalf("want probes, and payments that both a door and a leader sampled:\n%s", &result.Figures)
+	}
+	log := slices.IndexFunc(result.Floor.Stages, func(s bench.Stage) bool { return s.Name == "log" })
+	if s := result.Floor.Stages[log]; s.P50MS == 0 || s.P99MS == 0 || s.FloorP50MS == 0 || s.FloorP99MS == 0 {
+		t.Errorf("every payment and probe waits for the log, but that stage is %+v", s)
+	}
+}
+
+func TestMoreConnectionsThanTheDoorsHaveFilesForAreRefusedAtOnce(t *testing.T) {
+	shorttest.Skip(t)
+	o := options(t)
+	limited := filepath.Join(t.TempDir(), "tollgate")
+	if err := os.WriteFile(limited, []byte("#!/bin/sh\nulimit -n 1000\nexec '"+o.Binary+"' \"$@\"\n"), 0o755); err != nil {
+		t.Fatal(err)
+	}
+	o.Workload.Size.Terminals = 2000
+	o.Workload.Size.Replicas = 1
+	_, err := bench.Run(t.Context(), bench.Options{Workload: o.Workload, Binary: limited})
+	if err == nil || !strings.Contains(err.Error(), "needs 2004 connections, and the limit on open files lets 2 doors take only") {
+		t.Fatalf("got %v", err)
 	}
 }
