@@ -132,3 +132,26 @@ func TestManyPaymentsAndTheirVotesAreEachMadeOnceWhileAServerIsKilled(t *testing
 		t.Errorf("of %d payments, %d ended and %d were put to the voter, and %d was moved", n, ended, asked.Load(), moved)
 	}
 }
+
+func TestAVoteOfABatchIsToldItsOutcomeHoweverLongThatTakes(t *testing.T) {
+	withFake(t, func(f *fake) {
+		outcomes := make(chan string, 3)
+		f.config.Outcome = func(i client.Invitation, p client.Payment) { outcomes <- string(i.Digest) + " " + p.State.String() }
+		f.config.VoteAll = func(_ context.Context, ballots []client.Ballot) {
+			ballots[0].Choice, ballots[1].Choice = client.Yes, client.Yes
+		}
+		f.dial()
+		f.newest().send(&pb.ServerBatch{Invitations: []*pb.Invitation{
+			{Id: id.Proto(), Digest: []byte("slow"), RemainingMs: 10_000}, {Id: id.Proto(), Digest: []byte("quick"), RemainingMs: 10_000}}})
+		slow, quick := f.next("vote"), f.next("vote")
+		slow.state(client.Pending)
+		quick.state(client.Aborted)
+		f.equal(<-outcomes, "quick aborted")
+		again := f.next("vote")
+		f.equal([]any{string(again.GetVote().Digest), again.GetVote().Yes}, []any{"slow", true})
+		again.reply(&pb.Response{More: true, Body: &pb.Response_Payment{Payment: &pb.Payment{Id: id.Proto(), State: pb.State_STATE_PENDING}}})
+		f.quietFor(time.Minute)
+		again.state(client.Committed)
+		f.equal(<-outcomes, "slow committed")
+	})
+}

@@ -124,7 +124,9 @@ func (c *Client) askAll(questions []question) {
 		return
 	}
 	for some := range slices.Chunk(questions, askedAtOnce*runtime.GOMAXPROCS(0)) {
-		for one := range slices.Chunk(some, 1) {
+		for _, q := range some {
+			q.Invitation = new(invitationReader).clone(q.Invitation) // it may last for minutes, and must not keep its batch in memory
+			one := []question{q}
 			go func() {
 				if q := &one[0]; q.thought != nil {
 					q.Previewed = q.thought.await(q.Deadline)
@@ -193,25 +195,37 @@ func (c *Client) answer(questions []question, ballots []Ballot) {
 	if len(votes) == 0 {
 		return
 	}
-	var tell func(int, Payment)
-	if c.cfg.Outcome != nil {
-		tell = func(i int, p Payment) { c.cfg.Outcome(cast[i].Invitation, p) }
-	}
-	c.castAll(votes, true, tell) // even late: a vote's answer is how the voter learns the outcome
+	// A late vote is still sent: its answer is how the voter learns the outcome.
+	c.castAll(votes, true, func(i int, p Payment) {
+		if p.State != Pending {
+			c.cfg.Outcome(cast[i].Invitation, p)
+			return
+		}
+		v := votes[i]
+		v.digest = bytes.Clone(v.digest)
+		go c.awaitOutcome(v, new(invitationReader).clone(cast[i].Invitation))
+	})
 	c.voteStates.finish(keys, c.Time())
 }
 
-// castAll sends votes, and follows their payments if there is someone to tell. If a vote is lost, the invitation comes again or the payment times out.
+// awaitOutcome goes on with one vote of a batch. Otherwise: a stranger puts a payment that takes minutes into each batch; all stay in memory.
+func (c *Client) awaitOutcome(v vote, invitation Invitation) {
+	c.castAll([]vote{v}, true, func(_ int, p Payment) { c.cfg.Outcome(invitation, p) })
+}
+
+// castAll sends votes, and tells of their answers if the program wants outcomes. A lone vote then follows its payment.
+// If a vote is lost, the invitation comes again or the payment times out.
 func (c *Client) castAll(votes []vote, wait bool, tell func(int, Payment)) {
+	tells := tell != nil && c.cfg.Outcome != nil
 	done := func(i int, r Result) {
-		if tell != nil && r.Err == nil {
+		if tells && r.Err == nil {
 			tell(i, r.Payment)
 		}
 	}
 	c.decideAll(c.ctx, len(votes), done, func(i int, call *call, w *writer) error {
 		call.id = votes[i].id
 		call.Kind = clientcore.KindOfVote
-		call.Follows = tell != nil
+		call.Follows = tells && len(votes) == 1
 		w.vote(&votes[i], wait)
 		return call.setWritten(w)
 	})
