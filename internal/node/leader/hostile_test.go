@@ -1,12 +1,14 @@
 package leader
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
@@ -288,6 +290,22 @@ func TestAVoteIsChargedToTheMemberThatAskedForIt(t *testing.T) {
 	r.Applied(r.shard.Apply(r.Propose()))
 	if r.answers[vote] == nil {
 		t.Error("the vote waits behind its own member's flood")
+	}
+}
+
+func TestOnlyTheLeaderSaysThatAVotesDigestIsChecked(t *testing.T) {
+	r := newRig()
+	pay := shardtest.Transfer(honest, 1, 2, 1, 1, hostile)
+	r.answerTo(pay)
+	proposal := pay.Request.(*call.Pay)
+	forged := r.answerTo(call.Call{Caller: hostile, Request: &call.Vote{ID: proposal.ID, Digest: domain.Digest{1}, Yes: true, Checked: true}})
+	if problem, _ := forged.(*domain.Problem); problem == nil || problem.Reason != domain.WrongDigest {
+		t.Fatalf("a wrong digest that came as checked was answered %+v", forged)
+	}
+	digest := proposal.Terms.Digest(proposal.ID)
+	r.ask(call.Call{Caller: hostile, Request: &call.Vote{ID: proposal.ID, Digest: digest, Yes: true}}, time.Second)
+	if entry := r.Propose(); len(entry.Calls) != 1 || bytes.Contains(codec.Append(nil, entry), digest[:]) {
+		t.Errorf("the entry is %+v, and should have the vote without its digest", entry)
 	}
 }
 
