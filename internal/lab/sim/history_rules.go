@@ -309,7 +309,7 @@ func (r *historyRules) readThrough(n *node.Replica) {
 	view := n.Raft.View()
 	defer view.Close()
 	reader.Rows = view
-	reader.Undeleted = history.Undeleted(view)
+	reader.Undeleted = history.Undeleted(view, shard.CatalogueOf(view))
 	for number := range n.Shard.Catalogue.Sealed.Number {
 		reader.Sealed = append(reader.Sealed, shard.SegmentOn(view, number+1))
 	}

@@ -144,8 +144,7 @@ func (h *History) Stop() {
 }
 
 // catalogue lists at least the segments that are sealed in a view.
-func (s *state) catalogue(view *store.View) []shard.Segment {
-	count := shard.CatalogueOf(view).Sealed.Number
+func (s *state) catalogue(view *store.View, count uint64) []shard.Segment {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for uint64(len(s.sealed)) < count {

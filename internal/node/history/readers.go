@@ -194,15 +194,17 @@ func (h *History) answerWith(r *read, segments past.Segments) (answer call.Answe
 	defer store.Recover(&err)
 	view := r.state.rows.Current()
 	defer view.Close()
-	reader := past.Reader{Shard: h.Shard, Topology: h.Topology, Lineage: r.lineage, Recent: r.recent, Rows: view, Sealed: r.state.catalogue(view), Segments: segments, Hurried: h.hurried(r)}
+	k := shard.CatalogueOf(view)
+	reader := past.Reader{Shard: h.Shard, Topology: h.Topology, Lineage: r.lineage, Recent: r.recent, Rows: view, Catalogue: k,
+		Sealed: r.state.catalogue(view, k.Sealed.Number), Segments: segments, Hurried: h.hurried(r)}
 	if r.state.failure.Load() == nil { // or its rows may not be those whose hash was logged
-		reader.Undeleted = Undeleted(view)
+		reader.Undeleted = Undeleted(view, k)
 	}
 	return reader.Answer(r.Call, &r.InHistory)
 }
 
 // Undeleted returns how many of the segments that are sealed in a view still have their rows there.
-func Undeleted(view *store.View) uint64 {
-	sealed := shard.CatalogueOf(view).Sealed.Number
+func Undeleted(view *store.View, k *shard.Catalogue) uint64 {
+	sealed := k.Sealed.Number
 	return sealed - min(sealed, store.Collected(view))
 }

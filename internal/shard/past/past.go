@@ -38,6 +38,8 @@ type Reader struct {
 	// Recent must have been taken before Rows, which must not change while they are read.
 	Recent ledger.Recent
 	Rows   rows.Disk
+	// Catalogue, if set, is the one in Rows, and saves reading it again.
+	Catalogue *shard.Catalogue
 	// Sealed lists the segments, from the first: at least those that Rows has as sealed.
 	Sealed   []shard.Segment
 	Segments Segments
@@ -54,7 +56,10 @@ type Reader struct {
 
 // Answer returns the answer to a call that the shard has permitted.
 func (r *Reader) Answer(c call.Call, h *call.InHistory) (call.Answer, error) {
-	r.catalogue = shard.CatalogueOf(r.Rows)
+	r.catalogue = r.Catalogue
+	if r.catalogue == nil {
+		r.catalogue = shard.CatalogueOf(r.Rows)
+	}
 	if uint64(len(r.Sealed)) < r.catalogue.Sealed.Number || r.Recent.Count < h.Through {
 		return nil, ErrBehind
 	}
