@@ -58,7 +58,7 @@ We had aimed at half. What is left is mostly the order of held calls, the findin
 ## A hint that caused a rush
 
 In `drill no-majority --full`, payments that avoided the shard had 7 to 13 times their usual p99. Every door named the shard's two cut-off servers to every listener, and 10,000 terminals shook hands with those at once.
-For about 2 s the median bystander then waited over 200 ms. These ran on 32 cores that ran nothing else:
+For about 2 s the median bystander then waited over 200 ms, in a run that waited 145 core-seconds for its host, and had 104 violations whose kind was not kept. These ran on 32 cores that ran nothing else:
 
 | Doors name those servers | Quiet p99, ms | With two servers cut off | With all three killed | Wait for the host, core-seconds |
 |---|---|---|---|---|
