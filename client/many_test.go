@@ -58,12 +58,12 @@ func TestOnlyThoseOfManyPaymentsThatWereSentAreInDoubt(t *testing.T) {
 // The program changes and sorts its ballots. Votes still go by the invitations as they came.
 func TestVoteAllKeepsTheRulesOfVote(t *testing.T) {
 	withFake(t, func(f *fake) {
-		var asked []string
+		asked := make(chan string, 10)
 		f.config.Overruled = func(client.Invitation, error) {}
 		f.config.VoteAll = func(_ context.Context, ballots []client.Ballot) {
 			for i := range ballots {
 				b := &ballots[i]
-				asked = append(asked, string(b.Digest))
+				asked <- string(b.Digest)
 				b.Choice = map[string]client.Choice{"no": client.No, "agreed": client.Yes, "theft": client.Yes}[string(b.Digest)]
 				b.Consent.Debits = []client.Debit{{Account: 7, Currency: "EUR", AtMost: 250}}
 				b.Terms.Legs[0].Amount = -1
@@ -87,7 +87,7 @@ func TestVoteAllKeepsTheRulesOfVote(t *testing.T) {
 			f.equal(votes, map[string]bool{"no": false, "agreed": true, "theft": false})
 			f.quietFor(time.Second)
 		}
-		f.equal(asked, []string{"no", "silent", "agreed", "theft", "silent"})
+		f.equal([]any{<-asked, <-asked, <-asked, <-asked, <-asked, len(asked)}, []any{"no", "silent", "agreed", "theft", "silent", 0})
 	})
 }
 
