@@ -24,7 +24,7 @@ A call about a key carries no count of shards, since its receiver can see whethe
 ## What it costs
 
 - A fenced payment keeps its pins for one more message whenever its legs are in other buckets, not only on other shards.
-- Each half sweeps out the other's accounts, 1,024 in each entry. Values, pools and history are not swept.
+- Each half sweeps out the other's pools, values and accounts, a slice in each entry. History is not swept.
 - The halves share the archive's older objects, and each mends them by itself. The simulator never destroys the last copy that either knows of.
 
 ## Bugs that testing found

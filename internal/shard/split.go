@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -20,6 +21,8 @@ const (
 	// sweepSlice is how many accounts each entry looks at after a split, and sweepEvery the longest between such entries.
 	sweepSlice = 1024
 	sweepEvery = 2 * time.Millisecond
+	// storedSlice is how many pools or values it looks at instead, which are on the disk.
+	storedSlice = 128
 )
 
 // A Split raises a shard's count of shards.
@@ -61,6 +64,8 @@ type growth struct {
 	madeFor []uint32
 	// swept is the sum of the Position of each account that has been swept out.
 	swept uint64
+	// unswept is the next key of the pools and values to be swept, or empty. They go before the accounts that own some.
+	unswept string
 }
 
 var growthKey = rows.Globals.Key('G')
@@ -69,6 +74,7 @@ func (g *growth) Fields(c *codec.Coder) {
 	g.Lineage.Fields(c)
 	codec.Uints(c, &g.madeFor)
 	codec.Uint(c, &g.swept)
+	c.String(&g.unswept)
 }
 
 // Lineage returns the shard's. Any goroutine may keep it.
@@ -106,9 +112,15 @@ func (s *Shard) grow(e *Entry) {
 	if !s.Ledger.Sweeping() {
 		return
 	}
-	s.Ledger.Sweep(sweepSlice, s.Owns, func(a ledger.AccountRow) {
-		s.growth.swept += Position{a.ID, a.Currency, a.LastPosting, a.Balance}.Hash()
-	})
+	g := &s.growth
+	if g.unswept != "" {
+		g.unswept = string(s.Leases.SweepStored([]byte(g.unswept), storedSlice, s.OwnsResource))
+	}
+	if g.unswept == "" {
+		s.Ledger.Sweep(sweepSlice, s.Owns, func(a ledger.AccountRow) {
+			g.swept += Position{a.ID, a.Currency, a.LastPosting, a.Balance}.Hash()
+		})
+	}
 	s.dirty.Put(growthKey, &s.growth)
 }
 
@@ -155,6 +167,7 @@ func (s *Shard) divide(child domain.ShardID) {
 	}
 	s.Participant.Split(s.Topology.At(g.Sharding), self)
 	s.Leases.Keep(s.OwnsResource)
+	g.unswept = string(lease.FirstStored())
 	s.Ledger.BeginSweep()
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
@@ -380,5 +381,81 @@ func TestAChildsFeedWaitsForItsParents(t *testing.T) {
 		if answer.(*domain.Postings).More != waits {
 			t.Errorf("after %d of its parent's postings, it answers %+v", read, answer)
 		}
+	}
+}
+
+func TestASweepGivesBackTheRoomOfPoolsAndValues(t *testing.T) {
+	const pools = 300
+	c := shardtest.New(t, 1)
+	pool := func(i int) call.OnResource {
+		return call.OnResource{Resource: domain.Resource{Owner: 1, Name: fmt.Sprint(i)}}
+	}
+	all := func(on domain.ShardID, from, to int, request func(i int) call.Request) (done []call.Answer) {
+		var e shard.Entry
+		for i := from; i < to; i++ {
+			if r := request(i); r.Shard(c.Topology) == on {
+				e.Calls = append(e.Calls, call.Call{Caller: domain.Terminal(1, uint32(i+1)), Request: r})
+			}
+		}
+		for _, answer := range c.Apply(on, e) {
+			if _, refused := answer.(*domain.Problem); !refused {
+				done = append(done, answer)
+			}
+		}
+		return done
+	}
+	declare := func(i int) call.Request { return &call.DeclarePool{OnResource: pool(i), Slots: 2} }
+	limits := c.Shard(0).Limits
+	limits.StoredPerMember = 2 * pools
+	c.Apply(0, shard.Entry{Limits: &limits})
+	all(0, 0, pools, declare)
+	all(0, 0, pools, func(i int) call.Request {
+		return &call.Acquire{OnResource: pool(i), Ticket: 1, Serial: 1, TTL: time.Minute}
+	})
+	all(0, 0, pools, func(i int) call.Request {
+		token := c.Shard(0).Leases.Inspect(pool(i).Resource).Holders[0].Token
+		return &call.Put{OnResource: pool(i), Value: domain.Value{Version: 1, Token: token, Data: []byte(pool(i).Resource.Name)}}
+	})
+
+	c.Split()
+	room := 0
+	for on := range domain.ShardID(2) {
+		for c.Shard(on).Ledger.Sweeping() {
+			c.Apply(on, shard.Entry{})
+		}
+		room += len(all(on, pools, 4*pools, declare))
+	}
+	if room != 2*pools {
+		t.Errorf("the halves have room for %d more rows", room)
+	}
+	for i := range pools {
+		r := pool(i).Resource
+		if table := c.Shard(c.Topology.ShardOfResource(r)).Leases; string(table.Get(r, 0).Data) != r.Name || table.Inspect(r).Slots != 2 {
+			t.Fatalf("%s has lost its value or its declaration", r)
+		}
+	}
+}
+
+func TestALongQueueMovesToTheChildInOrder(t *testing.T) {
+	const waiters = 5000
+	c, grown := shardtest.New(t, 1), &shardtest.Cluster{Topology: domain.Unreplicated(1).At(domain.Sharding{Founded: 1, Count: 2})}
+	lock := call.OnResource{Resource: domain.Resource{Account: grown.Account(1, 1)}}
+	c.Open(lock.Resource.Account, shardtest.Euros(1, 100))
+	var e shard.Entry
+	for n := range uint32(waiters + 1) {
+		e.Calls = append(e.Calls, call.Call{Caller: domain.Terminal(1, n+1), Request: &call.Acquire{OnResource: lock, Ticket: 1, Serial: 1, TTL: time.Minute, WaitLimit: time.Hour}})
+	}
+	c.Apply(0, e)
+	c.Split()
+
+	child, last := c.Shard(1), domain.Token(0)
+	for n := range uint32(waiters + 1) {
+		held, problem := child.Leases.Standing(lease.Key{Resource: lock.Resource, Terminal: domain.Terminal(1, n+1), Ticket: 1}, child.Now.Lease)
+		if problem != nil || held.Lease == nil || held.Lease.Token <= last {
+			t.Fatalf("after token %d, waiter %d has %+v (%v)", last, n, held, problem)
+		}
+		last = held.Lease.Token
+		child.Apply(&shard.Entry{Version: child.Version, Leader: child.Progress, Stamp: child.Now,
+			Calls: []call.Call{{Caller: held.Lease.Holder, Request: &call.Release{OnResource: lock, Token: last}}}})
 	}
 }

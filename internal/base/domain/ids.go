@@ -157,6 +157,14 @@ func (r Resource) AppendKey(b []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(append(b, 'n'), uint32(r.Owner)), r.Name...)
 }
 
+// ResourceOfKey undoes AppendKey.
+func ResourceOfKey(key []byte) Resource {
+	if key[0] == 'a' {
+		return Resource{Account: AccountID(binary.BigEndian.Uint64(key[1:]))}
+	}
+	return Resource{Owner: MemberID(binary.BigEndian.Uint32(key[1:])), Name: string(key[5:])}
+}
+
 func (r Resource) String() string {
 	if r.Account != 0 {
 		return fmt.Sprintf("account:%d", r.Account)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"weak"
@@ -132,6 +133,15 @@ func (s *State) ScanWhile(prefix []byte, visit func(key, value []byte) bool) {
 	s.reads.RLock()
 	defer s.reads.RUnlock()
 	s.store.scanRows(s.db, prefix, prefixEnd(prefix), visit)
+}
+
+// Range yields the rows of a range, with ScanWhile's restriction.
+func (s *State) Range(r rows.Range) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		s.reads.RLock()
+		defer s.reads.RUnlock()
+		s.store.scanRows(s.db, r.From, r.To, yield)
+	}
 }
 
 // ReadTogether serves rows.ReadTogether. If reads panic, it panics as the first of them did, once all have ended.

@@ -16,6 +16,9 @@ import (
 // holder writes version 1, and deletes it; a copy of that write arrives, and the value is back.
 // So a deletion is written as a tombstone, which sweep removes when those leases have ended.
 
+// cellSuffix is how many bytes follow the resource in a valueKey.
+const cellSuffix = 5
+
 // valueKey puts a zero after the resource, since no name has one.
 func valueKey(r domain.Resource, cell domain.Cell) []byte {
 	return binary.BigEndian.AppendUint32(append(r.AppendKey(rows.Values.Key()), 0), uint32(cell))

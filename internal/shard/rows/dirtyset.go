@@ -2,6 +2,7 @@ package rows
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -129,6 +130,36 @@ func (d *DirtySet) Keys(prefix []byte, visit func(key []byte) bool) {
 		}
 	}
 	d.KeysOnDisk(prefix, visit)
+}
+
+// FirstKeys returns the lowest keys of history in a range of one table, up to a limit. They do not depend on what has been saved.
+func (d *DirtySet) FirstKeys(r Range, limit int) (keys [][]byte) {
+	fresh, saving := d.fresh.of(r.From), d.saving.of(r.From)
+	take := func(key []byte) {
+		value := fresh.get(key)
+		if value == nil {
+			value = saving.get(key)
+		}
+		if deleted := value != nil && len(value) == 0; !deleted {
+			keys = append(keys, bytes.Clone(key))
+		}
+	}
+	for key := range d.disk.(HaltingDisk).Range(r) {
+		if len(keys) == limit {
+			break
+		}
+		take(key)
+	}
+	for _, part := range []*history{fresh, saving} {
+		for key := range part.all() {
+			if r.Has(key) {
+				take(key)
+			}
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	keys = slices.CompactFunc(keys, bytes.Equal)
+	return keys[:min(len(keys), limit)]
 }
 
 // KeysOnDisk is Keys, for a prefix with which no row has been put.

@@ -76,7 +76,7 @@ type Disk interface {
 
 // A HaltingDisk can stop a scan, as the disk under a running shard must.
 type HaltingDisk interface {
-	Disk
+	RangeDisk
 	// ScanWhile is Scan, until visit returns false.
 	ScanWhile(prefix []byte, visit func(key, value []byte) bool)
 }
