@@ -31,6 +31,8 @@ tollgate: run this again to go on: ...
 	sh.play(`
 $ tollgate machine remove 2 --dir draft --copy "$copy" 2>&1 | grep -c 'Server 2 is removed'
 1
+$ tollgate status | grep unborn
+note: shard 4 is unborn. If tollgate grow is not running, run it again.
 $ grow --shards 6 --copy "$copy" | grep -c 'is serving'; grow --shards 6
 2
 The cluster has 6 shards already.

@@ -315,6 +315,9 @@ func (s *clusterStatus) write(w io.Writer) {
 	if s.NoFourthParty != "" {
 		fmt.Fprintf(w, "note: %s.\n", s.NoFourthParty)
 	}
+	if slices.ContainsFunc(s.replicas(), func(r report) bool { return int(r.Shard) >= s.Shards }) {
+		fmt.Fprintf(w, "note: shard %d is unborn. If tollgate grow is not running, run it again.\n", s.Shards)
+	}
 	if advice := s.upgradeAdvice(); advice != "" {
 		fmt.Fprintln(w, advice)
 	}
