@@ -8,7 +8,7 @@ import (
 )
 
 // Grace is how long a leader waits for one replica more than a majority before it turns to the witnesses too.
-const Grace = 2 * time.Millisecond
+const Grace = 500 * time.Microsecond
 
 // leadership is how far a leader's log has got. Each index begins just before its first entry.
 type leadership struct {
