@@ -70,12 +70,13 @@ const (
 	Confined      = Code(pb.Code_CODE_CONFINED)
 	Suspended     = Code(pb.Code_CODE_SUSPENDED)
 
-	NotRefundable    = Code(pb.Code_CODE_NOT_REFUNDABLE)
-	ExcessRefund     = Code(pb.Code_CODE_EXCESS_REFUND)
-	OverLimit        = Code(pb.Code_CODE_OVER_LIMIT)
-	RequirementUnmet = Code(pb.Code_CODE_REQUIREMENT_UNMET)
-	NotHeld          = Code(pb.Code_CODE_NOT_HELD)
-	Drawn            = Code(pb.Code_CODE_DRAWN)
+	NotRefundable      = Code(pb.Code_CODE_NOT_REFUNDABLE)
+	ExcessRefund       = Code(pb.Code_CODE_EXCESS_REFUND)
+	OverLimit          = Code(pb.Code_CODE_OVER_LIMIT)
+	RequirementUnmet   = Code(pb.Code_CODE_REQUIREMENT_UNMET)
+	NotHeld            = Code(pb.Code_CODE_NOT_HELD)
+	Drawn              = Code(pb.Code_CODE_DRAWN)
+	DuplicateReference = Code(pb.Code_CODE_DUPLICATE_REFERENCE)
 )
 
 // String returns the code's name, such as "stale_token".

@@ -77,6 +77,7 @@ func (c *Client) drawOn(ctx context.Context, hold PaymentID) (_ Terms, untouched
 	}
 	slices.SortStableFunc(terms.Legs, func(a, b Leg) int { return cmp.Compare(min(a.Amount, 0), min(b.Amount, 0)) })
 	terms.DrawsOn = p.ID
+	terms.OnceWithin = 0
 	return terms, p.Detail.Undrawn == -terms.Legs[0].Amount, nil
 }
 

@@ -32,7 +32,7 @@ type Settlement struct {
 	// More than one period can be marked: docs/api.md says how to take the difference.
 	Restored bool `json:"restored,omitempty"`
 
-	feedCursor string
+	feedCursor, sinceCursor string
 }
 
 // Periods says how far settlement has come.
@@ -79,7 +79,7 @@ func (c *Client) Settlement(ctx context.Context, period uint32) (Settlement, err
 			positions = append(positions, Position{p.Member, p.Currency, decimal(p.Net)})
 		}
 		if page.NextMember == 0 {
-			return Settlement{period, timeFrom(page.ClosedAtUs), positions, page.Restored, page.FeedCursor}, nil
+			return Settlement{period, timeFrom(page.ClosedAtUs), positions, page.Restored, page.FeedCursor, page.SinceCursor}, nil
 		}
 		from = page.NextMember
 	}
@@ -94,17 +94,11 @@ func (c *Client) settlementPage(ctx context.Context, request *pb.GetSettlementRe
 func (c *Client) SettledPostings(ctx context.Context, period uint32) iter.Seq2[Posting, error] {
 	return func(yield func(Posting, error) bool) {
 		s, err := c.Settlement(ctx, period)
-		for page := (Page{Cursor: s.feedCursor, More: true}); err == nil && page.More; {
-			page, err = c.Feed(ctx, page.Cursor, page.NextLimit())
-			for _, p := range page.Postings {
-				if !yield(p, nil) {
-					return
-				}
-			}
-		}
 		if err != nil {
 			yield(Posting{}, err)
+			return
 		}
+		c.readFeed(ctx, &pb.FeedRequest{Cursor: s.feedCursor}, yield)
 	}
 }
 

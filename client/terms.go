@@ -15,8 +15,11 @@ type Terms struct {
 	// VoteTimeout is how long voters have. The default is 10 s. One over the cluster's cap is refused as TooLarge.
 	VoteTimeout time.Duration `json:"vote_timeout_ns,omitzero"`
 	Memo        string        `json:"memo,omitempty"`
-	// Reference is up to 64 bytes of printable text, such as an order's number. Every posting carries it. It prevents no duplicate.
+	// Reference is up to 64 bytes of printable text, such as an order's number. Every posting carries it. It prevents no duplicate without OnceWithin.
 	Reference string `json:"reference,omitempty"`
+	// OnceWithin, unless it is zero, has the Reference paid only once to the account of the first credit. While this payment is open, and for
+	// so long after it commits, another of the same member that asks for that aborts as DuplicateReference: see [Client.Order]. It is at most 30 days.
+	OnceWithin time.Duration `json:"once_within_ns,omitzero"`
 	// Refunds names the payment that this one gives back, in whole or in part, within 400 days. It may debit only accounts that the
 	// sale paid, and credit only those that the sale charged, in all by no more than they were charged. Every posting carries it.
 	Refunds PaymentID `json:"refunds,omitzero"`

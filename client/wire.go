@@ -36,10 +36,6 @@ func (r Resource) Proto() *pb.Resource {
 
 // Proto returns the terms as a message.
 func (t Terms) Proto() *pb.Terms {
-	captureWithin := millis(t.CaptureWithin)
-	if t.CaptureWithin < 0 { // to be refused, since zero would pay at once
-		captureWithin = math.MaxUint32
-	}
 	return &pb.Terms{
 		Legs: each(t.Legs, func(l Leg) *pb.Leg {
 			return &pb.Leg{Account: l.Account, Amount: l.Amount, Currency: l.Currency, Signer: l.Signer.Proto()}
@@ -51,7 +47,8 @@ func (t Terms) Proto() *pb.Terms {
 		VoteTimeoutMs:   millis(t.VoteTimeout),
 		Memo:            t.Memo,
 		VoteLater:       t.VoteLater,
-		CaptureWithinMs: captureWithin,
+		CaptureWithinMs: millisOrTooMany(t.CaptureWithin),
+		OnceWithinMs:    millisOrTooMany(t.OnceWithin),
 		Reference:       t.Reference,
 		Refunds:         t.Refunds.protoOrNil(),
 		DrawsOn:         t.DrawsOn.protoOrNil(),
@@ -88,6 +85,7 @@ func termsFrom(t *pb.Terms) Terms {
 		Reference:     t.GetReference(),
 		Refunds:       idFrom(t.GetRefunds()),
 		DrawsOn:       idFrom(t.GetDrawsOn()),
+		OnceWithin:    time.Duration(t.GetOnceWithinMs()) * time.Millisecond,
 		Proposer:      terminalFrom(t.GetProposer()),
 	}
 }
@@ -129,6 +127,14 @@ func timeFrom(micros int64) time.Time {
 func millis(d time.Duration) uint32 {
 	d = min(max(d, 0), math.MaxUint32*time.Millisecond)
 	return uint32((d + time.Millisecond - 1) / time.Millisecond)
+}
+
+// millisOrTooMany has a negative time refused, since zero would pay at once, or again.
+func millisOrTooMany(d time.Duration) uint32 {
+	if d < 0 {
+		return math.MaxUint32
+	}
+	return millis(d)
 }
 
 func each[A, B any](in []A, convert func(A) B) []B {

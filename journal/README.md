@@ -118,6 +118,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Following a feed](following.md) | Followers wait at the door, which each leader tells whose postings are new | Pushing postings; holding calls at a replica; polling by the door |
 | [Reading history](reading.md) | Followers read after the leader checks; two levels of owners; each posting says how far its date is set back | An index row for each posting; dates that never fall |
 | [Refunds](refunds.md) | The door finds the sale, and the payer's shard keeps the total | A row for every sale; a total at the sale's coordinator |
+| [Order numbers and reports](order-numbers.md) | An index beside the postings; the payee's shard keeps what is paid once; the client works out a report | An id derived from the reference; a row for each reference; balances stored at each close |
 | [Daily limits and requirements](limits-and-requirements.md) | Counted when held, on the account's shard; judged by the coordinator | A rolling day; one limit over all accounts; rules on credits |
 | [Drawing on a hold](drawing-on-holds.md) | A draw is a payment with the hold's anchor | Changing a hold's terms; a capture with many postings |
 | [Guarding an account](guards.md) | An owner opts out of strangers' authorisations | Opting in; refusing all strangers' credits; a list of members |

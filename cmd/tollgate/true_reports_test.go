@@ -126,7 +126,7 @@ func TestALongSearchIsNotTakenForAnOutage(t *testing.T) {
 	sh := newShell(t, "TOLLGATE_CLUSTER="+c.Dir)
 	sh.play(`
 $ tollgate pay --as 1.1 --from 1 --to 2500 --amount 1.00 --currency EUR --reference order-1 &>/dev/null
-$ tollgate payment find order-1 --as 1.1 --timeout 5s | grep -c 'EUR'
+$ tollgate payment find order-1 --as 1.1 --account $(seq -s, 2500) --timeout 5s | grep -c 'EUR'
 2
 `)
 	c.Freeze(1)

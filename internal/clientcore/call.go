@@ -49,7 +49,7 @@ func KindOf(r *pb.Request) Kind {
 	case *pb.Request_Status, *pb.Request_GetAccount, *pb.Request_Statement, *pb.Request_Feed, *pb.Request_Inspect,
 		*pb.Request_Get, *pb.Request_CheckToken, *pb.Request_GetInviters, *pb.Request_ListAccounts,
 		*pb.Request_GetSettlement, *pb.Request_GetReceipt, *pb.Request_Watch, *pb.Request_GetConfinement,
-		*pb.Request_GetRefunds, *pb.Request_GetRequirement, *pb.Request_ListHolds:
+		*pb.Request_GetRefunds, *pb.Request_GetRequirement, *pb.Request_ListHolds, *pb.Request_GetOrder:
 		return Kind{Reads: true}
 	}
 	return Kind{}

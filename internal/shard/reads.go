@@ -76,6 +76,11 @@ func (s *Shard) Read(c call.Call) Result {
 		return Result{Answer: s.requirement(r.Member)}
 	case *call.GetRefunded:
 		return Result{Answer: s.Ledger.Refunded(ledger.Purchase{Account: r.Account, Sale: r.Sale})}
+	case *call.FindOrder:
+		if id, found := s.Ledger.PaymentOf(ledger.Order{Account: r.Account, Member: c.Caller.Member(), Reference: r.Reference}); found {
+			return Result{Answer: &id}
+		}
+		return Result{Answer: domain.Refuse(domain.NotFound, "no payment of yours has %q to be paid once to account %d: one may be on its way, so pay it once to be sure", r.Reference, r.Account)}
 	case *call.ListHolds:
 		return Result{Answer: s.listHolds(r)}
 	case *call.GetBudgets:

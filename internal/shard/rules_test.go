@@ -16,7 +16,7 @@ import (
 
 // The stories of the scheme's rules come to the same outcomes and accounts if every shard splits in the middle.
 func TestTheRulesSurviveSplits(t *testing.T) {
-	for _, name := range []string{"refunds", "daily-limits", "requirements", "draws"} {
+	for _, name := range []string{"refunds", "daily-limits", "requirements", "draws", "paying-once"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			want, lines := playWithSplits(t, name, -1)
@@ -41,7 +41,7 @@ func playWithSplits(t *testing.T, name string, at int) (facts map[string]string,
 	datadriven.RunTest(t, "testdata/"+name, func(_ *testing.T, d *datadriven.TestData) string {
 		s.line = d
 		lines++
-		if answer := s.run(); d.Cmd == "account" || d.Cmd == "refunded" {
+		if answer := s.run(); d.Cmd == "account" || d.Cmd == "refunded" || d.Cmd == "order" {
 			facts[d.Pos] = answer
 		}
 		for lines == at && s.Topology.Shards() < 6 { // while the command's messages are on their way

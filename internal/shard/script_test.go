@@ -143,6 +143,8 @@ func (s *story) request(caller domain.TerminalID, subject string) call.Request {
 		return &call.SetDailyLimit{OnAccount: account(), Limit: int64(limit), Replaces: number[domain.Revision](s, "replaces")}
 	case "refunded":
 		return &call.GetRefunded{OnAccount: account(), Sale: s.payments[s.value("of")]}
+	case "order":
+		return &call.FindOrder{OnAccount: account(), Reference: s.value("ref")}
 	case "holds":
 		return &call.ListHolds{OnShard: call.OnShard{To: shardNamed(subject)}, Member: number[domain.MemberID](s, "member")}
 	case "control":
@@ -259,6 +261,10 @@ func (s *story) terms() domain.Terms {
 	}
 	if s.line.HasArg("draws") {
 		purpose.DrawsOn = new(s.payments[s.value("draws")])
+	}
+	if s.line.HasArg("ref") {
+		purpose.Reference = s.value("ref")
+		purpose.OnceWithin = s.duration(s.value("once"))
 	}
 	terms.Remittance = purpose.Remittance()
 	return terms

@@ -51,6 +51,8 @@ func (s *story) show(answer call.Answer) string {
 			field("daily-limit", a.DailyLimits.InEffect()) + field("spent-today", a.SpentToday)
 	case *domain.Refunded:
 		return fmt.Sprintf("refunded=%d", a.Committed) + field("reserved", a.Reserved) + list("by", a.Latest, func(r domain.Refund) string { return paymentName(r.ID) })
+	case *domain.PaymentID:
+		return paymentName(*a)
 	case *domain.Requirement:
 		return fmt.Sprintf("version=%d", a.Version)
 	case *domain.Holds:

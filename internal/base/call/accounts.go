@@ -87,6 +87,7 @@ type (
 		Limit  int
 		// ParentsCursor is its reader's on the shard that this one was split from.
 		ParentsCursor uint64
+		Search        domain.Search
 	}
 )
 
@@ -116,7 +117,7 @@ func (r *ListAccounts) Check(caller domain.TerminalID) *domain.Problem {
 
 func (r *Feed) Check(domain.TerminalID) *domain.Problem {
 	r.Limit = pageLimit(r.Limit, domain.MaxFeedPage)
-	return nil
+	return domain.CheckReference(r.Search.Reference)
 }
 
 func pageLimit(asked, most int) int {
@@ -169,5 +170,6 @@ func (r *Feed) Fields(c *codec.Coder) {
 	codec.Int(c, &r.Limit)
 	if c.Version >= version.Second {
 		codec.Uint(c, &r.ParentsCursor)
+		r.Search.Fields(c)
 	}
 }

@@ -62,6 +62,7 @@ var Requests = codec.NewUnion[Request](
 	&SetGuard{}, &FindReadable{},
 	&GetRefunded{}, &SetDailyLimit{}, &GetRequirement{}, &SetRequirement{}, &ListHolds{},
 	&Split{},
+	&FindOrder{},
 )
 
 // Answers codes any answer.
@@ -76,6 +77,7 @@ var Answers = codec.NewUnion[Answer](
 	&Closures{},
 	&Readable{},
 	&domain.Refunded{}, &domain.Requirement{}, &domain.Holds{},
+	&domain.PaymentID{},
 )
 
 func (k *Call) Fields(c *codec.Coder) {
@@ -89,7 +91,7 @@ func Reads(r Request) bool {
 	switch r := r.(type) {
 	case *Status, *GetAccount, *ListAccounts, *Statement, *Feed, *Await, *Inspect, *Watch, *Get, *CheckToken, *Survey, *ListActs, *LastCut, *GetBudgets, *GetInviters:
 		return true
-	case *GetConfinement, *GetSettlement, *FindReadable, *GetRefunded, *GetRequirement, *ListHolds:
+	case *GetConfinement, *GetSettlement, *FindReadable, *GetRefunded, *FindOrder, *GetRequirement, *ListHolds:
 		return true
 	case *OpenAccounts:
 		return r.CheckOnly

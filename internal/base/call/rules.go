@@ -15,6 +15,12 @@ type (
 		Sale domain.PaymentID
 	}
 
+	// FindOrder is answered with the *domain.PaymentID that has a reference which the caller's member is to pay once to an account.
+	FindOrder struct {
+		OnAccount
+		Reference string
+	}
+
 	// SetDailyLimit replaces the owner's limit on an account, or the operators'. It is answered with a *domain.Account.
 	SetDailyLimit struct {
 		OnAccount
@@ -45,6 +51,10 @@ type (
 		Member domain.MemberID
 	}
 )
+
+func (r *FindOrder) Check(caller domain.TerminalID) *domain.Problem {
+	return cmp.Or(terminalsOnly(caller), r.OnAccount.Check(caller), domain.CheckReference(r.Reference))
+}
 
 func (r *SetDailyLimit) Check(caller domain.TerminalID) *domain.Problem {
 	return cmp.Or(r.OnAccount.Check(caller), refuseIf(r.Limit < 0, domain.BadAmount, "the daily limit is negative: give the most that a day's debits may take, or zero for no limit"))
@@ -83,6 +93,11 @@ func (r *GetRefunded) Fields(c *codec.Coder) {
 	r.Sale.Fields(c)
 }
 
+func (r *FindOrder) Fields(c *codec.Coder) {
+	codec.Uint(c, &r.Account)
+	c.String(&r.Reference)
+}
+
 func (r *SetDailyLimit) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.Account)
 	codec.Int(c, &r.Limit)
@@ -111,7 +126,7 @@ func (r *ListHolds) Fields(c *codec.Coder) {
 func NeedsSecondVersion(request Request) bool {
 	switch r := request.(type) {
 	case *Pay:
-		return r.Terms.Remittance.Draw() || r.Terms.Reservation()
+		return r.Terms.Remittance.Draw() || r.Terms.Remittance.Once() || r.Terms.Reservation()
 	case *SetConfinement:
 		return r.DailyLimit != 0
 	case *SetDailyLimit, *SetRequirement:
@@ -122,5 +137,5 @@ func NeedsSecondVersion(request Request) bool {
 
 // NotYetUpgraded is the answer to such a request in version 1.
 func NotYetUpgraded() *domain.Problem {
-	return domain.Refuse(domain.NotPermitted, "version 1 has no daily limits, requirements or draws on holds: ask an operator to run tollgate upgrade finish")
+	return domain.Refuse(domain.NotPermitted, "version 1 has no daily limits, requirements, draws on holds or references that are paid once: ask an operator to run tollgate upgrade finish")
 }

@@ -63,6 +63,8 @@ func (t *Terms) checkAuthorisation() *Problem {
 		return Refuse(TooLarge, "the time to capture an authorisation in is out of range: give more than nothing, and at most %s", MaxCaptureWithin)
 	case slices.ContainsFunc(t.Legs[first+1:], Leg.Debit):
 		return Refuse(Malformed, "an authorisation has one debit: make one for each payer")
+	case t.Reservation() && t.Remittance.Once():
+		return Refuse(Malformed, "a reservation pays nobody, so it cannot be paid once: leave that time out")
 	case len(t.Fences) > 0:
 		// Otherwise the lease's end must either recall it, which lets the holder withdraw its yes, or keep the next holder waiting for weeks.
 		return Refuse(Malformed, "an authorisation cannot have fences, since it outlasts any lease: leave them out")

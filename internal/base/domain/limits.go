@@ -22,6 +22,7 @@ const (
 	MaxFeedPage   = 4000 // if that is asked for
 
 	MaxCaptureWithin = 30 * 24 * time.Hour
+	MaxOnceWithin    = 30 * 24 * time.Hour
 
 	DefaultVoteTimeout = 10 * time.Second
 	DefaultLease       = 10 * time.Second

@@ -56,6 +56,7 @@ const (
 	RequirementUnmet
 	NotHeld
 	Drawn
+	DuplicateReference
 )
 
 var codeNames = [...]string{
@@ -65,7 +66,7 @@ var codeNames = [...]string{
 	"recalled", "stale_token", "not_holder", "busy", "queue_full", "not_waiting", "version_conflict",
 	"stale_serial", "expired", "lost", "id_ahead", "disk_full",
 	"account_frozen", "account_closed", "confined", "suspended", "voter_behind",
-	"not_refundable", "excess_refund", "over_limit", "requirement_unmet", "not_held", "drawn",
+	"not_refundable", "excess_refund", "over_limit", "requirement_unmet", "not_held", "drawn", "duplicate_reference",
 }
 
 func (c Code) String() string { return codeNames[c] }

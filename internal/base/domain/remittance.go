@@ -1,6 +1,9 @@
 package domain
 
 import (
+	"encoding/binary"
+	"time"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/printable"
 )
@@ -14,9 +17,13 @@ type Purpose struct {
 	Reference string
 	Refunds   *PaymentID // the payment that this one gives back, in whole or in part
 	DrawsOn   *PaymentID // the hold that its debit comes out of
+	// OnceWithin, unless it is zero, is for how long its member cannot pay the same reference to the same account again.
+	OnceWithin time.Duration
 }
 
-// Fields leaves out DrawsOn, which follows in a remittance only if there is one. So other payments keep the bytes and digests of version 1.
+// One of these marks, and its field, may follow the others in a remittance. So other payments keep the bytes and digests of version 1.
+const drawMark, onceMark = 1, 2
+
 func (p *Purpose) Fields(c *codec.Coder) {
 	c.String(&p.Reference)
 	codec.Optional(c, &p.Refunds)
@@ -29,7 +36,10 @@ func (p Purpose) Remittance() Remittance {
 	}
 	encoded := codec.Append(nil, new(p))
 	if p.DrawsOn != nil {
-		encoded = codec.Append(encoded, p.DrawsOn)
+		encoded = codec.Append(append(encoded, drawMark), p.DrawsOn)
+	}
+	if p.OnceWithin != 0 {
+		encoded = binary.AppendVarint(append(encoded, onceMark), int64(p.OnceWithin))
 	}
 	return Remittance(encoded)
 }
@@ -42,9 +52,15 @@ func (r Remittance) Purpose() Purpose {
 	var p Purpose
 	c := codec.Reader([]byte(r))
 	p.Fields(c)
-	if len(c.Buffer()) > 0 {
-		p.DrawsOn = new(PaymentID)
-		p.DrawsOn.Fields(c)
+	for len(c.Buffer()) > 0 {
+		var mark uint8
+		codec.Uint(c, &mark)
+		if mark == onceMark {
+			codec.Int(c, &p.OnceWithin)
+		} else {
+			p.DrawsOn = new(PaymentID)
+			p.DrawsOn.Fields(c)
+		}
 	}
 	return p
 }
@@ -53,7 +69,17 @@ func (r Remittance) Purpose() Purpose {
 func (r Remittance) Refund() bool { return len(r.ids()) > 1 && r.ids()[0] != 0 }
 
 // Draw reports whether the remittance names a hold, and no sale.
-func (r Remittance) Draw() bool { return len(r.ids()) > 1 && r.ids()[0] == 0 }
+func (r Remittance) Draw() bool { return r.marked(drawMark) }
+
+// Once reports whether its reference is to be paid only once.
+func (r Remittance) Once() bool { return r.marked(onceMark) }
+
+func (r Remittance) marked(mark byte) bool {
+	return len(r.ids()) > 1 && r.ids()[0] == 0 && r.ids()[1] == mark
+}
+
+// Reference returns the purpose's.
+func (r Remittance) Reference() string { return string(r[min(1, len(r)) : len(r)-len(r.ids())]) }
 
 // ids returns what follows the reference, whose length takes one byte.
 func (r Remittance) ids() Remittance {
@@ -76,6 +102,10 @@ func (r Remittance) check() *Problem {
 		return Refuse(Malformed, "the hold's id is not whole: give its proposer, anchor, time and key")
 	case p.DrawsOn != nil && p.Refunds != nil:
 		return Refuse(Malformed, "a refund cannot draw on a hold: leave one of the two ids out")
+	case p.OnceWithin < 0 || p.OnceWithin > MaxOnceWithin:
+		return Refuse(TooLarge, "the time for which a reference is paid once is out of range: give more than nothing, and at most %s", MaxOnceWithin)
+	case p.OnceWithin != 0 && (p.Reference == "" || p.DrawsOn != nil || p.Refunds != nil):
+		return Refuse(Malformed, "only a payment that has a reference, and is no refund or draw, can be paid once: give a reference, or leave the time out")
 	}
 	return CheckReference(p.Reference)
 }

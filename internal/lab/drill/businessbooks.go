@@ -144,8 +144,10 @@ func (d *day) reconcile(loadMembers, committed int) {
 
 	byFeed, payments := positions{}, map[client.PaymentID][]entry{}
 	for _, e := range slices.Concat(feeds...) {
-		byFeed[position{e.Period, e.member, e.Currency}] += e.Amount
-		payments[e.Payment] = append(payments[e.Payment], e)
+		if e.Payment != (client.PaymentID{}) {
+			byFeed[position{e.Period, e.member, e.Currency}] += e.Amount
+			payments[e.Payment] = append(payments[e.Payment], e)
+		}
 	}
 	d.compare(told, byFeed, "its feed")
 	if len(payments) != committed {
@@ -160,9 +162,41 @@ func (d *day) reconcile(loadMembers, committed int) {
 
 	maps.DeleteFunc(told, func(p position, _ int64) bool { return p.Member < uint32(network) })
 	d.compare(told, d.byTheBooks(payments), "the drill's own record")
+	d.checkReport(max(1, d.settled.Load()-1), slices.Concat(feeds...))
 	d.figure("payments_reconciled", float64(len(payments)))
 	d.figure("payments_booked", float64(len(d.committed)))
 	d.figure("settlement_mismatches", float64(d.mismatches.Load()))
+}
+
+// checkReport holds each account's figures for a period to the members' feeds.
+func (d *day) checkReport(period uint32, feed []entry) {
+	type figures struct{ in, out, postings, closing int64 }
+	want := map[uint64]figures{}
+	for _, e := range feed {
+		f := want[e.Account]
+		openedLater := e.Act != 0 && e.Posted.After(d.settlements[period-1].Closed)
+		if e.Period <= period && !openedLater {
+			f.closing += e.Amount
+		}
+		if e.Period == period {
+			f = figures{f.in + max(e.Amount, 0), f.out - min(e.Amount, 0), f.postings + 1, f.closing}
+		}
+		want[e.Account] = f
+	}
+	ctx, cancel := context.WithTimeout(d.ctx, patience)
+	defer cancel()
+	report, err := d.operator.Report(ctx, period)
+	d.must(err)
+	for _, a := range report.Accounts {
+		got := figures{a.In.Int64(), a.Out.Int64(), int64(a.Credits + a.Debits), a.Closing.Int64()}
+		if f, posted := want[a.Account]; posted && got != f {
+			d.mismatch("period %d's report has %+v for account %d, and its feed has %+v", period, got, a.Account, f)
+		}
+		delete(want, a.Account)
+	}
+	if len(want) > 0 {
+		d.mismatch("period %d's report lacks %d accounts", period, len(want))
+	}
 }
 
 // readAs reads a member's feed and settlements, and has the client check one against the other.
@@ -182,9 +216,7 @@ func (d *day) readAs(member domain.MemberID) (feed []entry, shown []client.Settl
 		slowest = max(slowest, time.Since(asked))
 		d.must(err)
 		for _, posting := range page.Postings {
-			if posting.Payment != (client.PaymentID{}) {
-				feed = append(feed, entry{posting, uint32(member)})
-			}
+			feed = append(feed, entry{posting, uint32(member)})
 		}
 	}
 	for _, told := range d.settlements {

@@ -40,7 +40,7 @@ type counter struct {
 var counterStories = []func(*counter){
 	(*counter).sellAndRefund, (*counter).captureAll, (*counter).captureTwice, (*counter).voidOrCapture,
 	(*counter).captureAtTheDeadline, (*counter).freeze, (*counter).confine, (*counter).closeAnAccount, (*counter).prove,
-	(*counter).sellThroughTheBank, (*counter).refundTooMuch, (*counter).spendTooMuch, (*counter).captureInParts, (*counter).drawOnAReservation,
+	(*counter).sellThroughTheBank, (*counter).refundTooMuch, (*counter).spendTooMuch, (*counter).captureInParts, (*counter).drawOnAReservation, (*counter).payTwice,
 }
 
 func (d *day) newCounter(i int, currency string, fees uint64) *counter {

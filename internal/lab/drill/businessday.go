@@ -98,6 +98,7 @@ const (
 	raise                deed = "raises"
 	furtherCapture       deed = "further_captures"
 	excessDrawRefused    deed = "excess_draws_refused"
+	secondPaymentRefused deed = "second_payments_refused"
 	// failedByLostGateway must never be done.
 	failedByLostGateway deed = "failed_by_lost_gateway"
 
@@ -110,7 +111,7 @@ const (
 var (
 	// Each of these is done in every period.
 	counterDeeds = []deed{sale, refund, authorisation, fullCapture, partialCapture, void, lapse, withdrawalRefused, freeze, confinement, closing, receiptVerified, forgeryRefused,
-		saleThroughABank, gatewayKilled, excessRefundRefused, strayRefundRefused, overLimitRefused, tillOverLimitRefused, missingFeeRefused, raise, furtherCapture, excessDrawRefused}
+		saleThroughABank, gatewayKilled, excessRefundRefused, strayRefundRefused, overLimitRefused, tillOverLimitRefused, missingFeeRefused, raise, furtherCapture, excessDrawRefused, secondPaymentRefused}
 	wholeDayDeeds = []deed{settlement, rotation, lie, oldReceiptVerified}
 )
 

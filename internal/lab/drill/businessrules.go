@@ -1,6 +1,10 @@
 package drill
 
 import (
+	"errors"
+	"slices"
+	"time"
+
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
@@ -104,4 +108,24 @@ func (c *counter) drawOnAReservation() {
 	wage.DrawsOn = hold.ID
 	c.race(c.shop, wage, 2, client.NotHeld, excessDrawRefused)
 	c.answer(c.shop[1].Cancel(c.ctx, hold.ID))
+}
+
+// payTwice has tills pay one order under several ids. The bank and the shop then look it up.
+func (c *counter) payTwice() {
+	terms := c.purchase(c.takings)
+	terms.OnceWithin = longHold
+	c.race(c.bank, terms, 1, client.DuplicateReference, secondPaymentRefused)
+	var paid, found []client.PaymentID
+	switch p, err := c.bank[1].Order(c.ctx, c.takings, terms.Reference); {
+	case errors.Is(err, client.NotFound):
+	case c.answer(p, err).Committed():
+		paid = append(paid, p.ID)
+	}
+	for posting, err := range c.shop[0].LookUp(c.ctx, terms.Reference, time.Time{}, time.Time{}) {
+		c.must(err)
+		found = append(found, posting.Payment)
+	}
+	if !slices.Equal(paid, found) {
+		c.violate("%q was paid by %v, and its payee finds %v", terms.Reference, paid, found)
+	}
 }

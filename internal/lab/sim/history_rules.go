@@ -46,6 +46,11 @@ func (l *load) readHistory() {
 	switch l.rand.IntN(6) {
 	case 0:
 		request = &call.Statement{OnAccount: call.OnAccount{Account: from.Account}, Cursor: pick(l.world, 0, from.Number), Limit: limit}
+	case 3:
+		search := domain.Search{Reference: pick(l.world, "", l.orderNumber()), From: pick(l.world, 0, from.At), Until: pick(l.world, 0, pick(l.world, postings...).At)}
+		if search.Reference != "" {
+			request = &call.Feed{OnShard: call.OnShard{To: home}, Cursor: pick(l.world, 0, from.Number), Limit: limit, ParentsCursor: math.MaxUint32, Search: search}
+		}
 	case 4:
 		dates := []domain.WallTime{pick(l.world, 0, pick(l.world, postings...).At), pick(l.world, postings...).At + 1}
 		l.readRange(t, call.Statement{OnAccount: call.OnAccount{Account: from.Account}, From: slices.Min(dates), Until: slices.Max(dates), Limit: limit})
@@ -201,7 +206,7 @@ func (r *historyRules) checkFeed(caller domain.TerminalID, request *call.Feed, p
 	var want []domain.Posting
 	for _, p := range r.payments.postings[request.To][request.Cursor:page.Cursor] {
 		made := p.Number > r.truths[request.To].Lineage().Birth().Postings
-		if made && (caller.Operator() || r.ofAccount(p.Account).Ledger.Account(p.Account).Owner == caller.Member()) {
+		if made && sought(request.Search, p) && (caller.Operator() || r.ofAccount(p.Account).Ledger.Account(p.Account).Owner == caller.Member()) {
 			want = append(want, p)
 		}
 	}
@@ -341,4 +346,8 @@ func (r *historyRules) readThrough(n *node.Replica) {
 			r.world.fail("durability", "replica %d has no outcome for %v, and says %+v", n.ID, p.id, answer)
 		}
 	}
+}
+
+func sought(s domain.Search, p domain.Posting) bool {
+	return s.Reference == "" || p.Remittance.Purpose().Reference == s.Reference && (s.From == 0 || p.At >= s.From) && (s.Until == 0 || p.At < s.Until)
 }

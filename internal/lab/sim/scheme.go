@@ -2,13 +2,14 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// Members refund, raise and draw on holds, and spend from an account that has a daily limit and from one whose owner must pay a fee.
+// Members pay orders twice, refund, raise and draw on holds, and spend from an account that has a daily limit and from one whose owner must pay a fee.
 // They do so at random, so about half of it breaks a rule. This file does that, and checks what commits.
 
 const (
@@ -63,8 +64,18 @@ func (l *load) sell() {
 		terms.Legs = terms.Legs[:1]
 		terms.CaptureWithin = l.between(100*time.Millisecond, 2*maxVoteTimeout/3)
 	}
+	if !pay.Terms.Reservation() {
+		pay.Terms.Remittance = domain.Purpose{Reference: l.orderNumber(), OnceWithin: pick(l.world, 0, time.Second, domain.MaxOnceWithin)}.Remittance()
+	}
 	l.followUp(t, pay)
+	if pay.Terms.Remittance.Once() { // and its till forgets that it has paid
+		again := l.purchase(t, boundPayer, 30)
+		again.Terms.Remittance = pay.Terms.Remittance
+		l.soon(pick(l.world, l.latency, 2*time.Second), func() { l.ask(t, again, ignore) })
+	}
 }
+
+func (l *load) orderNumber() string { return fmt.Sprint("order ", l.rand.IntN(8)) }
 
 // followUp proposes a payment, and then has several others race to refund it or to draw on it.
 func (l *load) followUp(t *terminal, pay *call.Pay) {
@@ -149,12 +160,25 @@ func (r *schemeRules) checkAgreed(p *payment) {
 	case purpose.DrawsOn != nil:
 		r.checkDraws(r.payments.payment(*purpose.DrawsOn))
 		r.world.counts["draws on holds"]++
+	case purpose.OnceWithin == domain.MaxOnceWithin && p.outcome.State == domain.Committed:
+		r.checkOnce(p)
 	}
 	if p.outcome.Captured != 0 && p.terms.Payee() == schemeShop {
 		r.checkDraws(p)
 	}
 	if p.terms.Payer().Account == boundPayer && !paysFee(p) && !p.terms.Reservation() && r.payments.holdCapturedBy(p) == nil {
 		r.world.fail("requirements", "%v debits account %d, and pays no fee", p.id, boundPayer)
+	}
+}
+
+// checkOnce applies until the clocks' faults have taken the shop's shard on by weeks.
+func (r *schemeRules) checkOnce(p *payment) {
+	r.world.counts["orders paid once"]++
+	for _, other := range r.payments.all {
+		same := other != p && other.terms.Remittance == p.terms.Remittance && other.id.Member() == p.id.Member()
+		if same && other.outcome.State == domain.Committed && r.ofAccount(schemeShop).IDClock < other.id.Time.Add(domain.MaxOnceWithin/2) {
+			r.world.fail("paying once", "%v and %v have both paid %+v", other.id, p.id, p.terms.Remittance.Purpose())
+		}
 	}
 }
 

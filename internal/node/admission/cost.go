@@ -46,7 +46,7 @@ func Cost(request call.Request) int {
 		return 4
 	case *call.Watch, *call.DeletePool:
 		return 8
-	case *call.GetConfinement, *call.SetConfinement, *call.GetRequirement, *call.SetRequirement, *call.GetRefunded:
+	case *call.GetConfinement, *call.SetConfinement, *call.GetRequirement, *call.SetRequirement, *call.GetRefunded, *call.FindOrder:
 		return 4
 	case *call.Inspect, *call.SetDelegates, *call.SetGuard, *call.SetDailyLimit: // the last three write a whole page of accounts
 		return 32

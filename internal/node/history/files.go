@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
@@ -206,17 +206,24 @@ func (f Lender) Posting(g *shard.Segment, number uint64) (posting domain.Posting
 
 func (f Lender) Postings(g *shard.Segment, owner domain.MemberID, after uint64, visit func(domain.Posting) bool) error {
 	return f.Read(g, func(s *segment.Segment) error {
-		postings := s.PostingsAfter(after)
-		if owner != 0 {
-			postings = s.MemberPostingsAfter(owner, after)
+		if owner == 0 {
+			return visitAll(s.PostingsAfter(after), visit)
 		}
-		for posting, err := range postings {
-			if err != nil || !visit(posting) {
-				return err
-			}
-		}
-		return nil
+		return visitAll(s.MemberPostingsAfter(owner, after), visit)
 	})
+}
+
+func (f Lender) Referenced(g *shard.Segment, owner domain.MemberID, reference string, after uint64, visit func(domain.Posting) bool) error {
+	return f.Read(g, func(s *segment.Segment) error { return visitAll(s.ReferencedAfter(owner, reference, after), visit) })
+}
+
+func visitAll(postings iter.Seq2[domain.Posting, error], visit func(domain.Posting) bool) error {
+	for posting, err := range postings {
+		if err != nil || !visit(posting) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f Lender) LastBefore(g *shard.Segment, account domain.AccountID, t domain.WallTime) (number uint64, err error) {

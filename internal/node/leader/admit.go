@@ -115,6 +115,8 @@ func paymentBytes(t *domain.Terms) int {
 const (
 	// historyCost is that of a call which a replica must answer from its disk, or from the archive.
 	historyCost = 8
+	// searchCost is that of a look at up to a thousand pages of indexes.
+	searchCost = 128
 	// postingsPerCost is how many postings of a feed cost as much as a small payment.
 	postingsPerCost = 8
 	// maxCounted bounds the postings that a leader looks at to see how many a feed will return.
@@ -181,6 +183,9 @@ func (l *Leader) reprice(a *ask) int {
 
 // feedCost charges a member that keeps up for the postings that it will get, and any other for a full page.
 func (l *Leader) feedCost(member domain.MemberID, r *call.Feed) int {
+	if r.Search.Reference != "" {
+		return searchCost + r.Limit/postingsPerCost
+	}
 	recent := l.shard.Ledger.Recent()
 	_, after := domain.SplitCursor(r.Cursor)
 	cursor := min(after, recent.Count)

@@ -53,7 +53,7 @@ func depositFor(c call.Call) int {
 	}
 	switch r := c.Request.(type) {
 	case *call.Pay:
-		if r.Terms.Remittance.Refund() { // its total is kept for a year, so a commit does not earn that back
+		if r.Terms.Remittance.Refund() || r.Terms.Remittance.Once() { // a row is kept for weeks or more, so a commit does not earn that back
 			return paymentBytes(&r.Terms) + 2*rowBytes
 		}
 		return paymentBytes(&r.Terms)

@@ -118,6 +118,7 @@ func statementCommand() *cobra.Command {
 		cursor string
 		dates  dateFlags
 		limit  uint32
+		asCSV  bool
 		all    bool
 	)
 	cmd := connected(&cobra.Command{
@@ -137,6 +138,9 @@ func statementCommand() *cobra.Command {
 		if all && !r.cmd.Flags().Changed("limit") {
 			limit = 0
 		}
+		if asCSV {
+			return r.writeStatement(number, from, until, cursor)
+		}
 		page := client.Page{Cursor: cursor, More: true}
 		for printed := false; page.More && (all || !printed); {
 			page, err = r.StatementBetween(r.paged(), number, from, until, page.Cursor, limit)
@@ -155,6 +159,9 @@ func statementCommand() *cobra.Command {
 	})
 	cmd.Flags().StringVar(&cursor, "cursor", "", "where the last page ended")
 	cmd.Flags().Uint32Var(&limit, "limit", 20, "postings on the page, at most 200")
+	cmd.Flags().BoolVar(&asCSV, "csv", false, "print every page as CSV, with an apostrophe before each reference so that it stays text")
+	cmd.MarkFlagsMutuallyExclusive("csv", "json")
+	cmd.MarkFlagsMutuallyExclusive("csv", "limit")
 	cmd.Flags().BoolVar(&all, "all", false, "go on to the last page; with --json, each line is one")
 	dates.addFlags(cmd)
 	return cmd

@@ -71,6 +71,9 @@ with "tollgate payment new-id", and store all of it.
 		if r.cmd.Flags().Changed("capture-within") && terms.CaptureWithin <= 0 {
 			return errors.New("--capture-within must be positive: leave it out to pay at once")
 		}
+		if r.cmd.Flags().Changed("once-within") && terms.OnceWithin <= 0 {
+			return errors.New("--once-within must be positive: leave it out to allow the reference to be paid again")
+		}
 		paymentID, err := r.paymentID(id, terms)
 		if err != nil {
 			return err
@@ -94,6 +97,7 @@ with "tollgate payment new-id", and store all of it.
 	f.StringArrayVar(&t.fences, "fence", nil, "a `lease` that the payment depends on: RESOURCE=TOKEN")
 	f.StringVar(&t.terms.Memo, "memo", "", "up to 140 bytes")
 	f.StringVar(&t.terms.Reference, "reference", "", "up to 64 bytes that every posting carries, such as an order's number")
+	f.DurationVar(&t.terms.OnceWithin, "once-within", 0, "pay the reference only once to the first account that is credited, for so long; at most 720h")
 	f.StringVar(&t.refunds, "refunds", "", "the `id` of the payment that this one gives back")
 	f.StringVar(&t.drawsOn, "draws-on", "", "the `id` of the hold that the debit comes out of (see: tollgate hold)")
 	f.DurationVar(&t.terms.VoteTimeout, "vote-timeout", 0, "how long voters have (default 10s)")
@@ -103,7 +107,7 @@ with "tollgate payment new-id", and store all of it.
 	f.BoolVar(&noWait, "no-wait", false, "return once the payment is logged")
 	f.StringVar(&t.file, "file", "", "a CSV `file` of accounts to pay")
 	f.Var(&t.mark, "decimal-mark", "point or comma: what comes before the decimals in the file, if it has amounts such as 1,250")
-	for _, other := range []string{"to", "amount", "signer", "leg", "fence", "refunds", "draws-on", "capture-within", "vote-later", "id", "no-wait"} {
+	for _, other := range []string{"to", "amount", "signer", "leg", "fence", "refunds", "draws-on", "once-within", "capture-within", "vote-later", "id", "no-wait"} {
 		cmd.MarkFlagsMutuallyExclusive("file", other)
 	}
 	cmd.MarkFlagsOneRequired("from", "leg")

@@ -18,7 +18,7 @@ import (
 )
 
 func paymentCommand() *cobra.Command {
-	return family("payment", "Look payments up", paymentStatusCommand(), whyCommand(), findCommand(), pendingCommand(), newIDCommand())
+	return family("payment", "Look payments up", paymentStatusCommand(), whyCommand(), findCommand(), orderCommand(), pendingCommand(), newIDCommand())
 }
 
 func paymentStatusCommand() *cobra.Command {
@@ -89,9 +89,9 @@ func findCommand() *cobra.Command {
 	cmd := answering(&cobra.Command{
 		Use:   "find REFERENCE",
 		Short: "Find the postings of the committed payments that have a reference",
-		Long: `Find the postings of the committed payments that have a reference. This looks through the
-statements of all the accounts that your member owns, so name the account and the dates if there are many.
-An account of which it is only a delegate must be named. The exit code is 1 if there are none,
+		Long: `Find the postings of the committed payments that have a reference. An index has those of all the
+accounts that your member owns. Give dates if history is long, or archived. An account of which it is only a
+delegate must be named, and then its statement is read through, as all history is for an operator. The exit code is 1 if there are none,
 and 4 if an outage kept it from looking. It takes as long as it needs: --timeout is for each page.`,
 		Example: `  tollgate payment find order-1042
   tollgate payment find order-1042 --account 8 --from 2027-01-01`,
@@ -105,19 +105,13 @@ and 4 if an outage kept it from looking. It takes as long as it needs: --timeout
 		if err != nil {
 			return err
 		}
+		var page client.Page
 		if len(numbers) == 0 {
-			all, err := collect(r.Accounts(r.paged(), 0))
+			page.Postings, err = collect(r.LookUp(r.paged(), r.args[0], from, until))
 			if err != nil {
 				return err
 			}
-			for _, a := range all {
-				// Anyone can make the caller a delegate of an account, and then pay that one.
-				if member := r.Self().Member; a.Owner == member || member == 0 {
-					numbers = append(numbers, a.ID)
-				}
-			}
 		}
-		var page client.Page
 		draw := progressBar(os.Stderr, uint64(len(numbers)))
 		for i, number := range numbers {
 			found, err := collect(r.Find(r.paged(), number, r.args[0], from, until))
@@ -136,6 +130,25 @@ and 4 if an outage kept it from looking. It takes as long as it needs: --timeout
 	})
 	cmd.Flags().StringSliceVar(&accounts, "account", nil, "an `account` to look in")
 	dates.addFlags(cmd)
+	return cmd
+}
+
+func orderCommand() *cobra.Command {
+	var to uint64
+	cmd := answering(&cobra.Command{
+		Use:     "order REFERENCE --to ACCOUNT",
+		Short:   "Say which payment has a reference that your member pays only once, and how it stands",
+		Example: "  tollgate payment order order-1042 --to 8",
+		Args:    cobra.ExactArgs(1),
+	}, func(r *run) error {
+		p, err := r.Order(r.ctx, to, r.args[0])
+		if err != nil {
+			return err
+		}
+		return r.say(p, "%s", headline(p))
+	})
+	cmd.Flags().Uint64Var(&to, "to", 0, "the first `account` that it credits")
+	cobra.CheckErr(cmd.MarkFlagRequired("to"))
 	return cmd
 }
 
@@ -253,6 +266,8 @@ func reason(p client.Payment) string {
 		return lack + ": see `tollgate member requirement`"
 	case client.NotHeld:
 		return "the hold that it draws on has ended, or has too little left: see `tollgate hold list`"
+	case client.DuplicateReference:
+		return "another payment has its reference, and may have committed: see `tollgate payment order`"
 	case client.Drawn:
 		return "the payments that drew on it have taken all of it, or have replaced it"
 	case client.Declined:
@@ -329,6 +344,9 @@ func writeTerms(w io.Writer, t client.Terms) {
 	}
 	if t.Reference != "" {
 		fmt.Fprintf(w, "  reference\t%q\n", t.Reference)
+	}
+	if t.OnceWithin != 0 {
+		fmt.Fprintf(w, "  once within\t%v\n", t.OnceWithin)
 	}
 	if t.Refunds != (client.PaymentID{}) {
 		fmt.Fprintf(w, "  refunds\t%s\n", t.Refunds)

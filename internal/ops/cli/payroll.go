@@ -108,14 +108,11 @@ func (r *run) reportPayroll(order *payroll.Order, results []payroll.Result, fail
 		return failure
 	}
 	err := printRows(r, lines, "LINE\tACCOUNT\tAMOUNT\tSTATE\tPAYMENT", func(l paidLine) string {
-		state, id := l.State, ""
+		state := l.State
 		if l.Reason != 0 {
 			state += " (" + l.Reason.String() + ")"
 		}
-		if l.ID != (client.PaymentID{}) {
-			id = l.ID.String()
-		}
-		return fmt.Sprintf("%d\t%d\t%s\t%s\t%s", l.Number, l.Account, money(l.Amount, order.Currency), state, id)
+		return fmt.Sprintf("%d\t%d\t%s\t%s\t%s", l.Number, l.Account, money(l.Amount, order.Currency), state, idOrNothing(l.ID))
 	})
 	r.note("%d of %d lines are paid, with %s", count["committed"], len(lines), money(paid, order.Currency))
 	if earlier > 0 {

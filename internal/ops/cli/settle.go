@@ -64,7 +64,7 @@ func settlementCommand() *cobra.Command {
 		}
 		return r.say(object{"period": s.Period, "postings": postings}, "member %d's position in period %d agrees with its feed (postings: %d)", r.Self().Member, s.Period, postings)
 	})
-	return family("settlement", "Read and check the positions of closed periods", show, check)
+	return family("settlement", "Read and check the positions of closed periods", show, check, reportCommand())
 }
 
 // period returns the one that the command names, or else the usual one.

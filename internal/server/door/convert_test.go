@@ -15,10 +15,10 @@ import (
 )
 
 func TestCodesAndStatesMatchTheAPI(t *testing.T) {
-	if len(pb.Code_name) != int(domain.Drawn)+1 {
-		t.Errorf("the API has %d codes, and the domain %d", len(pb.Code_name), domain.Drawn+1)
+	if len(pb.Code_name) != int(domain.DuplicateReference)+1 {
+		t.Errorf("the API has %d codes, and the domain %d", len(pb.Code_name), domain.DuplicateReference+1)
 	}
-	for code := domain.Unavailable; code <= domain.Drawn; code++ {
+	for code := domain.Unavailable; code <= domain.DuplicateReference; code++ {
 		if want := "CODE_" + strings.ToUpper(strings.ReplaceAll(code.String(), "-", "_")); pb.Code(code).String() != want {
 			t.Errorf("%s is %s in the API", code, pb.Code(code))
 		}

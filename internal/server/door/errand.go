@@ -27,6 +27,14 @@ func (d *Door) errandFor(c *caller) *errand { return &errand{door: d, caller: c,
 
 func (e *errand) waited() time.Duration { return e.door.now() - e.came }
 
+// outOfTime refuses a request that could not be answered in time after another call.
+func (e *errand) outOfTime() *domain.Problem {
+	if e.waited() > call.AnswerWithin-call.LeastTry {
+		return domain.Refuse(domain.Unavailable, "the shards did not answer in time: ask again")
+	}
+	return nil
+}
+
 // run answers a request on a goroutine of its own.
 func (r *request) run(do func(*errand) call.Answer) {
 	e := r.errand()

@@ -21,8 +21,8 @@ func (e *errand) readRefunds(status call.Status) call.Answer {
 	if sale.State != domain.Committed {
 		return refunds
 	}
-	if e.waited() > call.AnswerWithin-call.LeastTry {
-		return domain.Refuse(domain.Unavailable, "the shards did not answer in time: ask again")
+	if late := e.outOfTime(); late != nil {
+		return late
 	}
 	var debits []domain.Leg
 	var replies []<-chan call.Answer

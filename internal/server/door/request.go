@@ -192,6 +192,8 @@ func (r *request) start(sent []router.Submission, now time.Duration) []router.Su
 		r.run(func(e *errand) call.Answer { return e.setSetting(copies(asked), wire.MergeRequirements) })
 	case *wire.GetRefunds:
 		r.run(func(e *errand) call.Answer { return e.readRefunds(asked.Status) })
+	case *call.FindOrder:
+		r.run(func(e *errand) call.Answer { return e.readOrder(asked) })
 	default:
 		done := r.done
 		if r.mayBePayee() {

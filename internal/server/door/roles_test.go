@@ -85,6 +85,9 @@ func TestWhatAReaderMayCallChangesNothing(t *testing.T) {
 			if _, feed := request.(*wire.Feed); request == nil || feed {
 				continue
 			}
+			if refunds, wrapped := request.(*wire.GetRefunds); wrapped {
+				request = &refunds.Status
+			}
 			if operator.Permit(identity.RoleReader, string(m.Name()), nil) == nil && !call.Reads(request) {
 				t.Errorf("a reader may call %s", m.Name())
 			}

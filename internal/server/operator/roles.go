@@ -40,7 +40,7 @@ var Roles = map[string][]identity.Role{
 	"TakeCut": either, "ReadCut": either, "SummariseCut": either, "SumCut": either, "ChecksumCut": either,
 	"CheckSegment": either, "ReadSegment": either, "ReleaseCut": either,
 
-	"NewId": terminals, "Poll": terminals, "Pay": terminals, "Vote": terminals, "Cancel": terminals, "SetInviters": terminals,
+	"NewId": terminals, "Poll": terminals, "Pay": terminals, "Vote": terminals, "Cancel": terminals, "GetOrder": terminals, "SetInviters": terminals,
 	"Acquire": terminals, "Await": terminals, "Renew": terminals, "Release": terminals, "Put": terminals,
 }
 

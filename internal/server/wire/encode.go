@@ -119,7 +119,7 @@ func (e *Encoder) payment(field byte, p *domain.Payment) {
 }
 
 func (e *Encoder) invitation(field byte, i *domain.Invitation) {
-	if len(i.Terms.Fences) > 0 || i.Terms.Remittance.Draw() {
+	if len(i.Terms.Fences) > 0 || i.Terms.Remittance.Draw() || i.Terms.Remittance.Once() {
 		e.generated(field, invitationOut(i))
 		return
 	}

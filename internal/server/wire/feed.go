@@ -46,6 +46,13 @@ func feedIn(in *pb.FeedRequest, t *domain.Topology) (call.Request, *domain.Probl
 	if f.Limit == 0 {
 		f.Limit = domain.MaxPage
 	}
+	f.Search = domain.Search{Reference: in.Reference, From: dateIn(in.FromUs), Until: dateIn(in.UntilUs)}
+	if p := checkDates(in.FromUs, in.UntilUs); p != nil {
+		return nil, p
+	}
+	if in.Reference == "" && f.Search != (domain.Search{}) {
+		return nil, domain.Refuse(domain.Malformed, "a feed takes dates only with a reference: give one, or read a statement")
+	}
 	if in.Cursor == "" {
 		return f, nil
 	}
@@ -136,7 +143,7 @@ func (f *Feed) Part(shard domain.ShardID, asked []domain.ShardID) call.Request {
 	} else if f.behind[shard] {
 		limit = (f.Limit - (len(asked) - behind)) / behind
 	}
-	part := &call.Feed{OnShard: call.OnShard{To: shard, Among: len(f.Cursors)}, Cursor: f.Cursors[shard], Limit: max(limit, 1)}
+	part := &call.Feed{OnShard: call.OnShard{To: shard, Among: len(f.Cursors)}, Cursor: f.Cursors[shard], Limit: max(limit, 1), Search: f.Search}
 	if int(shard) >= f.sharding.Founded {
 		part.ParentsCursor = f.Cursors[f.sharding.ParentOf(shard)]
 	}
@@ -178,8 +185,9 @@ func (f *Feed) Merge(answers []call.Answer) (_ call.Answer, moved bool) {
 			page.More = true
 			continue
 		}
-		for _, posting := range postingsOut(part) {
-			if f.period == 0 || posting.Period == uint32(f.period) {
+		for i, posting := range postingsOut(part) {
+			// In version 1 a shard is not told of the search.
+			if (f.period == 0 || posting.Period == uint32(f.period)) && f.Search.Wants(&part.Postings[i]) {
 				page.Postings = append(page.Postings, posting)
 			}
 		}

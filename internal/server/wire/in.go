@@ -85,6 +85,8 @@ func BodyOf(r *pb.Request) proto.Message {
 		return b.SetRequirement
 	case *pb.Request_ListHolds:
 		return b.ListHolds
+	case *pb.Request_GetOrder:
+		return b.GetOrder
 	}
 	return nil
 }
@@ -125,6 +127,8 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 	case *pb.GetRefundsRequest:
 		id, p := idIn(caller, m.Id)
 		return &GetRefunds{call.Status{ID: id, Detail: true}}, p
+	case *pb.GetOrderRequest:
+		return &call.FindOrder{OnAccount: account(m.Account), Reference: m.Reference}, nil
 	case *pb.ListHoldsRequest:
 		on, after, p := listCursorIn(t, m.Cursor)
 		return &call.ListHolds{OnShard: on, After: after, Member: domain.MemberID(m.Member)}, p
@@ -242,7 +246,7 @@ func TermsIn(caller domain.TerminalID, in *pb.Terms) domain.Terms {
 }
 
 func purposeIn(in *pb.Terms) domain.Purpose {
-	purpose := domain.Purpose{Reference: in.GetReference()}
+	purpose := domain.Purpose{Reference: in.GetReference(), OnceWithin: millisIn(in.GetOnceWithinMs())}
 	if in.GetRefunds() != nil {
 		id, _ := idIn(0, in.Refunds) // if it is not whole, Check refuses the terms
 		purpose.Refunds = &id

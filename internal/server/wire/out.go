@@ -172,6 +172,7 @@ func TermsOut(t *domain.Terms) *pb.Terms {
 		}),
 		Voters: each(t.Voters, TerminalOut), VoteTimeoutMs: millisOut(t.VoteTimeout), Memo: t.Memo, VoteLater: t.VoteLater,
 		Proposer: TerminalOut(t.Proposer), Reference: reference, Refunds: refunds, DrawsOn: drawsOn, CaptureWithinMs: millisOut(t.CaptureWithin),
+		OnceWithinMs: millisOut(t.Remittance.Purpose().OnceWithin),
 	}
 }
 

@@ -51,6 +51,8 @@ func MergeSettlements(period domain.Period, answers []call.Answer) call.Answer {
 	page.Restored = all.Restored
 	page.NextMember = uint32(all.Next)
 	page.FeedCursor = feed.cursor()
+	feed.period = 0
+	page.SinceCursor = feed.cursor()
 	return &settlementPage{page: page}
 }
 

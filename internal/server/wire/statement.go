@@ -16,11 +16,18 @@ func statementIn(in *pb.StatementRequest) (call.Request, *domain.Problem) {
 	if err != nil {
 		return nil, badCursor()
 	}
-	if in.FromUs < 0 || in.UntilUs < 0 || in.UntilUs != 0 && in.UntilUs < in.FromUs {
-		return nil, domain.Refuse(domain.Malformed, "the range of dates ends before it begins, or has a negative time")
+	if p := checkDates(in.FromUs, in.UntilUs); p != nil {
+		return nil, p
 	}
 	account := call.OnAccount{Account: domain.AccountID(in.Account)}
 	return &call.Statement{OnAccount: account, Cursor: cursor, Limit: int(in.Limit), From: dateIn(in.FromUs), Until: dateIn(in.UntilUs), Reference: in.Reference}, nil
+}
+
+func checkDates(fromUs, untilUs int64) *domain.Problem {
+	if fromUs < 0 || untilUs < 0 || untilUs != 0 && untilUs < fromUs {
+		return domain.Refuse(domain.Malformed, "the range of dates ends before it begins, or has a negative time")
+	}
+	return nil
 }
 
 func dateIn(micros int64) domain.WallTime {

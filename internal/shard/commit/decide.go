@@ -53,6 +53,8 @@ func (c *Coordinator) decision(p *Payment, shard domain.ShardID, part items) *De
 		Credits: p.legs(part&p.certain, c.out.legs[:0]), Left: p.left()}
 	if m.Commit {
 		m.Remittance = p.Terms.Remittance
+	} else if p.kin != nil {
+		m.Left = p.kin.taken + p.kin.claimed
 	}
 	return m
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 )
 
 // kin is what a coordinator keeps of a payment's relations to others.
@@ -24,21 +25,25 @@ func (k *kin) Fields(c *codec.Coder) {
 	codec.Int(c, &k.claimed)
 }
 
-// An Origin is what a participant is told of the sale that a payment refunds, or of the hold that it draws on.
+// An Origin is what a participant is told of the sale that a payment refunds, the hold that it draws on, or the order that it pays once.
 type Origin struct {
 	ID      domain.PaymentID
-	Sale    *domain.Sale // nil for a draw
-	Covered int64        // zero for a refund
+	Sale    *domain.Sale // of a refund
+	Covered int64        // of a draw
+	Once    *Once
 }
 
 func (o *Origin) Fields(c *codec.Coder) {
 	o.ID.Fields(c)
 	codec.Optional(c, &o.Sale)
 	codec.Int(c, &o.Covered)
+	codec.Optional(c, &o.Once)
 }
 
 func (p *Payment) origin() *Origin {
 	switch purpose := p.Terms.Remittance.Purpose(); {
+	case purpose.OnceWithin != 0:
+		return &Origin{Once: &Once{ledger.Order{Account: p.Terms.Credits()[0].Account, Member: p.ID.Member(), Reference: purpose.Reference}, purpose.OnceWithin}}
 	case p.kin.sale != nil:
 		return &Origin{ID: *purpose.Refunds, Sale: p.kin.sale}
 	case p.kin.covered != 0:
@@ -55,6 +60,8 @@ func (c *Coordinator) admitKin(p *Payment, sale *domain.Sale) *domain.Problem {
 		return admitRefund(p, sale)
 	case p.Terms.Remittance.Draw():
 		return c.admitDraw(p)
+	case p.Terms.Remittance.Once():
+		p.certain &^= p.credits() & -p.credits()
 	}
 	return nil
 }

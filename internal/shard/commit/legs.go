@@ -9,7 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 )
 
-// This is how a participant prepares and ends one leg, with all that the leg counts towards: a hold, daily limits, or a sale's refunds.
+// This is how a participant prepares and ends one leg, with all that the leg counts towards: a hold, daily limits, a sale's refunds, or an order.
 
 // A tab is what a part keeps if its debits have counted towards a limit, or have been drawn on.
 type tab struct {
@@ -109,6 +109,8 @@ func (s *Participant) prepareLeg(p *part, leg domain.Leg) (ledger.Ref, domain.Co
 			code = s.countDebit(p, account, leg, hold)
 		} else if p.refunds() {
 			code = s.ledger.ReserveRefund(p.purchase(leg), leg.Amount, p.Origin.Sale.Charged(leg.Account))
+		} else if once := p.onceOn(leg); once != nil {
+			code = s.ledger.ClaimOrder(once.Order, p.ID)
 		}
 		if code != domain.OK {
 			s.ledger.Abort(account, leg)

@@ -71,7 +71,7 @@ type (
 		Fences []domain.Fence
 		// Payee is an authorisation's, on whichever shard that is. For any other payment it is zero.
 		Payee domain.AccountID
-		// Origin is nil unless the payment is a refund or a draw.
+		// Origin is nil unless the payment is a refund or a draw, or is to be paid once.
 		Origin *Origin
 	}
 	// Decision ends every part of a payment.
@@ -84,6 +84,7 @@ type (
 		Credits    []domain.Leg
 		Remittance domain.Remittance // for the postings of a commit
 		// Left is how much of the held amount the capture of an authorisation did not take.
+		// In an abort, it is how much the payment's draws have taken or claimed.
 		Left int64
 	}
 	// Settled says that every involved shard has applied the commit.

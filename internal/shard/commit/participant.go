@@ -253,11 +253,13 @@ func (s *Participant) finish(m *Decision, first *part, period domain.Period) (ke
 				posted := leg.Less(m.Left, p.Payee).Amount
 				s.ledger.Commit(p.accounts[i], leg, posted, &cause)
 				s.closeTab(p, i, posted)
+				s.endOrder(p, leg, true)
 			case m.Commit:
 				panic(fmt.Sprintf("commit: payment %s committed though %+v was not prepared", m.ID, leg))
 			case p.held.has(i):
 				s.ledger.Abort(p.accounts[i], p.inLedger(i))
 				s.closeTab(p, i, 0)
+				s.endOrder(p, leg, m.Left != 0)
 			case p.waiting.has(i):
 				untie(s, s.blocked, leg.Account, p)
 			}

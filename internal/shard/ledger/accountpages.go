@@ -99,7 +99,7 @@ func Load(dirty *rows.DirtySet) *Ledger {
 	l.postings.load(dirty)
 	dirty.Get(periodsKey, &l.periods)
 	dirty.Get(sweepKey, &l.sweep)
-	dirty.Get(refundOrderKey, &l.refunds)
+	dirty.Get(expiringKey, &l.expiring)
 	var older, newer []change
 	first, end := (l.postings.count-l.postings.behind(l.stalestPages(pagesOn(dirty.Disk()))))/pageSize, l.postings.count/pageSize
 	middle := (first + end) / 2

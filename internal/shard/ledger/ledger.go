@@ -22,7 +22,7 @@ type Ledger struct {
 	opened       int // since the last checkpoint
 	periods      periods
 	sweep        sweep
-	refunds      refundOrder
+	expiring     expiring
 
 	// Clock is the id clock. The shard keeps it up to date.
 	Clock domain.IDTime

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
@@ -33,15 +34,20 @@ type postings struct {
 	// The counts at the last two checkpoints. The older is certainly readable from the disk.
 	saving, saved uint64
 	owners        Owners // of the whole blocks in the last span
+	// references are those of the last span. So many bytes of them are in their blocks' rows.
+	references        References
+	referencesWritten int
 }
 
 // Recent is the newest postings, as of some entry. Any goroutine may read it, since postings are only appended.
 // Invariant: the rows that a disk has now, or its segments, hold every posting that comes before these.
 type Recent struct {
 	// Count is the number of the last posting.
-	Count  uint64
-	before uint64 // how many come before the first block
-	blocks []*[BlockSize]domain.Posting
+	Count uint64
+	// Unindexed is how many were posted in version 1, which kept no References.
+	Unindexed uint64
+	before    uint64 // how many come before the first block
+	blocks    []*[BlockSize]domain.Posting
 }
 
 // First returns the number of the first posting.
@@ -78,6 +84,11 @@ func (p *postings) Fields(c *codec.Coder) {
 	codec.Uint(c, &p.sealed)
 	p.tail.Fields(c)
 	codec.Int(c, &p.latest)
+	if c.Version >= version.Second {
+		codec.Uint(c, &p.recent.Unindexed)
+	} else if c.Reading() {
+		p.recent.Unindexed = p.count
+	}
 }
 
 // PostingsOn returns how many postings the ledger on a disk has made. It reads only the globals.
@@ -109,7 +120,7 @@ func (p *postings) load(dirty *rows.DirtySet) {
 	dirty.Get(postingsKey, p)
 	p.saving, p.saved = p.count, p.count
 	whole := p.count - p.count%BlockSize
-	p.recent = Recent{Count: whole, before: whole}
+	p.recent = Recent{Count: whole, Unindexed: p.recent.Unindexed, before: whole}
 	var newest Page
 	for number := whole / pageSize; number < p.count/pageSize; number++ {
 		newest = append(newest, p.pageOnDisk(number)...)
@@ -118,6 +129,7 @@ func (p *postings) load(dirty *rows.DirtySet) {
 		*p.recent.next() = posting
 	}
 	p.loadOwners()
+	p.loadReferences()
 }
 
 func (p *postings) checkpoint(w rows.Writer) {
@@ -134,6 +146,7 @@ func (p *postings) checkpoint(w rows.Writer) {
 func (p *postings) enter(posting *domain.Posting) (number uint64) {
 	p.count++
 	posting.Number = p.count
+	p.noteReference(posting)
 	p.latest = max(p.latest, posting.At)
 	posting.SetBack = time.Duration(p.latest - posting.At)
 	p.tail = p.recent.lastPage()
@@ -143,6 +156,7 @@ func (p *postings) enter(posting *domain.Posting) (number uint64) {
 	}
 	if p.count%BlockSize == 0 {
 		p.indexBlock()
+		p.indexReferences()
 	}
 	return p.count
 }

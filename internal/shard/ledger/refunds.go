@@ -7,25 +7,7 @@ import (
 )
 
 // An account's shard keeps a total for each sale of which the account has been given something back.
-// A sale that is never refunded has no row. Each new total pays for forgetting two whose time is over.
-
-// refundOrder is a queue of the totals, oldest first, whose items are rows.
-type refundOrder struct {
-	first, next uint64
-	// Invariant (refunds): no sale of this time, or an earlier one, is refunded again, since its total may be forgotten.
-	// The clock alone would not do: a restore can take its milliseconds back.
-	forgotten domain.IDTime
-}
-
-var refundOrderKey = rows.Globals.Key('Q')
-
-func queuedKey(place uint64) []byte { return rows.Refunds.Key(0, place) }
-
-func (o *refundOrder) Fields(c *codec.Coder) {
-	codec.Uint(c, &o.first)
-	codec.Uint(c, &o.next)
-	codec.Uint(c, &o.forgotten)
-}
+// A sale that is never refunded has no row.
 
 // A Purchase is one payer's part in a sale.
 type Purchase struct {
@@ -38,7 +20,7 @@ func (p *Purchase) Fields(c *codec.Coder) {
 	p.Sale.Fields(c)
 }
 
-func (p *Purchase) key() []byte { return p.Sale.AppendKey(rows.Refunds.Key(uint64(p.Account))) }
+func (p *Purchase) key() []byte { return p.Sale.AppendKey(rows.Expiring.Key(uint64(p.Account))) }
 
 // Refunded returns a purchase's total.
 func (l *Ledger) Refunded(p Purchase) *domain.Refunded {
@@ -48,7 +30,7 @@ func (l *Ledger) Refunded(p Purchase) *domain.Refunded {
 }
 
 func (l *Ledger) tooOldToRefund(sale domain.PaymentID) bool {
-	return sale.Time <= l.refunds.forgotten || l.Clock.Millis()-sale.Time.Millis() > domain.RefundWithin.Milliseconds()
+	return sale.Time <= l.expiring.forgotten || l.Clock.Millis()-sale.Time.Millis() > domain.RefundWithin.Milliseconds()
 }
 
 // ReserveRefund sets an amount aside of what a purchase was charged. Any code but OK means that nothing changed.
@@ -64,10 +46,7 @@ func (l *Ledger) ReserveRefund(p Purchase, amount, charged int64) domain.Code {
 	total.Reserved += amount
 	l.dirty.Put(p.key(), &total)
 	if !known {
-		l.forgetOldRefunds()
-		l.dirty.Put(queuedKey(l.refunds.next), &p)
-		l.refunds.next++
-		l.dirty.Put(refundOrderKey, &l.refunds)
+		enqueue(l, refundQueue, &p, l.forgetRefunds)
 	}
 	return domain.OK
 }
@@ -84,19 +63,13 @@ func (l *Ledger) EndRefund(p Purchase, refund domain.Refund, committed bool) {
 	l.dirty.Put(p.key(), total)
 }
 
-func (l *Ledger) forgetOldRefunds() {
-	for range 2 {
-		var oldest Purchase
-		place := queuedKey(l.refunds.first)
-		if !l.dirty.Get(place, &oldest) || !l.tooOldToRefund(oldest.Sale) {
-			return
-		}
-		if l.Refunded(oldest).Reserved != 0 && l.find(oldest.Account) != nil { // one that a split has given away is finished elsewhere
-			return
-		}
-		l.dirty.Delete(oldest.key())
-		l.dirty.Delete(place)
-		l.refunds.first++
-		l.refunds.forgotten = max(l.refunds.forgotten, oldest.Sale.Time)
+// forgetRefunds forgets a total if its time is over, and reports whether it did.
+func (l *Ledger) forgetRefunds(p *Purchase) bool {
+	// What is reserved on an account that a split has given away is finished elsewhere.
+	if !l.tooOldToRefund(p.Sale) || l.Refunded(*p).Reserved != 0 && l.find(p.Account) != nil {
+		return false
 	}
+	l.dirty.Delete(p.key())
+	l.expiring.forgotten = max(l.expiring.forgotten, p.Sale.Time)
+	return true
 }

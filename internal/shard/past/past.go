@@ -26,6 +26,8 @@ type Segments interface {
 	Posting(g *shard.Segment, number uint64) (domain.Posting, error)
 	// Postings visits those that follow a number and are a member's, or anyone's if that is zero, until visit returns false.
 	Postings(g *shard.Segment, owner domain.MemberID, after uint64, visit func(domain.Posting) bool) error
+	// Referenced is Postings for a segment of version 2 or later, but leaves out nearly all that lack a reference.
+	Referenced(g *shard.Segment, owner domain.MemberID, reference string, after uint64, visit func(domain.Posting) bool) error
 	// LastBefore returns the number of an account's last posting that is dated before a time, or zero.
 	LastBefore(g *shard.Segment, account domain.AccountID, t domain.WallTime) (uint64, error)
 }

@@ -66,6 +66,21 @@ func (f *feed) wants(owner domain.MemberID) bool { return f.owner == 0 || f.owne
 func (r *Reader) feed(owner domain.MemberID, request *call.Feed, through uint64, life domain.Generation) (call.Answer, error) {
 	_, after := domain.SplitCursor(request.Cursor)
 	f := &feed{Postings: domain.Postings{Shard: r.Shard, Cursor: max(after, r.Lineage.Birth().Postings)}, owner: owner, limit: request.Limit}
+	var err error
+	if request.Search.Reference == "" {
+		err = r.fill(f, through)
+	} else {
+		err = r.lookUp(&lookUp{feed: f, Search: request.Search}, through)
+	}
+	if err != nil {
+		return nil, err
+	}
+	f.More = f.Cursor < through
+	f.Cursor = domain.CursorAt(life, f.Cursor)
+	return &f.Postings, nil
+}
+
+func (r *Reader) fill(f *feed, through uint64) error {
 	segments, spans := 0, 0
 	for f.Cursor < through && f.room() > 0 && segments < maxSegments && spans < max(minSpans, f.limit) {
 		var err error
@@ -76,16 +91,11 @@ func (r *Reader) feed(owner domain.MemberID, request *call.Feed, through uint64,
 			spans++
 			err = r.feedFromSpan(f, through)
 		}
-		if err != nil {
-			return nil, err
-		}
-		if r.hurried() {
-			break
+		if err != nil || r.hurried() {
+			return err
 		}
 	}
-	f.More = f.Cursor < through
-	f.Cursor = domain.CursorAt(life, f.Cursor)
-	return &f.Postings, nil
+	return nil
 }
 
 func (r *Reader) feedFromSegment(f *feed) error {

@@ -49,7 +49,7 @@ const (
 	Confinements   Table = 'y' // of terminals, and suspensions of members
 	Controls       Table = 'z' // for each account whose controls have been set
 	Spending       Table = '{' // what a day has taken of an account's limit, or of a terminal's on it
-	Refunds        Table = '|' // what an account has been given back of a sale and, under account 0, the order in which that is forgotten
+	Expiring       Table = '|' // an account's totals of refunds and references that are paid once, and under account 0 the order in which they are forgotten
 	Requirements   Table = '}' // the fees and voters that members' payments must have
 )
 

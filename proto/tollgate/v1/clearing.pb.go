@@ -827,6 +827,59 @@ func (x *Refund) GetAmount() int64 {
 	return 0
 }
 
+type GetOrderRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the payment's first credit.
+	Account       uint64 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Reference     string `protobuf:"bytes,2,opt,name=reference,proto3" json:"reference,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOrderRequest) Reset() {
+	*x = GetOrderRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOrderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOrderRequest) ProtoMessage() {}
+
+func (x *GetOrderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOrderRequest.ProtoReflect.Descriptor instead.
+func (*GetOrderRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetOrderRequest) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *GetOrderRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
 type ListHoldsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From the last page; empty for the first.
@@ -839,7 +892,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +904,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[14]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +917,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{14}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListHoldsRequest) GetCursor() string {
@@ -895,7 +948,7 @@ type HoldPage struct {
 
 func (x *HoldPage) Reset() {
 	*x = HoldPage{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +960,7 @@ func (x *HoldPage) String() string {
 func (*HoldPage) ProtoMessage() {}
 
 func (x *HoldPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[15]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +973,7 @@ func (x *HoldPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldPage.ProtoReflect.Descriptor instead.
 func (*HoldPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{15}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HoldPage) GetHolds() []*Payment {
@@ -954,7 +1007,7 @@ type GetRequirementRequest struct {
 
 func (x *GetRequirementRequest) Reset() {
 	*x = GetRequirementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1019,7 @@ func (x *GetRequirementRequest) String() string {
 func (*GetRequirementRequest) ProtoMessage() {}
 
 func (x *GetRequirementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[16]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1032,7 @@ func (x *GetRequirementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequirementRequest.ProtoReflect.Descriptor instead.
 func (*GetRequirementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{16}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetRequirementRequest) GetMember() uint32 {
@@ -1004,7 +1057,7 @@ type SetRequirementRequest struct {
 
 func (x *SetRequirementRequest) Reset() {
 	*x = SetRequirementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1069,7 @@ func (x *SetRequirementRequest) String() string {
 func (*SetRequirementRequest) ProtoMessage() {}
 
 func (x *SetRequirementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[17]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1082,7 @@ func (x *SetRequirementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRequirementRequest.ProtoReflect.Descriptor instead.
 func (*SetRequirementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{17}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetRequirementRequest) GetMember() uint32 {
@@ -1079,7 +1132,7 @@ type Requirement struct {
 
 func (x *Requirement) Reset() {
 	*x = Requirement{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1144,7 @@ func (x *Requirement) String() string {
 func (*Requirement) ProtoMessage() {}
 
 func (x *Requirement) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[18]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1157,7 @@ func (x *Requirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requirement.ProtoReflect.Descriptor instead.
 func (*Requirement) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{18}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Requirement) GetMember() uint32 {
@@ -1163,7 +1216,7 @@ type Fee struct {
 
 func (x *Fee) Reset() {
 	*x = Fee{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1228,7 @@ func (x *Fee) String() string {
 func (*Fee) ProtoMessage() {}
 
 func (x *Fee) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[19]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1241,7 @@ func (x *Fee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fee.ProtoReflect.Descriptor instead.
 func (*Fee) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{19}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Fee) GetCurrency() string {
@@ -1227,7 +1280,7 @@ type GetInvitersRequest struct {
 
 func (x *GetInvitersRequest) Reset() {
 	*x = GetInvitersRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1292,7 @@ func (x *GetInvitersRequest) String() string {
 func (*GetInvitersRequest) ProtoMessage() {}
 
 func (x *GetInvitersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[20]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1305,7 @@ func (x *GetInvitersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInvitersRequest.ProtoReflect.Descriptor instead.
 func (*GetInvitersRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{20}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
 }
 
 type SetInvitersRequest struct {
@@ -1268,7 +1321,7 @@ type SetInvitersRequest struct {
 
 func (x *SetInvitersRequest) Reset() {
 	*x = SetInvitersRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1333,7 @@ func (x *SetInvitersRequest) String() string {
 func (*SetInvitersRequest) ProtoMessage() {}
 
 func (x *SetInvitersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[21]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1346,7 @@ func (x *SetInvitersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetInvitersRequest.ProtoReflect.Descriptor instead.
 func (*SetInvitersRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{21}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetInvitersRequest) GetMembers() []uint32 {
@@ -1326,7 +1379,7 @@ type Inviters struct {
 
 func (x *Inviters) Reset() {
 	*x = Inviters{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1391,7 @@ func (x *Inviters) String() string {
 func (*Inviters) ProtoMessage() {}
 
 func (x *Inviters) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[22]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1404,7 @@ func (x *Inviters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inviters.ProtoReflect.Descriptor instead.
 func (*Inviters) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{22}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Inviters) GetMembers() []uint32 {
@@ -1385,7 +1438,7 @@ type GetConfinementRequest struct {
 
 func (x *GetConfinementRequest) Reset() {
 	*x = GetConfinementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1450,7 @@ func (x *GetConfinementRequest) String() string {
 func (*GetConfinementRequest) ProtoMessage() {}
 
 func (x *GetConfinementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[23]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1463,7 @@ func (x *GetConfinementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfinementRequest.ProtoReflect.Descriptor instead.
 func (*GetConfinementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{23}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetConfinementRequest) GetTerminal() *Terminal {
@@ -1436,7 +1489,7 @@ type SetConfinementRequest struct {
 
 func (x *SetConfinementRequest) Reset() {
 	*x = SetConfinementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1501,7 @@ func (x *SetConfinementRequest) String() string {
 func (*SetConfinementRequest) ProtoMessage() {}
 
 func (x *SetConfinementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[24]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1514,7 @@ func (x *SetConfinementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetConfinementRequest.ProtoReflect.Descriptor instead.
 func (*SetConfinementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{24}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetConfinementRequest) GetTerminal() *Terminal {
@@ -1509,7 +1562,7 @@ type Restrictions struct {
 
 func (x *Restrictions) Reset() {
 	*x = Restrictions{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1574,7 @@ func (x *Restrictions) String() string {
 func (*Restrictions) ProtoMessage() {}
 
 func (x *Restrictions) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[25]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1587,7 @@ func (x *Restrictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restrictions.ProtoReflect.Descriptor instead.
 func (*Restrictions) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{25}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Restrictions) GetSuspended() bool {
@@ -1595,7 +1648,7 @@ type Confinement struct {
 
 func (x *Confinement) Reset() {
 	*x = Confinement{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1660,7 @@ func (x *Confinement) String() string {
 func (*Confinement) ProtoMessage() {}
 
 func (x *Confinement) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[26]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1673,7 @@ func (x *Confinement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confinement.ProtoReflect.Descriptor instead.
 func (*Confinement) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{26}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Confinement) GetTerminal() *Terminal {
@@ -1670,7 +1723,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1735,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[27]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1748,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{27}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetAccountRequest) GetAccount() uint64 {
@@ -1724,7 +1777,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1789,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[28]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1802,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{28}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListAccountsRequest) GetCursor() string {
@@ -1780,7 +1833,7 @@ type AccountPage struct {
 
 func (x *AccountPage) Reset() {
 	*x = AccountPage{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1845,7 @@ func (x *AccountPage) String() string {
 func (*AccountPage) ProtoMessage() {}
 
 func (x *AccountPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[29]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1858,7 @@ func (x *AccountPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPage.ProtoReflect.Descriptor instead.
 func (*AccountPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{29}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AccountPage) GetAccounts() []*Account {
@@ -1843,7 +1896,7 @@ type SetDelegatesRequest struct {
 
 func (x *SetDelegatesRequest) Reset() {
 	*x = SetDelegatesRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1908,7 @@ func (x *SetDelegatesRequest) String() string {
 func (*SetDelegatesRequest) ProtoMessage() {}
 
 func (x *SetDelegatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[30]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1921,7 @@ func (x *SetDelegatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDelegatesRequest.ProtoReflect.Descriptor instead.
 func (*SetDelegatesRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{30}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetDelegatesRequest) GetAccount() uint64 {
@@ -1906,7 +1959,7 @@ type SetGuardRequest struct {
 
 func (x *SetGuardRequest) Reset() {
 	*x = SetGuardRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +1971,7 @@ func (x *SetGuardRequest) String() string {
 func (*SetGuardRequest) ProtoMessage() {}
 
 func (x *SetGuardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[31]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +1984,7 @@ func (x *SetGuardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGuardRequest.ProtoReflect.Descriptor instead.
 func (*SetGuardRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{31}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetGuardRequest) GetAccount() uint64 {
@@ -1968,7 +2021,7 @@ type SetDailyLimitRequest struct {
 
 func (x *SetDailyLimitRequest) Reset() {
 	*x = SetDailyLimitRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2033,7 @@ func (x *SetDailyLimitRequest) String() string {
 func (*SetDailyLimitRequest) ProtoMessage() {}
 
 func (x *SetDailyLimitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[32]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2046,7 @@ func (x *SetDailyLimitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDailyLimitRequest.ProtoReflect.Descriptor instead.
 func (*SetDailyLimitRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{32}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetDailyLimitRequest) GetAccount() uint64 {
@@ -2035,7 +2088,7 @@ type SetControlsRequest struct {
 
 func (x *SetControlsRequest) Reset() {
 	*x = SetControlsRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2100,7 @@ func (x *SetControlsRequest) String() string {
 func (*SetControlsRequest) ProtoMessage() {}
 
 func (x *SetControlsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2113,7 @@ func (x *SetControlsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetControlsRequest.ProtoReflect.Descriptor instead.
 func (*SetControlsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetControlsRequest) GetAccount() uint64 {
@@ -2119,7 +2172,7 @@ type StatementRequest struct {
 
 func (x *StatementRequest) Reset() {
 	*x = StatementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2184,7 @@ func (x *StatementRequest) String() string {
 func (*StatementRequest) ProtoMessage() {}
 
 func (x *StatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2197,7 @@ func (x *StatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRequest.ProtoReflect.Descriptor instead.
 func (*StatementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StatementRequest) GetAccount() uint64 {
@@ -2197,14 +2250,19 @@ type FeedRequest struct {
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Follows the feed. If there is nothing to read, the answer waits until there is, or for about a second.
 	// It is then an empty page. Ask again at once with each page's cursor, whatever its more says.
-	Wait          bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
+	// Unless empty, only the postings with exactly this reference are given, from an index. Send the same with every page.
+	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
+	// With a reference, a range of dates as in StatementRequest. It spares the look-up all history that is outside it.
+	FromUs        int64 `protobuf:"varint,5,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`
+	UntilUs       int64 `protobuf:"varint,6,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2274,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2287,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{35}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FeedRequest) GetCursor() string {
@@ -2253,6 +2311,27 @@ func (x *FeedRequest) GetWait() bool {
 	return false
 }
 
+func (x *FeedRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *FeedRequest) GetFromUs() int64 {
+	if x != nil {
+		return x.FromUs
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetUntilUs() int64 {
+	if x != nil {
+		return x.UntilUs
+	}
+	return 0
+}
+
 type PostingPage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Postings []*Posting             `protobuf:"bytes,1,rep,name=postings,proto3" json:"postings,omitempty"`
@@ -2265,7 +2344,7 @@ type PostingPage struct {
 
 func (x *PostingPage) Reset() {
 	*x = PostingPage{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2356,7 @@ func (x *PostingPage) String() string {
 func (*PostingPage) ProtoMessage() {}
 
 func (x *PostingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2369,7 @@ func (x *PostingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostingPage.ProtoReflect.Descriptor instead.
 func (*PostingPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{36}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PostingPage) GetPostings() []*Posting {
@@ -2328,7 +2407,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2419,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2432,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{37}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetSettlementRequest) GetPeriod() uint32 {
@@ -2392,15 +2471,17 @@ type Settlement struct {
 	// any with this number or a higher one that had been settled in the time that was lost.
 	Restored bool `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"`
 	// The period of the payments that commit now, and the last whose figures can be read.
-	OpenPeriod    uint32 `protobuf:"varint,7,opt,name=open_period,json=openPeriod,proto3" json:"open_period,omitempty"`
-	LastSettled   uint32 `protobuf:"varint,8,opt,name=last_settled,json=lastSettled,proto3" json:"last_settled,omitempty"`
+	OpenPeriod  uint32 `protobuf:"varint,7,opt,name=open_period,json=openPeriod,proto3" json:"open_period,omitempty"`
+	LastSettled uint32 `protobuf:"varint,8,opt,name=last_settled,json=lastSettled,proto3" json:"last_settled,omitempty"`
+	// With this cursor, Feed gives every posting of this period and of later ones, and a few of earlier ones.
+	SinceCursor   string `protobuf:"bytes,9,opt,name=since_cursor,json=sinceCursor,proto3" json:"since_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2493,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2506,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{38}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Settlement) GetPeriod() uint32 {
@@ -2484,6 +2565,13 @@ func (x *Settlement) GetLastSettled() uint32 {
 	return 0
 }
 
+func (x *Settlement) GetSinceCursor() string {
+	if x != nil {
+		return x.SinceCursor
+	}
+	return ""
+}
+
 // A Position is what the accounts that a member owns gained by a period's payments.
 type Position struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2497,7 +2585,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2597,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2610,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{39}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Position) GetMember() uint32 {
@@ -2568,7 +2656,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2668,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2681,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{40}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AcquireRequest) GetResource() *Resource {
@@ -2646,7 +2734,7 @@ type AwaitRequest struct {
 
 func (x *AwaitRequest) Reset() {
 	*x = AwaitRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2746,7 @@ func (x *AwaitRequest) String() string {
 func (*AwaitRequest) ProtoMessage() {}
 
 func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2759,7 @@ func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{41}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AwaitRequest) GetResource() *Resource {
@@ -2715,7 +2803,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2815,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2828,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{42}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Standing) GetLease() *Lease {
@@ -2768,7 +2856,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2868,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2881,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{43}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RenewRequest) GetResource() *Resource {
@@ -2833,7 +2921,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +2933,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +2946,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{44}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReleaseRequest) GetResource() *Resource {
@@ -2899,7 +2987,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +2999,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3012,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{45}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Released) GetEnded() bool {
@@ -2943,7 +3031,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3043,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3056,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{46}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *InspectRequest) GetResource() *Resource {
@@ -2993,7 +3081,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3093,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3106,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{47}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WatchRequest) GetResource() *Resource {
@@ -3076,7 +3164,7 @@ type ResourceState struct {
 
 func (x *ResourceState) Reset() {
 	*x = ResourceState{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3176,7 @@ func (x *ResourceState) String() string {
 func (*ResourceState) ProtoMessage() {}
 
 func (x *ResourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3189,7 @@ func (x *ResourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceState.ProtoReflect.Descriptor instead.
 func (*ResourceState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{48}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ResourceState) GetResource() *Resource {
@@ -3207,7 +3295,7 @@ type DeclarePoolRequest struct {
 
 func (x *DeclarePoolRequest) Reset() {
 	*x = DeclarePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3307,7 @@ func (x *DeclarePoolRequest) String() string {
 func (*DeclarePoolRequest) ProtoMessage() {}
 
 func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3320,7 @@ func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeclarePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{49}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DeclarePoolRequest) GetResource() *Resource {
@@ -3281,7 +3369,7 @@ type DeletePoolRequest struct {
 
 func (x *DeletePoolRequest) Reset() {
 	*x = DeletePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[50]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3381,7 @@ func (x *DeletePoolRequest) String() string {
 func (*DeletePoolRequest) ProtoMessage() {}
 
 func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[50]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3394,7 @@ func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeletePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{50}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DeletePoolRequest) GetResource() *Resource {
@@ -3342,7 +3430,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[51]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3442,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[51]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3455,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{51}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *PutRequest) GetResource() *Resource {
@@ -3423,7 +3511,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[52]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3523,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[52]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3536,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{52}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetRequest) GetResource() *Resource {
@@ -3481,7 +3569,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[53]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3581,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[53]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3594,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{53}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Value) GetVersion() uint64 {
@@ -3549,7 +3637,7 @@ type CheckTokenRequest struct {
 
 func (x *CheckTokenRequest) Reset() {
 	*x = CheckTokenRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[54]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3561,7 +3649,7 @@ func (x *CheckTokenRequest) String() string {
 func (*CheckTokenRequest) ProtoMessage() {}
 
 func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[54]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3574,7 +3662,7 @@ func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTokenRequest.ProtoReflect.Descriptor instead.
 func (*CheckTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{54}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CheckTokenRequest) GetResource() *Resource {
@@ -3610,7 +3698,7 @@ type ClientBatch struct {
 
 func (x *ClientBatch) Reset() {
 	*x = ClientBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[55]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3710,7 @@ func (x *ClientBatch) String() string {
 func (*ClientBatch) ProtoMessage() {}
 
 func (x *ClientBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[55]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +3723,7 @@ func (x *ClientBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientBatch.ProtoReflect.Descriptor instead.
 func (*ClientBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{55}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ClientBatch) GetHello() *Hello {
@@ -3677,7 +3765,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[56]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3689,7 +3777,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[56]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3702,7 +3790,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{56}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Hello) GetListen() bool {
@@ -3786,6 +3874,7 @@ type Request struct {
 	//	*Request_GetRequirement
 	//	*Request_SetRequirement
 	//	*Request_ListHolds
+	//	*Request_GetOrder
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3793,7 +3882,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[57]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3805,7 +3894,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[57]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +3907,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{57}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -4132,6 +4221,15 @@ func (x *Request) GetListHolds() *ListHoldsRequest {
 	return nil
 }
 
+func (x *Request) GetGetOrder() *GetOrderRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetOrder); ok {
+			return x.GetOrder
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -4268,6 +4366,10 @@ type Request_ListHolds struct {
 	ListHolds *ListHoldsRequest `protobuf:"bytes,38,opt,name=list_holds,json=listHolds,proto3,oneof"`
 }
 
+type Request_GetOrder struct {
+	GetOrder *GetOrderRequest `protobuf:"bytes,39,opt,name=get_order,json=getOrder,proto3,oneof"`
+}
+
 func (*Request_Pay) isRequest_Body() {}
 
 func (*Request_Vote) isRequest_Body() {}
@@ -4334,6 +4436,8 @@ func (*Request_SetRequirement) isRequest_Body() {}
 
 func (*Request_ListHolds) isRequest_Body() {}
 
+func (*Request_GetOrder) isRequest_Body() {}
+
 type ServerBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the first batch. Another follows when a server has come, gone, moved or been
@@ -4384,7 +4488,7 @@ type ServerBatch struct {
 
 func (x *ServerBatch) Reset() {
 	*x = ServerBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[58]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4396,7 +4500,7 @@ func (x *ServerBatch) String() string {
 func (*ServerBatch) ProtoMessage() {}
 
 func (x *ServerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[58]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4409,7 +4513,7 @@ func (x *ServerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerBatch.ProtoReflect.Descriptor instead.
 func (*ServerBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{58}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ServerBatch) GetWelcome() *Welcome {
@@ -4525,7 +4629,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[59]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4537,7 +4641,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[59]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4550,7 +4654,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{59}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Reach) GetMissing() []uint32 {
@@ -4597,7 +4701,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[60]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4609,7 +4713,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[60]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4622,7 +4726,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{60}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Welcome) GetYou() *Terminal {
@@ -4688,7 +4792,7 @@ type Withdrawals struct {
 
 func (x *Withdrawals) Reset() {
 	*x = Withdrawals{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[61]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4700,7 +4804,7 @@ func (x *Withdrawals) String() string {
 func (*Withdrawals) ProtoMessage() {}
 
 func (x *Withdrawals) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[61]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4713,7 +4817,7 @@ func (x *Withdrawals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawals.ProtoReflect.Descriptor instead.
 func (*Withdrawals) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{61}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Withdrawals) GetText() []byte {
@@ -4763,7 +4867,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[62]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4775,7 +4879,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[62]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4788,7 +4892,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{62}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -5090,7 +5194,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[63]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5102,7 +5206,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[63]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5115,7 +5219,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{63}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Invitation) GetId() *PaymentId {
@@ -5218,7 +5322,10 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x06latest\x18\x06 \x03(\v2\x13.tollgate.v1.RefundR\x06latest\"H\n" +
 	"\x06Refund\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x12R\x06amount\"B\n" +
+	"\x06amount\x18\x02 \x01(\x12R\x06amount\"I\n" +
+	"\x0fGetOrderRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1c\n" +
+	"\treference\x18\x02 \x01(\tR\treference\"B\n" +
 	"\x10ListHoldsRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\"b\n" +
@@ -5307,11 +5414,14 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x17\n" +
 	"\afrom_us\x18\x04 \x01(\x03R\x06fromUs\x12\x19\n" +
 	"\buntil_us\x18\x05 \x01(\x03R\auntilUs\x12\x1c\n" +
-	"\treference\x18\x06 \x01(\tR\treference\"O\n" +
+	"\treference\x18\x06 \x01(\tR\treference\"\xa1\x01\n" +
 	"\vFeedRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04wait\x18\x03 \x01(\bR\x04wait\"k\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x1c\n" +
+	"\treference\x18\x04 \x01(\tR\treference\x12\x17\n" +
+	"\afrom_us\x18\x05 \x01(\x03R\x06fromUs\x12\x19\n" +
+	"\buntil_us\x18\x06 \x01(\x03R\auntilUs\"k\n" +
 	"\vPostingPage\x120\n" +
 	"\bpostings\x18\x01 \x03(\v2\x14.tollgate.v1.PostingR\bpostings\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
@@ -5320,7 +5430,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x06period\x18\x01 \x01(\rR\x06period\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x1f\n" +
 	"\vfrom_member\x18\x03 \x01(\rR\n" +
-	"fromMember\"\x9d\x02\n" +
+	"fromMember\"\xc0\x02\n" +
 	"\n" +
 	"Settlement\x12\x16\n" +
 	"\x06period\x18\x01 \x01(\rR\x06period\x12 \n" +
@@ -5334,7 +5444,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\brestored\x18\x06 \x01(\bR\brestored\x12\x1f\n" +
 	"\vopen_period\x18\a \x01(\rR\n" +
 	"openPeriod\x12!\n" +
-	"\flast_settled\x18\b \x01(\rR\vlastSettled\"P\n" +
+	"\flast_settled\x18\b \x01(\rR\vlastSettled\x12!\n" +
+	"\fsince_cursor\x18\t \x01(\tR\vsinceCursor\"P\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x10\n" +
@@ -5432,7 +5543,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\n" +
 	"for_member\x18\x05 \x01(\bR\tforMember\x12\x1a\n" +
 	"\bpreviews\x182 \x01(\bR\bpreviewsB\x14\n" +
-	"\x12_known_withdrawals\"\xc4\x10\n" +
+	"\x12_known_withdrawals\"\x81\x11\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x03pay\x18\x02 \x01(\v2\x17.tollgate.v1.PayRequestH\x00R\x03pay\x12.\n" +
@@ -5474,7 +5585,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x0fget_requirement\x18$ \x01(\v2\".tollgate.v1.GetRequirementRequestH\x00R\x0egetRequirement\x12M\n" +
 	"\x0fset_requirement\x18% \x01(\v2\".tollgate.v1.SetRequirementRequestH\x00R\x0esetRequirement\x12>\n" +
 	"\n" +
-	"list_holds\x18& \x01(\v2\x1d.tollgate.v1.ListHoldsRequestH\x00R\tlistHoldsB\x06\n" +
+	"list_holds\x18& \x01(\v2\x1d.tollgate.v1.ListHoldsRequestH\x00R\tlistHolds\x12;\n" +
+	"\tget_order\x18' \x01(\v2\x1c.tollgate.v1.GetOrderRequestH\x00R\bgetOrderB\x06\n" +
 	"\x04body\"\x8d\x04\n" +
 	"\vServerBatch\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.tollgate.v1.WelcomeR\awelcome\x123\n" +
@@ -5541,7 +5653,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\x12\x13\n" +
 	"\x05as_of\x18\x05 \x01(\x04R\x04asOf\x12\x1d\n" +
 	"\n" +
-	"for_member\x18\x06 \x01(\bR\tforMember2\xe9\x12\n" +
+	"for_member\x18\x06 \x01(\bR\tforMember2\xa9\x13\n" +
 	"\bClearing\x12A\n" +
 	"\aConnect\x12\x18.tollgate.v1.ClientBatch\x1a\x18.tollgate.v1.ServerBatch(\x010\x01\x12:\n" +
 	"\x05NewId\x12\x19.tollgate.v1.NewIdRequest\x1a\x16.tollgate.v1.PaymentId\x124\n" +
@@ -5553,7 +5665,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\n" +
 	"GetReceipt\x12\x1e.tollgate.v1.GetReceiptRequest\x1a\x14.tollgate.v1.Receipt\x12B\n" +
 	"\n" +
-	"GetRefunds\x12\x1e.tollgate.v1.GetRefundsRequest\x1a\x14.tollgate.v1.Refunds\x12A\n" +
+	"GetRefunds\x12\x1e.tollgate.v1.GetRefundsRequest\x1a\x14.tollgate.v1.Refunds\x12>\n" +
+	"\bGetOrder\x12\x1c.tollgate.v1.GetOrderRequest\x1a\x14.tollgate.v1.Payment\x12A\n" +
 	"\tListHolds\x12\x1d.tollgate.v1.ListHoldsRequest\x1a\x15.tollgate.v1.HoldPage\x12E\n" +
 	"\vGetInviters\x12\x1f.tollgate.v1.GetInvitersRequest\x1a\x15.tollgate.v1.Inviters\x12E\n" +
 	"\vSetInviters\x12\x1f.tollgate.v1.SetInvitersRequest\x1a\x15.tollgate.v1.Inviters\x12N\n" +
@@ -5597,7 +5710,7 @@ func file_tollgate_v1_clearing_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_clearing_proto_rawDescData
 }
 
-var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*NewIdRequest)(nil),          // 0: tollgate.v1.NewIdRequest
 	(*PayRequest)(nil),            // 1: tollgate.v1.PayRequest
@@ -5613,250 +5726,254 @@ var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*Refunds)(nil),               // 11: tollgate.v1.Refunds
 	(*RefundTotal)(nil),           // 12: tollgate.v1.RefundTotal
 	(*Refund)(nil),                // 13: tollgate.v1.Refund
-	(*ListHoldsRequest)(nil),      // 14: tollgate.v1.ListHoldsRequest
-	(*HoldPage)(nil),              // 15: tollgate.v1.HoldPage
-	(*GetRequirementRequest)(nil), // 16: tollgate.v1.GetRequirementRequest
-	(*SetRequirementRequest)(nil), // 17: tollgate.v1.SetRequirementRequest
-	(*Requirement)(nil),           // 18: tollgate.v1.Requirement
-	(*Fee)(nil),                   // 19: tollgate.v1.Fee
-	(*GetInvitersRequest)(nil),    // 20: tollgate.v1.GetInvitersRequest
-	(*SetInvitersRequest)(nil),    // 21: tollgate.v1.SetInvitersRequest
-	(*Inviters)(nil),              // 22: tollgate.v1.Inviters
-	(*GetConfinementRequest)(nil), // 23: tollgate.v1.GetConfinementRequest
-	(*SetConfinementRequest)(nil), // 24: tollgate.v1.SetConfinementRequest
-	(*Restrictions)(nil),          // 25: tollgate.v1.Restrictions
-	(*Confinement)(nil),           // 26: tollgate.v1.Confinement
-	(*GetAccountRequest)(nil),     // 27: tollgate.v1.GetAccountRequest
-	(*ListAccountsRequest)(nil),   // 28: tollgate.v1.ListAccountsRequest
-	(*AccountPage)(nil),           // 29: tollgate.v1.AccountPage
-	(*SetDelegatesRequest)(nil),   // 30: tollgate.v1.SetDelegatesRequest
-	(*SetGuardRequest)(nil),       // 31: tollgate.v1.SetGuardRequest
-	(*SetDailyLimitRequest)(nil),  // 32: tollgate.v1.SetDailyLimitRequest
-	(*SetControlsRequest)(nil),    // 33: tollgate.v1.SetControlsRequest
-	(*StatementRequest)(nil),      // 34: tollgate.v1.StatementRequest
-	(*FeedRequest)(nil),           // 35: tollgate.v1.FeedRequest
-	(*PostingPage)(nil),           // 36: tollgate.v1.PostingPage
-	(*GetSettlementRequest)(nil),  // 37: tollgate.v1.GetSettlementRequest
-	(*Settlement)(nil),            // 38: tollgate.v1.Settlement
-	(*Position)(nil),              // 39: tollgate.v1.Position
-	(*AcquireRequest)(nil),        // 40: tollgate.v1.AcquireRequest
-	(*AwaitRequest)(nil),          // 41: tollgate.v1.AwaitRequest
-	(*Standing)(nil),              // 42: tollgate.v1.Standing
-	(*RenewRequest)(nil),          // 43: tollgate.v1.RenewRequest
-	(*ReleaseRequest)(nil),        // 44: tollgate.v1.ReleaseRequest
-	(*Released)(nil),              // 45: tollgate.v1.Released
-	(*InspectRequest)(nil),        // 46: tollgate.v1.InspectRequest
-	(*WatchRequest)(nil),          // 47: tollgate.v1.WatchRequest
-	(*ResourceState)(nil),         // 48: tollgate.v1.ResourceState
-	(*DeclarePoolRequest)(nil),    // 49: tollgate.v1.DeclarePoolRequest
-	(*DeletePoolRequest)(nil),     // 50: tollgate.v1.DeletePoolRequest
-	(*PutRequest)(nil),            // 51: tollgate.v1.PutRequest
-	(*GetRequest)(nil),            // 52: tollgate.v1.GetRequest
-	(*Value)(nil),                 // 53: tollgate.v1.Value
-	(*CheckTokenRequest)(nil),     // 54: tollgate.v1.CheckTokenRequest
-	(*ClientBatch)(nil),           // 55: tollgate.v1.ClientBatch
-	(*Hello)(nil),                 // 56: tollgate.v1.Hello
-	(*Request)(nil),               // 57: tollgate.v1.Request
-	(*ServerBatch)(nil),           // 58: tollgate.v1.ServerBatch
-	(*Reach)(nil),                 // 59: tollgate.v1.Reach
-	(*Welcome)(nil),               // 60: tollgate.v1.Welcome
-	(*Withdrawals)(nil),           // 61: tollgate.v1.Withdrawals
-	(*Response)(nil),              // 62: tollgate.v1.Response
-	(*Invitation)(nil),            // 63: tollgate.v1.Invitation
-	(*PaymentId)(nil),             // 64: tollgate.v1.PaymentId
-	(*Terms)(nil),                 // 65: tollgate.v1.Terms
-	(*Payment)(nil),               // 66: tollgate.v1.Payment
-	(*Leg)(nil),                   // 67: tollgate.v1.Leg
-	(*Terminal)(nil),              // 68: tollgate.v1.Terminal
-	(*Account)(nil),               // 69: tollgate.v1.Account
-	(*Posting)(nil),               // 70: tollgate.v1.Posting
-	(*Resource)(nil),              // 71: tollgate.v1.Resource
-	(*Lease)(nil),                 // 72: tollgate.v1.Lease
-	(*Problem)(nil),               // 73: tollgate.v1.Problem
+	(*GetOrderRequest)(nil),       // 14: tollgate.v1.GetOrderRequest
+	(*ListHoldsRequest)(nil),      // 15: tollgate.v1.ListHoldsRequest
+	(*HoldPage)(nil),              // 16: tollgate.v1.HoldPage
+	(*GetRequirementRequest)(nil), // 17: tollgate.v1.GetRequirementRequest
+	(*SetRequirementRequest)(nil), // 18: tollgate.v1.SetRequirementRequest
+	(*Requirement)(nil),           // 19: tollgate.v1.Requirement
+	(*Fee)(nil),                   // 20: tollgate.v1.Fee
+	(*GetInvitersRequest)(nil),    // 21: tollgate.v1.GetInvitersRequest
+	(*SetInvitersRequest)(nil),    // 22: tollgate.v1.SetInvitersRequest
+	(*Inviters)(nil),              // 23: tollgate.v1.Inviters
+	(*GetConfinementRequest)(nil), // 24: tollgate.v1.GetConfinementRequest
+	(*SetConfinementRequest)(nil), // 25: tollgate.v1.SetConfinementRequest
+	(*Restrictions)(nil),          // 26: tollgate.v1.Restrictions
+	(*Confinement)(nil),           // 27: tollgate.v1.Confinement
+	(*GetAccountRequest)(nil),     // 28: tollgate.v1.GetAccountRequest
+	(*ListAccountsRequest)(nil),   // 29: tollgate.v1.ListAccountsRequest
+	(*AccountPage)(nil),           // 30: tollgate.v1.AccountPage
+	(*SetDelegatesRequest)(nil),   // 31: tollgate.v1.SetDelegatesRequest
+	(*SetGuardRequest)(nil),       // 32: tollgate.v1.SetGuardRequest
+	(*SetDailyLimitRequest)(nil),  // 33: tollgate.v1.SetDailyLimitRequest
+	(*SetControlsRequest)(nil),    // 34: tollgate.v1.SetControlsRequest
+	(*StatementRequest)(nil),      // 35: tollgate.v1.StatementRequest
+	(*FeedRequest)(nil),           // 36: tollgate.v1.FeedRequest
+	(*PostingPage)(nil),           // 37: tollgate.v1.PostingPage
+	(*GetSettlementRequest)(nil),  // 38: tollgate.v1.GetSettlementRequest
+	(*Settlement)(nil),            // 39: tollgate.v1.Settlement
+	(*Position)(nil),              // 40: tollgate.v1.Position
+	(*AcquireRequest)(nil),        // 41: tollgate.v1.AcquireRequest
+	(*AwaitRequest)(nil),          // 42: tollgate.v1.AwaitRequest
+	(*Standing)(nil),              // 43: tollgate.v1.Standing
+	(*RenewRequest)(nil),          // 44: tollgate.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 45: tollgate.v1.ReleaseRequest
+	(*Released)(nil),              // 46: tollgate.v1.Released
+	(*InspectRequest)(nil),        // 47: tollgate.v1.InspectRequest
+	(*WatchRequest)(nil),          // 48: tollgate.v1.WatchRequest
+	(*ResourceState)(nil),         // 49: tollgate.v1.ResourceState
+	(*DeclarePoolRequest)(nil),    // 50: tollgate.v1.DeclarePoolRequest
+	(*DeletePoolRequest)(nil),     // 51: tollgate.v1.DeletePoolRequest
+	(*PutRequest)(nil),            // 52: tollgate.v1.PutRequest
+	(*GetRequest)(nil),            // 53: tollgate.v1.GetRequest
+	(*Value)(nil),                 // 54: tollgate.v1.Value
+	(*CheckTokenRequest)(nil),     // 55: tollgate.v1.CheckTokenRequest
+	(*ClientBatch)(nil),           // 56: tollgate.v1.ClientBatch
+	(*Hello)(nil),                 // 57: tollgate.v1.Hello
+	(*Request)(nil),               // 58: tollgate.v1.Request
+	(*ServerBatch)(nil),           // 59: tollgate.v1.ServerBatch
+	(*Reach)(nil),                 // 60: tollgate.v1.Reach
+	(*Welcome)(nil),               // 61: tollgate.v1.Welcome
+	(*Withdrawals)(nil),           // 62: tollgate.v1.Withdrawals
+	(*Response)(nil),              // 63: tollgate.v1.Response
+	(*Invitation)(nil),            // 64: tollgate.v1.Invitation
+	(*PaymentId)(nil),             // 65: tollgate.v1.PaymentId
+	(*Terms)(nil),                 // 66: tollgate.v1.Terms
+	(*Payment)(nil),               // 67: tollgate.v1.Payment
+	(*Leg)(nil),                   // 68: tollgate.v1.Leg
+	(*Terminal)(nil),              // 69: tollgate.v1.Terminal
+	(*Account)(nil),               // 70: tollgate.v1.Account
+	(*Posting)(nil),               // 71: tollgate.v1.Posting
+	(*Resource)(nil),              // 72: tollgate.v1.Resource
+	(*Lease)(nil),                 // 73: tollgate.v1.Lease
+	(*Problem)(nil),               // 74: tollgate.v1.Problem
 }
 var file_tollgate_v1_clearing_proto_depIdxs = []int32{
-	64,  // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
-	65,  // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
-	63,  // 2: tollgate.v1.Mail.invitations:type_name -> tollgate.v1.Invitation
-	66,  // 3: tollgate.v1.Mail.outcomes:type_name -> tollgate.v1.Payment
-	64,  // 4: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
-	64,  // 5: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
-	64,  // 6: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
-	64,  // 7: tollgate.v1.GetReceiptRequest.id:type_name -> tollgate.v1.PaymentId
-	66,  // 8: tollgate.v1.ReceiptStatement.payment:type_name -> tollgate.v1.Payment
-	67,  // 9: tollgate.v1.ReceiptStatement.posted:type_name -> tollgate.v1.Leg
-	64,  // 10: tollgate.v1.GetRefundsRequest.id:type_name -> tollgate.v1.PaymentId
+	65,  // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
+	66,  // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
+	64,  // 2: tollgate.v1.Mail.invitations:type_name -> tollgate.v1.Invitation
+	67,  // 3: tollgate.v1.Mail.outcomes:type_name -> tollgate.v1.Payment
+	65,  // 4: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
+	65,  // 5: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
+	65,  // 6: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
+	65,  // 7: tollgate.v1.GetReceiptRequest.id:type_name -> tollgate.v1.PaymentId
+	67,  // 8: tollgate.v1.ReceiptStatement.payment:type_name -> tollgate.v1.Payment
+	68,  // 9: tollgate.v1.ReceiptStatement.posted:type_name -> tollgate.v1.Leg
+	65,  // 10: tollgate.v1.GetRefundsRequest.id:type_name -> tollgate.v1.PaymentId
 	12,  // 11: tollgate.v1.Refunds.totals:type_name -> tollgate.v1.RefundTotal
 	13,  // 12: tollgate.v1.RefundTotal.latest:type_name -> tollgate.v1.Refund
-	64,  // 13: tollgate.v1.Refund.id:type_name -> tollgate.v1.PaymentId
-	66,  // 14: tollgate.v1.HoldPage.holds:type_name -> tollgate.v1.Payment
-	68,  // 15: tollgate.v1.SetRequirementRequest.voter:type_name -> tollgate.v1.Terminal
-	19,  // 16: tollgate.v1.SetRequirementRequest.fees:type_name -> tollgate.v1.Fee
-	68,  // 17: tollgate.v1.Requirement.voter:type_name -> tollgate.v1.Terminal
-	19,  // 18: tollgate.v1.Requirement.fees:type_name -> tollgate.v1.Fee
-	68,  // 19: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
-	68,  // 20: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
-	25,  // 21: tollgate.v1.SetConfinementRequest.restrictions:type_name -> tollgate.v1.Restrictions
-	68,  // 22: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
-	25,  // 23: tollgate.v1.Confinement.restrictions:type_name -> tollgate.v1.Restrictions
-	69,  // 24: tollgate.v1.AccountPage.accounts:type_name -> tollgate.v1.Account
-	70,  // 25: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
-	39,  // 26: tollgate.v1.Settlement.positions:type_name -> tollgate.v1.Position
-	71,  // 27: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
-	71,  // 28: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
-	72,  // 29: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
-	71,  // 30: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
-	71,  // 31: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
-	71,  // 32: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
-	71,  // 33: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
-	71,  // 34: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
-	72,  // 35: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
-	68,  // 36: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
-	71,  // 37: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
-	71,  // 38: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
-	71,  // 39: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
-	71,  // 40: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
-	71,  // 41: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
-	68,  // 42: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
-	56,  // 43: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
-	57,  // 44: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
+	65,  // 13: tollgate.v1.Refund.id:type_name -> tollgate.v1.PaymentId
+	67,  // 14: tollgate.v1.HoldPage.holds:type_name -> tollgate.v1.Payment
+	69,  // 15: tollgate.v1.SetRequirementRequest.voter:type_name -> tollgate.v1.Terminal
+	20,  // 16: tollgate.v1.SetRequirementRequest.fees:type_name -> tollgate.v1.Fee
+	69,  // 17: tollgate.v1.Requirement.voter:type_name -> tollgate.v1.Terminal
+	20,  // 18: tollgate.v1.Requirement.fees:type_name -> tollgate.v1.Fee
+	69,  // 19: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	69,  // 20: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	26,  // 21: tollgate.v1.SetConfinementRequest.restrictions:type_name -> tollgate.v1.Restrictions
+	69,  // 22: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
+	26,  // 23: tollgate.v1.Confinement.restrictions:type_name -> tollgate.v1.Restrictions
+	70,  // 24: tollgate.v1.AccountPage.accounts:type_name -> tollgate.v1.Account
+	71,  // 25: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
+	40,  // 26: tollgate.v1.Settlement.positions:type_name -> tollgate.v1.Position
+	72,  // 27: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
+	72,  // 28: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
+	73,  // 29: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
+	72,  // 30: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
+	72,  // 31: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
+	72,  // 32: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
+	72,  // 33: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
+	72,  // 34: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
+	73,  // 35: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
+	69,  // 36: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
+	72,  // 37: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
+	72,  // 38: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
+	72,  // 39: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
+	72,  // 40: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
+	72,  // 41: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
+	69,  // 42: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
+	57,  // 43: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
+	58,  // 44: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
 	1,   // 45: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
 	4,   // 46: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
 	5,   // 47: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
 	6,   // 48: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
-	27,  // 49: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
-	30,  // 50: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
-	34,  // 51: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
-	35,  // 52: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
-	40,  // 53: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
-	41,  // 54: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
-	43,  // 55: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
-	44,  // 56: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
-	46,  // 57: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
-	49,  // 58: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
-	51,  // 59: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
-	52,  // 60: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
-	54,  // 61: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
-	20,  // 62: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
-	21,  // 63: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
-	28,  // 64: tollgate.v1.Request.list_accounts:type_name -> tollgate.v1.ListAccountsRequest
-	37,  // 65: tollgate.v1.Request.get_settlement:type_name -> tollgate.v1.GetSettlementRequest
+	28,  // 49: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
+	31,  // 50: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
+	35,  // 51: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
+	36,  // 52: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
+	41,  // 53: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
+	42,  // 54: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
+	44,  // 55: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
+	45,  // 56: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
+	47,  // 57: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
+	50,  // 58: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
+	52,  // 59: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
+	53,  // 60: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
+	55,  // 61: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
+	21,  // 62: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
+	22,  // 63: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
+	29,  // 64: tollgate.v1.Request.list_accounts:type_name -> tollgate.v1.ListAccountsRequest
+	38,  // 65: tollgate.v1.Request.get_settlement:type_name -> tollgate.v1.GetSettlementRequest
 	7,   // 66: tollgate.v1.Request.get_receipt:type_name -> tollgate.v1.GetReceiptRequest
-	47,  // 67: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
-	50,  // 68: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
-	33,  // 69: tollgate.v1.Request.set_controls:type_name -> tollgate.v1.SetControlsRequest
-	23,  // 70: tollgate.v1.Request.get_confinement:type_name -> tollgate.v1.GetConfinementRequest
-	24,  // 71: tollgate.v1.Request.set_confinement:type_name -> tollgate.v1.SetConfinementRequest
-	31,  // 72: tollgate.v1.Request.set_guard:type_name -> tollgate.v1.SetGuardRequest
+	48,  // 67: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
+	51,  // 68: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
+	34,  // 69: tollgate.v1.Request.set_controls:type_name -> tollgate.v1.SetControlsRequest
+	24,  // 70: tollgate.v1.Request.get_confinement:type_name -> tollgate.v1.GetConfinementRequest
+	25,  // 71: tollgate.v1.Request.set_confinement:type_name -> tollgate.v1.SetConfinementRequest
+	32,  // 72: tollgate.v1.Request.set_guard:type_name -> tollgate.v1.SetGuardRequest
 	10,  // 73: tollgate.v1.Request.get_refunds:type_name -> tollgate.v1.GetRefundsRequest
-	32,  // 74: tollgate.v1.Request.set_daily_limit:type_name -> tollgate.v1.SetDailyLimitRequest
-	16,  // 75: tollgate.v1.Request.get_requirement:type_name -> tollgate.v1.GetRequirementRequest
-	17,  // 76: tollgate.v1.Request.set_requirement:type_name -> tollgate.v1.SetRequirementRequest
-	14,  // 77: tollgate.v1.Request.list_holds:type_name -> tollgate.v1.ListHoldsRequest
-	60,  // 78: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
-	62,  // 79: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
-	63,  // 80: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
-	66,  // 81: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
-	59,  // 82: tollgate.v1.ServerBatch.reach:type_name -> tollgate.v1.Reach
-	63,  // 83: tollgate.v1.ServerBatch.previews:type_name -> tollgate.v1.Invitation
-	68,  // 84: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
-	61,  // 85: tollgate.v1.Welcome.withdrawals:type_name -> tollgate.v1.Withdrawals
-	73,  // 86: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
-	66,  // 87: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
-	69,  // 88: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
-	36,  // 89: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
-	42,  // 90: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
-	72,  // 91: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
-	45,  // 92: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
-	48,  // 93: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
-	53,  // 94: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
-	22,  // 95: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
-	26,  // 96: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
-	29,  // 97: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
-	38,  // 98: tollgate.v1.Response.settlement:type_name -> tollgate.v1.Settlement
-	8,   // 99: tollgate.v1.Response.receipt:type_name -> tollgate.v1.Receipt
-	11,  // 100: tollgate.v1.Response.refunds:type_name -> tollgate.v1.Refunds
-	18,  // 101: tollgate.v1.Response.requirement:type_name -> tollgate.v1.Requirement
-	15,  // 102: tollgate.v1.Response.holds:type_name -> tollgate.v1.HoldPage
-	64,  // 103: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
-	65,  // 104: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
-	55,  // 105: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
-	0,   // 106: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
-	1,   // 107: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
-	2,   // 108: tollgate.v1.Clearing.Poll:input_type -> tollgate.v1.PollRequest
-	4,   // 109: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
-	5,   // 110: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
-	6,   // 111: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
-	7,   // 112: tollgate.v1.Clearing.GetReceipt:input_type -> tollgate.v1.GetReceiptRequest
-	10,  // 113: tollgate.v1.Clearing.GetRefunds:input_type -> tollgate.v1.GetRefundsRequest
-	14,  // 114: tollgate.v1.Clearing.ListHolds:input_type -> tollgate.v1.ListHoldsRequest
-	20,  // 115: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
-	21,  // 116: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
-	23,  // 117: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
-	24,  // 118: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
-	16,  // 119: tollgate.v1.Clearing.GetRequirement:input_type -> tollgate.v1.GetRequirementRequest
-	17,  // 120: tollgate.v1.Clearing.SetRequirement:input_type -> tollgate.v1.SetRequirementRequest
-	27,  // 121: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
-	28,  // 122: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
-	30,  // 123: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
-	31,  // 124: tollgate.v1.Clearing.SetGuard:input_type -> tollgate.v1.SetGuardRequest
-	32,  // 125: tollgate.v1.Clearing.SetDailyLimit:input_type -> tollgate.v1.SetDailyLimitRequest
-	33,  // 126: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
-	34,  // 127: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
-	35,  // 128: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
-	37,  // 129: tollgate.v1.Clearing.GetSettlement:input_type -> tollgate.v1.GetSettlementRequest
-	40,  // 130: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
-	41,  // 131: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
-	43,  // 132: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
-	44,  // 133: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
-	46,  // 134: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
-	47,  // 135: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
-	49,  // 136: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
-	50,  // 137: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
-	51,  // 138: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
-	52,  // 139: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
-	54,  // 140: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
-	58,  // 141: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
-	64,  // 142: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
-	66,  // 143: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
-	3,   // 144: tollgate.v1.Clearing.Poll:output_type -> tollgate.v1.Mail
-	66,  // 145: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
-	66,  // 146: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
-	66,  // 147: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
-	8,   // 148: tollgate.v1.Clearing.GetReceipt:output_type -> tollgate.v1.Receipt
-	11,  // 149: tollgate.v1.Clearing.GetRefunds:output_type -> tollgate.v1.Refunds
-	15,  // 150: tollgate.v1.Clearing.ListHolds:output_type -> tollgate.v1.HoldPage
-	22,  // 151: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
-	22,  // 152: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
-	26,  // 153: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
-	26,  // 154: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
-	18,  // 155: tollgate.v1.Clearing.GetRequirement:output_type -> tollgate.v1.Requirement
-	18,  // 156: tollgate.v1.Clearing.SetRequirement:output_type -> tollgate.v1.Requirement
-	69,  // 157: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
-	29,  // 158: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
-	69,  // 159: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
-	69,  // 160: tollgate.v1.Clearing.SetGuard:output_type -> tollgate.v1.Account
-	69,  // 161: tollgate.v1.Clearing.SetDailyLimit:output_type -> tollgate.v1.Account
-	69,  // 162: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
-	36,  // 163: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
-	36,  // 164: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
-	38,  // 165: tollgate.v1.Clearing.GetSettlement:output_type -> tollgate.v1.Settlement
-	42,  // 166: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
-	42,  // 167: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
-	72,  // 168: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
-	45,  // 169: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
-	48,  // 170: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
-	48,  // 171: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
-	48,  // 172: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
-	48,  // 173: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
-	53,  // 174: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
-	53,  // 175: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
-	72,  // 176: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
-	141, // [141:177] is the sub-list for method output_type
-	105, // [105:141] is the sub-list for method input_type
-	105, // [105:105] is the sub-list for extension type_name
-	105, // [105:105] is the sub-list for extension extendee
-	0,   // [0:105] is the sub-list for field type_name
+	33,  // 74: tollgate.v1.Request.set_daily_limit:type_name -> tollgate.v1.SetDailyLimitRequest
+	17,  // 75: tollgate.v1.Request.get_requirement:type_name -> tollgate.v1.GetRequirementRequest
+	18,  // 76: tollgate.v1.Request.set_requirement:type_name -> tollgate.v1.SetRequirementRequest
+	15,  // 77: tollgate.v1.Request.list_holds:type_name -> tollgate.v1.ListHoldsRequest
+	14,  // 78: tollgate.v1.Request.get_order:type_name -> tollgate.v1.GetOrderRequest
+	61,  // 79: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
+	63,  // 80: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
+	64,  // 81: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
+	67,  // 82: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
+	60,  // 83: tollgate.v1.ServerBatch.reach:type_name -> tollgate.v1.Reach
+	64,  // 84: tollgate.v1.ServerBatch.previews:type_name -> tollgate.v1.Invitation
+	69,  // 85: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
+	62,  // 86: tollgate.v1.Welcome.withdrawals:type_name -> tollgate.v1.Withdrawals
+	74,  // 87: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
+	67,  // 88: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
+	70,  // 89: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
+	37,  // 90: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
+	43,  // 91: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
+	73,  // 92: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
+	46,  // 93: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
+	49,  // 94: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
+	54,  // 95: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
+	23,  // 96: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
+	27,  // 97: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
+	30,  // 98: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
+	39,  // 99: tollgate.v1.Response.settlement:type_name -> tollgate.v1.Settlement
+	8,   // 100: tollgate.v1.Response.receipt:type_name -> tollgate.v1.Receipt
+	11,  // 101: tollgate.v1.Response.refunds:type_name -> tollgate.v1.Refunds
+	19,  // 102: tollgate.v1.Response.requirement:type_name -> tollgate.v1.Requirement
+	16,  // 103: tollgate.v1.Response.holds:type_name -> tollgate.v1.HoldPage
+	65,  // 104: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
+	66,  // 105: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
+	56,  // 106: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
+	0,   // 107: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
+	1,   // 108: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
+	2,   // 109: tollgate.v1.Clearing.Poll:input_type -> tollgate.v1.PollRequest
+	4,   // 110: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
+	5,   // 111: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
+	6,   // 112: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
+	7,   // 113: tollgate.v1.Clearing.GetReceipt:input_type -> tollgate.v1.GetReceiptRequest
+	10,  // 114: tollgate.v1.Clearing.GetRefunds:input_type -> tollgate.v1.GetRefundsRequest
+	14,  // 115: tollgate.v1.Clearing.GetOrder:input_type -> tollgate.v1.GetOrderRequest
+	15,  // 116: tollgate.v1.Clearing.ListHolds:input_type -> tollgate.v1.ListHoldsRequest
+	21,  // 117: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
+	22,  // 118: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
+	24,  // 119: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
+	25,  // 120: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
+	17,  // 121: tollgate.v1.Clearing.GetRequirement:input_type -> tollgate.v1.GetRequirementRequest
+	18,  // 122: tollgate.v1.Clearing.SetRequirement:input_type -> tollgate.v1.SetRequirementRequest
+	28,  // 123: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
+	29,  // 124: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
+	31,  // 125: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
+	32,  // 126: tollgate.v1.Clearing.SetGuard:input_type -> tollgate.v1.SetGuardRequest
+	33,  // 127: tollgate.v1.Clearing.SetDailyLimit:input_type -> tollgate.v1.SetDailyLimitRequest
+	34,  // 128: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
+	35,  // 129: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
+	36,  // 130: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
+	38,  // 131: tollgate.v1.Clearing.GetSettlement:input_type -> tollgate.v1.GetSettlementRequest
+	41,  // 132: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
+	42,  // 133: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
+	44,  // 134: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
+	45,  // 135: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
+	47,  // 136: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
+	48,  // 137: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
+	50,  // 138: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
+	51,  // 139: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
+	52,  // 140: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
+	53,  // 141: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
+	55,  // 142: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
+	59,  // 143: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
+	65,  // 144: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
+	67,  // 145: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
+	3,   // 146: tollgate.v1.Clearing.Poll:output_type -> tollgate.v1.Mail
+	67,  // 147: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
+	67,  // 148: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
+	67,  // 149: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
+	8,   // 150: tollgate.v1.Clearing.GetReceipt:output_type -> tollgate.v1.Receipt
+	11,  // 151: tollgate.v1.Clearing.GetRefunds:output_type -> tollgate.v1.Refunds
+	67,  // 152: tollgate.v1.Clearing.GetOrder:output_type -> tollgate.v1.Payment
+	16,  // 153: tollgate.v1.Clearing.ListHolds:output_type -> tollgate.v1.HoldPage
+	23,  // 154: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
+	23,  // 155: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
+	27,  // 156: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
+	27,  // 157: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
+	19,  // 158: tollgate.v1.Clearing.GetRequirement:output_type -> tollgate.v1.Requirement
+	19,  // 159: tollgate.v1.Clearing.SetRequirement:output_type -> tollgate.v1.Requirement
+	70,  // 160: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
+	30,  // 161: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
+	70,  // 162: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
+	70,  // 163: tollgate.v1.Clearing.SetGuard:output_type -> tollgate.v1.Account
+	70,  // 164: tollgate.v1.Clearing.SetDailyLimit:output_type -> tollgate.v1.Account
+	70,  // 165: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
+	37,  // 166: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
+	37,  // 167: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
+	39,  // 168: tollgate.v1.Clearing.GetSettlement:output_type -> tollgate.v1.Settlement
+	43,  // 169: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
+	43,  // 170: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
+	73,  // 171: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
+	46,  // 172: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
+	49,  // 173: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
+	49,  // 174: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
+	49,  // 175: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
+	49,  // 176: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
+	54,  // 177: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
+	54,  // 178: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
+	73,  // 179: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
+	143, // [143:180] is the sub-list for method output_type
+	106, // [106:143] is the sub-list for method input_type
+	106, // [106:106] is the sub-list for extension type_name
+	106, // [106:106] is the sub-list for extension extendee
+	0,   // [0:106] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_clearing_proto_init() }
@@ -5866,10 +5983,10 @@ func file_tollgate_v1_clearing_proto_init() {
 	}
 	file_tollgate_v1_types_proto_init()
 	file_tollgate_v1_clearing_proto_msgTypes[4].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[51].OneofWrappers = []any{}
 	file_tollgate_v1_clearing_proto_msgTypes[52].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[56].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[57].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[53].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[57].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[58].OneofWrappers = []any{
 		(*Request_Pay)(nil),
 		(*Request_Vote)(nil),
 		(*Request_Cancel)(nil),
@@ -5903,8 +6020,9 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Request_GetRequirement)(nil),
 		(*Request_SetRequirement)(nil),
 		(*Request_ListHolds)(nil),
+		(*Request_GetOrder)(nil),
 	}
-	file_tollgate_v1_clearing_proto_msgTypes[62].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[63].OneofWrappers = []any{
 		(*Response_Problem)(nil),
 		(*Response_Payment)(nil),
 		(*Response_Account)(nil),
@@ -5929,7 +6047,7 @@ func file_tollgate_v1_clearing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_clearing_proto_rawDesc), len(file_tollgate_v1_clearing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   64,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

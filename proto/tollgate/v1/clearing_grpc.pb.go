@@ -28,6 +28,7 @@ const (
 	Clearing_Status_FullMethodName         = "/tollgate.v1.Clearing/Status"
 	Clearing_GetReceipt_FullMethodName     = "/tollgate.v1.Clearing/GetReceipt"
 	Clearing_GetRefunds_FullMethodName     = "/tollgate.v1.Clearing/GetRefunds"
+	Clearing_GetOrder_FullMethodName       = "/tollgate.v1.Clearing/GetOrder"
 	Clearing_ListHolds_FullMethodName      = "/tollgate.v1.Clearing/ListHolds"
 	Clearing_GetInviters_FullMethodName    = "/tollgate.v1.Clearing/GetInviters"
 	Clearing_SetInviters_FullMethodName    = "/tollgate.v1.Clearing/SetInviters"
@@ -95,6 +96,8 @@ type ClearingClient interface {
 	GetReceipt(ctx context.Context, in *GetReceiptRequest, opts ...grpc.CallOption) (*Receipt, error)
 	// GetRefunds says what each payer of a sale has been given back, to anyone who may call Status for it.
 	GetRefunds(ctx context.Context, in *GetRefundsRequest, opts ...grpc.CallOption) (*Refunds, error)
+	// GetOrder finds the payment of the caller's member that has a reference which is to be paid once. It has its detail.
+	GetOrder(ctx context.Context, in *GetOrderRequest, opts ...grpc.CallOption) (*Payment, error)
 	// ListHolds pages through the authorised payments to which the caller's member is a party.
 	ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*HoldPage, error)
 	// GetInviters and SetInviters read and replace the members that may invite
@@ -250,6 +253,16 @@ func (c *clearingClient) GetRefunds(ctx context.Context, in *GetRefundsRequest, 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Refunds)
 	err := c.cc.Invoke(ctx, Clearing_GetRefunds_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clearingClient) GetOrder(ctx context.Context, in *GetOrderRequest, opts ...grpc.CallOption) (*Payment, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Payment)
+	err := c.cc.Invoke(ctx, Clearing_GetOrder_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -564,6 +577,8 @@ type ClearingServer interface {
 	GetReceipt(context.Context, *GetReceiptRequest) (*Receipt, error)
 	// GetRefunds says what each payer of a sale has been given back, to anyone who may call Status for it.
 	GetRefunds(context.Context, *GetRefundsRequest) (*Refunds, error)
+	// GetOrder finds the payment of the caller's member that has a reference which is to be paid once. It has its detail.
+	GetOrder(context.Context, *GetOrderRequest) (*Payment, error)
 	// ListHolds pages through the authorised payments to which the caller's member is a party.
 	ListHolds(context.Context, *ListHoldsRequest) (*HoldPage, error)
 	// GetInviters and SetInviters read and replace the members that may invite
@@ -658,6 +673,9 @@ func (UnimplementedClearingServer) GetReceipt(context.Context, *GetReceiptReques
 }
 func (UnimplementedClearingServer) GetRefunds(context.Context, *GetRefundsRequest) (*Refunds, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRefunds not implemented")
+}
+func (UnimplementedClearingServer) GetOrder(context.Context, *GetOrderRequest) (*Payment, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetOrder not implemented")
 }
 func (UnimplementedClearingServer) ListHolds(context.Context, *ListHoldsRequest) (*HoldPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListHolds not implemented")
@@ -908,6 +926,24 @@ func _Clearing_GetRefunds_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClearingServer).GetRefunds(ctx, req.(*GetRefundsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Clearing_GetOrder_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetOrderRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).GetOrder(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_GetOrder_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).GetOrder(ctx, req.(*GetOrderRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1436,6 +1472,10 @@ var Clearing_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetRefunds",
 			Handler:    _Clearing_GetRefunds_Handler,
+		},
+		{
+			MethodName: "GetOrder",
+			Handler:    _Clearing_GetOrder_Handler,
 		},
 		{
 			MethodName: "ListHolds",

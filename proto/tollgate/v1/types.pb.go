@@ -182,12 +182,13 @@ const (
 	// The same id may be sent again, but clients leave that to their callers.
 	Code_CODE_VOTER_BEHIND Code = 36
 	// Why a payment aborts, by the scheme's rules.
-	Code_CODE_NOT_REFUNDABLE    Code = 37 // it reverses no sale that has committed in the last 400 days
-	Code_CODE_EXCESS_REFUND     Code = 38 // the account would get back more than the sale charged it
-	Code_CODE_OVER_LIMIT        Code = 39 // the account's daily limit, or its signer's
-	Code_CODE_REQUIREMENT_UNMET Code = 40 // it lacks a fee or a voter that operators require
-	Code_CODE_NOT_HELD          Code = 41 // the hold that it draws on has ended, or has too little left
-	Code_CODE_DRAWN             Code = 42 // a hold's end, when other payments have taken all of it, or a raise has replaced it
+	Code_CODE_NOT_REFUNDABLE      Code = 37 // it reverses no sale that has committed in the last 400 days
+	Code_CODE_EXCESS_REFUND       Code = 38 // the account would get back more than the sale charged it
+	Code_CODE_OVER_LIMIT          Code = 39 // the account's daily limit, or its signer's
+	Code_CODE_REQUIREMENT_UNMET   Code = 40 // it lacks a fee or a voter that operators require
+	Code_CODE_NOT_HELD            Code = 41 // the hold that it draws on has ended, or has too little left
+	Code_CODE_DRAWN               Code = 42 // a hold's end, when other payments have taken all of it, or a raise has replaced it
+	Code_CODE_DUPLICATE_REFERENCE Code = 43 // another payment has the reference that is to be paid once. GetOrder says how that stands
 )
 
 // Enum value maps for Code.
@@ -236,51 +237,53 @@ var (
 		40: "CODE_REQUIREMENT_UNMET",
 		41: "CODE_NOT_HELD",
 		42: "CODE_DRAWN",
+		43: "CODE_DUPLICATE_REFERENCE",
 	}
 	Code_value = map[string]int32{
-		"CODE_UNSPECIFIED":        0,
-		"CODE_UNAVAILABLE":        1,
-		"CODE_OVERLOADED":         2,
-		"CODE_QUOTA":              3,
-		"CODE_DISK_FULL":          31,
-		"CODE_MALFORMED":          4,
-		"CODE_UNBALANCED":         5,
-		"CODE_BAD_AMOUNT":         6,
-		"CODE_TOO_LARGE":          7,
-		"CODE_NOT_PERMITTED":      8,
-		"CODE_REVOKED":            9,
-		"CODE_ID_REUSED":          10,
-		"CODE_NOT_FOUND":          11,
-		"CODE_WRONG_DIGEST":       12,
-		"CODE_ACCOUNT_EXISTS":     13,
-		"CODE_UNKNOWN_ACCOUNT":    14,
-		"CODE_WRONG_CURRENCY":     15,
-		"CODE_INSUFFICIENT_FUNDS": 16,
-		"CODE_DECLINED":           17,
-		"CODE_TIMED_OUT":          18,
-		"CODE_CANCELLED":          19,
-		"CODE_RECALLED":           20,
-		"CODE_STALE_TOKEN":        21,
-		"CODE_NOT_HOLDER":         22,
-		"CODE_BUSY":               23,
-		"CODE_QUEUE_FULL":         24,
-		"CODE_NOT_WAITING":        25,
-		"CODE_VERSION_CONFLICT":   26,
-		"CODE_STALE_SERIAL":       27,
-		"CODE_EXPIRED":            28,
-		"CODE_LOST":               29,
-		"CODE_ID_AHEAD":           30,
-		"CODE_ACCOUNT_FROZEN":     32,
-		"CODE_ACCOUNT_CLOSED":     33,
-		"CODE_CONFINED":           34,
-		"CODE_SUSPENDED":          35,
-		"CODE_VOTER_BEHIND":       36,
-		"CODE_NOT_REFUNDABLE":     37,
-		"CODE_EXCESS_REFUND":      38,
-		"CODE_OVER_LIMIT":         39,
-		"CODE_REQUIREMENT_UNMET":  40,
-		"CODE_NOT_HELD":           41,
-		"CODE_DRAWN":              42,
+		"CODE_UNSPECIFIED":         0,
+		"CODE_UNAVAILABLE":         1,
+		"CODE_OVERLOADED":          2,
+		"CODE_QUOTA":               3,
+		"CODE_DISK_FULL":           31,
+		"CODE_MALFORMED":           4,
+		"CODE_UNBALANCED":          5,
+		"CODE_BAD_AMOUNT":          6,
+		"CODE_TOO_LARGE":           7,
+		"CODE_NOT_PERMITTED":       8,
+		"CODE_REVOKED":             9,
+		"CODE_ID_REUSED":           10,
+		"CODE_NOT_FOUND":           11,
+		"CODE_WRONG_DIGEST":        12,
+		"CODE_ACCOUNT_EXISTS":      13,
+		"CODE_UNKNOWN_ACCOUNT":     14,
+		"CODE_WRONG_CURRENCY":      15,
+		"CODE_INSUFFICIENT_FUNDS":  16,
+		"CODE_DECLINED":            17,
+		"CODE_TIMED_OUT":           18,
+		"CODE_CANCELLED":           19,
+		"CODE_RECALLED":            20,
+		"CODE_STALE_TOKEN":         21,
+		"CODE_NOT_HOLDER":          22,
+		"CODE_BUSY":                23,
+		"CODE_QUEUE_FULL":          24,
+		"CODE_NOT_WAITING":         25,
+		"CODE_VERSION_CONFLICT":    26,
+		"CODE_STALE_SERIAL":        27,
+		"CODE_EXPIRED":             28,
+		"CODE_LOST":                29,
+		"CODE_ID_AHEAD":            30,
+		"CODE_ACCOUNT_FROZEN":      32,
+		"CODE_ACCOUNT_CLOSED":      33,
+		"CODE_CONFINED":            34,
+		"CODE_SUSPENDED":           35,
+		"CODE_VOTER_BEHIND":        36,
+		"CODE_NOT_REFUNDABLE":      37,
+		"CODE_EXCESS_REFUND":       38,
+		"CODE_OVER_LIMIT":          39,
+		"CODE_REQUIREMENT_UNMET":   40,
+		"CODE_NOT_HELD":            41,
+		"CODE_DRAWN":               42,
+		"CODE_DUPLICATE_REFERENCE": 43,
 	}
 )
 
@@ -665,7 +668,7 @@ type Terms struct {
 	// The terminal whose proposal came first. The cluster fills it in, and ignores it in a request.
 	Proposer *Terminal `protobuf:"bytes,7,opt,name=proposer,proto3" json:"proposer,omitempty"`
 	// Up to 64 bytes of printable text, such as an order's number. Every posting of
-	// the payment carries it. It need not be unique, and prevents no duplicate.
+	// the payment carries it. It prevents no duplicate without once_within_ms.
 	Reference string `protobuf:"bytes,8,opt,name=reference,proto3" json:"reference,omitempty"`
 	// The whole id of the payment that this one gives back, in whole or in part, within 400 days.
 	// It may debit only accounts that the sale paid, and credit only those that the sale charged,
@@ -682,7 +685,11 @@ type Terms struct {
 	// With capture_within_ms it is a raise, which needs every yes again and then replaces the hold.
 	// Otherwise, on an authorisation it is a further capture. That has the same signer and voters, who
 	// are not asked again. It credits the payee, and the first also pays the other credits in full.
-	DrawsOn       *PaymentId `protobuf:"bytes,11,opt,name=draws_on,json=drawsOn,proto3" json:"draws_on,omitempty"`
+	DrawsOn *PaymentId `protobuf:"bytes,11,opt,name=draws_on,json=drawsOn,proto3" json:"draws_on,omitempty"`
+	// Unless zero, the reference is paid only once to the account of the first credit. While this payment
+	// is open, and for so long after it commits, another of the same member that asks for that aborts as
+	// DUPLICATE_REFERENCE. It is at most 30 days. A refund, a draw or a reservation cannot have it.
+	OnceWithinMs  uint32 `protobuf:"varint,12,opt,name=once_within_ms,json=onceWithinMs,proto3" json:"once_within_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +799,13 @@ func (x *Terms) GetDrawsOn() *PaymentId {
 		return x.DrawsOn
 	}
 	return nil
+}
+
+func (x *Terms) GetOnceWithinMs() uint32 {
+	if x != nil {
+		return x.OnceWithinMs
+	}
+	return 0
 }
 
 // A Payment is what the coordinator knows of one.
@@ -1595,7 +1609,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x05Fence\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12-\n" +
-	"\x06holder\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\"\xc5\x03\n" +
+	"\x06holder\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\"\xeb\x03\n" +
 	"\x05Terms\x12$\n" +
 	"\x04legs\x18\x01 \x03(\v2\x10.tollgate.v1.LegR\x04legs\x12-\n" +
 	"\x06voters\x18\x02 \x03(\v2\x15.tollgate.v1.TerminalR\x06voters\x12*\n" +
@@ -1609,7 +1623,8 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\arefunds\x18\t \x01(\v2\x16.tollgate.v1.PaymentIdR\arefunds\x12*\n" +
 	"\x11capture_within_ms\x18\n" +
 	" \x01(\rR\x0fcaptureWithinMs\x121\n" +
-	"\bdraws_on\x18\v \x01(\v2\x16.tollgate.v1.PaymentIdR\adrawsOn\"\xc8\x02\n" +
+	"\bdraws_on\x18\v \x01(\v2\x16.tollgate.v1.PaymentIdR\adrawsOn\x12$\n" +
+	"\x0eonce_within_ms\x18\f \x01(\rR\fonceWithinMs\"\xc8\x02\n" +
 	"\aPayment\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.tollgate.v1.StateR\x05state\x12)\n" +
@@ -1697,7 +1712,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x04Fate\x12\x14\n" +
 	"\x10FATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fFATE_REFUSED\x10\x01\x12\x10\n" +
-	"\fFATE_UNKNOWN\x10\x02*\x9d\a\n" +
+	"\fFATE_UNKNOWN\x10\x02*\xbb\a\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CODE_UNAVAILABLE\x10\x01\x12\x13\n" +
@@ -1744,7 +1759,8 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x16CODE_REQUIREMENT_UNMET\x10(\x12\x11\n" +
 	"\rCODE_NOT_HELD\x10)\x12\x0e\n" +
 	"\n" +
-	"CODE_DRAWN\x10*BDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
+	"CODE_DRAWN\x10*\x12\x1c\n" +
+	"\x18CODE_DUPLICATE_REFERENCE\x10+BDZBgithub.com/tollgate-clearing/tollgate/proto/tollgate/v1;tollgatev1b\x06proto3"
 
 var (
 	file_tollgate_v1_types_proto_rawDescOnce sync.Once

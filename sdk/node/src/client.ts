@@ -22,6 +22,7 @@ import { drawOn, heldBy } from "./holds.js";
 import { formatId, type ResourceInit, type TermsInit } from "./ids.js";
 import { acquire, type Lease, type LeaseOptions } from "./lease.js";
 import { type Preview, Previews } from "./previews.js";
+import { Report, type Turnover } from "./report.js";
 import { Session } from "./session.js";
 import { strayName } from "./shape.js";
 
@@ -361,6 +362,26 @@ export class Client {
     }
   }
 
+  /** Yields the postings that have a reference, of all the accounts that the member owns. It reads an index for each segment of history between the dates. */
+  async *lookUp(reference: string, { from, until, signal }: Omit<StatementOptions, "cursor" | "limit"> = {}): AsyncGenerator<Posting> {
+    if ((reference ?? "") === "") throw new TollgateError(Code.MALFORMED, false, "the reference is empty: give the one to look for");
+    yield* this.#feed("", signal, { reference, fromUs: dateBound(from), untilUs: dateBound(until) });
+  }
+
+  async *#feed(cursor: string, signal?: AbortSignal, narrowed = {}): AsyncGenerator<Posting> {
+    for (let more = true, limit = 0; more; ) {
+      const page: PostingPage = await this.call({ case: "feed", value: { cursor, limit, ...narrowed } }, signal);
+      ({ cursor, more } = page);
+      limit = limitAfter(page);
+      yield* page.postings;
+    }
+  }
+
+  /** The payment of this member that has a reference which `onceWithinMs` has paid only once to an account. It may still be open. */
+  order(account: bigint, reference: string, signal?: AbortSignal): Promise<Payment> {
+    return this.call({ case: "getOrder", value: { account, reference } }, signal);
+  }
+
   /** Reads a page of an account's postings, newest first. A page may be empty and still say `more`. */
   statement(account: bigint, { from, until, cursor, limit, signal }: StatementOptions = {}): Promise<PostingPage> {
     return this.call({ case: "statement", value: { account, cursor, limit, fromUs: dateBound(from), untilUs: dateBound(until) } }, signal);
@@ -401,12 +422,21 @@ export class Client {
   /** Yields the part of the caller's feed that is in a closed period, and reads no other. */
   async *settledPostings(period: number, signal?: AbortSignal): AsyncGenerator<Posting> {
     const { feedCursor } = await this.settlement(period, signal);
-    for (let cursor = feedCursor, more = true, limit = 0; more; ) {
-      const page: PostingPage = await this.call({ case: "feed", value: { cursor, limit } }, signal);
-      ({ cursor, more } = page);
-      limit = limitAfter(page);
-      yield* page.postings;
+    yield* this.#feed(feedCursor, signal);
+  }
+
+  /**
+   * Works out a closed period's gross amounts, counts and closing balances, for each account that the member owns and in total.
+   * An operator gets every member's. It reads the feed from the start of that period until now, so keep the reports of old periods.
+   */
+  async report(period: number, signal?: AbortSignal): Promise<{ accounts: Turnover[]; totals: Turnover[] }> {
+    const settlement = await this.settlement(period, signal);
+    const report = new Report(settlement);
+    for await (const account of this.accounts(0, signal)) {
+      if (this.self.member === 0 || account.owner === this.self.member) report.list(account);
     }
+    for await (const posting of this.#feed(settlement.sinceCursor, signal)) report.take(posting);
+    return report.figures();
   }
 
   /**

@@ -23,5 +23,5 @@ export function drawOn(hold: Payment, amount: bigint, withFixed: boolean): Terms
     throw new TollgateError(Code.BAD_AMOUNT, false, `an amount of ${amount} leaves nothing for the payee: give a bigint over ${least}`);
   }
   const debit = { ...terms.legs.find((leg) => leg.amount < 0n)!, amount: -amount };
-  return { ...terms, drawsOn: hold.id, legs: payee ? [debit, { ...payee, amount: amount - least }, ...fixed] : [debit] };
+  return { ...terms, drawsOn: hold.id, onceWithinMs: 0, legs: payee ? [debit, { ...payee, amount: amount - least }, ...fixed] : [debit] };
 }

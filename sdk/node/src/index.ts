@@ -2,6 +2,7 @@ export { Client, type Choice, type Config, type Proposal, type Controls, type De
 export { checkConsent, type Consent } from "./consent.js";
 export { loadCredentials, type Credentials } from "./credentials.js";
 export { SettlementMismatch, TollgateError } from "./errors.js";
+export type { Turnover } from "./report.js";
 export { reservation } from "./holds.js";
 export { formatId, parseId, sameId, transfer, type ResourceInit, type TermsInit } from "./ids.js";
 export { Lease, type LeaseOptions } from "./lease.js";

@@ -437,6 +437,22 @@ test("a hold is raised, listed and captured in parts, and a reservation is drawn
   await shop.cancel(wage.drawsOn);
 });
 
+test("an order is paid once, found by its number, and is in its period's report", async (t) => {
+  const [till, other, shop] = [await connect(t, "1.1"), await connect(t, "1.2"), await connect(t, "2.1")];
+  const settle = () => JSON.parse(execFileSync(cluster.binary, ["settle", "--json", "--cluster", cluster.dir], { encoding: "utf8", stdio: "pipe" })).period;
+  settle();
+  const terms = { ...ownPayment, reference: "order 8", onceWithinMs: 60_000 };
+  const paid = await till.pay(till.newId(terms), terms);
+  assert.equal((await other.pay(other.newId(terms), terms)).reason, Code.DUPLICATE_REFERENCE);
+  assert.deepEqual((await other.order(2n, "order 8")).id, paid.id);
+  await assert.rejects(shop.order(2n, "order 8"), { code: Code.NOT_FOUND });
+  assert.deepEqual((await all(shop.lookUp("order 8"))).map(({ account, payment }) => [account, payment]), [[2n, paid.id]]);
+
+  const [closing, period] = [BigInt((await shop.account(2n)).balance), settle()];
+  await till.pay(till.newId(ownPayment), ownPayment);
+  assert.deepEqual((await shop.report(period)).totals, [{ member: 2, account: 0n, currency: "EUR", in: 1n, out: 0n, credits: 1, debits: 0, closing }]);
+});
+
 test("a daily limit and a required voter stop a payment until they are lifted", async (t) => {
   const payer = await connect(t, "1.1");
   const operator = await connect(t, "1.1", { credentials: loadCredentials(join(cluster.dir, "operator")) });

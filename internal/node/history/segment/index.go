@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"maps"
@@ -12,13 +13,13 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/intmap"
 )
 
-// Both indexes are lists of entries, sorted by group and then by order, and stored in pages. A page's
+// The indexes are lists of entries, sorted by group and then by order, and stored in pages. A page's
 // key is that of its last entry, so the first entry at or after any point is in the first page at or after it.
 const entriesPerPage = 128
 
 type entry struct {
-	group uint64 // a member, or an account
-	order uint64 // by member, the posting's place; by account, newestFirst of its time
+	group uint64 // a member, an account, or a domain.ReferenceKey
+	order uint64 // by account, newestFirst of the posting's time; otherwise its place
 	place uint32 // of the posting in the segment, from 0
 }
 
@@ -32,7 +33,7 @@ func (e *entry) code(c *codec.Coder, index byte, before entry) {
 	group, order, place := e.group-before.group, int64(e.order-before.order), int64(e.place)-int64(before.place)
 	codec.Uint(c, &group)
 	codec.Int(c, &place)
-	if index == byMember {
+	if index != byAccount {
 		order = place
 	} else {
 		codec.Int(c, &order)
@@ -43,12 +44,13 @@ func (e *entry) code(c *codec.Coder, index byte, before entry) {
 // newestFirst turns a time into a number that is lower for later times.
 func newestFirst(t domain.WallTime) uint64 { return math.MaxInt64 - uint64(t) }
 
-// An indexer gathers both indexes while the postings are written, in 20 bytes for each, and 32 more to sort them.
+// An indexer gathers the indexes while the postings are written, in 20 bytes for each, 32 more to sort them, and 24 for a reference.
 type indexer struct {
-	members  intmap.Map[domain.MemberID, []uint32]
-	accounts [][]mention // in blocks, so that none is copied as they grow
-	orders   []uint64    // of each run of postings that have one time
-	count    uint32
+	members    intmap.Map[domain.MemberID, []uint32]
+	accounts   [][]mention // in blocks, so that none is copied as they grow
+	orders     []uint64    // of each run of postings that have one time
+	count      uint32
+	references []entry
 }
 
 // A mention is an entry of the index by account, in two thirds of the memory.
@@ -70,7 +72,15 @@ func (x *indexer) add(p *Posting) {
 	}
 	block := &x.accounts[len(x.accounts)-1]
 	*block = append(*block, mention{uint64(p.Account), x.count, uint32(len(x.orders) - 1)})
+	if reference := p.Remittance.Reference(); reference != "" {
+		x.references = append(x.references, entry{domain.ReferenceKey(p.Owner, reference), uint64(x.count), x.count})
+	}
 	x.count++
+}
+
+func (x *indexer) referenceEntries() iter.Seq[entry] {
+	slices.SortFunc(x.references, func(a, b entry) int { return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.place, b.place)) })
+	return slices.Values(x.references)
 }
 
 func (x *indexer) memberEntries(yield func(entry) bool) {

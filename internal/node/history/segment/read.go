@@ -86,10 +86,19 @@ func (s *Segment) PostingsAfter(number uint64) iter.Seq2[Posting, error] {
 // MemberPostingsAfter yields one member's postings with a number above the given one, in order.
 // The cost is in proportion to how many are taken, however many others lie between them.
 func (s *Segment) MemberPostingsAfter(member domain.MemberID, number uint64) iter.Seq2[Posting, error] {
+	return s.indexed(byMember, uint64(member), number)
+}
+
+// ReferencedAfter is MemberPostingsAfter for those that have a reference, and the few others that share its hash. It yields nothing in version 1.
+func (s *Segment) ReferencedAfter(member domain.MemberID, reference string, number uint64) iter.Seq2[Posting, error] {
+	return s.indexed(byReference, domain.ReferenceKey(member, reference), number)
+}
+
+func (s *Segment) indexed(index byte, group, number uint64) iter.Seq2[Posting, error] {
 	return func(yield func(Posting, error) bool) {
 		r := s.postingReader()
 		defer r.close()
-		for place, err := range s.places(byMember, uint64(member), s.placeAfter(number)) {
+		for place, err := range s.places(index, group, s.placeAfter(number)) {
 			var p Posting
 			if err == nil {
 				p, err = r.read(s.FirstPosting + uint64(place))

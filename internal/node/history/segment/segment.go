@@ -7,6 +7,7 @@
 //	'p' key                 a payment's row
 //	'x' member, number      a page of the index by member
 //	'y' account, time       a page of the index by account
+//	'z' key, number     from version 2, a page of the index by owner and reference
 //
 // Invariant (durability): every byte that an answer depends on is under a checksum, which is
 // checked at each read. So damage gives an error, and never a wrong row or "there is none".
@@ -82,6 +83,7 @@ const (
 	paymentRows  byte = 'p'
 	byMember     byte = 'x'
 	byAccount    byte = 'y'
+	byReference  byte = 'z'
 )
 
 // postingsPerPage is part of the format. Each posting in a page has its length before it.

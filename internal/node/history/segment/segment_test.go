@@ -12,6 +12,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -314,6 +315,30 @@ func TestReadsCostWhatTheyReturn(t *testing.T) {
 	costs("five postings that are far apart", 12, 64, feed(rare, 5))
 	costs("a page of a common member's feed", 20, 2048, feed(20, 200))
 	costs("every posting", 20, len(store.file)>>10, func() error { _, err := postings(s.PostingsAfter(0)); return err })
+}
+
+func TestTheIndexByReferenceHasEachOwnersPostings(t *testing.T) {
+	rows := segmenttest.Peak(3000)
+	for i := range rows.Postings {
+		rows.Postings[i].Owner = domain.MemberID(1 + i%2)
+		rows.Postings[i].Remittance = domain.Purpose{Reference: strings.Repeat("x", i%5)}.Remittance()
+	}
+	var file bytes.Buffer
+	if _, err := segment.Write(&file, version.Second, segmenttest.Each(rows.Postings), segmenttest.Each(rows.Payments)); err != nil {
+		t.Fatal(err)
+	}
+	s := open(t, file.Bytes())
+	for _, from := range []segment.Posting{rows.Postings[1], rows.Postings[2], rows.Postings[2003]} {
+		want := where(rows, func(p segment.Posting) bool {
+			return p.Owner == from.Owner && p.Remittance == from.Remittance && p.Number > from.Number
+		})
+		if got, err := postings(s.ReferencedAfter(from.Owner, from.Remittance.Reference(), from.Number)); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("after %+v, got %.500v, %v", from, fmt.Sprint(got), err)
+		}
+	}
+	if err := s.Verify(); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestTheHashIsOfTheRows(t *testing.T) {

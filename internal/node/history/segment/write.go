@@ -62,6 +62,11 @@ func build(set setFunc, at version.Number, postings iter.Seq2[Posting, error], p
 	if err := writeIndex(set, byAccount, b.index.accountEntries); err != nil {
 		return Summary{}, err
 	}
+	if at >= version.Second {
+		if err := writeIndex(set, byReference, b.index.referenceEntries()); err != nil {
+			return Summary{}, err
+		}
+	}
 	b.Hash = b.hasher.Sum()
 	return b.Summary, nil
 }

@@ -34,7 +34,7 @@ export enum Rank {
 
 const reads = new Set([
   "status", "getAccount", "statement", "feed", "inspect", "get", "checkToken", "getInviters",
-  "listAccounts", "getSettlement", "getReceipt", "watch", "getConfinement", "getRefunds", "getRequirement", "listHolds",
+  "listAccounts", "getSettlement", "getReceipt", "watch", "getConfinement", "getRefunds", "getRequirement", "listHolds", "getOrder",
 ]);
 
 /** A request that has yet to get a lasting answer. */
