@@ -315,6 +315,24 @@ func (a *auditor) compareLinks() {
 	}
 }
 
+// unmatchedByFounders is unmatchedLegs for each pair of founders, with their descendants. No smaller
+// groups need agree, since a segment that was begun before a split counts wholly on the parent.
+func (a *auditor) unmatchedByFounders() map[[2]domain.ShardID]uint64 {
+	unmatched := map[[2]domain.ShardID]uint64{}
+	for _, from := range a.shards {
+		for _, to := range a.shards {
+			unmatched[a.founders(from.id, to.id)] += from.sums.LegsFor[to.id] - to.sums.PostingsFrom[from.id]
+		}
+	}
+	return unmatched
+}
+
+func (a *auditor) founders(from, to domain.ShardID) [2]domain.ShardID {
+	first := a.Topology.Sharding()
+	first.Count = first.Founded
+	return [2]domain.ShardID{first.Forebear(from), first.Forebear(to)}
+}
+
 // compareOutcomes sees that what each coordinator has committed is exactly what each shard has posted.
 func (a *auditor) compareOutcomes() {
 	if a.tallied() {
@@ -323,10 +341,10 @@ func (a *auditor) compareOutcomes() {
 		}
 		return
 	}
-	explained := 0
+	explained, unmatched := 0, a.unmatchedByFounders()
 	for _, from := range a.shards {
 		for _, to := range a.shards {
-			if from.sums.LegsFor[to.id] == to.sums.PostingsFrom[from.id] {
+			if from.sums.LegsFor[to.id] == to.sums.PostingsFrom[from.id] || unmatched[a.founders(from.id, to.id)] == 0 {
 				continue
 			}
 			why := "mend the other differences, and audit again to see how"
