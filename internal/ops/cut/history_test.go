@@ -55,8 +55,8 @@ func newAgedScene(t *testing.T) *agedScene {
 	return s
 }
 
-// age makes payments, and lets the shards seal one more segment each.
-func (s *agedScene) age() {
+// beginSegments makes payments, and waits until each shard has begun a segment of them.
+func (s *agedScene) beginSegments() {
 	var calls []call.Call
 	for range 400 {
 		pay := s.pay(uint64(len(s.paid)))
@@ -69,6 +69,11 @@ func (s *agedScene) age() {
 	s.Flow()
 	s.Advance(window)
 	s.Advance(window)
+}
+
+// age makes payments, and lets the shards seal one more segment each.
+func (s *agedScene) age() {
+	s.beginSegments()
 	for id, disk := range s.Rows() {
 		if id == 0 && s.tamper != nil {
 			s.tamper(disk)
@@ -120,6 +125,17 @@ func sealedTwice(t *testing.T) *agedScene {
 	s.age()
 	s.age()
 	return s
+}
+
+func TestAnAuditPassesAfterASplitDuringTheFirstSeal(t *testing.T) {
+	s := newAgedScene(t)
+	s.beginSegments()
+	for s.Topology.ShardOfAccount(s.from) == 0 {
+		s.Split()
+		s.Flow()
+	}
+	c, _ := cuttest.New(s.Rows(), 1)
+	expect(t, c.Audit(t.Context()))
 }
 
 func TestAnAuditNeedsNoSegment(t *testing.T) {
