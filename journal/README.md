@@ -86,6 +86,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Which overload rules earn their place](overload-rules.md) | A test for each that stays; a mark cuts only a window that is mostly idle | Marking a share of calls; more entries in flight |
 | [Voters that are behind](voters-that-are-behind.md) | A limit on open invitations, once even the quickest votes slow down | Asking the voter; the mean wait; time-outs |
 | [A hot leader](hot-leader.md) | Short keys, fewer allocations, and reading ahead | A profile-guided build; overlapping replication with applying |
+| [Batches](batches.md) | Many calls on one channel in the clients, and a dozen small savings in the servers | Calls as bytes; a request with many payments; followers that copy segments |
 | [The serial core](serial-core.md) | Steps for a shard's own parts, memory that is used again, and reading every account ahead | A second way to commit; answering on another core; faster varints and timers |
 | [Floods](floods.md) | A credit for each member at each door, charged on reading and refunded on serving | A plain rate; a smaller total |
 | [A door's costs](door-costs.md) | One price list; an allowance for each caller, and its member's credit for the rest | No budget for each caller; handshakes as a debt, or at a fixed rate |

@@ -52,7 +52,7 @@ Each change was then taken out by itself, and run at the same moment as the whol
 | Using memory again | 8%, 3%, 2%, and 15 allocations and 3.7 KB, whose collection is not in those times | Yes |
 | Declarations in memory | 9%, 2%, -1%. The benchmark has no pools, and its Pebble is small | Yes: the study of ceb0ca6 found 3 to 4 µs |
 | `intmap`, with Go's maps in its place | 6%, 2%, 0% | Yes, barely |
-| Varints coded eight bytes at a time (f96952c0) | 6%, 1%, 1% | No |
+| Varints coded eight bytes at a time (f96952c0) | 6%, 1%, 1% | Not then. [A later try](batches.md) was |
 | Timers that are stopped by emptying a cell, and swept later (f96952c0) | 1%, 0%, -2% | No |
 
 The steps and the leader's record cannot be taken out by themselves. They, and the appending of history, have the rest of the gain.
