@@ -68,6 +68,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Tuning machines and doors](tuning-machines.md) | The same local pace as without them | A shorter one; a longer grace; fewer polls or threads; longer gaps |
 | [Moving a replica or a witness](moves.md) | The same number on an empty folder | Raft's changes of membership |
 | [Spreading shards over added machines](spreading.md) | Groups of three, planned afresh from the file | Single replicas; a saved plan |
+| [Backups across a split](backups-of-splits.md) | The parent's log decides, and an unborn shard ships its own | A first backup after the birth |
 | [How a shard splits](splitting.md) | A new group that follows its parent's log, and is born at one entry | Cloning in place; freezing and copying; learners |
 | [The servers' transport](peer-transport.md) | Plain frames | gRPC, at twice the processor time |
 | [Handshakes](handshakes.md) | X25519 or P-256, and session tickets whose keys the servers make and share | A post-quantum key exchange; ticket keys derived from a lasting secret |

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -44,8 +45,13 @@ Each segment is verified first. Those that TO has already are skipped, so run it
 			if err == nil {
 				err = export.CheckShard(from, domain.ShardID(*shard), presentOr(*cluster))
 			}
+			var inherited uint64
 			if err == nil {
-				err = export.CheckNoGap(parts, args[1])
+				inherited, err = export.Inherited(cmd.Context(), from, parts)
+			}
+			parts = slices.DeleteFunc(parts, func(p export.Part) bool { return p.Number <= inherited })
+			if err == nil {
+				err = export.CheckNoGap(parts, inherited+1, args[1])
 			}
 		} else {
 			parts, err = export.InArchive(objects, *cluster)

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -27,12 +28,16 @@ type growth struct {
 	copier  *birth.Copier // nil unless it leads an unborn shard
 	term    uint64        // in which it leads, or 0
 
+	lineage  atomic.Pointer[shard.Lineage]
 	reported shard.Progress
 	reportAt time.Duration
 }
 
 // Unborn reports whether the replica is only a copy of another shard. Any goroutine may call it.
 func (n *Replica) Unborn() bool { return n.recovery.Load().unborn }
+
+// Lineage returns the shard's. Any goroutine may call it.
+func (n *Replica) Lineage() shard.Lineage { return *n.growth.lineage.Load() }
 
 func (n *Replica) birthConfig() birth.Config {
 	return birth.Config{Network: n.Port, Store: n.store, Raft: n.Raft, Clock: n.Machine.Clock, Log: n.Log}
@@ -50,6 +55,7 @@ func (n *Replica) loadShard(disk rows.HaltingDisk) {
 		g.donor.Forget()
 	}
 	n.Shard = shard.Load(n.ShardID, n.Machine.Topology, disk)
+	g.lineage.Store(new(n.Shard.Lineage()))
 	n.mustList(n.Shard.Topology.Shards())
 
 }
@@ -71,6 +77,7 @@ func (n *Replica) applyUnborn(data []byte) (applied bool) {
 		n.loadSeed()
 		return false
 	case birth.Clears(data):
+		n.shipper.Follow()
 		n.History.Stop()
 		n.Raft.View().Close() // so that nothing is left to be saved
 		n.store.State.Clear()
@@ -92,6 +99,7 @@ func (n *Replica) loadSeed() {
 // noteSplit follows the applying of an entry that has one. It reports whether a new leader has taken the old one's place.
 func (n *Replica) noteSplit(entry *shard.Entry) (replaced bool) {
 	g := &n.growth
+	g.lineage.Store(new(n.Shard.Lineage()))
 	n.mustList(n.Shard.Topology.Shards())
 	n.spreadGrowth()
 	if !entry.Bare() || n.Shard.Unborn() {
@@ -152,6 +160,9 @@ func (n *Replica) tendGrowth() (proposed bool) {
 	if g.term != 0 && g.copier == nil {
 		g.copier = birth.NewCopier(n.birthConfig(), n.Shard)
 	}
+	if g.copier != nil {
+		n.shipper.Work(n.Shard, n.Raft.Applied().Index)
+	}
 	n.reportCopy()
 	return g.copier != nil && g.copier.Work(n.Shard, n.Port.Leader(topology.Sharding().ParentOf(n.ShardID)).Replica, n.Port.Growth())
 }
@@ -165,6 +176,7 @@ func (n *Replica) reportCopy() {
 		Fit: n.Raft.Sound() && n.History.Whole() && n.Shard.Diverged == 0 && !n.shortOfRoom.Load() && !n.Raft.Status().Unwitnessed}
 	if g.copier != nil {
 		report.Needs = g.copier.Needs()
+		report.Fit = report.Fit && n.shipper.Abreast(n.Shard)
 	}
 	for _, id := range n.Machine.Topology.ParentsReplicas(n.ShardID) {
 		if now >= g.reportAt || id == n.Port.Leader(n.Shard.Self).Replica {

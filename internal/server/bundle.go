@@ -21,6 +21,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	machine "github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
 // Options say which server to be.
@@ -105,12 +106,14 @@ func (b *bundle) storeOptions(r clusterfile.Replica) store.Options {
 }
 
 // openArchive returns nil if there is none.
-func (b *bundle) openArchive(shard domain.ShardID, life func() domain.Generation) (history.Archive, error) {
+func (b *bundle) openArchive(shard domain.ShardID, r *run) (history.Archive, error) {
 	config := b.config
 	if len(config.Archive.Places) == 0 {
 		return nil, nil
 	}
-	a := &archive.Segments{Cluster: config.ID, Shard: shard, Life: life, ByName: map[string]*archive.Place{}, Replicated: map[string]bool{}}
+	a := &archive.Segments{Cluster: config.ID, Shard: shard, ByName: map[string]*archive.Place{}, Replicated: map[string]bool{}}
+	a.Life = func() domain.Generation { return r.Life() } // the run has no replica yet
+	a.Lineage = func() machine.Lineage { return r.Lineage() }
 	for _, p := range config.Archive.Places {
 		place, err := archive.Open(p.Address)
 		if err != nil {

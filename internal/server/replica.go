@@ -197,7 +197,7 @@ func (h *hosted) openAndWork(ctx context.Context, disk store.Options) error {
 
 func (h *hosted) open(disk store.Options, marker replica.SyncMarker) (_ *run, err error) {
 	s, config, r := h.server, h.server.config, &run{posted: make(chan func(), maxPosted)}
-	archive, err := s.openArchive(h.Shard, func() domain.Generation { return r.Life() })
+	archive, err := s.openArchive(h.Shard, r)
 	if err != nil {
 		return nil, err
 	}

@@ -24,6 +24,7 @@ type Lineage struct {
 // A Fork is how far a shard had come when it split.
 type Fork struct {
 	Parent, Child domain.ShardID
+	At            Point
 	Postings      uint64
 	Acts          [2]uint64 // by list
 	Begun         uint64    // the last segment
@@ -40,6 +41,7 @@ func (l *Lineage) Fields(c *codec.Coder) {
 func (f *Fork) Fields(c *codec.Coder) {
 	codec.Uint(c, &f.Parent)
 	codec.Uint(c, &f.Child)
+	f.At.Fields(c)
 	codec.Uint(c, &f.Postings)
 	codec.Uint(c, &f.Acts[call.ByOperators])
 	codec.Uint(c, &f.Acts[call.ByMembers])
@@ -71,12 +73,28 @@ func (l Lineage) Birth() Fork {
 	return Fork{}
 }
 
+// ShardsAfter returns the count to which the shard's own splits had led after so many entries, or 0.
+func (l Lineage) ShardsAfter(entries uint64) (count int) {
+	for _, f := range l.Forks {
+		if f.At.Entries < entries {
+			count = int(f.Child) + 1
+		}
+	}
+	return count
+}
+
 // Maker returns the shard that made a posting, of those that self has.
 func (l Lineage) Maker(self domain.ShardID, posting uint64) domain.ShardID {
 	if i := slices.IndexFunc(l.Forks, func(f Fork) bool { return posting <= f.Postings }); i >= 0 {
 		return l.Forks[i].Parent
 	}
 	return self
+}
+
+// Sealer returns the shard that began a segment, of those that self has.
+func (l Lineage) Sealer(self domain.ShardID, segment uint64) domain.ShardID {
+	l.Self = self
+	return l.OfSegment(segment).Self
 }
 
 // before returns the lineage as it was just before the first fork that passes a test, or as it is if none does.

@@ -96,10 +96,11 @@ func (s *Shard) loadGrowth() {
 }
 
 func (s *Shard) applyBare(e *Entry) {
+	before := s.Point()
 	s.Catalogue.IDClock = max(s.Catalogue.IDClock, e.IDClock)
 	s.tellCoordinator()
 	if e.Split.After == s.Progress && e.Split.Shards == s.Topology.Shards()+1 {
-		s.split()
+		s.split(before)
 	}
 	s.advance(nil)
 }
@@ -107,7 +108,7 @@ func (s *Shard) applyBare(e *Entry) {
 // grow ends an ordinary entry. It stops at a split of the shard's own, which no word from another can make.
 func (s *Shard) grow(e *Entry) {
 	for e.Split != nil && s.Topology.Shards() < e.Split.Shards && s.NextParent() != s.Self {
-		s.split()
+		s.split(Point{})
 	}
 	if !s.Ledger.Sweeping() {
 		return
@@ -124,8 +125,8 @@ func (s *Shard) grow(e *Entry) {
 	s.dirty.Put(growthKey, &s.growth)
 }
 
-// split takes in the next split: as its parent, as its child, or as any other shard.
-func (s *Shard) split() {
+// split takes in the next split: as its parent, as its child, or as any other shard. The first two note where they parted.
+func (s *Shard) split(at Point) {
 	g, sharding := &s.growth, s.Topology.Sharding()
 	parent, child := s.NextParent(), domain.ShardID(sharding.Count)
 	if g.Count == 0 {
@@ -134,7 +135,7 @@ func (s *Shard) split() {
 	sharding.Count++
 	g.Sharding = sharding
 	if s.Self == parent {
-		s.divide(child)
+		s.divide(child, at)
 	} else {
 		s.Coordinator.Split(s.Topology.At(sharding), s.Self)
 	}
@@ -156,9 +157,9 @@ func (s *Shard) split() {
 }
 
 // divide makes the shard one of its two halves.
-func (s *Shard) divide(child domain.ShardID) {
+func (s *Shard) divide(child domain.ShardID, at Point) {
 	g, self := &s.growth, s.Self
-	g.Forks = append(slices.Clip(g.Forks), Fork{Parent: s.Self, Child: child,
+	g.Forks = append(slices.Clip(g.Forks), Fork{Parent: s.Self, Child: child, At: at,
 		Postings: s.Ledger.Recent().Count, Acts: s.acts.count, Begun: s.Catalogue.Begun.Number, Settled: s.Ledger.LastSettled()})
 	if s.identity == child {
 		self = child

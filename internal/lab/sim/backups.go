@@ -76,7 +76,7 @@ func (b backups) put(ctx context.Context, effect func(*heldBackups)) error {
 
 func (b backups) PutLog(ctx context.Context, piece *shipper.Piece) error {
 	return b.put(ctx, func(h *heldBackups) {
-		b.world.oracle.checkPiece(b.world.oracle.truths[b.shard], piece)
+		b.world.oracle.checkPiece(b.world.oracle.truths[b.world.oracle.forebear(b.shard)], piece)
 		h.logs = append(h.logs, piece.Span)
 	})
 }

@@ -62,6 +62,12 @@ func (o *oracle) checkCauses(t *truth, e *shard.Entry, data []byte) {
 			o.world.fail("id-clock cuts", "at %d, shard %d has %+v and shard %d has %+v", now.Clock, t.Self, now.cursors, other.Self, then.cursors)
 		}
 	}
+	if sharding := t.Topology.Sharding(); sharding.Splits() > 0 {
+		parent := o.truths[sharding.ParentOf(domain.ShardID(sharding.Count-1))]
+		if len(parent.timeline.through(now.Clock).applied) < sharding.Count {
+			o.world.fail("id-clock cuts", "at %d, shard %d has taken in a split that shard %d has yet to make", now.Clock, t.Self, parent.Self)
+		}
+	}
 	for _, c := range e.Calls {
 		if open, ok := c.Request.(*call.OpenAccounts); ok {
 			t.noteOpened(open.Runs)
@@ -77,6 +83,11 @@ func (o *oracle) checkCauses(t *truth, e *shard.Entry, data []byte) {
 	if e.Shipped != nil {
 		o.checkShipment(t, e.Shipped)
 	}
+}
+
+// forebear returns the shard whose log one copies, or itself once it is born.
+func (o *oracle) forebear(id domain.ShardID) domain.ShardID {
+	return domain.Sharding{Founded: o.world.topology.Sharding().Founded, Count: len(o.truths)}.Forebear(id)
 }
 
 // slotOf returns which of some cursors are a shard's, or will be copied to it.

@@ -21,10 +21,11 @@ type Standing struct {
 	Version version.Number
 	At      shard.Point
 	Lease   domain.LeaseTime
+	Shards  int
 }
 
 func standingOf(s *shard.Shard) Standing {
-	return Standing{s.Catalogue.Lives.Current(), s.Version, s.Point(), s.Now.Lease}
+	return Standing{s.Catalogue.Lives.Current(), s.Version, s.Point(), s.Now.Lease, s.Topology.Shards()}
 }
 
 // Holdings are what a place has of a shard's life.

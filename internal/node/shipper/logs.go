@@ -74,7 +74,8 @@ func (s *Shipper) skipTo(t *term, present shard.Point, applied uint64) {
 func (s *Shipper) upload(t *term, state *shard.Shard) {
 	l, now := &t.logs, s.Clock.Now()
 	if l.sending == nil && len(l.gathered) > 0 && (now >= l.dueAt || l.bytes >= maxPiece) {
-		l.sending = &parcel{Piece{Span{Life: state.Catalogue.Lives.Current(), From: t.shipped.To}, l.gathered}, l.read}
+		shards := state.Lineage().ShardsAfter(t.shipped.To.Entries + uint64(len(l.gathered)))
+		l.sending = &parcel{Piece{Span{Life: state.Catalogue.Lives.Current(), From: t.shipped.To, Shards: shards}, l.gathered}, l.read}
 		l.gathered = nil
 		l.bytes = 0
 		l.dueAt = now

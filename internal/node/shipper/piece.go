@@ -15,6 +15,8 @@ type Span struct {
 	// Life is the generation that names the shard's life.
 	Life     domain.Generation
 	From, To shard.Point
+	// Shards is the count to which the shard's own splits have led by To, or 0.
+	Shards int
 }
 
 // Continues reports whether the span has the entry that follows a point in a life. Spans may
@@ -34,5 +36,6 @@ func (p *Piece) Fields(c *codec.Coder) {
 	codec.Uint(c, &p.Life)
 	p.From.Fields(c)
 	p.To.Fields(c)
+	codec.Int(c, &p.Shards)
 	codec.Each(c, &p.Entries, (*codec.Coder).Bytes)
 }

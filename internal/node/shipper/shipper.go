@@ -77,7 +77,7 @@ func (s *Shipper) Work(state *shard.Shard, applied uint64) *shard.Shipment {
 		return nil
 	}
 	if s.term == nil {
-		logged := state.Catalogue.Shipped
+		logged := ownShipment(state)
 		s.term = &term{shipped: logged, offered: logged, logs: logs{read: logged.Index}}
 	}
 	t := s.term
@@ -94,12 +94,27 @@ func (s *Shipper) Work(state *shard.Shard, applied uint64) *shard.Shipment {
 	return new(t.shipped)
 }
 
+// ownShipment returns the zero one for an unborn shard. It ships the entries that it copies, but can log nothing, so what its rows say is its parent's.
+func ownShipment(state *shard.Shard) shard.Shipment {
+	if state.Unborn() {
+		return shard.Shipment{}
+	}
+	return state.Catalogue.Shipped
+}
+
+// Abreast reports whether the place can restore an unborn shard about as far as its parent.
+// Otherwise: the parent splits; the child's first backup takes minutes; a disaster in that time loses all that any shard has done since.
+func (s *Shipper) Abreast(state *shard.Shard) bool {
+	parents := state.Catalogue.Shipped.Restorable
+	return !s.ships(state) || parents == 0 || s.term != nil && s.term.shipped.Restorable.Add(3*shipEvery) >= parents
+}
+
 // Follow says that the replica no longer leads.
 func (s *Shipper) Follow() { s.term = nil }
 
 // Needs returns the index after which any replica should keep its log, in case it comes to lead.
 func (s *Shipper) Needs(state *shard.Shard) (index uint64, needed bool) {
-	index = state.Catalogue.Shipped.Index
+	index = ownShipment(state).Index
 	return index, s.ships(state) && index != 0
 }
 

@@ -80,7 +80,11 @@ type fence struct {
 
 // Postings writes the postings of one of a shard's segments as a Parquet file. After an error, what was written is not one.
 func Postings(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
-	return write(w, s.PostingsAfter(0), func(p segment.Posting) (posting, error) {
+	lineage, err := lineageOf(s)
+	if err != nil {
+		return err
+	}
+	return write(w, s.PostingsAfter(lineage.Birth().Postings), func(p segment.Posting) (posting, error) {
 		row := posting{Shard: uint32(shard), Number: p.Number, Previous: p.Previous, Payment: unlessZero(p.Payment), Act: p.Act, Period: uint32(p.Period),
 			Account: uint64(p.Account), Owner: uint32(p.Owner), Amount: p.Amount, Currency: p.Currency.String(), PostedAt: micros(p.At)}
 		row.Reference, row.Refunds = purpose(p.Remittance)
@@ -93,18 +97,28 @@ func Postings(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
 
 // Payments does the same for the segment's payments.
 func Payments(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
-	payments := func(yield func(segment.Payment, error) bool) {
+	lineage, err := lineageOf(s)
+	if err != nil {
+		return err
+	}
+	payments := func(yield func(*commit.Record, error) bool) {
 		for p, err := range s.AllPayments() {
-			if machine.IsSealedAct(p.Key) || !yield(p, err) {
+			if machine.IsSealedAct(p.Key) {
+				return
+			}
+			r := new(commit.Record)
+			if err == nil {
+				err = rows.Reader(p.Row).All(r)
+			}
+			if err != nil {
+				err = fmt.Errorf("payment %x: %w", p.Key, err)
+			}
+			if (err != nil || lineage.Counts(r.ID.Anchor)) && !yield(r, err) {
 				return
 			}
 		}
 	}
-	return write(w, payments, func(p segment.Payment) (payment, error) {
-		var r commit.Record
-		if err := rows.Reader(p.Row).All(&r); err != nil {
-			return payment{}, fmt.Errorf("payment %x: %w", p.Key, err)
-		}
+	return write(w, payments, func(r *commit.Record) (payment, error) {
 		row := payment{Shard: uint32(shard), ID: r.ID.String(), State: r.Outcome.Word(), Reason: unlessZero(r.Reason),
 			Culprit: unlessZero(r.Culprit), CulpritAccount: uint64(r.Account), Memo: r.Terms.Memo,
 			ProposedAt: micros(r.Proposed), Deadline: micros(r.Deadline), DecidedAt: micros(r.Decided), SettledAt: micros(r.Settled)}

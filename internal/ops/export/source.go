@@ -46,12 +46,14 @@ func InArchive(objects []archive.Object, cluster string) ([]Part, error) {
 		link  string
 	}
 	labels, holders := map[link]archive.Label{}, map[link][]archive.Object{}
+	sealers := map[string]domain.ShardID{} // by link
 	lasts := map[string]map[domain.ShardID]archive.Label{}
 	for _, o := range objects {
 		l, ok := archive.ParseLabel(o.Name)
 		if ok {
 			at := link{l.Shard, l.Link}
 			labels[at] = l
+			sealers[l.Link] = l.Shard
 			holders[at] = append(holders[at], o)
 		} else {
 			l, ok = archive.ParseLife(o.Name)
@@ -80,6 +82,9 @@ func InArchive(objects []archive.Object, cluster string) ([]Part, error) {
 	for _, l := range lasts[cluster] {
 		for number, at := l.Number, (link{l.Shard, l.Link}); number > 0; number-- {
 			found := labels[at]
+			if forebear, has := sealers[at.link]; found.Number != number && has && forebear < l.Shard { // it inherited the rest
+				break
+			}
 			if found.Number != number {
 				return nil, fmt.Errorf("it lacks segment %d of shard %d: export from another place of the archive", number, l.Shard)
 			}
@@ -140,10 +145,10 @@ func CheckShard(from *archive.Place, shard domain.ShardID, checkCluster func(id,
 	return nil
 }
 
-// CheckNoGap fails unless one shard's parts, with those that dir has already, run from segment 1 to the last of them.
+// CheckNoGap fails unless one shard's parts, with those that dir has already, run from its first segment to the last of them.
 // It must have the part after a gap too. Only that shows that what it has before is not from a life that was lost.
-func CheckNoGap(parts []Part, dir string) error {
-	next := uint64(1)
+func CheckNoGap(parts []Part, first uint64, dir string) error {
+	next := first
 	for _, p := range parts {
 		for number := next; next < p.Number && number <= p.Number; number++ {
 			for table := range tables {

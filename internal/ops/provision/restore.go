@@ -82,6 +82,7 @@ func InitFromBackup(ctx context.Context, dir string, config *clusterfile.Config,
 	if err != nil {
 		return nil, err
 	}
+	config.Refound(m.Founded, len(m.Shards))
 	config.Restore = &clusterfile.Restore{Backup: m.ID, Origin: m.Origin, FirstGeneration: generation, Rehearsal: r.Rehearsal, Replay: source.replay}
 	config.Restore.From, err = clusterfile.Absolute(r.Backup)
 	if err != nil {
@@ -251,10 +252,11 @@ func (r Restore) gaps(m *backup.Manifest, old *Folder, first domain.Generation) 
 			return nil, fmt.Errorf("--replaces: %w", err)
 		}
 	}
+	sharding := domain.Sharding{Founded: cmp.Or(m.Founded, len(m.Floors)), Count: len(m.Floors)}
 	for shard, floor := range m.Floors {
 		gaps := m.Gaps[shard]
 		if old != nil {
-			gaps = gaps.With(old.Config.Gaps(domain.ShardID(shard)).Until(lastRestore)...)
+			gaps = gaps.With(old.Config.GapsOfKin(domain.ShardID(shard), sharding).Until(lastRestore)...)
 		} else if first > m.Generation+1 {
 			floor = 0
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/rejoin"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/replay"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
@@ -33,6 +34,7 @@ type disk struct {
 	rowsAt, end shard.Point
 	// indexes has Raft's index of each of the shard's entries in the log. The last leads to end.
 	indexes []uint64
+	splits  map[uint64]backup.Count // by entry, once they have been looked for
 }
 
 var errEmpty = errors.New("it is empty, or too damaged to be opened")
@@ -106,11 +108,11 @@ func (s *salvage) openReplica(dir string, owner clusterfile.Claim) error {
 		s.note("%s is left out: %v.", dir, err)
 		return nil
 	}
-	if err := errors.Join(checkStopped(dir), s.adopt(dir, label.Cluster, label.Shards)); err != nil {
+	if err := errors.Join(checkStopped(dir), s.adopt(dir, label.Cluster, max(label.Shards, int(label.Shard)+1))); err != nil {
 		return err
 	}
 	topology := s.topologyFor(owner)
-	moved := clusterfile.Marked(dir, clusterfile.MovedFile) || topology != nil && topology.MachineOf(label.Server) != owner.Server
+	moved := clusterfile.Marked(dir, clusterfile.MovedFile) || topology != nil && cmp.Or(topology.MachineOf(label.Server), owner.Server) != owner.Server
 	if other := s.replicas[label.Server]; other != "" && !moved { // or one replica would count twice towards a quorum
 		return fmt.Errorf("%s and %s are both server %d's: name only the one that it used last", other, dir, cmp.Or(owner.Server, domain.MachineID(label.Server)))
 	}
@@ -180,11 +182,15 @@ func (s *salvage) openDisk(dir string, label store.Label) (_ *disk, err error) {
 	if log.End().Index == 0 {
 		return nil, errEmpty
 	}
+	seeded := d.takeSeed()
 	d.rows = d.store.State.View()
+	if int(label.Shard) >= label.Shards && shard.VersionOf(d.rows) == 0 {
+		return nil, errEmpty
+	}
 	d.rowsAt = shard.PointOf(d.rows)
 	d.life = shard.CatalogueOf(d.rows).Lives.Current()
 	d.end = d.rowsAt
-	for index := log.Start().Index + 1; index <= log.End().Index; index++ {
+	for index := seeded + 1; index <= log.End().Index; index++ {
 		if len(d.data(index)) == 0 {
 			continue // it is Raft's own
 		}
@@ -251,6 +257,24 @@ func (d *disk) entriesAfter(p shard.Point) replay.Entries {
 			}
 		}
 	}
+}
+
+// growthAfter returns the splits in the log, after a point that it leads on from.
+func (d *disk) growthAfter(p shard.Point) (g backup.Growth) {
+	if d.splits == nil {
+		d.splits = map[uint64]backup.Count{}
+		for n := d.before() + 1; n <= d.end.Entries; n++ {
+			if e := d.entry(n); e.Split != nil && (!e.Bare() || e.Split.After.Entries == n-1) {
+				d.splits[n] = backup.Count{Shards: e.Split.Shards, After: e.IDClock}
+			}
+		}
+	}
+	for n, count := range d.splits {
+		if n > p.Entries {
+			g = append(g, count)
+		}
+	}
+	return g
 }
 
 // dropUnconfirmed ends the log at the last entry that it or its leader is known to have applied.

@@ -93,6 +93,9 @@ func (l *later) addAct(clock domain.IDTime, of domain.ShardID, act call.Act) {
 func (l *later) apply(s *shard.Shard, e *shard.Entry) {
 	acts := s.CountActs()
 	s.Apply(e)
+	if s.Unborn() && s.Progress.Entries <= l.shards[s.Self].end().Entries { // its parent has this entry too
+		return
+	}
 	for _, act := range s.ActsSince(acts) {
 		l.addAct(e.IDClock, s.Self, act)
 	}
@@ -100,7 +103,7 @@ func (l *later) apply(s *shard.Shard, e *shard.Entry) {
 		l.addPayment(e.IDClock, s.Self, &p.Record)
 	}
 	for _, batch := range e.Batches {
-		if e.IDClock < l.shards[batch.From].furthest().end.Clock {
+		if int(batch.From) >= len(l.shards) || e.IDClock < l.shards[batch.From].end().Clock {
 			continue
 		}
 		for i, body := range batch.Messages {
@@ -123,7 +126,8 @@ func (l *later) addTraces(ends cut) {
 	for from, sender := range ends {
 		links := sender.Links(len(ends))
 		for to := range uint64(len(ends)) {
-			l.scan(traces.Key(uint64(from), to, links.Last(domain.ShardID(to))+1), traces.Key(uint64(from), to+1), func(_, value []byte) {
+			sent := links.Last(ends.receiver(&sender, to))
+			l.scan(traces.Key(uint64(from), to, sent+1), traces.Key(uint64(from), to+1), func(_, value []byte) {
 				var t trace
 				must(0, json.Unmarshal(value, &t))
 				l.addAgain(t.Clock, t.ID, t.Line)

@@ -27,7 +27,7 @@ type floor struct {
 func (s *salvage) witnessesOf(r *remains) (floors []floor) {
 	for owner, dir := range s.servers {
 		topology := s.topologyFor(owner)
-		if clusterfile.Marked(dir, clusterfile.WitnessLeftFile(r.id)) || topology != nil && !slices.Contains(topology.Witnesses(r.id), owner.Server) {
+		if clusterfile.Marked(dir, clusterfile.WitnessLeftFile(r.id)) || topology != nil && int(r.id) < topology.ListedShards() && !slices.Contains(topology.Witnesses(r.id), owner.Server) {
 			continue
 		}
 		t, err := witness.Read(vfs.Default, dir, r.id)

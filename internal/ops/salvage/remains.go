@@ -31,6 +31,7 @@ type course struct {
 	part       backup.Part
 	entries    replay.Entries
 	start, end shard.Point
+	growth     backup.Growth // which begins with the count in its rows
 }
 
 // comparePoints puts a later life after an earlier one, since the id clock begins with the generation.
@@ -40,6 +41,14 @@ func comparePoints(a, b shard.Point) int {
 
 // furthest returns the course that ends last, and of several the shortest.
 func (r *remains) furthest() *course { return r.courses[0] }
+
+// end returns the zero point if nothing is left.
+func (r *remains) end() shard.Point {
+	if len(r.courses) == 0 {
+		return shard.Point{}
+	}
+	return r.furthest().end
+}
 
 // through returns the furthest course that has all the entries below an id clock, and starts with no others. It may be nil.
 func (r *remains) through(t domain.IDTime) *course {
@@ -73,9 +82,19 @@ func (s *salvage) gather() error {
 	if s.shards == nil {
 		return fmt.Errorf("no data folder can be used, so name a backup: %s", s.notes[0])
 	}
-	for _, r := range s.shards {
+	founders := 1
+	for id := 0; id < len(s.shards); id++ {
+		r := s.shards[id]
 		s.addDisks(r)
-		if len(r.courses) == 0 {
+		for i, c := range r.courses {
+			if id == 0 && (i == 0 || c.growth[0].Shards < founders) {
+				founders = c.growth[0].Shards
+			}
+			for _, count := range c.growth {
+				s.expect(count.Shards)
+			}
+		}
+		if len(r.courses) == 0 && id < founders {
 			return fmt.Errorf("nothing is left of shard %d: name a backup, or one of its data folders", r.id)
 		}
 		slices.SortStableFunc(r.courses, func(a, b *course) int { return cmp.Or(comparePoints(b.end, a.end), comparePoints(b.start, a.start)) })
@@ -89,10 +108,14 @@ func (s *salvage) adopt(source, cluster string, shards int) error {
 	if cluster != s.Cluster {
 		return fmt.Errorf("%s is of cluster %s, and not of cluster %s: name only what belongs to one cluster", source, cluster, s.Cluster)
 	}
+	s.expect(shards)
+	return nil
+}
+
+func (s *salvage) expect(shards int) {
 	for id := len(s.shards); id < shards; id++ {
 		s.shards = append(s.shards, &remains{id: domain.ShardID(id)})
 	}
-	return nil
 }
 
 func (s *salvage) addFolder() error {
@@ -104,7 +127,7 @@ func (s *salvage) addFolder() error {
 		return err
 	}
 	s.manifest.Origin, s.manifest.Recipients = m.Origin, m.Recipients
-	for _, r := range s.shards {
+	for _, r := range s.shards[:len(m.Shards)] {
 		if err := m.VerifyShard(s.From, r.id, uint64(len(m.History[r.id]))); err != nil { // a segment is checked if it is copied
 			return err
 		}
@@ -113,7 +136,8 @@ func (s *salvage) addFolder() error {
 		if err != nil {
 			return err
 		}
-		r.planned = &course{source: s.From, life: contents.Catalogue().Lives.Current(), part: part, entries: joined(), start: contents.Point(), end: contents.Point()}
+		r.planned = &course{source: s.From, life: contents.Catalogue().Lives.Current(), part: part, entries: joined(), start: contents.Point(), end: contents.Point(),
+			growth: backup.Growth{{Shards: len(m.Shards)}}}
 		r.courses = append(r.courses, r.planned)
 	}
 	return nil
@@ -129,13 +153,13 @@ func (s *salvage) addPlace() error {
 		return err
 	}
 	add := func(run backup.Run) *course {
-		c := &course{s.From, run.Life, place.Part(s.ctx, run.Base, s.Keys), replay.Shipped(s.ctx, place, run, s.Keys), run.At, run.End()}
+		c := &course{s.From, run.Life, place.Part(s.ctx, run.Base, s.Keys), replay.Shipped(s.ctx, place, run, s.Keys), run.At, run.End(), run.Growth()}
 		s.shards[run.Shard].courses = append(s.shards[run.Shard].courses, c)
 		return c
 	}
 	newest := map[domain.ShardID]*backup.Base{}
 	for _, b := range bases {
-		if err := s.adopt(s.From, b.Cluster, b.Shards); err != nil {
+		if err := s.adopt(s.From, b.Cluster, max(b.Shards, int(b.Shard)+1)); err != nil {
 			return err
 		}
 		s.manifest.Origin, s.manifest.Recipients = b.Origin, b.Recipients
@@ -214,12 +238,14 @@ func (s *salvage) addDisks(r *remains) {
 	for _, c := range r.courses {
 		if best.leadsOnFrom(c.end) {
 			c.entries = joined(c.entries, best.entriesAfter(c.end))
+			c.growth = append(c.growth, best.growthAfter(c.end)...)
 			c.end = best.end
 		}
 	}
 	for _, d := range r.disks {
 		if best.leadsOnFrom(d.rowsAt) {
-			r.courses = append(r.courses, &course{d.dir, d.life, replay.Snapshot{View: d.rows, Older: s.segmentsOf(r)}, best.entriesAfter(d.rowsAt), d.rowsAt, best.end})
+			growth := append(backup.Growth{{Shards: cmp.Or(shard.LineageOf(d.rows).Count, d.store.Label.Shards)}}, best.growthAfter(d.rowsAt)...)
+			r.courses = append(r.courses, &course{d.dir, d.life, replay.Snapshot{View: d.rows, Older: s.segmentsOf(r)}, best.entriesAfter(d.rowsAt), d.rowsAt, best.end, growth})
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -53,10 +54,15 @@ func date(t domain.WallTime) time.Time { return time.Unix(0, int64(t)).UTC() }
 func (s *salvage) report(chosen, ends cut, disagreement error) *Report {
 	r := &Report{Cluster: s.Cluster, Manifest: &s.manifest, Contents: chosen.contents(), Replay: &clusterfile.Replay{Cluster: s.Cluster}}
 	// Then some disks went back, and nothing says whose, or when.
-	refuted := s.forked || disagreement != nil && !slices.ContainsFunc(s.shards, func(r *remains) bool { return r.doubt != "" })
+	refuted := s.forked || disagreement != nil && !slices.ContainsFunc(s.shards[:len(ends.born())], func(r *remains) bool { return r.doubt != "" })
 	r.LaterPayments, r.LaterActs = s.later.count(aPayment), s.later.count(anAct)
 	for id, end := range ends {
-		one := Shard{Shard: domain.ShardID(id), KeptThrough: date(chosen[id].Point().Wall), KnownThrough: date(end.Point().Wall)}
+		if id >= len(ends.born()) && (disagreement == nil || !end.isBorn(domain.ShardID(id))) {
+			continue
+		}
+		keeper := chosen[0].sharding().Forebear(domain.ShardID(id))
+		kept := chosen[keeper].Point().Wall
+		one := Shard{Shard: domain.ShardID(id), KeptThrough: date(kept), KnownThrough: date(cmp.Or(end.Point().Wall, kept))}
 		why, from := s.shards[id].doubt, one.KnownThrough
 		if refuted {
 			from = one.KeptThrough
@@ -68,7 +74,11 @@ func (s *salvage) report(chosen, ends cut, disagreement error) *Report {
 			one.MayBeLost = &Interval{from, time.Now().UTC(), why}
 		}
 		r.Shards = append(r.Shards, one)
-		r.Replay.Stops = append(r.Replay.Stops, replay.StopAt(chosen[id].life, chosen[id].Point()))
+		if id < len(chosen) {
+			r.Replay.Stops = append(r.Replay.Stops, replay.StopAt(chosen[id].life, chosen[id].logged))
+		} else {
+			s.note("The cut is from before shard %d was born, so its accounts are on shard %d again.", id, keeper)
+		}
 	}
 	return r
 }

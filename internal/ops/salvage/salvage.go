@@ -170,33 +170,41 @@ func (s *salvage) run() (_ *Report, err error) {
 	s.closeLater(s.later)
 	below, courses := s.commonClock()
 	atClock, atEnd := make(cut, len(s.shards)), make(cut, len(s.shards))
-	err = s.eachShard(func(r *remains) (err error) {
-		atClock[r.id], atEnd[r.id], err = s.replay(r, courses[r.id], below)
+	err = eachShard(s.shards, func(r *remains) (err error) {
+		switch {
+		case len(r.courses) == 0:
+		case courses != nil && courses[r.id] == nil:
+			atEnd[r.id], err = s.replayUnborn(r)
+		default:
+			atClock[r.id], atEnd[r.id], err = s.replay(r, courses[r.id], below)
+		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 
-	chosen, disagreement := atEnd, atEnd.check()
+	chosen, disagreement, err := s.settle(atEnd)
+	if err != nil {
+		return nil, err
+	}
 	whole := disagreement == nil && s.Until.IsZero()
 	switch {
 	case whole:
 		s.later.clear()
-		s.later.addPartActs(atEnd)
+		s.later.addPartActs(chosen)
 	case courses == nil:
 		err = fmt.Errorf("%w, and nothing goes back far enough to undo that: name a backup, or more data folders", disagreement)
 	default:
 		s.later.addTraces(atEnd)
-		chosen = atClock
-		err = s.checkAtClock(atClock, below)
+		chosen, err = s.settleAtClock(atClock, below)
 	}
 	if err != nil {
 		return nil, err
 	}
 	report := s.report(chosen, atEnd, disagreement)
 	report.NothingLost = whole && !slices.ContainsFunc(report.Shards, Shard.inDoubt)
-	s.describe(report, atEnd)
+	s.describe(report, atEnd, len(chosen))
 	if err := s.write(chosen); err != nil {
 		return nil, err
 	}
@@ -207,21 +215,21 @@ func (s *salvage) run() (_ *Report, err error) {
 	return report, atomicfile.Write(filepath.Join(s.To, ReportFile), []byte(report.String()), 0o600)
 }
 
-func (s *salvage) checkAtClock(c cut, below domain.IDTime) error {
-	switch err := c.check(); {
-	case err == nil:
-		return nil
+func (s *salvage) settleAtClock(c cut, below domain.IDTime) (cut, error) {
+	switch settled, disagreement, err := s.settle(c); {
+	case disagreement == nil:
+		return settled, err
 	case below != s.planned:
-		return errForked
+		return nil, errForked
 	default:
-		return fmt.Errorf("at the backup's newest point, %w: name an earlier one with --until", err)
+		return nil, fmt.Errorf("at the backup's newest point, %w: name an earlier one with --until", disagreement)
 	}
 }
 
-func (s *salvage) eachShard(do func(*remains) error) error {
+func eachShard(shards []*remains, do func(*remains) error) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, r := range s.shards {
+	for _, r := range shards {
 		group.Go(func() (err error) {
 			defer store.Recover(&err)
 			return do(r)
@@ -243,21 +251,25 @@ func (s *salvage) commonClock() (below domain.IDTime, courses map[domain.ShardID
 	}
 	slices.Sort(ends)
 	for _, t := range slices.Backward(ends) {
-		if courses := s.choose(func(r *remains) *course { return r.through(t) }); courses != nil {
+		if courses := s.choose(t, func(r *remains) *course { return r.through(t) }); courses != nil {
 			return t, courses
 		}
 	}
-	return s.planned, s.choose(func(r *remains) *course { return r.planned })
+	return s.planned, s.choose(max(s.planned, 1), func(r *remains) *course { return r.planned })
 }
 
-// choose returns nil unless every shard has a course.
-func (s *salvage) choose(of func(*remains) *course) map[domain.ShardID]*course {
-	courses := map[domain.ShardID]*course{}
+// choose returns nil unless every shard that is born below an id clock has a course.
+func (s *salvage) choose(below domain.IDTime, of func(*remains) *course) map[domain.ShardID]*course {
+	courses, growth := map[domain.ShardID]*course{}, backup.Growth{{Shards: 1}}
 	for _, r := range s.shards {
+		if below <= growth.Without(r.id) {
+			break
+		}
 		courses[r.id] = of(r)
 		if courses[r.id] == nil {
 			return nil
 		}
+		growth = append(growth, courses[r.id].growth...)
 	}
 	return courses
 }
@@ -265,31 +277,31 @@ func (s *salvage) choose(of func(*remains) *course) map[domain.ShardID]*course {
 // replay takes a shard along a course to an id clock, and from there as far as it can go. Without a course it does only the second.
 func (s *salvage) replay(r *remains, c *course, below domain.IDTime) (atClock, atEnd state, err error) {
 	if c != nil {
-		atClock, atEnd, err = s.follow(r, c, below)
+		atClock, atEnd, err = s.follow(r, c, below, shard.Point{})
 		if err != nil || c.end == r.furthest().end {
 			return atClock, atEnd, err
 		}
 		// The log has a hole, and a backup or a disk has the rows from beyond it.
-		if err := s.later.addBetween(r.id, atEnd, r.furthest()); err != nil {
+		if err := s.later.addBetween(r.id, atEnd.logged.Wall, r.furthest()); err != nil {
 			return atClock, atEnd, err
 		}
 	} else {
 		below = ^domain.IDTime(0)
 	}
-	_, atEnd, err = s.follow(r, r.furthest(), below)
+	_, atEnd, err = s.follow(r, r.furthest(), below, atEnd.logged)
 	return atClock, atEnd, err
 }
 
-// follow applies a whole course, and notes as later what the entries from an id clock on have done.
-func (s *salvage) follow(r *remains, c *course, below domain.IDTime) (atClock, atEnd state, err error) {
-	m, err := s.scratch.Load(r.id, len(s.shards), c.part)
+// follow applies a whole course, and notes as later what the entries from an id clock on have done, unless another course has led that far.
+func (s *salvage) follow(r *remains, c *course, below domain.IDTime, noted shard.Point) (atClock, atEnd state, err error) {
+	m, err := s.scratch.Load(r.id, c.growth[0].Shards, c.part)
 	if err == nil {
 		s.closeLater(m)
 		err = m.Follow(s.ctx, c.entries, func(e *shard.Entry) bool {
 			if atClock.part == nil && e.IDClock >= below {
 				atClock.part = m.Snapshot()
 			}
-			if atClock.part == nil {
+			if atClock.part == nil || comparePoints(m.Point(), noted) < 0 {
 				m.Apply(e)
 			} else {
 				s.later.apply(m.Shard, e)
@@ -300,14 +312,13 @@ func (s *salvage) follow(r *remains, c *course, below domain.IDTime) (atClock, a
 	if err != nil {
 		return atClock, atEnd, fmt.Errorf("replay shard %d from %s: %w", r.id, c.source, err)
 	}
-	atClock.life, atEnd.life = c.life, c.life
 	atEnd.part = m.Snapshot()
 	m.Shard = nil // or every shard's accounts would be in memory at once
-	err = atEnd.part.Rows(atEnd.Note)
+	err = atEnd.read(c)
 	if err != nil || atClock.part == nil {
 		return atEnd, atEnd, err
 	}
-	err = atClock.part.Rows(atClock.Note)
+	err = atClock.read(c)
 	return atClock, atEnd, err
 }
 
@@ -316,9 +327,21 @@ type state struct {
 	backup.Contents
 	part *replay.Snapshot
 	life domain.Generation // as a place names it
+	// founded counts only if its rows know of no split.
+	founded int
+	// logged is its last point that is in the shard's log. Only splits follow that.
+	logged shard.Point
 }
 
-// A cut has a state for each shard.
+// read takes the rows of a part, to which a course has led.
+func (s *state) read(c *course) error {
+	s.life, s.founded = c.life, c.growth[0].Shards
+	err := s.part.Rows(s.Note)
+	s.logged = s.Point()
+	return err
+}
+
+// A cut has a state for each shard. One that is not a founder may have no part.
 type cut []state
 
 func (c cut) contents() (all []backup.Contents) {

@@ -49,7 +49,7 @@ func start(t *testing.T, options localcluster.Options) *scene {
 	s := &scene{t: t, Cluster: localtest.Start(t, options)}
 	const count = 20
 	for id := uint64(1); id <= count; id++ {
-		on := s.Topology.ShardOfAccount(domain.AccountID(id))
+		on := domain.Unreplicated(2).ShardOfAccount(domain.AccountID(id))
 		s.accounts[on] = append(s.accounts[on], id)
 	}
 	if s.Config.Restore == nil {

@@ -17,9 +17,8 @@ import (
 
 // What is exported from a shard's rows, and not from its log.
 
-// addBetween notes what a shard did between a state and the start of a later course, when no log has that.
-func (l *later) addBetween(id domain.ShardID, before state, next *course) error {
-	since := before.Point().Wall
+// addBetween notes what a shard did between a date and the start of a later course, when no log has that.
+func (l *later) addBetween(id domain.ShardID, since domain.WallTime, next *course) error {
 	clockAt := func(at domain.WallTime) domain.IDTime {
 		return next.start.Clock.Add(time.Duration(at - next.start.Wall))
 	}
@@ -101,7 +100,7 @@ func (l *later) addPartActs(ends cut) {
 		mayHaveLost := func(r *remains) bool {
 			return r.doubt != "" && !has[r.id][words] && what.At.After(date(ends[r.id].Point().Wall-spreadWithin))
 		}
-		if slices.ContainsFunc(l.shards, mayHaveLost) {
+		if slices.ContainsFunc(l.shards[:len(ends)], mayHaveLost) {
 			l.add(0, what)
 		}
 	}

@@ -22,11 +22,11 @@ import (
 const chunkSize = 1 << 20
 
 // describe fills in what the cut's rows cannot tell the manifest.
-func (s *salvage) describe(report *Report, ends cut) {
+func (s *salvage) describe(report *Report, ends cut, shards int) {
 	found := &backup.Salvage{LaterActs: report.LaterActs}
 	for _, end := range ends {
 		found.Revoked = append(found.Revoked, end.Revoked...)
-		found.AllRevoked = found.AllRevoked || report.NothingLost && !end.Catalogue().KeepsOut
+		found.AllRevoked = found.AllRevoked || report.NothingLost && end.part != nil && !end.Catalogue().KeepsOut
 	}
 	for _, dir := range s.Disks {
 		list, _ := backup.ReadRevoked(filepath.Join(dir, backup.RevokedFile)) // whatever can be read of it, even if the rest is damaged
@@ -41,7 +41,7 @@ func (s *salvage) describe(report *Report, ends cut) {
 	m.Cluster = s.Cluster
 	m.Origin = cmp.Or(m.Origin, s.Cluster) // a disk knows only its own cluster
 	m.Taken = time.Now().UTC().Truncate(time.Second)
-	m.Shards = make([]backup.File, len(ends))
+	m.Shards = make([]backup.File, shards)
 	m.Salvage = found
 }
 
@@ -60,7 +60,7 @@ func (s *salvage) write(c cut) error {
 	if err != nil {
 		return err
 	}
-	if err := s.eachShard(func(r *remains) error { return s.writeShard(w, r, &c[r.id], archived) }); err != nil {
+	if err := eachShard(s.shards[:len(c)], func(r *remains) error { return s.writeShard(w, r, &c[r.id], archived) }); err != nil {
 		w.Abandon()
 		return err
 	}
@@ -117,7 +117,7 @@ type segmentSource = func(*shard.Segment) ([]byte, error)
 // segmentsOf looks on each of a shard's disks, in its backups, and in the archive.
 func (s *salvage) segmentsOf(r *remains) segmentSource {
 	var sources []segmentSource
-	for _, d := range r.disks {
+	for _, d := range slices.Concat(r.disks, s.disks) { // its parent's may have what it inherited
 		sources = append(sources, func(g *shard.Segment) ([]byte, error) {
 			return os.ReadFile(filepath.Join(d.dir, history.Folder, history.Name(g.Number, g.Hash)))
 		})

@@ -22,6 +22,8 @@ type Segments struct {
 	Shard   domain.ShardID
 	// Life returns the generation that names the shard's present life. If it is nil, that is 0.
 	Life func() domain.Generation
+	// Lineage, if set, says which segments the shard has inherited. Those are named as their first shard names them.
+	Lineage func() shard.Lineage
 	// ByName has the places, and Replicated says which the operator has declared so.
 	ByName     map[string]*Place
 	Replicated map[string]bool
@@ -77,6 +79,9 @@ func (s *Segments) Readers() int {
 func (s *Segments) Put(ctx context.Context, place string, g, previous shard.Segment, file io.ReaderAt, size int64) (shard.Copy, error) {
 	p := s.ByName[place]
 	label := Label{s.Cluster, s.Shard, g.Number, hex.EncodeToString(g.Hash[:]), hex.EncodeToString(g.Chain[:8]), hex.EncodeToString(previous.Chain[:8]), 0}
+	if s.Lineage != nil {
+		label.Shard = s.Lineage().Sealer(s.Shard, g.Number)
+	}
 	if s.Life != nil {
 		label.Life = s.Life()
 	}

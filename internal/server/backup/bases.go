@@ -35,6 +35,7 @@ func (s Source) rowsAt(date time.Time) string {
 // A Base is one shard's backup in a place. Each shard takes its own, and the logs bring them all to one time.
 type Base struct {
 	Source
+	// Shards is how many its rows know of. An unborn shard's own number is not below that.
 	Shards int    `json:"shards"`
 	Origin string `json:"origin"`
 	// Set is shared by the bases that tollgate backup made of one cut, which need no logs. Others have none.

@@ -84,6 +84,14 @@ func (c *Contents) Catalogue() *shard.Catalogue { return shard.CatalogueOf(c.kep
 // Point returns how far the shard has come.
 func (c *Contents) Point() shard.Point { return shard.PointOf(c.kept) }
 
+// Lineage returns the shard's.
+func (c *Contents) Lineage() shard.Lineage { return shard.LineageOf(c.kept) }
+
+// Sharding returns the shard's. Its rows say how many shards the cluster began with only once it has grown.
+func (c *Contents) Sharding(founded int) domain.Sharding {
+	return cmp.Or(c.Lineage().Sharding, domain.Sharding{Founded: founded, Count: founded})
+}
+
 // Generation returns that of the shard's last activation.
 func (c *Contents) Generation() domain.Generation { return lease.GenerationOf(c.kept) }
 
@@ -105,9 +113,13 @@ func (c *Contents) has(a account) bool {
 // An audit makes the same checks, in package cut.
 func CheckAgreement(shards []Contents) error {
 	var ends []*link.Ends
+	founded := foundedWith(shards)
 	for id, c := range shards {
 		if shard.CatalogueOf(c.kept).Forgotten {
 			return fmt.Errorf("shard %d has lost confirmed data", id)
+		}
+		if count := c.Sharding(founded).Count; count != len(shards) {
+			return fmt.Errorf("shard %d knows of %d shards, and not of %d", id, count, len(shards))
 		}
 		slices.SortFunc(c.accounts, account.compare)
 		ends = append(ends, c.Links(len(shards)))
@@ -123,12 +135,20 @@ func CheckAgreement(shards []Contents) error {
 	return checkCredits(shards)
 }
 
+func foundedWith(shards []Contents) int {
+	founded := len(shards)
+	for _, c := range shards {
+		founded = c.Sharding(founded).Founded
+	}
+	return founded
+}
+
 // checkCredits fails if a payment counts on an account that is missing. It needs the accounts sorted.
 func checkCredits(shards []Contents) error {
-	topology := domain.Unreplicated(len(shards))
+	sharding := domain.Sharding{Founded: foundedWith(shards), Count: len(shards)}
 	for from, c := range shards {
 		for _, a := range c.countsOn {
-			if to := topology.ShardOfAccount(a.id); !shards[to].has(a) {
+			if to := sharding.Owner(domain.BucketOfAccount(a.id)); !shards[to].has(a) {
 				return fmt.Errorf("shard %d has lost account %d in %s, which a payment of shard %d is to credit", to, a.id, a.currency, from)
 			}
 		}
@@ -140,6 +160,7 @@ func checkCredits(shards []Contents) error {
 func (m *Manifest) Describe(shards []Contents) {
 	for _, c := range shards {
 		m.Generation = max(m.Generation, c.Generation())
+		m.Founded = c.Lineage().Founded
 		m.MaxLease = max(m.MaxLease, shard.MaxLeaseOf(c.kept))
 		k := shard.CatalogueOf(c.kept)
 		m.Rehearsal = m.Rehearsal || k.Rehearsal

@@ -26,7 +26,7 @@ func (k *Keeper) Expire(ctx context.Context, now shipper.Standing) error {
 	}
 	horizon := k.horizon(bases, now)
 	plan, err := k.place.planBelow(ctx, bases, slices.DeleteFunc(setsOf(bases), func(set Plan) bool { return set.clock() > horizon }), horizon)
-	if errors.Is(err, ErrNoPlan) {
+	if errors.Is(err, ErrNoPlan) || err == nil && int(k.like.Shard) >= len(plan.Shards) { // or it was born since
 		return nil
 	} else if err != nil {
 		return err

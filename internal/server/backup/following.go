@@ -77,6 +77,9 @@ func (c *Contents) end() uint64 {
 
 // checkFollows fails if a shard may lack something that this backup has. No link need have had a part in that.
 func (m *Manifest) checkFollows(shards []Contents) error {
+	if len(shards) < len(m.Shards) {
+		return fmt.Errorf("the cluster has gone back from %d shards to %d", len(m.Shards), len(shards))
+	}
 	for id, earlier := range m.Ends {
 		switch end := shards[id].end(); {
 		case !domain.SameLife(end, earlier):

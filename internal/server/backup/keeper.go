@@ -29,7 +29,7 @@ type Keeper struct {
 // NewKeeper does not contact the place.
 func NewKeeper(config *clusterfile.Config, id domain.ShardID) (_ *Keeper, err error) {
 	k := &Keeper{settings: config.Backups,
-		like: Base{Source: Source{config.ID, id}, Shards: config.Topology().Shards(), Origin: config.Origin(), Recipients: config.Backups.Recipients}}
+		like: Base{Source: Source{config.ID, id}, Shards: config.Topology().Sharding().Founded, Origin: config.Origin(), Recipients: config.Backups.Recipients}}
 	k.place, k.recipients, err = open(config.Backups)
 	if err != nil {
 		return nil, err
@@ -77,7 +77,7 @@ func (k *Keeper) PutBase(ctx context.Context, rows Chunks, segments Segments) er
 
 // Survey goes by the objects' names and sizes. A base is due at once if it has an earlier version, or other keys.
 func (k *Keeper) Survey(ctx context.Context, now shipper.Standing) (found shipper.Holdings, _ error) {
-	others, lacking, err := k.othersBegin(ctx)
+	others, lacking, err := k.othersBegin(ctx, max(now.Shards, k.like.Shards))
 	if err != nil {
 		return found, err
 	}
@@ -99,7 +99,7 @@ func (k *Keeper) Survey(ctx context.Context, now shipper.Standing) (found shippe
 }
 
 // othersBegin returns the time by which each other shard has a base, and the shards that have none.
-func (k *Keeper) othersBegin(ctx context.Context) (all domain.IDTime, lacking []domain.ShardID, _ error) {
+func (k *Keeper) othersBegin(ctx context.Context, shards int) (all domain.IDTime, lacking []domain.ShardID, _ error) {
 	folder, seen := path.Join("bases", k.like.Cluster), map[domain.ShardID]bool{k.like.Shard: true}
 	for o, err := range k.place.objects(ctx, folder, "") {
 		if err != nil {
@@ -107,12 +107,12 @@ func (k *Keeper) othersBegin(ctx context.Context) (all domain.IDTime, lacking []
 		}
 		var id domain.ShardID
 		var clock domain.IDTime
-		if _, err := fmt.Sscanf(o.stem(), folder+"/shard-%d/%x", &id, &clock); err == nil && !seen[id] {
+		if _, err := fmt.Sscanf(o.stem(), folder+"/shard-%d/%x", &id, &clock); err == nil && !seen[id] && int(id) < shards {
 			seen[id] = true
 			all = max(all, clock)
 		}
 	}
-	for id := range domain.ShardID(k.like.Shards) {
+	for id := range domain.ShardID(shards) {
 		if !seen[id] {
 			lacking = append(lacking, id)
 		}

@@ -309,7 +309,7 @@ func TestHistoryIsCopiedOnceForEachSetOfKeys(t *testing.T) {
 	} {
 		var copied []uint64
 		b := new(step.keepers[0].like)
-		step.check(step.fillHistory(t.Context(), b, step.keepers[0].recipients, step.sealed, func(g *shard.Segment) ([]byte, error) {
+		step.check(step.fillHistory(t.Context(), b, step.keepers[0].recipients, shard.Lineage{}, step.sealed, func(g *shard.Segment) ([]byte, error) {
 			copied = append(copied, g.Number)
 			return g.Hash[:], nil
 		}))

@@ -25,7 +25,7 @@ type Log struct {
 }
 
 // spanFormat sorts a shard's logs by where they end.
-const spanFormat = "%016x-%016x-%d_from-%x-%x-%d_g%d"
+const spanFormat = "%016x-%016x-%d_from-%x-%x-%d_g%d_s%d"
 
 // logsFrom returns what comes just before the names of the logs that end at a time or later.
 func (s Source) logsFrom(t domain.IDTime) string {
@@ -34,7 +34,7 @@ func (s Source) logsFrom(t domain.IDTime) string {
 
 func (s Source) logStem(span shipper.Span, sealed bool) string {
 	from, to := span.From, span.To
-	stem := path.Join(path.Dir(s.logsFrom(to.Clock)), fmt.Sprintf(spanFormat, to.Clock, to.Entries, to.Wall, from.Clock, from.Entries, from.Wall, span.Life))
+	stem := path.Join(path.Dir(s.logsFrom(to.Clock)), fmt.Sprintf(spanFormat, to.Clock, to.Entries, to.Wall, from.Clock, from.Entries, from.Wall, span.Life, span.Shards))
 	if sealed {
 		stem += ".age"
 	}
@@ -45,7 +45,7 @@ func parseLog(o Object) (l Log, ok bool) {
 	name, sealed := strings.CutSuffix(path.Base(o.stem()), ".age")
 	l = Log{Object: o, Sealed: sealed}
 	from, to := &l.From, &l.To
-	_, err := fmt.Sscanf(name, spanFormat, &to.Clock, &to.Entries, &to.Wall, &from.Clock, &from.Entries, &from.Wall, &l.Life)
+	_, err := fmt.Sscanf(name, spanFormat, &to.Clock, &to.Entries, &to.Wall, &from.Clock, &from.Entries, &from.Wall, &l.Life, &l.Shards)
 	return l, err == nil
 }
 

@@ -47,6 +47,8 @@ type Manifest struct {
 	Taken   time.Time   `json:"taken"`
 	Shards  []File      `json:"shards"`
 	History [][]Segment `json:"history"` // by shard
+	// Founded is how many shards the cluster began with, if it has grown since.
+	Founded int `json:"founded,omitempty"`
 	// Recipients are the public keys to which it is encrypted, if it is.
 	Recipients []string `json:"recipients,omitempty"`
 
@@ -93,6 +95,11 @@ type Segment struct {
 	File
 	// Archived says that the backup has no such file, since the archive has the segment.
 	Archived bool `json:"archived,omitempty"`
+}
+
+// Sharding says which of its shards has each key.
+func (m *Manifest) Sharding() domain.Sharding {
+	return domain.Sharding{Founded: cmp.Or(m.Founded, len(m.Shards)), Count: len(m.Shards)}
 }
 
 // Bytes returns the size of the shards' files together.

@@ -88,11 +88,14 @@ func (p Place) planBelow(ctx context.Context, bases []*Base, sets []Plan, limit 
 		return Plan{}, ErrNoPlan
 	}
 	// Days of logs take long to list, so each shard's older bases are looked at only if a cut needs them.
-	searches := make([]search, bases[0].Shards)
+	var searches []search
+	least := bases[0].Shards
 	for _, b := range bases {
+		searches = append(searches, make([]search, max(int(b.Shard)+1-len(searches), 0))...)
 		searches[b.Shard].bases = append(searches[b.Shard].bases, b)
+		least = min(least, b.Shards)
 	}
-	byLogs, err := p.newestByLogs(ctx, searches, limit)
+	byLogs, err := p.newestByLogs(ctx, append(searches, search{}), least, limit) // the next shard may be needed, and has no base
 	if err != nil {
 		return Plan{}, err
 	}
@@ -151,9 +154,9 @@ func (s *search) back(ctx context.Context, p Place, below domain.IDTime) (err er
 	return err
 }
 
-// newestByLogs returns the zero plan if the shards' runs have no time in common.
-func (p Place) newestByLogs(ctx context.Context, searches []search, below domain.IDTime) (Plan, error) {
-	for {
+// newestByLogs returns the zero plan if the shards' runs have no time in common. Every cut has the least shards.
+func (p Place) newestByLogs(ctx context.Context, searches []search, least int, below domain.IDTime) (Plan, error) {
+	for below > 0 {
 		group, ctx := errgroup.WithContext(ctx)
 		for i := range searches {
 			group.Go(func() error { return searches[i].back(ctx, p, below) })
@@ -162,15 +165,34 @@ func (p Place) newestByLogs(ctx context.Context, searches []search, below domain
 			return Plan{}, err
 		}
 		var runs []Run
-		for _, s := range searches {
+		growth, next := Growth{{Shards: least}}, below
+		for id, s := range searches {
+			unneeded := growth.Without(domain.ShardID(id))
+			if below <= unneeded {
+				break
+			}
 			if s.run.Base == nil {
-				return Plan{}, nil
+				next = min(next, max(unneeded, firstToKnow(runs, id, least)))
+				break
 			}
 			runs = append(runs, s.run)
-			below = min(below, s.run.End().Clock)
+			growth = append(growth, s.run.Growth()...)
+			next = min(next, max(s.run.End().Clock, unneeded, firstToKnow(runs, id, least)))
 		}
-		if !slices.ContainsFunc(runs, func(r Run) bool { return !r.covers(below) }) {
+		if next == below {
 			return Plan{runs, below, dateAt(runs, below)}, nil
 		}
+		below = next
 	}
+	return Plan{}, nil
+}
+
+// firstToKnow returns the id clock of the earliest of some runs' bases that knows of a shard, if there may be bases that do not. Or it returns 0.
+func firstToKnow(runs []Run, id, least int) (t domain.IDTime) {
+	for _, r := range runs {
+		if id >= least && r.Shards > id {
+			t = min(cmp.Or(t, endOfTime), r.At.Clock)
+		}
+	}
+	return t
 }

@@ -28,6 +28,9 @@ func (m *Manifest) Fits(config *clusterfile.Config) error {
 	if shards := config.Topology().Shards(); shards != len(m.Shards) {
 		return fmt.Errorf("the backup has %d shards and the new cluster %d: make it with --shards %d", len(m.Shards), shards, len(m.Shards))
 	}
+	if config.Topology().Sharding().Founded != m.Sharding().Founded {
+		return fmt.Errorf("the backup's cluster was founded with %d shards, and the file says otherwise: use the file that tollgate init --restore wrote", m.Sharding().Founded)
+	}
 	if config.FirstGeneration() <= m.Generation {
 		return fmt.Errorf("generation %d has been used already: give %s", config.FirstGeneration(), GenerationAdvice)
 	}

@@ -110,18 +110,24 @@ func (p Place) fill(ctx context.Context, b *Base, contents *Contents, rows Chunk
 	b.Lease = shard.StampOf(contents.kept).Lease
 	b.Version = shard.VersionOf(contents.kept)
 	b.Generation = lease.GenerationOf(contents.kept)
-	return p.fillHistory(ctx, b, recipients, sealed, segments)
+	b.Shards = contents.Sharding(b.Shards).Count
+	return p.fillHistory(ctx, b, recipients, contents.Lineage(), sealed, segments)
 }
 
-func (p Place) fillHistory(ctx context.Context, b *Base, recipients Recipients, sealed []shard.Segment, segments Segments) error {
-	folder, present := fmt.Sprintf("history/shard-%d/%s", b.Shard, keysName(b.Recipients)), map[string]Object{}
-	for o, err := range p.objects(ctx, folder, "") {
-		if err != nil {
-			return err
-		}
-		present[o.stem()] = o
-	}
+// fillHistory stores a segment under the shard that began it, so a child shares those that it inherited.
+func (p Place) fillHistory(ctx context.Context, b *Base, recipients Recipients, lineage shard.Lineage, sealed []shard.Segment, segments Segments) error {
+	listed, present := "", map[string]Object{}
 	for _, g := range sealed {
+		folder := fmt.Sprintf("history/shard-%d/%s", lineage.Sealer(b.Shard, g.Number), keysName(b.Recipients))
+		if folder != listed {
+			listed = folder
+			for o, err := range p.objects(ctx, folder, "") {
+				if err != nil {
+					return err
+				}
+				present[o.stem()] = o
+			}
+		}
 		stem := path.Join(folder, history.Name(g.Number, g.Hash))
 		o, found := present[stem]
 		if !found {

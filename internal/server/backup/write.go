@@ -141,7 +141,7 @@ func (w *Writer) Keep(id domain.ShardID, g *shard.Segment) bool {
 
 // keep returns an error if it cannot tell.
 func (w *Writer) keep(id domain.ShardID, g *shard.Segment) (bool, error) {
-	if w.earlier == nil || uint64(len(w.earlier.History[id])) < g.Number {
+	if w.earlier == nil || int(id) >= len(w.earlier.History) || uint64(len(w.earlier.History[id])) < g.Number {
 		return false, nil
 	}
 	kept := w.earlier.History[id][g.Number-1]

@@ -80,3 +80,33 @@ func (c *Config) emptiest(groups []Machines) (group, witnesses Machines) {
 	i := slices.Index(loads, slices.Min(loads))
 	return groups[i], c.firstApart(slices.Concat(groups[i+1:], groups[:i]), groups[i])
 }
+
+// Refound fits a new cluster's file to its backup, whose cluster was founded with so many shards, or 0 if it never grew.
+// If the file follows one that grew after the backup, the later shards are left out. If it is from before a growth, it is given those.
+func (c *Config) Refound(founded, shards int) {
+	if grown, err := c.Grown(shards); err == nil && founded != 0 { // or else it will not fit the backup
+		*c = *grown
+	}
+	if c.Founded != 0 {
+		c.Replicas = where(c.Replicas, func(r Replica) bool { return int(r.Shard) < shards })
+		c.WitnessMoves = where(c.WitnessMoves, func(m WitnessMove) bool { return int(m.Shard) < shards })
+		c.Witnesses = maps.Clone(c.Witnesses)
+		maps.DeleteFunc(c.Witnesses, func(shard domain.ShardID, _ Machines) bool { return int(shard) >= shards })
+	}
+	c.Founded = founded
+	c.Unborn = 0
+}
+
+// GapsOfKin returns the Gaps of every shard that shared a bucket, when this cluster was restored, with a shard of another sharding.
+func (c *Config) GapsOfKin(shard domain.ShardID, theirs domain.Sharding) (gaps domain.Gaps) {
+	if c.Restore == nil {
+		return nil
+	}
+	ours := domain.Sharding{Founded: theirs.Founded, Count: len(c.Restore.Gaps)}
+	for own := range domain.ShardID(ours.Count) {
+		if theirs.Forebear(own) == shard || ours.Forebear(shard) == own {
+			gaps = gaps.With(c.Gaps(own)...)
+		}
+	}
+	return gaps
+}

@@ -58,7 +58,7 @@ type Machine struct {
 	start backup.Part
 }
 
-// Load copies a part's rows.
+// Load copies a part's rows. The number of shards counts only if they know of no split.
 func (s Scratch) Load(id domain.ShardID, shards int, start backup.Part) (*Machine, error) {
 	options, err := s.NewStore(store.Label{Shard: id, Shards: shards})
 	if err != nil {
@@ -118,6 +118,13 @@ func (m *Machine) Follow(ctx context.Context, entries Entries, step func(*shard.
 		}
 	}
 	return nil
+}
+
+// Grow has the shard take in splits that the cut has and its own log does not, until there are so many shards.
+func (m *Machine) Grow(shards int) {
+	for m.Topology.Shards() < shards {
+		m.Apply(m.NextSplit(0))
+	}
 }
 
 func (m *Machine) save() { m.store.State.Save(store.Origin, m.Checkpoint) }

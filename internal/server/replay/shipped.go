@@ -94,6 +94,7 @@ func (s Scratch) lend(ctx context.Context, address string, keys []age.Identity, 
 		err = fmt.Errorf("the logs in %s do not lead shard %d to the point in the cluster file: give every server the place that tollgate init was given", place, id)
 	}
 	if err == nil {
+		m.Grow(len(to.Stops))
 		err = use(m.Snapshot())
 	}
 	return errors.Join(err, m.Close())
