@@ -12,9 +12,12 @@ Those proofs assume that a shard's replicas are the only parties, and a cluster 
 | Tell the witnesses afterwards, and never wait | In the model, one resumed machine still loses an entry. |
 | Always wait for the witnesses | That would close the last 100 ms, and every payment would pay the price of a replica that is down. |
 | Mark an entry while the followers sync it | It saves a round trip. But if the leader dies, the floor is on no other disk, and two sound replicas cannot elect. |
-| Wait for the third replica, and after 2 ms for the witnesses too | **Chosen.** |
+| Wait for the third replica, and after a short grace for the witnesses too | **Chosen.** |
 
 Only the last was built.
+
+The grace was 2 ms when the costs below were measured, and is now 0.5 ms. In one run each on many machines, having none cut the p50 from 39.6 to 36.6 ms, and the worst 10 s's p99 from 84 to 73.
+A commit took the same 583 µs, with 5.18 packets instead of 5.06, and 0.73 syncs instead of 0.64. Half a millisecond itself was not measured.
 
 ## What it costs
 

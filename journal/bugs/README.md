@@ -299,6 +299,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [search-walks-a-dead-shard](search-walks-a-dead-shard.md) | fixed | See the entry |
 | [slow-link-copy-collapses](slow-link-copy-collapses.md) | fixed | `TestACopyUsesMostOfAnyLinkAndSendsNothingTwice` |
 | [slow-rotation](slow-rotation.md) | refuted | None |
+| [handshakes-wait-for-a-sync](handshakes-wait-for-a-sync.md) | fixed | The outside checker's scene `slow-syncs` |
 | [slow-shard-never-answers-a-repeat](slow-shard-never-answers-a-repeat.md) | fixed | `TestAShardThatSyncsSlowlyAnswersReadsAndRepeats` |
 | [slow-sync-shields-a-hung-leader](slow-sync-shields-a-hung-leader.md) | fixed | `TestOneSlowSyncDoesNotShieldAHungLeader` |
 | [slow-syncs-begin-with-an-election](slow-syncs-begin-with-an-election.md) | fixed | `TestDisksThatTurnSlowOneAfterAnotherDoNotStopAShard` |

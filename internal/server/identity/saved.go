@@ -43,21 +43,24 @@ func (k *Keeper) recall(path string) (saved *Trust) {
 	return saved
 }
 
+// noteInMemory runs under the lock that every handshake takes, so it must not sync.
 func (k *Keeper) noteInMemory() {
 	if k.inMemory == "" {
 		return
 	}
-	if err := cmp.Or(k.learnt, k.current.trust).saveWithdrawals(k.inMemory); err != nil {
+	if err := cmp.Or(k.learnt, k.current.trust).saveWithdrawals(k.inMemory, atomicfile.WriteUnsynced); err != nil {
 		slog.Error("cannot save a copy of ca.pem beside the sync marker", "error", err)
 	}
 }
 
 // SaveTrust writes the copy on disk.
-func (k *Keeper) SaveTrust(path string) error { return k.signed().saveWithdrawals(path) }
+func (k *Keeper) SaveTrust(path string) error {
+	return k.signed().saveWithdrawals(path, atomicfile.Write)
+}
 
-func (t *Trust) saveWithdrawals(path string) error {
+func (t *Trust) saveWithdrawals(path string, write func(string, []byte, os.FileMode) error) error {
 	if t.withdrawals() == 0 {
 		return nil
 	}
-	return atomicfile.Write(path, t.text(), 0o644)
+	return write(path, t.text(), 0o644)
 }
