@@ -19,7 +19,6 @@ do nothing. Shards cannot be merged again.
 It changes cluster.yaml twice, which must then reach every server's bundle. If it is cut short, run it again.`,
 		Example: "  tollgate grow --shards 16 --plan\n  tollgate grow --shards 16 --copy ./push-cluster-file",
 		Args:    cobra.NoArgs,
-		Hidden:  true,
 	}
 	newSpread, onlyPlan := spreadFlags(cmd)
 	shards := cmd.Flags().Int("shards", 0, "how many the cluster is to have in all")

@@ -6,6 +6,8 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 const shortWindow = 2 * time.Second
@@ -249,6 +251,8 @@ func TestWrongPagesOfAStatementAreCaught(t *testing.T) {
 		w := &world{counts: map[string]int{}}
 		w.archives = true
 		o := &oracle{world: w}
+		w.topology = domain.Unreplicated(1)
+		o.truths = []*truth{{Shard: shard.Load(0, w.topology, rows.Memory{})}}
 		o.payments.postings = [][]domain.Posting{all}
 		rules := historyRules{oracle: o}
 		rules.checkStatement(&c.request, &c.page, all, c.took)
