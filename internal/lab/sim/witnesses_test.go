@@ -72,6 +72,7 @@ func TestAResumedLeaderConfirmsNothingAndItsShardGoesOn(t *testing.T) {
 			}
 
 			meetOthers := s.network.partition(except(s.replicasOf(0), aware...), slices.Concat(aware, s.witnessesOf(0)))
+			s.runFor(5 * time.Millisecond) // an answer that was still on its way would show the leader that it was resumed, before any fork
 			leader.resume(twin.takeOut())
 			before := leader.logEnd
 			heal()
