@@ -62,7 +62,7 @@ func (r *paymentRules) checkEnding(p *payment) {
 	p.legs = slices.Clone(p.terms.Legs)
 	outcome := p.outcome
 	if outcome.State == domain.Aborted {
-		drawn := outcome.Reason == domain.Drawn && len(r.naming(p)) > 0
+		drawn := (outcome.Reason == domain.Drawn || outcome.Reason == domain.Lost) && r.usedUp(p) // in a restore's gap, every abort is lost
 		if p.authorised && outcome.Reason != domain.TimedOut && !drawn && outcome.Culprit.Member() != p.id.Member() {
 			r.world.fail("authorisations", "%v was authorised, and has aborted as %+v without its payee", p.id, outcome)
 		}

@@ -196,6 +196,18 @@ func (r *paymentRules) naming(origin *payment) (found []*payment) {
 	return found
 }
 
+// usedUp reports whether draws have taken all of a hold, or a raise has replaced it.
+func (r *paymentRules) usedUp(hold *payment) bool {
+	left := -hold.terms.Payer().Amount
+	for _, draw := range r.naming(hold) {
+		if draw.authorised {
+			return true
+		}
+		left += draw.terms.Payer().Amount
+	}
+	return left == 0
+}
+
 // holdCapturedBy returns the authorisation whose yeses a further capture has, or nil for any other payment.
 func (r *paymentRules) holdCapturedBy(p *payment) *payment {
 	if !p.terms.Remittance.Draw() || p.terms.Authorisation() {
