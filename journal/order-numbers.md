@@ -14,6 +14,7 @@ With 10,000,000 payments that each had a reference, on 4 shards of one replica t
 | History | Median | 90% | Slowest |
 |---|---|---|---|
 | None sealed | 13 ms | 22 ms | 69 ms, which was the first |
+| Nearly all in 9 segments, on local disks | 4.7 ms | 7.1 ms | 10 ms |
 
 **The client works out a report,** from the list of accounts and the feed since the period began. Storing balances at a close would write every account, and gross amounts would cost every payment.
 The price is that an old period's report reads all that came after it.
