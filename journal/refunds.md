@@ -22,3 +22,6 @@ Both went with one rule: a refund's credits, and the look at its sale, come afte
 
 **Forgetting.** Totals join a queue of rows, and each new one removes up to two whose 400 days are over. So no entry scans, and a shard with no refunds does nothing. The shard remembers the latest time that it has forgotten, and refuses up to there whatever its clock says.
 A refund's deposit is 128 bytes more than its commit earns back, so the budget for kept bytes bounds how fast a member can add totals.
+
+**A refund must not be a way round a fee.** At first a member that got a cent of a sale could give back all of it, and a refund could be refunded. Now a refund is no sale, and a member that must pay fees can refund only a sale of which it is the one payee.
+That also stops such a member refunding its true share of a sale with several payees. A total for each payee would allow that, and is not built.

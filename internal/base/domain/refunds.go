@@ -16,7 +16,7 @@ const (
 
 // A Sale is what a door has found of the payment that a refund names.
 type Sale struct {
-	// Posted is what that moved on the refund's accounts. It is empty unless it committed.
+	// Posted is its credits, and its debits of the refund's accounts. It is empty if there is nothing that this refund may give back.
 	Posted []Leg
 }
 

@@ -74,6 +74,20 @@ func (d *Demands) Unmet(t *Terms) (why Outcome, unmet bool) {
 	return why, false
 }
 
+// Excuse reports whether a refund may do without a fee: only if each account that it debits got all of the sale but that fee.
+// Any payee may bear all of a sale, so one that got a cent of it could otherwise pay the rest for nothing.
+func (d *Demands) Excuse(refund []Leg, sale *Sale) bool {
+	others := slices.DeleteFunc(slices.Clone(sale.Posted), func(l Leg) bool { return l.Debit() || d.collects(l.Account) })
+	return len(d.Fees) == 0 || !slices.ContainsFunc(refund, func(debit Leg) bool {
+		shared := func(l Leg) bool { return l.Currency == debit.Currency && l.Account != debit.Account }
+		return debit.Debit() && !d.collects(debit.Account) && slices.ContainsFunc(others, shared)
+	})
+}
+
+func (d *Demands) collects(account AccountID) bool {
+	return slices.ContainsFunc(d.Fees, func(f Fee) bool { return f.Account == account })
+}
+
 // paidBy does not count an authorisation's first credit, since a partial capture shrinks that.
 func (f Fee) paidBy(t *Terms) bool {
 	due, paid := SumOf(f.Fixed), int64(0)

@@ -28,11 +28,11 @@ func admitRefund(p *Payment, sale *domain.Sale) *domain.Problem {
 // SaleOf returns what a refund needs to know of the payment that it names, given that with its detail.
 func SaleOf(p *domain.Payment, refund []domain.Leg) *domain.Sale {
 	sale := new(domain.Sale)
-	if p.State != domain.Committed {
+	if p.State != domain.Committed || p.Detail.Terms.Remittance.Refund() { // or money could go to and fro with no fee
 		return sale
 	}
 	for _, leg := range (&Record{Terms: p.Detail.Terms, Outcome: p.Outcome}).Posted() {
-		if slices.ContainsFunc(refund, func(l domain.Leg) bool { return l.Account == leg.Account }) {
+		if !leg.Debit() || slices.ContainsFunc(refund, func(l domain.Leg) bool { return l.Account == leg.Account }) {
 			leg.Signer = 0
 			sale.Posted = append(sale.Posted, leg)
 		}
