@@ -137,4 +137,14 @@ a member's first vote
 who votes for a member
 a lost gateway
 polling
-a voter that is behind`, "\n")
+a voter that is behind
+refunds reverse their sale
+strangers and refunds
+daily limits
+required fees and voters
+draws on a hold
+the list of holds
+a payroll
+paying once
+look-ups by reference
+a period's report`, "\n")
