@@ -29,9 +29,6 @@ func (r Run) End() shard.Point {
 	return r.Logs[len(r.Logs)-1].To
 }
 
-// covers reports whether the run can give exactly the entries below a time. Those that follow its end may have the same clock.
-func (r Run) covers(t domain.IDTime) bool { return r.At.Clock < t && t <= r.End().Clock }
-
 // runOf follows the logs from a base, as far as a limit needs.
 func (p Place) runOf(ctx context.Context, b *Base, limit domain.IDTime) (Run, error) {
 	r := Run{Base: b}
