@@ -12,7 +12,7 @@ func slowDisk(r *run) {
 	const slowSync = 200 * time.Millisecond
 	w := r.workload()
 	w.SetRate(cmp.Or(r.Rate, sized(r, 200.0, 20_000)))
-	r.start(w, localcluster.Options{Slowable: true}, 10*time.Second)
+	r.start(w, localcluster.Options{NewDisk: localcluster.SlowableDisk}, 10*time.Second)
 	shard := r.busiest(w)
 	spell := func() span {
 		from := r.now()

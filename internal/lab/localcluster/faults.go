@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/outside/syncs"
 )
 
 // A release build keeps this package for `tollgate up`, and leaves this file out.
@@ -155,7 +156,10 @@ func (c *Cluster) DropSyncMarker(id domain.MachineID) error {
 	return os.RemoveAll(c.syncMarker(id))
 }
 
-// SlowSyncs adds a delay to each of a server's syncs. The cluster must be Slowable.
+// SlowableDisk passes a server's syncs through this process.
+func SlowableDisk() Disk { return new(syncs.Device) }
+
+// SlowSyncs adds a delay to each of a server's syncs. It must have a SlowableDisk.
 func (c *Cluster) SlowSyncs(id domain.MachineID, by time.Duration) {
-	c.servers[id-1].disk.Delay.Store(int64(by))
+	c.servers[id-1].disk.(*syncs.Device).Delay.Store(int64(by))
 }

@@ -61,8 +61,8 @@ type Options struct {
 	OneCore bool
 	// Partitionable sends traffic between servers through proxies, which Partition needs.
 	Partitionable bool
-	// Slowable passes every server's syncs through this process, which SlowSyncs needs.
-	Slowable bool
+	// NewDisk, if set, makes one for each server.
+	NewDisk func() Disk
 }
 
 // A Cluster is a running local cluster. Its methods may be called concurrently.

@@ -15,14 +15,16 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/lab/outside/syncs"
 )
 
 const stopPatience = 20 * time.Second
 
+// A Disk takes over the syncs of the process that its caller's thread starts next.
+type Disk interface{ Trap() error }
+
 type server struct {
 	conn *grpc.ClientConn
-	disk syncs.Device
+	disk Disk // or nil
 
 	mu      sync.Mutex
 	process *Process // nil if it was ended on purpose, so one that has exited crashed
@@ -57,6 +59,9 @@ func (c *Cluster) addServers() error {
 		}
 		c.held = append(c.held, conn)
 		servers[i] = &server{conn: conn, release: Release{Binary: c.Binary}}
+		if c.options.NewDisk != nil {
+			servers[i].disk = c.options.NewDisk()
+		}
 	}
 	c.servers = servers
 	return nil
@@ -131,8 +136,8 @@ func (c *Cluster) spawn(id domain.MachineID) (*Process, error) {
 		start = func() error { return startOnOneCore(cmd, int(id)-1, len(c.servers)) }
 	}
 	process, err := spawn(cmd, func() error {
-		if c.options.Slowable {
-			if err := c.servers[id-1].disk.Trap(); err != nil {
+		if disk := c.servers[id-1].disk; disk != nil {
+			if err := disk.Trap(); err != nil {
 				return err
 			}
 		}
