@@ -70,7 +70,7 @@ type Table struct {
 	// or draining. That is what makes a debit of its account need a token.
 	active   map[domain.Resource]*pool
 	claims   map[claimKey]*claim // the leases and waiters of those pools
-	admitted int                 // since those two were made
+	admitted int                 // since the maps were made
 	// Invariant (exclusion): a token stays here while any payment fenced by it may yet land.
 	leases map[domain.Token]*claim
 	// Invariant (termination): every claim's timer runs, unless it is draining.
@@ -144,7 +144,6 @@ func (t *Table) pool(r domain.Resource) *pool {
 	return &pool{resource: r, declaration: t.declarations.get(r)}
 }
 
-// admit counts a claim, from when it first waits or holds until forget.
 // A Go map whose keys come and go doubles in the end, though it has no more of them. So the table's are made again after so many turnovers.
 const turnovers, leastTurnover = 16, 1024
 
@@ -154,12 +153,14 @@ func remade[K comparable, V any](old map[K]V) map[K]V {
 	return fresh
 }
 
+// admit counts a claim, from when it first waits or holds until forget.
 func (t *Table) admit(c *claim) {
 	t.admitted++
 	if t.admitted > turnovers*max(len(t.claims), leastTurnover) {
 		t.admitted = 0
 		t.active = remade(t.active)
 		t.claims = remade(t.claims)
+		t.leases = remade(t.leases)
 	}
 	t.active[c.pool.resource] = c.pool
 	t.claims[c.claimKey] = c
