@@ -87,3 +87,58 @@ func TestTheDriverTimesQueueingAndAuditsBalances(t *testing.T) {
 		}
 	})
 }
+
+// A toyLedger takes 10 ms for a batch of 100 in each of two lanes, and 50 ms for every tenth.
+type toyLedger struct {
+	*market
+	off int64 // what it adds to the fee account
+}
+
+func (l toyLedger) lanes() []lane {
+	pay := func(_ context.Context, watch *stopwatch) error {
+		for n := 1; !watch.stopped.Load(); n++ {
+			began := time.Now()
+			for range 100 {
+				l.draw(l.firstPayer, l.payers)
+			}
+			time.Sleep(10 * time.Millisecond)
+			if n%10 == 0 {
+				time.Sleep(40 * time.Millisecond)
+			}
+			watch.done(100, began)
+		}
+		return nil
+	}
+	return []lane{pay, pay}
+}
+
+func (l toyLedger) balances(_ context.Context, accounts []uint64) (balances []int64, _ error) {
+	for _, account := range accounts {
+		balance := l.moved[account].Load()
+		if account >= l.firstPayer {
+			balance += openingBalance
+		} else if account == feeAccount {
+			balance += l.off
+		}
+		balances = append(balances, balance)
+	}
+	return balances, nil
+}
+
+func (toyLedger) check(context.Context) error { return nil }
+
+func TestAClosedLoopCountsOnlyTheTimedPartAndAuditsBalances(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMarket(withFee, 1_000)
+		got, err := timeLanes(t.Context(), &yard{}, 705*time.Millisecond, 1400*time.Millisecond, toyLedger{market: m}.lanes())
+		if err != nil || int(got.perSecond) != 14_285 || got.p50 != 10*time.Millisecond || got.p99 != 50*time.Millisecond {
+			t.Errorf("2,000 payments in each 140 ms were timed as %v, %v", got, err)
+		}
+		if err := m.audit(t.Context(), toyLedger{market: m}); err != nil {
+			t.Error(err)
+		}
+		if m.audit(t.Context(), toyLedger{m, 1}) == nil {
+			t.Error("the audit missed a wrong balance")
+		}
+	})
+}

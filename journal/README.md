@@ -75,7 +75,8 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Authorities](authorities.md) | One public file says whom to trust; a company signs an authority that is ours alone | Trust in the replicated log; trusting the company's root |
 | [Operators' roles](roles.md) | The role is in the certificate, and one table at the door lists every call | Roles in the replicated state; a check in each handler |
 | [Strangers](strangers.md) | One way in for all three ports; checking only the first certificate | Only limiting the bytes; closing stallers at once |
-| [Handoffs](handoffs.md) | Releases skip the batch interval while a queue moves | |
+| [Handoffs](handoffs.md) | While a queue moves, its releases skip the beat, other calls share their entries, and doors quicken | No pace at all |
+| [Memory under a churn of locks](lock-churn.md) | The lease table's maps are made again | A map of our own |
 | [Full entries](full-entries.md) | A full entry skips the batch interval | A cap of 51,200 calls a second |
 | [300,000 deadlines at once](pile-up.md) | Slices that skip the batch interval, with their cache misses overlapped | Longer slices; a side table for timers |
 

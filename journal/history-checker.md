@@ -21,8 +21,21 @@ since a full disk under a sparse mapping is a signal and not an error.
 Holding decoded events would take well over 1 KB a payment. A fixed-size digest of each event would be small, but then
 every new rule changes the digest, and a breach cannot show its events. Instead the first pass keeps 24 bytes an event:
 its subject's hash and where it is on file. The second decodes one subject's events again, so rules are plain code over
-the API's own messages. Decoding twice is the price: about two thirds of the checker's CPU. Measured: 2 million payments
-in 5.3 s on 8 cores, and 25 million in 46 s and 7.5 GB on 32, with other work on the machine.
+the API's own messages. Decoding twice is the price, and was two thirds of the checker's time.
+
+Three changes followed, together, and no rule changed:
+
+- The common messages are decoded by hand into reused memory, and any other by the generated code. The doors have such a decoder, but a checker that shared it would share its mistakes.
+- The index goes to a temporary file, 128 items at a time.
+- Payments are dealt into parts by their ids' time, and not by a hash, so that a part's events lie together on file.
+
+| One run each, with the same verdict | Processor time | Elapsed | Memory beside the mapped history |
+|---|---|---|---|
+| 0.35 million payments on 4 crowded cores: before; after | 8.7 s; 4.0 s | 2.3 s; 1.1 s | |
+| 2.6 million of an overloaded run, on 32 quiet cores: before; after | 170 s; 77 s | 8.5 s; 3.6 s | 1.3 GB; 0.6 GB |
+
+I expected a fifth of the time, and got under half. Memory still grows with the busiest account's legs and the payments under leases, by some tens of bytes a payment.
+The final reads now take longer than the check: 12 s for that run's 2.6 million balances and about 2 million statuses.
 
 ## Balances without a search
 

@@ -56,12 +56,31 @@ timers, and puts the wire's own bytes in the history. The server sees an ordinar
 - **Go's timers** wake up to a millisecond late when a process is idle, and that is part of every wait. At up to 100 payments/s the
   generator spins through the last millisecond, which gave `lone.yaml` a p99 lag of 0.3 ms.
 
-## At full size
+## One goroutine for all connections
 
-`peak.yaml` with all 250,000 terminals, at 10,000 payments/s, while other work kept the machine's load average above 100: opening 20
-million accounts took 12 s, connecting 50 s, and reading and checking 3 s. The 16 load processes took 440 MB each, and 278 µs a commit.
-No second loopback address was needed, since ports are counted for each server. The generator has not been seen to reach 400,000/s. By the
-table that needs about 14 cores.
+At the full peak on 32 cores the generator took 7 to 8.6 of them, and ran hundreds of milliseconds late. One process's share of that load, 7,800 terminals with standbys and 1,250 payments a second, gave these figures.
+Each is one run on four crowded cores, and the last three ran side by side.
 
-`gateways.yaml` at 60,000 payments/s overloaded the servers on that busy machine, both times that it was tried (16 shards, then 4). The generator's
-own p99 lag was then 4.2 s and 0.6 s, and retries took it to 171 and 74 µs a commit. Neither history broke a promise.
+| | µs a commit |
+|---|---|
+| A goroutine for each connection | 186 |
+| One goroutine reads them all, proposals are encoded by hand, and idle lines' pings leave together | 152 |
+| And it wakes once a millisecond, not for each packet | 143 |
+| And its heap is moved to huge pages once it has connected | 114 |
+
+**The slice misled.** On a quiet 32-core machine, `peak.yaml --machines 6 --doors 32 --duration 10s`, one run each. The servers changed between them too.
+
+| | Cores | µs a commit | p99 send lag, ms | Opening, connecting, the run, reading and checking, s | Wait for the host, core-seconds |
+|---|---|---|---|---|---|
+| `b50153b4` | 7.5 | 189 | 398 | 12, 59, 28, 7 | 20 |
+| With those changes, shortly before `0be53f29` | 7.2 | 182 | 5.5 | 7, 53, 27, 5 | 12 |
+
+So it now keeps time, and costs hardly less. Two things probably explain that. The old one was saving work by running late, which makes batches. And with all 32 threads busy everything is over twice as dear: the checker, which has no sockets, takes 12 µs a payment on four cores and 30 on 32.
+
+What is left has no peak. Two fifths is the kernel, where a write on loopback also pays for delivering the packet. Sleeping and waking is a sixth, and the rest is cache misses, in some forty objects of each connection.
+Sending idle terminals' pings, about 45,000 a second, was 10 to 25% before reading their answers. The load may not skip those, since the shipped clients send them.
+Connecting is 500,000 handshakes, a little over half of it on the load's side, and was not improved.
+
+Waking once a millisecond can add that much to each answer and invitation. So only a load of four processes or more does it, and only beside its servers.
+
+Through gateways, with 200,000 payments a second offered to servers that took half of that, the generator used 4.3 cores and ran 17 ms late at the p99.
