@@ -36,6 +36,10 @@ So the door moves cursors too, and a wrong report could skip a posting. The simu
 A leader cannot know how many postings a page from far back will have. For a while it charged by how far the cursor was behind, since a short page could look through as many of other members' postings
 as a long one. Then 1,000 readers got only about 400 pages a second. Now an index bounds a page's work by its limit, and it is charged for that. A follower's cursor is near the end, where the leader counts its postings in memory.
 
+A page takes a round of the log, so with 200 postings a page one reader got 29,000 to 52,000 a second, where the peak makes about 100,000. That was the worst gap that [timing every feature](../compare/README.md#the-other-features) found.
+A page may now have 4,000. The clients ask for twice what the last one had, since a reader that is behind is charged for what it asks, and a door reads only two long pages at once for a member. On the same four cores, now more crowded,
+the Go client went from 29,000 postings a second to 143,000, and gRPC from 52,000 to 217,000. Each is one run. Statements were left at 200, since a member's default budget allows only 40,000 postings of them a second on a shard.
+
 `go test ./client -run - -bench Follow` times the way from a commit to its follower, and counts the reads that 1,000 idle followers cause.
 While doors still polled, in one run of 200 payments, on one shard of a machine with more work than cores, the median was 76 ms and the 99th percentile 153 ms. There was one read for each posting, so the idle followers caused none.
 The polling alone explains a median of 25 ms. We have not found where the rest goes. A replica that does not lead may learn late that a quiet shard's last entry is replicated.
