@@ -37,8 +37,8 @@ A leader cannot know how many postings a page from far back will have. For a whi
 as a long one. Then 1,000 readers got only about 400 pages a second. Now an index bounds a page's work by its limit, and it is charged for that. A follower's cursor is near the end, where the leader counts its postings in memory.
 
 A page takes a round of the log, so with 200 postings a page one reader got 29,000 to 52,000 a second, where the peak makes about 100,000. That was the worst gap that [timing every feature](../compare/README.md#the-other-features) found.
-A page may now have 4,000. The clients ask for twice what the last one had, since a reader that is behind is charged for what it asks, and a door reads only two long pages at once for a member. On the same four cores, now more crowded,
-the Go client went from 29,000 postings a second to 143,000, and gRPC from 52,000 to 217,000. Each is one run. Statements were left at 200, since a member's default budget allows only 40,000 postings of them a second on a shard.
+A page may now have 4,000. The clients ask for twice what the last one had, since a reader that is behind is charged for what it asks, and a door reads only two long pages at once for a member. On four crowded cores, with two shards,
+the Go client went from 29,000 postings a second to 323,000, which is its budget. Each is one run. Statements were left at 200, since a member's default budget allows only 40,000 postings of them a second on a shard.
 
 `go test ./client -run - -bench Follow` times the way from a commit to its follower, and counts the reads that 1,000 idle followers cause.
 While doors still polled, in one run of 200 payments, on one shard of a machine with more work than cores, the median was 76 ms and the 99th percentile 153 ms. There was one read for each posting, so the idle followers caused none.

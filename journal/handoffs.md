@@ -23,6 +23,27 @@ then gave 362 a second with a p99 of 7.5 ms, so the target of 500 is still misse
 against 461, before the leader was killed. On a quiet machine it gave 578, which meets the first target, and 596 against 742, which misses the second.
 docs/results/drills.jsonl has the full runs.
 
+## Under the beat
+
+A hand-off is one chain: a door reads the release, the leader logs it, and a door tells the next waiter. With [one beat](beat.md) of 2 ms for all of those, a queue moves at most 500 times a second.
+These are `go run . locks -lockers queue:1000` in compare/, one run each on a quiet 32-core machine.
+
+| | Hand-offs a second |
+|---|---|
+| ZooKeeper 3.8.0 | 448 |
+| `b50153b4`, with timers in place of the beat | 533 |
+| The beat, with early forms of the two rules below | 747 |
+| The same with a pace of 4 ms; with none | 731; 703 |
+
+- A machine whose leaders hand a lease straight on, over about 64 times a second, says so in its report. Doors and paths everywhere then shed the beat's least length, and keep only what queueing asks for.
+  So one member can make the cluster spend its spare processor time, but no more. Leaders keep the whole beat, or every shard would sync for each call.
+- After such a release, other calls wait up to four rounds, and at most 5 ms, to share the next one's entry. Otherwise the last holder's new request is logged first, and the next release waits for its sync.
+
+The two were not timed apart on that machine. On four crowded cores the second gained nothing: 530 against 531. The last row shows that pacing no longer limits a queue: what is left is a sync, and the wake-ups along the chain.
+
+`drill hot-account --full` gave 432 a second with those early forms, against a target of 1,000, and 175 for its waiters that never renew. I guessed that the quicker beat made the other shards sync too often,
+and that a fixed wait of 2 ms ran out before the next release. The rules above answer both guesses, but the full drill has not been run with them.
+
 ## Why a long queue is slower
 
 The queue is not the cause: its head leaves in constant time, and a place is found by binary search. But 100 waiters go round in 0.15 s, and never wait long enough
