@@ -65,7 +65,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [More than one thread for the sockets](pollers.md) | One poller that takes on hands | A poller for each core |
 | [Machines that are only doors](doors.md) | A mark in the certificate, and a list of what a door may say | A role of its own; a new field in the welcome |
 | [One beat for all machines](beat.md) | Steps in one beat, which slows while entries queue | A timer for each stage; doors that packets wake; machines that take turns |
-| [Tuning machines and doors](tuning-machines.md) | The same local pace as without them | A shorter one; a longer grace; fewer polls or threads; longer gaps |
+| [Tuning machines and doors](tuning-machines.md) | A pace for crowded hosts, which the beat has replaced | A shorter one; a longer grace; fewer polls or threads; longer gaps |
 | [Moving a replica or a witness](moves.md) | The same number on an empty folder | Raft's changes of membership |
 | [Spreading shards over added machines](spreading.md) | Groups of three, planned afresh from the file | Single replicas; a saved plan |
 | [Backups across a split](backups-of-splits.md) | The parent's log decides, and an unborn shard ships its own | A first backup after the birth |
@@ -129,5 +129,5 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 
 **Evidence and tools**
 
-[The simulator](simulator.md) with [its saves and flushes](simulated-storage.md) and [its machines](simulated-machines.md), [the history checker](history-checker.md), [the drills](drills.md), [changing the rig under a drill](drill-changes.md),
+[The simulator](simulator.md) with [its saves and flushes](simulated-storage.md), [its resumed machines](resuming-in-the-simulator.md) and [its machines](simulated-machines.md), [the history checker](history-checker.md), [the drills](drills.md), [changing the rig under a drill](drill-changes.md),
 [a network that loses packets](lossy-network.md), [tests that fail by chance](steady-ci.md), [the early bugs](early-bugs.md), [what later features cost](costs-of-features.md), [tracing a payment](tracing.md), [the load generator](load-generator.md) and [how it reconnects](connecting-the-load.md).

@@ -20,7 +20,7 @@ With the attackers in a process of their own, and the same servers, none failed,
 | A fixed rate of handshakes | Not built. It would make it cheap to keep newcomers out, the operator who comes to revoke among them. |
 | **One price list, an allowance for each caller, and the member's credit for the rest** | Chosen. |
 
-The prices are in `door/costs.go`, and the rules in [docs/admission.md](../docs/admission.md#a-flood-is-not-read). They replace a rate of bytes, a share of a thread for decoding, and a cap on arrivals, each of which had its own unit.
+The prices are in `door/costs.go`, and the rules in [admission's page](../internal/node/admission/README.md#a-flood-is-not-read). They replace a rate of bytes, a share of a thread for decoding, and a cap on arrivals, each of which had its own unit.
 A handshake is paid out of what the member can spare, or else the caller saves it up, so it never makes anyone else wait. A served request is refunded twice, which pays for its bytes with no second account.
 Whose a handshake is shows only at its end. So strangers as a whole yield: while the poller leaves calls unread, they get a quarter of their threads. What that gains by itself was not measured.
 

@@ -11,7 +11,7 @@ Reading a request costs nearly the same whether it is served or refused, so no w
 A plain rate for each member would have to be high enough for an honest member's gateways, and ten of those are the flood again. What tells a flood apart is that it is not served.
 Charging for refusals alone comes too late: they take up to 1.7 s, and the callers' first windows have room for millions of calls.
 
-So a request is **charged when it is read, and refunded when it is served**, as a deposit is. [docs/admission.md](../docs/admission.md#a-flood-is-not-read) has the rules.
+So a request is **charged when it is read, and refunded when it is served**, as a deposit is. [admission's page](../internal/node/admission/README.md#a-flood-is-not-read) has the rules.
 What remained to choose was how much a door gives back each second. These are single runs, with ten members, and in the simulation with clients that ignore their windows:
 
 | Given back each second | `old-votes`: requests read a second | Honest failures | Honest p99 | Impolite terminals at three times: goodput | Impolite gateways at ten times: recovery |

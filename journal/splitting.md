@@ -1,7 +1,7 @@
 # How a shard splits
 
 **Decision.** A child is an empty Raft group that is seeded through its own log, follows its parent's applied entries, and is born at one entry of the parent's log.
-[docs/growth.md](../docs/growth.md) has the rules. Buckets are dealt by linear hashing, so two numbers say where every key is, and a cluster that has never grown routes as it always did.
+[The package's page](../internal/node/birth/README.md) has the rules. Buckets are dealt by linear hashing, so two numbers say where every key is, and a cluster that has never grown routes as it always did.
 
 ## Where the child comes from
 

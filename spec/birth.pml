@@ -1,5 +1,5 @@
 /*
- * The birth of a shard from a running copy of its parent (docs/growth.md).
+ * The birth of a shard from a running copy of its parent (internal/node/birth/README.md).
  *
  * Each Raft group is one log: an applied prefix, and a tail that an election may cut. Every call is about
  * a bucket that moves. A third shard has one message for that bucket, which it sends until it is acknowledged.

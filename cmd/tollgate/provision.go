@@ -52,7 +52,7 @@ and keep the rest: no server needs the authority's key.`,
 	var layout clusterfile.Layout
 	dir := folderFlag(cmd)
 	hosts := cmd.Flags().StringSlice("hosts", []string{"127.0.0.1"}, "the machines, each as HOST or HOST=SITE")
-	cmd.Flags().IntVar(&layout.Shards, "shards", 4, "how many shards; this cannot change later")
+	cmd.Flags().IntVar(&layout.Shards, "shards", 4, "how many shards; they can be split later, but not merged")
 	cmd.Flags().IntVar(&layout.Replicas, "replicas", 3, "servers for each shard: 1, 3 or 5")
 	machineFlags(cmd, &layout.Machines, &layout.Doors)
 	doorHosts := cmd.Flags().StringSlice("door-hosts", nil, "the machines for servers that are only doors, each as HOST or HOST=SITE (default: --hosts)")

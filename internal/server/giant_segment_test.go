@@ -49,7 +49,7 @@ func giantSegmentStore(t *testing.T, limit int64, refused *atomic.Int64) cluster
 }
 
 // Everything is at a thousandth of its real size: segment_rows, S3's limit of 5 GB, and the payments that
-// one shard makes at the brief's peak (2,500 a second) in the seven hours between a restore and close-gap.
+// one shard makes at the peak (2,500 a second) in the seven hours between a restore and close-gap.
 func TestTheSegmentAfterAGapCanBeArchived(t *testing.T) {
 	const accounts, payments = 100, 2500 * 7 * 3600 / 1000
 	limits := domain.DefaultLimits()

@@ -14,7 +14,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
-// The live state is bounded because what is old leaves it. docs/history.md has the design, and
+// The live state is bounded because what is old leaves it. node/history/README.md has the design, and
 // spec/history.pml the model. A segment goes through three steps, each decided by the log:
 //
 //  1. It is begun: its rows are fixed. Every replica then writes them to a file of its own.

@@ -15,7 +15,7 @@ import (
 
 // A shard splits at one entry of its log. Its child is a copy that has applied every entry before that one.
 // Each half then keeps its own buckets, and every shard gives the child a copy of all that it keeps about the parent.
-// docs/growth.md has the design, and spec/birth.pml the model.
+// node/birth/README.md has the design, and spec/birth.pml the model.
 
 const (
 	// sweepSlice is how many accounts each entry looks at after a split, and sweepEvery the longest between such entries.

@@ -4,7 +4,7 @@
 
 **What was suspected.** The delay is the door's, yet the caller's member loses credit for it.
 
-**Why it is no bug.** That is [the rule](../../docs/admission.md#a-flood-is-not-read) for every call that is left to run out of time. Credit bounds what a door reads in vain, and a flood is what leaves calls unread: with a refund, each of its calls would pay for the next.
+**Why it is no bug.** That is [the rule](../../internal/node/admission/README.md#a-flood-is-not-read) for every call that is left to run out of time. Credit bounds what a door reads in vain, and a flood is what leaves calls unread: with a refund, each of its calls would pay for the next.
 A caller that owes no more than 32 never waits, and credit comes back by itself. Nor does a wait for credit feed itself: a call that has lain too long to be answered in time gets the usual time again, and is refunded when it is served.
 
 **Test.** `TestACallThatIsGivenUpForHavingLainUnreadCostsCredit`, and `TestAMemberThatIsOutOfCreditHasOnlyItsQuietCallersRead`.

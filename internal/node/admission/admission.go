@@ -1,5 +1,5 @@
 // Package admission decides whose work a shard does next, and whose waits. It is the whole of
-// Tollgate's overload control, and has no clock, socket or goroutine. docs/admission.md explains it.
+// Tollgate's overload control, and has no clock, socket or goroutine. docs/admission.md and README.md explain it.
 //
 // A leader has one Queue, which serves members in turn and holds each to its budget. So a member
 // that sends too much delays mostly itself. The Queue marks the calls that were delayed.

@@ -1,6 +1,6 @@
 // Package history is what one replica does about its shard's past, away from the log: it writes
 // segments, deletes the rows that they replace, and answers statements, feeds and calls about old
-// payments. docs/history.md has the design. Its goroutines come from the store's Scheduler.
+// payments. README.md has the design. Its goroutines come from the store's Scheduler.
 package history
 
 import (
