@@ -120,6 +120,13 @@ func TestRefundsAndDraws(t *testing.T) {
 			draw(s, 1, either[int64](s, 50, 49))
 			s.do(alice, s.status(), told(pb.State_STATE_ABORTED, pb.Code_CODE_DRAWN))
 		}},
+		{"a capture draws on a hold that has ended", Drawn, func(s *story) {
+			s.authorise()
+			void := func() { s.do(alice, s.cancel(), told(pb.State_STATE_ABORTED, pb.Code_CODE_CANCELLED)) }
+			capture := func() { draw(s, 1, 10) }
+			either(s, capture, void)()
+			either(s, void, capture)()
+		}},
 		{"a capture pays an account that the payer never saw", EveryYes, func(s *story) {
 			s.authorise()
 			draw(s, either[uint64](s, 1, 4), 10)

@@ -15,6 +15,7 @@ type origin struct {
 	posted       []*pb.Leg
 	committed    bool
 	aborted      bool
+	abortedBy    instant
 	endedAsDrawn bool
 	// agreedFrom is the earliest that every party but its proposer can have said yes.
 	agreedFrom instant
@@ -27,6 +28,7 @@ type origin struct {
 type relative struct {
 	id     paymentID
 	terms  terms
+	from   instant // when it was first sent
 	by     instant
 	silent []terminal
 }
@@ -68,7 +70,7 @@ func (s *setup) noteKin(p *payment, q *proposal) {
 	if p.committedBy == never {
 		return
 	}
-	if r := (relative{p.id, kept, p.committedBy, p.silentVoters(q)}); q.Refunds != nil {
+	if r := (relative{p.id, kept, q.from, p.committedBy, p.silentVoters(q)}); q.Refunds != nil {
 		o.refunds = append(o.refunds, r)
 	} else if q.takesFromHold() {
 		o.draws = append(o.draws, r)
@@ -80,6 +82,7 @@ func (o *origin) note(p *payment, q *proposal, kept terms) {
 	o.posted = p.posted(&proposal{terms: kept})
 	o.committed = p.committedBy != never
 	o.aborted = p.abortedBy != never
+	o.abortedBy = p.abortedBy
 	o.endedAsDrawn = slices.ContainsFunc(p.events, func(e *event) bool { return e.told().GetReason() == pb.Code_CODE_DRAWN })
 	o.agreedFrom = p.authorisedFrom(q)
 }
@@ -114,6 +117,9 @@ func (w *worker) checkDraws(id paymentID, hold *origin) {
 	held, drawn := sumOf(hold.terms.held()), sum{}
 	for _, draw := range hold.draws {
 		drawn = drawn.plus(sumOf(draw.terms.held()))
+		if hold.aborted && hold.abortedBy < draw.from {
+			w.report.breach(Drawn, id, nil, "it had ended by %v, and %v drew on it later", hold.abortedBy, draw.id)
+		}
 		if len(draw.silent) > 0 && !hold.covers(draw) {
 			w.report.breach(EveryYes, draw.id, nil, "committed by %v, without a yes from %v to it or to its hold", draw.by, draw.silent)
 		}
