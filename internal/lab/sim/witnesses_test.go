@@ -55,7 +55,11 @@ func TestAMachineThatWentBackWithItsMemoryAndMeetsOnlyAnUnawareReplicaForgetsNot
 // A leader confirms payments with half of its followers. Then it is resumed as a leader, and gives the other half more or fewer entries.
 func TestAResumedLeaderConfirmsNothingAndItsShardGoesOn(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, shape shape) {
-		for _, forked := range []int{1, 12} {
+		// Without a lull, an answer that is still on its way may show the leader that it was resumed, before any fork.
+		for _, c := range []struct {
+			forked int
+			lull   time.Duration
+		}{{1, 0}, {12, 0}, {1, 5 * time.Millisecond}, {12, 5 * time.Millisecond}} {
 			untilHalfAreCutOff := func() (s *story, leader *server, aware []*server, heal func()) {
 				s = newStory(t, shape)
 				leader, followers := s.cast(0)
@@ -72,11 +76,11 @@ func TestAResumedLeaderConfirmsNothingAndItsShardGoesOn(t *testing.T) {
 			}
 
 			meetOthers := s.network.partition(except(s.replicasOf(0), aware...), slices.Concat(aware, s.witnessesOf(0)))
-			s.runFor(5 * time.Millisecond) // an answer that was still on its way would show the leader that it was resumed, before any fork
+			s.runFor(c.lull)
 			leader.resume(twin.takeOut())
 			before := leader.logEnd
 			heal()
-			for range forked {
+			for range c.forked {
 				s.bob.send(leader, s.transfer(s.bob, s.account(0, 1), s.account(0, 2)), func(a call.Answer) {
 					if _, told := a.(*domain.Payment); told && meetOthers != nil {
 						t.Errorf("the resumed leader answered %s", describe(a))
@@ -89,7 +93,7 @@ func TestAResumedLeaderConfirmsNothingAndItsShardGoesOn(t *testing.T) {
 				t.Errorf("the resumed leader read %s, which lacks four payments", describe(read))
 			}
 			s.runFor(2 * time.Second)
-			if unaware := except(except(s.replicasOf(0), aware...), leader)[0]; !before.Behind(unaware.logEnd) {
+			if unaware := except(except(s.replicasOf(0), aware...), leader)[0]; c.lull > 0 && !before.Behind(unaware.logEnd) {
 				t.Errorf("the resumed leader gave %v no entry, so there was no fork", unaware)
 			}
 			meetOthers()
