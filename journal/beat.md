@@ -21,6 +21,22 @@ The proposal and the vote each wait once, and the decision takes one more beat. 
 The beat lasts three times as long as entries queue beyond mere jitter, from `pace` up to 20 ms. Queueing is what a round takes beyond the quickest of the last seconds, without applying. So distance does not count, and neither does a disk that is always as slow.
 Jitter may be 7 ms while processors are up to 55% busy, and only 2 ms from 70%. Leaders report the rest, and every machine takes the median.
 
+## What it came to
+
+**The peak's targets, of 50 ms and 250 µs, are still missed.** These ran at `f018f10d` on 32 cores, whose memory had been touched once beforehand. The earlier figures are from other days, and that commit has much other work too.
+
+| | Earlier | Now |
+|---|---|---|
+| The peak: p99 in the worst 10 s, three runs | 257, 1,167, 475 ms, without sealing | 237, 133, 153 ms, with it. The bare trips and syncs took 18 to 23 |
+| Its cost for a commit | 419 to 443 µs | 426 to 435 µs |
+| The peak with sealing, one run at `8f32eda5` on untouched memory | 9,907 ms and 509 µs, and 2,987 clean payments failed | None failed |
+| `gateways.yaml` at 100,000 a second, 16 shards | 192 µs | 183 µs |
+| The same, 64 shards | 25,995 a second | **3,253 a second** |
+| Idle: 48 machines; 256 shards on 12 | 2.21; 3.49 cores | 2.08; 2.43 |
+| A lone payment's p50 | 2.2 to 2.5 ms, at `b23728b` | 3.2 ms |
+
+The collapse at 64 shards is not traced. We had blamed the cost of rounds, which a slower beat would mend. But 15 cores were idle, and a bare round took 1.3 ms while an entry's took 393. So something serial within a machine is the next suspect, such as its poller.
+
 ## What each part gained
 
 | Change, by itself | Where | Before | After |
@@ -65,12 +81,13 @@ A budget of processor time sees neither a host that is shared nor a network that
 - We expected the steps to halve the wait at the peak. There, 30 threads were waiting to run while 8 cores were idle, on average, and a round took 5.5 ms. So calls often miss their steps.
 - The first rule was 2.5 times all the queueing. On 48 virtual machines, all under 41% busy, it took their jitter for queues and slowed the beat to about 10 ms. The p50 was 71 ms and the worst p99 155, against 39 and 94 at a fixed 2 ms, in one run each.
   Their rounds vary as much as those of a host that is three quarters full, so rounds alone cannot tell the two apart.
+- The kernel's choice of cores is not what holds the peak up. Giving the load, the doors and the holders cores of their own, or short slices, left each second's p99 at 85 to 247 ms, against 85 to 169.
 - Replicas that share one disk pay for being in step. 48 syncs at one moment took 1.9 ms each, against 0.3 when spread out, and 6 larger ones 0.8.
 - A first run of all the options waited 965 core-seconds for its host. It had waits of seconds at every fixed beat from 6 to 16 ms, and recovered when the beat was left to slow to 20.
 
 ## The floor, and what is left
 
-Doors take 6.4 cores, or 160 µs a commit, where they took 9. By a profile, 33% is the kernel's sending, which on loopback includes the receiver's TCP and its waking, and 9% is its reading and epoll.
+Doors took 9 cores. They take 7 now, and 6.4 at a beat of 10 ms, which is 160 µs a commit. By a profile, 33% is the kernel's sending, which on loopback includes the receiver's TCP and its waking, and 9% is its reading and epoll.
 So 67 µs is the floor for these messages, and TLS adds about 16. No other part is over 7%, and most is cache misses on connections that speak once in seconds.
 
 Only fewer messages would gain much. Idle listeners' probes are 46,000 a second by arithmetic, about two fifths of all that doors read and write. They are what finds [a frozen server](idle-clients.md) within a vote's time, so they stay.
