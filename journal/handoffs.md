@@ -42,7 +42,7 @@ These are `go run . locks -lockers queue:1000` in compare/, one run each on a qu
 The two were not timed apart on that machine. On four crowded cores the second gained nothing: 530 against 531. The last row shows that pacing no longer limits a queue: what is left is a sync, and the wake-ups along the chain.
 
 `drill hot-account --full` gave 432 a second with those early forms, against a target of 1,000, and 175 for its waiters that never renew. I guessed that the quicker beat made the other shards sync too often,
-and that a fixed wait of 2 ms ran out before the next release. The rules above answer both guesses, but the full drill has not been run with them.
+and that a fixed wait of 2 ms ran out before the next release. The rules above answer both guesses, and gained little: one run at `f018f10d` gave 486 and 231. Why the drill is slower than the comparison has not been traced. It has witnesses, other payments, and 12 servers on one disk.
 
 ## Why a long queue is slower
 

@@ -75,7 +75,9 @@ Each is one run on four crowded cores, and the last three ran side by side.
 | `b50153b4` | 7.5 | 189 | 398 | 12, 59, 28, 7 | 20 |
 | With those changes, shortly before `0be53f29` | 7.2 | 182 | 5.5 | 7, 53, 27, 5 | 12 |
 
-So it now keeps time, and costs hardly less. Two things probably explain that. The old one was saving work by running late, which makes batches. And with all 32 threads busy everything is over twice as dear: the checker, which has no sockets, takes 12 µs a payment on four cores and 30 on 32.
+Three later runs at `f018f10d`, with a window of 10 s, gave 6.7 to 6.8 cores, 168 to 171 µs, and a lag of 13 to 25 ms.
+
+So it now keeps time, and costs only a little less. Two things probably explain that. The old one was saving work by running late, which makes batches. And with all 32 threads busy everything is over twice as dear: the checker, which has no sockets, takes 12 µs a payment on four cores and 30 on 32.
 
 What is left has no peak. Two fifths is the kernel, where a write on loopback also pays for delivering the packet. Sleeping and waking is a sixth, and the rest is cache misses, in some forty objects of each connection.
 Sending idle terminals' pings, about 45,000 a second, was 10 to 25% before reading their answers. The load may not skip those, since the shipped clients send them.
