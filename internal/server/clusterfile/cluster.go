@@ -21,8 +21,7 @@ const DefaultLogMegabytes = 2048
 type Config struct {
 	// ID is random, and ties certificates and data folders to this cluster.
 	ID string `yaml:"id"`
-	// Pace is the least time between a busy leader's log entries, and about
-	// the time between a door's batches to a busy gateway. A longer one
+	// Pace is the least length of the beat, which slows by itself under load. A longer one
 	// saves processor time and adds to the wait. An idle leader does not wait for it.
 	Pace time.Duration `yaml:"pace"`
 	// NoTickets makes doors neither give nor honour TLS session tickets. Then a stolen ticket key lets nobody pose as a terminal,
