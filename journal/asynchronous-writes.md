@@ -40,6 +40,7 @@ The writer's queue is bounded at 32 MiB of entries, beyond which a leader propos
 A read that has waited 200 ms for its entry is confirmed by heartbeats. It used to wait until the log's end was applied, in case the leader had been resumed from a snapshot, and a slow leader kept its log drained for that.
 Now each follower and witness says how far it has synced, and counts once that much is applied. One of them is in any quorum that settled an entry.
 With no witnesses that may be only the resumed leader itself, so such a read can be stale. Such a shard could already lose payments by that fault.
+Its reads could already lack entries that were made after the snapshot. Now they can also lack those that were in flight when it was taken.
 Requiring both followers there left 8 of 100 reads unanswered with syncs of 1.3 s.
 
 ## Who writes

@@ -50,7 +50,7 @@ func TestAResumedLeaderLosesNoEntry(t *testing.T) {
 }
 
 // The entry is in the snapshot's log, and was confirmed only afterwards.
-func TestAResumedLeaderIsConfirmedOnlyWithItsWholeLogApplied(t *testing.T) {
+func TestAResumedLeadersReadWaitsForWhatItsFollowersHaveSynced(t *testing.T) {
 	g := newRig(t)
 	leader, _, _ := g.cast()
 	g.twins[leader.id-1].Propose([]byte("confirmed"))
