@@ -34,4 +34,5 @@ A call about a key carries no count of shards, since its receiver can see whethe
 | The simulator | A replica that replayed its log from the start sized its links by its server's count of shards, and diverged |
 | The simulator | A restarted door heard from a child before it heard of the split again, and crashed |
 | The simulator | An audit raised a false alarm if a shard split while it was sealing its first segment |
+| The simulator | Where groups of machines overlap, two leaders that were cut from each other found no relay, and both went on leading |
 | The drill | Every server crashed on reading a cluster file with more replicas than it had started with |

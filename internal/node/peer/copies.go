@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -158,14 +159,31 @@ func (m *Mesh) sendCopies(to domain.MachineID, now time.Duration) {
 // nextRelay returns a mate of either end that answers promptly, or 0. Each has its turn. But if the path is broken or slow, and some say that they
 // reach the other side, only they do. If none says so, those that hear this machine have their turns too, though the way back is broken.
 func (m *Mesh) nextRelay(to, last domain.MachineID, now time.Duration) domain.MachineID {
-	relays := slices.Clone(m.topology.Mates(m.self))
-	for _, id := range m.topology.Mates(to) {
-		if !slices.Contains(relays, id) {
-			relays = append(relays, id)
+	mates := m.matesOf(m.self, to)
+	relay, untold := m.nextRelayOf(mates, to, last, now)
+	if relay != 0 {
+		return relay
+	}
+	// Otherwise, where groups overlap: a leader is cut from its group; it keeps one follower
+	// through that one's other mates, and so goes on leading; the third machine's leaders never hear it.
+	relay, _ = m.nextRelayOf(m.matesOf(mates...), to, last, now)
+	return cmp.Or(relay, untold)
+}
+
+func (m *Mesh) matesOf(ids ...domain.MachineID) (mates []domain.MachineID) {
+	for _, id := range ids {
+		for _, mate := range m.topology.Mates(id) {
+			if !slices.Contains(mates, mate) {
+				mates = append(mates, mate)
+			}
 		}
 	}
+	return mates
+}
+
+// nextRelayOf returns one that will do or, failing that, the first that may know a way.
+func (m *Mesh) nextRelayOf(relays []domain.MachineID, to, last domain.MachineID, now time.Duration) (relay, untold domain.MachineID) {
 	first, poor := slices.Index(relays, last)+1, !m.path(to).prompt(now)
-	var untold domain.MachineID // the first that may know a way
 	for i := range relays {
 		id := relays[(first+i)%len(relays)]
 		punctual := m.path(id).lateness.Load() == 0
@@ -173,12 +191,12 @@ func (m *Mesh) nextRelay(to, last domain.MachineID, now time.Duration) domain.Ma
 		switch {
 		case id == m.self || id == to:
 		case usable && (!poor || m.carries(id, to, now)):
-			return id
+			return id, 0
 		case untold == 0 && (usable || poor && counts(&m.path(id).hearsUs, now) && punctual):
 			untold = id
 		}
 	}
-	return untold
+	return 0, untold
 }
 
 // A credit is what may be spent on copies. Goroutines that race may overrun its bounds by a packet each.

@@ -192,3 +192,23 @@ func TestATickAddsNoPacketToABusyPath(t *testing.T) {
 	n.arrive(n.take()...)
 	n.expect("0 1 2 3")
 }
+
+func TestAMachineThatIsCutFromItsGroupIsRelayedByAnOverlappingOne(t *testing.T) {
+	n, layout := newSharedNetwork(t), domain.Layout{Machines: []domain.MachineID{1, 2, 3, 4, 5}}
+	for i, id := range []domain.MachineID{1, 2, 4, 2, 3, 5} {
+		layout.Replicas = append(layout.Replicas, domain.Place{Shard: domain.ShardID(i / 3), Machine: id})
+	}
+	topology, _ := domain.TopologyOf(layout)
+	for _, id := range layout.Machines {
+		n.bootIn(topology, id, 2)
+	}
+	n.run(time.Second)
+	for _, mate := range []domain.MachineID{2, 4} {
+		n.blocked[[2]domain.MachineID{1, mate}] = true
+		n.blocked[[2]domain.MachineID{mate, 1}] = true
+	}
+	n.run(2 * time.Second)
+	if !n.meshes[1].Alive(4) || !n.meshes[4].Alive(1) {
+		t.Errorf("machine 1 hears 4: %t; and 4 hears 1: %t", n.meshes[1].Alive(4), n.meshes[4].Alive(1))
+	}
+}
