@@ -131,6 +131,12 @@ func (s *Shard) lostBefore() domain.IDTime {
 	return gaps[len(gaps)-1].To
 }
 
+// dateLedger never lets the ledger's clock be behind the date. The id clock is, from a restore until just after the activation.
+// Otherwise: a debit is on its way in the backup, and counts on a day in 1970; an order's commit is, and its time ends in 1970.
+func (s *Shard) dateLedger() {
+	s.Ledger.Clock = max(s.IDClock, domain.IDTimeAt(s.IDClock.Generation(), s.Now.Wall))
+}
+
 // MaxLeaseOf returns the longest lease that the shard on a disk grants.
 func MaxLeaseOf(disk rows.Disk) time.Duration {
 	var s Shard

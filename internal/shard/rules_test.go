@@ -125,3 +125,53 @@ func TestAListOfHoldsHasEachOnceInBoundedPages(t *testing.T) {
 		}
 	}
 }
+
+// Until a restored shard is activated its id clock has no date, but its links deliver and its deadlines pass.
+func TestTheRulesHoldBetweenARestoreAndItsActivation(t *testing.T) {
+	c, payer := shardtest.New(t, 2), domain.Terminal(1, 1)
+	c.Now.Wall = domain.WallTime(60 * time.Hour)
+	from, to := c.Account(0, 1), c.Account(1, 1)
+	c.Open(from, shardtest.Euros(1, 1000))
+	c.Open(to, shardtest.Euros(2, 0))
+	c.Call(call.Call{Caller: payer, Request: &call.SetDailyLimit{OnAccount: call.OnAccount{Account: from}, Limit: 100}})
+	pay := func(n uint64, amount int64, change func(*call.Pay)) domain.PaymentID {
+		k := shardtest.Transfer(payer, n, from, to, amount)
+		r := k.Request.(*call.Pay)
+		r.ID.Time = c.Shard(0).IDClock
+		change(r)
+		if problem, refused := c.Call(k).(*domain.Problem); refused {
+			t.Fatal(problem)
+		}
+		return r.ID
+	}
+	once := func(r *call.Pay) {
+		r.Terms.Remittance = domain.Purpose{Reference: "order", OnceWithin: time.Hour}.Remittance()
+	}
+	pay(1, 30, func(r *call.Pay) {
+		r.Terms.Legs = r.Terms.Legs[:1]
+		r.Terms.CaptureWithin = time.Second
+	})
+	pay(2, 10, once)
+	c.Deliver(shardtest.Link{From: 0, To: 1})
+	c.Deliver(shardtest.Link{From: 1, To: 0})
+	pay(3, 95, func(r *call.Pay) { r.ID.Anchor = to })
+
+	disks := c.Rows() // with the order's commit and the last debit on their way
+	for _, disk := range disks {
+		shard.RestoreHistory(disk, disk, shard.Restoration{First: 1})
+	}
+	c = shardtest.Load(t, disks)
+	c.Advance(2 * time.Second)
+	c.Flow()
+	c.Generation = 1
+	c.Advance(time.Millisecond)
+
+	again := pay(4, 10, once)
+	c.Flow()
+	if p := c.Call(call.Call{Caller: payer, Request: &call.Status{ID: again}}).(*domain.Payment); p.Reason != domain.DuplicateReference {
+		t.Errorf("the order's second payment is %+v", p.Outcome)
+	}
+	if a := c.Shard(0).Ledger.Account(from); a.Balance != domain.SumOf(990) || a.SpentToday != 10 {
+		t.Errorf("the payer has %v, and %d has counted; want 990 and 10", a.Balance, a.SpentToday)
+	}
+}

@@ -183,7 +183,7 @@ func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk)
 	s.closedBy = make(closedBy, s.Topology.Shards())
 	s.dirty.Get(closedByKey, &s.closedBy)
 	s.Ledger = ledger.Load(s.dirty)
-	s.Ledger.Clock = s.IDClock
+	s.dateLedger()
 	s.Ends = link.Load(s.dirty, s.Topology.Shards())
 	s.Coordinator = commit.LoadCoordinator(&s.Env, s.dirty)
 	s.Participant = commit.LoadParticipant(s.Coordinator, s.dirty, s.Ledger)
@@ -249,7 +249,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 	}
 	s.noteLosses(e)
 	s.advanceHistory(e)
-	s.Ledger.Clock = s.IDClock
+	s.dateLedger()
 	if s.Catalogue.AwaitsActivation {
 		s.Ledger.NoteRestore()
 	}

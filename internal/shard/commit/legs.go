@@ -152,7 +152,7 @@ func (s *Participant) countDebit(p *part, account ledger.Ref, leg domain.Leg, ho
 			continue
 		}
 		s.ledger.SetSpentToday(spender, spent[i]+fresh[i])
-		own := count{Spender: spender, Spent: ledger.Spent{Day: s.IDClock.Day(), Amount: fresh[i]}}
+		own := count{Spender: spender, Spent: ledger.Spent{Day: s.ledger.Clock.Day(), Amount: fresh[i]}}
 		if holds := hold.countOf(spender, own.Day); holds != nil {
 			own.inherited = min(holds.Amount, p.covered(leg))
 			own.Amount += own.inherited
@@ -184,7 +184,7 @@ func (s *Participant) closeTab(p *part, i int, posted int64) {
 	}
 	for _, own := range p.tab.counts {
 		freed := min(own.Amount, posted-p.inLedger(i).Amount)
-		if own.Account != leg.Account || own.Day != s.IDClock.Day() || freed == 0 {
+		if own.Account != leg.Account || own.Day != s.ledger.Clock.Day() || freed == 0 {
 			continue
 		}
 		if holds := hold.countOf(own.Spender, own.Day); holds != nil {

@@ -24,7 +24,7 @@ type Ledger struct {
 	sweep        sweep
 	expiring     expiring
 
-	// Clock is the id clock. The shard keeps it up to date.
+	// Clock is the id clock, or the date if that is later. The shard keeps it up to date.
 	Clock domain.IDTime
 }
 

@@ -42,6 +42,8 @@ type Cluster struct {
 	Topology *domain.Topology
 	Version  version.Number
 	Now      domain.Stamp
+	// Generation is that of the entries' id clock.
+	Generation domain.Generation
 	// Delayed links deliver only when Deliver is called.
 	Delayed map[Link]bool
 	// KnowsAccounts makes credits to other shards' accounts skip their prepare, as when a leader knows the accounts.
@@ -190,7 +192,7 @@ func (c *Cluster) Apply(id domain.ShardID, e shard.Entry) (answers []call.Answer
 	r := c.shards[id]
 	e.Version = c.Version
 	e.Stamp = c.Now
-	e.IDClock = domain.IDTimeAt(0, c.Now.Wall)
+	e.IDClock = domain.IDTimeAt(c.Generation, c.Now.Wall)
 	e.Leader = r.steady.Progress
 	r.log = append(r.log, codec.Append(nil, &e))
 	reused, err := r.entries.Read(r.log[len(r.log)-1])
