@@ -86,3 +86,24 @@ func TestACaptureOfAnAuthorisationThatWasVoidedBeforeItArrivedIsAborted(t *testi
 		t.Errorf("a partial capture gets %v", err)
 	}
 }
+
+func TestAFirstCaptureWhileARaiseIsPendingPaysTheFee(t *testing.T) {
+	ctx, f := t.Context(), startForgetful(t)
+	shop := f.voter
+	terms := client.Terms{CaptureWithin: time.Hour, VoteTimeout: 5 * time.Minute, Legs: []client.Leg{
+		{Account: 1, Amount: -50, Currency: "EUR", Signer: f.payer.Self()}, {Account: 2, Amount: 48, Currency: "EUR"}, {Account: 4, Amount: 2, Currency: "EUR"},
+	}}
+	hold := f.propose(shop, terms)
+	consent := client.Consent{Debits: []client.Debit{{Account: 1, Currency: "EUR", AtMost: 50}}, CaptureWithin: time.Hour}
+	must(f.payer.Sign(ctx, hold, must(f.payer.Explain(ctx, hold)).Detail.Digest, consent))
+	f.answers("a wait", "authorised")(shop.Wait(ctx, hold))
+	terms.DrawsOn = hold
+	terms.Legs[0].Amount = -20
+	terms.Legs[1].Amount = 18
+	f.propose(shop, terms)
+
+	for range 2 {
+		f.answers("a capture", "committed")(shop.CaptureMore(ctx, must(shop.FreshID(ctx, terms)), hold, 10))
+	}
+	f.payeeHas(18)
+}

@@ -23,31 +23,38 @@ func Reservation(account uint64, amount int64, currency string, within time.Dura
 // Each capture is a payment with an id of its own, from FreshID(ctx, Terms{DrawsOn: hold}). After ErrUnknown, call again with
 // the same id and amount. It aborts as NotHeld if the hold has ended, or has too little left.
 func (c *Client) CaptureMore(ctx context.Context, id, hold PaymentID, amount int64) (Payment, error) {
-	p, err := c.captureMore(ctx, id, hold, amount)
-	if errors.Is(err, BadAmount) && errors.Is(err, ErrRefused) { // another capture may have become the first
-		return c.captureMore(ctx, id, hold, amount)
-	}
-	return p, err
-}
-
-func (c *Client) captureMore(ctx context.Context, id, hold PaymentID, amount int64) (Payment, error) {
-	terms, untouched, err := c.drawOn(ctx, hold)
+	terms, untouched, err := c.drawOn(ctx, id, hold)
 	if err != nil {
 		return Payment{ID: id}, err
 	}
-	if len(terms.Legs) > 2 {
-		// A repeat needs the terms that it had before. The hold was read first, so it shows no capture that this read misses.
-		earlier, err := c.Explain(ctx, id)
-		if err != nil && !errors.Is(err, NotFound) {
-			return Payment{ID: id}, err
-		}
-		if repeat := err == nil; repeat && len(earlier.Detail.Terms.Legs) <= 2 || !repeat && !untouched {
-			terms.Legs = terms.Legs[:2]
-		}
-	}
 	terms.CaptureWithin = 0
 	terms.VoteLater = false
-	return c.payAmount(ctx, id, terms, amount)
+	if len(terms.Legs) <= 2 {
+		return c.payAmount(ctx, id, terms, amount)
+	}
+	capture := func(first bool) (Payment, error) {
+		terms := terms
+		if !first {
+			terms.Legs = terms.Legs[:2]
+		}
+		return c.payAmount(ctx, id, terms, amount)
+	}
+	// A repeat needs the terms that it had before. The hold was read first, so it shows no capture that this read misses.
+	p, err := c.Explain(ctx, id)
+	if err == nil {
+		return capture(len(p.Detail.Terms.Legs) > 2)
+	}
+	if !errors.Is(err, NotFound) {
+		return Payment{ID: id}, err
+	}
+	// What the hold lacks may be only a pending raise's, and another capture may become the first at any moment.
+	for _, first := range []bool{untouched, !untouched, false} {
+		p, err = capture(first)
+		if !errors.Is(err, ErrRefused) || !errors.Is(err, BadAmount) && !errors.Is(err, IDReused) {
+			break
+		}
+	}
+	return p, err
 }
 
 // Raise asks the payer and the voters of a hold to agree to a new total, in place of what it has left. If they do, the
@@ -55,7 +62,7 @@ func (c *Client) captureMore(ctx context.Context, id, hold PaymentID, amount int
 //
 // The id is as for CaptureMore. The difference goes to the payee's credit. To change anything else, call Pay with [Terms.DrawsOn] and [Terms.CaptureWithin].
 func (c *Client) Raise(ctx context.Context, id, hold PaymentID, total int64) (Payment, error) {
-	terms, _, err := c.drawOn(ctx, hold)
+	terms, _, err := c.drawOn(ctx, id, hold)
 	if err != nil {
 		return Payment{ID: id}, err
 	}
@@ -66,8 +73,17 @@ func (c *Client) Raise(ctx context.Context, id, hold PaymentID, total int64) (Pa
 }
 
 // drawOn returns a hold's terms as those of a draw on it, with the debit first, and whether all of it is left.
-func (c *Client) drawOn(ctx context.Context, hold PaymentID) (_ Terms, untouched bool, _ error) {
+func (c *Client) drawOn(ctx context.Context, id, hold PaymentID) (_ Terms, untouched bool, _ error) {
 	p, err := c.Explain(ctx, hold)
+	if errors.Is(err, Lost) { // as a hold from before a restore is once it has ended, perhaps by this very draw
+		earlier, err := c.Explain(ctx, id)
+		if err == nil && earlier.Detail.Terms.DrawsOn.Same(hold) {
+			return earlier.Detail.Terms, false, nil
+		}
+		if err != nil && !errors.Is(err, NotFound) {
+			return Terms{}, false, err
+		}
+	}
 	if err != nil {
 		return Terms{}, false, err
 	}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -113,4 +114,24 @@ func TestNoYesIsSentForOtherTermsThanWereHeldToTheConsent(t *testing.T) {
 		_, err := result()
 		f.is(err, client.ErrRefused, client.WrongDigest)
 	})
+}
+
+// A hold from before a restore is called lost once it ends, even by a capture or a raise that came after.
+func TestARepeatedDrawIsToldItsOwnOutcomeThoughItsHoldIsLost(t *testing.T) {
+	drawn := terms
+	drawn.DrawsOn = chargeID
+	for state, draw := range map[client.State]func(*client.Client, context.Context, client.PaymentID, client.PaymentID, int64) (client.Payment, error){
+		client.Committed: (*client.Client).CaptureMore, client.Authorised: (*client.Client).Raise,
+	} {
+		withFake(t, func(f *fake) {
+			c := f.dial()
+			result := start(func() (client.Payment, error) { return draw(c, f.Context(), id, chargeID, 250) })
+			f.next("status").problem(&pb.Problem{Fate: pb.Fate_FATE_UNKNOWN, Code: pb.Code_CODE_LOST})
+			f.next("status").payment(&pb.Payment{Id: id.Proto(), State: pb.State(state), Detail: &pb.PaymentDetail{Terms: drawn.Proto()}})
+			repeat := f.next("pay")
+			f.equal(repeat.GetPay().Terms, drawn.Proto())
+			repeat.state(state)
+			f.equal(must(result()).State, state)
+		})
+	}
 }

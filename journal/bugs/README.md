@@ -346,6 +346,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [detour-leaves-the-sound-shards](detour-leaves-the-sound-shards.md) | fixed | `TestAWaiterDoesNotKeepItsClientsPaymentsAtACutOffDoor` |
 | [distant-leader-is-handed-the-lead-back](distant-leader-is-handed-the-lead-back.md) | fixed | `TestADrainedLeaderDoesNotHandOverToADistantReplica` |
 | [draining-slot-shields-holders](draining-slot-shields-holders.md) | fixed | See the entry |
+| [draws-misread-their-hold](draws-misread-their-hold.md) | fixed | `TestARepeatedDrawIsToldItsOwnOutcomeThoughItsHoldIsLost` |
 | [drills-outlast-a-packages-time](drills-outlast-a-packages-time.md) | fixed | See the entry |
 | [endless-wait-ends](endless-wait-ends.md) | fixed | `TestAWaitWithNoLimitOutlastsALongLivedLeader` |
 | [export-lacks-postings-for-ever](export-lacks-postings-for-ever.md) | fixed, in the pages alone | `TestAQuietShardSealsItsPaymentsAndKeepsItsNewestPostings` |
@@ -386,6 +387,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [refused-beside-a-direct-attempt](refused-beside-a-direct-attempt.md) | refuted | `TestAClientThatSaysRefusedAnswersForEachOfItsOwnAttempts` |
 | [relays-skip-far-followers](relays-skip-far-followers.md) | fixed | `TestALeaderCutOffFromOtherShardsIsReachedThroughItsFollowers` |
 | [resends-fill-a-stalled-leader](resends-fill-a-stalled-leader.md) | fixed | `TestResendsToAStalledReplicaAreBoundedInBytes` |
+| [restored-ledger-is-in-1970](restored-ledger-is-in-1970.md) | fixed | `TestTheRulesHoldBetweenARestoreAndItsActivation` |
 | [revoked-listener-stays-silent](revoked-listener-stays-silent.md) | fixed | `TestAListenerEndsOnceItsTerminalIsRevoked` |
 | [revoked-stand-in-unexplained](revoked-stand-in-unexplained.md) | fixed | `TestARevocationExplainsAnAbortOnlyOfWhatThatTerminalAgreedTo` |
 | [revoked-stand-ins-yes-stands](revoked-stand-ins-yes-stands.md) | fixed | See the entry |

@@ -49,6 +49,7 @@ func TestTypeScriptClient(t *testing.T) {
 	localtest.Open(t, c,
 		client.AccountRun{First: 1, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: 1_000_000},
 		client.AccountRun{First: 2, Count: 1, Owner: 2, Currency: "EUR"},
+		client.AccountRun{First: 3, Count: 1, Owner: 3, Currency: "EUR"},
 		client.AccountRun{First: 77, Count: 1, Owner: 77, Currency: "EUR"})
 	localtest.Revoke(t, c, "9.9")
 

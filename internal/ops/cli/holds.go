@@ -43,11 +43,17 @@ func drawCommand(cmd *cobra.Command, flag, usage string, draw func(*client.Clien
 			return err
 		}
 		hold, err := r.Explain(r.ctx, holdID)
+		if err == nil && hold.Detail.Terms.CaptureWithin == 0 {
+			return fmt.Errorf("payment %s is no authorisation: see tollgate hold list", holdID)
+		}
+		if id, invalid := client.ParsePaymentID(given); invalid == nil && errors.Is(err, client.Lost) { // a repeat knows its own currency
+			if earlier, unread := r.Explain(r.ctx, id); unread == nil && earlier.Detail.Terms.DrawsOn.Same(holdID) {
+				hold = earlier
+				err = nil
+			}
+		}
 		if err != nil {
 			return err
-		}
-		if hold.Detail.Terms.CaptureWithin == 0 {
-			return fmt.Errorf("payment %s is no authorisation: see tollgate hold list", holdID)
 		}
 		number, err := amount.Parse(text, hold.Detail.Terms.Legs[0].Currency, unit)
 		if err != nil {

@@ -19,7 +19,7 @@ import {
   TermsSchema,
 } from "./gen/tollgate/v1/types_pb.js";
 import { drawOn, heldBy } from "./holds.js";
-import { formatId, type ResourceInit, type TermsInit } from "./ids.js";
+import { formatId, type ResourceInit, sameId, type TermsInit } from "./ids.js";
 import { acquire, type Lease, type LeaseOptions } from "./lease.js";
 import { type Preview, Previews } from "./previews.js";
 import { Report, type Turnover } from "./report.js";
@@ -282,17 +282,29 @@ export class Client {
    * and is repeated with that id and amount. It aborts as NOT_HELD if the hold has ended, or has too little left.
    */
   async captureMore(id: PaymentId, hold: PaymentId, amount: bigint, signal?: AbortSignal): Promise<Payment> {
-    const attempt = async () => {
+    const held = await this.#drawnOn(id, hold, signal);
+    const capture = async (first: boolean) => this.pay(id, { ...drawOn(held.terms, amount, first), captureWithinMs: 0, voteLater: false }, signal);
+    if (held.terms.legs.length <= 2) return capture(false);
+    // A repeat needs the terms that it had before. The hold was read first, so it shows no capture that this read misses.
+    const earlier = await this.status(id, signal).catch(unless(Code.NOT_FOUND));
+    if (earlier) return capture((earlier.detail!.terms?.legs.length ?? 0) > 2);
+    // What the hold lacks may be only a pending raise's, and another capture may become the first at any moment.
+    const guess = (first: boolean) => capture(first).catch(unless(Code.BAD_AMOUNT)).catch(unless(Code.ID_REUSED));
+    return (await guess(held.untouched)) ?? (await guess(!held.untouched)) ?? capture(false);
+  }
+
+  /** A hold's terms as those of a draw on it, and whether all of it is left. */
+  async #drawnOn(id: PaymentId, hold: PaymentId, signal?: AbortSignal) {
+    try {
       const held = await this.status(hold, signal);
-      let first = heldBy(held) === held.detail!.undrawn;
-      if (held.detail!.terms!.legs.length > 2) {
-        // A repeat needs the terms that it had before. The hold was read first, so it shows no capture that this read misses.
-        const earlier = await this.status(id, signal).catch(unless(Code.NOT_FOUND));
-        if (earlier) first = (earlier.detail!.terms?.legs.length ?? 0) > 2;
-      }
-      return this.pay(id, { ...drawOn(held, amount, first), captureWithinMs: 0, voteLater: false }, signal);
-    };
-    return (await attempt().catch(unless(Code.BAD_AMOUNT))) ?? attempt(); // another capture may have become the first
+      return { untouched: heldBy(held) === held.detail!.undrawn, terms: { ...held.detail!.terms!, drawsOn: held.id } };
+    } catch (error) {
+      // A hold from before a restore is LOST once it has ended, perhaps by this very draw.
+      if (!(error instanceof TollgateError) || error.code !== Code.LOST) throw error;
+      const terms = (await this.status(id, signal).catch(unless(Code.NOT_FOUND)))?.detail?.terms;
+      if (!terms?.drawsOn || !sameId(terms.drawsOn, hold)) throw error;
+      return { untouched: false, terms };
+    }
   }
 
   /**
@@ -300,7 +312,7 @@ export class Client {
    * is AUTHORISED, and is the hold from then on. If they do not, the old one stands. The id is as for captureMore.
    */
   async raise(id: PaymentId, hold: PaymentId, total: bigint, signal?: AbortSignal): Promise<Payment> {
-    const terms = drawOn(await this.status(hold, signal), total, true);
+    const terms = drawOn((await this.#drawnOn(id, hold, signal)).terms, total, true);
     const [debit] = terms.legs;
     if (debit.signer?.member === terms.proposer?.member && debit.signer?.number === terms.proposer?.number) debit.signer = undefined;
     return this.pay(id, terms, signal);

@@ -12,10 +12,8 @@ export function heldBy({ detail }: Payment): bigint {
   return -detail.terms.legs.find(({ amount }) => amount < 0n)!.amount;
 }
 
-/** A hold's terms as those of a draw on it, with or without the credits that are not the payee's. The debit comes first. */
-export function drawOn(hold: Payment, amount: bigint, withFixed: boolean): Terms {
-  heldBy(hold); // throws if it is no hold
-  const terms = hold.detail!.terms!;
+/** A draw's terms for an amount, with or without the credits that are not the payee's. The debit comes first. */
+export function drawOn(terms: Terms, amount: bigint, withFixed: boolean): Terms {
   const [payee, ...others] = terms.legs.filter((leg) => leg.amount > 0n);
   const fixed = withFixed ? others : [];
   const least = fixed.reduce((sum, leg) => sum + leg.amount, 0n);
@@ -23,5 +21,5 @@ export function drawOn(hold: Payment, amount: bigint, withFixed: boolean): Terms
     throw new TollgateError(Code.BAD_AMOUNT, false, `an amount of ${amount} leaves nothing for the payee: give a bigint over ${least}`);
   }
   const debit = { ...terms.legs.find((leg) => leg.amount < 0n)!, amount: -amount };
-  return { ...terms, drawsOn: hold.id, onceWithinMs: 0, legs: payee ? [debit, { ...payee, amount: amount - least }, ...fixed] : [debit] };
+  return { ...terms, onceWithinMs: 0, legs: payee ? [debit, { ...payee, amount: amount - least }, ...fixed] : [debit] };
 }

@@ -17,7 +17,7 @@ import { Connection, type Met } from "../src/connection.js";
 import type { Withdrawals } from "../src/gen/tollgate/v1/clearing_pb.js";
 import { withWithdrawals } from "../src/withdrawals.js";
 import { Client, Code, type Config, type Consent, formatId, loadCredentials, parseId, type Payment, RequestSchema, sameId, State, type TermsInit, transfer } from "../src/index.js";
-import { formatReceipt, parseReceipt, type Receipt, ReceiptStatementSchema, reservation, verifyReceipt } from "../src/index.js";
+import { formatReceipt, parseReceipt, type Receipt, ReceiptStatementSchema, reservation, TollgateError, verifyReceipt } from "../src/index.js";
 
 const cluster: { id: string; binary: string; dir: string; foreign: string; servers: string[]; pids: number[] } = JSON.parse(process.env.TEST_CLUSTER!);
 
@@ -435,6 +435,23 @@ test("a hold is raised, listed and captured in parts, and a reservation is drawn
   assert.equal((await shop.pay(shop.newId(wage), wage)).state, State.COMMITTED);
   assert.equal((await shop.pay(shop.newId(wage), wage)).reason, Code.NOT_HELD);
   await shop.cancel(wage.drawsOn);
+});
+
+test("a first capture pays the fee while a raise is pending, and is repeated once its hold is lost", async (t) => {
+  await connect(t, "1.1", { vote: ({ terms }) => (terms!.drawsOn ? new Promise<boolean>(() => {}) : true), consent: () => ({ ...upTo(50n), captureWithinMs: 60_000 }) });
+  const shop = await connect(t, "2.1");
+  const [debit, credit] = charge(50n).legs;
+  const terms = { legs: [debit, { ...credit, amount: 48n }, { account: 3n, amount: 2n, currency: "EUR" }], captureWithinMs: 60_000, voteTimeoutMs: 60_000 };
+  const hold = (await shop.pay(shop.newId(terms), terms)).id!;
+  const [lower, box] = [shop.newId({ drawsOn: hold }), shop.newId({ drawsOn: hold })];
+  const raised = shop.raise(lower, hold, 20n);
+  while ((await shop.status(hold)).detail!.undrawn !== 30n) await sleep(1, undefined, { signal: t.signal });
+  assert.equal((await shop.captureMore(box, hold, 10n)).state, State.COMMITTED);
+  assert.deepEqual((await shop.status(box)).detail!.terms!.legs.map(({ amount }) => amount), [-10n, 8n, 2n]);
+  await Promise.all([shop.cancel(lower), shop.cancel(hold), raised]);
+
+  t.mock.method(shop, "status", () => Promise.reject(new TollgateError(Code.LOST, true, "as after a restore")), { times: 1 });
+  assert.equal((await shop.captureMore(box, hold, 10n)).state, State.COMMITTED);
 });
 
 test("an order is paid once, found by its number, and is in its period's report", async (t) => {
