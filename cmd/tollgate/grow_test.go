@@ -37,6 +37,9 @@ $ grow --shards 6 --copy "$copy" | grep -c 'is serving'; grow --shards 6
 2
 The cluster has 6 shards already.
 $ eventually 'tollgate audit --full'
+$ tollgate acts >acts && grep -o 'child=.*' acts | sort -u
+child=4
+child=5
 `)
 	tr.goesOn()
 	tr.check()

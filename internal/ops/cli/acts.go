@@ -99,11 +99,14 @@ func (r *run) latestActs(shard int, list client.ActList, most uint64) (acts []cl
 		if err != nil {
 			return acts, err
 		}
+		if len(page.Acts) == 0 && page.Count >= end.Count { // all are from before its birth, and its parent lists those
+			break
+		}
 		if len(page.Acts) == 0 {
 			return acts, fmt.Errorf("its record now ends at act %d of %d: was the cluster restored?", page.Count, end.Count)
 		}
 		acts = append(acts, page.Acts...)
-		after += uint64(len(page.Acts))
+		after = page.Acts[len(page.Acts)-1].Number
 		cursor = page.Cursor
 	}
 	return acts, nil
