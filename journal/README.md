@@ -66,6 +66,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Machines that are only doors](doors.md) | A mark in the certificate, and a list of what a door may say | A role of its own; a new field in the welcome |
 | [One beat for all machines](beat.md) | Steps in one beat, which slows while entries queue | A timer for each stage; doors that packets wake; machines that take turns |
 | [Tuning machines and doors](tuning-machines.md) | A pace for crowded hosts, which the beat has replaced | A shorter one; a longer grace; fewer polls or threads; longer gaps |
+| [How to lay out 48 machines](layout.md) | A server for each replica, timed beside a floor of bare probes | Fewer servers with replicas, and many that are only doors; other paces |
 | [Moving a replica or a witness](moves.md) | The same number on an empty folder | Raft's changes of membership |
 | [Spreading shards over added machines](spreading.md) | Groups of three, planned afresh from the file | Single replicas; a saved plan |
 | [Backups across a split](backups-of-splits.md) | The parent's log decides, and an unborn shard ships its own | A first backup after the birth |

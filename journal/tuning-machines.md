@@ -64,7 +64,7 @@ In a smaller model on a crowded machine, `perf` had 47% of the doors' time in th
 None of this is measured.
 
 1. **Try two polls, and a longer pace, at full size.**
-2. **Fewer, fuller doors.** 32 doors and 6 machines have 384 one-way paths, which at 5 ms may send 77,000 packets a second: 1.9 of the 2.6 for a commit. Eight doors would send a quarter of those, with a quarter of the wake-ups. First find why the terminals did not all connect to eight.
+2. **Fewer, fuller doors.** 32 doors and 6 machines have 384 one-way paths, which at 5 ms may send 77,000 packets a second: 1.9 of the 2.6 for a commit. Eight doors would send a quarter of those, with a quarter of the wake-ups. But eight need [more than 20,000 files each](layout.md).
 3. **Let a door's gap stretch under load,** as a leader's pace does. When the host stalled, syncs fell to a third and packets by only a fifth. So overload sheds little of its own cost.
 4. **Send answers when they are made.** A path's turn is not in step with the entries, so an answer waits half a pace for it, and a gateway's waits again at the door. A machine's leaders could log at one moment, and flush once after it. That is the likeliest way to 50 ms.
 5. **Write to doors off the replicas' goroutines.** A replica flushes every path that is due before it syncs, so an entry may wait for 32 writes.
