@@ -46,6 +46,22 @@ The noise is about 3%. That benchmark has no door, no sealing and little collect
 | Followers take no tally; longer hashes; a smaller index | ea3afb66 | | -12%, -6%, -1% of a sealing cluster's time, beside its parent |
 | Fewer timers move | 04427078 | -2%, +1%, -4% | |
 
+## All together
+
+`go -C compare run . shard -systems tollgate -rounds 1 -kinds KIND -history=false -warmup 8s -duration 10s -tollgate PROGRAM`, on six cores of a quiet machine, three times in turn. Figures are the servers' µs for each payment,
+and the thousands committed in a second. Five clusters ran at once, so all 32 cores and the one disk were busy: compare the costs, and trust the rates little. 6202d7b9 also has the beat and asynchronous writes.
+
+| | 8f32eda5 | 6202d7b9 | The same, built with a profile |
+|---|---|---|---|
+| Simple | 41, 40, 34 at 85, 82, 132 | 33, 30, 31 at 93, 86, 113 | 28, 27, 29 at 103, 91, 122 |
+| Three legs | 53, 47, 39 at 76, 76, 118 | 34, 33, 34 at 87, 81, 106 | |
+| One vote | 65, 57, 54 at 44, 43, 70 | 48, 46, 45 at 56, 53, 68 | 47, 44, 42 at 56, 54, 75 |
+
+Building with a profile (`go build -pgo`) took four minutes of processor time, and compiles every package again, so neither builds nor releases use one yet.
+
+`gateways.yaml --machines 6 --window 10s --warmup 16s --duration 10s` gained nothing. At 6202d7b9, with only 100,000 commits read again, 100,000 a second cost 192, 189 and 190 µs, with a p99 of 120 to 134 ms.
+Offered 150,000, it committed 125,000 to 127,000, with a p99 of 7 s. The aim was 300,000 at 60 µs. We have no profile of those runs. In a small copy, system calls had risen from 18 µs to 28 since the beat came.
+
 ## What was not done, and why
 
 | Idea | |
