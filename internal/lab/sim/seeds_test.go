@@ -169,8 +169,10 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		1000000000000048, // the simulator cut off a snapshot's file that was synced
 		180588124109,     // these two found faults of the simulator itself
 		929348813128,
-		929348814023, // TestAHandoverThatFailsAfterAPauseDoesNotStopTheShard
-		929348814062, // TestALeaderThatHasStalledSoonGivesUpAHandoverThatFails
+		929348814023,     // TestAHandoverThatFailsAfterAPauseDoesNotStopTheShard
+		8001799431951010, // a second child was seeded with the view that the first had used
+		8001799431951032, // a child waited 8 s to find its first backup
+		929348814062,     // TestALeaderThatHasStalledSoonGivesUpAHandoverThatFails
 	} {
 		if err := Run(seed, nil).Err; err != nil {
 			t.Errorf("seed %d: %v", seed, err)

@@ -82,7 +82,9 @@ func (d *Donor) keep(after uint64) {
 }
 
 func (d *Donor) offerSeed(s *shard.Shard, to domain.ReplicaID) {
-	if _, kept := d.indexAfter(s, d.seed.Entries); d.view == nil || !kept {
+	lineage := s.Lineage()
+	forAnElder := lineage.ShardsAfter(d.seed.Entries) != lineage.ShardsAfter(s.Progress.Entries)
+	if _, kept := d.indexAfter(s, d.seed.Entries); d.view == nil || !kept || forAnElder {
 		d.closeView()
 		d.view = d.Raft.View()
 		d.seed = peer.Seed{View: uint64(d.Clock.Wall()), Entries: s.Progress.Entries}

@@ -138,7 +138,7 @@ func (l *Leader) obstacleInChild(child domain.ShardID) string {
 		case c.Entries < s.earlier:
 			return fmt.Sprintf("shard %d is catching up with its parent's log", child)
 		case !c.Fit:
-			return fmt.Sprintf("shard %d's replica on server %d still lacks history, witnesses or room", child, topology.MachineOf(id))
+			return fmt.Sprintf("shard %d's replica on server %d still lacks history, witnesses, room or its first backup", child, topology.MachineOf(id))
 		case c.ahead <= closeEnough && c.ahead >= -closeEnough-nearWithin:
 			punctual++
 		}

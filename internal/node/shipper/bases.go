@@ -65,6 +65,9 @@ func (s *Shipper) tendBases(t *term, state *shard.Shard) {
 	if state.Point().Clock.Generation() < state.Catalogue.Lives.Current().BeforeLosses() {
 		return
 	}
+	if state.Unborn() { // its birth waits for this
+		b.pause = min(b.pause, shipEvery)
+	}
 	b.version = state.Version
 	standing, shipped, holes := standingOf(state), t.shipped.To, b.holes
 	s.start(&s.basing, func() func() {
