@@ -49,8 +49,16 @@ The network's tunnel took 0.4 to 0.5 of a core on a leader's machine or a load m
 In turns on set B, the p99 in the worst 10 s was 107, 139 and 124 ms at `56242644`, and 242, 155 and 196 at `ceb0ca6`. **That is 0.63 of it, and misses a half.** The p50 is no better, and a commit takes 30% more processor time.
 The floor's p99 was 63, 64 and 84 ms, so 50 is out of reach on those hosts without fewer trips or packets.
 
-**A lost site misses its 400 ms, and is worse than the 493 last measured,** on other machines. Its shards had leaders within half a second, but the p99.9 was 911 ms, and the p99 stayed between 220 and 630 until the site was back. That is not traced.
+**A lost site misses its 400 ms, and is worse than the 493 last measured,** on other machines. Its shards had leaders within half a second, but the p99.9 was 911 ms, and the p99 stayed between 220 and 630 until the site was back.
+The likely cause is that a shard then needs both of its other replicas, and one shard had them on hosts that withheld 20% and 65% of their time. No machine was over 60% busy.
 With 18 + 30 it was 1,864 ms, and the slowest payments all ended about 3.8 s after the fault. Those doors were nearly out of files, so some terminals may have had no standby.
+
+**Five minutes of sealing failed 52,915 clean payments,** with no violation, and was not run again. From second 78 to 151, the p99 was mostly seconds. The stages put that between terminals and doors, while the servers' own were as usual.
+First one load machine, whose host withheld 55% of its time, resent 16,500 segments a second. Then another, at 45%, resent 9,300. So their tunnels probably dropped packets, though other machines were as starved and resent none.
+It is not known whether the clients' pings and redials kept that going, as they might on a shop's one uplink. In the last 110 s, which also sealed, the seconds' p99s were 71 to 167 ms.
+
+**Gateways miss 500,000 a second.** Offered that, with a window of 10 s, it committed 437,115 at 112 µs each, and 6.5% of clean payments failed. No machine was over 62% busy.
+Nearly half of the median wait was for other shards to log the decision, so one shard is the likely limit: we suspect the fee account's. On set A, 18 + 30 carried 400,000 for 10 s, with a p99 of 531 ms and no failure.
 
 ## What we guessed wrong
 
