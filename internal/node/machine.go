@@ -7,7 +7,6 @@ package node
 
 import (
 	"cmp"
-	"github.com/tollgate-clearing/tollgate/internal/base/probe"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -136,7 +135,6 @@ func (m *Machine) deliver(d peer.Delivery) {
 	}
 	if d.Lost { // first, since this may be the packet that mends it
 		m.presence.Doubt(d.From)
-		probe.Lost.Add(1)
 		m.Announcer.Retell(d.From)
 	}
 	// Only the order of the messages for one part matters.

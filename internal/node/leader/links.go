@@ -2,7 +2,6 @@ package leader
 
 import (
 	"fmt"
-	"github.com/tollgate-clearing/tollgate/internal/base/probe"
 	"iter"
 	"slices"
 	"time"
@@ -37,7 +36,6 @@ type linkState struct {
 	// forgotten, only on the other shard's word that it has applied what was really sent.
 	sent, acked, ackLogged uint64
 	movedAt                domain.LeaseTime
-	extra                  time.Duration
 	sentBytes              int // of the messages after acked, through sent
 
 	// Incoming. Invariant (atomicity): told <= applied <= logged, where applied is the shard's.
@@ -226,8 +224,7 @@ func (l *Leader) tendLinks(now domain.LeaseTime) {
 			k.peer = leader
 			k.rewind()
 			k.retell = true
-		} else if k.sent > k.acked && now.Sub(k.movedAt) > resendAfter && l.Network.ReplicaAlive(leader.Replica) && (!probe.R || now.Sub(k.movedAt) > 10*resendAfter) && (!probe.P || l.overdue(k, now)) {
-			probe.Rewind.Add(1)
+		} else if k.sent > k.acked && now.Sub(k.movedAt) > resendAfter && l.Network.ReplicaAlive(leader.Replica) {
 			k.rewind()
 		}
 
@@ -469,15 +466,4 @@ func (l *Leader) priceOfLink(to domain.ShardID) int {
 	const unsentPerStep, highest = window / 8, 16
 	unacknowledged := l.shard.Ends.Last(to) - l.links[to].acked
 	return int(min(1+(max(unacknowledged, window)-window)/unsentPerStep, highest))
-}
-
-func (l *Leader) overdue(k *linkState, now domain.LeaseTime) bool {
-	if now.Sub(k.movedAt) <= resendAfter+k.extra {
-		return false
-	}
-	n := l.Network.(interface {
-		ReplicaHealth(domain.ReplicaID) peer.Health
-	})
-	k.extra = min(4*n.ReplicaHealth(k.peer.Replica).Slowness(), 9*resendAfter)
-	return now.Sub(k.movedAt) > resendAfter+k.extra
 }

@@ -163,7 +163,7 @@ type path struct {
 	report   atomic.Pointer[Report]
 	lateness atomic.Int32
 
-	sending busyLock
+	sending sync.Mutex
 	body    codec.Coder
 	holds   [stages]bool // which kinds of message are in body
 	turns   [stages]beat.Turn

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"cmp"
-	"github.com/tollgate-clearing/tollgate/internal/base/probe"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -114,7 +113,6 @@ func (m *Mesh) publish() {
 			r.Leads++
 		}
 	}
-	probe.Leads.Store(int64(r.Leads))
 	encoded := codec.Append(nil, &r)
 	m.path(m.self).report.Store(&r)
 	m.edition.Store(&edition{encoded, sumOf(encoded)})

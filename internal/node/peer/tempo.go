@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"github.com/tollgate-clearing/tollgate/internal/base/probe"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -100,7 +99,6 @@ func (m *Mesh) keepTime(now time.Duration) {
 	}
 	offset := m.phase(now) - now
 	m.LogBeat.Set(length, offset)
-	probe.Beat.Store(int64(length))
 	if brisk {
 		length = max(length-m.tempo.least, m.tempo.least/briskShare)
 	}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"github.com/tollgate-clearing/tollgate/internal/base/probe"
 	"math"
 	"slices"
 	"time"
@@ -52,9 +51,6 @@ func (r *Replica) leadOrder(last domain.ReplicaID) []domain.ReplicaID {
 
 // moveIfMisplaced has a leader give way if another replica should lead.
 func (r *Replica) moveIfMisplaced() {
-	if probe.H {
-		return
-	}
 	own, moment := r.health(r.Self), r.momentHasCome()
 	to, why := r.fitterReplica(own), "is fitter"
 	giveWay := r.GiveWay

@@ -4,7 +4,6 @@
 package router
 
 import (
-	"github.com/tollgate-clearing/tollgate/internal/base/probe"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -182,9 +181,6 @@ func (r *Router) check(s Submission) (Submission, *domain.Problem) {
 
 func (r *Router) submit(p *pending, now time.Duration) *domain.Problem {
 	c := &p.call
-	if _, ok := c.Request.(*call.Pay); ok {
-		probe.Asked.Add(1)
-	}
 	shard := c.Request.Shard(r.routes)
 	if int(shard) >= len(r.shards) {
 		return domain.Refuse(domain.Malformed, "there is no shard %d: they are numbered 0 to %d", shard, len(r.shards)-1)
@@ -299,11 +295,6 @@ func (r *Router) ReceiveReplies(letters []peer.Letter) (taken int) {
 	for i, m := range replies {
 		if p := ended[i]; p != nil {
 			r.traceTrip(p, m, now)
-			if _, ok := p.call.Request.(*call.Pay); ok {
-				if _, bad := m.Answer.(*domain.Problem); !bad {
-					probe.Paid.Add(1)
-				}
-			}
 			p.done(p.told(m.Answer), p.marked)
 		}
 	}
@@ -385,7 +376,6 @@ func (r *Router) Resync(replica domain.ReplicaID) {
 		r.shards[shard].leader = leader
 		r.shards[shard].received = r.shards[shard].sent
 		r.sendCalls(shard, true)
-		probe.Resync.Add(1)
 		r.shards[shard].watches.retell()
 		r.sendSomeWatches(&r.shards[shard])
 		r.resubscribe(&r.shards[shard])

@@ -5,7 +5,6 @@ package netpoll
 import (
 	"cmp"
 	"context"
-	"github.com/tollgate-clearing/tollgate/internal/base/probe"
 	"os"
 	"slices"
 	"sync"
@@ -54,13 +53,6 @@ type Poller struct {
 	round    round
 	glanced  atomic.Bool // Glance has been called
 	behindAt atomic.Pointer[time.Time]
-}
-
-func init() {
-	if probe.T {
-		turn[Trusted] = 8 << 20
-		turn[Prompt] = 8 << 20
-	}
 }
 
 // A round is the running of one rank's tasks. It is under the poller's lock.
@@ -170,7 +162,6 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 		p.runDue(deferred, time.Hour)
 		release()
 		sending = time.Since(read)
-		probe.Max(&probe.Pass, int64(time.Since(now)))
 		p.notePass(now, read.Add(sending))
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"github.com/tollgate-clearing/tollgate/internal/base/probe"
 	"io"
 	"log/slog"
 	"maps"
@@ -375,8 +374,6 @@ type conn struct {
 func (c *conn) add(head, body []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	probe.Bytes.Add(int64(len(head) + len(body)))
-	probe.Max(&probe.Backlog, int64(c.Backlog()))
 	if len(c.frames)+c.Backlog() < maxBacklog {
 		c.frames = binary.BigEndian.AppendUint32(c.frames, uint32(len(head)+len(body)))
 		c.frames = append(append(c.frames, head...), body...)
