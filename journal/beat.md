@@ -35,7 +35,31 @@ Jitter may be 7 ms while processors are up to 55% busy, and only 2 ms from 70%. 
 | Idle: 48 machines; 256 shards on 12 | 2.21; 3.49 cores | 2.08; 2.43 |
 | A lone payment's p50 | 2.2 to 2.5 ms, at `b23728b` | 3.2 ms |
 
-The collapse at 64 shards is not traced. We had blamed the cost of rounds, which a slower beat would mend. But 15 cores were idle, and a bare round took 1.3 ms while an entry's took 393. So something serial within a machine is the next suspect, such as its poller.
+## The collapse at 64 shards
+
+**A pass of the poller read at most 256 KiB from each server, or 1 MiB from a mate.** When the load begins, 32 leaders are on one machine, and its passes take up to 200 to 500 ms. So it read less than it was sent.
+Within five seconds a sender's backlog reached 32 MiB, and packets were dropped. Each loss had the doors send their calls again, and links timed out 4,000 to 8,000 times a second. Traffic tripled, so the backlog never cleared.
+A turn is now 8 MiB, unless the sender is only a door.
+
+Each row is one run of the first 13 s of that load, with the commit "Let an experiment trace the collapse at 64 shards". The doors counted payments that a leader answered without a problem, so repeats count too. No history was checked.
+
+| Change | Thousands a second, in each of the last five | Wait for the host, core-seconds |
+|---|---|---|
+| None | 3 to 14 | 157 |
+| A beat of 20 ms from the start | 0 to 2 | 185 |
+| Leaders do not move for fitness or load | 0 to 9 | 284 |
+| Links send again after 4 s, not 0.4 | 1 to 16 | 28 |
+| Links wait four round trips longer | 0 to 15 | 11 |
+| **Turns of 8 MiB**, two runs | 40 to 65; 112 to 118 | 38; 28 |
+| Those, and four round trips | 57 to 81 | 6 |
+| Those, and 4 s | 62 to 86 | 209 |
+| Those, 4 s, and each replica gathers its letters before it locks a path | 44 to 78 | 149 |
+| All three, and leaders do not move | 29 to 73 | 187 |
+
+**No run with long turns collapsed, but only one kept up.** In the worse of the two with no other change, the backlog still filled for six seconds. The first seconds are slow in every run, and the full benchmark is yet to be repeated.
+
+We first blamed the cost of rounds, and then the paths' locks, at which goroutines did wait 1,090 s in one run. But a lock that spins committed 5,235 a second and gathered letters 17,252, against 6,340.
+Those locks may still be why passes are slow. Links that wait by the round trip are the next thing to try: that run lost no packet. They change the protocol's timing, so they need the simulator first.
 
 ## What each part gained
 

@@ -36,6 +36,8 @@ type Conn struct {
 	Share *Share
 	// Waiting, if set before Watch, is called once when the connection has lain unread for LongWait. It must not block.
 	Waiting func(unread time.Duration)
+	// Bulky, if set before Watch, gives the connection much longer turns.
+	Bulky bool
 
 	read, write transfer
 	lab         labState

@@ -15,6 +15,10 @@ import (
 // turn is about how many bytes of each rank of connection are read before others have their turn.
 var turn = [deferred]int{Prompt: 1 << 20, Trusted: 256 << 10, Untrusted: 16 << 10}
 
+// bulkyTurn is more than a busy server sends during a slow pass. Otherwise: passes take 300 ms; its connection is read
+// at under 1 MiB a second; it drops packets; each loss has every call sent again. See journal/beat.md.
+const bulkyTurn = 8 << 20
+
 // A watch is a connection that a poller reads.
 type watch struct {
 	Task
@@ -150,6 +154,13 @@ func (w *watch) wakeWriter() {
 	}
 }
 
+func (w *watch) turn() int {
+	if w.conn.Bulky {
+		return bulkyTurn
+	}
+	return turn[w.rank]
+}
+
 func (w *watch) read(attempt func(uintptr) bool) error {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
@@ -158,7 +169,7 @@ func (w *watch) read(attempt func(uintptr) bool) error {
 		return net.ErrClosed
 	case !w.readable:
 		return ErrWouldBlock
-	case w.got >= turn[w.rank]:
+	case w.got >= w.turn():
 		w.Wake()
 		return ErrWouldBlock
 	case !attempt(uintptr(w.fd)):

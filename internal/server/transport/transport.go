@@ -274,6 +274,7 @@ func (t *Transport) keepReading(from domain.MachineID, c *conn) error {
 	if t.Prompt(from) {
 		rank = netpoll.Prompt
 	}
+	c.Bulky = !identity.PostOf(handshake.PeerCertificates[0]).DoorOnly // a door is trusted less, and must not hold a pass up
 	err := t.Poller.Watch(c.Conn, rank, func(*netpoll.Task) (finished bool) {
 		for {
 			packet, err := in.next()
