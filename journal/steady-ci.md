@@ -68,3 +68,9 @@ CI had grown from 23 minutes to 77, of the 90 that it may take.
 | The race detector made one seed 15 times slower. Pebble then records stacks behind one lock, so a process's seeds slow each other too | Under the detector the simulator runs its short tests, and `lab/overload` those that repeat a scene | Over 8 minutes, and 617 s | |
 
 The last is a loss, if a small one: random seeds and the other scenes still run in CI, but no longer under the detector. Their goroutines take turns through channels, which orders every access, and `lab/overload` starts none.
+
+## Twenty holders as one terminal
+
+`TestLockLeavesNothingRunningUnderTheNextHolder` failed twice in three whole runs: about half of its holders never reached the server. Its twenty cases ran at once as terminal 1.1, which may have eight connections.
+A ninth closes an older one, whose client dials again, and each handshake adds to the terminal's debt at the door. Once that debt outlasted the next arrival, none was ever welcomed: a profile showed eight greetings asleep on it.
+That is the limit at work, and not what the test is about. Each case now has two terminals of its own. Nothing else changed.

@@ -81,13 +81,23 @@ func TestAGrownClusterIsRestoredFromItsDisksAndThenFromItsPlace(t *testing.T) {
 	s.expectExported(paid)
 }
 
+// fillBlocks gives each account 50 more postings, since a shard seals only whole blocks of them.
+func (s *scene) fillBlocks() {
+	var more []client.Proposal
+	for n := range uint64(500) {
+		more = append(more, client.Proposal{Terms: client.Transfer(1+n%20, 1+(n+7)%20, 1, "EUR")})
+	}
+	s.payer.NewIDs(more)
+	s.payer.PayAll(s.t.Context(), more)
+}
+
 // expectExported waits until an export of the archive has some payments. It must have each once, with its two postings.
 func (s *scene) expectExported(paid []client.PaymentID) {
 	place, err := archive.Open(s.Config.Archive.Places[0].From(s.Bundle(1)))
 	check(s.t, err)
 	dir := s.t.TempDir()
 	localtest.Eventually(s.t, func(ctx context.Context) error {
-		s.payAround() // since the newest posting is never sealed
+		s.fillBlocks()
 		objects, err := place.List(ctx)
 		check(s.t, err)
 		parts, err := export.InArchive(objects, s.Config.ID)
