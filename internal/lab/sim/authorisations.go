@@ -62,7 +62,8 @@ func (r *paymentRules) checkEnding(p *payment) {
 	p.legs = slices.Clone(p.terms.Legs)
 	outcome := p.outcome
 	if outcome.State == domain.Aborted {
-		drawn := (outcome.Reason == domain.Drawn || outcome.Reason == domain.Lost) && r.usedUp(p) // in a restore's gap, every abort is lost
+		lost := outcome.Reason == domain.Lost && p.id.Time < r.ofAccount(p.id.Anchor).LostBefore // as is every abort of an id from before a restore
+		drawn := (outcome.Reason == domain.Drawn || lost) && r.usedUp(p)
 		if p.authorised && outcome.Reason != domain.TimedOut && !drawn && outcome.Culprit.Member() != p.id.Member() {
 			r.world.fail("authorisations", "%v was authorised, and has aborted as %+v without its payee", p.id, outcome)
 		}
