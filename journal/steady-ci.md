@@ -73,4 +73,5 @@ The last is a loss, if a small one: random seeds and the other scenes still run 
 
 `TestLockLeavesNothingRunningUnderTheNextHolder` failed twice in three whole runs: about half of its holders never reached the server. Its twenty cases ran at once as terminal 1.1, which may have eight connections.
 A ninth closes an older one, whose client dials again, and each handshake adds to the terminal's debt at the door. Once that debt outlasted the next arrival, none was ever welcomed: a profile showed eight greetings asleep on it.
-That is the limit at work, and not what the test is about. Each case now has two terminals of its own. Nothing else changed.
+We first took that for the limit at work, and gave each case its own terminals (c47be836). A second reader refused that, since twenty locks of one terminal are supported.
+The test is as it was. The door now spares a connection that it is itself keeping waiting, out of the same 64 that may hold claims, so a terminal's bound is unchanged.

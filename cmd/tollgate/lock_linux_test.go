@@ -65,8 +65,7 @@ func signalGroup(s syscall.Signal) func(*holder) {
 func TestLockLeavesNothingRunningUnderTheNextHolder(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
-	localtest.Enrol(t, c, "1.1-40") // two for each case, since a terminal's further connections close its first
-	terminals := 0
+	localtest.Enrol(t, c, "1.1-2")
 	const killed = -1
 	var cases sync.WaitGroup // they mostly sleep, so they need not take turns on a small machine
 	defer cases.Wait()
@@ -92,13 +91,11 @@ func TestLockLeavesNothingRunningUnderTheNextHolder(t *testing.T) {
 		}, 5},
 	} {
 		for _, input := range []string{"file", "terminal"} {
-			terminals += 2
-			holder, next := "HOLDER=1."+strconv.Itoa(terminals-1), "NEXT=1."+strconv.Itoa(terminals)
 			cases.Go(func() {
 				t.Run(name+"/"+input, func(t *testing.T) {
-					h := startHolder(newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "LOCK="+name+"-"+input, holder, next), input == "terminal")
+					h := startHolder(newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "LOCK="+name+"-"+input), input == "terminal")
 					test.fault(h)
-					h.play("$ tollgate lock --as $NEXT $LOCK --wait 30s -- sh -c '" + nextHolder + "' 2>/dev/null")
+					h.play("$ tollgate lock --as 1.2 $LOCK --wait 30s -- sh -c '" + nextHolder + "' 2>/dev/null")
 					syscall.Kill(-h.lock.Process.Pid, syscall.SIGCONT)
 					h.lock.Wait()
 					if got := h.lock.ProcessState.ExitCode(); got != test.exit {
@@ -152,7 +149,7 @@ $ setsid -w bash -c "$SCRIPT"
 
 func startHolder(sh *shell, onTerminal bool) *holder {
 	h := &holder{shell: sh}
-	h.lock = exec.Command("bash", "-c", `exec tollgate lock --as $HOLDER $LOCK --ttl 3s -- sh -c "$0"`, stubbornJob)
+	h.lock = exec.Command("bash", "-c", `exec tollgate lock --as 1.1 $LOCK --ttl 3s -- sh -c "$0"`, stubbornJob)
 	h.lock.Dir = sh.dir
 	h.lock.Env = sh.env
 	if onTerminal {
@@ -235,7 +232,7 @@ func TestLockUnderAnInteractiveShell(t *testing.T) {
 		})
 		return sh, bash, keyboard
 	}
-	const hold = `tollgate lock --as $HOLDER $LOCK --ttl 3s -- sh -c "$JOB"`
+	const hold = `tollgate lock --as 1.1 $LOCK --ttl 3s -- sh -c "$JOB"`
 	const follow = "$ tollgate lock --as 1.2 $LOCK --wait 30s -- sh -c '" + nextHolder + "' 2>/dev/null"
 
 	for name, key := range map[string]string{"interrupt": "\x03", "quit": "\x1c"} {

@@ -177,6 +177,12 @@ func (s *metered) repay() {
 	s.halted = false
 }
 
+// keptWaiting reports whether the connection has been in repay within the last second.
+func (s *metered) keptWaiting(now time.Duration) bool {
+	until := time.Duration(s.pausedUntil.Load())
+	return until != 0 && until > now-time.Second
+}
+
 func (s *metered) nap(d time.Duration) { sleep(s.alive, d) }
 
 func (s *metered) RemoteAddr() net.Addr { return s.from }

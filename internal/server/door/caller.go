@@ -205,6 +205,15 @@ func (c *caller) surplus(now time.Duration, spared int) []*conn {
 			counted = append(counted, conn)
 		}
 	}
+	// What is left spares those that could not yet ask. Otherwise: a burst of jobs puts their terminal in
+	// debt; each is evicted while it waits for its welcome; its next handshake adds to the debt; none is ever served.
+	counted = slices.DeleteFunc(counted, func(conn *conn) bool {
+		keptWaiting := spared > 0 && conn.under.keptWaiting(now)
+		if keptWaiting {
+			spared--
+		}
+		return keptWaiting
+	})
 	return counted[:max(len(counted)-c.limits.Connections, 0)]
 }
 

@@ -107,3 +107,21 @@ func TestOneMembersPaymentsLeaveWatchesForAnothers(t *testing.T) {
 		t.Errorf("a stranger's payments took %d watches, and must leave some beyond %d", taken, c.backlog())
 	}
 }
+
+func TestConnectionsThatTheDoorKeepsWaitingDoNotEvictEachOther(t *testing.T) {
+	const now = time.Minute
+	c := new(caller)
+	c.limits.Connections = 2
+	for _, until := range []time.Duration{now - 2*time.Second, now - time.Millisecond, time.Hour, time.Hour, 0, 0, 0} {
+		one := &conn{under: new(metered)}
+		one.under.pausedUntil.Store(int64(until))
+		c.conns = append(c.conns, one)
+	}
+	c.conns[4].claimsUntil.Store(int64(2 * now))
+	if closed := c.surplus(now, 4); len(closed) != 1 || closed[0] != c.conns[0] {
+		t.Errorf("%d are closed, and not just the one that has had time to ask", len(closed))
+	}
+	if closed := c.surplus(now, 3); len(closed) != 2 || closed[1] != c.conns[3] {
+		t.Errorf("%d are closed, when only three may be spared and one has a claim", len(closed))
+	}
+}
