@@ -36,3 +36,7 @@ A call about a key carries no count of shards, since its receiver can see whethe
 | The simulator | An audit raised a false alarm if a shard split while it was sealing its first segment |
 | The simulator | Where groups of machines overlap, two leaders that were cut from each other found no relay, and both went on leading |
 | The drill | Every server crashed on reading a cluster file with more replicas than it had started with |
+
+## The full drill
+
+One run of `drill grow --full` at `135e026f` went from 8 shards to 16 with no violation, and a longest pause of 104 ms. Of about 8 million payments, 2 clean ones failed, where none should. Its host withheld 387 core-seconds.

@@ -75,3 +75,7 @@ The last is a loss, if a small one: random seeds and the other scenes still run 
 A ninth closes an older one, whose client dials again, and each handshake adds to the terminal's debt at the door. Once that debt outlasted the next arrival, none was ever welcomed: a profile showed eight greetings asleep on it.
 We first took that for the limit at work, and gave each case its own terminals (c47be836). A second reader refused that, since twenty locks of one terminal are supported.
 The test is as it was. The door now spares a connection that it is itself keeping waiting, out of the same 64 that may hold claims, so a terminal's bound is unchanged.
+
+## A story that lost its pause
+
+`TestWaitersThatKeepAskingOutlastAPauseOfTheirShard` stopped catching `silent-in-a-pause`. It stalls a sync, and a leader now hears its waiters meanwhile. The story stays. The seeds still catch that bug, and so does `TestAnOutageIsNotAWaitersSilence`, which its patch now names.

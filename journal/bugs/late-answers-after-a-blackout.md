@@ -1,6 +1,6 @@
 # Answers take over 2 s after a blackout
 
-**Kind:** broken promise (Termination), and a fault of the load. **State:** fixed. **Found by:** `drill blackout --full`.
+**Kind:** broken promise (Termination), and a fault of the load. **State:** fixed once, and [back](#it-is-back). **Found by:** `drill blackout --full`.
 
 **How it showed.** `drill blackout --full` counted 60 to 3,811 answers over 2 s in six runs. The load ran late too. Once it kept time, there were still up to 1,626, on 32 cores that ran nothing else.
 
@@ -68,3 +68,8 @@ The burst may still fail more than it did. With six busy loops on the servers' c
 398 and 1,958 without the change to the clients, and 0, 2, 5, 23, 348 and 939 with it.
 A tester then ran thirteen pairs side by side, on a crowded machine. The fix made a tenth more attempts in the median, and more in every pair. It failed more payments in six pairs, and fewer in four.
 On a quiet machine, with [the last change to the clients](ceiling-outlasts-a-short-pause.md), the burst failed none in twelve runs at `43b0987`, and none in twelve at `3b3c120`.
+
+## It is back
+
+Three valid runs at `c47be83` had 199, 69,297 and 5,967 violations, all of them of the 2 s. Their host withheld 215, 502 and 121 core-seconds. Four runs before the beat and the asynchronous writes had none.
+Quicker handshakes had been blamed for the late answers at `526c94b`, but these runs lack them. The cause is not traced, and no test in CI shows it.

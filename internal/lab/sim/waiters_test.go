@@ -53,8 +53,7 @@ func TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace(t *testing.T) {
 	}
 }
 
-// No other replica can take over. The leader stands still in a sync for longer than the grace, and applies that entry before it reads
-// the waiters' calls. The oracle sees any that is dropped.
+// No other replica can take over. The leader's sync lasts longer than the grace. The oracle sees any waiter that is dropped.
 func TestWaitersThatKeepAskingOutlastAPauseOfTheirShard(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, calm(1, 1))
