@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
@@ -159,13 +160,14 @@ func (t *Transport) Run(ctx context.Context, listener net.Listener, receive func
 
 func (t *Transport) answer(ctx context.Context, s *accept.Stranger) {
 	queue := netpoll.NewQueue(s.Conn)
-	secure, err := s.Handshake(t.AcceptTLS, queue)
+	k := &cork{Queue: queue}
+	secure, err := s.Handshake(t.AcceptTLS, k)
 	switch {
 	case err != nil:
 	case secure.ConnectionState().NegotiatedProtocol != "":
 		_ = t.Asides[secure.ConnectionState().NegotiatedProtocol].run(secure) // the caller tries again
 	default:
-		t.report(ctx, s.RemoteAddr().String(), t.serve(ctx, &conn{Queue: queue, secure: secure}))
+		t.report(ctx, s.RemoteAddr().String(), t.serve(ctx, &conn{Queue: queue, cork: k, secure: secure}))
 	}
 }
 
@@ -180,7 +182,8 @@ func (t *Transport) keepDialling(ctx context.Context, id domain.MachineID) {
 		raw, err := tcp.Dial(ctx, &dialer, address)
 		if err == nil {
 			queue := netpoll.NewQueue(netpoll.Wrap(raw))
-			err = t.serve(ctx, &conn{Queue: queue, secure: tls.Client(queue, t.DialTLS(id)), dialled: address})
+			k := &cork{Queue: queue}
+			err = t.serve(ctx, &conn{Queue: queue, cork: k, secure: tls.Client(k, t.DialTLS(id)), dialled: address})
 		}
 		var passing *net.OpError // whose text names a new port each time
 		if errors.As(err, &passing) {
@@ -370,6 +373,10 @@ type conn struct {
 
 	mu     sync.Mutex
 	frames []byte
+
+	spare        []byte
+	writing, due bool
+	cork         *cork
 }
 
 func (c *conn) add(head, body []byte) {
@@ -381,9 +388,56 @@ func (c *conn) add(head, body []byte) {
 	}
 }
 
+type cork struct {
+	*netpoll.Queue
+	mu   sync.Mutex
+	on   bool
+	held []byte
+}
+
+func (k *cork) Write(b []byte) (int, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !k.on {
+		return k.Queue.Write(b)
+	}
+	k.held = append(k.held, b...)
+	return len(b), nil
+}
+
+func (k *cork) set(on bool) (err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.on = on
+	if len(k.held) > 0 {
+		_, err = k.Queue.Write(k.held)
+		k.held = k.held[:0]
+	}
+	return err
+}
+
 func (c *conn) flush() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.due = true
+	if c.writing {
+		return
+	}
+	if knob.Comb.On() {
+		for c.writing = true; c.due; {
+			c.due = false
+			c.frames, c.spare = c.spare[:0], c.frames
+			c.mu.Unlock()
+			c.cork.set(true)
+			_, err := c.secure.Write(c.spare)
+			if errors.Join(err, c.cork.set(false)) != nil {
+				c.Close()
+			}
+			c.mu.Lock()
+		}
+		c.writing = false
+		return
+	}
 	if _, err := c.secure.Write(c.frames); err != nil {
 		c.Close()
 	}
