@@ -37,6 +37,7 @@ const (
 	// DoorReads and MachineReads are when a machine reads its connections, if it is only a door and if not.
 	DoorReads          = Call | Deliver | 2
 	MachineReads Steps = 0x11111111
+	FirstReads   Steps = 0x11111113
 )
 
 // A Beat is one machine's view of the cluster's. It is safe for concurrent use. Nothing that is safe depends on it.
@@ -78,6 +79,9 @@ func (b *Beat) Next(steps Steps, after time.Duration) time.Duration {
 		}
 		return after + gap
 	}
+	if steps == FirstReads {
+		steps = MachineReads
+	}
 	if steps == DoorReads {
 		steps = Deliver
 	}
@@ -101,6 +105,10 @@ func gapOf(steps Steps) *knob.Knob {
 		return knob.Answer
 	case Deliver:
 		return knob.Gateway
+	case FirstReads:
+		if knob.Two.Load() == 2 {
+			return knob.DoorPass
+		}
 	case DoorReads:
 		return knob.DoorPass
 	}

@@ -29,6 +29,7 @@ func def(name string, usual int64) *Knob {
 var (
 	Beat  = def("b", 0) // µs, or by itself
 	Free  = def("f", 0) // gaps, and no steps
+	Two   = def("two", 0)
 	Grace = def("g", 500)
 	// Gaps, in per cent of a beat.
 	Log, Answer, Link, Settle       = def("log", 100), def("ans", 50), def("link", 12), def("settle", 25)

@@ -54,9 +54,9 @@ type Config struct {
 	DialTLS   func(domain.MachineID) *tls.Config
 	Identify  func(tls.ConnectionState) (domain.MachineID, error)
 	// Poller reads the connections. Those to servers that are Prompt do not wait for a step of the beat.
-	Poller *netpoll.Poller
-	Prompt func(domain.MachineID) bool
-	Log    *slog.Logger
+	Poller, Second *netpoll.Poller
+	Prompt         func(domain.MachineID) bool
+	Log            *slog.Logger
 	// Asides answer CallAside, by protocol.
 	Asides map[string]Aside
 }
@@ -278,7 +278,14 @@ func (t *Transport) keepReading(from domain.MachineID, c *conn) error {
 		rank = netpoll.Prompt
 	}
 	c.Bulky = !identity.PostOf(handshake.PeerCertificates[0]).DoorOnly // a door is trusted less, and must not hold a pass up
-	err := t.Poller.Watch(c.Conn, rank, func(*netpoll.Task) (finished bool) {
+	choose := func() *netpoll.Poller {
+		if t.Second != nil && (knob.Two.Load() == 2 || knob.Two.On() && rank == netpoll.Prompt) {
+			return t.Second
+		}
+		return t.Poller
+	}
+	poller := choose()
+	err := poller.Watch(c.Conn, rank, func(*netpoll.Task) (finished bool) {
 		for {
 			packet, err := in.next()
 			if err == nil {
@@ -303,6 +310,9 @@ func (t *Transport) keepReading(from domain.MachineID, c *conn) error {
 			}
 			if err == nil && t.Prompt(from) != (rank == netpoll.Prompt) {
 				err = errors.New("a replica has moved, so it is to be read at another rank")
+			}
+			if poller != choose() {
+				err = errors.New("another poller")
 			}
 			quiet++
 			wasHeard := in.heard.Swap(false)
