@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"github.com/tollgate-clearing/tollgate/internal/base/metric"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
@@ -168,8 +167,6 @@ func (s *server) declareMetrics(r *metrics.Registry) {
 	r.Func("trust_version", "The version of the ca.pem that this server uses. It rises with every rotation, retirement and revocation of a server.",
 		func() int64 { return int64(s.keeper.OnDisk().Version()) })
 	r.Func("peer_bytes_sent_total", "Bytes that this server has sent to other servers, before encryption.", s.transport.BytesSent.Load)
-	r.Func("knob_beat", "Experiment.", knob.Length.Load)
-	r.Func("knob_queueing", "Experiment.", knob.Queueing.Load)
 	r.Func("peer_packets_sent_total", "Packets that this server has sent to other servers. Each is a batch of messages.", s.transport.PacketsSent.Load)
 	r.Func("peer_copies_total", "Packets that this server has also sent through a relay, because their path was late.", func() int64 { return s.node.Mesh.Copies.Load() })
 	r.Func("cpu_us_total", "Processor time that this process has used, in user and system mode.", func() int64 { return processorTime().Microseconds() })

@@ -19,7 +19,6 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/syncmarker"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
@@ -57,8 +56,6 @@ type server struct {
 
 	poller *netpoll.Poller // is the door's side
 	flush  *netpoll.Task
-	other  *netpoll.Poller
-	flush2 *netpoll.Task
 
 	hosted  atomic.Pointer[[]*hosted]
 	edition atomic.Int64  // of the cluster file, once the replicas are as that says
@@ -86,7 +83,6 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	UseHugePages()
-	go knob.Follow()
 	claim, err := b.claimFolder()
 	if err != nil {
 		return err
@@ -156,20 +152,11 @@ func assemble(b *bundle) (s *server, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if !s.self.DoorOnly {
-		s.other, _ = netpoll.NewPoller()
-		s.other.Glance()
-		s.flush2 = s.other.Deferred(func() {
-			if s.node.WorkMesh() {
-				s.wakeMesh()
-			}
-		})
-	}
 	s.gate = accept.NewGate(func() int { return s.files.Load().callers - s.door.Connections() }, s.Log)
 	s.gate.DeclareMetrics(s.registry)
 	s.tickets = s.keeper.OpenTickets(filepath.Join(s.Data, ticketsFile), func() bool { return s.current().NoTickets || s.wary() })
 	s.transport = transport.New(transport.Config{
-		Self: s.self.ID, Log: s.Log, Poller: s.poller, Second: s.other, Prompt: s.isMate, Address: s.peerAddress,
+		Self: s.self.ID, Log: s.Log, Poller: s.poller, Prompt: s.isMate, Address: s.peerAddress,
 		AcceptTLS: s.keeper.PeerTLS(), DialTLS: s.keeper.DialTLS, Gate: s.gate,
 		Asides: map[string]transport.Aside{trustProtocol: s.compareTrust, secondProtocol: s.notForDoors(s.second),
 			drainProtocol: s.notForDoors(s.beDrained), movesProtocol: s.tellWitnessMoves},
@@ -183,34 +170,22 @@ func assemble(b *bundle) (s *server, err error) {
 		Standbys: s.standbys, Gate: s.gate, Poller: s.poller, Backend: s, Log: s.Log, Registry: s.registry})
 	s.flush = s.poller.Deferred(func() {
 		if s.node.WorkMesh() {
-			s.wakeMesh()
+			s.flush.Wake()
 		}
 	})
 	s.node = node.NewMachine(node.Config{Self: s.self.ID, Release: s.Release, Topology: s.topology, Limits: s.config.Limits, Pace: s.config.Pace, Wire: s.transport,
-		Terminals: s.door, Clock: clock{time.Now()}, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, Trace: newRecorder(s.registry), WakeMesh: s.wakeMesh})
+		Terminals: s.door, Clock: clock{time.Now()}, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: s.Log, Trace: newRecorder(s.registry), WakeMesh: s.flush.Wake})
 	reads := beat.MachineReads
 	if s.self.DoorOnly {
 		reads = beat.DoorReads
 	}
 	s.poller.Follow(s.node.Mesh.Beat, reads)
-	if s.other != nil {
-		s.poller.Follow(s.node.Mesh.Beat, beat.FirstReads)
-		s.other.Follow(s.node.Mesh.Beat, reads)
-	}
 	s.declareMetrics(s.registry)
 	for _, terminal := range s.revoked {
 		s.node.Bar(terminal)
 	}
 	s.beginWary()
 	return s, s.openRegistrars()
-}
-
-func (s *server) wakeMesh() {
-	if s.other != nil && knob.Two.Load() == 2 {
-		s.flush2.Wake()
-	} else {
-		s.flush.Wake()
-	}
 }
 
 // start opens the replicas and the witness, and then the ports.
@@ -254,9 +229,6 @@ func (s *server) serve(ctx context.Context) error {
 	}
 	s.resumeRecording() // before a new act can have a file
 	go s.poller.Run(ctx, s.door.BeginPass, s.door.EndPass)
-	if s.other != nil {
-		go s.other.Run(ctx, s.door.Hold, s.door.Release)
-	}
 	go s.transport.Run(ctx, listeners[0], s.receive)
 	go func() {
 		s.barRegistered(ctx)

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
 )
 
@@ -35,9 +34,8 @@ const (
 	Deliver Steps = 1<<28 | Call
 
 	// DoorReads and MachineReads are when a machine reads its connections, if it is only a door and if not.
-	DoorReads          = Call | Deliver | 2
+	DoorReads          = Call | Deliver
 	MachineReads Steps = 0x11111111
-	FirstReads   Steps = 0x11111113
 )
 
 // A Beat is one machine's view of the cluster's. It is safe for concurrent use. Nothing that is safe depends on it.
@@ -72,47 +70,10 @@ func (b *Beat) Next(steps Steps, after time.Duration) time.Duration {
 	if step == 0 {
 		return after
 	}
-	if knob.Free.On() {
-		gap := b.Length() * time.Duration(gapOf(steps).Load()) / 100
-		if steps == Log && knob.LogGrid.On() {
-			return after - after%gap + gap
-		}
-		return after + gap
-	}
-	if steps == FirstReads {
-		steps = MachineReads
-	}
-	if steps == DoorReads {
-		steps = Deliver
-	}
 	phase := after + time.Duration(b.offset.Load())
 	coming := int((phase/step + 1) % stepsInBeat)
 	skipped := bits.TrailingZeros32(bits.RotateLeft32(uint32(steps), -coming))
 	return after - phase%step + time.Duration(1+skipped)*step
-}
-
-func gapOf(steps Steps) *knob.Knob {
-	switch steps {
-	case Call:
-		return knob.Call
-	case Log:
-		return knob.Log
-	case Link:
-		return knob.Link
-	case Settle:
-		return knob.Settle
-	case Answer:
-		return knob.Answer
-	case Deliver:
-		return knob.Gateway
-	case FirstReads:
-		if knob.Two.Load() == 2 {
-			return knob.DoorPass
-		}
-	case DoorReads:
-		return knob.DoorPass
-	}
-	return knob.Pass
 }
 
 // Until returns how long it is until the first of some steps.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 )
 
 const (
@@ -47,9 +46,6 @@ func (l *Leader) untilTurn() time.Duration {
 	p := &l.pace
 	now := l.Clock.Now()
 	wait := max(p.turn.Wait(p.beat, beat.Log, now), p.riding-now)
-	if knob.Self.On() && len(l.inFlight) >= int(knob.Self.Load()) {
-		wait = max(wait, l.stamped.Add(20*time.Millisecond).Sub(l.now()))
-	}
 	if len(l.inFlight) >= beat.Burst {
 		wait = max(wait, l.stamped.Add(p.quickest.Get()/usualInFlight).Sub(l.now()))
 	}

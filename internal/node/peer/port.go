@@ -3,7 +3,6 @@ package peer
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,10 +27,6 @@ type Port struct {
 	absentUntil time.Duration // likewise
 
 	copies map[domain.MachineID]time.Duration // when it last asked each for a burst; under the mesh's reporting
-
-	trayOn  atomic.Bool
-	filling sync.Mutex
-	trays   []tray
 
 	writing Stopwatch
 	sync    atomic.Int64 // how long the disk takes, smoothed
@@ -75,14 +70,14 @@ func (p *Port) SetShortOfRoom(short bool) {
 // Send queues a message for a machine's door or witness until the next flush.
 func (p *Port) Send(to domain.MachineID, message Message) {
 	if !p.closed.Load() {
-		p.put(to, Letter{From: p.id, Message: message})
+		p.send(to, Letter{From: p.id, Message: message})
 	}
 }
 
 // SendToReplica queues a message for another replica until the next flush.
 func (p *Port) SendToReplica(to domain.ReplicaID, message Message) {
 	if !p.closed.Load() {
-		p.put(p.topology.MachineOf(to), Letter{From: p.id, To: to, Message: message})
+		p.send(p.topology.MachineOf(to), Letter{From: p.id, To: to, Message: message})
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 )
 
 // A stage is a kind of message that has steps of its own in the beat.
@@ -141,7 +140,7 @@ func (p *path) takeTurn(b *beat.Beat, by flusher, now time.Duration) bool {
 	due := p.holds == [stages]bool{}
 	for s := range stages {
 		turn := &p.turns[s]
-		if p.holds[s] && (turn.Quiet(b, now) || (by == poller || s == linking || s == answering && knob.OwnAnswers.On()) && turn.Wait(b, s.steps(), now) == 0) {
+		if p.holds[s] && (turn.Quiet(b, now) || (by == poller || s == linking) && turn.Wait(b, s.steps(), now) == 0) {
 			turn.Take(b, now)
 			due = true
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 )
 
 // The beat slows while entries queue, whether for processors, networks or disks. Each commit then costs less of all three.
@@ -98,11 +97,6 @@ func (m *Mesh) keepTime(now time.Duration) {
 		usual := reported[(len(reported)-1)/2]
 		length = max(length, min(beatPerQueueing*usual, maxBeat).Truncate(beatUnit))
 	}
-	if knob.Beat.On() {
-		length = knob.Beat.Micros()
-	}
-	knob.Length.Store(int64(length))
-	knob.Queueing.Store(int64(m.tempo.usual))
 	offset := m.phase(now) - now
 	m.LogBeat.Set(length, offset)
 	if brisk {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 )
 
@@ -83,7 +82,7 @@ func (g *Gate) settle(now time.Duration) {
 	case l.full < l.settled: // the further replica lost the last race, and has still not caught up
 		l.markAt = now
 	case l.settled > before.settled || !before.unsettled():
-		l.markAt = l.majorityAt + knob.Grace.Micros()
+		l.markAt = l.majorityAt + Grace
 	}
 }
 

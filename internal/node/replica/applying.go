@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 )
 
 const (
@@ -36,7 +35,7 @@ func (r *Replica) apply(entries []*raftpb.Entry, status raft.BasicStatus) {
 		u.entries = append(u.entries, e)
 		u.bytes += len(e.Data)
 	}
-	if status.RaftState != raft.StateFollower || u.bytes >= maxGathered && (!knob.Late.On() || u.bytes >= 8*maxGathered) {
+	if status.RaftState != raft.StateFollower || u.bytes >= maxGathered {
 		r.applySlice(status)
 	}
 }

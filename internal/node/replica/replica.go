@@ -18,7 +18,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"github.com/tollgate-clearing/tollgate/internal/node/copier"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/node/quorum"
@@ -113,7 +112,6 @@ type Replica struct {
 	ledTerm   uint64 // the last term in which this process has made entries, or 0
 	tookPart  uint64 // for the sync marker
 
-	applyDue  bool
 	writing   writing
 	unapplied unapplied
 	memory    rejoin.Memory
@@ -353,8 +351,7 @@ func (r *Replica) Work() time.Duration {
 	if r.gate.WantsEntry() && !r.raft.HasReady() {
 		_ = r.raft.Propose(nil) // Raft declines during a handover, and the next leader's first entry will do
 	}
-	r.applyDue = r.applyDue || ticked
-	if ticked && !knob.Late.On() || r.unapplied.overdue {
+	if ticked || r.unapplied.overdue {
 		r.applySlice(r.raft.BasicStatus())
 	}
 	// One batch of replicated entries at a time, so that heartbeats get in between.
@@ -364,10 +361,6 @@ func (r *Replica) Work() time.Duration {
 	}
 	r.checkRecoveryPoint()
 	r.followWrites()
-	if knob.Late.On() && len(r.writing.promises) == 0 && r.raft != nil && (r.applyDue || r.unapplied.bytes >= 4<<10) {
-		r.applyDue = false
-		r.applySlice(r.raft.BasicStatus())
-	}
 	r.checkConfirmation()
 	r.checkReadiness()
 	askAt := r.askWitnesses()

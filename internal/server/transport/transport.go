@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
@@ -54,9 +53,9 @@ type Config struct {
 	DialTLS   func(domain.MachineID) *tls.Config
 	Identify  func(tls.ConnectionState) (domain.MachineID, error)
 	// Poller reads the connections. Those to servers that are Prompt do not wait for a step of the beat.
-	Poller, Second *netpoll.Poller
-	Prompt         func(domain.MachineID) bool
-	Log            *slog.Logger
+	Poller *netpoll.Poller
+	Prompt func(domain.MachineID) bool
+	Log    *slog.Logger
 	// Asides answer CallAside, by protocol.
 	Asides map[string]Aside
 }
@@ -160,14 +159,13 @@ func (t *Transport) Run(ctx context.Context, listener net.Listener, receive func
 
 func (t *Transport) answer(ctx context.Context, s *accept.Stranger) {
 	queue := netpoll.NewQueue(s.Conn)
-	k := &cork{Queue: queue}
-	secure, err := s.Handshake(t.AcceptTLS, k)
+	secure, err := s.Handshake(t.AcceptTLS, queue)
 	switch {
 	case err != nil:
 	case secure.ConnectionState().NegotiatedProtocol != "":
 		_ = t.Asides[secure.ConnectionState().NegotiatedProtocol].run(secure) // the caller tries again
 	default:
-		t.report(ctx, s.RemoteAddr().String(), t.serve(ctx, &conn{Queue: queue, cork: k, secure: secure}))
+		t.report(ctx, s.RemoteAddr().String(), t.serve(ctx, &conn{Queue: queue, secure: secure}))
 	}
 }
 
@@ -182,8 +180,7 @@ func (t *Transport) keepDialling(ctx context.Context, id domain.MachineID) {
 		raw, err := tcp.Dial(ctx, &dialer, address)
 		if err == nil {
 			queue := netpoll.NewQueue(netpoll.Wrap(raw))
-			k := &cork{Queue: queue}
-			err = t.serve(ctx, &conn{Queue: queue, cork: k, secure: tls.Client(k, t.DialTLS(id)), dialled: address})
+			err = t.serve(ctx, &conn{Queue: queue, secure: tls.Client(queue, t.DialTLS(id)), dialled: address})
 		}
 		var passing *net.OpError // whose text names a new port each time
 		if errors.As(err, &passing) {
@@ -278,14 +275,7 @@ func (t *Transport) keepReading(from domain.MachineID, c *conn) error {
 		rank = netpoll.Prompt
 	}
 	c.Bulky = !identity.PostOf(handshake.PeerCertificates[0]).DoorOnly // a door is trusted less, and must not hold a pass up
-	choose := func() *netpoll.Poller {
-		if t.Second != nil && (knob.Two.Load() == 2 || knob.Two.On() && rank == netpoll.Prompt) {
-			return t.Second
-		}
-		return t.Poller
-	}
-	poller := choose()
-	err := poller.Watch(c.Conn, rank, func(*netpoll.Task) (finished bool) {
+	err := t.Poller.Watch(c.Conn, rank, func(*netpoll.Task) (finished bool) {
 		for {
 			packet, err := in.next()
 			if err == nil {
@@ -310,9 +300,6 @@ func (t *Transport) keepReading(from domain.MachineID, c *conn) error {
 			}
 			if err == nil && t.Prompt(from) != (rank == netpoll.Prompt) {
 				err = errors.New("a replica has moved, so it is to be read at another rank")
-			}
-			if poller != choose() {
-				err = errors.New("another poller")
 			}
 			quiet++
 			wasHeard := in.heard.Swap(false)
@@ -383,10 +370,6 @@ type conn struct {
 
 	mu     sync.Mutex
 	frames []byte
-
-	spare        []byte
-	writing, due bool
-	cork         *cork
 }
 
 func (c *conn) add(head, body []byte) {
@@ -398,56 +381,9 @@ func (c *conn) add(head, body []byte) {
 	}
 }
 
-type cork struct {
-	*netpoll.Queue
-	mu   sync.Mutex
-	on   bool
-	held []byte
-}
-
-func (k *cork) Write(b []byte) (int, error) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if !k.on {
-		return k.Queue.Write(b)
-	}
-	k.held = append(k.held, b...)
-	return len(b), nil
-}
-
-func (k *cork) set(on bool) (err error) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.on = on
-	if len(k.held) > 0 {
-		_, err = k.Queue.Write(k.held)
-		k.held = k.held[:0]
-	}
-	return err
-}
-
 func (c *conn) flush() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.due = true
-	if c.writing {
-		return
-	}
-	if knob.Comb.On() {
-		for c.writing = true; c.due; {
-			c.due = false
-			c.frames, c.spare = c.spare[:0], c.frames
-			c.mu.Unlock()
-			c.cork.set(true)
-			_, err := c.secure.Write(c.spare)
-			if errors.Join(err, c.cork.set(false)) != nil {
-				c.Close()
-			}
-			c.mu.Lock()
-		}
-		c.writing = false
-		return
-	}
 	if _, err := c.secure.Write(c.frames); err != nil {
 		c.Close()
 	}
