@@ -46,7 +46,7 @@ func (s secured) watch(poller *netpoll.Driven, read func(*netpoll.Task) bool) er
 
 // dialStream uses frames if the server offers them, unless told to use gRPC.
 func dialStream(ctx context.Context, address string, config *Config, ticket tls.ClientSessionCache, h *handshake) (stream, error) {
-	dialer := net.Dialer{Timeout: clientcore.DialLimit, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: config.KeepAlive, Interval: time.Second, Count: 3}}
+	dialer := net.Dialer{Timeout: clientcore.DialLimit, Control: useAllPorts, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: config.KeepAlive, Interval: time.Second, Count: 3}}
 	var tcp net.Conn
 	var err error
 	h.await(func() { tcp, err = dialer.DialContext(ctx, "tcp", address) })
