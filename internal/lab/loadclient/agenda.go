@@ -74,8 +74,8 @@ func (a *Agenda) run() {
 		case wait <= 0:
 			runtime.Gosched()
 		case a.thrifty.Load():
-			time.Sleep(time.Millisecond / 2) // an idle runtime rounds that up
-			runtime.Gosched()                // so that what woke with it is sent in this pass
+			a.poller.Doze(time.Millisecond / 2) // an idle runtime rounds that up
+			runtime.Gosched()                   // so that what woke with it is sent in this pass
 		default:
 			a.poller.Wait(wait)
 		}

@@ -47,6 +47,12 @@ func (d *Driven) Wait(limit time.Duration) {
 	n.state.Store(awake)
 }
 
+// Doze sleeps whatever news comes, so that no packet costs its sender the waking of a thread.
+func (d *Driven) Doze(length time.Duration) {
+	d.notifier.parking.want(0, d.notifier.files)
+	time.Sleep(length)
+}
+
 // Rouse ends the present Wait, or else the next. Any goroutine may call it.
 func (d *Driven) Rouse() { d.notifier.Notify() }
 

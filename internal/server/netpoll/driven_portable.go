@@ -25,6 +25,9 @@ func (d *Driven) Pass() {}
 // Wait returns when Rouse is called or the time has passed.
 func (d *Driven) Wait(limit time.Duration) { d.bell.Wait(limit) }
 
+// Doze sleeps.
+func (d *Driven) Doze(length time.Duration) { time.Sleep(length) }
+
 // Rouse ends the present Wait, or else the next.
 func (d *Driven) Rouse() { d.bell.Notify() }
 
