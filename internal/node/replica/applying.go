@@ -11,8 +11,8 @@ import (
 
 const (
 	// No answer waits for a follower to apply an entry, so a follower applies them in a batch at
-	// its next tick, which keeps the processor's caches warm. It acknowledges nothing while
-	// it applies, so a batch is limited to maxGathered bytes: about a millisecond of work.
+	// its next tick, which keeps the processor's caches warm. A replica sends and writes nothing
+	// while it applies, so a batch ends once it has maxGathered bytes: about a millisecond of work.
 	maxGathered = 32 << 10
 	// After a restart there may be seconds of entries to apply, and a short entry can be slow:
 	// it may open or expire thousands. So entries are applied in time slices, with heartbeats
@@ -25,26 +25,30 @@ const (
 type unapplied struct {
 	entries []*raftpb.Entry
 	bytes   int
-	overdue bool // the last time slice ended before they were applied
+	overdue bool // the next Work is to apply some
 }
 
-// apply takes replicated entries.
+// apply takes replicated entries. It leaves a large batch to the next Work, so that new entries are first on their way to
+// the followers and the disk. Otherwise: the leader applies, and then sends; followers apply, and then write; each idles while the other works.
 func (r *Replica) apply(entries []*raftpb.Entry, status raft.BasicStatus) {
 	u := &r.unapplied
 	for _, e := range entries {
 		u.entries = append(u.entries, e)
 		u.bytes += len(e.Data)
 	}
-	if status.RaftState != raft.StateFollower || u.bytes >= maxGathered {
+	switch {
+	case u.bytes > maxUnapplied, u.bytes < maxGathered && status.RaftState != raft.StateFollower:
 		r.applySlice(status)
+	case u.bytes >= maxGathered:
+		u.overdue = true
 	}
 }
 
 // applySlice applies some entries, and starts leading if they end with this leader's first.
 func (r *Replica) applySlice(status raft.BasicStatus) {
-	until := r.Clock.Now() + sliceTime
+	until, left := r.Clock.Now()+sliceTime, r.unapplied.bytes-maxGathered
 	r.applyWhile(func(done int) bool {
-		return r.unapplied.bytes > maxUnapplied || done < sliceEntries && r.Clock.Now() < until
+		return r.unapplied.bytes > maxUnapplied || done < sliceEntries && r.unapplied.bytes > left && r.Clock.Now() < until
 	})
 	if r.leading == 0 && status.RaftState == raft.StateLeader && r.applied.Term == status.GetTerm() {
 		r.leading = status.GetTerm()

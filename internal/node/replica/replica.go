@@ -351,13 +351,17 @@ func (r *Replica) Work() time.Duration {
 	if r.gate.WantsEntry() && !r.raft.HasReady() {
 		_ = r.raft.Propose(nil) // Raft declines during a handover, and the next leader's first entry will do
 	}
-	if ticked || r.unapplied.overdue {
+	if ticked {
 		r.applySlice(r.raft.BasicStatus())
 	}
+	overdue := r.unapplied.overdue && !ticked
 	// One batch of replicated entries at a time, so that heartbeats get in between.
 	r.step()
 	for r.raft.HasReady() && r.raft.BasicStatus().GetCommit() <= r.raft.BasicStatus().Applied+maxInOneGo {
 		r.step()
+	}
+	if overdue {
+		r.applySlice(r.raft.BasicStatus())
 	}
 	r.checkRecoveryPoint()
 	r.followWrites()
