@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -13,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 )
 
 // A kind of payment is one row of the comparison with TigerBeetle.
@@ -110,6 +114,7 @@ func compareShards(ctx context.Context, args []string) error {
 		rounds   = flags.Int("rounds", 3, "how often to run each, in turn")
 		warmup   = flags.Duration("warmup", 5*time.Second, "how long to run before timing")
 		length   = flags.Duration("duration", 8*time.Second, "how long to time")
+		profiles = flags.String("profiles", "", "a `folder` for CPU profiles of Tollgate's servers")
 		beetle   beetleSettings
 		gate     shardSettings
 	)
@@ -130,8 +135,15 @@ func compareShards(ctx context.Context, args []string) error {
 			return timing{}, err
 		}
 		syscall.Sync() // so that no run waits for the setup's writes
+		var profiling errgroup.Group
+		if s, ours := l.(*shard); ours && *profiles != "" {
+			profiling.Go(func() error {
+				sleep(ctx, *warmup)
+				return localcluster.Profile(ctx, s.cluster.Operator, s.cluster.Config.Present(), *length, filepath.Join(*profiles, row))
+			})
+		}
 		t, err := timeLanes(ctx, y, *warmup, *length, l.lanes())
-		if err != nil {
+		if err = errors.Join(err, profiling.Wait()); err != nil {
 			return t, err
 		}
 		return t, m.audit(ctx, l)

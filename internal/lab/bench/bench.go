@@ -179,7 +179,10 @@ func (l *Load) start(ctx context.Context) (err error) {
 	l.origin = time.Now().Add(notice + l.plan.Warmup)
 	l.meter = startMeter(ctx, l.target.Conns, l.origin)
 	if l.options.Profiles != "" {
-		l.profiling.Go(func() error { return l.profile(ctx) })
+		l.profiling.Go(func() error {
+			time.Sleep(time.Until(l.origin))
+			return localcluster.Profile(ctx, l.target.Operator, l.target.Config.Present(), l.plan.Duration, l.options.Profiles)
+		})
 	}
 	if l.prober != nil {
 		ctx, cancel := context.WithCancel(ctx)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/floor"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 	"github.com/tollgate-clearing/tollgate/internal/node/trace"
 )
@@ -146,7 +147,7 @@ func (l *Load) fetchTraces(ctx context.Context) traces {
 		fetch := func() {
 			ctx, cancel := context.WithTimeout(context.Background(), fetchSamplesEvery)
 			defer cancel()
-			_ = l.fetch(ctx, server, "/debug/payments", take) // the gap shows in the count of those traced
+			_ = localcluster.Fetch(ctx, l.target.Operator, server.Monitor, "/debug/payments", take) // the gap shows in the count of those traced
 		}
 		servers.Go(func() {
 			fetch()
