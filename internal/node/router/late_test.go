@@ -53,5 +53,5 @@ func TestALateCallThatItsLeaderAnswersIsAnsweredOnce(t *testing.T) {
 }
 
 func (r *Router) submitLate(c call.Call, waited time.Duration, done Done) {
-	r.SubmitAll(Submission{c, waited, done})
+	r.SubmitAll(Submission{Call: c, Waited: waited, Done: done})
 }

@@ -16,7 +16,7 @@ import (
 func (r *Router) beforeRefund(c call.Call, refund call.Pay, waited time.Duration, done Done) Submission {
 	question, began := c, r.clock.Now()
 	question.Request = &call.Status{ID: *refund.Terms.Remittance.Purpose().Refunds, Detail: true, Via: refund.Terms.Payer().Account}
-	return Submission{question, waited, func(answer call.Answer, marked bool) {
+	return Submission{Call: question, Waited: waited, Done: func(answer call.Answer, marked bool) {
 		switch a := answer.(type) {
 		case *domain.Payment:
 			refund.Sale = commit.SaleOf(a, refund.Terms.Legs)
@@ -29,7 +29,7 @@ func (r *Router) beforeRefund(c call.Call, refund call.Pay, waited time.Duration
 		}
 		c.Request = &refund
 		// The two share one deadline, which a slow look-up must not renew.
-		r.SubmitAll(Submission{c, max(waited, min(waited+r.clock.Now()-began, call.AnswerWithin-call.LeastTry)), done})
+		r.SubmitAll(Submission{Call: c, Waited: max(waited, min(waited+r.clock.Now()-began, call.AnswerWithin-call.LeastTry)), Done: done})
 		r.mesh.Flush()
 	}}
 }

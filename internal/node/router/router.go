@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/spare"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
@@ -63,11 +64,13 @@ type Router struct {
 	historyAsks []historyAsk // those of the last askNextAfter, in order
 	following   following
 	ask         peer.Ask // scratch space
+	warmed      uint64
 }
 
 type pending struct {
 	call      call.Call
 	done      Done
+	warm      func() uint64
 	refusal   *domain.Problem // why it was never taken on
 	shard     domain.ShardID
 	submitted time.Duration
@@ -118,6 +121,8 @@ type Submission struct {
 	Call   call.Call
 	Waited time.Duration // at its door, which counts towards call.AnswerWithin
 	Done   Done          // is called exactly once
+	// Warm, if set, reads what Done will, as spare.Warm does. It may be called just before that.
+	Warm func() uint64
 }
 
 // Submit is SubmitAll for one call that has not waited.
@@ -128,7 +133,7 @@ func (r *Router) SubmitAll(calls ...Submission) {
 	now, batch := r.clock.Now(), make([]pending, len(calls))
 	for i, s := range calls {
 		s, problem := r.check(s)
-		batch[i] = pending{call: s.Call, done: s.Done, refusal: problem, due: true,
+		batch[i] = pending{call: s.Call, done: s.Done, warm: s.Warm, refusal: problem, due: true,
 			submitted: now, deadline: now + timeLeft(s.Waited), holdUntil: now + call.HoldFor(s.Waited)}
 	}
 	r.mu.Lock()
@@ -290,6 +295,7 @@ func (r *Router) ReceiveReplies(letters []peer.Letter) (taken int) {
 	for i, m := range replies {
 		ended[i] = r.endedBy(m)
 	}
+	r.warmed += warm(ended[:len(replies)])
 	r.mu.Unlock()
 	now := r.clock.Now()
 	for i, m := range replies {
@@ -299,6 +305,25 @@ func (r *Router) ReceiveReplies(letters []peer.Letter) (taken int) {
 		}
 	}
 	return len(replies)
+}
+
+// warm reads what answering some calls will. They have gone cold meanwhile, and so their cache misses overlap.
+func warm(calls []*pending) (sum uint64) {
+	for _, p := range calls {
+		if p == nil {
+			continue
+		}
+		sum += spare.Warm(p)
+		if pay, ok := p.call.Request.(*call.Pay); ok {
+			sum += uint64(pay.ID.Time)
+		}
+	}
+	for _, p := range calls {
+		if p != nil && p.warm != nil {
+			sum += p.warm()
+		}
+	}
+	return sum
 }
 
 // endedBy forgets and returns the call that a reply ends, if there is one.

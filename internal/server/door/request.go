@@ -8,6 +8,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/spare"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/node/router"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
@@ -24,7 +25,8 @@ type request struct {
 	// Invariant (termination): the time in which it must be answered includes how long it lay unread before that.
 	// Otherwise: a door falls a second behind; a leader holds the call for 1.2 s, while a voter is away; the answer is late.
 	unread time.Duration
-	cost   int // that its member's credit may get back
+	cost   int  // that its member's credit may get back
+	timed  bool // it waits for a payment that needs nobody's vote
 
 	// The answer goes to session under tag, or else to reply.
 	session *session
@@ -34,21 +36,20 @@ type request struct {
 	window  *admission.Window[*request] // its caller's, under that caller's lock
 	refusal call.Answer                 // a leader's, while it is delayed
 	done    router.Done                 // answered, bound once
+	warm    func() uint64               // likewise
 }
 
 // requests are reused once they are answered, since a gateway makes thousands a second.
 var requests = sync.Pool{New: func() any { return new(request) }}
 
-func (s *session) newRequest(a wire.Ask) *request {
-	s.conn.noteClaim(a.Call)
-	r := requests.Get().(*request)
+// fill makes a spare request into one of the session's.
+func (s *session) fill(r *request, a *wire.Ask) {
 	r.door = s.door
 	r.caller = s.conn.caller()
 	r.call = a.Call
 	r.session = s
 	r.tag = a.Tag
 	r.unread = s.unread
-	return r
 }
 
 func (c *caller) makes(r call.Request) call.Call {
@@ -174,6 +175,10 @@ func (d *Door) stopped() *domain.Problem {
 func (r *request) start(sent []router.Submission, now time.Duration) []router.Submission {
 	if r.done == nil {
 		r.done = r.answered
+		r.warm = func() uint64 { return spare.Warm(r) }
+	}
+	if pay, ok := r.call.(*call.Pay); ok {
+		r.timed = pay.Wait && !awaitsOthers(&pay.Terms, r.caller.id)
 	}
 	switch asked := r.call.(type) {
 	case *wire.Feed:
@@ -199,7 +204,7 @@ func (r *request) start(sent []router.Submission, now time.Duration) []router.Su
 		if r.mayBePayee() {
 			done = r.coordinatorAnswered
 		}
-		sent = append(sent, router.Submission{Call: r.caller.makes(r.call), Waited: r.unread + now - r.arrived, Done: done})
+		sent = append(sent, router.Submission{Call: r.caller.makes(r.call), Waited: r.unread + now - r.arrived, Done: done, Warm: r.warm})
 	}
 	return sent
 }
@@ -268,7 +273,7 @@ func (r *request) finish(answer call.Answer) {
 		}
 	}
 	r.door.counts.inFlight.Add(-1)
-	*r = request{done: r.done}
+	*r = request{done: r.done, warm: r.warm}
 	requests.Put(r)
 }
 
@@ -313,7 +318,7 @@ func (r *request) measure(answer call.Answer, now time.Duration) {
 			r.door.counts.unavailable.Add(1)
 		}
 	case *domain.Payment:
-		if pay, ok := r.call.(*call.Pay); ok && pay.Wait && a.State != domain.Aborted && !awaitsOthers(&pay.Terms, r.caller.id) {
+		if r.timed && a.State != domain.Aborted {
 			r.door.counts.waits.Observe((now - r.arrived).Seconds())
 		}
 	}

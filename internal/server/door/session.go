@@ -1,6 +1,7 @@
 package door
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -216,18 +217,22 @@ func (s *session) take() (pause time.Duration) {
 }
 
 func (s *session) submit(asks []wire.Ask, now time.Duration) {
-	d, c, batch := s.door, s.conn.caller(), make([]*request, 0, takenAtOnce)
-	for _, a := range asks {
-		if p := d.permit(s.conn, a.Method, nil); p != nil {
-			a.Problem = p
-		}
-		if a.Problem == nil {
-			batch = append(batch, s.newRequest(a))
-		} else {
-			d.countRefusal(c, a.Problem)
+	d, c := s.door, s.conn.caller()
+	permitted, batch := make([]*wire.Ask, 0, takenAtOnce), make([]*request, 0, takenAtOnce)
+	for i := range asks {
+		a := &asks[i]
+		if p := cmp.Or(d.permit(s.conn, a.Method, nil), a.Problem); p != nil {
+			d.countRefusal(c, p)
 			d.chargeCredit(c, 1, now)
-			s.out.respond(response{tag: a.Tag, weight: 1, answer: a.Problem})
+			s.out.respond(response{tag: a.Tag, weight: 1, answer: p})
+			continue
 		}
+		s.conn.noteClaim(a.Call)
+		permitted = append(permitted, a)
+		batch = append(batch, requests.Get().(*request))
+	}
+	for i, r := range batch { // in a pass of their own, so that their cache misses overlap
+		s.fill(r, permitted[i])
 	}
 	d.submit(c, batch, now)
 }
