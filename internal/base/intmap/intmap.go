@@ -73,7 +73,7 @@ func (m *Map[K, V]) Get(key K) (value V) {
 // At is Find, but adds the key with the zero value if it is not there.
 func (m *Map[K, V]) At(key K) *V {
 	if 4*m.count >= 3*len(m.slots) {
-		m.grow()
+		m.resize(max(2*len(m.slots), 4))
 	}
 	s := &m.slots[m.find(key)]
 	if !s.used {
@@ -84,9 +84,16 @@ func (m *Map[K, V]) At(key K) *V {
 	return &s.value
 }
 
-func (m *Map[K, V]) grow() {
+// Expect makes room for n keys at once.
+func (m *Map[K, V]) Expect(n int) {
+	if 4*n > 3*len(m.slots) {
+		m.resize(1 << bits.Len(uint(max(4*n/3, 3))))
+	}
+}
+
+func (m *Map[K, V]) resize(slots int) {
 	old := m.slots
-	m.slots = make([]slot[K, V], max(2*len(old), 4))
+	m.slots = make([]slot[K, V], slots)
 	for i := range old {
 		if old[i].used {
 			m.slots[m.find(old[i].key)] = old[i]

@@ -84,8 +84,10 @@ func (s *settled) begin(r *keyRange, id domain.PaymentID) {
 	}
 	r.number = rangeOf(id)
 	r.whole = true
-	r.records = slices.Grow(r.records[:0], len(s.recent[(r.number-1)%ranges].records)) // as many as the range before
+	before := &s.recent[(r.number-1)%ranges] // it will have about as many
+	r.records = slices.Grow(r.records[:0], len(before.records))
 	r.fingerprints.Clear()
+	r.fingerprints.Expect(before.fingerprints.Len())
 	scan := s.dirty.Keys
 	if r.number > s.newest { // as is usual
 		scan = s.dirty.KeysOnDisk
