@@ -14,11 +14,12 @@ import (
 
 // A Result is a call's answer, or else the payment that the answer is about.
 // Only the leader knows when a payment's outcome may be told.
+// It has four words, which is the most that the compiler keeps in registers.
 type Result struct {
 	Answer  call.Answer
 	Payment *commit.Payment
 	// Grew is the bytes that the call added to a value or a declaration. It may be negative.
-	Grew int
+	Grew int32
 	// Repeat is set for a Pay that found its payment there already.
 	Repeat bool
 }
@@ -61,7 +62,7 @@ func (s *Shard) execute(c call.Call) Result {
 	if !isAct(c) {
 		written := s.Leases.Written
 		result := s.carryOut(c)
-		result.Grew = s.Leases.Written - written
+		result.Grew = int32(s.Leases.Written - written)
 		return result
 	}
 	before, waited := s.dirty.Changes(), s.Catalogue.FloorWaits
@@ -76,8 +77,8 @@ func (s *Shard) execute(c call.Call) Result {
 
 // InHistory reports whether a request is about a payment that only history can tell of.
 func (s *Shard) InHistory(r call.Request) bool {
-	id, ok := call.PaymentOf(r)
-	return ok && s.Coordinator.InHistory(id)
+	id := call.PaymentOf(r)
+	return id != nil && id.Time < s.Floor && s.Coordinator.InHistory(*id)
 }
 
 func (s *Shard) carryOut(c call.Call) Result {

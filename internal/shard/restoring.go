@@ -161,7 +161,7 @@ func (s *Shard) Withholds(c call.Call) *domain.Problem {
 		}
 	}
 	problem := domain.Refuse(domain.NotPermitted, "shard %d was restored, and serves nothing yet: an operator must run tollgate activate", s.Self)
-	if _, aboutPayment := call.PaymentOf(c.Request); aboutPayment {
+	if call.PaymentOf(c.Request) != nil {
 		return problem.InDoubt() // it may have committed before the restore
 	}
 	return problem

@@ -12,9 +12,9 @@ import (
 type Call struct {
 	Caller  domain.TerminalID
 	Gateway bool
-	Request Request
 	// Resumptions is what its door's router had counted when its connection began. It does not leave that machine.
 	Resumptions uint32
+	Request     Request
 }
 
 // Check is its request's, and also refuses what the caller's role forbids.

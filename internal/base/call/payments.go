@@ -150,17 +150,17 @@ func Waits(request Request) bool {
 	return false
 }
 
-// PaymentOf returns the id of the payment that a request is about, if it is about one.
-func PaymentOf(request Request) (domain.PaymentID, bool) {
+// PaymentOf returns the id of the payment that a request is about, or nil.
+func PaymentOf(request Request) *domain.PaymentID {
 	switch r := request.(type) {
 	case *Pay:
-		return r.ID, true
+		return &r.ID
 	case *Vote:
-		return r.ID, true
+		return &r.ID
 	case *Cancel:
-		return r.ID, true
+		return &r.ID
 	case *Status:
-		return r.ID, true
+		return &r.ID
 	}
-	return domain.PaymentID{}, false
+	return nil
 }

@@ -2,6 +2,8 @@
 // caches, so a Pool uses again what was given up a moment ago. Warm fetches what has gone cold.
 package spare
 
+import "slices"
+
 // most bounds a pool, so that a burst's memory goes back to the collector.
 const most = 4096
 
@@ -35,4 +37,14 @@ func (p *Pool[T]) Put(v *T) {
 	if len(p.free) < most {
 		p.free = append(p.free, v)
 	}
+}
+
+// DropFirst removes a queue's first n items. If few are left, it moves them to the front, so that the
+// queue goes on in the same memory. Otherwise its appends would keep running off the end, and allocating.
+func DropFirst[T any](queue []T, n int) []T {
+	if len(queue) <= 8*n && cap(queue) <= most {
+		return slices.Delete(queue, 0, n)
+	}
+	clear(queue[:n])
+	return queue[n:]
 }

@@ -89,8 +89,8 @@ func (l *load) carryOn(old *load) {
 	l.repeat(time.Second, l.operate)
 	l.repeat(30*time.Millisecond, func() {
 		said := pick(l.world, old.said...)
-		if id, ok := call.PaymentOf(said.Request); ok {
-			l.ask(l.terminal(said.Caller), pick[call.Request](l.world, said.Request, &call.Status{ID: id}), ignore)
+		if id := call.PaymentOf(said.Request); id != nil {
+			l.ask(l.terminal(said.Caller), pick[call.Request](l.world, said.Request, &call.Status{ID: *id}), ignore)
 		}
 	})
 

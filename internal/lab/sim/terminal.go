@@ -148,7 +148,7 @@ func (p *process) submit(a *attempt, done func(call.Answer)) {
 		if w.trace != nil {
 			w.note("%v answers %v's %T of %.6f: %s", p.server, a.Caller, a.Request, a.sentAt.Seconds(), describe(answer))
 		}
-		if id, ok := call.PaymentOf(a.Request); ok && !isAbout(answer, id) {
+		if id := call.PaymentOf(a.Request); id != nil && !isAbout(answer, *id) {
 			w.fail("answers", "%v answered %s with %s", p.server, describe(a.Request), describe(answer))
 		}
 		if problem, refused := answer.(*domain.Problem); refused && (unreadAtSnapshot || w.twinning.taken != snapshots) {

@@ -84,8 +84,8 @@ func settle(ledger *admission.Ledger, c call.Call, deposit int, result shard.Res
 	case result.Repeat && result.Payment.State != domain.Aborted: // or an aborted payment could fill the log for nothing
 		ledger.Return(c.Caller, deposit)
 	case !refused && paysForGrowth(c.Request):
-		ledger.Return(c.Caller, deposit-result.Grew)
-		return max(result.Grew, 0)
+		ledger.Return(c.Caller, deposit-int(result.Grew))
+		return int(max(result.Grew, 0))
 	case !refused && !proposal:
 		return deposit
 	}

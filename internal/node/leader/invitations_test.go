@@ -73,7 +73,7 @@ func TestARevokedTerminalIsSentNothingAndItsDoorsAreTold(t *testing.T) {
 	pay := shardtest.Transfer(hostile, 1, 1, 2, 1, honest)
 	r.ask(pay, time.Second)
 	r.passInSteps(time.Minute)
-	if id, _ := call.PaymentOf(pay.Request); !r.shard.Coordinator.Find(id).Final() {
+	if id := call.PaymentOf(pay.Request); !r.shard.Coordinator.Find(*id).Final() {
 		t.Fatal("the payment has no outcome to tell")
 	}
 	if len(r.invitations)+len(r.notices) > 0 || r.barred[2] != honest {

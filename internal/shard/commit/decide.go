@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/spare"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
@@ -47,10 +48,15 @@ func (c *Coordinator) decide(p *Payment, outcome domain.Outcome) {
 }
 
 // decision returns what a shard is told of a payment's outcome. It is good until the next message is made.
+// It is filled in where it lies: a literal would be copied there, and the copy would wait for the stores that made it.
 func (c *Coordinator) decision(p *Payment, shard domain.ShardID, part items) *Decision {
 	m := &c.out.decision
-	*m = Decision{ID: p.ID, Commit: p.State == domain.Committed, KeepPins: c.keepsPins(p, shard, part),
-		Credits: p.legs(part&p.certain, c.out.legs[:0]), Left: p.left()}
+	m.ID = p.ID
+	m.Commit = p.State == domain.Committed
+	m.KeepPins = c.keepsPins(p, shard, part)
+	m.Credits = p.legs(part&p.certain, c.out.legs[:0])
+	m.Remittance = ""
+	m.Left = p.left()
 	if m.Commit {
 		m.Remittance = p.Terms.Remittance
 	} else if p.kin != nil {
@@ -89,8 +95,9 @@ func (c *Coordinator) Owed(to domain.ShardID, after, last uint64) iter.Seq[[]*Pa
 		byNumber := func(o owed, n uint64) int { return cmp.Compare(o.number, n) }
 		first, _ := slices.BinarySearchFunc(queue, after+1, byNumber)
 		end, _ := slices.BinarySearchFunc(queue, last+1, byNumber)
+		payments := make([]*Payment, 0, WarmAtOnce)
 		for some := range slices.Chunk(queue[first:end], WarmAtOnce) {
-			payments := make([]*Payment, 0, WarmAtOnce)
+			payments = payments[:0]
 			for _, o := range some {
 				payments = append(payments, o.payment)
 			}
@@ -103,13 +110,14 @@ func (c *Coordinator) Owed(to domain.ShardID, after, last uint64) iter.Seq[[]*Pa
 
 // Acknowledged settles the payments whose last decision a shard has now applied.
 func (c *Coordinator) Acknowledged(from domain.ShardID, through uint64) {
-	queue, applied := c.owed[from], c.batch[:0]
-	for len(queue) > 0 && queue[0].number <= through {
-		applied = append(applied, queue[0].payment)
-		queue[0].payment = nil
-		queue = queue[1:]
+	applied := c.batch[:0]
+	for _, o := range c.owed[from] {
+		if o.number > through {
+			break
+		}
+		applied = append(applied, o.payment)
 	}
-	c.owed[from] = queue
+	c.owed[from] = spare.DropFirst(c.owed[from], len(applied))
 	c.forEach(applied, func(p *Payment) {
 		p.owed = slices.DeleteFunc(p.owed, func(d decisionSent) bool { return d.to == from })
 		c.dirty.Touch(p)

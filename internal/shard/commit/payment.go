@@ -310,7 +310,11 @@ func (p *Payment) legs(set items, room []domain.Leg) []domain.Leg {
 
 // describe fills in the request for a part. Its legs are in the payment's memory, or in room.
 func (p *Payment) describe(m *Prepare, part items, room []domain.Leg) {
-	*m = Prepare{ID: p.ID, Items: part, Legs: p.signedByCasters(p.legs(part, room)), Payee: p.Terms.Payee()}
+	*m = Prepare{}
+	m.ID = p.ID
+	m.Items = part
+	m.Legs = p.signedByCasters(p.legs(part, room))
+	m.Payee = p.Terms.Payee()
 	if p.kin != nil || p.Terms.Remittance.Once() {
 		m.Origin = p.origin()
 	}

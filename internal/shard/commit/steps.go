@@ -11,10 +11,18 @@ type step struct {
 	kind    stepKind
 	items   items
 	payment *Payment
+	answer  *stepAnswer // of a prepared or a rejected step
+}
+
+// A stepAnswer is apart from its step, which is then small enough for registers.
+type stepAnswer struct {
 	reason  domain.Code
 	account domain.AccountID
 	bound   []domain.MemberID
 }
+
+// plainYes is the answer for nearly every part.
+var plainYes = new(stepAnswer)
 
 // There is a kind of step for each message about a payment.
 type stepKind uint8
@@ -41,9 +49,9 @@ func (s *Participant) TakeSteps(period domain.Period) {
 			next.payment.describe(&p.Prepare, next.items, nil)
 			s.prepare(p)
 		case preparedStep:
-			s.coordinator.prepared(next.payment, next.items, next.bound)
+			s.coordinator.prepared(next.payment, next.items, next.answer.bound)
 		case rejectedStep:
-			s.coordinator.rejected(next.payment, next.reason, next.account)
+			s.coordinator.rejected(next.payment, next.answer.reason, next.answer.account)
 		case decisionStep:
 			keptPins := s.finish(s.coordinator.decision(next.payment, s.Self, next.items), next.payment.parts, period)
 			if !keptPins {
@@ -97,7 +105,11 @@ func (s *Participant) answerIfPrepared(p *part) {
 	switch {
 	case p.held != 1<<len(p.Legs)-1:
 	case p.payment != nil:
-		s.steps = append(s.steps, step{kind: preparedStep, payment: p.payment, items: p.Items, bound: s.bound(p)})
+		answer := plainYes
+		if bound := s.bound(p); bound != nil {
+			answer = &stepAnswer{bound: bound}
+		}
+		s.steps = append(s.steps, step{kind: preparedStep, payment: p.payment, items: p.Items, answer: answer})
 	default:
 		s.Links.Send(s.Topology.ShardOfAccount(p.ID.Anchor), &Prepared{p.ID, p.Items, s.bound(p)})
 	}
@@ -105,7 +117,7 @@ func (s *Participant) answerIfPrepared(p *part) {
 
 func (s *Participant) reject(p *part, reason domain.Code, account domain.AccountID) {
 	if p.payment != nil {
-		s.steps = append(s.steps, step{kind: rejectedStep, payment: p.payment, reason: reason, account: account})
+		s.steps = append(s.steps, step{kind: rejectedStep, payment: p.payment, answer: &stepAnswer{reason: reason, account: account}})
 		return
 	}
 	s.Links.Send(s.Topology.ShardOfAccount(p.ID.Anchor), &PrepareRejected{p.ID, reason, account})

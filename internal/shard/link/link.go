@@ -19,6 +19,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/spare"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -221,8 +222,7 @@ func (l *Ends) Trim(a Ack) {
 	if a.Through > e.trimmed {
 		n := a.Through - e.trimmed
 		e.trimmedSum = e.sum(a.Through)
-		clear(e.outbox[:n])
-		e.outbox = e.outbox[n:]
+		e.outbox = spare.DropFirst(e.outbox, int(n))
 		e.trimmed = a.Through
 	}
 }

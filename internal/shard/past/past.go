@@ -79,10 +79,11 @@ func (r *Reader) Answer(c call.Call, h *call.InHistory) (call.Answer, error) {
 		after, _ := request.Place(h.Life) // the leader has checked its life
 		return r.acts(max(after, r.Lineage.Birth().Acts[call.ByMembers]), h.Acts, h.Life)
 	}
-	id, ok := call.PaymentOf(c.Request)
-	if !ok {
+	about := call.PaymentOf(c.Request)
+	if about == nil {
 		return nil, fmt.Errorf("history has no answer to a %T", c.Request)
 	}
+	id := *about
 	record, err := r.record(id)
 	if err != nil {
 		return nil, err
