@@ -53,13 +53,12 @@ func readMessage(reader *codec.Coder, body []byte) (m commit.Message) {
 	return m
 }
 
-// readAhead decodes a few messages, and reads what they will need. They are good until it is next called.
-func (s *Shard) readAhead(bodies [][]byte) []commit.Message {
+// readMessages decodes a few. They are good until it is next called.
+func (s *Shard) readMessages(bodies [][]byte) []commit.Message {
 	s.reader.Arena.Reset()
 	s.arrived = reset(s.arrived)
 	for _, body := range bodies {
 		s.arrived = append(s.arrived, readMessage(s.reader, body))
 	}
-	s.Participant.WarmMessages(s.arrived)
 	return s.arrived
 }

@@ -47,7 +47,9 @@ func (s *Shard) Postable(messages [][]byte) ([][]byte, *domain.Leg) {
 	passed := 0
 	lost := func(credit domain.Leg) bool { return s.Ledger.Lacks(credit) && s.Owns(credit.Account) }
 	for bodies := range slices.Chunk(messages, commit.WarmAtOnce) {
-		for _, m := range s.readAhead(bodies) {
+		read := s.readMessages(bodies)
+		s.Participant.WarmCredits(read)
+		for _, m := range read {
 			if decision, ok := m.(*commit.Decision); ok {
 				if i := slices.IndexFunc(decision.Credits, lost); i >= 0 {
 					return messages[:passed], new(decision.Credits[i])

@@ -273,7 +273,9 @@ func (s *Shard) Apply(e *Entry) []Result {
 
 	for _, batch := range e.Batches {
 		for bodies := range slices.Chunk(s.Ends.Receive(batch), commit.WarmAtOnce) {
-			for _, m := range s.readAhead(bodies) {
+			messages := s.readMessages(bodies)
+			s.Participant.WarmMessages(messages)
+			for _, m := range messages {
 				s.receive(batch.From, m)
 				s.takeSteps()
 			}

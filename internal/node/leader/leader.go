@@ -162,6 +162,7 @@ type Leader struct {
 
 	// Scratch space.
 	warming []call.Call
+	leavers []leaver
 	out     struct {
 		reply  peer.Reply
 		view   domain.Payment
@@ -400,7 +401,7 @@ func (l *Leader) Propose() *shard.Entry {
 	most := min(l.queue.Len(), l.entryCost())
 	r.asks = make([]*ask, 0, most)
 	r.entry.Calls = make([]call.Call, 0, most)
-	l.queue.Take(l.moment, l.entryCost(), func(a *ask, verdict admission.Verdict) { l.take(r, a, verdict) })
+	l.fill(r)
 	l.queueReinvitations()
 	l.version = max(l.version, l.Network.Version())
 	r.entry.Version = l.version
@@ -408,6 +409,25 @@ func (l *Leader) Propose() *shard.Entry {
 	l.inFlight = append(l.inFlight, r)
 	l.Tally.Entries++
 	return &r.entry
+}
+
+// A leaver is an ask that has just left the queue.
+type leaver struct {
+	*ask
+	verdict admission.Verdict
+}
+
+// fill takes an entry's worth from the queue. They have gone cold there, so runs of them are read ahead.
+func (l *Leader) fill(r *round) {
+	l.queue.Take(l.moment, l.entryCost(), func(a *ask, verdict admission.Verdict) { l.leavers = append(l.leavers, leaver{a, verdict}) })
+	for run := range slices.Chunk(l.leavers, commit.WarmAtOnce) {
+		l.warmLeavers(run)
+		for _, next := range run {
+			l.take(r, next.ask, next.verdict)
+		}
+	}
+	clear(l.leavers)
+	l.leavers = l.leavers[:0]
 }
 
 // take puts an ask that has left the queue into a round.

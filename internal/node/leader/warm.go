@@ -29,6 +29,19 @@ func (l *Leader) Warm(next []peer.Letter, later []peer.Delivery) (covered int) {
 	return covered
 }
 
+// warmLeavers reads some asks, their requests, and the legs of those.
+func (l *Leader) warmLeavers(run []leaver) {
+	for _, a := range run {
+		l.following.warmed += spare.Warm(a.ask)
+	}
+	for _, a := range run {
+		l.warming = append(l.warming, a.call)
+	}
+	l.following.warmed += commit.WarmRequests(l.warming)
+	clear(l.warming)
+	l.warming = l.warming[:0]
+}
+
 // warmResults reads some asks, and the payments that their calls found.
 func (l *Leader) warmResults(asks []*ask, results []shard.Result) {
 	payments := make([]*commit.Payment, 0, commit.WarmAtOnce)
@@ -36,6 +49,11 @@ func (l *Leader) warmResults(asks []*ask, results []shard.Result) {
 		l.following.warmed += spare.Warm(a)
 		if p := results[i].Payment; p != nil {
 			payments = append(payments, p)
+		}
+	}
+	for _, a := range asks {
+		if a.claimed != 0 {
+			l.following.warmed += l.claims.Warm(a.claimed)
 		}
 	}
 	l.following.warmFree(len(payments))

@@ -72,8 +72,8 @@ func (c *Coordinator) Warm(calls []call.Call) {
 	c.warming.payments = emptied(c.warming.payments)
 }
 
-func (c *Coordinator) warmCalls(calls []call.Call) {
-	w, sum := &c.warming, uint64(0)
+// WarmRequests reads only the proposals and votes among some calls. What it returns is as for spare.Warm.
+func WarmRequests(calls []call.Call) (sum uint64) {
 	for i := range calls {
 		switch r := calls[i].Request.(type) {
 		case *call.Pay:
@@ -83,20 +83,29 @@ func (c *Coordinator) warmCalls(calls []call.Call) {
 		}
 	}
 	for i := range calls {
-		switch r := calls[i].Request.(type) {
-		case *call.Pay:
-			w.hashes = append(w.hashes, hashOf(&r.ID))
-			for _, leg := range r.Terms.Legs {
-				sum += uint64(leg.Account)
+		if r, ok := calls[i].Request.(*call.Pay); ok {
+			for k := range r.Terms.Legs {
+				sum += uint64(r.Terms.Legs[k].Account)
 			}
 			for _, voter := range r.Terms.Voters {
 				sum += uint64(voter)
 			}
+		}
+	}
+	return sum
+}
+
+func (c *Coordinator) warmCalls(calls []call.Call) {
+	w := &c.warming
+	w.sum += WarmRequests(calls)
+	for i := range calls {
+		switch r := calls[i].Request.(type) {
+		case *call.Pay:
+			w.hashes = append(w.hashes, hashOf(&r.ID))
 		case *call.Vote:
 			w.hashes = append(w.hashes, hashOf(&r.ID))
 		}
 	}
-	w.sum += sum
 	c.warmNamed()
 }
 
@@ -143,6 +152,16 @@ func (s *Participant) WarmMessages(messages []Message) {
 		}
 	}
 	s.coordinator.warmNamed()
+	s.warmRest()
+}
+
+// WarmCredits reads only the accounts that the decisions among some messages credit.
+func (s *Participant) WarmCredits(messages []Message) {
+	for _, m := range messages {
+		if m, ok := m.(*Decision); ok {
+			s.noteAccounts(m.Credits)
+		}
+	}
 	s.warmRest()
 }
 
