@@ -135,6 +135,8 @@ func (l *Leader) answerIfReady(a *ask) {
 	case l.tellable(a.payment), !a.payment.Final() && !a.waits:
 		l.answerAboutPayment(a)
 	default:
+		l.arrivals++
+		a.Arrival = l.arrivals // members have taken turns since it came, and timers for one moment must be set in this order
 		l.held.Set(a, min(a.answerBy, domain.LeaseTime(l.moment+l.offset+firstHold)))
 	}
 }
