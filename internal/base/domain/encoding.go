@@ -10,10 +10,6 @@ import (
 func (t *TerminalID) Fields(c *codec.Coder) { c.Halves((*uint64)(t)) }
 
 func (id *PaymentID) Fields(c *codec.Coder) {
-	if quick(c) {
-		c.Wrote(id.appendTo(c.Buffer()))
-		return
-	}
 	codec.Uint(c, &id.Time)
 	id.Maker.Fields(c)
 	codec.Uint(c, &id.Anchor)
@@ -48,10 +44,6 @@ func (f *Fence) Fields(c *codec.Coder) {
 }
 
 func (t *Terms) Fields(c *codec.Coder) {
-	if quick(c) && len(t.Fences) == 0 && !t.VoteLater {
-		c.Wrote(t.appendTo(c.Buffer()))
-		return
-	}
 	t.Proposer.Fields(c)
 	codec.Slice(c, &t.Legs)
 	codec.Slice(c, &t.Fences)
@@ -64,10 +56,6 @@ func (t *Terms) Fields(c *codec.Coder) {
 }
 
 func (o *Outcome) Fields(c *codec.Coder) {
-	if quick(c) {
-		c.Wrote(o.appendTo(c.Buffer()))
-		return
-	}
 	codec.Uint(c, &o.State)
 	codec.Uint(c, &o.Reason)
 	o.Culprit.Fields(c)
@@ -97,10 +85,6 @@ func (d *PaymentDetail) Fields(c *codec.Coder) {
 }
 
 func (t *PaymentTimes) Fields(c *codec.Coder) {
-	if quick(c) {
-		c.Wrote(t.appendTo(c.Buffer()))
-		return
-	}
 	codec.Int(c, &t.Proposed)
 	codec.Int(c, &t.Deadline)
 	codec.Int(c, &t.Decided)
@@ -161,10 +145,6 @@ func (a *Account) Fields(c *codec.Coder) {
 }
 
 func (p *Posting) Fields(c *codec.Coder) {
-	if quick(c) {
-		c.Wrote(p.appendTo(c.Buffer()))
-		return
-	}
 	codec.Uint(c, &p.Number)
 	codec.Uint(c, &p.Previous)
 	codec.Uint(c, &p.Act)

@@ -34,18 +34,6 @@ type AccountRow struct {
 }
 
 func (r *AccountRow) Fields(c *codec.Coder) {
-	if !c.Reading() && len(r.Delegates) == 0 {
-		b := codec.AppendUint(c.Buffer(), uint64(r.ID))
-		b = codec.AppendUint(b, uint64(r.Owner))
-		b = append(b, r.Currency[0], r.Currency[1], r.Currency[2])
-		b = codec.AppendInt(b, r.Floor)
-		b = codec.AppendInt(b, r.Opening)
-		b = codec.AppendUint(append(b, 0), uint64(r.DelegatesVersion))
-		b = r.Balance.AppendTo(b)
-		b = codec.AppendUint(b, r.LastPosting)
-		c.Wrote(codec.AppendUint(b, uint64(r.Marks)))
-		return
-	}
 	codec.Uint(c, &r.ID)
 	r.AccountSettings.Fields(c)
 	codec.Uints(c, &r.Delegates)
