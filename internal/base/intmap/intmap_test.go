@@ -23,6 +23,8 @@ func TestAMapAgreesWithTheBuiltInOne(t *testing.T) {
 				}
 				m.Clear()
 				clear(model)
+			case step%1000 == 0:
+				m.Expect(rand.N(2 * int(keys)))
 			case rand.N(3) > 0:
 				*m.At(key) += step
 				model[key] += step

@@ -42,6 +42,36 @@ func TestAnEntryIsAppliedOnceAnyTwoDisksHaveIt(t *testing.T) {
 	}
 }
 
+func TestALargeBatchIsAppliedInPiecesWithTheLogsWorkBetween(t *testing.T) {
+	g := newRig(t)
+	leader, follower, _ := g.cast()
+	entries := slices.Repeat([]string{strings.Repeat("x", maxGathered)}, 4)
+	follower.hung = true
+	leader.propose(entries[:3]...)
+	g.run(10 * time.Millisecond)
+	leader.propose(entries[3])
+	g.run(time.Millisecond)
+	follower.hung = false
+
+	var appliedWhenAcknowledged []int
+	g.lose = func(from, _ domain.ReplicaID, m peer.Message) bool {
+		if from == follower.id && isOfType(m, raftpb.MsgAppResp) {
+			appliedWhenAcknowledged = append(appliedWhenAcknowledged, len(follower.entries))
+		}
+		return false
+	}
+	var applied []int
+	for range entries {
+		g.run(time.Millisecond)
+		applied = append(applied, len(follower.entries))
+	}
+	if !slices.Equal(appliedWhenAcknowledged, []int{0}) || !slices.Equal(applied, []int{0, 1, 2, 3}) {
+		t.Errorf("it had applied %v entries when it acknowledged the newest, and %v after each turn", appliedWhenAcknowledged, applied)
+	}
+	g.run(time.Second)
+	g.expect(g.machines, entries...)
+}
+
 func TestAnElectionWaitsForTheCandidatesDiskAndTheVoters(t *testing.T) {
 	for _, whose := range []string{"candidate", "voter"} {
 		g := newRig(t)

@@ -99,6 +99,8 @@ func (c *Coordinator) BeginEntry() {
 		if p.parts != nil {
 			panic(fmt.Sprintf("commit: payment %s is settled, and its own shard still has a part of it", p.ID))
 		}
+	}
+	for _, p := range c.ended { // in a second pass, so that the cache misses of the first overlap
 		c.spare.Put(p)
 	}
 	c.ended = emptied(c.ended)
