@@ -307,14 +307,6 @@ func Slice[T any, P pointerTo[T]](c *Coder, v *[]T) {
 	}
 }
 
-// Resize codes a slice's length. Reading makes it so many zero values, in its own memory if that has room.
-func Resize[T any](c *Coder, v *[]T) {
-	if n := c.length(len(*v)); c.reading {
-		*v = slices.Grow((*v)[:0], n)[:n]
-		clear(*v)
-	}
-}
-
 // Refill reads what Slice wrote, into the memory of v if that has room.
 func Refill[T any, P pointerTo[T]](c *Coder, v []T) []T {
 	n := c.length(0)

@@ -18,6 +18,11 @@ const (
 	BlockSize = 8 * pageSize
 )
 
+// A Page is a row of postings.
+type Page []domain.Posting
+
+func (p *Page) Fields(c *codec.Coder) { codec.Slice(c, (*[]domain.Posting)(p)) }
+
 type postings struct {
 	dirty  *rows.DirtySet
 	count  uint64
