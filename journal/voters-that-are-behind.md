@@ -12,7 +12,7 @@ The difficulty is that a person at a till is slow too, and that anyone may send 
 A leader times each busy voter's votes, and keeps the *quickest* of every quarter second. Thinking leaves that flat, and a queue raises it gradually. Once it has risen by half a second,
 beyond twice the votes' spread, the voter may have three seconds' work open, or as many invitations as it had before and a second's work. Other new payments are refused as `voter_behind`.
 
-The limit is a count and not a rate, so each vote lets one payment in. The voter never idles, and refusals end as soon as the load falls. If a voter is wrongly found behind, it keeps the count that it had, which [can be far less than its load](bugs/slower-voter-stays-behind.md).
+The limit is a count and not a rate, so each vote lets one payment in. The voter never idles, and refusals end as soon as the load falls.
 
 | Option | Why it lost, by reasoning |
 |---|---|
@@ -22,6 +22,27 @@ The limit is a count and not a rate, so each vote lets one payment in. The voter
 | Refuse when payments time out | Ten seconds late, and a member can cause that with payments that the voter ignores |
 | A measure for each voter and proposer | In `gateways.yaml` such a pair has well under one vote a second on each shard |
 | Refuse as `overloaded` | Clients repeat that until their own deadline, so the till would not hear, and the repeats would outlast the storm |
+
+## Thinking or a queue
+
+A voter whose thinking grows by half a second each second casts exactly the votes of one that is offered 1.5 times its capacity. Held to three seconds' work, it [stayed behind for ever](bugs/slower-voter-stays-behind.md).
+Watching cannot tell them apart, so the leader experiments. After a refusal comes a *lull* of 2 s, with one second's work. A queue then shortens by about 2 s, and thinking does not. All shards feed one queue, so lulls begin at multiples of 10 s on the id clock.
+
+| Part | Without it, against the modelled voter |
+|---|---|
+| Votes are compared by when they were invited | I first compared samples by when they came. A limited voter's votes come in bursts, whose last sample has only slow ones. So thinking passed for a queue, and 21 of 24 voters stayed refused |
+| Until the lag passes 4 s, a payment is refused only if three fifths of its time to vote would go | A voter that comes to take 3 s longer is refused until its first lull. I first ended this grace at each shard's own first refusal. Shards then had different limits, and eight let one queue reach 10.7 s |
+| A voter that is behind again within a minute loses the pace that a lull gave it | By reasoning: a lull that other shards fill finds no queue, and each such mistake would add 3 s for good |
+
+The last two were added together. The price is a longer queue as an overload begins. Eight modelled shards share one voter for 200 s, and nothing times out either way:
+
+| Offered, over its capacity | Longest queue before | Now |
+|---|---|---|
+| 1.05 | 8.0 s | 6.9 s |
+| 1.2 | 3.7 s | 5.6 s |
+| 1.7 | 4.9 s | 6.1 s |
+
+At 1.05 the queue creeps up under both rules. I take it that a shard with few votes mistakes so slow a growth for a settled pace.
 
 ## What we got wrong
 

@@ -402,7 +402,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | **partly fixed** | `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` |
 | [slow-rounds-hold-expiry-up](slow-rounds-hold-expiry-up.md) | **partly fixed** | `TestSlowRoundsHaveMoreOverdueEntriesInFlight` |
 | [slow-supervisor-drops-the-job](slow-supervisor-drops-the-job.md) | fixed | `TestASupervisorThatStartsLateGoesByTheNewestOrder` |
-| [slower-voter-stays-behind](slower-voter-stays-behind.md) | **partly fixed** | `TestAVoterThatOnlyThinksForLongerIsNotRefused` |
+| [slower-voter-stays-behind](slower-voter-stays-behind.md) | fixed | `TestAVoterThatThinksForFarLongerIsNotRefused` |
 | [slowness-never-ends-on-a-long-path](slowness-never-ends-on-a-long-path.md) | fixed | See the entry |
 | [small-client-slips](small-client-slips.md) | fixed | `TestScriptsGetJSONAndTheDocumentedExitCodes` |
 | [small-doubt-excuses-a-long-outage](small-doubt-excuses-a-long-outage.md) | fixed | `TestAPaymentIsGivenBackNoMoreThanWasInDoubtWhenItBegan` |

@@ -12,6 +12,9 @@ import (
 // A voter that is given more than it can do answers later and later, until every payment times out though it works
 // flat out. One that thinks for long is slow too, but no slower for being given more. So a voter is behind when even its
 // quickest votes have come later and later. It is then given three seconds' work.
+//
+// One that has come to think for longer looks the same, until it is given less: only a queue then shortens. So a voter whose payments
+// are being refused gets a lull now and then, and if its votes come no sooner for that, their lag is its new pace.
 // This needs nothing of the voter, so it serves every client. journal/voters-that-are-behind.md has the rules that lost.
 
 const (
@@ -27,32 +30,95 @@ const (
 	harmlessLag = 3 * time.Second
 	// A lag that has not grown for settleAfter, though nothing was refused, is the voter's new pace.
 	settleAfter = 5 * time.Second
+	// All shards feed a voter's queue, so their lulls must coincide. Each begins when the id clock is a multiple of lullEvery.
+	lullEvery = 10 * time.Second
+	lullFor   = harmlessLag - allowedLag
+	trialFor  = time.Minute
 )
 
 // A backlog watches one voter that has more than a few invitations open.
 type backlog struct {
+	habit
 	sample  sample
 	last    sample
 	behind  bool
 	lagging bool          // the last sample did
-	base    time.Duration // its quickest vote
 	spread  time.Duration // from a sample's quickest to its mean, smoothed
 	rate    float64       // votes a second, smoothed
 	best    float64       // the highest rate, of which it forgets half in about 8 s
-	usual   int           // invitations that were open when it last had no lag
 
 	// These are kept only while it lags.
 	heaviest [2]domain.MemberID // that have most of its invitations
 	demand   demand
+	// lulledUntil follows the last refusal: of any member, and of any but the one that asks for most. So a flood brings a lull only on itself.
+	lulledUntil struct{ greatest, others domain.LeaseTime }
+	lull        lull
+	// farBehind says that its lag has passed anything that might be harmless. All shards see that alike.
+	farBehind bool
+
+	// A lull misleads if other shards' payments fill it. So a voter that is behind again before this trial ends has its former habit back.
+	former    habit
+	trialEnds domain.LeaseTime
 
 	settlesAt      domain.LeaseTime
 	quickestBefore time.Duration // when that was set
 }
 
+// A habit is how a voter does without a queue.
+type habit struct {
+	base  time.Duration // its quickest vote
+	usual int           // invitations that were open when it last had no lag
+}
+
+// A lull is a time in which a voter is given only allowedLag's work. The zero value is none.
+type lull struct {
+	begins domain.LeaseTime
+	// Votes count by when they were invited: in each of the seconds before it, the last first, or since it began.
+	before [lullEvery / time.Second]votes
+	since  votes
+}
+
+func (u *lull) covers(t domain.LeaseTime) bool {
+	return u.begins != 0 && t >= u.begins && t < u.begins.Add(lullFor)
+}
+
+// foundNoQueue takes in a vote. The first on an invitation from after the lull gives the verdict.
+func (u *lull) foundNoQueue(invited domain.LeaseTime, took time.Duration) bool {
+	if invited < u.begins {
+		u.before[min(int(u.begins.Sub(invited)/time.Second), len(u.before)-1)].add(1, took)
+		return false
+	}
+	u.since.add(1, took)
+	if u.begins == 0 || u.covers(invited) {
+		return false
+	}
+	u.begins = 0
+	var before votes
+	for _, second := range u.before {
+		if second.count > 0 && before.count < fewInvitations {
+			before.add(second.count, second.quickest)
+		}
+	}
+	return (before.quickest - u.since.quickest).Abs() < behindAt
+}
+
+type votes struct {
+	count    int
+	quickest time.Duration
+}
+
+func (v *votes) add(count int, quickest time.Duration) {
+	if v.count == 0 || quickest < v.quickest {
+		v.quickest = quickest
+	}
+	v.count += count
+}
+
 type sample struct {
-	began           domain.LeaseTime
-	open, votes     int // open is as it began
-	quickest, total time.Duration
+	votes
+	began domain.LeaseTime
+	open  int // as it began
+	total time.Duration
 }
 
 // timeVote is for an invited vote that is on its way to the log.
@@ -80,10 +146,12 @@ func (l *Leader) timeVote(p *commit.Payment, voter domain.TerminalID) {
 		}
 	}
 	took := p.Terms.VoteTimeout + l.shard.Coordinator.Overdue(p, now)
-	if b.sample.votes == 0 || took < b.sample.quickest {
-		b.sample.quickest = took
+	b.sample.add(1, took)
+	if b.lull.foundNoQueue(now.Add(-took), took) && b.behind {
+		b.former = b.habit
+		b.trialEnds = now.Add(trialFor)
+		b.base = b.lull.since.quickest
 	}
-	b.sample.votes++
 	if b.behind || b.lagging {
 		b.demand.votes++
 	}
@@ -93,15 +161,15 @@ func (l *Leader) timeVote(p *commit.Payment, voter domain.TerminalID) {
 // judge takes in a sample that is complete.
 func (b *backlog) judge(now domain.LeaseTime) {
 	s := b.sample
-	spread, rate := s.total/time.Duration(s.votes)-s.quickest, float64(s.votes)/now.Sub(s.began).Seconds()
+	spread, rate := s.total/time.Duration(s.count)-s.quickest, float64(s.count)/now.Sub(s.began).Seconds()
 	leapt := !b.behind && s.quickest-b.last.quickest > allowedLag
 	settled := now >= b.settlesAt && s.quickest < b.quickestBefore+behindAt/10
-	if b.last.votes == 0 {
+	if b.last.count == 0 {
 		b.spread = spread
 		b.rate = rate
 		b.last.open = s.open
 	}
-	if b.last.votes == 0 || leapt || settled || s.quickest < b.base {
+	if b.last.count == 0 || leapt || settled || s.quickest < b.base {
 		b.base = s.quickest
 	}
 	if now >= b.settlesAt {
@@ -113,7 +181,12 @@ func (b *backlog) judge(now domain.LeaseTime) {
 	b.best = max(b.rate, b.best*0.98)
 	lag := s.quickest - b.base
 	lagging := lag > behindAt+2*b.spread
+	if lagging && b.lagging && now < b.trialEnds {
+		b.habit = b.former
+		b.trialEnds = 0
+	}
 	b.behind = b.behind || lagging && b.lagging
+	b.farBehind = b.behind && (b.farBehind || lag > harmlessLag+allowedLag)
 	b.lagging = lagging
 	if lag < behindAt/5+b.spread/2 {
 		b.behind = false
@@ -130,28 +203,51 @@ func (l *Leader) checkVoters(request call.Request) *domain.Problem {
 	var room [4]domain.TerminalID
 	for _, voter := range pay.Terms.PartiesIn(room[:])[1:] {
 		b := l.backlogs[voter]
-		if b == nil || !b.behind && !b.lagging || l.hasRoom(b, voter, pay.ID.Member()) {
+		if b == nil || !b.behind && !b.lagging || l.hasRoom(b, voter, pay) {
 			continue
 		}
 		if l.shard.InHistory(pay) || l.shard.Coordinator.Find(pay.ID) != nil { // a repeat gets its outcome as ever
 			return nil
 		}
-		b.settlesAt = l.now().Add(settleAfter)
+		l.noteRefusal(b, pay.ID.Member())
 		l.Tally.VoterBehind++
 		return domain.Refuse(domain.VoterBehind, "%s has more invitations than it can answer in time, so this payment was not started: try it again later", voter.InWords()).After(allowedLag)
 	}
 	return nil
 }
 
+func (l *Leader) noteRefusal(b *backlog, member domain.MemberID) {
+	now := l.now()
+	b.settlesAt = now.Add(lullEvery)
+	b.lulledUntil.greatest = b.settlesAt
+	if member != b.demand.greatest {
+		b.lulledUntil.others = b.settlesAt
+	}
+	if b.lull.begins == 0 {
+		clock := l.shard.IDClock.Add(now.Sub(l.shard.Now.Lease))
+		past := time.Duration(clock.Millis()%lullEvery.Milliseconds()) * time.Millisecond
+		b.lull = lull{begins: now.Add(lullEvery - past)}
+	}
+}
+
 // hasRoom decides for a voter that lags.
 //
 // Invariant (fairness): no one member's payments count against another. Its open invitations are left out of the
 // count. And since a flood makes everyone's wait and so pile up, those who ask for little beside it are never refused.
-func (l *Leader) hasRoom(b *backlog, voter domain.TerminalID, member domain.MemberID) bool {
+func (l *Leader) hasRoom(b *backlog, voter domain.TerminalID, pay *call.Pay) bool {
+	c, member, now := l.shard.Coordinator, pay.ID.Member(), l.now()
 	modest := b.demand.note(member)
-	c := l.shard.Coordinator
-	if !b.behind || modest || c.Invitations(voter) < int(b.best*(b.base+b.spread+harmlessLag).Seconds()) {
+	doneWithin := func(d time.Duration, rate float64) bool { return c.Invitations(voter) < int(rate*d.Seconds()) }
+	lulled := now < b.lulledUntil.others || now < b.lulledUntil.greatest && member == b.demand.greatest
+	switch {
+	case !b.behind || modest:
 		return true
+	case lulled && b.lull.covers(now):
+		return doneWithin(b.base+b.spread+allowedLag, b.rate)
+	case doneWithin(b.base+b.spread+harmlessLag, b.best):
+		return true
+	case !b.farBehind && doneWithin(min(pay.Terms.VoteTimeout, domain.DefaultVoteTimeout)*3/5, b.rate):
+		return true // the lag may yet stop growing, and the time to vote is not at stake
 	}
 	another := b.heaviest[0]
 	if another == member {

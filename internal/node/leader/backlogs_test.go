@@ -175,6 +175,99 @@ func TestAVoterThatOnlyThinksForLongerIsNotRefused(t *testing.T) {
 	})
 }
 
+// Neither of these voters ever has a queue. Member 10 offers 100 payments a second.
+func TestAVoterThatThinksForFarLongerIsNotRefused(t *testing.T) {
+	t.Parallel()
+	t.Run("a minute after it has gradually come to take 5 s", func(t *testing.T) {
+		m := newMarket(0)
+		m.think = func(*domain.Invitation) time.Duration { return 500*time.Millisecond + m.growth(4500*time.Millisecond) }
+		m.run(changesAt+time.Minute, 100)
+		wantNoRefusal(t, m.run(30*time.Second, 100))
+	})
+	t.Run("when it always takes 3 s, and the load triples after another member's votes have slowed", func(t *testing.T) {
+		m := newMarket(0)
+		m.think = func(i *domain.Invitation) time.Duration {
+			if i.ID.Member() == 11 {
+				return m.growth(2500 * time.Millisecond)
+			}
+			return 3 * time.Second
+		}
+		m.run(changesAt+8*time.Second, 100, 200)
+		wantNoRefusal(t, m.run(40*time.Second, 300))
+	})
+}
+
+func TestAVoterThatComesToThinkThreeSecondsLongerIsRefusedNothing(t *testing.T) {
+	t.Parallel()
+	m := newMarket(0)
+	m.think = func(*domain.Invitation) time.Duration { return 500*time.Millisecond + m.growth(3*time.Second) }
+	wantNoRefusal(t, m.run(changesAt+30*time.Second, 100))
+}
+
+// While its lag grows, nothing tells such a voter from one whose queue will soon pass the time to vote.
+func TestAVoterThatIsMistakenForBehindIsSoonFreed(t *testing.T) {
+	t.Parallel()
+	for _, longer := range []time.Duration{3200 * time.Millisecond, 4 * time.Second, 6 * time.Second, 8 * time.Second} {
+		for seed, members := range []int{1, 2, 50} {
+			for _, overloadedFor := range []time.Duration{0, 17 * time.Second} {
+				m := newMarket(uint64(seed))
+				m.work = 30 * time.Millisecond
+				m.run(overloadedFor, shared(50, members)...)
+				m.work = 0
+				m.think = func(*domain.Invitation) time.Duration {
+					return time.Duration(m.random.Int64N(1e9)) + min(m.time/2, longer)
+				}
+				during := m.run(max(2*longer-overloadedFor, 0)+2*longer+lullEvery+lullFor+3*time.Second, shared(50, members)...)
+				if after := m.run(2*lullEvery, shared(50, members)...); len(after.refused) > 0 {
+					t.Errorf("%v longer, with %d members, after an overload of %v: %+v, and then %+v", longer, members, overloadedFor, during, after)
+				}
+			}
+		}
+	}
+}
+
+// A lull on one shard alone would hardly shorten the queue, which would then pass for thinking.
+func TestShardsThatShareAnOverloadedVoterLetNothingTimeOut(t *testing.T) {
+	t.Parallel()
+	const capacity, length = 160, 200
+	for _, load := range []float64{1.05, 1.2, 1.7} {
+		shards := make([]*market, 8)
+		for i := range shards {
+			shards[i] = newMarket(uint64(i))
+			shards[i].work = time.Second / capacity
+			shards[i].think = shards[i].lognormal(50 * time.Millisecond)
+		}
+		var busyUntil, longest time.Duration
+		var all trade
+		for now := time.Duration(0); now < length*time.Second; now += step {
+			for i, m := range shards {
+				m.busyUntil = busyUntil
+				got := m.run(step, shared(load*capacity*float64(5+i)/68, 3)...)
+				busyUntil = m.busyUntil
+				all.committed += got.committed
+				all.timedOut += got.timedOut
+			}
+			longest = max(longest, busyUntil-now)
+		}
+		t.Logf("at %v times its capacity, %d committed, and its queue was up to %v long", load, all.committed, longest)
+		if all.committed < capacity*length*9/10 || all.timedOut > 0 {
+			t.Errorf("%+v", all)
+		}
+	}
+}
+
+func TestAVoterWithAThirdOfItsCapacityLeftNeverPassesForThinking(t *testing.T) {
+	t.Parallel()
+	m := newMarket(0)
+	m.work = 5 * time.Millisecond
+	m.think = m.lognormal(100 * time.Millisecond)
+	m.run(changesAt, 75, 75)
+	m.work *= 3
+	if got := m.run(2*time.Minute, 75, 75); got.committed < 7200 || got.timedOut > 0 {
+		t.Errorf("%+v", got)
+	}
+}
+
 func wantNoRefusal(t *testing.T, got trade) {
 	t.Helper()
 	if got.refused[10] > 0 {
