@@ -18,10 +18,12 @@ The look-up is outside the links, yet no cut has a refund without its sale: the 
 **My first design reserved at once,** as other credits are prepared. Anyone could then name the shop as signer, and hold its total for five minutes at a time. An early abort also told a stranger whether a guessed sale exists.
 Both went with one rule: a refund's credits, and the look at its sale, come after every yes and every debit. That costs a refund a further round if its debit is not on its coordinator's shard.
 
-**Only payers have a total.** A cap on each payee too would stop a shop from giving back a sale whose fee it had paid.
+**Usually only payers have a total.** A cap on every payee at what it got would stop a shop from giving back a sale whose fee it had paid.
 
 **Forgetting.** Totals join a queue of rows, and each new one removes up to two whose 400 days are over. So no entry scans, and a shard with no refunds does nothing. The shard remembers the latest time that it has forgotten, and refuses up to there whatever its clock says.
 A refund's deposit is 128 bytes more than its commit earns back, so the budget for kept bytes bounds how fast a member can add totals.
 
-**A refund must not be a way round a fee.** At first a member that got a cent of a sale could give back all of it, and a refund could be refunded. Now a refund is no sale, and a member that must pay fees can refund only a sale of which it is the one payee.
-That also stops such a member refunding its true share of a sale with several payees. A total for each payee would allow that, and is not built.
+**A refund must not be a way round a fee.** At first a member that got a cent of a sale could give back all of it, and a refund could be refunded. Now a refund is no sale, and a payee that must pay fees has a total too, of at most its share and the fee.
+Its own shard keeps that, since a total beside each payer's would allow the share once for each. A sole payee needs none, so the usual refund still writes one total. Refunds from before the requirement count only towards the payer's.
+
+Before that, such a member could refund only a sale of which it was the one payee. That needed no total, but left a marketplace's sellers unable to refund at all.

@@ -257,7 +257,11 @@ func (s *story) terms() domain.Terms {
 	}
 	var purpose domain.Purpose
 	if s.line.HasArg("refunds") {
-		purpose.Refunds = new(s.payment(s.terminal(s.word(0)), s.value("refunds"), terms.Legs[0].Account))
+		sale, known := s.payments[s.value("refunds")] // whatever anchor the refund has
+		if !known {
+			sale = s.payment(s.terminal(s.word(0)), s.value("refunds"), terms.Legs[0].Account)
+		}
+		purpose.Refunds = &sale
 	}
 	if s.line.HasArg("draws") {
 		purpose.DrawsOn = new(s.payments[s.value("draws")])

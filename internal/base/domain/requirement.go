@@ -74,14 +74,19 @@ func (d *Demands) Unmet(t *Terms) (why Outcome, unmet bool) {
 	return why, false
 }
 
-// Excuse reports whether a refund may do without a fee: only if each account that it debits got all of the sale but that fee.
-// Any payee may bear all of a sale, so one that got a cent of it could otherwise pay the rest for nothing.
-func (d *Demands) Excuse(refund []Leg, sale *Sale) bool {
-	others := slices.DeleteFunc(slices.Clone(sale.Posted), func(l Leg) bool { return l.Debit() || d.collects(l.Account) })
-	return len(d.Fees) == 0 || !slices.ContainsFunc(refund, func(debit Leg) bool {
-		shared := func(l Leg) bool { return l.Currency == debit.Currency && l.Account != debit.Account }
-		return debit.Debit() && !d.collects(debit.Account) && slices.ContainsFunc(others, shared)
-	})
+// Share returns the most that one of a sale's payees may give back with no fee: what it got, and what the fee's account did.
+// Otherwise one that got a cent of a sale could pay the rest for nothing. No limit is needed if nobody else was paid.
+func (d *Demands) Share(payee Leg, sale *Sale) (share int64, limited bool) {
+	for _, leg := range sale.Posted {
+		switch {
+		case leg.Debit() || leg.Currency != payee.Currency:
+		case leg.Account == payee.Account || d.collects(leg.Account):
+			share += leg.Amount
+		default:
+			limited = len(d.Fees) > 0 && !d.collects(payee.Account)
+		}
+	}
+	return share, limited
 }
 
 func (d *Demands) collects(account AccountID) bool {

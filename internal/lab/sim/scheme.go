@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -63,6 +64,11 @@ func (l *load) sell() {
 	case 1:
 		terms.Legs = terms.Legs[:1]
 		terms.CaptureWithin = l.between(100*time.Millisecond, 2*maxVoteTimeout/3)
+	default:
+		if share := terms.Legs[1].Amount / 2; share > 0 && terms.Legs[0].Account != boundPayer { // which sells something too
+			terms.Legs[1].Amount -= share
+			terms.Legs = slices.Insert(terms.Legs, 2, domain.Leg{Account: boundPayer, Amount: share, Currency: euro})
+		}
 	}
 	if !pay.Terms.Reservation() {
 		pay.Terms.Remittance = domain.Purpose{Reference: l.orderNumber(), OnceWithin: pick(l.world, 0, time.Second, domain.MaxOnceWithin)}.Remittance()
@@ -102,6 +108,9 @@ func (l *load) refund(sale *call.Pay) {
 	amount := 1 + l.rand.Int64N(-charged.Amount)
 	pay.Terms.Legs[0].Amount = -amount
 	pay.Terms.Legs[1].Amount = amount
+	if moved(sale.Terms.Legs, boundPayer) > 0 && amount%3 != 0 {
+		pay.Terms.Legs[0].Account = boundPayer
+	}
 	pay.Terms.Remittance = domain.Purpose{Refunds: &sale.ID}.Remittance()
 	l.ask(t, pay, ignore)
 	if l.chance(0.2) {
@@ -182,6 +191,14 @@ func (r *schemeRules) checkOnce(p *payment) {
 	}
 }
 
+// moved returns the amount of an account's leg, or 0.
+func moved(legs []domain.Leg, account domain.AccountID) int64 {
+	if i := slices.IndexFunc(legs, func(l domain.Leg) bool { return l.Account == account }); i >= 0 {
+		return legs[i].Amount
+	}
+	return 0
+}
+
 func paysFee(p *payment) bool { return p.terms.Legs[len(p.terms.Legs)-1].Account == schemeFees }
 
 // naming returns the payments that refund one or draw on it, and have committed or been authorised.
@@ -222,13 +239,20 @@ func (r *paymentRules) holdCapturedBy(p *payment) *payment {
 
 func (r *schemeRules) checkRefund(p, sale *payment) {
 	r.world.counts["refunds"]++
-	if sale.outcome.State != domain.Committed || p.legs[0].Account != sale.legs[1].Account || p.legs[1].Account != sale.legs[0].Account {
+	if sale.outcome.State != domain.Committed || moved(sale.legs, p.legs[0].Account) <= 0 || p.legs[1].Account != sale.legs[0].Account {
 		r.world.fail("refunds", "%v committed with %v, and does not reverse %+v", p.id, p.legs, *sale)
 		return
 	}
-	left := -sale.legs[0].Amount
+	left, share := -sale.legs[0].Amount, moved(sale.legs, boundPayer)+moved(sale.legs, schemeFees)
 	for _, refund := range r.payments.naming(sale) {
 		left -= refund.legs[1].Amount
+		share += moved(refund.legs, boundPayer)
+	}
+	if p.legs[0].Account == boundPayer {
+		r.world.counts["refunds of a share"]++
+		if share < 0 {
+			r.world.fail("requirements", "account %d has given back %d more than its share of %v, with no fee", boundPayer, -share, sale.id)
+		}
 	}
 	if left < 0 {
 		r.world.fail("refunds", "the refunds of %v exceed it by %d", sale.id, -left)

@@ -16,6 +16,7 @@ type tab struct {
 	// lent is how much of a hold's debit its draws have taken, or hold in its place.
 	lent   int64
 	counts []count
+	shares []domain.AccountID // whose debits count towards their shares of a sale
 }
 
 // A count is how much of a debit has counted towards a limit, and on which day.
@@ -28,6 +29,7 @@ type count struct {
 func (t *tab) Fields(c *codec.Coder) {
 	codec.Int(c, &t.lent)
 	codec.Slice(c, &t.counts)
+	codec.Uints(c, &t.shares)
 }
 
 func (k *count) Fields(c *codec.Coder) {
@@ -106,7 +108,7 @@ func (s *Participant) prepareLeg(p *part, leg domain.Leg) (ledger.Ref, domain.Co
 	account, code := s.ledger.Prepare(leg)
 	if code == domain.OK {
 		if leg.Debit() {
-			code = s.countDebit(p, account, leg, hold)
+			code = s.reserveDebit(p, account, leg, hold)
 		} else if p.refunds() {
 			code = s.ledger.ReserveRefund(p.purchase(leg), leg.Amount, p.Origin.Sale.Charged(leg.Account))
 		} else if once := p.onceOn(leg); once != nil {
@@ -182,6 +184,7 @@ func (s *Participant) closeTab(p *part, i int, posted int64) {
 	if p.tab == nil {
 		return
 	}
+	s.endShare(p, leg, posted != 0)
 	for _, own := range p.tab.counts {
 		freed := min(own.Amount, posted-p.inLedger(i).Amount)
 		if own.Account != leg.Account || own.Day != s.ledger.Clock.Day() || freed == 0 {

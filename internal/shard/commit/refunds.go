@@ -10,7 +10,7 @@ import (
 // A refund takes money from accounts that a sale paid, and gives it to accounts that the sale charged. The door finds the sale.
 // The shard of each account that is paid back keeps its total, so a refund's credits are always prepared, and they come last.
 //
-// Invariant (refunds): the sale is looked at only once every party has said yes, and every debit is held. Otherwise a stranger could name the
+// Invariant (refunds): a sale's payers are looked at only once every party has said yes, and every debit is held. Otherwise a stranger could name the
 // shop as signer, and reserve the whole total until the vote timed out. The reason for an abort would also tell it whether the sale exists.
 
 func admitRefund(p *Payment, sale *domain.Sale) *domain.Problem {
@@ -66,6 +66,46 @@ func (p *Payment) falseRefund() bool { return p.sale() != nil && p.funded() && !
 
 func (p *part) refunds() bool { return p.Origin != nil && p.Origin.Sale != nil }
 
-func (p *part) purchase(credit domain.Leg) ledger.Purchase {
-	return ledger.Purchase{Account: credit.Account, Sale: p.Origin.ID}
+func (p *part) purchase(leg domain.Leg) ledger.Purchase {
+	return ledger.Purchase{Account: leg.Account, Sale: p.Origin.ID}
+}
+
+// share returns how much of a sale a debit's account may give back in all, if a fee is required of its owner, its signer or the proposer.
+// A debit is prepared only once it is signed, so this tells nobody of a sale but its own payees.
+func (s *Participant) share(p *part, debit domain.Leg) (least int64, limited bool) {
+	if !p.refunds() || !p.Origin.Sale.ReversedBy([]domain.Leg{debit}) {
+		return 0, false
+	}
+	for _, member := range [...]domain.MemberID{p.ID.Member(), debit.Signer.Member(), s.ledger.Owner(debit.Account)} {
+		if r := s.Requirements[member]; r != nil {
+			if share, binds := r.Share(debit, p.Origin.Sale); binds && (!limited || share < least) {
+				least, limited = share, true
+			}
+		}
+	}
+	return least, limited
+}
+
+// reserveDebit counts a debit towards its daily limits and its share of a sale, or towards nothing.
+func (s *Participant) reserveDebit(p *part, account ledger.Ref, debit domain.Leg, hold *part) domain.Code {
+	share, limited := s.share(p, debit)
+	if limited {
+		if code := s.ledger.ReserveRefund(p.purchase(debit), -debit.Amount, share); code != domain.OK {
+			return code
+		}
+		p.openTab().shares = append(p.openTab().shares, debit.Account)
+	}
+	code := s.countDebit(p, account, debit, hold)
+	if code != domain.OK && limited {
+		s.endShare(p, debit, false)
+	}
+	return code
+}
+
+// endShare frees what a debit had reserved of its account's share, if anything. The part must have a tab.
+func (s *Participant) endShare(p *part, debit domain.Leg, committed bool) {
+	if i := slices.Index(p.tab.shares, debit.Account); i >= 0 {
+		p.tab.shares = slices.Delete(p.tab.shares, i, i+1)
+		s.ledger.EndRefund(p.purchase(debit), domain.Refund{ID: p.ID, Amount: -debit.Amount}, committed)
+	}
 }

@@ -17,9 +17,6 @@ func (c *Coordinator) meetsRequirements(p *Payment, members ...domain.MemberID) 
 				c.abort(p, why)
 				return false
 			}
-			if sale := p.sale(); sale != nil && !r.Excuse(p.Terms.Legs, sale) {
-				p.kin.sale = new(domain.Sale) // to abort now would tell a stranger of the sale
-			}
 		}
 	}
 	return true

@@ -7,9 +7,9 @@ import (
 )
 
 // An account's shard keeps a total for each sale of which the account has been given something back.
-// A sale that is never refunded has no row.
+// So does a payee's, if it may give back only its share. A sale that is never refunded has no row.
 
-// A Purchase is one payer's part in a sale.
+// A Purchase is one account's part in a sale.
 type Purchase struct {
 	Account domain.AccountID
 	Sale    domain.PaymentID
