@@ -30,6 +30,8 @@ type checker struct {
 	settings map[settingKey]*setting
 	revoked  map[terminal]Span // from the first attempt to the first success
 	grants   map[grantKey]*grant
+	orders   map[orderKey][]*payment
+	spending map[uint64][]*payment // the debits of each account that has daily limits
 }
 
 type result struct {
@@ -70,7 +72,7 @@ func (r results) broken(promise int) int {
 func check(r *Record) *checker {
 	c := &checker{Record: r, results: results{}}
 	for _, e := range r.Events {
-		if e.Tag != tagRestored {
+		if e.Tag != tagRestored && e.Tag != tagPreview {
 			c.events = append(c.events, e)
 		}
 	}
@@ -89,17 +91,21 @@ func check(r *Record) *checker {
 			c.checkTerms(p)
 			c.checkConsent(p)
 			c.checkMemberVote(p)
+			c.checkChoices(p)
 			c.checkControls(p)
 			c.checkFences(p)
 		}
 		c.checkReason(p)
 	}
 	c.checkCalls()
+	c.checkPreviews()
 	if r.Finished {
 		c.checkBooks()
 		c.checkBalances()
 		c.checkListings()
 		c.checkSettlement()
+		c.checkScheme()
+		c.checkVoterBehind()
 		c.checkRecords()
 		c.checkRestore()
 	}
@@ -113,8 +119,20 @@ func passing(code pb.Code) bool {
 
 func overlap(a, b Span) bool { return a.From <= b.To && b.From <= a.To }
 
-func (c *checker) stalled(s Span) bool {
-	return slices.ContainsFunc(c.Stalls, func(stall Span) bool { return overlap(s, stall) })
+func overlapsAny(s Span, others []Span) bool {
+	return slices.ContainsFunc(others, func(other Span) bool { return overlap(s, other) })
+}
+
+func (c *checker) stalled(s Span) bool { return overlapsAny(s, c.Stalls) }
+
+// longestWithMajorities returns the longest stretch of a span in which every shard had its majority.
+func (c *checker) longestWithMajorities(s Span) (longest Time) {
+	for _, f := range c.faultsIn(s) {
+		if f.Majority {
+			longest, s.From = max(longest, f.Start-s.From), f.Whole
+		}
+	}
+	return max(longest, s.To-s.From)
 }
 
 // faultsIn returns the faults that overlap a span.
@@ -148,14 +166,17 @@ func (c *checker) checkAnswers() {
 			c.expect(59, isPay(e) && slices.ContainsFunc(c.faultsIn(Span{e.Sent - 5*time.Second, e.Got}), func(f Fault) bool { return slices.Contains(f.Kinds, "disks-full") }),
 				"no disk was full, or it is no payment: %v", e)
 		}
-		if a := e.Response.GetAccount(); e.Tag == tagOldDisks && e.Response != nil {
-			c.expect(21, a == nil || proto.Equal(a, c.final[a.Id]), "it had been %v, but %v", c.final[a.GetId()], e)
+		if a := e.Response.GetAccount(); (e.Tag == tagOldDisks || e.Tag == tagAllOld) && e.Response != nil {
+			c.expect(map[string]int{tagOldDisks: 21, tagAllOld: 148}[e.Tag], a == nil || proto.Equal(a, c.final[a.Id]), "it had been %v, but %v", c.final[a.GetId()], e)
 		}
 		if done, ok := c.revoked[e.Who]; ok && e.Sent > done.To {
 			c.expect(88, !e.ok(), "revoked by %s, and served: %v", seconds(done.To), e)
 		}
 		// An attempt that this program gave up early, or left unanswered as it ended, shows nothing.
 		limit := Span{e.Sent, e.Sent + 2*time.Second + 50*time.Millisecond}
+		if e.Via == viaJSON && e.Request.GetPay().GetWait() || e.Via == viaNode && overlapsAny(limit, c.NodeStalls) {
+			continue // a plain call waits for as long as the voters take
+		}
 		if e.Got == never || e.Response == nil && e.Got < limit.To || c.stalled(limit) || slices.ContainsFunc(c.Faults, func(f Fault) bool {
 			// TCP backs off while it is cut, so it may take as long again to recover.
 			return slices.Contains(f.Doors, e.Server) && overlap(limit, Span{f.Start, max(f.Whole, min(never, f.End+(f.End-f.Start))) + time.Second})
@@ -172,7 +193,7 @@ func (c *checker) checkAnswers() {
 
 // checkOperations looks at the servers' processes, at the faults, and at the commands.
 func (c *checker) checkOperations() {
-	backedUp, reported := false, map[Damage]bool{}
+	backedUp, placeTaken, reported := false, false, map[Damage]bool{}
 	for _, o := range c.Ops {
 		switch o.Kind {
 		case "process", "final":
@@ -204,6 +225,16 @@ func (c *checker) checkOperations() {
 			if backedUp {
 				c.expect(109, o.OK, "%v", o)
 			}
+		case "restorable":
+			if len(c.faultsIn(Span{o.Start - 5*time.Second, o.End})) == 0 && !placeTaken {
+				c.expect(120, o.N < 5000, "in calm weather, the newest point was %d ms old: %v", o.N, o)
+			}
+		case "place-taken":
+			placeTaken = true
+		case "needs-vote":
+			if o.OK || c.longestWithMajorities(Span{o.Start, o.End}) > 15*time.Second {
+				c.expect(int(o.N), o.OK, "its voter was willing: %v during %v", o, c.faultsIn(Span{o.Start, o.End}))
+			}
 		case "open-again":
 			c.expect(45, !o.OK, "account 1 was opened again, with another balance: %v", o)
 		case "clean":
@@ -219,6 +250,12 @@ func (c *checker) checkOperations() {
 			case c.stalled(Span{o.Start, o.End}) || slices.ContainsFunc(faults, func(f Fault) bool { return f.Majority }):
 			case only("restart", "hand-over", "drain"):
 				c.expect(114, o.OK, "%v during %v", o, faults)
+			case only("place-down"):
+				c.expect(121, o.OK, "%v during %v", o, faults)
+			case only("grow"):
+				c.expect(146, o.OK, "%v during %v", o, faults)
+			case only("add", "spread", "move", "remove"):
+				c.expect(147, o.OK, "%v during %v", o, faults)
 			case only("archive-down"):
 				c.expect(56, o.OK, "%v during %v", o, faults)
 			default:
@@ -242,6 +279,12 @@ func (c *checker) checkOperations() {
 		if has("empty-disk", "old-disk", "crash-while-copying") {
 			c.expect(20, f.Stuck == "" && c.broken(42) == 0, "after %v; see P22 and P42", f)
 			c.expect(57, f.Stuck == "" && c.broken(55) == 0, "after %v; see P22 and P55", f)
+		}
+		for promise, applies := range map[int]bool{146: has("grow"), 147: has("add", "spread", "move", "remove"),
+			150: has("one-empty-disk", "door-kill", "door-pause", "door-cut-off", "door-deaf")} {
+			if applies {
+				c.expect(promise, f.Stuck == "" && wrong < 0, "after %v; see P19 and P22", f)
+			}
 		}
 		if has("step-clock") {
 			moved := slices.IndexFunc(aboutTime, func(p int) bool { return c.broken(p) > 0 })
@@ -290,8 +333,9 @@ var aboutTime = []int{7, 31, 34, 52, 62, 64, 90}
 
 // print writes a line for each promise, and reports whether all that were checked held.
 func (r results) print(record *Record) bool {
-	counts := map[string]int{}
+	counts, via := map[string]int{}, map[string]int{}
 	for _, e := range record.Events {
+		via[e.Via]++
 		if p := e.Response.GetPayment(); e.Tag == tagFinal && p != nil {
 			counts[strings.Trim(text(&pb.Payment{State: p.State, Reason: p.Reason}), "{}")]++
 		}
@@ -302,6 +346,7 @@ func (r results) print(record *Record) bool {
 	}
 	fmt.Printf("Seed %d: %d attempts and pushes, %d episodes of faults, %d stalls of this process.\nOutcomes: %s.\n",
 		record.Seed, len(record.Events), len(record.Faults), len(record.Stalls), strings.Join(outcomes, ", "))
+	fmt.Printf("Clients: %d in Go, %d in Node, which stalled %d times, and %d over JSON.\n", via[""], via[viaNode], len(record.NodeStalls), via[viaJSON])
 	held, broken := 0, 0
 	for i, title := range titles {
 		switch p := r[i+1]; {

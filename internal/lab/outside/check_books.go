@@ -43,10 +43,18 @@ func (c *checker) gatherPostings() {
 				x.of = c.payment(m.Payment)
 				x.of.postings, x.earliest, x.told = append(x.of.postings, x), x.of.agreed, x.of.told
 			}
-			c.expect(50, m.Number == uint64(len(c.byShard[m.Shard]))+1, "the feed has %v after %d of its shard's", x, len(c.byShard[m.Shard]))
+			if before := c.byShard[m.Shard]; len(before) > 0 {
+				c.expect(50, m.Number == before[len(before)-1].Number+1, "the feed has %v after %v", x, before[len(before)-1])
+			} else if int(m.Shard) < max(1, c.Shards) {
+				c.expect(50, m.Number == 1, "the feed of its shard begins with %v", x)
+			}
 			c.postings[x.place()] = x
 			c.byShard[m.Shard], c.accounts[m.Account] = append(c.byShard[m.Shard], x), append(c.accounts[m.Account], x)
 		}
+	}
+	// A child numbers on from its parent's last. So an account's numbers rise across a split, or checkBooks finds balances that do not follow.
+	for _, postings := range c.accounts {
+		slices.SortStableFunc(postings, func(a, b *posting) int { return cmp.Compare(a.Number, b.Number) })
 	}
 	for _, e := range c.events {
 		for _, m := range e.Response.GetPostings().GetPostings() {
@@ -196,19 +204,21 @@ func (c *checker) sureHolds() map[uint64][]hold {
 		if p.authorisedBy == never || p.terms == nil {
 			continue
 		}
-		ends := p.first(func(e *Event) bool {
-			return isCancel(e) || p.standsIn(e) || isNo(e) && e.Who.Member == p.id.Proposer.Member
-		})
-		payer := p.terms.Legs[slices.IndexFunc(p.terms.Legs, isDebit)].Account
-		holds[payer] = append(holds[payer], hold{Span{p.authorisedBy, min(ends, p.sent+millis(p.terms.CaptureWithinMs)-clockSlack)}, p.debit()})
+		whole := p.standsUntil()
+		for _, d := range p.draws {
+			if !d.isRaise() {
+				whole = min(whole, d.sent)
+			}
+		}
+		holds[p.payer()] = append(holds[p.payer()], hold{Span{p.authorisedBy, whole}, p.debit() - p.undrawn()}, hold{Span{p.authorisedBy, p.standsUntil()}, p.undrawn()})
 	}
 	return holds
 }
 
 func (c *checker) checkListings() {
 	for _, l := range c.Listings {
-		if l.Kind == "statement" {
-			c.checkStatement(l)
+		if check := map[string]func(*Listing){"statement": c.checkStatement, "holds": c.checkHoldList, "lookUp": c.checkLookUp, "report": c.checkReport}[l.Kind]; check != nil {
+			check(l)
 			continue
 		}
 		promise := map[string]int{"feed": 47, "follow": 48, "period": 72}[l.Kind]
@@ -328,18 +338,15 @@ func (c *checker) checkSettlement() {
 	}
 }
 
-// checkRestore holds the cluster that was restored from the last backup to the one that it replaced.
+// checkRestore holds the cluster that was restored from the last backup (P108), or from shipped logs (P120), to the one that it replaced.
 func (c *checker) checkRestore() {
-	began, restored, highest := never, false, uint64(0)
+	whole, began := c.restoredUntil()
+	restored, highest := false, uint64(0)
 	for key := range c.grants {
 		highest = max(highest, key.token)
 	}
 	for _, o := range c.Ops {
 		switch o.Kind {
-		case "backup":
-			if o.OK {
-				began = o.Start
-			}
 		case "restore":
 			restored = c.expect(110, o.OK, "%v", o)
 		case "restored-audit":
@@ -364,7 +371,7 @@ func (c *checker) checkRestore() {
 			}
 			posted[keyOf(m.Payment)][m.Account] += m.Amount
 			if x := c.postings[Place{m.Shard, m.Number}]; x != nil && x.visible() < began {
-				c.expect(108, proto.Equal(m, x.Posting), "%v was restored as %v", x, m)
+				c.expect(whole, proto.Equal(m, x.Posting), "%v was restored as %v", x, m)
 			}
 		}
 		if id := idIn(e.Request); id != nil && e.Response != nil && !passing(e.code()) {
@@ -386,12 +393,12 @@ func (c *checker) checkRestore() {
 			continue
 		}
 		if p.told < began && p.outcome.Reason != pb.Code_CODE_EXPIRED {
-			c.expect(108, sameOutcome(now, p.outcome), "%v was %v before the backup began at %s, but %v", p, p.outcome, seconds(began), e)
+			c.expect(whole, sameOutcome(now, p.outcome), "%v was %v before the backup began at %s, but %v", p, p.outcome, seconds(began), e)
 		} else if p.terms != nil {
 			c.expect(111, !p.committed() || now.GetState() != pb.State_STATE_ABORTED, "%v had committed, but after the restore %v", p, e)
 			c.expect(111, now.GetReason() != pb.Code_CODE_EXPIRED && (now != nil || e.code() == pb.Code_CODE_LOST), "%v was %v, but after the restore %v", p, p.outcome, e)
 		}
 		again := payment{outcome: now, terms: now.GetDetail().GetTerms()}
-		c.expect(108, maps.Equal(posted[key], again.moved()), "it posted %v, but %v", posted[key], e)
+		c.expect(whole, maps.Equal(posted[key], again.moved()), "it posted %v, but %v", posted[key], e)
 	}
 }

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -12,7 +11,7 @@ import (
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// A setting is anything that is replaced by version: an account's controls or delegates, or a terminal's confinement or inviters.
+// A setting is anything that is replaced by version: an account's controls, delegates, guard or limits, a terminal's confinement or inviters, or a requirement.
 type setting struct {
 	changes []change // attempts that were not refused, each with the version that it would make
 	sights  []change // versions that were in force on every shard by the time of an answer, except perhaps for their closing
@@ -38,10 +37,13 @@ type value struct {
 	floor           int64
 	members         []uint32
 	limits          *pb.Restrictions
+	guarded         bool
+	daily           int64
+	demands         *pb.Requirement
 }
 
 func (v value) String() string {
-	return fmt.Sprint(v.frozen, v.closing, v.floor, v.members, text(cmp.Or(v.limits, &pb.Restrictions{})))
+	return fmt.Sprint(v.frozen, v.closing, v.floor, v.members, v.guarded, v.daily, strings.Trim(text(v.limits)+text(v.demands), "{}"))
 }
 
 func (v value) suspended() bool { return v.limits.GetSuspended() }
@@ -105,6 +107,16 @@ func (c *checker) inviters(t terminal) *setting {
 	return c.setting(settingKey{kind: "inviters", who: t})
 }
 
+func (c *checker) guard(a uint64) *setting {
+	return c.setting(settingKey{kind: "guard", account: a})
+}
+func (c *checker) dailyLimit(a uint64, operators bool) *setting {
+	return c.setting(settingKey{kind: map[bool]string{false: "owner's limit", true: "operators' limit"}[operators], account: a})
+}
+
+// requirement is the regulated member's. No other has one.
+func (c *checker) requirement() *setting { return c.setting(settingKey{kind: "requirement"}) }
+
 func (c *checker) mayUse(member uint32, account uint64, span Span) bool {
 	return c.Accounts[account].Owner == member || c.delegates(account).possibly(span, func(v value) bool { return slices.Contains(v.members, member) })
 }
@@ -157,14 +169,27 @@ func (c *checker) gatherSettings() {
 			attempt(c.controls(r.Account), uint64(r.Replaces), value{frozen: r.Frozen, closing: r.Closing, floor: r.Floor})
 		} else if r := e.Request.GetSetDelegates(); r != nil {
 			attempt(c.delegates(r.Account), uint64(r.Replaces), value{members: r.Delegates})
-		} else if r := e.Request.GetSetConfinement(); r != nil {
+		} else if r := e.Request.GetSetConfinement(); r != nil && e.Promise == 0 {
 			attempt(c.confinement(terminalOf(r.Terminal)), r.Replaces, value{limits: r.Restrictions})
 		} else if r := e.Request.GetSetInviters(); r != nil {
 			attempt(c.inviters(e.Who), uint64(r.Replaces), value{members: r.Members})
+		} else if r := e.Request.GetSetGuard(); r != nil {
+			attempt(c.guard(r.Account), uint64(r.Replaces), value{guarded: r.Guarded})
+		} else if r := e.Request.GetSetDailyLimit(); r != nil && e.Promise == 0 {
+			attempt(c.dailyLimit(r.Account, e.Who.Member == 0), uint64(r.Replaces), value{daily: r.Limit})
+		} else if r := e.Request.GetSetRequirement(); r != nil {
+			attempt(c.requirement(), uint64(r.Replaces), value{demands: &pb.Requirement{Voter: r.Voter, Fees: r.Fees}})
 		}
 		if a := e.Response.GetAccount(); a != nil {
 			c.controls(a.Id).saw(change{e, uint64(a.ControlsVersion), value{frozen: a.Frozen, closing: a.Closing, floor: a.Floor}}, true)
 			c.delegates(a.Id).saw(change{e, uint64(a.DelegatesVersion), value{members: a.Delegates}}, true)
+			c.guard(a.Id).saw(change{e, uint64(a.GuardVersion), value{guarded: a.Guarded}}, true)
+			if a.Id >= firstLimited {
+				c.dailyLimit(a.Id, false).saw(change{e, uint64(a.DailyLimitVersion), value{daily: a.DailyLimit}}, true)
+				c.dailyLimit(a.Id, true).saw(change{e, uint64(a.OperatorDailyLimitVersion), value{daily: a.OperatorDailyLimit}}, true)
+			}
+		} else if m := e.Response.GetRequirement(); m != nil && len(m.SilentShards) == 0 {
+			c.requirement().saw(change{e, uint64(m.Version), value{demands: &pb.Requirement{Voter: m.Voter, Fees: m.Fees}}}, e.Request.GetSetRequirement() != nil)
 		} else if m := e.Response.GetConfinement(); m != nil && len(m.SilentShards) == 0 {
 			c.confinement(terminalOf(m.Terminal)).saw(change{e, m.Version, value{limits: m.Restrictions}}, e.Request.GetSetConfinement() != nil)
 		} else if m := e.Response.GetInviters(); m != nil {
@@ -223,7 +248,7 @@ func (c *checker) checkSettings() {
 			if late {
 				c.expect(38, !ch.ok(), "a late attempt succeeded: %v", ch.Event)
 			}
-			if ch.ok() && ch.Who.Member != 0 && (key.kind == "delegates" || key.kind == "confinement") {
+			if ch.ok() && ch.Who.Member != 0 && key.kind != "inviters" {
 				first := slices.IndexFunc(s.changes, func(o change) bool { return o.version == ch.version && o.value.String() == ch.value.String() })
 				span := Span{s.changes[first].Sent, ch.Got}
 				c.expect(85, !c.confinement(ch.Who).surely(span, value.confined) && !c.confinement(term(ch.Who.Member, 0)).surely(span, value.suspended),
@@ -256,7 +281,12 @@ func (c *checker) checkControls(p *payment) {
 	}
 	proposer := terminalOf(p.terms.Proposer)
 	for _, l := range p.terms.Legs {
+		if p.isFurtherCapture() { // what is held or incoming can always finish
+			break
+		}
 		if !isDebit(l) {
+			life := Span{p.sent, end}
+			forbid(127, p.isHold() && c.guard(l.Account).surely(life, func(v value) bool { return v.guarded }) && !c.mayUse(proposer.Member, l.Account, life), "a credited account was guarded:", l.Account)
 			forbid(78, c.controls(l.Account).surelyClosing(Span{p.sent, end}), "a credited account was closing:", l.Account)
 			continue
 		}
@@ -274,7 +304,7 @@ func (c *checker) checkControls(p *payment) {
 	for party, at := range p.yes {
 		if span := (Span{at, end}); at < end {
 			undecided = max(undecided, at)
-			forbid(83, c.confinement(party).surely(span, func(v value) bool { return v.forbids(party, p.terms) }), "a signer was confined:", party)
+			forbid(83, !p.isFurtherCapture() && c.confinement(party).surely(span, func(v value) bool { return v.forbids(party, p.terms) }), "a signer was confined:", party)
 			forbid(84, suspended(party, span), "a party was suspended:", party)
 		}
 		if party != proposer {

@@ -318,7 +318,7 @@ func (c *checker) checkFences(p *payment) {
 		}
 	}
 	for _, l := range p.terms.Legs {
-		if !isDebit(l) || l.Account != 1 && l.Account != 7 || p.bound() == never ||
+		if !isDebit(l) || l.Account != 1 && l.Account != 7 || p.bound() == never || p.isFurtherCapture() ||
 			slices.ContainsFunc(p.terms.Fences, func(f *pb.Fence) bool { return f.Resource.Account == l.Account }) {
 			continue
 		}

@@ -55,6 +55,9 @@ type payment struct {
 	digest   []byte
 	postings []*posting
 
+	sale, hold     *payment   // that its terms name
+	refunds, draws []*payment // whose terms name it
+
 	// It cannot have begun before sent. By each of the others, somebody had been told so.
 	sent, known, authorisedBy, told Time
 	// yes has the earliest that each party can have agreed, and agreed the latest of those: it cannot have committed before.
@@ -95,7 +98,8 @@ func (p *payment) standsIn(e *Event) bool {
 	return v.GetYes() && e.Who.Member == p.id.Proposer.Member && (len(v.Digest) == 0 || e.Who == terminalOf(p.terms.Proposer))
 }
 
-func (p *payment) debit() int64 { return -p.terms.Legs[slices.IndexFunc(p.terms.Legs, isDebit)].Amount }
+func (p *payment) debit() int64  { return -firstLeg(p.terms, isDebit).Amount }
+func (p *payment) payer() uint64 { return firstLeg(p.terms, isDebit).Account }
 
 func isDebit(l *pb.Leg) bool { return l.Amount < 0 }
 
@@ -133,7 +137,7 @@ func (c *checker) payment(id *pb.PaymentId) *payment {
 var verified sync.Map
 
 func (c *checker) gatherPayments() {
-	c.payments = map[idKey]*payment{}
+	c.payments, c.orders, c.spending = map[idKey]*payment{}, map[orderKey][]*payment{}, map[uint64][]*payment{}
 	for _, e := range c.events {
 		id := cmp.Or(idIn(e.Request), e.Invitation.GetId(), e.Response.GetPayment().GetId())
 		if id == nil {
@@ -190,7 +194,11 @@ func (c *checker) gatherPayments() {
 		}
 		proposer := terminalOf(p.terms.Proposer)
 		p.yes = map[terminal]Time{}
+		c.link(p)
 		for _, party := range parties(p.terms) {
+			if party != proposer && p.isFurtherCapture() && slices.Contains(parties(p.hold.terms), party) {
+				continue // it said yes to the hold: see checkDraw
+			}
 			p.yes[party] = p.first(func(e *Event) bool {
 				if party == proposer {
 					return e.Who == party && isPay(e) && proto.Equal(filled(e.Request.GetPay().Terms, party), p.terms)
@@ -293,6 +301,10 @@ func (c *checker) checkOutcome(p *payment) {
 			c.expect(29, false, "%v was known by %s, but %v", p, seconds(p.known), e)
 			c.expect(4, !p.committed() || e.Sent < p.told, "%v was committed by %s, but %v", p, seconds(p.told), e)
 		}
+		if asks := e.Request.GetStatus() != nil || e.Request.GetGetReceipt() != nil; asks && e.Response != nil && p.committed() && e.Sent > p.told &&
+			slices.ContainsFunc(p.terms.GetLegs(), func(l *pb.Leg) bool { return c.Accounts[l.Account].Owner == e.Who.Member }) {
+			c.expect(128, e.code() != pb.Code_CODE_NOT_FOUND, "%v had moved its member's money, but %v", p, e)
+		}
 		if e.code() == pb.Code_CODE_LOST {
 			c.expect(111, false, "lost, with no restore: %v", e)
 		}
@@ -306,14 +318,14 @@ func (c *checker) checkOutcome(p *payment) {
 	if c.Finished && p.last != nil {
 		c.expect(8, p.last.State == committed || p.last.State == aborted, "in the end %v is %v", p, p.last)
 	}
-	if !c.Finished || p.outcome == nil && len(p.postings) == 0 {
+	if !c.Finished || p.outcome == nil && len(p.postings) == 0 || p.id.Proposer.GetMember() == employer { // see checkPayrolls
 		return
 	}
 	posted, want := map[uint64]int64{}, p.moved()
 	for _, x := range p.postings {
 		posted[x.Account] += x.Amount
 		if p.terms != nil {
-			c.expect(54, x.Reference == p.terms.Reference && proto.Equal(x.Refunds, p.terms.Refunds) && proto.Equal(x.Payment, p.outcome.GetId()), "%v is not as %v has it: %s", x, p, text(p.terms))
+			c.expect(54, x.Reference == p.terms.Reference && proto.Equal(x.Refunds, p.terms.Refunds) && proto.Equal(x.DrawsOn, p.terms.DrawsOn) && proto.Equal(x.Payment, p.outcome.GetId()), "%v is not as %v has it: %s", x, p, text(p.terms))
 		}
 	}
 	right := fmt.Sprint(posted) == fmt.Sprint(want) && len(p.postings) == len(want)
@@ -372,7 +384,7 @@ func (c *checker) checkConsent(p *payment) {
 	if p.terms.CaptureWithinMs == 0 {
 		return
 	}
-	payee := p.terms.Legs[slices.IndexFunc(p.terms.Legs, func(l *pb.Leg) bool { return !isDebit(l) })]
+	payee := cmp.Or(firstLeg(p.terms, isCredit), p.terms.Legs[0]) // a reservation has only its own debit
 	c.expect(67, c.mayUse(proposer.Member, payee.Account, Span{p.sent, p.bound()}), "%v was authorised, but account %d is not its payee's", p, payee.Account)
 	asked := func(e *Event) int64 { return cmp.Or(e.Request.GetVote().GetAmount(), p.debit()) }
 	if p.committed() {
@@ -386,7 +398,7 @@ func (c *checker) checkConsent(p *payment) {
 		}
 	} else if p.outcome != nil {
 		reason, culprit := p.outcome.Reason, terminalOf(p.outcome.Culprit)
-		c.expect(63, reason == pb.Code_CODE_TIMED_OUT || (reason == pb.Code_CODE_CANCELLED || reason == pb.Code_CODE_DECLINED) && culprit.Member == proposer.Member,
+		c.expect(63, reason == pb.Code_CODE_TIMED_OUT || reason == pb.Code_CODE_DRAWN && (p.mayBeDrawn() || !c.Finished) || (reason == pb.Code_CODE_CANCELLED || reason == pb.Code_CODE_DECLINED) && culprit.Member == proposer.Member,
 			"%v was authorised, and then %v", p, p.outcome)
 	}
 }
@@ -450,7 +462,7 @@ func (c *checker) checkReason(p *payment) {
 	case pb.Code_CODE_EXPIRED:
 		found = p.terms == nil
 	case pb.Code_CODE_DECLINED:
-		found = p.first(func(e *Event) bool { return isNo(e) && votesFor(culprit, e) }) < p.told
+		found = p.first(func(e *Event) bool { return isNo(e) && e.Who == culprit }) < p.told
 	case pb.Code_CODE_CANCELLED:
 		found = p.first(func(e *Event) bool { return isCancel(e) && e.Who == culprit }) < p.told
 	case pb.Code_CODE_TIMED_OUT:
@@ -474,7 +486,8 @@ func (c *checker) checkReason(p *payment) {
 	case pb.Code_CODE_NOT_PERMITTED:
 		found = anyLeg(func(l *pb.Leg) bool {
 			member := cmp.Or(l.Signer, p.terms.Proposer).Member
-			return l.Account == account && c.Accounts[account].Owner != member &&
+			needsRight := isDebit(l) || p.isHold() && (l == firstLeg(p.terms, isCredit) || c.guard(account).possibly(life, func(v value) bool { return v.guarded }))
+			return l.Account == account && needsRight && c.Accounts[account].Owner != member &&
 				c.delegates(account).possibly(life, func(v value) bool { return !slices.Contains(v.members, member) })
 		})
 	case pb.Code_CODE_UNKNOWN_ACCOUNT:
@@ -487,25 +500,22 @@ func (c *checker) checkReason(p *payment) {
 			g := c.grants[grantKey{text(f.Resource), f.Token}]
 			return g == nil || g.holder != terminalOf(f.Holder) || g.reliable < p.told || p.sent < g.seen
 		})
+	case pb.Code_CODE_NOT_REFUNDABLE:
+		found = p.terms.Refunds != nil && !(p.reverses() && p.sale.told < p.sent)
+	case pb.Code_CODE_EXCESS_REFUND:
+		found = p.mayExceed() || !c.Finished
+	case pb.Code_CODE_OVER_LIMIT:
+		found = c.mayBeOverLimit(p) || !c.Finished
+	case pb.Code_CODE_REQUIREMENT_UNMET:
+		found = c.isRegulated(p) && c.requirement().possibly(life, func(v value) bool { return v.fallsShort(p.terms) })
+	case pb.Code_CODE_NOT_HELD:
+		found = p.terms.DrawsOn != nil && (p.mayBeUnheld() || !c.Finished)
+	case pb.Code_CODE_DRAWN:
+		found = p.mayBeDrawn() || !c.Finished
+	case pb.Code_CODE_DUPLICATE_REFERENCE:
+		found = c.mayBeDuplicate(p) || !c.Finished
 	default:
 		return // insufficient funds and overload are not judged
 	}
 	c.expect(34, found, "nothing explains %v: %v", p.outcome, p.events)
-}
-
-// checkCalls holds the Go client to its word that a refused call had no effect.
-func (c *checker) checkCalls() {
-	for _, o := range c.Ops {
-		if o.Kind != "pay" || !o.Refused {
-			continue
-		}
-		// The same terminal may have sent the id directly meanwhile, of which its client knows nothing.
-		var own []*Event
-		for _, e := range c.payment(o.ID.Proto()).events {
-			if isPay(e) && e.Who == o.Who && e.Tag != tagDirect && e.Sent >= o.Start && e.Sent <= o.End {
-				own = append(own, e)
-			}
-		}
-		c.expect(23, !slices.ContainsFunc(own, func(e *Event) bool { return !e.refused() }), "the client said refused: %v, after %v", o, own)
-	}
 }

@@ -37,10 +37,6 @@ func (s *script) post(id *pb.PaymentId, account uint64, amount int64) {
 		Balance: fmt.Sprint(s.balances[account]), Payment: id, Period: 1})
 }
 
-func paymentResponse(p *pb.Payment) *pb.Response {
-	return &pb.Response{Body: &pb.Response_Payment{Payment: p}}
-}
-
 // pay commits a payment from account 2 to account 3, once the voters have said yes.
 func (s *script) pay(amount int64, voters ...terminal) {
 	who, terms := term(2, 1), client.Transfer(2, 3, amount, "EUR")

@@ -48,7 +48,7 @@ func (c *cluster) buildWithSteppedClock(checkout string) {
 	must(os.WriteFile(c.path("overlay.json"), overlay, 0o644))
 	c.tollgate = c.path("tollgate")
 	sh("", "CGO_ENABLED=0 go build -C %q -overlay %q -o %q ./cmd/tollgate", checkout, c.path("overlay.json"), c.tollgate)
-	c.setClocks(0, c.servers()...)
+	c.setClocks(0, c.everyHost()...)
 }
 
 func (c *cluster) clockFile(n uint32) string { return c.path(fmt.Sprint("clock-", n)) }
@@ -66,10 +66,10 @@ func (c *cluster) setClocks(off time.Duration, servers ...uint32) {
 // stepClock makes one clock of a shard wrong. That may move no deadline, so no rule allows for it.
 func (e *episode) stepClock() {
 	n, off := e.victim(), oneOf(e.rng, -10*time.Minute, -5*time.Second, 5*time.Second, 10*time.Minute)
-	if e.wrongClock[shardOf(n)] {
+	if e.wrongClock[e.groupOf(n)] {
 		return
 	}
-	e.wrongClock[shardOf(n)] = true
+	e.wrongClock[e.groupOf(n)] = true
 	e.say("%d %v", n, off)
 	e.setClocks(off, n)
 	e.undo = append(e.undo, func() { e.setClocks(0, n) })

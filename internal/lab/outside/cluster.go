@@ -13,8 +13,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -31,19 +33,26 @@ func host(n uint32) string   { return fmt.Sprintf("10.77.0.%d", n) }
 func door(n uint32) string   { return host(n) + ":7100" }
 func siteOf(n uint32) uint32 { return (n - 1) % replicas }
 
-// shardOf returns the first shard that a server holds. All that it holds are on the same servers.
-func shardOf(n uint32) uint32 { return (n - 1) / replicas }
+func placeOf(n uint32) string { return fmt.Sprintf("%s=site%d", host(n), siteOf(n)) }
+
+func serverAt(address string) (n uint32) {
+	must(second(fmt.Sscanf(address, "10.77.0.%d:", &n)))
+	return n
+}
 
 // A cluster is real server processes, each in a network namespace of its own, joined by a bridge.
 type cluster struct {
 	tollgate string
 	work     string // holds everything
 	dir      string // the cluster's folder
-	shards   int
+	founded  int    // how many shards it began with
 	// machines is how many servers share the replicas, or 0 if each has its own. onlyDoors is how many more hold nothing.
 	machines, onlyDoors int
 	settings            map[string]string // of the cluster file
 	rec                 *recorder
+
+	layout  atomic.Pointer[layout]
+	reading sync.Mutex // so that no older layout replaces a newer
 
 	devices map[uint32]*syncs.Device // nil unless syncs are to be slow or to fail
 	spaces  map[uint32]int           // the process that holds each server's namespace
@@ -64,34 +73,36 @@ func firstServers(count int) (all []uint32) {
 	return all
 }
 
-// holders returns the servers that are not only doors.
-func (c *cluster) holders() []uint32 { return firstServers(cmp.Or(c.machines, c.shards*int(replicas))) }
-func (c *cluster) servers() []uint32 { return firstServers(len(c.holders()) + c.onlyDoors) }
+func (c *cluster) firstHolders() int { return cmp.Or(c.machines, c.founded*int(replicas)) }
 
-// ofShard returns the servers that have a shard's replicas.
-func (c *cluster) ofShard(shard uint32) []uint32 {
-	holders := c.holders()
-	return holders[int(shard*replicas)%len(holders):][:replicas]
+// everyHost returns the first servers that hold replicas, then those that are only doors, and then any that are to be added.
+func (c *cluster) everyHost() []uint32 {
+	if *growing {
+		return firstServers(c.firstHolders() + c.onlyDoors + int(replicas))
+	}
+	return firstServers(c.firstHolders() + c.onlyDoors)
 }
 
-// doors returns the addresses that are meant for a terminal, or for an operator.
-func (c *cluster) doors(who terminal) (all []string) {
-	servers := c.holders()
-	if who.Member != 0 && c.onlyDoors > 0 {
-		servers = c.servers()[len(servers):]
+// hostFlags place a new cluster's servers.
+func (c *cluster) hostFlags() []string {
+	var hosts []string
+	for _, n := range c.everyHost() {
+		hosts = append(hosts, placeOf(n))
 	}
-	for _, n := range servers {
-		all = append(all, door(n))
+	flags := []string{"--hosts", strings.Join(hosts[:c.firstHolders()], ",")}
+	if c.onlyDoors > 0 {
+		flags = append(flags, "--door-hosts", strings.Join(hosts[c.firstHolders():][:c.onlyDoors], ","))
 	}
-	return all
+	return flags
 }
 
 func (c *cluster) path(parts ...string) string {
 	return filepath.Join(append([]string{c.work}, parts...)...)
 }
-func (c *cluster) bundle(n uint32) string { return filepath.Join(c.dir, "servers", fmt.Sprint(n)) }
-func (c *cluster) data(n uint32) string   { return filepath.Join(c.bundle(n), "data") }
-func (c *cluster) marker(n uint32) string { return c.path("markers", fmt.Sprint(n)) }
+func (c *cluster) bundle(n uint32) string  { return filepath.Join(c.dir, "servers", fmt.Sprint(n)) }
+func (c *cluster) data(n uint32) string    { return filepath.Join(c.bundle(n), "data") }
+func (c *cluster) marker(n uint32) string  { return c.path("markers", fmt.Sprint(n)) }
+func (c *cluster) oldDisk(n uint32) string { return c.path("old", fmt.Sprint(n)) }
 
 // must is for this program's own steps, whose failure says nothing about the promises.
 func must(err error) {
@@ -113,6 +124,26 @@ func sh(input, format string, args ...any) {
 func (c *cluster) command(limit time.Duration, args ...string) (string, int) {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
+	return c.commandUntil(ctx, args...)
+}
+
+// killOnceChanged runs tollgate, and kills it so long after it has written to a file, or else after 2 s.
+func (c *cluster) killOnceChanged(file string, after time.Duration, args ...string) {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	before, _ := os.ReadFile(file) // it may not exist yet
+	go func() {
+		for sleep(ctx, 3*time.Millisecond) {
+			if now, _ := os.ReadFile(file); !bytes.Equal(now, before) {
+				time.AfterFunc(after, cancel)
+				return
+			}
+		}
+	}()
+	c.commandUntil(ctx, args...)
+}
+
+func (c *cluster) commandUntil(ctx context.Context, args ...string) (string, int) {
 	cmd := exec.CommandContext(ctx, c.tollgate, args...)
 	cmd.Env = append(os.Environ(), "HOME="+c.work, "XDG_CONFIG_HOME="+c.work, "GOMAXPROCS=2")
 	out, _ := cmd.CombinedOutput()
@@ -132,7 +163,7 @@ func (c *cluster) makeNetwork() {
 	sh("", "ip link set lo up; ip link add br0 type bridge; ip addr add %s/24 dev br0; ip link set br0 up", host(clients))
 	sh("", "mkdir -p %[1]q; mount -t tmpfs none %[1]q", c.path("markers"))
 	c.spaces, c.running = map[uint32]int{clients: 1}, map[uint32]*process{}
-	for _, n := range c.servers() {
+	for _, n := range c.everyHost() {
 		holder := exec.Command("sleep", "infinity")
 		holder.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 		must(holder.Start())
@@ -151,18 +182,15 @@ func (c *cluster) filter(n uint32, rules []string) {
 // create makes the cluster's folder, and then every server's disk with the command that is given.
 func (c *cluster) create(name string, initFlags []string, disk ...string) {
 	c.dir = c.path(name)
-	var hosts []string
-	for _, n := range c.servers() {
-		hosts = append(hosts, fmt.Sprintf("%s=site%d", host(n), siteOf(n)))
-	}
-	holders := len(c.holders())
 	if c.machines > 0 {
 		initFlags = append(initFlags, "--machines", fmt.Sprint(c.machines))
 	}
-	if c.onlyDoors > 0 {
-		initFlags = append(initFlags, "--door-hosts", strings.Join(hosts[holders:], ","))
+	if *shipping && disk[0] == "format" { // a restored cluster inherits it
+		must(os.MkdirAll(c.path(place), 0o755))
+		initFlags = append(initFlags, "--backups", c.path(place))
 	}
-	c.mustRun(append([]string{"init", "--dir", c.dir, "--shards", fmt.Sprint(c.shards), "--replicas", fmt.Sprint(replicas), "--hosts", strings.Join(hosts[:holders], ",")}, initFlags...)...)
+	c.mustRun(slices.Concat([]string{"init", "--dir", c.dir, "--shards", fmt.Sprint(c.founded), "--replicas", fmt.Sprint(replicas)}, c.hostFlags(), initFlags)...)
+	c.readLayout()
 	file, err := os.ReadFile(filepath.Join(c.dir, "cluster.yaml"))
 	must(err)
 	for key, value := range c.settings {
@@ -195,7 +223,7 @@ func (c *cluster) create(name string, initFlags []string, disk ...string) {
 func (c *cluster) start(n uint32) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.running[n] != nil {
+	if c.running[n] != nil || !slices.Contains(c.servers(), n) {
 		return
 	}
 	name := c.path(fmt.Sprintf("%s-server-%d.log", filepath.Base(c.dir), n))
@@ -219,11 +247,15 @@ func (c *cluster) start(n uint32) {
 		err := p.Wait()
 		// A failed sync is meant to stop a server, with an error and not a panic.
 		syncFailed := d != nil && d.Failed.Load() && p.ProcessState.ExitCode() == 1
+		if *growing {
+			c.readLayout()
+		}
+		removed := !slices.Contains(c.servers(), n) && p.ProcessState.ExitCode() <= 1 // it stops, or refuses to start
 		c.mu.Lock()
 		delete(c.running, n)
 		asked := p.stopping
 		c.mu.Unlock()
-		if asked && p.ProcessState.ExitCode() <= 0 || syncFailed {
+		if asked && p.ProcessState.ExitCode() <= 0 || syncFailed || removed {
 			c.rec.op(Op{Kind: "process", N: uint64(n)}, started, nil)
 		} else {
 			c.rec.op(Op{Kind: "process", N: uint64(n)}, started, fmt.Errorf("server %d ended by itself (%v): %s", n, err, lastWords(name)))
@@ -264,7 +296,7 @@ func (c *cluster) signal(n uint32, s syscall.Signal) {
 }
 
 func (c *cluster) stopAll() {
-	for _, n := range c.servers() {
+	for _, n := range c.everyHost() {
 		c.signal(n, syscall.SIGKILL)
 	}
 }

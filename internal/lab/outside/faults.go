@@ -25,8 +25,9 @@ type episode struct {
 	rng        *rand.Rand
 	hurt       map[uint32]bool // servers that may be of no use to their shards
 	dead       map[uint32]bool
-	damaged    map[uint32]bool // shards
-	wrongClock map[uint32]bool // shards
+	damaged    map[uint32]bool // by groupOf
+	wrongClock map[uint32]bool // likewise
+	step       string          // of a growth, if one was under way as it began
 	rules      map[uint32][]string
 	undo       []func()
 	later      []func() // once every server runs again
@@ -44,7 +45,7 @@ var faultKinds = map[string]func(*episode){
 	},
 	"pause":          func(e *episode) { e.pause(e.victim()) },
 	"pause-majority": func(e *episode) { e.pause(e.most()...) },
-	"pause-shard":    func(e *episode) { e.pause(e.ofShard(shardOf(e.victim()))...) },
+	"pause-shard":    func(e *episode) { e.pause(e.ofShard(e.shardOf(e.victim()))...) },
 	"pause-site":     func(e *episode) { e.pause(e.site()...) },
 	"long-pause": func(e *episode) { // longer than a waiter's grace
 		e.pause(e.most()...)
@@ -69,19 +70,19 @@ var faultKinds = map[string]func(*episode){
 	"cut-own-shard": func(e *episode) { // other shards still reach it
 		n := e.victim()
 		e.hurts(n)
-		e.part([]uint32{n}, slices.DeleteFunc(e.ofShard(shardOf(n)), func(m uint32) bool { return m == n }))
+		e.part([]uint32{n}, slices.DeleteFunc(e.ofShard(e.shardOf(n)), func(m uint32) bool { return m == n }))
 	},
 	"cut-leaders": func(e *episode) {
-		a := e.rng.IntN(e.shards)
-		x, y := e.leader(uint32(a)), e.leader(uint32((a+1)%e.shards))
+		a := e.rng.IntN(e.shards())
+		x, y := e.leader(uint32(a)), e.leader(uint32((a+1)%e.shards()))
 		e.hurts(x, y)
 		e.part([]uint32{x}, []uint32{y})
 	},
 	"cut-shards": func(e *episode) {
-		a := e.rng.IntN(e.shards)
+		a := e.rng.IntN(e.shards())
 		e.Majority = true
-		e.say("shards %d and %d", a, (a+1)%e.shards)
-		e.part(e.ofShard(uint32(a)), e.ofShard(uint32((a+1)%e.shards)))
+		e.say("shards %d and %d", a, (a+1)%e.shards())
+		e.part(e.ofShard(uint32(a)), e.ofShard(uint32((a+1)%e.shards())))
 	},
 	"cut-from-shards": (*episode).cutFromShards,
 	"cut-clients": func(e *episode) {
@@ -110,10 +111,7 @@ var faultKinds = map[string]func(*episode){
 	},
 	"bad-segment": func(e *episode) {
 		e.replaceDisk(func(n uint32) {
-			files, _ := filepath.Glob(filepath.Join(e.data(n), "history", "*.seg"))
-			if e.machines > 0 {
-				files, _ = filepath.Glob(filepath.Join(oneOf(e.rng, e.replicaFolders(n)...), "history", "*.seg"))
-			}
+			files, _ := filepath.Glob(filepath.Join(oneOf(e.rng, e.replicaFolders(n)...), "history", "*.seg"))
 			if len(files) > 0 {
 				name := files[len(files)-1-e.rng.IntN(min(len(files), 3))]
 				b, err := os.ReadFile(name)
@@ -139,16 +137,12 @@ var faultKinds = map[string]func(*episode){
 	"door-cut-off": func(e *episode) { e.isolate(true, true, e.someDoor()) },
 	"door-deaf":    func(e *episode) { e.isolate(true, false, e.someDoor()) },
 	"archive-down": func(e *episode) {
-		for _, place := range [][]string{{"east"}, {"west"}, {"east", "west"}}[e.rng.IntN(3)] {
-			path := e.path("archive", place)
-			e.say("%s", place)
-			// A file in the folder's place, so that nobody can make the folder again.
-			if os.Rename(path, path+".away") == nil {
-				_ = os.WriteFile(path, nil, 0o644)
-				e.undo = append(e.undo, func() { sh("", "rm -f %[1]q 2>/dev/null || true; mv -T %[1]q.away %[1]q", path) })
-			}
+		for _, name := range [][]string{{"east"}, {"west"}, {"east", "west"}}[e.rng.IntN(3)] {
+			e.say("%s", name)
+			e.hide(e.path("archive", name))
 		}
 	},
+	"place-down": (*episode).placeDown, // needs -shipping
 	"restart": func(e *episode) {
 		n := e.victim()
 		e.hurts(n)
@@ -175,7 +169,7 @@ var faultKinds = map[string]func(*episode){
 	"crashes": func(e *episode) {
 		e.repeatedly(50, 700, func(n uint32) {
 			e.signal(n, syscall.SIGKILL)
-			if e.rng.IntN(4) == 0 && !e.damaged[shardOf(n)] {
+			if e.rng.IntN(4) == 0 && !e.lacksADisk(n) {
 				e.forgetMarker(n)
 			}
 			e.start(n)
@@ -217,8 +211,11 @@ var faultKinds = map[string]func(*episode){
 		})
 	},
 	"disks-full": func(e *episode) {
+		if e.step != "" { // both would edit the cluster file
+			return
+		}
 		e.Majority = true
-		for _, n := range e.ofShard(uint32(e.rng.IntN(e.shards))) {
+		for _, n := range e.ofShard(uint32(e.rng.IntN(e.shards()))) {
 			e.say("%d", n)
 			path := filepath.Join(e.bundle(n), "cluster.yaml")
 			sh("", "cp %[1]q %[1]q.new; grep -q ^reserve_megabytes %[1]q || echo 'reserve_megabytes: 1000000000' >>%[1]q.new; mv %[1]q.new %[1]q", path)
@@ -228,7 +225,7 @@ var faultKinds = map[string]func(*episode){
 	},
 	"hand-over": func(e *episode) {
 		for range 3 {
-			shard := uint32(e.rng.IntN(e.shards))
+			shard := uint32(e.rng.IntN(e.shards()))
 			n := e.leader(shard)
 			e.say("%d", n)
 			e.onServer(n, func(ctx context.Context, s *client.Server) { _ = s.Shard(shard).HandOver(ctx, 0) })
@@ -246,6 +243,17 @@ func (e *episode) repeatedly(fromMS, toMS int, strike func(uint32)) {
 		strike(n)
 	}
 }
+
+// groupOf is the same for any two servers that may share a shard.
+func (e *episode) groupOf(n uint32) uint32 {
+	if *growing {
+		return 0
+	}
+	return e.shardOf(n)
+}
+
+// lacksADisk reports whether one of a server's shards may be a replica short already.
+func (e *episode) lacksADisk(n uint32) bool { return e.damaged[e.groupOf(n)] || leavesShort(e.step) }
 
 func (e *episode) hurts(servers ...uint32) {
 	e.say("%v", servers)
@@ -269,7 +277,7 @@ func (e *episode) site() []uint32 {
 
 // victim is a leader two times in three.
 func (e *episode) victim() uint32 {
-	shard, replica := uint32(e.rng.IntN(e.shards)), e.rng.Uint32N(replicas)
+	shard, replica := uint32(e.rng.IntN(e.shards())), e.rng.Uint32N(replicas)
 	if e.rng.IntN(3) > 0 {
 		return e.leader(shard)
 	}
@@ -277,32 +285,35 @@ func (e *episode) victim() uint32 {
 }
 
 // someDoor returns a server that is only a door.
-func (e *episode) someDoor() uint32 { return oneOf(e.rng, e.servers()[len(e.holders()):]...) }
+func (e *episode) someDoor() uint32 { return oneOf(e.rng, e.layout.Load().onlyDoors...) }
 
 // most returns a bare majority of one shard.
 func (e *episode) most() []uint32 {
 	n := e.victim()
-	rest := slices.DeleteFunc(e.ofShard(shardOf(n)), func(m uint32) bool { return m == n })
+	rest := slices.DeleteFunc(e.ofShard(e.shardOf(n)), func(m uint32) bool { return m == n })
 	e.rng.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
 	return append(rest[:replicas/2], n)
 }
 
 // someOfAShard returns one of a shard's servers, most of them, or all.
 func (e *episode) someOfAShard() []uint32 {
-	return oneOf(e.rng, []uint32{e.victim()}, e.most(), e.ofShard(shardOf(e.victim())))
+	return oneOf(e.rng, []uint32{e.victim()}, e.most(), e.ofShard(e.shardOf(e.victim())))
 }
 
-// replicaFolders is for a server whose replicas share it.
-func (e *episode) replicaFolders(n uint32) (folders []string) {
-	for shard := range uint32(e.shards) {
-		if slices.Contains(e.ofShard(shard), n) {
-			folders = append(folders, filepath.Join(e.data(n), fmt.Sprint("shard-", shard)))
-		}
+func (e *episode) replicaFolders(n uint32) []string {
+	if folders, _ := filepath.Glob(filepath.Join(e.data(n), "shard-*")); len(folders) > 0 {
+		return folders
 	}
-	return folders
+	return []string{e.data(n)}
 }
 
-func (e *episode) oldDisk(n uint32) string { return e.path("old", fmt.Sprint(n)) }
+// hide puts a file in a folder's place, so that nobody can make the folder again.
+func (e *episode) hide(path string) {
+	if os.Rename(path, path+".away") == nil {
+		_ = os.WriteFile(path, nil, 0o644)
+		e.undo = append(e.undo, func() { sh("", "rm -f %[1]q 2>/dev/null || true; mv -T %[1]q.away %[1]q", path) })
+	}
+}
 
 func (e *episode) kill(servers ...uint32) {
 	e.hurts(servers...)
@@ -312,7 +323,7 @@ func (e *episode) kill(servers ...uint32) {
 		all.Go(func() { e.signal(n, syscall.SIGKILL) })
 	}
 	all.Wait()
-	if n := servers[0]; e.rng.IntN(2) == 0 && !e.damaged[shardOf(n)] && slices.Contains(e.holders(), n) {
+	if n := servers[0]; e.rng.IntN(2) == 0 && !e.damaged[e.groupOf(n)] && slices.Contains(e.holders(), n) {
 		e.keepOldDisk(n)
 	}
 }
@@ -327,10 +338,10 @@ func (e *episode) forgetMarker(n uint32) {
 
 func (e *episode) replaceDisk(change func(uint32)) {
 	n := e.victim()
-	if e.damaged[shardOf(n)] {
+	if e.lacksADisk(n) {
 		return
 	}
-	e.damaged[shardOf(n)] = true
+	e.damaged[e.groupOf(n)] = true
 	e.kill(n)
 	change(n)
 	if e.rng.IntN(2) == 0 {
@@ -367,8 +378,8 @@ func (e *episode) part(these, those []uint32) {
 
 // cutFromShards has two leaders reach only their own followers, which are majorities and all reach each other.
 func (e *episode) cutFromShards() {
-	first := e.rng.IntN(e.shards)
-	for _, shard := range []uint32{uint32(first), uint32((first + 1) % e.shards)} {
+	first := e.rng.IntN(e.shards())
+	for _, shard := range []uint32{uint32(first), uint32((first + 1) % e.shards())} {
 		n := e.leader(shard)
 		e.hurts(n)
 		e.part([]uint32{n}, e.others(e.ofShard(shard)...))
@@ -397,7 +408,7 @@ func (e *episode) isolate(in, out bool, servers ...uint32) {
 
 // canHave reports whether the flags ask for a cluster in which a kind of fault has a meaning.
 func canHave(kind string) bool {
-	return faultKinds[kind] != nil && (*machines > 0 || kind != "one-empty-disk") && (*onlyDoors > 0 || !strings.HasPrefix(kind, "door-"))
+	return faultKinds[kind] != nil && (*shipping || kind != "place-down") && (*machines > 0 || kind != "one-empty-disk") && (*onlyDoors > 0 || !strings.HasPrefix(kind, "door-"))
 }
 
 // usualFaults has the likeliest kinds more than once. It leaves out step-clock, which needs a build of its own.
@@ -417,8 +428,17 @@ func (w *world) makeFaults(ctx context.Context, kinds []string) {
 		w.signal(n, syscall.SIGCONT)
 	}
 	var deck []string
+	growth := w.planGrowth()
+	defer growth.finish()
 	for sleep(ctx, between(rng, 200, 1800)) {
 		e := w.newEpisode(rand.New(rand.NewPCG(rng.Uint64(), 0)))
+		if w.rec.now() > 15*time.Second { // so that there is sealed history to split and to copy
+			e.step = growth.advance()
+		}
+		if e.step != "" { // so that the fault falls anywhere in it
+			time.Sleep(between(e.rng, 0, 2500))
+			e.Start = w.rec.now()
+		}
 		for i := range 1 + rng.IntN(5)/3 {
 			if len(deck) == 0 {
 				deck = slices.Clone(kinds)
@@ -475,9 +495,14 @@ func (e *episode) heal() {
 	}
 	e.Stuck = e.awaitWhole()
 	e.Whole = e.rec.now()
-	for s := range uint32(e.shards) {
-		e.Majority = e.Majority || len(slices.DeleteFunc(e.ofShard(s), func(n uint32) bool { return !e.hurt[n] })) > int(replicas/2)
+	hurt := func(servers []uint32) int {
+		return len(slices.DeleteFunc(slices.Clone(servers), func(n uint32) bool { return !e.hurt[n] }))
 	}
+	l, minority := e.layout.Load(), int(replicas/2)
+	for shard, servers := range l.replicas {
+		e.Majority = e.Majority || hurt(servers) > minority || hurt(servers) == minority && hurt(l.witnesses[shard]) > minority
+	}
+	e.Majority = e.Majority || leavesShort(e.step) && len(e.hurt) >= minority
 	e.Text = strings.TrimSpace(e.Text)
 	e.rec.with(func() { e.rec.Faults = append(e.rec.Faults, e.Fault) })
 	progress("%v", e.Fault)

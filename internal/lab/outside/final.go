@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -24,7 +25,7 @@ func atLeisure(c *client.Client, request *pb.Request) (*pb.Response, error) {
 func (w *world) awaitQuiet(c *client.Client) {
 	for limit, quiet := time.Now().Add(40*time.Second), 0; quiet < 3 && time.Now().Before(limit); time.Sleep(400 * time.Millisecond) {
 		quiet++
-		for shard := range uint32(w.shards) {
+		for shard := range uint32(w.shards()) {
 			if s, err := c.Survey(patiently(), shard, 1); err != nil || len(s.OpenPayments) > 0 {
 				quiet = 0
 			}
@@ -108,7 +109,7 @@ func (w *world) readFinalState() error {
 	if err := w.readBooks(c, w.proposedIDs()); err != nil {
 		return err
 	}
-	for shard := range uint32(w.shards) {
+	for shard := range uint32(w.shards()) {
 		survey, err := c.Survey(within(30*time.Second), shard, 200)
 		if err != nil {
 			return err
@@ -129,10 +130,11 @@ func (w *world) readFinalState() error {
 }
 
 // rollBackMostDisks gives most of a shard's servers their old disks, and asks every door for accounts: first with the others down, and then up.
+// Last it gives them all their old disks, which only the witnesses can notice.
 func (w *world) rollBackMostDisks() {
 	e := &episode{world: w, rng: w.random("most disks"), Fault: Fault{Start: w.rec.now(), End: never, Whole: never, Majority: true, Text: "most disks old"}}
 	old := e.most()
-	e.Doors = e.ofShard(shardOf(old[0]))
+	e.Doors = e.ofShard(e.shardOf(old[0]))
 	w.rec.with(func() { w.rec.Faults = append(w.rec.Faults, e.Fault) })
 	for _, n := range e.Doors {
 		w.signal(n, syscall.SIGKILL)
@@ -143,7 +145,7 @@ func (w *world) rollBackMostDisks() {
 			e.forgetMarker(n)
 		}
 	}
-	for _, up := range [][]uint32{old, e.Doors} {
+	ask := func(tag string, up []uint32) {
 		for _, n := range up {
 			w.start(n)
 		}
@@ -152,21 +154,43 @@ func (w *world) rollBackMostDisks() {
 		for range 60 {
 			s := story{w, w.random(e.rng.Uint64())}
 			request := accountRequest(s.hot())
-			w.rec.heads.Store(request.Body, Head{Tag: tagOldDisks})
+			w.rec.heads.Store(request.Body, Head{Tag: tag})
 			all.Go(func() { w.once(s.rng, operator, request) })
 		}
 		all.Wait()
 	}
+	ask(tagOldDisks, old)
+	ask(tagOldDisks, e.Doors)
+	if len(w.holders()) < 2*int(replicas) { // it has no witnesses elsewhere
+		return
+	}
+	for _, n := range e.Doors {
+		w.signal(n, syscall.SIGKILL)
+		sh("", "rm -rf %[1]q; cp -a %[2]q %[1]q", w.data(n), e.oldDisk(n))
+		e.forgetMarker(n)
+	}
+	ask(tagAllOld, e.Doors)
+	ask(tagAllOld, nil)
 }
 
-// restoreAs replaces the cluster with one made from the last backup, as far as step 2 of docs/restore.md.
-// It returns the command that activates the new one, with every list of revocations that the old one left.
+// restoreAs replaces the cluster with one made from the last backup, or from the place that was kept, as far as step 2 of docs/restore.md.
+// It returns the command that activates the new one. Only after a backup does that have the old servers' lists of revocations.
 func (w *world) restoreAs(name string) (activate []string, err error) {
 	w.stopAll()
 	lists, _ := filepath.Glob(filepath.Join(w.dir, "servers", "*", "data", "revoked.txt"))
 	shared, _ := filepath.Glob(filepath.Join(w.dir, "servers", "*", "data", "shard-*", "revoked.txt"))
 	lists = append(lists, shared...)
-	w.create(name, []string{"--restore", w.path("backup"), "--replaces", w.dir}, "restore", "--from", w.path("backup"))
+	switch last := name == "restored"; {
+	case last && *shipping:
+		lists, err = []string{os.DevNull}, w.recoverAs(name, w.path(keptPlace))
+	case last && *growing:
+		err = w.recoverAs(name, w.path("backup"))
+	default:
+		w.create(name, []string{"--restore", w.path("backup"), "--replaces", w.dir}, "restore", "--from", w.path("backup"))
+	}
+	if err != nil {
+		return nil, err
+	}
 	if stuck := w.awaitWhole(); stuck != "" {
 		return nil, errors.New(stuck)
 	}
@@ -198,17 +222,29 @@ func (w *world) tryLease(kind string, limit time.Duration) {
 }
 
 // tryRevoked has each terminal that the old cluster revoked ask the restored one for an account.
+// A restore from the place has only its register, which has those that were confirmed before it was taken.
 func (w *world) tryRevoked() {
+	promise, revoked := 88, map[terminal]bool{}
+	w.rec.with(func() {
+		for _, o := range w.rec.Ops {
+			if o.Kind == "place-taken" {
+				promise = 151
+				return
+			}
+			if o.Kind == "revoke" && o.OK {
+				revoked[o.Who] = true
+			}
+		}
+	})
 	var all sync.WaitGroup
-	for n := range w.doomed.Load() {
+	for who := range revoked {
 		all.Go(func() {
-			who := doomedTerminal(n)
 			c, err := client.Dial(within(2*time.Second), w.config(who, tagRestored))
 			if err == nil {
 				defer c.Close()
 				_, err = c.Account(within(2*time.Second), uint64(who.Member))
 			}
-			w.probe(88, err != nil, "%v was revoked, and the restored cluster served it", who)
+			w.rec.probe(promise, err != nil, "%v was revoked, and the restored cluster served it", who)
 		})
 	}
 	all.Wait()
@@ -240,7 +276,7 @@ func (w *world) restore() error {
 	var again []*pb.Request
 	w.rec.with(func() {
 		for _, e := range slices.Backward(w.rec.Events) {
-			if e.Who.Member == bystander && e.Request.GetPay() != nil && len(again) < 20 {
+			if e.Who.Member == bystander && e.Request.GetPay() != nil && len(e.Request.GetPay().Terms.Voters) == 0 && len(again) < 20 {
 				again = append(again, e.Request)
 			}
 		}

@@ -33,6 +33,12 @@ func (w *world) startJobs(ctx context.Context, length time.Duration) {
 		every(100, 900, story.confine)
 		every(100, 600, story.delegate)
 	}
+	every(200, 1200, story.guard)
+	every(300, 1500, story.dailyLimits)
+	every(1000, 5000, story.require)
+	every(3000, 8000, story.payroll)
+	every(100, 1000, story.dieWithInvitations)
+	every(100, 900, story.holdInNode)
 	every(2000, 6000, story.suspend)
 	every(500, 2500, story.inviters)
 	every(300, 1500, story.closeAccount)
@@ -55,30 +61,36 @@ func (w *world) startJobs(ctx context.Context, length time.Duration) {
 			s.backup()
 		}
 	})
-	for _, server := range w.servers() {
+	if *shipping {
+		every(2000, 5000, func(s story) { s.askRestorable() })
+		w.busy.Go(func() { w.takePlace(ctx, length*3/4) })
+	}
+	for _, server := range w.everyHost() {
 		every(200, 400, func(story) { w.describe(server) })
 	}
-	every(50, 150, func(s story) {
-		s.rng = w.random(s.rng.Uint64())
-		w.busy.Go(s.clean)
-	})
-	every(100, 300, func(s story) {
-		s.rng = w.random(s.rng.Uint64())
-		w.busy.Go(s.throughBank)
-	})
+	overlapping := func(fromMS, toMS int, job func(story)) {
+		every(fromMS, toMS, func(s story) {
+			s.rng = w.random(s.rng.Uint64())
+			w.busy.Go(func() { job(s) })
+		})
+	}
+	overlapping(50, 150, story.clean)
+	overlapping(100, 300, story.throughBank)
+	overlapping(200, 600, func(s story) { s.needVote(131, client.Member(patchyBank)) })
+	overlapping(200, 600, func(s story) { s.needVote(132, term(poller, jsonTill)) })
+}
+
+func (s story) cleanTerms() client.Terms {
+	from := uint64(s.rng.IntN(6))
+	return client.Transfer(firstClean+from, firstClean+(from+1+s.rng.Uint64N(5))%6, 1+s.rng.Int64N(999), "EUR")
 }
 
 // clean makes a payment that has no voter, and meets no lease and no control.
 func (s story) clean() {
-	who, from := term(bystander, 1), uint64(s.rng.IntN(6))
-	t := client.Transfer(firstClean+from, firstClean+(from+1+s.rng.Uint64N(5))%6, 1+s.rng.Int64N(999), "EUR")
+	who, t := term(bystander, 1), s.cleanTerms()
 	t.VoteTimeout = 10 * time.Second
 	id, start := s.as(who).NewID(t), s.rec.now()
-	p, err := s.as(who).Pay(within(10*time.Second), id, t)
-	if err == nil && !p.Committed() {
-		err = fmt.Errorf("aborted as %v", p.Reason)
-	}
-	s.rec.op(Op{Kind: "clean", Who: who, ID: id}, start, err)
+	s.rec.op(Op{Kind: "clean", Who: who, ID: id}, start, mustCommit(s.as(who).Pay(within(10*time.Second), id, t)))
 }
 
 // persist repeats a change until it succeeds, or for half a minute.
@@ -103,7 +115,7 @@ func (s story) controls(who terminal) {
 
 func (s story) confine() {
 	m := s.member()
-	till := term(m, oneOf[uint32](s.rng, 2, 3, liar))
+	till := term(m, oneOf[uint32](s.rng, 2, 2, 3, 3, liar, liar, nodeTill, jsonTill))
 	by := oneOf(s.rng, operator, term(m, 1), term(m, 1), term(m, 2), term(m, 3))
 	_, _ = s.as(by).Confine(patiently(), till, oneOf(s.rng, client.Restrictions{Suspended: true}, client.Restrictions{ReceiveOnly: true},
 		client.Restrictions{Accounts: []uint64{uint64(m)}}, client.Restrictions{Limit: 400, Currency: "EUR"}))
@@ -301,6 +313,11 @@ func (s story) hold(r client.Resource) {
 	}
 }
 
+func (s story) holdInNode() {
+	call := nodeCall{Who: term(3, nodeTill), Method: "lock", Text: fmt.Sprintf("%x", s.rng.Uint64()), Amount: oneOf[int64](s.rng, 0, 0, 0, 1200)}
+	_, _ = s.node.do(patiently(), call)
+}
+
 // useScratch and deleteScratch race for a pool that is deleted again and again.
 func (s story) useScratch() {
 	c := s.as(term(scratch.Owner, 1))
@@ -362,7 +379,7 @@ func (s story) backup() {
 
 // startReaders has each trader follow its feed, and also page through it. They read on until done, and then catch up.
 func (w *world) startReaders(done context.Context) (wait func()) {
-	var steps []func(story)
+	steps := []func(story){func(s story) { s.followInNode(done) }}
 	for m := range uint32(traders) {
 		who := term(m+1, 1)
 		steps = append(steps, func(s story) {
@@ -402,6 +419,26 @@ func (w *world) startReaders(done context.Context) (wait func()) {
 		close(ended)
 	}()
 	return func() { <-ended }
+}
+
+func (s story) followInNode(done context.Context) {
+	l, cursor := &Listing{Kind: "follow", Who: term(2, nodeTill)}, ""
+	for done.Err() == nil {
+		results, err := s.node.do(within(3*time.Second), nodeCall{Who: l.Who, Method: "follow", Text: cursor})
+		if err != nil {
+			s.rec.op(Op{Kind: "follow", Who: l.Who}, s.rec.now(), err)
+			sleep(done, time.Second)
+			continue
+		}
+		cursor = results[len(results)-1].Text
+		for _, r := range results[:len(results)-1] {
+			var p Place
+			must(second(fmt.Sscan(r.Text, &p.Shard, &p.Number)))
+			l.Places = append(l.Places, p)
+		}
+	}
+	s.catchUp(l, cursor)
+	s.keep(l)
 }
 
 func (s story) catchUp(l *Listing, cursor string) string {

@@ -20,22 +20,24 @@ type story struct {
 	rng *rand.Rand
 }
 
-var stories = []struct {
+type weighted struct {
 	weight int
 	tell   func(story)
-}{
+}
+
+var stories = []weighted{
 	{200, story.plain}, {170, story.voted}, {60, story.twins}, {50, story.cancelled}, {140, story.authorisation},
 	{30, story.later}, {25, story.oldID}, {20, story.twoTerms}, {10, story.malformed}, {10, story.trespass},
 	{120, story.readAccount}, {110, story.readPayment}, {50, story.replay}, {12, story.statement}, {3, story.listAccounts},
 }
 
 // makeLoad begins stories at a rate, until the context ends.
-func (w *world) makeLoad(ctx context.Context, rate float64) {
+func (w *world) makeLoad(ctx context.Context, name string, stories []weighted, rate float64) {
 	var deck []func(story)
 	for _, s := range stories {
 		deck = append(deck, slices.Repeat([]func(story){s.tell}, s.weight)...)
 	}
-	rng, room := w.random("load"), make(chan struct{}, 1500)
+	rng, room := w.random(name), make(chan struct{}, 1500)
 	for next := time.Now(); sleep(ctx, time.Until(next)); next = next.Add(time.Duration(rng.ExpFloat64() / rate * 1e9)) {
 		tell, s := oneOf(rng, deck...), story{w, rand.New(rand.NewPCG(rng.Uint64(), 0))}
 		select {
@@ -65,7 +67,7 @@ func (s story) terminal(member uint32) terminal {
 	if t := doomedTerminal(s.doomed.Load()); t.Member == member && s.chance(40) && s.as(t) != nil {
 		return t
 	}
-	return term(member, oneOf[uint32](s.rng, 1, 1, 2, 2, 2, 3, 3, 3, liar))
+	return term(member, oneOf[uint32](s.rng, 1, 1, 1, 2, 2, 2, 2, 3, 3, 3, 3, nodeTill, nodeTill, jsonTill, jsonTill, bulkGateway, liar, liar))
 }
 
 // signer is mostly the owner's terminal, and otherwise one of a member that is a delegate now and then.
@@ -119,18 +121,21 @@ func (s story) terms(payers ...uint64) client.Terms {
 }
 
 func (s story) newID(who terminal, t client.Terms) client.PaymentID {
-	id := s.as(who).NewID(t)
-	if s.chance(25) { // any account may coordinate, even one that has no leg
+	id := s.makeID(who, t)
+	if s.chance(25) && t.DrawsOn.Time == 0 { // any account may coordinate, even one that has no leg
 		id.Anchor = s.hot()
 	}
 	s.remember(id)
 	return id
 }
 
+// remember keeps the traders' ids, for other stories to ask about.
 func (w *world) remember(id client.PaymentID) {
 	w.lock.Lock()
 	defer w.lock.Unlock()
-	w.ids = append(w.ids, id)
+	if id.Proposer.Member <= traders {
+		w.ids = append(w.ids, id)
+	}
 }
 
 // someID is of the last moments half the time, and otherwise of any age.
@@ -141,18 +146,6 @@ func (s story) someID() client.PaymentID {
 		return client.PaymentID{}
 	}
 	return s.ids[len(s.ids)-1-s.rng.IntN(min(len(s.ids), oneOf(s.rng, 30, 1500, 1<<30, 1<<30)))]
-}
-
-// pay pays through the Go client, which is sometimes given too little time. What is told "committed" is often looked for at once.
-func (s story) pay(who terminal, id client.PaymentID, t client.Terms) client.Payment {
-	ctx, start := patiently(), s.rec.now()
-	if s.chance(8) {
-		ctx = within(between(s.rng, 1, 300))
-	}
-	p, err := s.as(who).Pay(ctx, id, t)
-	s.rec.op(Op{Kind: "pay", Who: who, ID: id}, start, err)
-	s.lookFor(p, t)
-	return p
 }
 
 func (s story) lookFor(p client.Payment, t client.Terms) {
@@ -258,7 +251,7 @@ func (s story) cancelled() {
 		s.pay(who, id, t)
 	}, func(s story) {
 		time.Sleep(between(s.rng, 0, 25))
-		s.once(s.rng, s.terminal(who.Member), cancelRequest(id))
+		s.ask(s.terminal(who.Member), cancelRequest(id))
 	})
 }
 
@@ -279,8 +272,8 @@ func (s story) authorisation() {
 		amount := oneOf(s.rng, 0, all, least, least+s.rng.Int64N(all-least+1), least+s.rng.Int64N(all-least+1))
 		if s.chance(30) {
 			s.once(s.rng, s.terminal(payee), voteRequest(id.Proto(), nil, true, amount))
-		} else if p, err := s.as(s.terminal(payee)).CapturePart(patiently(), id, max(amount, least)); err == nil {
-			s.lookFor(p, t)
+		} else {
+			s.lookFor(s.take(s.terminal(payee), "capturePart", id, id, max(amount, least)), t)
 		}
 	}
 	void := func(s story) { s.once(s.rng, s.terminal(payee), cancelRequest(id)) }
@@ -409,14 +402,14 @@ func (s story) trespass() {
 
 func (s story) readAccount() {
 	a := oneOf(s.rng, s.hot(), s.hot(), s.hot(), s.passing.Load())
-	s.once(s.rng, s.terminal(ownerOf(a)), accountRequest(a))
+	s.ask(s.terminal(ownerOf(a)), accountRequest(a))
 }
 
 func (s story) readPayment() {
 	if id := s.someID(); id.Time != 0 {
 		who := oneOf(s.rng, s.terminal(id.Proposer.Member), s.terminal(id.Proposer.Member), s.terminal(s.member()), operator)
 		id.Proposer.Number = oneOf(s.rng, id.Proposer.Number, 1)
-		s.once(s.rng, who, oneOf(s.rng, statusRequest(id.Proto(), false), statusRequest(id.Proto(), true), receiptRequest(id)))
+		s.ask(who, oneOf(s.rng, statusRequest(id.Proto(), false), statusRequest(id.Proto(), true), receiptRequest(id)))
 	}
 }
 
@@ -433,6 +426,7 @@ func (s story) replay() {
 					continue
 				}
 			case *pb.Request_SetControls, *pb.Request_SetDelegates, *pb.Request_SetConfinement, *pb.Request_SetInviters,
+				*pb.Request_SetGuard, *pb.Request_SetDailyLimit, *pb.Request_SetRequirement,
 				*pb.Request_Put, *pb.Request_Acquire, *pb.Request_Renew, *pb.Request_Release:
 			default:
 				continue

@@ -20,22 +20,25 @@ import (
 )
 
 var (
-	tollgate  = flag.String("tollgate", "", "the tollgate command (the script run sets this)")
-	checkout  = flag.String("checkout", "", "the `folder` that it was built from (the script run sets this)")
-	seed      = flag.Uint64("seed", 1, "chooses the settings, the faults and the load")
-	duration  = flag.Duration("duration", 90*time.Second, "how long the load and the faults go on")
-	rate      = flag.Float64("rate", 200, "stories begun each second; each makes about ten requests")
-	shards    = flag.Int("shards", 3, "how many shards, at least 2")
-	machines  = flag.Int("machines", 0, "how many servers share the replicas, such as 6 (default: one for each replica)")
-	onlyDoors = flag.Int("doors", 0, "how many further servers are only doors; terminals then use no other")
-	faults    = flag.String("faults", "", `only these kinds of fault, with commas between, or "none" (default: all in faults.go but step-clock)`)
-	sceneName = flag.String("scene", "", "play this scene of scenes.go, in place of random faults")
-	window    = flag.Duration("window", 0, "the cluster's window (default: the scene's, or 2 to 6 s by the seed); some of the load's stories last that long")
-	restored  = flag.Bool("restored", false, "make the cluster by restoring another, before the load and the faults")
-	keep      = flag.String("keep", "", "a `folder` for the record and the servers' logs (default: a new one, and only if a promise broke)")
-	recheck   = flag.String("record", "", "check this record `file` again, in place of a run")
-	show      = flag.String("show", "", "with -record: print the faults, and the events that contain this `text`")
-	selfCheck = flag.Bool("self-check", false, "also plant breaches in the record, and see that each is caught")
+	tollgate    = flag.String("tollgate", "", "the tollgate command (the script run sets this)")
+	checkout    = flag.String("checkout", "", "the `folder` that it was built from (the script run sets this)")
+	nodeProgram = flag.String("node", "", "the `program` of the Node terminals (the script run sets this)")
+	seed        = flag.Uint64("seed", 1, "chooses the settings, the faults and the load")
+	duration    = flag.Duration("duration", 90*time.Second, "how long the load and the faults go on")
+	rate        = flag.Float64("rate", 200, "stories begun each second; each makes about ten requests")
+	shards      = flag.Int("shards", 3, "how many shards, at least 2")
+	machines    = flag.Int("machines", 0, "how many servers share the replicas, such as 6 (default: one for each replica)")
+	onlyDoors   = flag.Int("doors", 0, "how many further servers are only doors; terminals then use no other")
+	faults      = flag.String("faults", "", `only these kinds of fault, with commas between, or "none" (default: all in faults.go but step-clock)`)
+	sceneName   = flag.String("scene", "", "play this scene of scenes.go, in place of random faults")
+	window      = flag.Duration("window", 0, "the cluster's window (default: the scene's, or 2 to 6 s by the seed); some of the load's stories last that long")
+	restored    = flag.Bool("restored", false, "make the cluster by restoring another, before the load and the faults")
+	growing     = flag.Bool("growing", false, "under the faults, add servers, split every shard, spread them, move a replica and remove servers")
+	shipping    = flag.Bool("shipping", false, "give the cluster a place for backups, and restore from its shipped logs at the end")
+	keep        = flag.String("keep", "", "a `folder` for the record and the servers' logs (default: a new one, and only if a promise broke)")
+	recheck     = flag.String("record", "", "check this record `file` again, in place of a run")
+	show        = flag.String("show", "", "with -record: print the faults, and the events that contain this `text`")
+	selfCheck   = flag.Bool("self-check", false, "also plant breaches in the record, and see that each is caught")
 )
 
 func progress(format string, args ...any) { fmt.Fprintf(os.Stderr, "  "+format+"\n", args...) }
@@ -91,7 +94,7 @@ func chosenFaults() []string {
 	}
 	kinds := strings.Split(*faults, ",")
 	if i := slices.IndexFunc(kinds, func(k string) bool { return !canHave(k) }); i >= 0 {
-		must(fmt.Errorf("there is no fault %q, or it needs -machines or -doors", kinds[i]))
+		must(fmt.Errorf("there is no fault %q, or it needs -machines, -doors or -shipping", kinds[i]))
 	}
 	return kinds
 }
@@ -99,8 +102,8 @@ func chosenFaults() []string {
 // prepare chooses the settings, and makes what the faults need. It starts no server.
 func prepare(work string, s scene, kinds []string) *world {
 	replicas = cmp.Or(s.replicas, replicas)
-	w := newWorld(*seed, &cluster{tollgate: *tollgate, work: work, shards: cmp.Or(s.shards, *shards), machines: *machines, onlyDoors: *onlyDoors})
-	if w.machines > w.shards*int(replicas) {
+	w := newWorld(*seed, &cluster{tollgate: *tollgate, work: work, founded: cmp.Or(s.shards, *shards), machines: *machines, onlyDoors: *onlyDoors})
+	if w.machines > w.founded*int(replicas) {
 		must(fmt.Errorf("%d machines are more than there are replicas", w.machines))
 	}
 	if s.clocks || slices.Contains(kinds, "step-clock") {
@@ -108,11 +111,11 @@ func prepare(work string, s scene, kinds []string) *world {
 	}
 	if s.syncs || slices.Contains(kinds, "slow-syncs") || slices.Contains(kinds, "failing-syncs") {
 		w.devices = map[uint32]*syncs.Device{}
-		for _, n := range w.servers() {
+		for _, n := range w.everyHost() {
 			w.devices[n] = &syncs.Device{}
 		}
 	}
-	w.rec = &recorder{Record: Record{Seed: *seed, Began: time.Now(), Accounts: map[uint64]Opening{}}}
+	w.rec = &recorder{Record: Record{Seed: *seed, Shards: w.founded, Began: time.Now(), Accounts: map[uint64]Opening{}}}
 	go w.rec.watchStalls()
 	rng := w.random("settings")
 	w.rec.Window = cmp.Or(*window, s.window, oneOf(rng, 2*time.Second, 4*time.Second, 6*time.Second))
@@ -128,6 +131,7 @@ func prepare(work string, s scene, kinds []string) *world {
 
 // underLoad keeps up the load, the jobs and the readers while something plays for about so long.
 func (w *world) underLoad(length time.Duration, play func(context.Context)) {
+	defer w.connectOthers()()
 	load, stopLoad := context.WithCancel(context.Background())
 	defer stopLoad()
 	reading, stopReading := context.WithCancel(context.Background())
@@ -139,7 +143,8 @@ func (w *world) underLoad(length time.Duration, play func(context.Context)) {
 		play(ctx)
 		stopLoad()
 	})
-	w.makeLoad(load, *rate)
+	w.busy.Go(func() { w.makeLoad(load, "scheme", schemeStories, *rate/10) })
+	w.makeLoad(load, "load", stories, *rate)
 	progress("the load has ended at %s", seconds(w.rec.now()))
 	w.busy.Wait()
 	w.awaitQuiet(w.as(operator))
@@ -174,6 +179,9 @@ func runOnce(work string) *Record {
 		w.underLoad(*duration, func(ctx context.Context) { <-ctx.Done() })
 	default:
 		w.underLoad(*duration, func(ctx context.Context) { w.makeFaults(ctx, kinds) })
+	}
+	if _, err := os.Stat(w.path(keptPlace)); err == nil {
+		w.awaitMendedPlace()
 	}
 	if *restored {
 		w.askAbout(lost)

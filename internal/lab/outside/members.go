@@ -67,8 +67,8 @@ func isCast(e *Event) bool { return e.Request.GetVote().GetForMember() && mayCas
 
 // votesFor reports whether an attempt would be a party's own vote.
 func votesFor(party terminal, e *Event) bool {
-	if party.Number == 0 {
-		return isCast(e) && party.Member == e.Who.Member
+	if e.Request.GetVote().GetForMember() {
+		return party == client.Member(e.Who.Member) && (mayCast(e.Who) || e.Who.Member == patchyBank)
 	}
 	return e.Who == party
 }

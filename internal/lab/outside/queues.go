@@ -38,7 +38,7 @@ func (w *world) queueUp(promise int, r client.Resource, waiters []terminal, faul
 		served.Go(func() {
 			defer placed()
 			lease, err := w.as(who).Acquire(ctx, r, options)
-			w.probe(promise, err == nil, "%v kept asking, and was not served: %v", who, err)
+			w.rec.probe(promise, err == nil, "%v kept asking, and was not served: %v", who, err)
 			if err == nil {
 				persist(func() error { return lease.Release(patiently()) })
 			}
@@ -109,7 +109,7 @@ func (w *world) playLongQueue() {
 	w.queueUp(15, client.Resource{Account: 1}, slices.Repeat([]terminal{term(1, 1)}, 5000), func() {
 		for _, n := range w.servers() {
 			megabytes := w.residentBytes(n) >> 20
-			w.probe(15, megabytes < 1024, "server %d takes %d MiB", n, megabytes)
+			w.rec.probe(15, megabytes < 1024, "server %d takes %d MiB", n, megabytes)
 		}
 		w.pauseAll()
 		w.longOutage()

@@ -33,6 +33,14 @@ const (
 	tagOldDisks = "old disks" // after most of a shard's disks have been rolled back
 	tagRestored = "restored"  // to the cluster that was made from a backup
 	tagDirect   = "direct"    // sent once to one door, and so no attempt of the terminal's client
+	tagPreview  = "preview"   // its Invitation is only a preview
+	tagAllOld   = "all old"   // after all of a shard's disks have been rolled back
+)
+
+// The clients other than Go's.
+const (
+	viaNode = "Node"
+	viaJSON = "JSON"
 )
 
 // An Event is one attempt and its answer or, with no Request, something that was pushed.
@@ -49,6 +57,7 @@ type Head struct {
 	Server    uint32
 	Sent, Got Time // for an attempt with no answer, Got is when it was given up
 	Tag       string
+	Via       string
 	// If Promise is set, the request must be refused with one of Codes, or for a passing reason.
 	Promise int
 	Codes   []pb.Code
@@ -58,7 +67,7 @@ func (e *Event) refused() bool { return e.Response.GetProblem().GetFate() == pb.
 func (e *Event) code() pb.Code { return e.Response.GetProblem().GetCode() }
 func (e *Event) ok() bool      { return e.Response != nil && e.Response.GetProblem() == nil }
 
-// An Op is a whole call of the Go client's, or a command.
+// An Op is a whole call of a client's, or a command.
 type Op struct {
 	Kind       string
 	Who        client.Terminal
@@ -69,6 +78,19 @@ type Op struct {
 	Refused    bool
 	Exit       int
 	Text       string
+	Result     Result
+}
+
+// A Result is the payment that a call returned.
+type Result struct {
+	ID       client.PaymentID
+	State    pb.State
+	Reason   pb.Code
+	Captured int64
+}
+
+func resultOf(p client.Payment) Result {
+	return Result{p.ID, pb.State(p.State), pb.Code(p.Reason), p.Captured}
 }
 
 // A Place identifies a posting.
@@ -79,14 +101,15 @@ type Place struct {
 
 // A Listing is what a reader collected, page after page.
 type Listing struct {
-	Kind        string // "feed", "follow", "statement" or "period"
+	Kind        string // "feed", "follow", "statement" and "period" have Places; "holds", "lookUp" and "report" have Items and an End
 	Who         client.Terminal
 	Account     uint64
 	From, Until int64
 	Reference   string
 	Period      uint32
-	Start       Time
+	Start, End  Time
 	Places      []Place
+	Items       []string
 	Complete    bool
 	// CaughtUp has, for each page without wait that said "no more", when it was asked for and how many postings had come by its end.
 	CaughtUp []Mark
@@ -129,19 +152,22 @@ type Opening struct {
 
 // A Record is all that the checker looks at.
 type Record struct {
-	Seed     uint64
-	Began    time.Time
-	Window   time.Duration
-	CA       []byte
-	Accounts map[uint64]Opening
-	Events   []*Event
-	Ops      []Op
-	Listings []*Listing
-	Faults   []Fault
-	Stalls   []Span // in which this process was itself short of CPU
-	Evidence []client.Evidence
-	Acts     []client.Act
-	Finished bool // the final state was read in full
+	Seed       uint64
+	Began      time.Time
+	Window     time.Duration
+	CA         []byte
+	Accounts   map[uint64]Opening
+	Events     []*Event
+	Ops        []Op
+	Listings   []*Listing
+	Faults     []Fault
+	Stalls     []Span // in which this process was itself short of CPU
+	NodeStalls []Span // likewise for the Node terminals
+	Shards     int    // at the start
+	Payrolls   []Payroll
+	Evidence   []client.Evidence
+	Acts       []client.Act
+	Finished   bool // the final state was read in full
 }
 
 type recorder struct {
@@ -167,17 +193,36 @@ func (r *recorder) op(o Op, start Time, err error) {
 	r.with(func() { r.Ops = append(r.Ops, o) })
 }
 
+// probe records one case of a promise that is judged on the spot. The text says what is wrong, if it did not hold.
+func (r *recorder) probe(promise int, held bool, format string, args ...any) {
+	var err error
+	if !held {
+		err = fmt.Errorf(format, args...)
+	}
+	r.op(Op{Kind: "probe", N: uint64(promise)}, r.now(), err)
+}
+
+func (r *recorder) add(e *Event) { r.with(func() { r.Events = append(r.Events, e) }) }
+
+func (r *recorder) headOf(request *pb.Request, tag string) Head {
+	if h, ok := r.heads.Load(request.Body); ok {
+		return h.(Head)
+	}
+	return Head{Tag: tag}
+}
+
+func paymentResponse(p *pb.Payment) *pb.Response {
+	return &pb.Response{Body: &pb.Response_Payment{Payment: p}}
+}
+
 func (r *recorder) observer(who client.Terminal, tag string) client.Observer {
 	push := func(e *Event, at time.Time) {
 		e.Head = Head{Who: who, Sent: -1, Got: at.Sub(r.Began), Tag: tag}
-		r.with(func() { r.Events = append(r.Events, e) })
+		r.add(e)
 	}
 	return client.Observer{
 		Sending: func(a *client.Attempt) {
-			e := &Event{Head: Head{Tag: tag}, Request: a.Request}
-			if h, ok := r.heads.Load(a.Request.Body); ok {
-				e.Head = h.(Head)
-			}
+			e := &Event{Head: r.headOf(a.Request, tag), Request: a.Request}
 			e.Who, e.Server, e.Sent, e.Got = who, a.Server, a.Sent.Sub(r.Began), never
 			r.with(func() { a.Mark, r.Events = uint64(len(r.Events)), append(r.Events, e) })
 		},
@@ -186,7 +231,7 @@ func (r *recorder) observer(who client.Terminal, tag string) client.Observer {
 		},
 		Invited: func(i *pb.Invitation, at time.Time) { push(&Event{Invitation: i}, at) },
 		Notified: func(p *pb.Payment, at time.Time) {
-			push(&Event{Response: &pb.Response{Body: &pb.Response_Payment{Payment: p}}}, at)
+			push(&Event{Response: paymentResponse(p)}, at)
 		},
 	}
 }

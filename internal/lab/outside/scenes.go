@@ -42,6 +42,7 @@ var scenes = map[string]scene{
 	"long-queue":      {shards: 2, settings: longLeases, play: (*world).playLongQueue},
 	"two-frozen":      {shards: 2, replicas: 5, window: time.Hour, play: (*world).playTwoFrozen},
 	"closing":         {shards: 2, play: (*world).playClosing},
+	"voter-behind":    {shards: 2, window: time.Hour, play: (*world).playVoterBehind},
 	"quiet":           {play: (*world).playQuiet},
 	"clock-behind":    {shards: 2, load: 50 * time.Second, clocks: true, play: (*world).playClockBehind},
 	"clocks-jump":     {shards: 2, window: time.Hour, clocks: true, play: (*world).playClocksJump},
@@ -62,7 +63,7 @@ func (w *world) strike(kind string, faults func(*episode)) {
 func (w *world) playSlowSyncs() {
 	time.Sleep(5 * time.Second)
 	w.strike("slow-syncs", func(e *episode) {
-		e.slowSyncs(600*time.Millisecond, e.ofShard(shardOf(e.victim()))...)
+		e.slowSyncs(600*time.Millisecond, e.ofShard(e.shardOf(e.victim()))...)
 		time.Sleep(25 * time.Second)
 	})
 	time.Sleep(5 * time.Second)
@@ -125,7 +126,7 @@ func (w *world) playQuiet() {
 	time.Sleep(5 * w.rec.Window)
 	for id, t := range late {
 		p, err := c.Pay(patiently(), id, t)
-		w.probe(30, err == nil && p.Reason == client.Expired, "%v came five windows late, and was %v (%v, %v)", id, p.State, p.Reason, err)
+		w.rec.probe(30, err == nil && p.Reason == client.Expired, "%v came five windows late, and was %v (%v, %v)", id, p.State, p.Reason, err)
 	}
 }
 
@@ -133,7 +134,7 @@ func (w *world) playQuiet() {
 func (w *world) playClockBehind() {
 	time.Sleep(8 * time.Second)
 	w.strike("step-clock", func(e *episode) {
-		shard := e.ofShard(shardOf(e.victim()))
+		shard := e.ofShard(e.shardOf(e.victim()))
 		e.kill(shard...)
 		time.Sleep(15 * time.Second)
 		wrong := shard[0]
@@ -164,7 +165,7 @@ func (w *world) playClocksJump() {
 	id := c.NewID(t)
 	w.strike("kill-all", func(e *episode) { e.kill(e.servers()...) })
 	p, err := c.Pay(within(30*time.Second), id, t)
-	w.probe(118, err == nil && p.Committed(), "%v was made 75 s after the clocks were right again, and was %v (%v, %v)", id, p.State, p.Reason, err)
+	w.rec.probe(118, err == nil && p.Committed(), "%v was made 75 s after the clocks were right again, and was %v (%v, %v)", id, p.State, p.Reason, err)
 }
 
 // copies returns the files that some places of the archive got between two times.
@@ -208,9 +209,9 @@ func (w *world) playDecayedPlace() {
 		flip(files)
 		e.undo = append(e.undo, func() { flip(files) })
 		out, exit := e.command(time.Minute, "audit", "--cluster", e.dir, "--full")
-		e.probe(107, exit == 0 || exit == 4, "only one place of the archive is damaged, and the audit exits with %d: %s", exit, out)
+		e.rec.probe(107, exit == 0 || exit == 4, "only one place of the archive is damaged, and the audit exits with %d: %s", exit, out)
 		out, exit = e.command(time.Minute, "backup", e.path("fresh-backup"), "--cluster", e.dir)
-		e.probe(109, exit == 0, "one place of the archive is whole, and a backup fails: %s", out)
+		e.rec.probe(109, exit == 0, "one place of the archive is whole, and a backup fails: %s", out)
 	})
 	time.Sleep(5 * time.Second)
 }
@@ -276,10 +277,10 @@ func (w *world) askAbout(lost formerLife) {
 	must(err)
 	defer c.Close()
 	page, err := c.Feed(patiently(), lost.cursor, 0)
-	w.probe(47, errors.Is(err, client.Lost), "a cursor from after the backup gave %d postings (%v), and so skips the new ones with its numbers", len(page.Postings), err)
+	w.rec.probe(47, errors.Is(err, client.Lost), "a cursor from after the backup gave %d postings (%v), and so skips the new ones with its numbers", len(page.Postings), err)
 	for id, t := range lost.payments {
 		p, err := c.Pay(patiently(), id, t)
-		w.probe(111, errors.Is(err, client.Lost), "%v was lost, and long after the gap was closed it is %v (%v, %v)", id, p.State, p.Reason, err)
+		w.rec.probe(111, errors.Is(err, client.Lost), "%v was lost, and long after the gap was closed it is %v (%v, %v)", id, p.State, p.Reason, err)
 	}
 }
 
@@ -312,7 +313,7 @@ func (w *world) playTwoFrozen() {
 		t.Voters = []terminal{voter}
 		t.VoteTimeout = 5 * time.Second
 		p, err := payer.Pay(within(30*time.Second), payer.NewID(t), t)
-		e.probe(117, err == nil && p.Committed(), "20 s after both of a voter's servers froze, a payment that needs it is %v (%v, %v)", p.State, p.Reason, err)
+		e.rec.probe(117, err == nil && p.Committed(), "20 s after both of a voter's servers froze, a payment that needs it is %v (%v, %v)", p.State, p.Reason, err)
 	})
 }
 

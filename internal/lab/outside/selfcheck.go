@@ -199,7 +199,9 @@ type breach struct {
 	plant   func(*forgery) bool // reports whether the record had a place for it
 }
 
-var breaches = []breach{
+var breaches = slices.Concat(firstBreaches, schemeBreaches)
+
+var firstBreaches = []breach{
 	{1, "a committed payment is reported as aborted", afterwards(isPlain, statusSays(aborted))},
 	{2, "an aborted payment has postings", abortAs(isPlain, pb.Code_CODE_INSUFFICIENT_FUNDS)},
 	{3, "a voter's yes was refused", inPayment(isVoted, func(f *forgery, p *payment) bool { return f.editAll(about(p, isYes), refuse) })},
@@ -261,7 +263,7 @@ var breaches = []breach{
 	{31, "a young id expires", abortAs(isPlain, pb.Code_CODE_EXPIRED)},
 	{33, "malformed terms are accepted", inEvent(func(e *Event) bool { return e.Promise == 33 && e.Response != nil }, func(e *Event) { e.Response = &pb.Response{} })},
 	{34, "a payment is declined by nobody", abortAs(isPlain, pb.Code_CODE_DECLINED)},
-	{35, "an invitation has other terms", inEvent(func(e *Event) bool { return e.Invitation != nil }, func(e *Event) { e.Invitation.Terms.Memo = "other" })},
+	{35, "an invitation has other terms", inEvent(func(e *Event) bool { return e.Invitation != nil && e.Tag != tagPreview }, func(e *Event) { e.Invitation.Terms.Memo = "other" })},
 	{36, "there is evidence against an honest terminal", func(f *forgery) bool {
 		f.Evidence = append(slices.Clone(f.Evidence), client.Evidence{Terminal: term(bystander, 1), DoubleVotes: 1})
 		return true

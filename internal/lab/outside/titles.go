@@ -147,4 +147,19 @@ the list of holds
 a payroll
 paying once
 look-ups by reference
-a period's report`, "\n")
+a period's report
+bulk calls
+previews
+splits
+adding, moving and removing
+all disks old: refuse
+clients return what was said
+shared machines and doors
+the register of the revoked
+salvage
+a resumed machine
+upgrading the first release
+where leaders and terminals are
+one slow disk
+fresh ids
+operators' mistakes`, "\n")

@@ -21,21 +21,38 @@ import (
 )
 
 // Members 1 to 5 trade. Each has a head office (1) that is never confined, two tills (2, 3), and a liar (4).
+// They and members 10, 11, 12 and 14 may also have a till in Node (5), one that speaks JSON (6), and a gateway that works in bulk (7).
 // Terminals from 10 up are revoked one after another.
 const (
-	traders      = 5
-	stranger     = 6 // is party to nothing
-	bystander    = 7 // makes the payments that nothing but a fault can spoil
-	liar         = 4
-	firstDoomed  = 10
-	doomedEach   = 8
-	hotAccounts  = 10  // in EUR; member m owns m and m+5
-	firstUSD     = 11  // and 12, of members 1 and 2
-	firstClean   = 21  // to 26, the bystander's
-	firstPassing = 100 // these are opened, used and closed in turn
-	noAccount    = 99
-	poolSlots    = 3
-	maxHold      = 3 * time.Second
+	traders        = 5
+	stranger       = 6  // is party to nothing
+	bystander      = 7  // makes the payments that nothing but a fault can spoil
+	firm           = 10 // has daily limits, and is the next one's accomplice
+	regulated      = 11 // a fee and a voter are required of it
+	patchyBank     = 12 // its first gateway hangs, its second keeps dying, and one other votes
+	employer       = 13 // pays payrolls
+	poller         = 14 // agrees to everything, over JSON
+	liar           = 4
+	nodeTill       = 5
+	jsonTill       = 6
+	bulkGateway    = 7
+	spareGateway   = 8
+	silentTill     = 9 // is never enrolled
+	firstDoomed    = 10
+	doomedEach     = 8
+	hotAccounts    = 10  // in EUR; member m owns m and m+5
+	firstUSD       = 11  // and 12, of members 1 and 2
+	firstClean     = 21  // to 26, the bystander's
+	firstPassing   = 100 // these are opened, used and closed in turn
+	firmAccount    = 40
+	firstRegulated = 41 // and 42; the firm is a delegate of the first
+	feeAccount     = 43
+	payrollAccount = 50 // the earners' follow it
+	earners        = 12
+	firstLimited   = 1000 // the firm's, opened in turn
+	noAccount      = 99
+	poolSlots      = 3
+	maxHold        = 3 * time.Second
 )
 
 type terminal = client.Terminal
@@ -49,12 +66,24 @@ var (
 
 func term(member, number uint32) terminal { return terminal{Member: member, Number: number} }
 
+func hasTills(member uint32) bool { return member >= 1 && member <= traders || member >= firm }
+func usesNode(who terminal) bool  { return hasTills(who.Member) && who.Number == nodeTill }
+func usesJSON(who terminal) bool  { return hasTills(who.Member) && who.Number == jsonTill }
+
 func ownerOf(account uint64) uint32 {
-	if account >= firstClean && account < firstClean+6 {
+	switch {
+	case account >= firstClean && account < firstClean+6:
 		return bystander
-	}
-	if owner, ok := map[uint64]uint32{bankAccount: bank, shopAccount: shop}[account]; ok {
-		return owner
+	case account == bankAccount:
+		return bank
+	case account == shopAccount || account == feeAccount:
+		return shop
+	case account == firmAccount || account >= firstLimited:
+		return firm
+	case account == firstRegulated || account == firstRegulated+1:
+		return regulated
+	case account >= payrollAccount && account <= payrollAccount+earners:
+		return employer
 	}
 	return uint32((account-1)%traders) + 1
 }
@@ -62,11 +91,17 @@ func ownerOf(account uint64) uint32 {
 // A world is the cluster and its clients.
 type world struct {
 	*cluster
-	seed    uint64
-	leaders sync.Map // by shard
-	passing atomic.Uint64
-	doomed  atomic.Uint32 // how many have been revoked
-	busy    sync.WaitGroup
+	seed      uint64
+	leaders   sync.Map // by shard
+	passing   atomic.Uint64
+	doomed    atomic.Uint32 // how many have been revoked
+	limited   atomic.Uint64 // how many accounts have had daily limits
+	busy      sync.WaitGroup
+	placeAway sync.Mutex // held while the place of the backups is hidden
+
+	// These are set before the load begins.
+	node *nodeTerminals
+	json map[terminal]*jsonTerminal
 
 	lock    sync.Mutex
 	clients map[terminal]*client.Client
@@ -115,66 +150,36 @@ func within(d time.Duration) context.Context {
 func patiently() context.Context { return within(8 * time.Second) }
 
 func (w *world) enrol() {
-	w.mustRun("enrol", "--dir", w.dir, "--gateway", "1-9.1", fmt.Sprintf("%d.2-%d", bank, unwillingGateway))
+	w.mustRun("enrol", "--dir", w.dir, "--gateway", "1-14.1", "1-5.6-7", "1-2.8", "10-11.6", "12.2", "12.5-7", "14.6", fmt.Sprintf("%d.2-%d", bank, unwillingGateway))
 	w.mustRun("enrol", "--dir", w.dir, term(bank, bankTill).String())
-	w.mustRun("enrol", "--dir", w.dir, "1-5.2-4", fmt.Sprintf("1-5.%d-%d", firstDoomed, firstDoomed+doomedEach-1), secondOperator.String())
+	w.mustRun("enrol", "--dir", w.dir, "1-5.2-5", "10.2", "10-11.5", fmt.Sprintf("1-5.%d-%d", firstDoomed, firstDoomed+doomedEach-1), secondOperator.String())
 	w.mustRun("enrol", "--dir", w.dir, "--role", "read", readRole.String())
 	w.mustRun("enrol", "--dir", w.dir, "--role", "servers", serversRole.String())
+}
+
+func (w *world) folder(who terminal) string {
+	if who == operator {
+		return filepath.Join(w.dir, "operator")
+	}
+	return w.path("cluster", "terminals", who.String())
 }
 
 func (w *world) config(who terminal, tag string) client.Config {
 	w.lock.Lock()
 	defer w.lock.Unlock()
 	if w.keys[who] == nil {
-		folder := w.path("cluster", "terminals", who.String())
-		if who == operator {
-			folder = filepath.Join(w.dir, "operator")
-		}
-		keys, err := client.LoadCredentials(folder)
+		keys, err := client.LoadCredentials(w.folder(who))
 		must(err)
 		w.keys[who] = keys
 	}
 	return client.Config{Servers: w.doors(who), TLS: w.keys[who], Observer: w.rec.observer(who, tag)}
 }
 
-var errSilent = errors.New("this voter has vanished")
-
-// connect gives a terminal its client. An honest one always answers the same invitation in the same way.
+// connect gives a terminal its Go client.
 func (w *world) connect(who terminal) error {
 	cfg := w.config(who, "")
 	cfg.GRPC = hash(w.seed, who)%4 == 0
-	switch {
-	case who.Member == bank:
-		cfg.Listen, cfg.ForMember = true, who.Number != unwillingGateway
-	case who.Member == 0 || who.Member > traders:
-	case who.Number == liar:
-		record := cfg.Observer.Invited
-		cfg.Listen, cfg.Observer.Invited = true, func(i *pb.Invitation, at time.Time) {
-			record(i, at)
-			go w.lie(who, i)
-		}
-	default:
-		cfg.Vote = func(ctx context.Context, i client.Invitation) (bool, error) {
-			n := hash(who, i.ID.Key) % 100
-			if n < 3 {
-				return false, errSilent
-			}
-			if n > 80 || i.Terms.Reference == "slow" {
-				sleep(ctx, time.Duration(hash(i.ID.Key, who)%1500)*time.Millisecond)
-			}
-			return n >= 6, nil
-		}
-		cfg.Consent = func(_ context.Context, i client.Invitation) (client.Consent, error) {
-			consent := client.Consent{CaptureWithin: time.Hour}
-			for _, l := range i.Terms.Legs {
-				if l.Signer == who && i.Terms.Reference != "greedy" {
-					consent.Debits = append(consent.Debits, client.Debit{Account: l.Account, Currency: l.Currency, AtMost: -l.Amount})
-				}
-			}
-			return consent, nil
-		}
-		cfg.Overruled = func(client.Invitation, error) {}
-	}
+	w.makeVoter(who, &cfg)
 	c, err := client.Dial(within(30*time.Second), cfg)
 	if err == nil {
 		w.lock.Lock()
@@ -182,6 +187,40 @@ func (w *world) connect(who terminal) error {
 		w.lock.Unlock()
 	}
 	return err
+}
+
+// connectOthers adds what only the load needs: the Node and JSON terminals, the gateways, and the scheme's accounts.
+func (w *world) connectOthers() (disconnect func()) {
+	w.node, w.json = startNode(w.rec, *nodeProgram), map[terminal]*jsonTerminal{}
+	others := []terminal{term(firm, 2), term(patchyBank, 1), term(patchyBank, nodeTill+uint32(w.seed%3)), term(poller, jsonTill)}
+	for m := uint32(1); m <= traders; m++ {
+		others = append(others, term(m, nodeTill), term(m, jsonTill), term(m, bulkGateway))
+	}
+	for _, m := range []uint32{firm, regulated} {
+		others = append(others, term(m, 1), term(m, nodeTill), term(m, jsonTill))
+	}
+	polling, stopPolling := context.WithCancel(context.Background())
+	var polls sync.WaitGroup
+	for _, who := range others {
+		must(w.connect(who))
+		if usesNode(who) {
+			voter := []string{"single", "bulk"}[who.Member%2]
+			if who.Member == patchyBank {
+				voter = "member"
+			}
+			must(second(w.node.do(within(30*time.Second), nodeCall{Who: who, Method: "connect", Text: w.folder(who), Servers: w.doors(who), Voter: voter})))
+		} else if usesJSON(who) {
+			j := w.newJSONTerminal(who)
+			w.json[who] = j
+			polls.Go(func() { j.poll(polling) })
+		}
+	}
+	w.setUpScheme()
+	return func() {
+		stopPolling()
+		polls.Wait()
+		w.node.stop()
+	}
 }
 
 func (w *world) as(who terminal) *client.Client {
@@ -201,6 +240,9 @@ func (w *world) hangUp() {
 		line.Close()
 	}
 	clear(w.lines)
+	for _, j := range w.json {
+		j.http.CloseIdleConnections()
+	}
 }
 
 func (w *world) disconnect() {
@@ -215,6 +257,9 @@ func (w *world) disconnect() {
 // once sends a request just once, at a random door, whatever state that is in.
 func (w *world) once(rng *rand.Rand, who terminal, request *pb.Request) *pb.Response {
 	address := oneOf(rng, w.doors(who)...)
+	if usesJSON(who) {
+		return w.json[who].attempt(address, request, nil)
+	}
 	key := who.String() + address
 	w.lock.Lock()
 	conn := w.conns[key]
@@ -246,15 +291,6 @@ func (w *world) forbidden(rng *rand.Rand, promise int, who terminal, request *pb
 	w.once(rng, who, request)
 }
 
-// probe records one case of a promise that is judged on the spot. The text says what is wrong, if it did not hold.
-func (w *world) probe(promise int, held bool, format string, args ...any) {
-	var err error
-	if !held {
-		err = fmt.Errorf(format, args...)
-	}
-	w.rec.op(Op{Kind: "probe", N: uint64(promise)}, w.rec.now(), err)
-}
-
 func (w *world) onServer(n uint32, do func(context.Context, *client.Server)) {
 	cfg := w.config(operator, "")
 	w.lock.Lock()
@@ -269,7 +305,7 @@ func (w *world) onServer(n uint32, do func(context.Context, *client.Server)) {
 }
 
 func (w *world) leader(shard uint32) uint32 {
-	if n, ok := w.leaders.Load(shard); ok {
+	if n, ok := w.leaders.Load(shard); ok && slices.Contains(w.ofShard(shard), n.(uint32)) {
 		return n.(uint32)
 	}
 	return w.ofShard(shard)[0]
@@ -284,8 +320,8 @@ func (w *world) describe(n uint32) {
 			return
 		}
 		for _, s := range state.ByReplica() {
-			if !slices.Contains(w.ofShard(s.Shard), n) {
-				must(fmt.Errorf("init put shard %d on server %d, and not on %v", s.Shard, n, w.ofShard(s.Shard)))
+			if !*growing && !slices.Contains(w.ofShard(s.Shard), n) {
+				must(fmt.Errorf("shard %d is on server %d, and the cluster file says %v", s.Shard, n, w.ofShard(s.Shard)))
 			}
 			if s.Role == "leader" {
 				w.leaders.Store(s.Shard, n)

@@ -1,0 +1,108 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+)
+
+// The place of the backups, and where its contents are put for the restore at the end.
+const (
+	place     = "place"
+	keptPlace = "kept-place"
+)
+
+// askRestorable records how old `tollgate status` says that the newest point is, which can be restored.
+func (s story) askRestorable() bool {
+	start := s.rec.now()
+	out, _ := s.command(10*time.Second, "status", "--cluster", s.dir, "--json", "--timeout", "1s")
+	var status struct {
+		Backups struct {
+			Age *uint64 `json:"restorable_age_ms"`
+		}
+	}
+	if json.NewDecoder(strings.NewReader(out)).Decode(&status) != nil || status.Backups.Age == nil {
+		return false
+	}
+	s.rec.op(Op{Kind: "restorable", N: *status.Backups.Age}, start, nil)
+	return *status.Backups.Age < 5000
+}
+
+// takePlace keeps the backups and logs as they are at one instant under load, as a disaster would. The cluster goes on, with an empty place.
+func (w *world) takePlace(ctx context.Context, after time.Duration) {
+	sleep(ctx, after)
+	s := story{w, w.random("place")}
+	for !s.askRestorable() && sleep(ctx, 300*time.Millisecond) {
+	}
+	w.placeAway.Lock()
+	defer w.placeAway.Unlock()
+	start := w.rec.now()
+	must(os.Rename(w.path(place), w.path(keptPlace)))
+	must(os.MkdirAll(w.path(place), 0o755))
+	w.rec.op(Op{Kind: "place-taken"}, start, nil)
+}
+
+func (e *episode) placeDown() {
+	if e.placeAway.TryLock() {
+		e.hide(e.path(place))
+		e.undo = append(e.undo, e.placeAway.Unlock)
+	}
+}
+
+// awaitMendedPlace has the leaders look at the place that was emptied. They would by themselves, but only within five minutes.
+func (w *world) awaitMendedPlace() {
+	w.strike("kill-all", func(e *episode) { e.kill(e.servers()...) })
+	var err error
+	persist(func() error {
+		err = nil
+		if out, exit := w.command(time.Minute, "backup", "verify", w.path(place)); exit != 0 {
+			err = errors.New(out)
+		} else if !(story{w, nil}).askRestorable() {
+			err = errors.New("status knows no point of the last 5 s")
+		}
+		return err
+	})
+	w.rec.probe(121, err == nil, "the place was emptied, and half a minute after a restart: %v", err)
+}
+
+// recoverAs does steps 1 and 2 of docs/restore.md. A cluster that has grown goes back to its first servers.
+func (w *world) recoverAs(name, from string) error {
+	args := []string{"recover", "--replaces", w.dir, "--dir", w.path(name), "--from", from}
+	if *growing {
+		args = append(append(args, w.hostFlags()...), "--machines", fmt.Sprint(w.firstHolders()))
+	}
+	if out, exit := w.command(2*time.Minute, args...); exit != 4 {
+		return fmt.Errorf("recover ended with %d: %s", exit, out)
+	}
+	w.dir = w.path(name)
+	w.readLayout()
+	for _, n := range w.servers() {
+		if out, exit := w.command(time.Minute, "restore", "--bundle", w.bundle(n)); exit != 0 {
+			return fmt.Errorf("restore of server %d ended with %d: %s", n, exit, out)
+		}
+	}
+	return nil
+}
+
+// restoredUntil returns a time by which all that anyone had been told must be in the restored cluster, and the promise that says so.
+func (c *checker) restoredUntil() (promise int, until Time) {
+	promise, until = 108, never
+	shipped := Time(0)
+	for _, o := range c.Ops {
+		switch {
+		case o.Kind == "backup" && o.OK:
+			until = o.Start
+		case o.Kind == "restorable":
+			shipped = max(shipped, o.Start-millis(uint32(o.N))-clockSlack)
+		case o.Kind == "place-taken":
+			return 120, shipped
+		}
+	}
+	return promise, until
+}
