@@ -349,8 +349,10 @@ func (c *checker) checkRecords() {
 			}
 			if v := e.Request.GetVote(); v != nil {
 				said[e.Who][fmt.Sprint(v.Yes)] = true
-			} else if isPay(e) {
-				said[e.Who]["terms "+e.Request.GetPay().Terms.Memo] = true
+			} else if t := e.Request.GetPay().GetTerms(); t != nil {
+				// A client may guess twice whether a further capture pays the fee. That must be no evidence, but our replay of its wrong guess is.
+				replayedGuess := e.Tag == tagDirect && t.DrawsOn != nil && len(t.Legs) != len(p.terms.GetLegs())
+				said[e.Who][fmt.Sprint("terms ", t.Memo, replayedGuess)] = true
 			}
 		}
 		for who, s := range said {

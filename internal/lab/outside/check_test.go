@@ -50,7 +50,11 @@ func (s *script) pay(amount int64, voters ...terminal) {
 		s.call(who, "", request, open)
 		s.Events = append(s.Events, &Event{Head: Head{Who: voter, Sent: -1, Got: s.now + time.Millisecond},
 			Invitation: &pb.Invitation{Id: id.Proto(), Terms: detail.Terms, Digest: detail.Digest}})
-		s.call(voter, "", voteRequest(id.Proto(), detail.Digest, true, 0), open)
+		vote := voteRequest(id.Proto(), detail.Digest, true, 0)
+		if voter.Number == 0 {
+			voter.Number, vote.GetVote().ForMember = 1, true
+		}
+		s.call(voter, "", vote, open)
 	}
 	s.call(who, "", request, paymentResponse(&pb.Payment{Id: id.Proto(), State: committed}))
 	s.call(who, "", statusRequest(id.Proto(), true), paymentResponse(&pb.Payment{Id: id.Proto(), State: committed, Detail: detail}))
@@ -98,6 +102,7 @@ func soundRecord() *Record {
 		s.pay(amount + 1)
 	}
 	s.pay(31, term(3, 1))
+	s.pay(32, client.Member(patchyBank))
 	s.queue(term(1, 1), term(1, 2))
 	for _, kind := range []string{"feed", "follow", "statement"} {
 		s.list(kind)

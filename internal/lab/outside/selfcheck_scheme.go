@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate-clearing/tollgate/client"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -98,8 +99,12 @@ func withMemo(memo string) func(*Event) bool {
 func isCapturedFurther(p *payment) bool { return p.isFurtherCapture() && p.committed() }
 
 var schemeBreaches = []breach{
-	{3, "a member's yes was refused", inPayment(isSignedByBank, func(f *forgery, p *payment) bool { return f.editAll(about(p, isCast), refuse) })},
-	{3, "a voter's yes was for its member", inPayment(func(p *payment) bool { return isVoted(p) && proposer(p).Member <= traders }, func(f *forgery, p *payment) bool {
+	{3, "a gateway's own yes counts as its member's", inPayment(func(p *payment) bool { return p.committed() && p.yes[client.Member(patchyBank)] != 0 }, func(f *forgery, p *payment) bool {
+		return f.editAll(about(p, isYes), func(e *Event) { e.Request.GetVote().ForMember = false })
+	})},
+	{3, "a voter's yes was for its member", inPayment(func(p *payment) bool {
+		return isVoted(p) && p.yes[client.Member(bank)]+p.yes[client.Member(patchyBank)] == 0
+	}, func(f *forgery, p *payment) bool {
 		return f.editAll(about(p, isYes), func(e *Event) { e.Request.GetVote().ForMember = true })
 	})},
 	{34, "a payment that is no refund is too much of one", abortAs(isPlain, pb.Code_CODE_EXCESS_REFUND)},
