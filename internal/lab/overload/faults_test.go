@@ -197,3 +197,15 @@ func TestTerminalsDoNotAllRushAtTheServersOfAShardThatIsCutOff(t *testing.T) {
 		}
 	}
 }
+
+// The gateways have held back several seconds of the slow doors' time.
+func TestAfterABlackoutSlowDoorsAreGivenOnlyWhatTheyCanAnswer(t *testing.T) {
+	t.Parallel()
+	out := Span{2 * second, 5 * second}
+	var crowds []Crowd
+	for member := range domain.MemberID(40) {
+		crowds = append(crowds, Crowd{Member: member + 1, Clients: 1, Gateways: true, Patience: time.Minute, PerSecond: 250, During: out})
+	}
+	wantTermination(t, run(t, Scene{Length: 20 * second, Doors: 1, Crowds: crowds,
+		Faults: []Fault{{Killed, servers(1, 2, 3, 4), out}, {Slow, servers(4), Span{out.To + ms, time.Hour}}}}))
+}

@@ -84,7 +84,7 @@ type Port struct {
 	limits  Limits
 	turns   *netpoll.Turns
 	refused atomic.Int64
-	behind  func() bool
+	pace    pace
 	isProxy func(netip.Addr) bool // or nil
 
 	mu sync.Mutex
@@ -96,12 +96,19 @@ type Port struct {
 
 // Port returns a port with places of its own, so that a flood at another cannot take them.
 func (g *Gate) Port(limits Limits) *Port {
-	return &Port{gate: g, limits: limits, turns: g.turns.NewEntrance(), behind: func() bool { return false }, tallies: map[identity.Reason]tally{}}
+	free := pace{lag: func() time.Duration { return 0 }, threads: Threads(), line: make(chan struct{}, 1)}
+	return &Port{gate: g, limits: limits, turns: g.turns.NewEntrance(), pace: free, tallies: map[identity.Reason]tally{}}
 }
 
-// YieldTo puts the port's strangers after the calls of those who are connected: while behind reports
-// that those wait, strangers compute for a quarter of the time. Call it before Serve.
-func (p *Port) YieldTo(behind func() bool) { p.behind = behind }
+// YieldTo puts the port's strangers after the calls of those who are connected. lag says how long those wait. Call it before Serve.
+func (p *Port) YieldTo(lag func() time.Duration) { p.pace.lag = lag }
+
+// Strangers returns how many the port holds.
+func (p *Port) Strangers() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.strangers.Len()
+}
 
 // Refused returns how many strangers have been refused.
 func (p *Port) Refused() int64 { return p.refused.Load() }
@@ -152,7 +159,7 @@ func (p *Port) enter(s *Stranger, now time.Duration) bool {
 	defer p.mu.Unlock()
 	for next := p.strangers.Front(); p.strangers.Len() >= places; {
 		// While newcomers are queueing for turns, one more would only join them.
-		if next == nil || p.turns.Busy() {
+		if next == nil || p.turns.Busy() || p.pace.busy() {
 			return false
 		}
 		old := next.Value.(*Stranger)

@@ -33,6 +33,7 @@ type Stranger struct {
 	port  *Port
 	place *list.Element // guarded by the port's lock
 	turn  netpoll.Turn
+	begun bool // the port's pace has let it in
 
 	from  net.Addr // as its proxy says, or nil
 	ahead []byte   // that was read with the proxy's header
@@ -70,13 +71,7 @@ func (s *Stranger) Refuse(why error) {
 }
 
 // Rest gives the turn back. Call it before anything that may wait.
-func (s *Stranger) Rest() {
-	if s.port.behind() {
-		s.turn.Yield()
-	} else {
-		s.turn.Give()
-	}
-}
+func (s *Stranger) Rest() { s.turn.Give() }
 
 // Close frees the stranger's place. Any goroutine may call it once the stranger rests.
 func (s *Stranger) Close() error {
@@ -90,8 +85,7 @@ func (s *Stranger) Read(b []byte) (int, error) {
 		n := copy(b, s.ahead)
 		s.ahead = s.ahead[n:]
 		s.Rest()
-		s.turn.Take()
-		return n, nil
+		return s.compute(n)
 	}
 	if s.bytes == maxBytes || s.reads == maxReads {
 		return 0, errTooMuch
@@ -102,7 +96,15 @@ func (s *Stranger) Read(b []byte) (int, error) {
 	}
 	s.bytes += n
 	s.reads++
+	return s.compute(n)
+}
 
+// compute ends a read of n bytes, once it is the stranger's turn.
+func (s *Stranger) compute(n int) (int, error) {
+	if !s.begun && !s.port.pace.await(s.port.gate.now, s.HungUp) {
+		return 0, io.EOF
+	}
+	s.begun = true
 	asked := time.Now()
 	s.turn.Take()
 	if time.Since(asked) > longTurn && s.HungUp() {

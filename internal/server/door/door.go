@@ -77,6 +77,7 @@ type Door struct {
 	credit   credit
 	sender   sender
 	standbys standbys
+	rush     rush
 	reach    atomic.Pointer[referral]         // nil while it reaches every shard
 	troubled atomic.Pointer[[]domain.ShardID] // those with no leader, or a dark one; nil if there are none
 	signing  chan struct{}                    // is full while a receipt is signed, so that receipts take at most one core
@@ -110,7 +111,7 @@ type Door struct {
 // New returns a door that is ready to Serve.
 func New(config Config) *Door {
 	d := newDoor(config)
-	d.port.YieldTo(d.Poller.Behind)
+	d.port.YieldTo(d.Poller.Lag)
 	d.sender.pacer = d.Poller.Deferred(d.sender.keepPace)
 	d.parking.wake = d.Poller.Deferred(d.tendParked).Wake
 	d.grpc, d.http = d.newGRPC(), d.newHTTP()

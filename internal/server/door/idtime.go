@@ -1,6 +1,7 @@
 package door
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -37,10 +38,26 @@ func (d *Door) watchIDTime() {
 	}
 }
 
+// tellIDTime rests for longer, the busier the poller is. Otherwise: a blackout ends; the first
+// leader brings the time; the poller writes to every stream, just as all that they held back can be served.
 func (d *Door) tellIDTime() {
-	for _, c := range d.allCallers() {
-		for _, s := range c.allSessions() {
-			s.out.post(func(*mail) {})
+	changedAt := d.now()
+	for callers := range slices.Chunk(d.allCallers(), toldEachTick) {
+		for _, c := range callers {
+			for _, s := range c.allSessions() {
+				s.out.refresh(changedAt)
+			}
 		}
+		sleep(d.stopping, d.Poller.Lag()/8)
 	}
+}
+
+// refresh sends a batch, unless one has been sent after a time.
+func (o *outbox) refresh(after time.Duration) {
+	o.mu.Lock()
+	if o.last > after {
+		o.mu.Unlock()
+		return
+	}
+	o.unlockAndSend()
 }

@@ -75,6 +75,7 @@ func (l *Lookout) findTroubled() {
 			troubled = append(troubled, shard)
 		}
 	}
+	l.door.lookForRush(len(troubled) == l.door.Topology.Shards())
 	if len(troubled) == 0 || len(troubled) == l.door.Topology.Shards() { // then no call would gain, and more would pile up
 		l.door.troubled.Store(nil)
 	} else {

@@ -66,6 +66,7 @@ type outbox struct {
 	unsent   int           // the weight of responses
 	held     int           // bytes of mail, as its connection was told
 	expected int           // responses that have yet to come
+	served   int           // those that have come, and were lasting
 	closed   bool
 }
 
@@ -135,6 +136,7 @@ func (o *outbox) respond(r response) {
 	r.bytes = answerBytes(r.answer)
 	o.mu.Lock()
 	o.expected--
+	o.noteServed(r)
 	if !o.closed {
 		o.hold(r.bytes)
 		o.unsent += r.weight
@@ -270,7 +272,7 @@ func (o *outbox) take(m *mail) bool {
 		m.behind = max(m.behind, now-time.Duration(since))
 	}
 	m.reach = o.session.reachToTell(now)
-	if window := int32(admission.Narrow(int(c.window.Load()), c.limits.InFlight, m.behind)); window != o.told {
+	if window := int32(admission.Narrow(o.earnedWindow(int(c.window.Load()), m.behind, now), c.limits.InFlight, m.behind)); window != o.told {
 		m.window, o.told = window, window
 	}
 	m.time, m.guess = o.session.door.idTime()

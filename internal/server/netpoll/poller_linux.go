@@ -24,8 +24,6 @@ const (
 	maxTurnTime, maxTimePerByte = 50 * time.Microsecond, time.Microsecond
 	// toldEachPass bounds the time that a pass spends on connections that it does not read.
 	toldEachPass = 32
-	// A poller counts as behind for behindFor after such a pass.
-	behindFor = 100 * time.Millisecond
 )
 
 // A Poller runs tasks in passes. A quiet one makes a pass as soon as there is a task. A busy one makes one at each of
@@ -50,17 +48,17 @@ type Poller struct {
 	// owed is how long the shares alone must decide, to make up for the last pass that took the oldest first.
 	owed time.Duration
 
-	round    round
-	glanced  atomic.Bool // Glance has been called
-	behindAt atomic.Pointer[time.Time]
+	round   round
+	glanced atomic.Bool // Glance has been called
+	lagMeter
 }
 
 // A round is the running of one rank's tasks. It is under the poller's lock.
 type round struct {
-	rank    Rank
-	ran, n  int
-	ends    time.Time
-	sharing bool
+	rank           Rank
+	ran, n         int
+	ends           time.Time
+	sharing, byAge bool
 }
 
 // A Task is work for a poller. It must not block.
@@ -72,12 +70,15 @@ type Task struct {
 	got    int  // bytes that it read when it last ran; only the poller uses it
 	due    bool // under the poller's lock
 
+	dueSince time.Duration // likewise; it leaves out any rest
+
 	// What is in the socket came after unreadSince, and what was last read from it after readSince. Only the poller uses them.
 	// Invariant (termination): bytes keep their age once they are read. Otherwise: TLS reads two batches and empties
 	// the socket; the door rests after the first; a third comes; the second passes for as young, and is answered late.
 	unreadSince, readSince time.Time
 
 	waiting func(unread time.Duration) // its connection's
+	overdue bool                       // it has this turn for its age
 	told    bool                       // since it was last read
 }
 
@@ -99,15 +100,10 @@ func NewPoller() (*Poller, error) {
 		}
 		p.sets = append(p.sets, unix.PollFd{Fd: int32(set), Events: unix.POLLIN})
 	}
+	p.noteLag(p.collected, nil)
 	p.glancing = slices.Clone(p.sets)
 	notifier.files = append(notifier.files, p.sets...)
 	return p, nil
-}
-
-// Behind reports whether a pass has lately left untrusted connections unread. Any goroutine may call it.
-func (p *Poller) Behind() bool {
-	at := p.behindAt.Load()
-	return at != nil && time.Since(*at) < behindFor
 }
 
 // Deferred returns a task that runs at the end of a pass.
@@ -124,6 +120,7 @@ func (t *Task) Wake() {
 func (t *Task) queue() {
 	if !t.due {
 		t.due = true
+		t.dueSince = t.poller.collected.Sub(started)
 		t.poller.due[t.rank] = append(t.poller.due[t.rank], t)
 	}
 }
@@ -175,6 +172,7 @@ func (p *Poller) Glance() {
 	defer p.mu.Unlock()
 	if now := time.Now(); !p.stopped && !anyReadable(p.glancing) {
 		p.collected = now
+		p.noteLag(now, p.due[Untrusted])
 	}
 }
 
@@ -205,6 +203,7 @@ func (p *Poller) collect(events []unix.EpollEvent) (due int) {
 		}
 	}
 	p.collected = now
+	p.noteLag(now, p.due[Untrusted])
 	for _, tasks := range p.due {
 		due += len(tasks)
 	}
@@ -230,7 +229,7 @@ func (p *Poller) runDue(rank Rank, within time.Duration) {
 	}
 	began := time.Now()
 	n := len(*due)
-	p.round = round{rank: rank, n: n, ends: began.Add(within), sharing: sharing}
+	p.round = round{rank: rank, n: n, ends: began.Add(within), sharing: sharing, byAge: byAge}
 	p.mu.Unlock()
 	if hands := min(p.Hands(), n); hands > 1 {
 		together(hands, func(int) { p.runTasks() })
@@ -246,9 +245,6 @@ func (p *Poller) runDue(rank Rank, within time.Duration) {
 	}
 	if rank == Untrusted {
 		p.behind = ran < n
-		if p.behind {
-			p.behindAt.Store(new(began))
-		}
 	}
 	left := copy(*due, (*due)[ran:])
 	clear((*due)[left:])
@@ -283,6 +279,7 @@ func (p *Poller) runTasks() {
 		task, began := p.due[r.rank][r.ran], now
 		r.ran++
 		task.due = false
+		task.overdue = r.byAge && now.Sub(task.unreadSince) >= LongWait
 		p.mu.Unlock()
 		task.run()
 		p.mu.Lock()

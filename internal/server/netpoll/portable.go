@@ -49,8 +49,8 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 	p.stop()
 }
 
-// Behind is false, since no connection waits for a turn.
-func (p *Poller) Behind() bool { return false }
+// Lag is zero, since no connection waits for a turn.
+func (p *Poller) Lag() time.Duration { return 0 }
 
 // Glance does nothing, since no bytes lie unread.
 func (p *Poller) Glance() {}

@@ -11,5 +11,6 @@ const LongWait = 500 * time.Millisecond
 // except in the time that is kept for connections which have waited long: at most half.
 // Its zero value is ready, and only the poller looks inside.
 type Share struct {
-	used time.Duration
+	used    time.Duration
+	longest time.Duration // scratch space, which is zero between uses
 }

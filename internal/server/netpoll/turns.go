@@ -8,9 +8,6 @@ import (
 // timeSlice is how long handshakes keep a thread before all else that is ready has run.
 const timeSlice = 20 * time.Millisecond
 
-// No step of a handshake takes longestStep, unless it lost its processor.
-const longestStep = time.Millisecond
-
 // Turns keep a storm of handshakes from holding up a process's other work. Go
 // runs what is ready in order, so a heartbeat that came behind two thousand
 // handshakes would wait a second. With turns it waits for one time slice.
@@ -46,7 +43,6 @@ type Turn struct {
 	Of          *Turns
 	begun, held bool
 	since       time.Time // when the time slice would have begun, had it been unbroken
-	took        time.Time // when it was last taken
 }
 
 // Take waits for a turn.
@@ -74,18 +70,7 @@ func (t *Turn) TakeUnless(done <-chan struct{}) {
 	}
 	t.begun = true
 	t.held = true
-	t.took = time.Now()
-	t.since = t.took.Add(-used)
-}
-
-// Yield is Give, but leaves the turn unused for three times as long as it was held. So
-// handshakes that all yield take a quarter of their threads, and still never stop.
-func (t *Turn) Yield() {
-	if t.held {
-		t.held = false
-		free := t.Of.free
-		time.AfterFunc(3*min(time.Since(t.took), longestStep), func() { free <- 0 })
-	}
+	t.since = time.Now().Add(-used)
 }
 
 // Give gives the turn back, if it is held.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
 )
@@ -62,22 +61,6 @@ func TestEntrancesTakeTurns(t *testing.T) {
 		synctest.Wait()
 		if want := []string{"flood", "other", "flood", "flood"}; !slices.Equal(order, want) {
 			t.Errorf("got %v, want %v", order, want)
-		}
-	})
-}
-
-func TestHandshakesThatYieldTakeAQuarterOfTheTime(t *testing.T) {
-	bubbletest.Run(t, func(t *testing.T) {
-		const steps, step = 100, 100 * time.Microsecond
-		turn, began := Turn{Of: NewTurns(1)}, time.Now()
-		for range steps {
-			turn.Take()
-			time.Sleep(step)
-			turn.Yield()
-		}
-		turn.Take()
-		if took := time.Since(began); took != 4*steps*step {
-			t.Errorf("%d steps of %v took %v", steps, step, took)
 		}
 	})
 }

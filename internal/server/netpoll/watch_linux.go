@@ -19,6 +19,10 @@ var turn = [deferred]int{Prompt: 1 << 20, Trusted: 256 << 10, Untrusted: 16 << 1
 // at under 1 MiB a second; it drops packets; each loss has every call sent again. See journal/beat.md.
 const bulkyTurn = 8 << 20
 
+// overdueTurn is about a gateway's first window of payments. Otherwise: a gateway sends all that it
+// held back in an outage; passes take 300 ms; with one short turn in each, its last call lies unread for 3 s.
+const overdueTurn = 128 << 10
+
 // A watch is a connection that a poller reads.
 type watch struct {
 	Task
@@ -157,6 +161,9 @@ func (w *watch) wakeWriter() {
 func (w *watch) turn() int {
 	if w.conn.Bulky {
 		return bulkyTurn
+	}
+	if w.overdue {
+		return overdueTurn
 	}
 	return turn[w.rank]
 }
