@@ -2,6 +2,7 @@ package loadclient
 
 import (
 	"context"
+	"github.com/tollgate-clearing/tollgate/internal/base/stamp"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/clientcore"
@@ -28,6 +29,7 @@ func (l effects) Send(s *clientcore.Stream, tag uint64, state *clientcore.Call) 
 	case c.Numbered:
 		request = withSerial(request, c.Serial)
 	}
+	c.posted = stamp.Now()
 	c.mark = sessionOf(s).post(tag, request)
 }
 
