@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"github.com/tollgate-clearing/tollgate/internal/base/stamp"
 	"slices"
 	"sync"
 	"time"
@@ -84,7 +83,7 @@ func pollerHands(replicas, threads int) int {
 	if replicas == 0 {
 		return threads
 	}
-	return max(min(replicas*stamp.Knob("HANDS", 1), threads/2), 1)
+	return max(min(replicas, threads/2), 1)
 }
 
 func resignAll(replicas []*hosted) {

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"github.com/tollgate-clearing/tollgate/internal/base/stamp"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -234,8 +233,6 @@ func (s *server) serve(ctx context.Context) error {
 	go func() {
 		s.barRegistered(ctx)
 		<-s.informed
-		stamp.Note("serving")
-		stamp.Profile(fmt.Sprint("server", s.self.ID))
 		_ = s.door.Serve(listeners[1]) // returns only when we close its listener
 	}()
 	go func() { _ = monitor.Serve(ctx, listeners[2], s.gate, s, s.keeper) }() // returns only when we close its listener
@@ -271,7 +268,6 @@ func (s *server) tickDoor(ctx context.Context) {
 // notePause tells an operator who is chasing slow payments which side of which server stood still.
 func notePause(log *slog.Logger, side string, took time.Duration) {
 	if took >= longPause {
-		stamp.Note("pause", side, took.Milliseconds())
 		log.Warn("paused", "side", side, "for", took.Round(time.Millisecond))
 	}
 }

@@ -3,10 +3,7 @@ package drill
 import (
 	"crypto/tls"
 	"errors"
-	"github.com/tollgate-clearing/tollgate/internal/base/stamp"
 	"net"
-	"os"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -20,13 +17,6 @@ func blackout(r *run) {
 	w := r.workload()
 	w.Size.Shards = sized(r, 2, 4) // so that each server has as many terminals as at the peak
 	w.Size.Terminals = sized(r, 600, 62_500)
-	if n, _ := strconv.Atoi(os.Getenv("PART")); n > 0 {
-		w.Size.Shards = 1
-		w.Size.Terminals /= n
-		w.SetAccounts(2_000_000 / n)
-		w.SetRate(10_000 / float64(n))
-		r.parts = 25 / n
-	}
 	if r.Full {
 		// A part computes two handshakes at a time. Without a third thread its calls and
 		// their answers wait behind those, and the history counts that against the servers.
@@ -39,28 +29,15 @@ func blackout(r *run) {
 	terms := r.terms()
 	r.cluster.Kill(r.cluster.Servers()...)
 	r.inject("every server is killed")
-	stamp.Note("killed")
 	r.sleep(sized(r, time.Second, 3*time.Second))
 	r.must(r.cluster.Restart(r.cluster.Servers()...))
-	after := span{r.now(), r.now() + sized(r, 6*time.Second, 16*time.Second)}
-	stamp.Note("restarted")
-	stamp.Profile("drill")
+	after := span{r.now(), r.now() + sized(r, 6*time.Second, 30*time.Second)}
 	r.stampede(w.Size.Terminals)
 	r.sleep(after.to - r.now())
 	r.atMost("elections", float64(r.terms()-terms), float64(w.Size.Shards))
 
 	report := r.finish().Report
 	r.atMost("failed", float64(r.load.clean.failed()), 0)
-	for at := time.Duration(0); at < 10*time.Second; at += time.Second / 2 {
-		t := r.load.clean.dueIn(span{after.from + at, after.from + at + time.Second/2})
-		stamp.Note("wait", t.wait(0.5).Milliseconds(), t.wait(0.99).Milliseconds())
-	}
-	for _, p := range r.load.clean {
-		if !p.committed {
-			stamp.Note("failed", (p.due - after.from).Milliseconds())
-		}
-	}
-	time.Sleep(time.Second)
 	r.figure("late_answers", float64(report.LateAnswers))
 	r.figure("unanswered", float64(report.Unanswered))
 	r.atMost("recovery_s", r.load.clean.recovery(after, 100*time.Millisecond).Seconds(), sized(r, 10.0, 5))

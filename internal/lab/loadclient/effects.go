@@ -2,7 +2,6 @@ package loadclient
 
 import (
 	"context"
-	"github.com/tollgate-clearing/tollgate/internal/base/stamp"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/clientcore"
@@ -29,7 +28,6 @@ func (l effects) Send(s *clientcore.Stream, tag uint64, state *clientcore.Call) 
 	case c.Numbered:
 		request = withSerial(request, c.Serial)
 	}
-	c.posted = stamp.Now()
 	c.mark = sessionOf(s).post(tag, request)
 }
 

@@ -69,8 +69,7 @@ type call struct {
 	done    func(Answer)
 	mark    uint64 // of its latest attempt, in the history
 	answer  Answer // that ended it, if one did
-	posted  int64
-	next    *call // that has ended
+	next    *call  // that has ended
 }
 
 // New returns a line that connects when it is first used.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/tollgate-clearing/tollgate/internal/base/stamp"
 	"slices"
 	"sync"
 	"time"
@@ -86,7 +85,6 @@ func (s *session) open(stream stream, first []byte) bool {
 	if !l.config.Impolite {
 		s.door = batch.Welcome.Server
 	}
-	stamp.Note("open", s.state.StandbyFor)
 	l.core.Opened(now, s.state, batch)
 	if batch.Leave {
 		l.failure = fmt.Errorf("%s: it is stopping or draining", s.state.Address)
@@ -283,9 +281,6 @@ func (s *session) answer(now clientcore.Time, a Answer) {
 	c := state.Data.(*call)
 	if first {
 		s.unanswered--
-		if took := stamp.Now() - c.posted; took > 1000 {
-			stamp.Note("load", uint64(config.Self), tag, took)
-		}
 		config.History.AnsweredEncoded(c.mark, a)
 	}
 	if answer.Problem != nil && config.Impolite {

@@ -1,7 +1,6 @@
 package accept
 
 import (
-	"github.com/tollgate-clearing/tollgate/internal/base/stamp"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
@@ -9,7 +8,7 @@ import (
 
 // beginsPerLag is how many handshakes may begin, for each thread that computes them, in the time that a connected caller waits to be read.
 // journal/blackout.md has the rules that were tried.
-var beginsPerLag = stamp.Knob("BEGINS", 20)
+const beginsPerLag = 20
 
 // paceSlack lets so much of the pace be used ahead, since the runtime rounds a short sleep up.
 const paceSlack = 2 * time.Millisecond

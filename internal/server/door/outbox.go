@@ -1,7 +1,6 @@
 package door
 
 import (
-	"github.com/tollgate-clearing/tollgate/internal/base/stamp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,12 +21,11 @@ const (
 )
 
 type response struct {
-	unread, arrived, answered time.Duration
-	tag                       uint64
-	weight                    int
-	bytes                     int // that its connection holds for it
-	answer                    call.Answer
-	more                      bool // another follows, with the outcome
+	tag    uint64
+	weight int
+	bytes  int // that its connection holds for it
+	answer call.Answer
+	more   bool // another follows, with the outcome
 }
 
 // mail is what waits to be sent.
@@ -292,15 +290,6 @@ func (o *outbox) take(m *mail) bool {
 	n, weight, bytes := 0, 0, 0
 	for ; n < len(o.responses) && weight < maxSent; n++ {
 		weight += o.responses[n].weight
-		if r := &o.responses[n]; r.arrived != 0 && r.unread+now-r.arrived > 250*time.Millisecond {
-			what := "ok"
-			if p, ok := r.answer.(*domain.Problem); ok {
-				what = p.Reason.String()
-			} else if p, ok := r.answer.(*domain.Payment); ok && p.State == domain.Pending {
-				what = "pending"
-			}
-			stamp.Note("door", uint64(c.id), r.tag, r.unread.Milliseconds(), (r.answered - r.arrived).Milliseconds(), (now - r.answered).Milliseconds(), what, c.gateway, o.session.door.Server)
-		}
 		bytes += o.responses[n].bytes
 	}
 	o.unsent -= weight

@@ -267,7 +267,7 @@ func (r *request) finish(answer call.Answer) {
 		r.reply <- answer
 	} else {
 		watch := r.watchable(answer) && r.caller.addWatch(answer.(*domain.Payment).ID.Member())
-		r.session.out.respond(response{unread: r.unread, arrived: r.arrived, answered: r.door.now(), tag: r.tag, weight: weightOf(r.call), answer: answer, more: watch})
+		r.session.out.respond(response{tag: r.tag, weight: weightOf(r.call), answer: answer, more: watch})
 		if watch {
 			r.session.watch(r.tag, answer.(*domain.Payment))
 		}

@@ -5,7 +5,6 @@ package netpoll
 import (
 	"cmp"
 	"context"
-	"github.com/tollgate-clearing/tollgate/internal/base/stamp"
 	"os"
 	"slices"
 	"sync"
@@ -132,7 +131,6 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 	defer p.close()
 	defer context.AfterFunc(ctx, p.notifier.Notify)()
 	events := make([]unix.EpollEvent, 256)
-	var lastEnd time.Time
 	var sending time.Duration // in the last pass
 	for ctx.Err() == nil {
 		if early := p.untilPass(); early > 0 && !p.behind {
@@ -141,7 +139,6 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 				continue
 			}
 		}
-		before := p.collected
 		tasks := p.collect(events)
 		if tasks == 0 {
 			p.notifier.Wait(p.idleWait())
@@ -151,26 +148,17 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 			continue
 		}
 		now := time.Now()
-		if now.Sub(before) > 100*time.Millisecond && now.Sub(lastEnd) > 100*time.Millisecond {
-			stamp.Note("second", "gap", now.Sub(lastEnd).Milliseconds(), tasks)
-		}
 		p.beginPass(tasks)
 		hold()
 		p.runDue(Prompt, time.Hour)
 		p.runDue(Trusted, time.Hour)
-		t1 := time.Now()
 		release()
-		t2 := time.Now()
 		hold()
-		p.runDue(Untrusted, max(minSlice, p.beat.Length()/4, min(time.Since(now), longSlice), min(sending+time.Since(now), maxSlice)))
+		p.runDue(Untrusted, max(minSlice, p.beat.Length()/4, min(sending+time.Since(now), maxSlice)))
 		read := time.Now()
 		p.runDue(deferred, time.Hour)
 		release()
 		sending = time.Since(read)
-		lastEnd = time.Now()
-		if time.Since(now) > 100*time.Millisecond {
-			stamp.Note("pass", t1.Sub(now).Milliseconds(), t2.Sub(t1).Milliseconds(), read.Sub(t2).Milliseconds(), sending.Milliseconds(), tasks, p.Hands())
-		}
 		p.notePass(now, read.Add(sending))
 	}
 }
@@ -334,5 +322,3 @@ func (p *Poller) close() {
 	}
 	p.notifier.Close()
 }
-
-var longSlice = time.Duration(stamp.Knob("SLICE", 0)) * time.Millisecond
