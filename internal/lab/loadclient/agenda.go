@@ -13,12 +13,17 @@ import (
 // mostInTurn functions are run between two readings of the sockets.
 const mostInTurn = 1024
 
+// A thrifty agenda rests for doze between its turns.
+const doze = 700 * time.Microsecond
+
 // An Agenda reads its lines' connections, and runs short functions at given times, all on one goroutine.
 // A goroutine for each connection has a stack that is never in the cache, and makes two calls for each read.
 type Agenda struct {
 	epoch   time.Time
 	poller  *netpoll.Driven
 	thrifty atomic.Bool
+	// dialling counts its lines' attempts to connect. They have goroutines of their own, which need the processor whenever the agenda does not.
+	dialling atomic.Int32
 
 	mu      sync.Mutex
 	entries entries
@@ -36,7 +41,7 @@ func NewAgenda() (*Agenda, error) {
 	return a, nil
 }
 
-// BeThrifty makes the agenda wake once a millisecond, and not for each packet. What it hears is then up to that much later.
+// BeThrifty makes the agenda wake about once a millisecond, and not for each packet. What it hears is then up to that much later.
 // It is for a load that takes processor time from the servers: see journal/load-generator.md.
 func (a *Agenda) BeThrifty() { a.thrifty.Store(true) }
 
@@ -74,8 +79,8 @@ func (a *Agenda) run() {
 		case wait <= 0:
 			runtime.Gosched()
 		case a.thrifty.Load():
-			a.poller.Doze(time.Millisecond / 2) // an idle runtime rounds that up
-			runtime.Gosched()                   // so that what woke with it is sent in this pass
+			a.poller.Doze(doze, a.dialling.Load() == 0)
+			runtime.Gosched() // so that what woke with it is sent in this pass
 		default:
 			a.poller.Wait(wait)
 		}

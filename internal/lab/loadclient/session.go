@@ -43,6 +43,8 @@ type session struct {
 // connect opens the stream, and tells the core how that went.
 func (s *session) connect(ctx context.Context, limit time.Duration) {
 	l := s.line
+	l.config.Agenda.dialling.Add(1)
+	defer l.config.Agenda.dialling.Add(-1)
 	var h *handshake
 	if l.config.Crowded && s.state.StandbyFor == 0 {
 		h = beginHandshake(ctx)

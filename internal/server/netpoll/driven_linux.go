@@ -47,10 +47,16 @@ func (d *Driven) Wait(limit time.Duration) {
 	n.state.Store(awake)
 }
 
-// Doze sleeps whatever news comes, so that no packet costs its sender the waking of a thread.
-func (d *Driven) Doze(length time.Duration) {
-	d.notifier.parking.want(0, d.notifier.files)
-	time.Sleep(length)
+// Doze waits for a short time, whatever news comes, so that no packet costs its sender a wake-up.
+// If it may hog the processor, no thread of the runtime's wakes either. But no other goroutine can then use that processor.
+func (d *Driven) Doze(length time.Duration, hog bool) {
+	n := d.notifier
+	n.parking.want(0, n.files)
+	if hog {
+		sleepOn([]unix.PollFd{{Fd: -1}}, length)
+	} else {
+		time.Sleep(length)
+	}
 }
 
 // Rouse ends the present Wait, or else the next. Any goroutine may call it.

@@ -25,8 +25,8 @@ func (d *Driven) Pass() {}
 // Wait returns when Rouse is called or the time has passed.
 func (d *Driven) Wait(limit time.Duration) { d.bell.Wait(limit) }
 
-// Doze sleeps.
-func (d *Driven) Doze(length time.Duration) { time.Sleep(length) }
+// Doze waits for a short time.
+func (d *Driven) Doze(length time.Duration, hog bool) { time.Sleep(length) }
 
 // Rouse ends the present Wait, or else the next.
 func (d *Driven) Rouse() { d.bell.Notify() }
