@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
@@ -38,6 +39,7 @@ func NewAgenda() (*Agenda, error) {
 	}
 	a := &Agenda{epoch: time.Now(), poller: poller}
 	go a.run()
+	go knob.Follow()
 	return a, nil
 }
 
@@ -71,7 +73,9 @@ func (a *Agenda) Close() {
 
 func (a *Agenda) run() {
 	defer a.poller.Close()
+	stalls := knob.Stalls{Kind: "L"}
 	for {
+		stalls.Turn(0)
 		a.poller.Pass()
 		switch wait, open := a.runDue(); {
 		case !open:
@@ -79,7 +83,12 @@ func (a *Agenda) run() {
 		case wait <= 0:
 			runtime.Gosched()
 		case a.thrifty.Load():
-			a.poller.Doze(doze, a.dialling.Load() == 0)
+			if knob.Old.On() {
+				a.poller.Arm()
+				time.Sleep(time.Millisecond / 2)
+			} else {
+				a.poller.Doze(knob.Doze.Micros(), a.dialling.Load() == 0 && !knob.Meek.On())
+			}
 			runtime.Gosched() // so that what woke with it is sent in this pass
 		default:
 			a.poller.Wait(wait)
