@@ -138,7 +138,7 @@ func (c *Client) announce() {
 }
 
 func (c *Client) say(s *Stream, standbyFor, standbyAt uint32, calm int) {
-	if s.StandbyFor != standbyFor || s.StandbyAt != standbyAt || calm != max(s.calm, 1) {
+	if s.StandbyFor != standbyFor || s.StandbyAt != standbyAt {
 		s.StandbyFor, s.StandbyAt = standbyFor, standbyAt
 		c.out.Hello(s)
 	}

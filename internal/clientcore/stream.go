@@ -46,13 +46,7 @@ type Stream struct {
 
 // Hello returns what to say on the stream, for a client that listens or not.
 func (s *Stream) Hello(listens bool) *pb.Hello {
-	var after time.Duration
-	if s.StandbyFor != 0 {
-		after = calmStandby * s.idleAfter
-	} else if s.StandbyAt != 0 {
-		after = s.idleAfter + calmMore
-	}
-	return &pb.Hello{PingAfterMs: uint32(after.Milliseconds()), Listen: listens && s.StandbyFor == 0, StandbyFor: s.StandbyFor, StandbyAt: s.StandbyAt}
+	return &pb.Hello{Listen: listens && s.StandbyFor == 0, StandbyFor: s.StandbyFor, StandbyAt: s.StandbyAt}
 }
 
 // Call returns the call that a response is for, or nil, and whether this is the attempt's first response.

@@ -19,7 +19,6 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/syncmarker"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
@@ -84,10 +83,6 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	UseHugePages()
-	go knob.Follow()
-	if b.self.DoorOnly {
-		knob.Kind = "D"
-	}
 	claim, err := b.claimFolder()
 	if err != nil {
 		return err

@@ -178,7 +178,6 @@ func (l *Load) start(ctx context.Context) (err error) {
 	const notice = 200 * time.Millisecond // for every part to hear the time
 	l.origin = time.Now().Add(notice + l.plan.Warmup)
 	l.meter = startMeter(ctx, l.target.Conns, l.origin)
-	go l.turnKnobs()
 	if l.options.Profiles != "" {
 		l.profiling.Go(func() error {
 			time.Sleep(time.Until(l.origin))
@@ -275,14 +274,6 @@ func (l *Load) settleAndCheck(ctx context.Context) (*check.Report, error) {
 
 // result checks the history and tallies the records, side by side.
 func (l *Load) result(ctx context.Context) (*Result, error) {
-	if len(slots) > 0 {
-		l.meter.stop()
-		t, err := newTally(l.plan, l.target.Config.Topology(), l.History(), l.end, l.observe)
-		if err == nil {
-			l.printSlots(t)
-		}
-		return nil, errors.Join(err, errors.New("an experiment checks no history"))
-	}
 	var (
 		group  errgroup.Group
 		report *check.Report
@@ -317,10 +308,6 @@ func (l *Load) result(ctx context.Context) (*Result, error) {
 func (l *Load) observe(t Timed) {
 	if parts, known := l.traces.divide(t.Payment.Number, t.Wait, t.Late, t.Think); known && t.Clean && t.Committed {
 		l.divided = append(l.divided, parts)
-		if s := int(t.Due / time.Second); len(slots) > 0 && s%slotFor > 0 {
-			i := min(s/slotFor, len(slots))
-			slotParts[i] = append(slotParts[i], parts)
-		}
 	}
 	if l.options.Observe != nil {
 		l.options.Observe(t)

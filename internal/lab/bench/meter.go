@@ -23,8 +23,7 @@ type meter struct {
 type gauge struct {
 	server pb.OperatorClient
 	last   map[string]int64 // the latest reading
-	at     [400]map[string]int64
-	lastAt int // its second
+	lastAt int              // its second
 
 	used     map[int]usage // in each second
 	rss      map[int]int64 // bytes at the start of each second
@@ -113,6 +112,5 @@ func (g *gauge) note(second int, now map[string]int64) {
 	}
 	g.rss[second] = now["rss_bytes"]
 	g.last = now
-	g.at[min(max(second, 0), 399)] = now
 	g.lastAt = second
 }

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
@@ -39,7 +38,6 @@ func NewAgenda() (*Agenda, error) {
 	}
 	a := &Agenda{epoch: time.Now(), poller: poller}
 	go a.run()
-	go knob.Follow()
 	return a, nil
 }
 
@@ -73,9 +71,7 @@ func (a *Agenda) Close() {
 
 func (a *Agenda) run() {
 	defer a.poller.Close()
-	stalls := knob.Stalls{Kind: "L"}
 	for {
-		stalls.Turn(0)
 		a.poller.Pass()
 		switch wait, open := a.runDue(); {
 		case !open:
@@ -83,12 +79,7 @@ func (a *Agenda) run() {
 		case wait <= 0:
 			runtime.Gosched()
 		case a.thrifty.Load():
-			if knob.Old.On() {
-				a.poller.Arm()
-				time.Sleep(time.Millisecond / 2)
-			} else {
-				a.poller.Doze(knob.Doze.Micros(), a.dialling.Load() == 0 && !knob.Meek.On())
-			}
+			a.poller.Doze(doze, a.dialling.Load() == 0)
 			runtime.Gosched() // so that what woke with it is sent in this pass
 		default:
 			a.poller.Wait(wait)

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/spare"
 	"github.com/tollgate-clearing/tollgate/internal/clientcore"
 	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
@@ -32,7 +31,6 @@ type session struct {
 	stream stream             // nil until it is open
 	cancel context.CancelFunc // ends the attempt to open it; nil after that
 	closed bool
-	frames *frameStream
 	door   uint32 // that owes answers in time; 0 if the line ignores its window
 
 	unanswered int
@@ -58,10 +56,6 @@ func (s *session) connect(ctx context.Context, limit time.Duration) {
 
 	if err == nil {
 		first = slices.Clone(first)
-		if f, ok := stream.(*frameStream); ok {
-			s.frames = f
-			f.tcp.Reader = s
-		}
 		// The agenda tells the core, and so before it reads any more.
 		err = stream.watch(l.config.Agenda.poller, func(*netpoll.Task) (finished bool) {
 			if first != nil && !s.open(stream, first) {
@@ -298,9 +292,4 @@ func (s *session) answer(now clientcore.Time, a Answer) {
 	if c.Ended() {
 		c.answer = a
 	}
-}
-
-func (s *session) Warm() uint64 {
-	f := s.frames
-	return spare.Warm(s) + spare.Warm(f) + spare.Warm(s.line) + spare.Warm(s.state) + spare.Warm(f.tcp) + spare.Warm(s.line.core) + spare.Warm(f.tls)
 }

@@ -65,8 +65,7 @@ func dialStream(ctx context.Context, address string, config *Config, ticket tls.
 		settings.NextProtos = []string{"h2"}
 	}
 	socket := netpoll.Wrap(tcp.(*net.TCPConn))
-	queue := netpoll.NewQueue(socket)
-	secure := tls.Client(takingTurns{queue, h}, settings)
+	secure := tls.Client(takingTurns{netpoll.NewQueue(socket), h}, settings)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		tcp.Close()
 		return nil, err
@@ -74,15 +73,14 @@ func dialStream(ctx context.Context, address string, config *Config, ticket tls.
 	if secure.ConnectionState().NegotiatedProtocol != frame.Protocol {
 		return newGRPCStream(secured{secure, socket}, settings.ServerName), nil
 	}
-	return &frameStream{queue: queue, secured: secured{secure, socket}, in: frame.Reader{From: secure, Limit: frame.MaxSize}}, nil
+	return &frameStream{secured: secured{secure, socket}, in: frame.Reader{From: secure, Limit: frame.MaxSize}}, nil
 }
 
 // A frameStream has no window. What it queues is bounded by the time for which a line bears silence.
 type frameStream struct {
 	secured
-	in    frame.Reader
-	out   []byte
-	queue *netpoll.Queue
+	in  frame.Reader
+	out []byte
 }
 
 // send leaves it to the receiver to find that the socket has failed.

@@ -82,9 +82,6 @@ type Door struct {
 	troubled atomic.Pointer[[]domain.ShardID] // those with no leader, or a dark one; nil if there are none
 	signing  chan struct{}                    // is full while a receipt is signed, so that receipts take at most one core
 
-	heartbeat  *netpoll.Task
-	heartbeats heartbeats
-
 	longBatches *netpoll.Turns
 	entrances   sync.Map // to those, by member
 
@@ -116,7 +113,6 @@ func New(config Config) *Door {
 	d := newDoor(config)
 	d.port.YieldTo(d.Poller.Lag)
 	d.sender.pacer = d.Poller.Deferred(d.sender.keepPace)
-	d.heartbeat = d.Poller.Deferred(func() { d.sendHeartbeats(d.now()) })
 	d.parking.wake = d.Poller.Deferred(d.tendParked).Wake
 	d.grpc, d.http = d.newGRPC(), d.newHTTP()
 	return d

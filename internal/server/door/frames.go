@@ -11,9 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"crypto/tls"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/spare"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 	"github.com/tollgate-clearing/tollgate/proto/frame"
@@ -29,14 +27,6 @@ type frames struct {
 	held    int      // of in's bytes, as the door was last told
 	session *session // nil once it has ended
 	done    func()   // with the caller's count of streams
-
-	// These are only to be warmed, and do not change once the connection is watched.
-	under  *metered
-	secure *tls.Conn
-	queue  *netpoll.Queue
-	socket *netpoll.Conn
-	caller *caller
-	first  *session
 
 	// Invariant: a dropped connection has no buffer here, since the door's holdings no longer count it. Otherwise: a heavy
 	// one is dropped; its reader rests, or waits for the poller; its caller connects again and fills another, and so on.
@@ -64,8 +54,6 @@ func (d *Door) serveFrames(c *conn) {
 	if p == nil {
 		f.session = d.newSession(c, f)
 		raw.Waiting = f.session.out.apologise
-		f.under, f.secure, f.queue, f.socket, f.caller, f.first = c.under, c.Conn.(*tls.Conn), c.under.queue, raw, c.caller(), f.session
-		raw.Reader = f
 	} else {
 		d.counts.overQuota.Add(1)
 		f.refuse(p)
@@ -281,8 +269,4 @@ func (f *frames) refuse(p *domain.Problem) {
 func sayProblem(to io.Writer, p *domain.Problem) {
 	message, _ := proto.Marshal(wire.ProblemOut(p))            // wire.ProblemOut makes only valid messages
 	_, _ = to.Write(frame.Append(nil, frame.Problem, message)) // a courtesy, before closing
-}
-
-func (f *frames) Warm() uint64 {
-	return spare.Warm(f) + spare.Warm(f.conn) + spare.Warm(f.under) + spare.Warm(f.queue) + spare.Warm(f.socket) + spare.Warm(f.secure) + spare.Warm(f.first) + spare.Warm(f.caller)
 }

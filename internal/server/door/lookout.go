@@ -49,9 +49,6 @@ func (d *Door) NewLookout(mesh *peer.Mesh, router *router.Router) *Lookout {
 // Tick does not block.
 func (l *Lookout) Tick() {
 	d, now := l.door, l.door.now()
-	if d.heartbeat != nil {
-		d.heartbeat.Wake()
-	}
 	asked := false
 	d.Unheard(func(terminal domain.TerminalID, standby domain.MachineID) {
 		l.mesh.Send(standby, &peer.Check{Terminal: terminal})

@@ -5,7 +5,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 )
 
@@ -23,9 +22,6 @@ func (d *Door) Connections() int { return int(d.counts.connections.Load()) }
 
 func (d *Door) declareMetrics(r *metrics.Registry) {
 	c := &d.counts
-	for i := range knob.Count {
-		r.Func("knob_"+string(rune(48+i)), "Experiment.", knob.Count[i].Load)
-	}
 	r.Func("connections", "Connections of terminals and operators that are open at this door.", c.connections.Load)
 	r.Func("held_bytes", "Memory that callers hold at this door, in unfinished messages, open calls and unsent answers.", d.holdings.bytes)
 	r.Func("sessions", "Streams that terminals have open at this door.", c.sessions.Load)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -223,20 +222,6 @@ func (o *outbox) write(w *scratch) {
 	m := &w.mail
 	if !o.take(m) {
 		return
-	}
-	switch {
-	case o.session.conn.caller().gateway:
-		knob.Count[1].Add(1)
-	case len(m.responses) > 0:
-		knob.Count[2].Add(1)
-	case len(m.invitations) > 0:
-		knob.Count[3].Add(1)
-	case len(m.outcomes) > 0 || m.check || m.moveTo != "" || m.welcome != nil:
-		knob.Count[4].Add(1)
-	case o.expected > 0:
-		knob.Count[5].Add(1)
-	default:
-		knob.Count[6].Add(1)
 	}
 	w.encoder.batch(m)
 	err := o.session.carrier.send(&w.encoder)

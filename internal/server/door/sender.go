@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/beat"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
@@ -101,7 +100,7 @@ func (s *sender) tooSoon(ago time.Duration) bool {
 	}
 	b := s.poller.Beat()
 	now := b.Now()
-	return deliver(b, now-ago) > now
+	return b.Next(beat.Deliver, now-ago) > now
 }
 
 // book has the pacer write an outbox at the next step for that.
@@ -111,7 +110,7 @@ func (s *sender) book(o *outbox) {
 	s.booked = append(s.booked, o)
 	if len(s.booked) == 1 {
 		b := s.poller.Beat()
-		s.pacerAt = deliver(b, b.Now())
+		s.pacerAt = b.Next(beat.Deliver, b.Now())
 		s.pacer.Wake()
 	}
 }
@@ -135,14 +134,7 @@ func (s *sender) keepPace() {
 // writeAll shares the writing among the poller's hands, if it has several.
 func (s *sender) writeAll(outboxes []*outbox, w *scratch) {
 	if s.poller == nil || s.poller.Hands() == 1 {
-		for i, o := range outboxes {
-			if i%netpoll.WarmedAtOnce == 0 && knob.Warm.On() {
-				for _, o := range outboxes[i:min(i+netpoll.WarmedAtOnce, len(outboxes))] {
-					if f, ok := o.session.carrier.(*frames); ok {
-						w.warmth += f.Warm()
-					}
-				}
-			}
+		for _, o := range outboxes {
 			s.write(o, w)
 		}
 		return
@@ -205,14 +197,6 @@ type scratch struct {
 	outboxes []*outbox
 	mail     mail
 	encoder  encoder
-	warmth   uint64
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
-
-func deliver(b *beat.Beat, after time.Duration) time.Duration {
-	if gap := knob.Gateway.Micros(); gap > 0 {
-		return after - after%gap + gap
-	}
-	return b.Next(beat.Deliver, after)
-}

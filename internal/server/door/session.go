@@ -10,7 +10,6 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -43,11 +42,10 @@ type session struct {
 	listening  domain.Listening // fixed once it has begun
 	standbyFor domain.MachineID // or zero; only the reader uses it
 	standbyAt  atomic.Uint32    // the server that has its terminal's standby, or zero
-	pingAfter  atomic.Uint32
-	listens    atomic.Bool  // its last hello says so
-	paired     atomic.Bool  // it has a standby, or is one
-	deafened   atomic.Bool  // it asked to listen or stand by while it had to wait after a restore
-	invitedAt  atomic.Int64 // when it was first sent an invitation since it last spoke, or zero
+	listens    atomic.Bool      // its last hello says so
+	paired     atomic.Bool      // it has a standby, or is one
+	deafened   atomic.Bool      // it asked to listen or stand by while it had to wait after a restore
+	invitedAt  atomic.Int64     // when it was first sent an invitation since it last spoke, or zero
 
 	addressesTold atomic.Uint64 // the hash of those in its last welcome
 	// withdrawalsKnown counts those that its terminal has or was told. It is the most there can be if that did not ask.
@@ -108,7 +106,6 @@ func (s *session) greet(hello *pb.Hello) *domain.Problem {
 		return p
 	}
 	s.standbyAt.Store(hello.StandbyAt)
-	s.pingAfter.Store(hello.PingAfterMs)
 	s.listens.Store(hello.Listen)
 	s.paired.Store(hello.StandbyAt != 0 || hello.StandbyFor != 0)
 	if s.begun {
@@ -152,7 +149,6 @@ func (s *session) begin(hello *pb.Hello) {
 		s.out.leave = true
 	}
 	d.join(s, hello.Listen)
-	d.heartbeats.add(s, d.now()+5*time.Second)
 	d.standBy(s, domain.MachineID(hello.StandbyFor))
 	s.out.post(func(m *mail) { m.leave = m.leave || d.Leaving() })
 }
@@ -204,7 +200,6 @@ func (s *session) take() (pause time.Duration) {
 	if len(s.batch.Asks) == 0 {
 		if s.batch.Hello == nil {
 			s.out.post(func(*mail) {})
-			knob.Count[0].Add(1)
 		}
 		d.chargeMember(c, pingCost, now)
 		return c.chargeRequests(refusalCost, now)

@@ -81,5 +81,3 @@ func (c *Conn) SetKeepAliveIdle(idle time.Duration) {
 	defer w.mu.RUnlock()
 	_ = unix.SetsockoptInt(w.fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, int(math.Ceil(idle.Seconds()))) // likewise
 }
-
-func (d *Driven) Arm() { d.notifier.parking.want(unix.EPOLLIN, d.notifier.files) }

@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"golang.org/x/sys/unix"
 )
 
@@ -60,7 +59,6 @@ type round struct {
 	ran, n         int
 	ends           time.Time
 	sharing, byAge bool
-	warmth         uint64
 }
 
 // A Task is work for a poller. It must not block.
@@ -69,9 +67,8 @@ type Task struct {
 	rank   Rank
 	share  *Share // nil for a deferred task
 	run    func()
-	reader Warmer // or nil
-	got    int    // bytes that it read when it last ran; only the poller uses it
-	due    bool   // under the poller's lock
+	got    int  // bytes that it read when it last ran; only the poller uses it
+	due    bool // under the poller's lock
 
 	dueSince time.Duration // likewise; it leaves out any rest
 
@@ -134,7 +131,6 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 	defer p.close()
 	defer context.AfterFunc(ctx, p.notifier.Notify)()
 	events := make([]unix.EpollEvent, 256)
-	stalls := knob.Stalls{Kind: knob.Kind}
 	var sending time.Duration // in the last pass
 	for ctx.Err() == nil {
 		if early := p.untilPass(); early > 0 && !p.behind {
@@ -152,7 +148,6 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 			continue
 		}
 		now := time.Now()
-		stalls.Turn(p.beat.Length())
 		p.beginPass(tasks)
 		hold()
 		p.runDue(Prompt, time.Hour)
@@ -281,9 +276,6 @@ func (p *Poller) runTasks() {
 	defer p.mu.Unlock()
 	r := &p.round
 	for now := time.Now(); r.ran < r.n && (r.ran == 0 || now.Before(r.ends)); {
-		if r.ran%WarmedAtOnce == 0 && knob.Warm.On() {
-			r.warmth = warm(p.due[r.rank][r.ran:min(r.ran+WarmedAtOnce, r.n)])
-		}
 		task, began := p.due[r.rank][r.ran], now
 		r.ran++
 		task.due = false
@@ -296,15 +288,6 @@ func (p *Poller) runTasks() {
 			task.share.used += min(now.Sub(began), maxTurnTime+time.Duration(task.got)*maxTimePerByte)
 		}
 	}
-}
-
-func warm(tasks []*Task) (sum uint64) {
-	for _, task := range tasks {
-		if task.reader != nil {
-			sum += task.reader.Warm()
-		}
-	}
-	return sum
 }
 
 // orderByShare takes a list that is not empty. Each owner's tasks stay in their order.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/beat"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
 )
 
@@ -37,9 +36,6 @@ func (r *rhythm) Beat() *beat.Beat { return r.beat }
 
 func (r *rhythm) untilPass() time.Duration {
 	now := r.beat.Now()
-	if r.steps == beat.DoorReads && knob.DoorPass.On() {
-		return r.last + knob.DoorPass.Micros() - now
-	}
 	return min(r.load.Wait(now, burstBeats*r.beat.Length()), r.beat.Next(r.steps, r.last)-now)
 }
 

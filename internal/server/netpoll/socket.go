@@ -38,8 +38,6 @@ type Conn struct {
 	Waiting func(unread time.Duration)
 	// Bulky, if set before Watch, gives the connection much longer turns.
 	Bulky bool
-	// Reader, if set before Watch, is warmed shortly before it reads.
-	Reader Warmer
 
 	read, write transfer
 	lab         labState
@@ -47,16 +45,6 @@ type Conn struct {
 	mu      sync.Mutex
 	watched io.Closer // or nil
 }
-
-// A Warmer fetches its objects into the processor's cache, with spare.Warm. A terminal speaks once in seconds, so all of its are
-// cold. Met one after another, they take longer than the work. Fetched for several terminals in a row, the waits overlap.
-type Warmer interface {
-	// Warm may be called at any time, by any goroutine.
-	Warm() uint64
-}
-
-// WarmedAtOnce is how many connections to warm in a row. They must stay in the cache until they are used.
-const WarmedAtOnce = 16
 
 // A transfer is one direction's call in progress, kept here so that none allocates.
 type transfer struct {

@@ -84,7 +84,7 @@ func (p *Poller) Watch(c *Conn, rank Rank, read func(*Task) (finished bool)) err
 	}
 	w, finished := &watch{conn: c, fd: fd, backlog: backlog{since: time.Now()}, writable: make(chan struct{}, 1), readable: true}, false
 	now := time.Now()
-	w.Task = Task{poller: p, rank: rank, share: cmp.Or(c.Share, new(Share)), reader: c.Reader, waiting: c.Waiting, unreadSince: now, readSince: now, run: func() {
+	w.Task = Task{poller: p, rank: rank, share: cmp.Or(c.Share, new(Share)), waiting: c.Waiting, unreadSince: now, readSince: now, run: func() {
 		w.got = 0
 		w.told = false
 		finished = finished || read(&w.Task)

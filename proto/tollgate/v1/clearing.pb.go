@@ -3758,9 +3758,7 @@ type Hello struct {
 	// In a gateway's first hello: whenever this stream listens, send it a share of its member's invitations too.
 	ForMember bool `protobuf:"varint,5,opt,name=for_member,json=forMember,proto3" json:"for_member,omitempty"`
 	// In the first hello: whenever this stream listens, send it ServerBatch.previews too.
-	Previews bool `protobuf:"varint,50,opt,name=previews,proto3" json:"previews,omitempty"`
-	// After so much quiet the terminal would ping. The server may send an empty batch just before.
-	PingAfterMs   uint32 `protobuf:"varint,70,opt,name=ping_after_ms,json=pingAfterMs,proto3" json:"ping_after_ms,omitempty"`
+	Previews      bool `protobuf:"varint,50,opt,name=previews,proto3" json:"previews,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3835,13 +3833,6 @@ func (x *Hello) GetPreviews() bool {
 		return x.Previews
 	}
 	return false
-}
-
-func (x *Hello) GetPingAfterMs() uint32 {
-	if x != nil {
-		return x.PingAfterMs
-	}
-	return 0
 }
 
 type Request struct {
@@ -5541,7 +5532,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x06holder\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\"i\n" +
 	"\vClientBatch\x12(\n" +
 	"\x05hello\x18\x01 \x01(\v2\x12.tollgate.v1.HelloR\x05hello\x120\n" +
-	"\brequests\x18\x02 \x03(\v2\x14.tollgate.v1.RequestR\brequests\"\x86\x02\n" +
+	"\brequests\x18\x02 \x03(\v2\x14.tollgate.v1.RequestR\brequests\"\xe2\x01\n" +
 	"\x05Hello\x12\x16\n" +
 	"\x06listen\x18\x01 \x01(\bR\x06listen\x12\x1f\n" +
 	"\vstandby_for\x18\x02 \x01(\rR\n" +
@@ -5551,8 +5542,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x11known_withdrawals\x18\x04 \x01(\rH\x00R\x10knownWithdrawals\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"for_member\x18\x05 \x01(\bR\tforMember\x12\x1a\n" +
-	"\bpreviews\x182 \x01(\bR\bpreviews\x12\"\n" +
-	"\rping_after_ms\x18F \x01(\rR\vpingAfterMsB\x14\n" +
+	"\bpreviews\x182 \x01(\bR\bpreviewsB\x14\n" +
 	"\x12_known_withdrawals\"\x81\x11\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
