@@ -194,10 +194,11 @@ func (l *Lookout) sendAway(now time.Duration) {
 
 // sessions returns those that are wanted, in the order of their callers.
 func (d *Door) sessions(wanted func(*session) bool) (sessions []*session) {
-	for _, c := range d.allCallers() {
+	callers := d.allCallers()
+	slices.SortFunc(callers, func(a, b *caller) int { return cmp.Compare(a.id, b.id) })
+	for _, c := range callers {
 		sessions = append(sessions, slices.DeleteFunc(c.allSessions(), func(s *session) bool { return !wanted(s) })...)
 	}
-	slices.SortStableFunc(sessions, byCaller)
 	return sessions
 }
 
