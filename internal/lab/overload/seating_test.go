@@ -74,6 +74,16 @@ func TestTerminalsAndGatewaysSpreadToDoorsThatHaveNone(t *testing.T) {
 	}
 }
 
+func TestMovesThatNeedHandshakesWaitWhileTheDoorsHostIsCrowded(t *testing.T) {
+	t.Parallel()
+	during, crowded := Span{10 * second, 18 * second}, Span{9 * second, 15 * second}
+	all := run(t, Scene{Doors: 4, Length: during.To + 100*ms, Crowds: []Crowd{tills(400, 3200, during, 4)}, Faults: []Fault{{Crowded, servers(4, 5, 6, 7), crowded}}})
+	wantNoDelay(t, all, during)
+	if meanwhile, later := all.Handshakes(crowded), all.Handshakes(Span{crowded.To, during.To}); meanwhile > 0 || later == 0 {
+		t.Errorf("there were %d handshakes meanwhile, and %d later", meanwhile, later)
+	}
+}
+
 // Its idle voters have no reason to ping it. They move when their standbys' doors tell them to.
 func TestAServerThatIsOnlyADoorIsSoonMissed(t *testing.T) {
 	t.Parallel()

@@ -57,6 +57,9 @@ func (m *Mesh) NoteQueueing(d time.Duration) {
 // NoteBusy takes how many per cent of their time the machine's processors have lately been busy, with any program.
 func (m *Mesh) NoteBusy(percent int) { m.tempo.busy.Store(int64(percent)) }
 
+// Busy returns what NoteBusy was last told.
+func (m *Mesh) Busy() int { return int(m.tempo.busy.Load()) }
+
 func (t *tempo) harmless() time.Duration {
 	beyond := min(max(t.busy.Load(), roomyUpTo), crowdedFrom) - roomyUpTo
 	return mostJitter - (mostJitter-leastJitter)*time.Duration(beyond)/(crowdedFrom-roomyUpTo)

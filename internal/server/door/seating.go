@@ -20,6 +20,9 @@ const (
 	stride = 0.2
 	// A door with over this share of its files in use takes only those that have a standby there.
 	fullAt = 0.75
+	// So does one whose processors are over this many per cent busy, with any program. Otherwise: doors share a host; each
+	// counts the same idle processors as its own; the handshakes of their moves take them all; payments wait for seconds.
+	fullWhenBusy = 75
 	// handshakesEachPlan is how many terminals all doors together send to one, of those that have no standby there.
 	handshakesEachPlan = 1000
 )
