@@ -306,7 +306,7 @@ func (l *Load) result(ctx context.Context) (*Result, error) {
 
 // observe sees every timed payment.
 func (l *Load) observe(t Timed) {
-	if parts, known := l.traces.divide(t.Payment.Number, t.Wait, t.Late, t.Think); known && t.Clean && t.Committed {
+	if parts, known := l.traces.divide(t.Payment.Number, t); known && t.Clean && t.Committed {
 		l.divided = append(l.divided, parts)
 	}
 	if l.options.Observe != nil {

@@ -18,18 +18,19 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/trace"
 )
 
-// A breakdown divides a wait into parts that add up to it: the two below, and then the servers' stages.
+// A breakdown divides a wait into parts that add up to it: the three below, and then the servers' stages.
 type breakdown [atServers + trace.Answer + 1]time.Duration
 
 const (
 	generatorLate = iota
-	toDoor        // and back, with any lease that was taken first: whatever no server saw
+	acquiring     // a lease, before the proposal
+	toDoor        // and back: whatever no server saw
 	atServers
 )
 
 func stageName(part int) string {
 	if part < atServers {
-		return [...]string{"generator", "terminal"}[part]
+		return [...]string{"generator", "lease", "terminal"}[part]
 	}
 	return trace.Stages[part-atServers].Name
 }
@@ -167,13 +168,14 @@ func (l *Load) fetchTraces(ctx context.Context) traces {
 }
 
 // divide returns the parts of a payment's wait, if both its door and its leader sampled it.
-func (t traces) divide(number uint64, wait, late, think time.Duration) (b breakdown, known bool) {
+func (t traces) divide(number uint64, seen Timed) (b breakdown, known bool) {
 	b = t[number]
 	if b[atServers+trace.Door] == 0 || b[atServers+trace.Log] == 0 {
 		return b, false
 	}
-	b[generatorLate] = late
-	b[atServers+trace.Voters] -= think
-	b[toDoor] = wait - b.total()
+	b[generatorLate] = seen.Late
+	b[acquiring] = seen.Acquiring
+	b[atServers+trace.Voters] -= seen.Think
+	b[toDoor] = seen.Wait - b.total()
 	return b, true
 }

@@ -16,17 +16,17 @@ func TestStagesAddUpToTheWaitAtEachQuantile(t *testing.T) {
 			log = 40 * ms
 		}
 		seen[n] = breakdown{atServers + trace.Door: 2 * ms, atServers + trace.Log: log, atServers + trace.Voters: 54 * ms}
-		parts, _ := seen.divide(n, 12*ms+log, ms, 50*ms)
+		parts, _ := seen.divide(n, Timed{Wait: 19*ms + log, Late: ms, Think: 50 * ms, Acquiring: 7 * ms})
 		payments = append(payments, parts)
 	}
-	want := map[string][2]float64{"generator": {1, 1}, "terminal": {5, 5}, "door": {2, 2}, "log": {3, 40}, "voters": {4, 4}}
+	want := map[string][2]float64{"generator": {1, 1}, "lease": {7, 7}, "terminal": {5, 5}, "door": {2, 2}, "log": {3, 40}, "voters": {4, 4}}
 	for _, s := range newFloor(payments, nil, 0).Stages {
 		if got := [2]float64{s.P50MS, s.P99MS}; got != want[s.Name] {
 			t.Errorf("%s took %v, want %v", s.Name, got, want[s.Name])
 		}
 	}
 	seen[0] = breakdown{atServers + trace.Door: 2 * ms}
-	if _, known := seen.divide(0, 15*ms, ms, 0); known {
+	if _, known := seen.divide(0, Timed{Wait: 15 * ms, Late: ms}); known {
 		t.Error("a payment that no leader sampled was divided, so its leader's time would be blamed on its terminal")
 	}
 }

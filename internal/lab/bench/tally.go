@@ -18,7 +18,9 @@ type Timed struct {
 	// Wait is less the longest think time. If it did not commit, it is over an hour.
 	Wait time.Duration
 	// Late is how late the generator sent it, and Think is the longest think time.
-	Late, Think      time.Duration
+	Late, Think time.Duration
+	// Acquiring is how long it took to get its lease, if it had one.
+	Acquiring        time.Duration
 	Clean, Committed bool
 }
 
@@ -113,7 +115,7 @@ func (t *tally) payment(r load.Record) {
 		wait = r.Done - r.Due - think
 	}
 	if t.observe != nil {
-		t.observe(Timed{Payment: pay, Due: r.Due, Wait: wait, Late: r.Sent - r.Due, Think: think, Clean: flaw == clean, Committed: committed})
+		t.observe(Timed{Payment: pay, Due: r.Due, Wait: wait, Late: r.Sent - r.Due, Think: think, Acquiring: r.Acquiring, Clean: flaw == clean, Committed: committed})
 	}
 	if flaw != clean {
 		t.unclean[string(flaw)]++

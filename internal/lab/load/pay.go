@@ -28,6 +28,7 @@ func (t *terminal) pay(op *operation) {
 			return
 		}
 		op.Leased = t.underLease(op, &pb.Resource{Account: request.Terms.Legs[0].Account}, func(fence *pb.Fence) {
+			op.Acquiring = t.host.now() - op.Sent
 			request.Terms.Fences = []*pb.Fence{fence}
 			t.propose(op, request)
 		}) - op.Due

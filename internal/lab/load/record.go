@@ -26,6 +26,8 @@ type Record struct {
 	Due, Sent, Done time.Duration
 	// Leased is how long after Due a payment's lease may have lasted or been queued.
 	Leased time.Duration
+	// Acquiring is how long a payment took to get its lease.
+	Acquiring time.Duration
 }
 
 // A Kind says what a record is about.
@@ -109,7 +111,7 @@ func (w *Recorder) Add(r Record) {
 	defer w.mu.Unlock()
 	w.buffer = append(w.buffer, byte(r.Kind)<<4|byte(r.Result))
 	for _, n := range [...]int64{int64(r.Number), r.Due.Microseconds(),
-		(r.Sent - r.Due).Microseconds(), (r.Done - r.Due).Microseconds(), r.Leased.Microseconds()} {
+		(r.Sent - r.Due).Microseconds(), (r.Done - r.Due).Microseconds(), r.Leased.Microseconds(), r.Acquiring.Microseconds()} {
 		w.buffer = binary.AppendVarint(w.buffer, n)
 	}
 	if len(w.buffer) >= chunkBytes && !w.closed {
@@ -153,7 +155,7 @@ func readFile(path string, visit func(Record)) error {
 	defer file.Close()
 	for in := bufio.NewReaderSize(file, 1<<16); ; {
 		head, err := in.ReadByte()
-		var n [5]int64
+		var n [6]int64
 		for i := 0; i < len(n) && err == nil; i++ {
 			n[i], err = binary.ReadVarint(in)
 		}
@@ -163,6 +165,6 @@ func readFile(path string, visit func(Record)) error {
 			return fmt.Errorf("read %s: %w", path, err)
 		}
 		us := func(n int64) time.Duration { return time.Duration(n) * time.Microsecond }
-		visit(Record{Kind(head >> 4), Result(head & 15), uint64(n[0]), us(n[1]), us(n[1] + n[2]), us(n[1] + n[3]), us(n[4])})
+		visit(Record{Kind(head >> 4), Result(head & 15), uint64(n[0]), us(n[1]), us(n[1] + n[2]), us(n[1] + n[3]), us(n[4]), us(n[5])})
 	}
 }
