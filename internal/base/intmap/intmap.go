@@ -8,8 +8,6 @@ import (
 	"hash/maphash"
 	"iter"
 	"math/bits"
-
-	"github.com/tollgate-clearing/tollgate/internal/base/spare"
 )
 
 // A Key is any number.
@@ -136,7 +134,7 @@ func (m *Map[K, V]) Warm(key K) uint64 {
 	if len(m.slots) == 0 {
 		return 0
 	}
-	return spare.Warm(&m.slots[m.home(key)])
+	return uint64(m.slots[m.home(key)].key)
 }
 
 // All visits the keys in an order that differs between processes. None may be added or deleted meanwhile.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/spare"
 )
 
 // An account has no pointers, so the collector never reads the millions of them.
@@ -184,7 +183,7 @@ func (s *accounts) Warm(ids []domain.AccountID, found []Ref) {
 	}
 	var sum uint64
 	for _, id := range ids {
-		sum += spare.Warm(&s.index[s.home(hashOf(id))])
+		sum += uint64(s.index[s.home(hashOf(id))].place)
 	}
 	for _, ref := range found {
 		sum += s.at(min(int(ref), s.count-1)).warm()
@@ -200,7 +199,7 @@ func (s *accounts) Warm(ids []domain.AccountID, found []Ref) {
 }
 
 // warm reads both of an account's cache lines.
-func (a *account) warm() uint64 { return spare.Warm(a) }
+func (a *account) warm() uint64 { return uint64(a.id) + uint64(a.delegatesVersion) }
 
 func (s *accounts) likelyPlace(hash uint32) int {
 	i := s.home(hash)
