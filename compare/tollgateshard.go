@@ -35,6 +35,7 @@ func (s *shardSettings) declare(flags *flag.FlagSet) {
 	flags.IntVar(&s.callers, "callers", 2, "how many batches each gateway keeps under way")
 	flags.IntVar(&s.batch, "batch", 256, "the payments in each of those")
 	flags.DurationVar(&s.window, "window", 2*time.Second, "Tollgate's id window, after which it seals history")
+	flags.IntVar(&s.segmentRows, "segment-rows", 250_000, "how many rows it seals at a time; so few that sealing is steady in a short run")
 	flags.BoolVar(&s.history, "history", true, "record what Tollgate's clients send and get, at their own cost, and check it")
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -118,18 +119,21 @@ func (y *yard) isServer(pid string) bool {
 	return slices.ContainsFunc(y.servers, func(server int) bool { return strconv.Itoa(server) == pid })
 }
 
-// freePorts returns n different ports on loopback.
-func freePorts(n int) ([]string, error) {
-	ports := make([]string, n)
-	for i := range ports {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return nil, err
+// freePorts returns n different ports on loopback. They are below the ephemeral range, where
+// no outgoing connection can take one in the seconds that a server needs to start.
+func freePorts(n int) (ports []string, _ error) {
+	const low, high = 10_000, 32_768
+	for _, i := range rand.Perm(high - low) {
+		port := strconv.Itoa(low + i)
+		if listener, err := net.Listen("tcp", "127.0.0.1:"+port); err == nil {
+			listener.Close()
+			ports = append(ports, port)
 		}
-		defer listener.Close()
-		ports[i] = strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
+		if len(ports) == n {
+			return ports, nil
+		}
 	}
-	return ports, nil
+	return nil, fmt.Errorf("loopback has fewer than %d free ports", n)
 }
 
 // await retries ready for up to a minute, and returns its last error.
