@@ -1,6 +1,9 @@
 package netpoll
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // A Queue is a connection whose writes never block, so that one goroutine can
 // write to many and none can hold it up. What the kernel will not take is left
@@ -11,7 +14,7 @@ type Queue struct {
 	mu      sync.Mutex
 	drained sync.Cond
 	waiting []byte
-	backlog int // waiting, and what drain is writing
+	backlog atomic.Int64 // waiting, and what drain is writing; changed under mu
 	err     error
 }
 
@@ -26,7 +29,7 @@ func NewQueue(c *Conn) *Queue {
 func (q *Queue) Write(b []byte) (int, error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	taken, idle := 0, q.backlog == 0
+	taken, idle := 0, q.Backlog() == 0
 	if idle && q.err == nil {
 		taken, q.err = q.Offer(b)
 	}
@@ -34,7 +37,7 @@ func (q *Queue) Write(b []byte) (int, error) {
 		return taken, q.err
 	}
 	q.waiting = append(q.waiting, b[taken:]...)
-	q.backlog = q.backlog + len(b) - taken
+	q.backlog.Add(int64(len(b) - taken))
 	if idle {
 		go q.drain()
 	}
@@ -44,32 +47,28 @@ func (q *Queue) Write(b []byte) (int, error) {
 func (q *Queue) drain() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for q.backlog > 0 && q.err == nil {
+	for q.Backlog() > 0 && q.err == nil {
 		b := q.waiting
 		q.waiting = nil
 		q.mu.Unlock()
 		_, err := q.Conn.Write(b)
 		q.mu.Lock()
-		q.backlog -= len(b)
+		q.backlog.Add(-int64(len(b)))
 		q.err = err
 	}
 	q.waiting = nil
-	q.backlog = 0
+	q.backlog.Store(0)
 	q.drained.Broadcast()
 }
 
-// Backlog returns how many bytes the kernel has yet to take.
-func (q *Queue) Backlog() int {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.backlog
-}
+// Backlog returns how many bytes the kernel has yet to take. It does not wait for a Write.
+func (q *Queue) Backlog() int { return int(q.backlog.Load()) }
 
 // Wait returns once there is no backlog, or the connection has failed.
 func (q *Queue) Wait() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for q.backlog > 0 {
+	for q.Backlog() > 0 {
 		q.drained.Wait()
 	}
 }

@@ -22,7 +22,7 @@ func TestAnOldMachineDoesNotDisplaceAMovedServer(t *testing.T) {
 		{0, false},
 	} {
 		raw := must(net.Dial("tcp", p.listeners[1].Addr().String()))
-		c := &conn{Queue: netpoll.NewQueue(netpoll.Wrap(raw.(*net.TCPConn)))}
+		c := &conn{corked: &corked{Queue: netpoll.NewQueue(netpoll.Wrap(raw.(*net.TCPConn)))}}
 		defer c.Close()
 		if adopted := l.adopt(c, step.moves); adopted != step.adopted || (l.conn.Load() == c) != step.adopted {
 			t.Fatalf("connection %d, with %d moves, is adopted: %v", i, step.moves, adopted)

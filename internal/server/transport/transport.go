@@ -26,11 +26,6 @@ import (
 )
 
 const (
-	// maxBacklog bounds what waits to be written to one server. Beyond it,
-	// packets are dropped, which the mesh notices and every protocol survives.
-	maxBacklog = 32 << 20
-	// maxKept is the largest buffer that a connection keeps between flushes.
-	maxKept   = 512 << 10
 	maxPacket = 64 << 20
 	redialIn  = 100 * time.Millisecond
 	// deadAfter closes a connection that has gone quiet. Live ones carry pings.
@@ -120,8 +115,7 @@ func (t *Transport) Write(to domain.MachineID, head, body []byte) {
 // Flush implements peer.Wire.
 func (t *Transport) Flush(to domain.MachineID) {
 	if c := t.connTo(to); c != nil {
-		c.flush()
-		t.PacketsSent.Add(1)
+		c.flush(&t.PacketsSent)
 	}
 }
 
@@ -158,14 +152,14 @@ func (t *Transport) Run(ctx context.Context, listener net.Listener, receive func
 }
 
 func (t *Transport) answer(ctx context.Context, s *accept.Stranger) {
-	queue := netpoll.NewQueue(s.Conn)
+	queue := &corked{Queue: netpoll.NewQueue(s.Conn)}
 	secure, err := s.Handshake(t.AcceptTLS, queue)
 	switch {
 	case err != nil:
 	case secure.ConnectionState().NegotiatedProtocol != "":
 		_ = t.Asides[secure.ConnectionState().NegotiatedProtocol].run(secure) // the caller tries again
 	default:
-		t.report(ctx, s.RemoteAddr().String(), t.serve(ctx, &conn{Queue: queue, secure: secure}))
+		t.report(ctx, s.RemoteAddr().String(), t.serve(ctx, &conn{corked: queue, secure: secure}))
 	}
 }
 
@@ -179,8 +173,8 @@ func (t *Transport) keepDialling(ctx context.Context, id domain.MachineID) {
 		}
 		raw, err := tcp.Dial(ctx, &dialer, address)
 		if err == nil {
-			queue := netpoll.NewQueue(netpoll.Wrap(raw))
-			err = t.serve(ctx, &conn{Queue: queue, secure: tls.Client(queue, t.DialTLS(id)), dialled: address})
+			queue := &corked{Queue: netpoll.NewQueue(netpoll.Wrap(raw))}
+			err = t.serve(ctx, &conn{corked: queue, secure: tls.Client(queue, t.DialTLS(id)), dialled: address})
 		}
 		var passing *net.OpError // whose text names a new port each time
 		if errors.As(err, &passing) {
@@ -358,37 +352,4 @@ func (p *packets) Read(b []byte) (int, error) {
 		p.heard.Store(true)
 	}
 	return n, err
-}
-
-// A conn writes packets from the goroutine that flushes them, and never makes it
-// wait: waking a writer would cost more than the write.
-type conn struct {
-	*netpoll.Queue
-	secure *tls.Conn // over the queue
-	// dialled is the address that this end called, or empty if the other end did.
-	dialled string
-
-	mu     sync.Mutex
-	frames []byte
-}
-
-func (c *conn) add(head, body []byte) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.frames)+c.Backlog() < maxBacklog {
-		c.frames = binary.BigEndian.AppendUint32(c.frames, uint32(len(head)+len(body)))
-		c.frames = append(append(c.frames, head...), body...)
-	}
-}
-
-func (c *conn) flush() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if _, err := c.secure.Write(c.frames); err != nil {
-		c.Close()
-	}
-	c.frames = c.frames[:0]
-	if cap(c.frames) > maxKept {
-		c.frames = nil
-	}
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"io"
@@ -114,6 +115,39 @@ func TestTransportCarriesPacketsBothWays(t *testing.T) {
 	long := strings.Repeat("long", 1<<18)
 	p.await(p.packets, "1 says hello", func() { one.Write(2, []byte("hel"), []byte("lo")); one.Flush(2) })
 	p.await(p.packets, "2 says "+long, func() { two.Write(1, nil, []byte(long)); two.Flush(1) })
+}
+
+func TestEveryFlushIsCarriedOutThoughAnotherIsWriting(t *testing.T) {
+	const senders, each = 8, 12
+	p := newPair(t)
+	one := p.run(1)
+	p.run(2)
+	for one.connTo(2) == nil {
+		time.Sleep(time.Millisecond)
+	}
+	packet := func(sender byte, n int) []byte { return bytes.Repeat([]byte{sender, byte(n)}, 1+n*sendAtOnce/each) }
+	for sender := range byte(senders) {
+		go func() {
+			for n := range each {
+				one.Write(2, nil, packet(sender, n))
+				one.Flush(2)
+			}
+		}()
+	}
+	var got [senders]int
+	for range senders * each {
+		select {
+		case said := <-p.packets:
+			said = strings.TrimPrefix(said, "1 says ")
+			sender := said[0]
+			if said != string(packet(sender, got[sender])) {
+				t.Fatalf("sender %d's packet %d is damaged, or out of order", sender, got[sender])
+			}
+			got[sender]++
+		case <-time.After(time.Minute):
+			t.Fatalf("only %d packets came", got)
+		}
+	}
 }
 
 func TestAPacketMayTakeLongToArrive(t *testing.T) {
