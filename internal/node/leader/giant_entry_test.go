@@ -88,3 +88,28 @@ func TestALinksWindowIsBoundedInBytes(t *testing.T) {
 	r.time += 2 * resendAfter
 	expect("after a silence", windowBytes)
 }
+
+func TestALinkDoesNotRepeatWhatIsOnlyQueued(t *testing.T) {
+	r, sent := newRig(), 0
+	config := r.Config
+	config.Network = linkNetwork{rigNetwork{r}, &sent}
+	l := New(config, shard.Load(0, domain.NewTopology([]domain.ShardID{0, 1}), rows.Memory{}), 1)
+	l.shard.Ends.Send(1, make([]byte, 1), 0)
+	l.Tend()
+	for _, step := range []struct {
+		when             string
+		backlog, silence time.Duration
+		copies           int
+	}{
+		{"the other leader is behind", resendAfter, 2 * resendAfter, 1},
+		{"it has caught up", 0, 0, 2},
+		{"it stays far behind", time.Minute, latestResend + 1, 3},
+	} {
+		r.backlog = step.backlog
+		r.time += step.silence
+		l.Tend()
+		if sent != step.copies {
+			t.Fatalf("when %s, the message has been sent %d times, want %d", step.when, sent, step.copies)
+		}
+	}
+}

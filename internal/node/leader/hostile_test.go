@@ -22,6 +22,7 @@ var hostile, honest = domain.Terminal(1, 1), domain.Terminal(2, 1)
 
 // A rig is a lone leader, and its clock and network.
 type rig struct {
+	backlog time.Duration // of every other leader
 	*Leader
 	time        time.Duration
 	jump        time.Duration          // of the wall clock
@@ -48,6 +49,7 @@ func (rigNetwork) ShortOfRoom(domain.ShardID) bool   { return false }
 func (n rigNetwork) Alive(id domain.MachineID) bool  { return id != n.silent }
 
 func (n rigNetwork) ReplicaAlive(id domain.ReplicaID) bool      { return n.Alive(domain.MachineID(id)) }
+func (n rigNetwork) Backlog(domain.ReplicaID) time.Duration     { return n.backlog }
 func (rigNetwork) SendToReplica(domain.ReplicaID, peer.Message) {}
 
 func (n rigNetwork) Send(to domain.MachineID, message peer.Message) {

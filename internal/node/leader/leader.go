@@ -56,6 +56,7 @@ type Network interface {
 	Leader(domain.ShardID) peer.Leader
 	Alive(domain.MachineID) bool
 	ReplicaAlive(domain.ReplicaID) bool
+	Backlog(domain.ReplicaID) time.Duration
 	ShortOfRoom(domain.ShardID) bool
 	IDTime() domain.IDTime
 	RaiseIDTime(domain.IDTime)

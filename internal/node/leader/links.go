@@ -20,8 +20,8 @@ const (
 	// a new leader its whole window; that makes one entry; no follower takes it in time, or at all.
 	entryBytes = 512 << 10
 	// resendAfter is how long a link may make no progress before it starts again
-	// from the last acknowledgement.
-	resendAfter = 400 * time.Millisecond
+	// from the last acknowledgement. Queues on the way add to it, up to latestResend.
+	resendAfter, latestResend = 400 * time.Millisecond, 4 * time.Second
 	// queryEvery is the least between two queries of one link. Another's word that it has stopped the link holds for a few.
 	queryEvery, stoppedThereFor = time.Second, 3 * time.Second
 )
@@ -219,12 +219,15 @@ func (l *Leader) tendLinks(now domain.LeaseTime) {
 			l.doubt(to)
 			continue
 		}
+		if leader == k.peer && !k.retell && k.acked == l.shard.Ends.Last(to) && k.told == l.shard.Ends.Applied(to) {
+			continue
+		}
 		l.checkCursors(to)
 		if leader != k.peer {
 			k.peer = leader
 			k.rewind()
 			k.retell = true
-		} else if k.sent > k.acked && now.Sub(k.movedAt) > resendAfter && l.Network.ReplicaAlive(leader.Replica) {
+		} else if l.seemsLost(k, now) {
 			k.rewind()
 		}
 
@@ -250,6 +253,17 @@ func (l *Leader) tendLinks(now domain.LeaseTime) {
 		k.retell = false
 		l.Network.SendToReplica(leader.Replica, new(m))
 	}
+}
+
+// seemsLost reports whether a link's messages have gone unacknowledged for longer than queues can explain.
+// Otherwise: a machine falls behind; every link sends it a whole window again; so it falls further behind.
+func (l *Leader) seemsLost(k *linkState, now domain.LeaseTime) bool {
+	still := now.Sub(k.movedAt)
+	if k.sent == k.acked || still <= resendAfter || !l.Network.ReplicaAlive(k.peer.Replica) {
+		return false
+	}
+	const queuesMet = 4 // by the messages, by the entry that logs them, and by the acknowledgements of both
+	return still > min(resendAfter+queuesMet*l.Network.Backlog(k.peer.Replica), latestResend)
 }
 
 // checkCursors stops the server before it sends anything from cursors that are out of order.

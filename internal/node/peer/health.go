@@ -105,6 +105,15 @@ func (m *Mesh) ReplicaAlive(id domain.ReplicaID) bool {
 	return m.reportOf(id) != nil && m.Alive(m.topology.MachineOf(id))
 }
 
+// Backlog returns how long a message to a replica now waits behind others, on the way and for the replica to read it.
+func (m *Mesh) Backlog(id domain.ReplicaID) time.Duration {
+	slowness := m.ReplicaHealth(id).Slowness()
+	p := m.path(m.topology.MachineOf(id))
+	p.sending.Lock()
+	defer p.sending.Unlock()
+	return max(slowness-p.least.Get(), 0)
+}
+
 // reportOf returns what a replica's machine last said of it, or nil.
 func (m *Mesh) reportOf(id domain.ReplicaID) *ReplicaReport {
 	return m.path(m.topology.MachineOf(id)).report.Load().replica(id)
