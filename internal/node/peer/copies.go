@@ -32,8 +32,6 @@ const (
 type kept struct {
 	packets []keptPacket // with consecutive numbers
 	bytes   bytes.Buffer // theirs, in order
-	// nextHasPiece is about the packet that is being filled.
-	nextHasPiece bool
 
 	// Invariant: the relay has been given the first copied packets, which take copiedBytes, and no
 	// others. So the receiver finds no gap, whichever way is faster.
@@ -52,10 +50,9 @@ type keptPacket struct {
 	isBulk      bool
 }
 
-func (k *kept) add(number uint64, head, body []byte, now time.Duration) {
+func (k *kept) add(number uint64, head, body []byte, hasPiece bool, now time.Duration) {
 	size := len(head) + len(body)
-	k.packets = append(k.packets, keptPacket{number, now, size, len(body) > 0, size >= bulk || k.nextHasPiece})
-	k.nextHasPiece = false
+	k.packets = append(k.packets, keptPacket{number, now, size, len(body) > 0, size >= bulk || hasPiece})
 	k.bytes.Write(head)
 	k.bytes.Write(body)
 	if k.bytes.Len() > maxKept || now-k.packets[0].at > keptFor {

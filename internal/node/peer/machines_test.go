@@ -2,6 +2,7 @@ package peer
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,6 +44,24 @@ func TestReplicasShareTheirMachinesPackets(t *testing.T) {
 	}
 	n.arrive(n.take()...)
 	n.expect("1 2")
+}
+
+func TestAReplicasLettersKeepTheirOrderThroughFullTraysAndItsClosing(t *testing.T) {
+	n := newSharedNetwork(t)
+	var want []string
+	for number := range uint64(fullPacket / 2) {
+		n.replicas[1].Send(4, &LinkQuery{Nonce: number})
+		want = append(want, fmt.Sprint(number))
+	}
+	if len(n.inFlight) == 0 {
+		t.Error("full packets wait for a flush")
+	}
+	n.replicas[1].Close()
+	n.meshes[1].Flush()
+	n.arrive(n.take()...)
+	if !slices.Equal(n.heard, want) {
+		t.Errorf("%d of %d letters came, or not in order", len(n.heard), len(want))
+	}
 }
 
 func TestMessagesWithinAMachineStayOffTheWire(t *testing.T) {

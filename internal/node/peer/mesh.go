@@ -135,7 +135,7 @@ type Mesh struct {
 
 	reporting sync.Mutex
 	own       Report  // without the replicas, whose parts are in their ports
-	ports     []*Port // in order
+	ports     []*Port // in order; replaced, never changed
 	edition   atomic.Pointer[edition]
 	admission atomic.Uint64
 	ownTaken  *Report // the last that Work has seen
@@ -164,11 +164,9 @@ type path struct {
 	lateness atomic.Int32
 
 	sending sync.Mutex
-	body    codec.Coder
-	holds   [stages]bool // which kinds of message are in body
+	tray
 	turns   [stages]beat.Turn
 	head    codec.Coder
-	letter  Letter // scratch space
 	sent    uint64
 	sentAt  time.Duration
 	kept    kept

@@ -3,6 +3,7 @@ package peer
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,10 @@ type Port struct {
 
 	copies map[domain.MachineID]time.Duration // when it last asked each for a burst; under the mesh's reporting
 
+	filling sync.Mutex         // taken before any path's
+	trays   []tray             // by machine
+	filled  []domain.MachineID // those whose trays are not empty
+
 	writing Stopwatch
 	sync    atomic.Int64 // how long the disk takes, smoothed
 }
@@ -44,7 +49,7 @@ func (m *Mesh) NewPort(id domain.ReplicaID) *Port {
 // Open tells every machine that the replica runs. No other port of that replica may be open.
 func (p *Port) Open() {
 	p.announce(func() {
-		p.ports = append(p.ports, p)
+		p.ports = append(slices.Clip(p.ports), p)
 		slices.SortFunc(p.ports, func(a, b *Port) int { return cmp.Compare(a.id, b.id) })
 	})
 }
@@ -52,12 +57,18 @@ func (p *Port) Open() {
 // Close tells every machine that the replica has stopped, so that its shard need wait for no timeout. The port sends nothing more.
 func (p *Port) Close() {
 	p.closed.Store(true)
-	p.announce(func() { p.ports = slices.DeleteFunc(p.ports, func(other *Port) bool { return other == p }) })
+	p.post()
+	p.announce(func() {
+		p.ports = slices.DeleteFunc(slices.Clone(p.ports), func(other *Port) bool { return other == p })
+	})
 	p.Wake()
 }
 
 // Lead tells every machine that the replica now serves as leader in a term or, with 0, no longer does.
-func (p *Port) Lead(term uint64) { p.announce(func() { p.report.Leads = term }) }
+func (p *Port) Lead(term uint64) {
+	p.post() // so that the news overtakes none of its answers
+	p.announce(func() { p.report.Leads = term })
+}
 
 // SetShortOfRoom sets whether the machine's reports say that the replica's disk is nearly full.
 func (p *Port) SetShortOfRoom(short bool) {
@@ -65,20 +76,6 @@ func (p *Port) SetShortOfRoom(short bool) {
 	defer p.reporting.Unlock()
 	p.report.ShortOfRoom = short
 	p.publish()
-}
-
-// Send queues a message for a machine's door or witness until the next flush.
-func (p *Port) Send(to domain.MachineID, message Message) {
-	if !p.closed.Load() {
-		p.send(to, Letter{From: p.id, Message: message})
-	}
-}
-
-// SendToReplica queues a message for another replica until the next flush.
-func (p *Port) SendToReplica(to domain.ReplicaID, message Message) {
-	if !p.closed.Load() {
-		p.send(p.topology.MachineOf(to), Letter{From: p.id, To: to, Message: message})
-	}
 }
 
 // ReplicaHealth is the mesh's, but is up to the moment about the port's own replica.

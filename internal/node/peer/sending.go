@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/beat"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 // A stage is a kind of message that has steps of its own in the beat.
@@ -41,29 +42,31 @@ func (m *Mesh) SendToReplica(to domain.ReplicaID, message Message) {
 }
 
 func (m *Mesh) send(to domain.MachineID, l Letter) {
-	if m.waryOf(to) && needsTrust(l.Message) || !m.topology.HasMachine(to) {
-		return
+	if m.maySend(to, l.Message) {
+		m.fill(to, m.Version(), func(t *tray) { t.add(l) })
 	}
+}
+
+func (m *Mesh) maySend(to domain.MachineID, message Message) bool {
+	return m.topology.HasMachine(to) && (!m.waryOf(to) || !needsTrust(message))
+}
+
+// fill lets add put letters of a version in a path's tray.
+func (m *Mesh) fill(to domain.MachineID, v version.Number, add func(*tray)) {
 	p := m.path(to)
 	p.sending.Lock()
 	defer p.sending.Unlock()
-	if v := m.Version(); v != p.body.Version {
-		if len(p.body.Buffer()) > 0 { // a packet is all in one version
+	if v != p.body.Version {
+		if p.size() > 0 { // a packet is all in one version
 			m.pack(to, m.clock.Now())
 		}
 		p.body.Version = v
 	}
-	p.letter = l
-	p.letter.Fields(&p.body)
-	p.letter = Letter{}
-	p.holds[l.stage()] = true
-	if _, isPiece := l.Message.(*Piece); isPiece {
-		p.kept.nextHasPiece = true
-	}
-	if leavesAtOnce(l.Message) {
+	add(&p.tray)
+	if p.atOnce {
 		p.urgent.Store(true)
 	}
-	if len(p.body.Buffer()) >= fullPacket {
+	if p.size() >= fullPacket {
 		m.pack(to, m.clock.Now())
 	} else if !p.queued.Load() { // a store would wait for all of this core's earlier ones
 		p.queued.Store(true)
@@ -83,6 +86,16 @@ const (
 // Flush sends what is queued. A busy path is left to gather more until its step
 // of the beat, unless it has a message of Raft's. Work sees to it then.
 func (m *Mesh) Flush() {
+	m.reporting.Lock()
+	ports := m.ports
+	m.reporting.Unlock()
+	for _, port := range ports {
+		port.post()
+	}
+	m.flushPaths()
+}
+
+func (m *Mesh) flushPaths() {
 	if left, local := m.flush(m.order(), anyone); left || local {
 		m.Wake()
 	}
@@ -249,7 +262,6 @@ func (m *Mesh) tickPath(to domain.MachineID, now time.Duration, pinging bool) {
 func (m *Mesh) pack(to domain.MachineID, now time.Duration) {
 	p := m.path(to)
 	p.queued.Store(false) // before the report is read, or a newer one might wait for a ping
-	p.holds = [stages]bool{}
 	p.sent++
 	p.sentAt = now
 	body := p.body.Buffer()
@@ -266,10 +278,10 @@ func (m *Mesh) pack(to domain.MachineID, now time.Duration) {
 			p.expect(now)
 		}
 		m.credit.earn(len(body))
-		p.kept.add(p.sent, head, body, now)
+		p.kept.add(p.sent, head, body, p.piece, now)
 		m.sendCopies(to, now)
 	}
-	p.body.Reset(body[:0])
+	p.empty()
 }
 
 func (m *Mesh) write(via domain.MachineID, head, body []byte) {
