@@ -125,7 +125,7 @@ func (m *Machine) Receive(via domain.MachineID, packet []byte) error {
 }
 
 // WorkMesh sends the messages that have gathered for long enough, and passes on those that stay within this
-// machine. It belongs to the door's side, and reports whether it must be called again at the next step on which the machine reads.
+// machine. It belongs to the door's side, and reports whether it must be called again when the machine next reads.
 func (m *Machine) WorkMesh() (again bool) { return m.Mesh.Work(m.deliver) }
 
 // deliver hands each part of the machine its share of a packet.

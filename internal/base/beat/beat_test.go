@@ -8,33 +8,13 @@ import (
 
 const ms = time.Millisecond
 
-func TestTheNextStep(t *testing.T) {
-	b := New(nil, 32*ms)
-	for _, c := range []struct {
-		steps               Steps
-		offset, after, want time.Duration
-	}{
-		{1 << 0, 0, 0, 32 * ms},
-		{1 << 5, 0, 5*ms - 1, 5 * ms},
-		{1 << 5, 0, 5 * ms, 37 * ms},
-		{1<<5 | 1<<31, 0, 6 * ms, 31 * ms},
-		{1 << 5, 2 * ms, 0, 3 * ms},
-		{1 << 5, -66 * ms, 0, 7 * ms},
-	} {
-		b.Set(32*ms, c.offset)
-		if got := b.Next(c.steps, c.after); got != c.want {
-			t.Errorf("%+v: got %v", c, got)
-		}
-	}
-}
-
 // acts returns when a stage acts, if it has work at every multiple of a time.
-func acts(b *Beat, steps Steps, every, until time.Duration) (at []time.Duration) {
+func acts(b *Beat, gap Gap, every, until time.Duration) (at []time.Duration) {
 	var turn Turn
 	work := false
 	for now := time.Duration(0); now < until; now += ms {
 		work = work || now%every == 0
-		if work && turn.Wait(b, steps, now) == 0 {
+		if work && turn.Wait(b, gap, now) == 0 {
 			turn.Take(b, now)
 			at = append(at, now/ms)
 			work = false
@@ -43,20 +23,28 @@ func acts(b *Beat, steps Steps, every, until time.Duration) (at []time.Duration)
 	return at
 }
 
-func TestABusyStageFallsIntoStepAfterItsBurst(t *testing.T) {
-	if got := acts(New(nil, 32*ms), 1<<10, ms, 120*ms); !slices.Equal(got, []time.Duration{0, 1, 2, 3, 10, 42, 74, 106}) {
+func TestABusyStageLeavesItsGapAfterItsBurst(t *testing.T) {
+	if got := acts(New(nil, 32*ms), Log, ms, 120*ms); !slices.Equal(got, []time.Duration{0, 1, 2, 3, 35, 67, 99}) {
+		t.Errorf("it acted at %d ms", got)
+	}
+}
+
+func TestWorkThatComesAfterTheGapDoesNotWait(t *testing.T) {
+	const every, until = 17 * ms, 50 * 17 * ms
+	got := acts(New(nil, 32*ms), 50, every, until)
+	if len(got) != int(until/every) || slices.ContainsFunc(got, func(at time.Duration) bool { return at*ms%every != 0 }) {
 		t.Errorf("it acted at %d ms", got)
 	}
 }
 
 func TestAQuietStageNeverWaits(t *testing.T) {
-	if got := acts(New(nil, 32*ms), 1<<10, 50*ms, 400*ms); !slices.Equal(got, []time.Duration{0, 50, 100, 150, 200, 250, 300, 350}) {
+	if got := acts(New(nil, 32*ms), Log, 50*ms, 400*ms); !slices.Equal(got, []time.Duration{0, 50, 100, 150, 200, 250, 300, 350}) {
 		t.Errorf("it acted at %d ms", got)
 	}
 }
 
 func TestNothingWaitsWithoutALength(t *testing.T) {
-	if got := acts(New(nil, 0), 1<<10, ms, 100*ms); len(got) != 100 {
+	if got := acts(New(nil, 0), Log, ms, 100*ms); len(got) != 100 {
 		t.Errorf("it acted at %d ms", got)
 	}
 }

@@ -140,7 +140,7 @@ func (s *server) pass() {
 	if len(s.due) > 0 {
 		s.poller.wake()
 	} else if again {
-		s.poller.wakeAt(s.now + s.machine.Mesh.Beat.Until(beat.MachineReads))
+		s.poller.wakeAt(s.now + s.machine.Mesh.Beat.Of(beat.MachineReads))
 	}
 }
 

@@ -363,7 +363,7 @@ func (p *process) workMeshIn(d time.Duration) {
 	p.after(d, func() {
 		p.meshDue = false
 		if p.core != nil && p.core.WorkMesh() {
-			p.workMeshIn(p.core.Mesh.Beat.Until(beat.MachineReads))
+			p.workMeshIn(p.core.Mesh.Beat.Of(beat.MachineReads))
 		}
 	})
 }

@@ -50,7 +50,7 @@ func TestABacklogOfOverduePaymentsSkipsThePace(t *testing.T) {
 		r.ask(shardtest.Transfer(hostile, key, 1, 2, 1, domain.Terminal(2, 1+uint32(key%1000))), time.Second)
 		r.pass(0)
 	}
-	r.pace.beat.Set(time.Millisecond, 0)
+	r.pace.beat.Set(time.Millisecond)
 	before := r.Tally.Entries
 	r.pass(time.Minute) // and no more time passes
 	if entries := r.Tally.Entries - before; r.Tally.Aborted != pile || entries != 10 {
@@ -60,7 +60,7 @@ func TestABacklogOfOverduePaymentsSkipsThePace(t *testing.T) {
 
 func TestOnlyFullEntriesOfCallsSkipThePace(t *testing.T) {
 	r := newRig()
-	r.pace.beat.Set(time.Millisecond, 0)
+	r.pace.beat.Set(time.Millisecond)
 	const full = 2 * beat.Burst
 	for key := range uint64(full*maxCost + 1) {
 		r.ask(shardtest.Transfer(domain.Terminal(domain.MemberID(1+key%50), 1), key, 1, 2, 1), time.Second)

@@ -97,13 +97,13 @@ func (l *Leader) extraSlices(now domain.LeaseTime) uint8 {
 	return uint8(max(min(wanted, affordable, maxSlices), 1) - 1)
 }
 
-// Resting returns how long it is until a busy leader's next step of the beat, or 0 for
+// Resting returns how long it is until a busy leader must next act, or 0 for
 // a quiet one. What arrives in that time need not be looked at sooner.
 func (l *Leader) Resting() time.Duration {
 	if l.queueMoving() {
 		return 0
 	}
-	return min(l.untilTurn(), l.pace.beat.Until(beat.Settle))
+	return min(l.untilTurn(), l.pace.beat.Of(beat.Settle))
 }
 
 // hurryQueue is for a call that accepts or releases a lease, which others may be waiting for.

@@ -157,7 +157,7 @@ type path struct {
 	queued             atomic.Bool  // messages are in body
 	written            atomic.Bool  // packets are with the wire
 
-	urgent atomic.Bool // some of either must not wait for a step
+	urgent atomic.Bool // some of either must not wait for its turn
 
 	newest   atomic.Uint32 // the version that its release last said it has
 	report   atomic.Pointer[Report]

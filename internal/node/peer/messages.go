@@ -94,14 +94,17 @@ func ForReplica(m Message) bool {
 }
 
 // leavesAtOnce reports whether an entry or an election may be waiting for a message.
-func leavesAtOnce(m Message) bool {
+func leavesAtOnce(m Message) bool { return ForReplica(m) && !isPulse(m) }
+
+// isPulse reports whether a message is one that Raft sends even at rest.
+func isPulse(m Message) bool {
 	if raft, ok := m.(*Raft); ok {
 		switch raft.Message.GetType() {
 		case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
-			return false
+			return true
 		}
 	}
-	return ForReplica(m)
+	return false
 }
 
 // An Incarnation is one unbroken memory of a replica.

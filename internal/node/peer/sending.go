@@ -11,17 +11,20 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
-// A stage is a kind of message that has steps of its own in the beat.
+// A stage is a kind of message that has a gap of its own between packets.
 type stage int
 
 const (
 	calling   stage = iota // from a door
 	answering              // from a replica to a door
 	linking                // between replicas
+	pulsing                // heartbeats, which all of a machine's replicas send and answer at about one moment
 	stages
 )
 
-func (s stage) steps() beat.Steps { return [stages]beat.Steps{beat.Call, beat.Answer, beat.Link}[s] }
+func (s stage) gap() beat.Gap {
+	return [stages]beat.Gap{beat.Call, beat.Answer, beat.Link, beat.Heartbeat}[s]
+}
 
 func (l *Letter) stage() stage {
 	switch {
@@ -29,6 +32,8 @@ func (l *Letter) stage() stage {
 		return calling
 	case l.To == 0:
 		return answering
+	case isPulse(l.Message):
+		return pulsing
 	}
 	return linking
 }
@@ -77,14 +82,14 @@ func (m *Mesh) fill(to domain.MachineID, v version.Number, add func(*tray)) {
 type flusher int
 
 const (
-	// anyone leaves a busy path's calls and answers to the poller, which sends them when it has read all that there is.
+	// anyone leaves a busy path's calls to the poller, which sends them when it has read all that there is.
 	anyone flusher = iota
 	poller
-	hurrier // waits for no step
+	hurrier // leaves no gap
 )
 
-// Flush sends what is queued. A busy path is left to gather more until its step
-// of the beat, unless it has a message of Raft's. Work sees to it then.
+// Flush sends what is queued. A busy path is left to gather more until its gap
+// has passed, unless it has a message of Raft's. Work sees to it then.
 func (m *Mesh) Flush() {
 	m.reporting.Lock()
 	ports := m.ports
@@ -153,7 +158,7 @@ func (p *path) takeTurn(b *beat.Beat, by flusher, now time.Duration) bool {
 	due := p.holds == [stages]bool{}
 	for s := range stages {
 		turn := &p.turns[s]
-		if p.holds[s] && (turn.Quiet(b, now) || (by == poller || s == linking) && turn.Wait(b, s.steps(), now) == 0) {
+		if p.holds[s] && (turn.Quiet(b, now) || (by == poller || s != calling) && turn.Wait(b, s.gap(), now) == 0) {
 			turn.Take(b, now)
 			due = true
 		}
@@ -199,7 +204,7 @@ func (m *Mesh) Tick() {
 	if news := m.measure(now, elapsed); news {
 		m.tellAll()
 	}
-	m.keepTime(now)
+	m.keepTime()
 	m.Flush()
 }
 
@@ -289,7 +294,7 @@ func (m *Mesh) write(via domain.MachineID, head, body []byte) {
 	m.path(via).written.Store(true)
 }
 
-// relay writes a packet that is late or has no other way, so it waits for no step.
+// relay writes a packet that is late or has no other way, so it leaves at once.
 func (m *Mesh) relay(via domain.MachineID, head, body []byte) {
 	m.write(via, head, body)
 	m.path(via).urgent.Store(true)

@@ -45,7 +45,7 @@ type tempo struct {
 // SetLeastBeat sets the length of the beat while nothing queues. It is zero at first. Call it before use.
 func (m *Mesh) SetLeastBeat(length time.Duration) {
 	m.tempo.least = length
-	m.keepTime(m.clock.Now())
+	m.keepTime()
 }
 
 // NoteQueueing takes how much longer an entry took to be replicated than the quickest of late.
@@ -84,7 +84,7 @@ func (t *tempo) measureBrisk(was bool, elapsed time.Duration) bool {
 
 // keepTime sets the beat by the median of the shards' leaders. Every machine has their
 // reports, so all choose alike, and one machine that is in trouble does not slow the rest.
-func (m *Mesh) keepTime(now time.Duration) {
+func (m *Mesh) keepTime() {
 	reported, brisk := m.tempo.reported[:0], false
 	for shard := range domain.ShardID(m.topology.Shards()) {
 		if leader := m.Leader(shard).Replica; leader != 0 {
@@ -100,10 +100,9 @@ func (m *Mesh) keepTime(now time.Duration) {
 		usual := reported[(len(reported)-1)/2]
 		length = max(length, min(beatPerQueueing*usual, maxBeat).Truncate(beatUnit))
 	}
-	offset := m.phase(now) - now
-	m.LogBeat.Set(length, offset)
+	m.LogBeat.Set(length)
 	if brisk {
 		length = max(length-m.tempo.least, m.tempo.least/briskShare)
 	}
-	m.Beat.Set(length, offset)
+	m.Beat.Set(length)
 }

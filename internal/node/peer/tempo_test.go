@@ -43,7 +43,7 @@ func TestTheBeatSlowsEverywhereWhileMostLeadersQueue(t *testing.T) {
 }
 
 // A tick or a hurried call may come while the poller is half way through its terminals.
-func TestOnlyThePollerUsesUpABusyPathsStep(t *testing.T) {
+func TestOnlyThePollerUsesUpABusyPathsTurn(t *testing.T) {
 	n := newNetwork(t)
 	m := n.meshes[1]
 	m.SetLeastBeat(time.Millisecond)

@@ -136,7 +136,7 @@ func TestTheLastAnswersDoNotWaitForThePace(t *testing.T) {
 		s := r.connect(alice, false)
 		s.send(payRequests(100)...)
 		s.responses(100)
-	}, func(c *Config) { c.Poller.Beat().Set(time.Hour, 0) })
+	}, func(c *Config) { c.Poller.Beat().Set(time.Hour) })
 }
 
 func TestUnfinishedFramesCostTheirMemberItsConnections(t *testing.T) {

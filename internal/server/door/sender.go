@@ -95,22 +95,17 @@ func (s *sender) writeAndUnlock() {
 
 // tooSoon reports whether a busy session has had this beat's batch, if its last was so long ago.
 func (s *sender) tooSoon(ago time.Duration) bool {
-	if s.poller == nil {
-		return false
-	}
-	b := s.poller.Beat()
-	now := b.Now()
-	return b.Next(beat.Deliver, now-ago) > now
+	return s.poller != nil && ago < s.poller.Beat().Of(beat.Deliver)
 }
 
-// book has the pacer write an outbox at the next step for that.
+// book has the pacer write an outbox when it next comes.
 func (s *sender) book(o *outbox) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.booked = append(s.booked, o)
 	if len(s.booked) == 1 {
 		b := s.poller.Beat()
-		s.pacerAt = b.Next(beat.Deliver, b.Now())
+		s.pacerAt = b.Now() + b.Of(beat.Deliver)
 		s.pacer.Wake()
 	}
 }

@@ -26,8 +26,8 @@ const (
 	toldEachPass = 32
 )
 
-// A Poller runs tasks in passes. A quiet one makes a pass as soon as there is a task. A busy one makes one at each of
-// its steps of the beat. One that cannot keep up takes on more hands, if it may, and its tasks then run at the same time.
+// A Poller runs tasks in passes. A quiet one makes a pass as soon as there is a task. A busy one leaves a gap
+// between passes. One that cannot keep up takes on more hands, if it may, and its tasks then run at the same time.
 type Poller struct {
 	crew
 	rhythm

@@ -16,7 +16,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 )
 
-const quarters beat.Steps = 0x01010101
+const quarters beat.Gap = 25
 
 func runPoller(t *testing.T, interval time.Duration) (p *Poller, stop func()) {
 	p, err := NewPoller()

@@ -4,7 +4,7 @@ package netpoll
 type Rank int
 
 const (
-	// Prompt connections do not wait for a step of the beat.
+	// Prompt connections cut a busy poller's gap short.
 	Prompt Rank = iota
 	// Trusted connections are all read on each pass.
 	Trusted

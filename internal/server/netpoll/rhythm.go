@@ -13,8 +13,8 @@ const quietPasses, quietTasks, burstBeats = 4, 8, 3
 
 // A rhythm says when a poller makes its passes.
 type rhythm struct {
-	beat  *beat.Beat
-	steps beat.Steps
+	beat *beat.Beat
+	gap  beat.Gap
 
 	// These belong to the goroutine that makes the passes.
 	last time.Duration
@@ -25,10 +25,10 @@ func noRhythm() rhythm {
 	return rhythm{beat: beat.New(func() time.Duration { return 0 }, 0)}
 }
 
-// Follow has a busy poller make its passes at some steps of a beat. Otherwise it never waits. Call it before any task is woken.
-func (r *rhythm) Follow(b *beat.Beat, steps beat.Steps) {
+// Follow has a busy poller leave a gap between its passes. Otherwise it never waits. Call it before any task is woken.
+func (r *rhythm) Follow(b *beat.Beat, gap beat.Gap) {
 	r.beat = b
-	r.steps = steps
+	r.gap = gap
 }
 
 // Beat returns the one that the poller follows.
@@ -36,7 +36,7 @@ func (r *rhythm) Beat() *beat.Beat { return r.beat }
 
 func (r *rhythm) untilPass() time.Duration {
 	now := r.beat.Now()
-	return min(r.load.Wait(now, burstBeats*r.beat.Length()), r.beat.Next(r.steps, r.last)-now)
+	return min(r.load.Wait(now, burstBeats*r.beat.Length()), r.last+r.beat.Of(r.gap)-now)
 }
 
 func (r *rhythm) beginPass(tasks int) {

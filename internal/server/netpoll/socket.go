@@ -2,7 +2,7 @@
 //
 // A goroutine for each connection wakes two or three threads for each packet,
 // which costs far more than the packet. So one Poller reads all connections, and
-// when it is busy it does so at a few steps of the cluster's beat. Writes are made by whoever has the bytes,
+// when it is busy it does so only a few times in the cluster's beat. Writes are made by whoever has the bytes,
 // and never wait. journal/poll-interval.md has the figures.
 //
 // Only Linux has the real thing. Elsewhere each connection has its goroutine.

@@ -47,7 +47,7 @@ type Config struct {
 	AcceptTLS *tls.Config
 	DialTLS   func(domain.MachineID) *tls.Config
 	Identify  func(tls.ConnectionState) (domain.MachineID, error)
-	// Poller reads the connections. Those to servers that are Prompt do not wait for a step of the beat.
+	// Poller reads the connections. Those to servers that are Prompt are read at once.
 	Poller *netpoll.Poller
 	Prompt func(domain.MachineID) bool
 	Log    *slog.Logger
