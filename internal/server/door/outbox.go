@@ -92,9 +92,8 @@ func (o *outbox) gather() bool {
 	if o.expected < busyFrom || max(o.unsent, len(o.invitations), len(o.outcomes)) >= maxSent {
 		return false
 	}
-	if !o.booked && d.sender.tooSoon(d.now()-o.last) {
-		o.booked = true
-		d.sender.book(o)
+	if !o.booked {
+		o.booked = d.sender.book(o, d.now()-o.last)
 	}
 	return o.booked
 }

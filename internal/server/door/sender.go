@@ -26,10 +26,9 @@ type sender struct {
 
 	mu       sync.Mutex // taken after any outbox's
 	holders  int
-	passing  bool          // the poller holds
-	gathered []*outbox     // until the next Release
-	booked   []*outbox     // until the pacer comes
-	pacerAt  time.Duration // on the beat's clock
+	passing  bool      // the poller holds
+	gathered []*outbox // until the next Release
+	booked   []booking
 
 	// Writers are for outboxes that may block. One that a terminal blocks holds
 	// up nobody else: another is started.
@@ -93,34 +92,48 @@ func (s *sender) writeAndUnlock() {
 	clear(w.outboxes)
 }
 
-// tooSoon reports whether a busy session has had this beat's batch, if its last was so long ago.
-func (s *sender) tooSoon(ago time.Duration) bool {
-	return s.poller != nil && ago < s.poller.Beat().Of(beat.Deliver)
+// A booking is an outbox that the pacer is to write, at a time on the beat's clock.
+type booking struct {
+	outbox *outbox
+	at     time.Duration
 }
 
-// book has the pacer write an outbox when it next comes.
-func (s *sender) book(o *outbox) {
+// book has the pacer write a busy session's outbox, and reports true, unless its last batch was long enough ago.
+func (s *sender) book(o *outbox, ago time.Duration) bool {
+	if s.poller == nil {
+		return false
+	}
+	b := s.poller.Beat()
+	wait := b.Of(beat.Deliver) - ago
+	if wait <= 0 {
+		return false
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.booked = append(s.booked, o)
+	s.booked = append(s.booked, booking{o, b.Now() + wait})
 	if len(s.booked) == 1 {
-		b := s.poller.Beat()
-		s.pacerAt = b.Now() + b.Of(beat.Deliver)
 		s.pacer.Wake()
 	}
+	return true
 }
 
-// keepPace serves all busy sessions together, in a pass that the poller makes anyway.
+// keepPace serves the busy sessions that are due, in a pass that the poller makes anyway.
+// Each keeps its own time. Otherwise one pass would write to them all, while Raft's packets lay unread.
 func (s *sender) keepPace() {
-	s.mu.Lock()
-	if s.poller.Beat().Now() < s.pacerAt {
-		s.mu.Unlock()
-		s.pacer.Wake()
-		return
-	}
 	w := scratches.Get().(*scratch)
 	defer scratches.Put(w)
-	w.outboxes, s.booked = s.booked, w.outboxes[:0]
+	w.outboxes = w.outboxes[:0]
+	now := s.poller.Beat().Now()
+	s.mu.Lock()
+	for _, b := range s.booked {
+		if b.at <= now {
+			w.outboxes = append(w.outboxes, b.outbox)
+		}
+	}
+	s.booked = slices.DeleteFunc(s.booked, func(b booking) bool { return b.at <= now })
+	if len(s.booked) > 0 {
+		s.pacer.Wake()
+	}
 	s.mu.Unlock()
 	s.writeAll(slices.DeleteFunc(w.outboxes, func(o *outbox) bool { return !o.keepBooking() }), w)
 	clear(w.outboxes)
