@@ -66,6 +66,7 @@ func (s *server) arrange(ctx context.Context, config *clusterfile.Config) error 
 	if err := s.shareFiles(len(config.Present()), len(wanted)); err != nil {
 		return err
 	}
+	s.node.Mesh.ShareHostWith(config.ReplicasBeside(s.self.ID))
 	s.poller.AllowHands(pollerHands(len(wanted), netpoll.Threads()))
 	for _, r := range wanted {
 		if !slices.ContainsFunc(kept, func(h *hosted) bool { return same(h, r) }) {

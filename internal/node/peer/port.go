@@ -34,6 +34,7 @@ type Port struct {
 	filled  []domain.MachineID // those whose trays are not empty
 
 	writing Stopwatch
+	writes  writes
 	sync    atomic.Int64 // how long the disk takes, smoothed
 }
 
@@ -103,8 +104,13 @@ func (p *Port) CopyFrom(donor domain.ReplicaID) (sharers int) {
 	return sharers + 1
 }
 
-// WriteBegan and WriteEnded time a write to the replica's log.
-func (p *Port) WriteBegan() { p.writing.Start() }
+// WriteBegan starts to time a write to the replica's log.
+func (p *Port) WriteBegan() {
+	p.writing.Start()
+	p.writes.note(p.clock.Now(), p.LogBeat.Length())
+}
+
+// WriteEnded follows WriteBegan.
 func (p *Port) WriteEnded() { p.sync.Add((int64(p.writing.Stop()) - p.sync.Load()) / 4) }
 
 // WritingFor returns how long the write under way has taken, or 0.
@@ -114,6 +120,7 @@ func (p *Port) WritingFor() time.Duration { return p.writing.present(p.clock.Now
 func (p *Port) measure(now, elapsed time.Duration) (darker bool) {
 	r, before := &p.report, p.report.DarkReplicas
 	r.Sync = remember(r.Sync, time.Duration(p.sync.Load()), elapsed)
+	p.writes.measure(elapsed)
 	r.Round = p.Working.read(now)
 	r.Writing = p.writing.read(now)
 	if mates := p.topology.Mates(p.self); elapsed >= silence || len(mates) > 1 && !slices.ContainsFunc(mates, func(id domain.MachineID) bool { return counts(&p.path(id).good, now) }) {

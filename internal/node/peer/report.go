@@ -17,7 +17,8 @@ type Report struct {
 	Processors          Processors
 	Witnessing          time.Duration // the longest that it has lately taken to answer as a witness
 	Queueing            time.Duration // how long its leaders' entries have lately waited for processors, networks and disks, beyond mere jitter
-	Brisk               bool          // they are handing a lock along its queue as fast as they can
+	Affordable          time.Duration // the shortest beat that keeps its host's replicas within their budget of syncs
+	Brisk               bool          // its leaders are handing a lock along its queue as fast as they can
 	Reach               reach         // the machines that it reaches directly
 	AlsoHears           reach         // and the others whose packets reach it directly
 	DarkDoors           reach         // the machines whose terminals should go to their standbys
@@ -48,6 +49,7 @@ func (r *Report) Fields(c *codec.Coder) {
 	r.Processors.Fields(c)
 	inUnits(c, &r.Witnessing, time.Millisecond)
 	inUnits(c, &r.Queueing, fitnessUnit)
+	inUnits(c, &r.Affordable, beatUnit)
 	c.Bool(&r.Brisk)
 	c.String((*string)(&r.Reach))
 	c.String((*string)(&r.AlsoHears))

@@ -232,6 +232,7 @@ func (m *Mesh) measure(now, elapsed time.Duration) (news bool) {
 		darker := port.measure(now, elapsed)
 		news = news || darker
 	}
+	m.own.Affordable = m.tempo.affordable(m.ports)
 	m.publish()
 	return news
 }

@@ -31,6 +31,17 @@ const (
 	roomyUpTo, crowdedFrom  = 55, 70
 )
 
+// Replicas that share a host also share a budget of about 7,000 syncs a second. Queueing alone would let them take
+// twice that, which fills the disk and several processors, and shortens no wait.
+const (
+	// A beat lasts at least beatPerSync for each of a host's replicas that writes in it.
+	beatPerSync = 140 * time.Microsecond
+	// Beyond tightFrom per cent of the processors' time, each tightStep adds as much again.
+	tightFrom, tightStep = 80, 10
+	// How often replicas write is an average over about writingSpan. That is short, so that a sudden load leaves no backlog.
+	writingSpan = 200 * time.Millisecond
+)
+
 // tempo is what a machine needs to choose the length of the beat.
 type tempo struct {
 	least           time.Duration
@@ -38,6 +49,7 @@ type tempo struct {
 	usual           time.Duration   // of what NoteQueueing takes
 	queued, entries atomic.Int64    // since the last Tick
 	handOffs        atomic.Int64    // likewise
+	sharers         atomic.Int64    // the replicas on its host
 	briskness       float64         // the hand-offs of about the last briskSpan
 	reported        []time.Duration // scratch space
 }
@@ -59,6 +71,37 @@ func (m *Mesh) NoteBusy(percent int) { m.tempo.busy.Store(int64(percent)) }
 
 // Busy returns what NoteBusy was last told.
 func (m *Mesh) Busy() int { return int(m.tempo.busy.Load()) }
+
+// ShareHostWith says how many replicas the machine's host has, its own included.
+func (m *Mesh) ShareHostWith(replicas int) { m.tempo.sharers.Store(int64(replicas)) }
+
+// Slowing returns how much longer the beat is than its least.
+func (m *Mesh) Slowing() time.Duration { return m.LogBeat.Length() - m.tempo.least }
+
+// affordable returns Report.Affordable. The host's other replicas are taken to write as often as this machine's.
+func (t *tempo) affordable(ports []*Port) time.Duration {
+	writers := 0.0
+	for _, p := range ports {
+		writers += p.writes.share * float64(t.sharers.Load()) / float64(len(ports))
+	}
+	tightness := 1 + float64(max(t.busy.Load()-tightFrom, 0))/tightStep
+	return time.Duration(writers * tightness * float64(beatPerSync))
+}
+
+// writes is how often a replica writes its log.
+type writes struct {
+	last    atomic.Int64
+	covered atomic.Int64 // the time since the last Tick that came within a beat before a write
+	share   float64      // of the beats that have lately had one; under the mesh's reporting
+}
+
+func (w *writes) note(now, beat time.Duration) {
+	w.covered.Add(min(int64(now)-w.last.Swap(int64(now)), int64(beat)))
+}
+
+func (w *writes) measure(elapsed time.Duration) {
+	w.share += (float64(w.covered.Swap(0)) - w.share*float64(elapsed)) / float64(max(elapsed, writingSpan))
+}
 
 func (t *tempo) harmless() time.Duration {
 	beyond := min(max(t.busy.Load(), roomyUpTo), crowdedFrom) - roomyUpTo
@@ -89,7 +132,7 @@ func (m *Mesh) keepTime() {
 	for shard := range domain.ShardID(m.topology.Shards()) {
 		if leader := m.Leader(shard).Replica; leader != 0 {
 			report := m.path(m.topology.MachineOf(leader)).report.Load()
-			reported = append(reported, report.Queueing.Truncate(fitnessUnit))
+			reported = append(reported, max(beatPerQueueing*report.Queueing.Truncate(fitnessUnit), report.Affordable))
 			brisk = brisk || report.Brisk
 		}
 	}
@@ -98,7 +141,7 @@ func (m *Mesh) keepTime() {
 	if len(reported) > 0 {
 		slices.Sort(reported)
 		usual := reported[(len(reported)-1)/2]
-		length = max(length, min(beatPerQueueing*usual, maxBeat).Truncate(beatUnit))
+		length = max(length, min(usual, maxBeat).Truncate(beatUnit))
 	}
 	m.LogBeat.Set(length)
 	if brisk {

@@ -42,6 +42,44 @@ func TestTheBeatSlowsEverywhereWhileMostLeadersQueue(t *testing.T) {
 	}
 }
 
+func TestReplicasThatShareAHostShareABudgetOfSyncs(t *testing.T) {
+	const ms, least = time.Millisecond, 2 * time.Millisecond
+	n := newNetwork(t)
+	for _, m := range n.meshes {
+		m.SetLeastBeat(least)
+	}
+	leader := n.replicas[1]
+	leader.Lead(1)
+	for _, c := range []struct {
+		when          string
+		sharers, busy int
+		every, want   time.Duration
+	}{
+		{"it has a host to itself", 1, 100, ms, least},
+		{"48 are busy", 48, 60, ms, 6500 * time.Microsecond},
+		{"processors are tight too", 48, 90, ms, 13 * ms},
+		{"very many are busy", 500, 60, ms, maxBeat},
+		{"48 keep within the budget anyway", 48, 60, 10 * ms, least},
+	} {
+		for end := n.now + 10*writingSpan; n.now < end; n.now += ms {
+			if n.now%c.every == 0 {
+				leader.ShareHostWith(c.sharers)
+				leader.NoteBusy(c.busy)
+				leader.WriteBegan()
+				leader.WriteEnded()
+			}
+			if n.now%(25*ms) == 0 {
+				leader.Tick()
+				n.arrive(n.take()...)
+				n.meshes[4].Tick()
+			}
+		}
+		if got := n.meshes[4].Beat.Length(); got != c.want {
+			t.Errorf("when %s, the beat is %v, want %v", c.when, got, c.want)
+		}
+	}
+}
+
 // A tick or a hurried call may come while the poller is half way through its terminals.
 func TestOnlyThePollerUsesUpABusyPathsTurn(t *testing.T) {
 	n := newNetwork(t)

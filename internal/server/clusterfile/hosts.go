@@ -51,3 +51,13 @@ func (c *Config) checkNewHost(id domain.MachineID, to Host) error {
 	}
 	return checkHosts([]Host{to})
 }
+
+// ReplicasBeside returns how many replicas are on a server's host, its own included.
+func (c *Config) ReplicasBeside(id domain.MachineID) (n int) {
+	for _, s := range c.Holders() {
+		if host(s.Peer) == host(c.Server(id).Peer) {
+			n += len(c.ReplicasOn(s.ID))
+		}
+	}
+	return n
+}
