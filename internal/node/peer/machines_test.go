@@ -97,6 +97,25 @@ func TestRaftDoesNotWaitForThePace(t *testing.T) {
 	}
 }
 
+func TestReplicasShareRaftsPacketsOnlyWhileTheBeatIsSlowed(t *testing.T) {
+	for slowing, want := range map[time.Duration]int{0: 3, time.Millisecond: 2} {
+		n := newSharedNetwork(t)
+		m, woken := n.meshes[1], false
+		m.Wake = func() { woken = true }
+		m.LogBeat.Set(slowing)
+		for _, from := range []domain.ReplicaID{1, 4, 1} {
+			n.replicas[from].SendToReplica(from+1, &Rejoin{})
+			n.replicas[from].HurryToReplica(from + 1)
+		}
+		if woken {
+			m.Work(func(Delivery) {})
+		}
+		if len(n.inFlight) != want {
+			t.Errorf("slowed by %v, it sent %d packets, want %d", slowing, len(n.inFlight), want)
+		}
+	}
+}
+
 func TestAReplicaStopsAndStartsWithoutItsMachine(t *testing.T) {
 	n := newSharedNetwork(t)
 	n.replicas[1].Lead(3)

@@ -157,7 +157,8 @@ type path struct {
 	queued             atomic.Bool  // messages are in body
 	written            atomic.Bool  // packets are with the wire
 
-	urgent atomic.Bool // some of either must not wait for its turn
+	urgent atomic.Bool  // some of either must not wait for its turn
+	spaced atomic.Int64 // until when only the poller flushes it
 
 	newest   atomic.Uint32 // the version that its release last said it has
 	report   atomic.Pointer[Report]

@@ -108,7 +108,7 @@ func (m *Mesh) flushPaths() {
 
 // Hurry sends what is queued for one machine, however busy the path.
 func (m *Mesh) Hurry(to domain.MachineID) {
-	if _, local := m.flush([]domain.MachineID{to}, hurrier); local {
+	if left, local := m.flush([]domain.MachineID{to}, hurrier); left || local {
 		m.Wake()
 	}
 	if m.relaying.Load() {
@@ -127,6 +127,13 @@ func (m *Mesh) flush(machines []domain.MachineID, by flusher) (left, local bool)
 		if !p.queued.Load() && !p.written.Load() {
 			continue
 		}
+		if by != poller && counts(&p.spaced, now) {
+			if by == hurrier {
+				p.urgent.Store(true)
+			}
+			left = true
+			continue
+		}
 		urgent := p.urgent.Swap(false)
 		p.sending.Lock()
 		due := urgent || by == hurrier || to == m.self || p.takeTurn(m.Beat, by, now) // within a machine, waiting would save no packet
@@ -143,6 +150,7 @@ func (m *Mesh) flush(machines []domain.MachineID, by flusher) (left, local bool)
 		case to == m.self:
 			local = true
 		default:
+			m.space(p, now)
 			m.wire.Flush(to)
 		}
 	}
@@ -151,6 +159,15 @@ func (m *Mesh) flush(machines []domain.MachineID, by flusher) (left, local bool)
 		local = local || more
 	}
 	return left, local
+}
+
+// space leaves a path to the poller for a small part of what the beat has slowed by, so that the
+// machine's replicas share even Raft's packets. Otherwise each would send its own, just when processors are short.
+func (m *Mesh) space(p *path, now time.Duration) {
+	const part = 12
+	if slowing := m.Slowing(); slowing > 0 && len(m.topology.ReplicasOn(m.self)) > 1 {
+		p.spaced.Store(int64(now + slowing/part))
+	}
 }
 
 // takeTurn reports whether it is time for any of a path's messages, or it has none, and counts that if so. The caller has locked the path.
