@@ -20,8 +20,9 @@ const (
 	// DoorReads and MachineReads are for reading a machine's connections, if it is only a door and if not.
 	DoorReads    Gap = 50
 	MachineReads Gap = 12
-	// Call is for a door's packets to a leader's machine. It is under DoorReads, so that calls leave in the pass that read them.
-	Call Gap = 40
+	// DoorCalls and MachineCalls are likewise for its packets of calls. The first lets them leave in the pass that read them.
+	DoorCalls    Gap = 25
+	MachineCalls Gap = 60
 	// Log is for a leader's entries.
 	Log Gap = 100
 	// Link is for the packets in which leaders tell each other things.
@@ -29,7 +30,7 @@ const (
 	// Settle is for taking in other shards' acknowledgements.
 	Settle Gap = 25
 	// Answer is for the packets that take answers and invitations to a door.
-	Answer Gap = 50
+	Answer Gap = 60
 	// Deliver is for a door's writes to a gateway.
 	Deliver Gap = 90
 	// Heartbeat is for packets that have only Raft's heartbeats.

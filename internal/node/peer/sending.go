@@ -22,8 +22,11 @@ const (
 	stages
 )
 
-func (s stage) gap() beat.Gap {
-	return [stages]beat.Gap{beat.Call, beat.Answer, beat.Link, beat.Heartbeat}[s]
+func (m *Mesh) gap(s stage) beat.Gap {
+	if s == calling && m.topology.DoorOnly(m.self) {
+		return beat.DoorCalls
+	}
+	return [stages]beat.Gap{beat.MachineCalls, beat.Answer, beat.Link, beat.Heartbeat}[s]
 }
 
 func (l *Letter) stage() stage {
@@ -136,7 +139,7 @@ func (m *Mesh) flush(machines []domain.MachineID, by flusher) (left, local bool)
 		}
 		urgent := p.urgent.Swap(false)
 		p.sending.Lock()
-		due := urgent || by == hurrier || to == m.self || p.takeTurn(m.Beat, by, now) // within a machine, waiting would save no packet
+		due := urgent || by == hurrier || to == m.self || m.takeTurn(p, by, now) // within a machine, waiting would save no packet
 		if due && p.queued.Load() {
 			m.pack(to, now)
 		}
@@ -171,11 +174,11 @@ func (m *Mesh) space(p *path, now time.Duration) {
 }
 
 // takeTurn reports whether it is time for any of a path's messages, or it has none, and counts that if so. The caller has locked the path.
-func (p *path) takeTurn(b *beat.Beat, by flusher, now time.Duration) bool {
-	due := p.holds == [stages]bool{}
+func (m *Mesh) takeTurn(p *path, by flusher, now time.Duration) bool {
+	b, due := m.Beat, p.holds == [stages]bool{}
 	for s := range stages {
 		turn := &p.turns[s]
-		if p.holds[s] && (turn.Quiet(b, now) || (by == poller || s != calling) && turn.Wait(b, s.gap(), now) == 0) {
+		if p.holds[s] && (turn.Quiet(b, now) || (by == poller || s != calling) && turn.Wait(b, m.gap(s), now) == 0) {
 			turn.Take(b, now)
 			due = true
 		}
