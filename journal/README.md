@@ -35,7 +35,8 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Consistent cuts](consistent-cuts.md) | A number on every link packet | Pausing the cluster |
 | [Shipping logs](shipping.md) | Each leader ships its own log and base, and the id clock gives the cuts | One backup of the whole cluster; ages by the date |
 | [Auditing history](audit-tallies.md) | A tally in each segment's row; a restore keeps the authority | Sums kept by the auditor, or logged after each audit |
-| [The way back from a disaster](salvage.md) | Replay backup, logs and disks to one cut, as a new cluster | One shard accepts a loss; kept cuts; writing the cut back to the store |
+| [The way back from a disaster](salvage.md) | Replay backup, logs and disks to one cut, as a new cluster | One shard accepts a loss; kept cuts |
+| [A copy in another region](mirror.md) | A second place, where a restore's first step runs again and again | Distant learners; shards that stay open; fresh bases in the first place |
 | [Tokens after a restore](token-generations.md) | A generation from the operator's folder, given by activating | The clock; a counter in the backup; a generation in the cluster file |
 
 **Speed**

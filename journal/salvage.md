@@ -17,8 +17,7 @@ If even the clock gives no cut, some shard went on after it had lost data, as th
 
 ## Who replays
 
-`init` replays every shard, to check the links before it marks the old cluster as replaced. It writes each shard's last entry into the cluster file, and each server then replays its own. So the logs are applied twice.
-Writing the cut back to the store would save that, but a restore would then need to write to the one copy that is left. Putting it in the bundles would make them gigabytes.
+`init` replays every shard, to check the links before it marks the old cluster as replaced. It writes each shard's last entry into the cluster file, and [stores the cut](mirror.md) in the place. At first each server replayed its own shard again, so that a restore wrote nothing to the one copy that is left. That is now only the fallback. Putting the cut in the bundles would make them gigabytes.
 
 ## What is claimed
 

@@ -64,7 +64,7 @@ func rootCommand() *cobra.Command {
 	group("Payments", cli.PaymentCommands()...)
 	group("Leases", cli.LeaseCommands()...)
 	group("Deploying", initCommand(), formatCommand(), serverCommand(), requestCommand(), enrolCommand(), renewCommand(), authorityCommand(), moveCommand(), machineCommand(), growCommand(), advertiseCommand())
-	group("After a disaster", cli.RecoverCommand(), cli.SalvageCommand(), restoreCommand(), activateCommand())
+	group("After a disaster", cli.RecoverCommand(), cli.SalvageCommand(), cli.MirrorCommand(), restoreCommand(), activateCommand())
 	group("Operating", append(cli.OperatorCommands(), exportCommand())...)
 	group("Testing", testingCommands()...)
 	makeFlagsStrict(root)

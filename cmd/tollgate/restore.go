@@ -58,7 +58,7 @@ func restoreCommand() *cobra.Command {
 		Short: "Create a server's data folder from a backup, once, for a new cluster",
 		Long: `Restore takes the place of format in a cluster made by tollgate init --restore. Run it
 once on each server. Of a backup's folder it needs the manifest and that server's shard's files.
-From a place it applies the shard's logs, up to the point that init wrote in the cluster file.
+From a place it takes the point that init wrote in the cluster file, and applies logs only if init could not store that.
 
 Whatever happened after that point is lost, and every lease ends. When
 every shard is up, run tollgate activate: until then the cluster serves nothing.`,

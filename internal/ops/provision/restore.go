@@ -90,7 +90,7 @@ func InitFromBackup(ctx context.Context, dir string, config *clusterfile.Config,
 	}
 	if old != nil {
 		config.Restore.Origin = old.Config.Origin()
-		err = errors.Join(r.checkNotGivenUp(old, source.replay), r.inheritSettings(config, old))
+		err = errors.Join(r.checkNotGivenUp(old, source.replay), r.inheritSettings(config, old), r.leaveLostPlace(ctx, config, old))
 	}
 	if err := errors.Join(err, m.Fits(config), config.Check()); err != nil {
 		return nil, err

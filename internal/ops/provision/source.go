@@ -59,7 +59,7 @@ func Inform(o *salvage.Options, dir string) error {
 	return err
 }
 
-// read replays a place once, to check it and to fix the point for every server. It works in a folder that it may fill.
+// read replays a place once, to check it and to store the point for every server. It works in a folder that it may fill.
 func (r Restore) read(ctx context.Context, work string) (s source, _ error) {
 	keys, err := backup.ReadKeys(r.Key)
 	if err != nil {
@@ -68,7 +68,10 @@ func (r Restore) read(ctx context.Context, work string) (s source, _ error) {
 	if !backup.IsPlace(r.Backup) {
 		return r.readFolder(keys)
 	}
-	o := salvage.Options{From: r.Backup, Keys: keys, Until: r.Until, Cluster: r.Cluster, Scratch: filepath.Join(work, "scratch"), To: work, OnlyCheck: true}
+	o := salvage.Options{From: r.Backup, Keys: keys, Until: r.Until, Cluster: r.Cluster, Scratch: filepath.Join(work, "scratch"), To: work, Cut: salvage.InPlace}
+	if r.Rehearsal {
+		o.Cut = salvage.Nowhere
+	}
 	if err := Inform(&o, r.Replaces); err != nil {
 		return s, fmt.Errorf("--replaces: %w", err)
 	}
@@ -113,6 +116,28 @@ func (r Restore) inheritSettings(config *clusterfile.Config, old *Folder) (err e
 	}
 	if len(config.Archive.Lasting()) == 0 && len(was.Archive.Places) > 0 && len(was.Archive.Lasting()) == len(was.Archive.Places) && r.History != Copy {
 		config.Archive = was.Archive
+	}
+	return err
+}
+
+// leaveLostPlace gives a cluster that takes over from a mirror that place for its own backups, unless it has been given a new one.
+// The old one may be lost with its region.
+func (r Restore) leaveLostPlace(ctx context.Context, config *clusterfile.Config, old *Folder) error {
+	point, was := config.Restore.Replay, old.Config.Backups.Address
+	if point == nil || was == "" {
+		return nil
+	}
+	inherited, err := clusterfile.Absolute(old.BackupsAddress())
+	if err != nil || config.Backups.Address != inherited {
+		return err
+	}
+	place, err := backup.OpenPlace(r.Backup)
+	if err != nil {
+		return err
+	}
+	mirrors, err := place.Mirrors(ctx, point.Cluster)
+	if mirrors {
+		config.Backups.Address = config.Restore.From
 	}
 	return err
 }

@@ -60,7 +60,7 @@ func (s *salvage) settle(c cut) (_ cut, disagreement, _ error) {
 		}
 		s.closeLater(m)
 		m.Grow(len(c))
-		c[id] = state{part: m.Snapshot(), life: behind.life, founded: behind.founded, logged: behind.logged}
+		c[id] = state{part: m.Snapshot(), life: behind.life, founded: behind.founded, logged: behind.logged, loggedPart: behind.loggedPart}
 		m.Shard = nil
 		if err := c[id].part.Rows(c[id].Note); err != nil {
 			return nil, nil, err

@@ -27,12 +27,17 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
-// twiceFromThePlaceAlone also has the place encrypted.
-func twiceFromThePlaceAlone(t *testing.T, address string) {
+func newKey(t *testing.T) (_ *age.X25519Identity, file string) {
 	key, err := age.GenerateX25519Identity()
 	check(t, err)
-	keyFile := filepath.Join(t.TempDir(), "key")
-	check(t, os.WriteFile(keyFile, []byte(key.String()), 0o600))
+	file = filepath.Join(t.TempDir(), "key")
+	check(t, os.WriteFile(file, []byte(key.String()), 0o600))
+	return key, file
+}
+
+// twiceFromThePlaceAlone also has the place encrypted.
+func twiceFromThePlaceAlone(t *testing.T, address string) {
+	key, keyFile := newKey(t)
 	s := start(t, sealing(localcluster.Options{Backups: clusterfile.Backups{Address: address, Recipients: []string{key.Recipient().String()}}}))
 	var paid []client.PaymentID
 	for member := uint32(2); member <= 3; member++ {

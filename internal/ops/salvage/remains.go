@@ -18,6 +18,8 @@ type remains struct {
 	courses []*course
 	// planned leads to the cut that the backup has by itself. It is nil if there is none.
 	planned *course
+	// newest is nil unless a place has a base of it.
+	newest *backup.Base
 	// disks are those of its newest life, with the best log first.
 	disks []*disk
 	// doubt says why it may have confirmed more than any course has. It is empty if that is ruled out.
@@ -164,6 +166,7 @@ func (s *salvage) addPlace() error {
 		}
 		s.manifest.Origin, s.manifest.Recipients = b.Origin, b.Recipients
 		newest[b.Shard] = b
+		s.shards[b.Shard].newest = b
 	}
 	s.planned = plan.Below
 	for _, run := range plan.Shards {
@@ -209,6 +212,7 @@ func (s *salvage) findPlan(place backup.Place) ([]*backup.Base, backup.Plan, err
 		if len(s.disks) > 0 && s.Until.IsZero() {
 			return its, backup.Plan{}, nil
 		}
+		s.passedOver = true
 		s.note("Cluster %s has no point that can be restored, so an earlier cluster's is used.", last.Cluster)
 		all = slices.DeleteFunc(all, func(b *backup.Base) bool { return b.Cluster == last.Cluster })
 	}

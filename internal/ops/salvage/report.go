@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/replay"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
 // A Report says what the cut has, and what it may lack.
@@ -28,6 +29,11 @@ type Report struct {
 	Contents []backup.Contents `json:"-"`
 	// Replay leads from a place to the cut, if no disks were given.
 	Replay *clusterfile.Replay `json:"-"`
+
+	// starts are the points of the bases from which the backup leads to its own cut.
+	starts map[domain.ShardID]shard.Point
+	// unstored is why the cut is not InPlace, though it should be.
+	unstored error
 }
 
 // A Shard is one shard's share of a Report.
@@ -53,6 +59,12 @@ func date(t domain.WallTime) time.Time { return time.Unix(0, int64(t)).UTC() }
 
 func (s *salvage) report(chosen, ends cut, disagreement error) *Report {
 	r := &Report{Cluster: s.Cluster, Manifest: &s.manifest, Contents: chosen.contents(), Replay: &clusterfile.Replay{Cluster: s.Cluster}}
+	r.starts = map[domain.ShardID]shard.Point{}
+	for _, left := range s.shards {
+		if left.planned != nil {
+			r.starts[left.id] = left.planned.start
+		}
+	}
 	// Then some disks went back, and nothing says whose, or when.
 	refuted := s.forked || disagreement != nil && !slices.ContainsFunc(s.shards[:len(ends.born())], func(r *remains) bool { return r.doubt != "" })
 	r.LaterPayments, r.LaterActs = s.later.count(aPayment), s.later.count(anAct)

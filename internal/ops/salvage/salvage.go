@@ -53,11 +53,23 @@ type Options struct {
 
 	// Scratch is a folder to make, work in and remove. It needs room for the live state and the logs.
 	Scratch string
-	// To is a new folder for the cut, as an ordinary backup, and for LaterFile and ReportFile.
-	To string
-	// OnlyCheck leaves the backup out, since each server will replay its own shard.
-	OnlyCheck bool
+	// To is a new folder for LaterFile and ReportFile. It may be empty, unless the cut goes there.
+	To  string
+	Cut Destination
 }
+
+// A Destination is where the cut goes.
+type Destination int
+
+const (
+	// InFolder makes an ordinary backup of Options.To.
+	InFolder Destination = iota
+	// InPlace adds a base for each shard to the place that the logs came from, so that no server need apply them again.
+	// If the place cannot be written, the servers do.
+	InPlace
+	// Nowhere only checks it.
+	Nowhere
+)
 
 // Last is what a cluster's folder knows.
 type Last struct {
@@ -137,6 +149,8 @@ type salvage struct {
 	planned domain.IDTime
 	later   *later
 	notes   []string
+	// passedOver says that the cluster which ran last has no point yet.
+	passedOver bool
 
 	mu   sync.Mutex
 	open []io.Closer
@@ -205,10 +219,13 @@ func (s *salvage) run() (_ *Report, err error) {
 	report := s.report(chosen, atEnd, disagreement)
 	report.NothingLost = whole && !slices.ContainsFunc(report.Shards, Shard.inDoubt)
 	s.describe(report, atEnd, len(chosen))
-	if err := s.write(chosen); err != nil {
+	if err := s.write(chosen, report); err != nil {
 		return nil, err
 	}
 	report.Notes = s.notes
+	if s.To == "" {
+		return report, nil
+	}
 	if err := s.later.write(filepath.Join(s.To, LaterFile)); err != nil {
 		return nil, err
 	}
@@ -330,14 +347,15 @@ type state struct {
 	// founded counts only if its rows know of no split.
 	founded int
 	// logged is its last point that is in the shard's log. Only splits follow that.
-	logged shard.Point
+	logged     shard.Point
+	loggedPart *replay.Snapshot
 }
 
 // read takes the rows of a part, to which a course has led.
 func (s *state) read(c *course) error {
 	s.life, s.founded = c.life, c.growth[0].Shards
 	err := s.part.Rows(s.Note)
-	s.logged = s.Point()
+	s.logged, s.loggedPart = s.Point(), s.part
 	return err
 }
 

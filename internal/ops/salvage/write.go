@@ -45,13 +45,42 @@ func (s *salvage) describe(report *Report, ends cut, shards int) {
 	m.Salvage = found
 }
 
-// write finishes the manifest, and writes the cut as a backup if one is wanted.
-func (s *salvage) write(c cut) error {
-	if s.OnlyCheck {
-		s.manifest.Describe(c.contents())
-		s.manifest.SetID()
-		return nil
+// write finishes the manifest, and puts the cut where it is wanted.
+func (s *salvage) write(c cut, report *Report) error {
+	if s.Cut == InFolder {
+		return s.writeFolder(c)
 	}
+	s.manifest.Describe(c.contents())
+	s.manifest.SetID()
+	if s.Cut == InPlace {
+		report.unstored = s.store(c)
+	}
+	if report.unstored != nil {
+		s.note("Each server will apply its logs again, since the result could not be stored: %v.", report.unstored)
+	}
+	return s.ctx.Err()
+}
+
+// store adds to the place the bases that each shard would have taken at the cut.
+func (s *salvage) store(c cut) error {
+	place, err := backup.OpenPlace(s.From)
+	if err != nil {
+		return err
+	}
+	return eachShard(s.shards[:len(c)], func(r *remains) error {
+		at := &c[r.id]
+		if slices.ContainsFunc(r.courses, func(c *course) bool { return c.start == at.logged }) {
+			return nil
+		}
+		like := *r.newest
+		like.Shards = at.founded
+		rows, stop := pullChunks(at.loggedPart)
+		defer stop()
+		return place.PutBase(s.ctx, like, rows, func(g *shard.Segment) ([]byte, error) { return firstSound(g, at.loggedPart.Segment, s.segmentsOf(r)) })
+	})
+}
+
+func (s *salvage) writeFolder(c cut) error {
 	archived, err := backup.ListArchive(s.ctx, s.Last.Archive)
 	if err != nil {
 		s.note("All of history is copied, since the archive cannot be listed: %v.", err)
@@ -68,12 +97,9 @@ func (s *salvage) write(c cut) error {
 }
 
 func (s *salvage) writeShard(w *backup.Writer, r *remains, at *state, archived backup.Listing) error {
-	next, stop := iter.Pull2(chunks(at.part))
+	rows, stop := pullChunks(at.part)
 	defer stop()
-	sealed, err := w.WriteRows(r.id, func() ([]byte, bool, error) {
-		chunk, err, more := next()
-		return chunk, !more, err
-	})
+	sealed, err := w.WriteRows(r.id, rows)
 	if err != nil {
 		return err
 	}
@@ -92,6 +118,14 @@ func (s *salvage) writeShard(w *backup.Writer, r *remains, at *state, archived b
 		}
 	}
 	return nil
+}
+
+func pullChunks(part backup.Part) (_ backup.Chunks, stop func()) {
+	next, stop := iter.Pull2(chunks(part))
+	return func() ([]byte, bool, error) {
+		chunk, err, more := next()
+		return chunk, !more, err
+	}, stop
 }
 
 // chunks yields a part's rows as a server would send them.

@@ -3,14 +3,12 @@ package backup
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"path"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
-	"github.com/tollgate-clearing/tollgate/internal/server/archive"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
@@ -72,7 +70,7 @@ func (p Place) basesIn(ctx context.Context, folder string) (bases []*Base, _ err
 			return nil, err
 		}
 		text, err := p.get(ctx, o)
-		if errors.Is(err, archive.ErrMissing) || errors.Is(err, archive.ErrCorrupt) {
+		if isGone(err) {
 			continue
 		} else if err != nil {
 			return nil, err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
 // longestBase is how long a base may take. Rows that no base names are kept for that long.
@@ -31,18 +32,24 @@ func (k *Keeper) Expire(ctx context.Context, now shipper.Standing) error {
 	} else if err != nil {
 		return err
 	}
-	oldest, needed := plan.Shards[k.like.Shard].At, map[Object]bool{}
-	for _, b := range slices.DeleteFunc(bases, func(b *Base) bool { return b.Shard != k.like.Shard }) {
+	oldest := plan.Shards[k.like.Shard].At
+	own := slices.DeleteFunc(bases, func(b *Base) bool { return b.Shard != k.like.Shard })
+	return k.place.expireBefore(ctx, k.like.Source, own, oldest, dateOf(oldest).Add(-longestBase))
+}
+
+// expireBefore is Trim, given the shard's bases.
+func (p Place) expireBefore(ctx context.Context, of Source, bases []*Base, oldest shard.Point, strays time.Time) error {
+	needed := map[Object]bool{}
+	for _, b := range bases {
 		for _, o := range append([]Object{b.Object}, b.Rows...) {
 			if b.At.Clock >= oldest.Clock {
 				needed[o] = true
-			} else if err := k.place.Remove(ctx, o.Name); err != nil {
+			} else if err := p.Remove(ctx, o.Name); err != nil {
 				return err
 			}
 		}
 	}
-	return errors.Join(k.place.removeBefore(ctx, k.like.folder("logs"), k.like.logsFrom(oldest.Clock), nil),
-		k.place.removeBefore(ctx, k.like.folder("rows"), k.like.rowsAt(dateOf(oldest).Add(-longestBase)), needed))
+	return errors.Join(p.removeBefore(ctx, of.folder("logs"), of.logsFrom(oldest.Clock), nil), p.removeBefore(ctx, of.folder("rows"), of.rowsAt(strays), needed))
 }
 
 // horizon returns a time that the id clock had reached at the start of the retention, or 0.

@@ -67,12 +67,7 @@ func (k *Keeper) PutLog(ctx context.Context, piece *shipper.Piece) error {
 
 // PutBase stores the shard's rows, and asks for those of its segments that the place lacks.
 func (k *Keeper) PutBase(ctx context.Context, rows Chunks, segments Segments) error {
-	b := new(k.like)
-	if err := k.place.fill(ctx, b, new(Contents), rows, segments); err != nil {
-		k.place.abandon(ctx, b)
-		return err
-	}
-	return k.place.publish(ctx, b)
+	return k.place.PutBase(ctx, k.like, rows, segments)
 }
 
 // Survey goes by the objects' names and sizes. A base is due at once if it has an earlier version, or other keys.

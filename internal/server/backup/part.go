@@ -99,10 +99,15 @@ func (p basePart) Rows(visit func(key, value []byte)) error {
 	if err == nil {
 		err = scan(in, visit)
 	}
-	if errors.Is(err, archive.ErrCorrupt) || errors.Is(err, archive.ErrMissing) {
+	if isGone(err) {
 		return DamagedBase{err, p.base}
 	}
 	return err
+}
+
+// isGone reports whether an object will never be read.
+func isGone(err error) bool {
+	return errors.Is(err, archive.ErrCorrupt) || errors.Is(err, archive.ErrMissing)
 }
 
 // A DamagedBase is the error of one whose rows will never be read. An earlier one and its logs may lead to the same point.

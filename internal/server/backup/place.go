@@ -21,6 +21,7 @@ import (
 //	rows/CLUSTER/shard-N/DATE          a part of a base's live state
 //	logs/CLUSTER/shard-N/HOUR/SPAN     a piece of the shard's log
 //	history/shard-N/KEYS/SEGMENT       a segment, for every base that names its hash and has those keys
+//	mirrors/CLUSTER/begun              in a mirror only
 //	revoked/AUTHORITY/ENTRY            the Register, whose names have no checksum
 //
 // Each name ends in the object's SHA-256 and a random word. So a listing is enough to check an object.

@@ -77,6 +77,16 @@ func (w *SetWriter) Abandon(ctx context.Context) {
 	}
 }
 
+// PutBase stores one shard's, which is of no set. It takes the source, origin, recipients and number of founders from another.
+func (p Place) PutBase(ctx context.Context, like Base, rows Chunks, segments Segments) error {
+	b := &Base{Source: like.Source, Origin: like.Origin, Recipients: like.Recipients, Shards: like.Shards}
+	if err := p.fill(ctx, b, new(Contents), rows, segments); err != nil {
+		p.abandon(ctx, b)
+		return err
+	}
+	return p.publish(ctx, b)
+}
+
 // abandon only saves room, so it gives up at the first error. Expire removes the rest.
 func (p Place) abandon(ctx context.Context, b *Base) {
 	for _, o := range b.Rows {
@@ -116,35 +126,50 @@ func (p Place) fill(ctx context.Context, b *Base, contents *Contents, rows Chunk
 
 // fillHistory stores a segment under the shard that began it, so a child shares those that it inherited.
 func (p Place) fillHistory(ctx context.Context, b *Base, recipients Recipients, lineage shard.Lineage, sealed []shard.Segment, segments Segments) error {
-	listed, present := "", map[string]Object{}
+	stored := shelf{Place: p}
 	for _, g := range sealed {
-		folder := fmt.Sprintf("history/shard-%d/%s", lineage.Sealer(b.Shard, g.Number), keysName(b.Recipients))
-		if folder != listed {
-			listed = folder
-			for o, err := range p.objects(ctx, folder, "") {
-				if err != nil {
-					return err
-				}
-				present[o.stem()] = o
-			}
-		}
-		stem := path.Join(folder, history.Name(g.Number, g.Hash))
-		o, found := present[stem]
-		if !found {
+		stem := fmt.Sprintf("history/shard-%d/%s/%s", lineage.Sealer(b.Shard, g.Number), keysName(b.Recipients), history.Name(g.Number, g.Hash))
+		o, err := stored.ensure(ctx, stem, func() ([]byte, error) {
 			content, err := segments(&g)
-			if err == nil {
-				content, err = recipients.seal(content)
-			}
-			if err == nil {
-				o, err = p.putAndCheck(ctx, stem, content)
-			}
 			if err != nil {
-				return err
+				return nil, err
 			}
+			return recipients.seal(content)
+		})
+		if err != nil {
+			return err
 		}
 		b.History = append(b.History, o)
 	}
 	return nil
+}
+
+// A shelf is a place's segments, as far as they have been listed.
+type shelf struct {
+	Place
+	folder  string
+	present map[string]Object // in that folder, by stem
+}
+
+// ensure returns a segment's object, and asks for its content only if the place lacks it.
+func (s *shelf) ensure(ctx context.Context, stem string, content func() ([]byte, error)) (Object, error) {
+	if folder := path.Dir(stem); folder != s.folder {
+		s.folder, s.present = folder, map[string]Object{}
+		for o, err := range s.objects(ctx, folder, "") {
+			if err != nil {
+				return Object{}, err
+			}
+			s.present[o.stem()] = o
+		}
+	}
+	if o, found := s.present[stem]; found {
+		return o, nil
+	}
+	stored, err := content()
+	if err != nil {
+		return Object{}, err
+	}
+	return s.putAndCheck(ctx, stem, stored)
 }
 
 // keysName is the same for the same recipients, in any order.

@@ -1,0 +1,216 @@
+package salvage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"filippo.io/age"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+)
+
+// copyEvery is half the time between a shard's logs.
+const copyEvery = 500 * time.Millisecond
+
+// A Mirror keeps a second place, whose bases are only seconds old. It copies the logs as they come, and again and again does
+// what a restore does first: it applies them, checks the cut, and stores that. So a restore from there has little left to apply.
+//
+// All that it knows is in that place. journal/mirror.md has the designs that lost.
+type Mirror struct {
+	From, To string
+	Keys     []age.Identity
+	// Cluster chooses one of several. By default it follows the one that ran last, through restores.
+	Cluster string
+	// Scratch is as in Options.
+	Scratch string
+	// Every is the least time between two cuts.
+	Every time.Duration
+	// Tell follows each round. An error ends the mirror.
+	Tell func(Lag) error
+}
+
+// A Lag says what a takeover would lose, and how long it would take.
+type Lag struct {
+	Cluster string `json:"cluster"`
+	// Restorable is the newest point that the mirror has, and Applied that of its bases. Both are zero until it has one.
+	Restorable time.Time `json:"restorable,omitzero"`
+	Applied    time.Time `json:"applied,omitzero"`
+	// RoundMilliseconds is how long it took to make those bases.
+	RoundMilliseconds int64 `json:"round_ms"`
+	// Problem is why the last copying failed, if it did.
+	Problem string `json:"problem,omitempty"`
+}
+
+// Run returns nil once the context ends. It fails if it cannot start, or cannot apply what it has. It outlasts any failure to copy.
+func (m Mirror) Run(ctx context.Context) (err error) {
+	c := &copying{chosen: m.Cluster, copiers: map[backup.Source]*backup.Copier{}}
+	c.from, err = backup.OpenPlace(m.From)
+	if err != nil {
+		return err
+	}
+	c.to, err = backup.OpenPlace(m.To)
+	if err != nil {
+		return err
+	}
+	if err := c.survey(ctx); err != nil {
+		return err
+	}
+	began := time.Now()
+	var copier sync.WaitGroup
+	defer copier.Wait()
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	copier.Go(func() {
+		for pace := time.Tick(copyEvery); running.Err() == nil; await(running, pace) {
+			c.round(running)
+		}
+	})
+	if err := m.keepApplying(ctx, c, began); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func await(ctx context.Context, pace <-chan time.Time) {
+	select {
+	case <-pace:
+	case <-ctx.Done():
+	}
+}
+
+func (m Mirror) keepApplying(ctx context.Context, c *copying, began time.Time) error {
+	var applied time.Time
+	var took time.Duration
+	for pace := time.Tick(m.Every); ctx.Err() == nil; await(ctx, pace) {
+		lag, err := c.lag(ctx)
+		if err == nil && !lag.Restorable.IsZero() && !lag.Restorable.Equal(applied) {
+			start := time.Now()
+			if err := m.apply(ctx, c.to, lag.Cluster, began); err != nil {
+				return err
+			}
+			applied = lag.Restorable
+			took = time.Since(start)
+			lag, err = c.lag(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		lag.Applied = applied
+		lag.RoundMilliseconds = took.Milliseconds()
+		if err := m.Tell(lag); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// apply stores the newest cut.
+//
+// Invariant (durability): it keeps the bases from which that cut has just been reached, and all that follows them.
+func (m Mirror) apply(ctx context.Context, to backup.Place, cluster string, began time.Time) error {
+	report, err := Run(ctx, Options{From: m.To, Keys: m.Keys, Cluster: cluster, Scratch: m.Scratch, Cut: InPlace})
+	if err != nil {
+		return err
+	}
+	if report.unstored != nil {
+		return report.unstored
+	}
+	for id, start := range report.starts {
+		if err := to.Trim(ctx, backup.Source{Cluster: cluster, Shard: id}, start, began); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copying has a goroutine of its own, so that what a disaster loses does not depend on how long the logs take to apply.
+type copying struct {
+	from, to backup.Place
+	chosen   string
+	lessons
+	copiers map[backup.Source]*backup.Copier
+
+	// The last survey found these bases, in this listing. The listing is nil if another survey is due.
+	bases  map[backup.Source][]*backup.Base
+	listed []backup.Object
+
+	mu      sync.Mutex
+	cluster string
+	problem error
+}
+
+// survey finds the cluster to follow. Of each shard's bases it keeps the one that leads to the newest cut, and all later ones.
+func (c *copying) survey(ctx context.Context) error {
+	listed, err := c.from.ListBases(ctx)
+	if err != nil || listed != nil && slices.Equal(listed, c.listed) {
+		return err
+	}
+	s := &salvage{Options: Options{Cluster: c.chosen}, ctx: ctx, lessons: c.lessons}
+	bases, plan, err := s.findPlan(c.from)
+	if errors.Is(err, backup.ErrNoPlan) {
+		return fmt.Errorf("in %s %w: check the address, or wait for the cluster's first backups", c.from, backup.ErrNoPlan)
+	} else if err != nil {
+		return err
+	}
+	if err := c.to.BeginMirror(ctx, bases[0].Cluster); err != nil {
+		return err
+	}
+	c.bases = map[backup.Source][]*backup.Base{}
+	for _, b := range bases {
+		if b.Shard >= domain.ShardID(len(plan.Shards)) || comparePoints(b.At, plan.Shards[b.Shard].At) >= 0 {
+			c.bases[b.Source] = append(c.bases[b.Source], b)
+		}
+	}
+	if !s.passedOver { // or else only logs need come for there to be another cluster to follow
+		c.listed = listed
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cluster = bases[0].Cluster
+	return nil
+}
+
+func (c *copying) round(ctx context.Context) {
+	unsurveyed := c.survey(ctx)
+	errs := make(chan error, len(c.bases))
+	for of, bases := range c.bases {
+		if c.copiers[of] == nil {
+			c.copiers[of] = &backup.Copier{From: c.from, To: c.to, Source: of}
+		}
+		go func(copier *backup.Copier) { errs <- copier.CatchUp(ctx, bases) }(c.copiers[of])
+	}
+	problem := unsurveyed
+	for range c.bases {
+		err := <-errs
+		if base, damaged := errors.AsType[backup.DamagedBase](err); damaged && unsurveyed == nil {
+			c.damaged = append(c.damaged, base)
+			c.listed = nil
+		}
+		if problem == nil {
+			problem = err
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.problem = problem
+}
+
+func (c *copying) lag(ctx context.Context) (lag Lag, _ error) {
+	c.mu.Lock()
+	lag.Cluster = c.cluster
+	if c.problem != nil {
+		lag.Problem = c.problem.Error()
+	}
+	c.mu.Unlock()
+	plan, err := c.to.Plan(ctx, lag.Cluster, time.Time{})
+	if errors.Is(err, backup.ErrNoPlan) {
+		return lag, nil
+	}
+	lag.Restorable = plan.Time
+	return lag, err
+}

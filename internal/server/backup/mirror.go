@@ -1,0 +1,181 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+)
+
+// A mirror is a place that holds a copy of another's newest bases and logs. Objects are copied as they are, encrypted or not.
+
+// farBehind is how far a copy may lag before it takes a later base, and not the logs that lead there.
+const farBehind = 10 * time.Minute
+
+// Mirrors reports whether the place is a mirror of a cluster's.
+func (p Place) Mirrors(ctx context.Context, cluster string) (bool, error) {
+	return p.hasAnyIn(ctx, path.Join("mirrors", cluster))
+}
+
+func (p Place) hasAnyIn(ctx context.Context, folder string) (bool, error) {
+	for _, err := range p.objects(ctx, folder, "") {
+		return err == nil, err
+	}
+	return false, nil
+}
+
+// BeginMirror makes the place a mirror of a cluster's, unless it is already.
+//
+// Invariant (durability): a cluster's own place never becomes its mirror, which would remove all its older backups.
+func (p Place) BeginMirror(ctx context.Context, cluster string) error {
+	if begun, err := p.Mirrors(ctx, cluster); begun || err != nil {
+		return err
+	}
+	if used, err := p.hasAnyIn(ctx, path.Join("bases", cluster)); used || err != nil {
+		return cmp.Or(err, fmt.Errorf("%s has backups of cluster %s that no mirror put there: name an empty folder or bucket as the mirror", p, cluster))
+	}
+	_, err := p.put(ctx, path.Join("mirrors", cluster, "begun"), []byte("This place is a mirror of that cluster's backups, and keeps only the newest.\n"))
+	return err
+}
+
+// ListBases is much quicker than Bases, and changes whenever that would.
+func (p Place) ListBases(ctx context.Context) (all []Object, _ error) {
+	for o, err := range p.objects(ctx, "bases", "") {
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, o)
+	}
+	return all, nil
+}
+
+// A Copier keeps one shard up to date in a mirror. It needs no record of its own, so it can be stopped at any moment.
+type Copier struct {
+	From, To Place
+	Source
+
+	// How far the mirror's newest run goes, or the zero point if that is not known.
+	life domain.Generation
+	end  shard.Point
+}
+
+// CatchUp copies the logs that the mirror lacks. Of some bases, oldest first, it copies those to which no logs lead.
+func (c *Copier) CatchUp(ctx context.Context, bases []*Base) error {
+	if err := c.findEnd(ctx); err != nil {
+		return err
+	}
+	for _, b := range bases {
+		if c.isBefore(b) && b.At.Clock < c.end.Clock.Add(farBehind) {
+			if err := c.copyLogs(ctx); err != nil && !isGone(err) {
+				return err
+			}
+		}
+		if c.isBefore(b) {
+			if err := c.copyBase(ctx, b); err != nil {
+				return err
+			}
+		}
+	}
+	return c.copyLogs(ctx)
+}
+
+func (c *Copier) isBefore(b *Base) bool {
+	return cmp.Or(cmp.Compare(c.end.Clock, b.At.Clock), cmp.Compare(c.end.Entries, b.At.Entries)) < 0
+}
+
+func (c *Copier) findEnd(ctx context.Context) error {
+	if c.end != (shard.Point{}) {
+		return nil
+	}
+	bases, err := c.To.basesIn(ctx, c.folder("bases"))
+	if len(bases) == 0 {
+		return err
+	}
+	run, err := c.To.RunOf(ctx, bases[len(bases)-1])
+	if err == nil {
+		c.life, c.end = run.Life, run.End()
+	}
+	return err
+}
+
+func (c *Copier) copyLogs(ctx context.Context) error {
+	if c.end == (shard.Point{}) {
+		return nil
+	}
+	run, err := c.From.RunOf(ctx, &Base{Source: c.Source, Life: c.life, At: c.end})
+	if err != nil {
+		return err
+	}
+	for logs := range slices.Chunk(run.Logs, callsAtOnce) {
+		contents, errs := make([][]byte, len(logs)), make([]error, len(logs))
+		var fetches sync.WaitGroup
+		for i, l := range logs {
+			fetches.Go(func() { contents[i], errs[i] = c.From.get(ctx, l.Object) })
+		}
+		fetches.Wait()
+		for i, l := range logs {
+			if errs[i] != nil {
+				return errs[i]
+			}
+			if _, err := c.To.putAndCheck(ctx, l.stem(), contents[i]); err != nil {
+				return err
+			}
+			c.end = l.To
+		}
+	}
+	return nil
+}
+
+func (c *Copier) copyBase(ctx context.Context, from *Base) error {
+	b := new(*from)
+	b.Rows, b.History = nil, nil
+	if err := c.copyContent(ctx, from, b); err != nil {
+		c.To.abandon(ctx, b)
+		return err
+	}
+	if err := c.To.publish(ctx, b); err != nil {
+		return err
+	}
+	c.life, c.end = b.Life, b.At
+	return nil
+}
+
+// copyContent begins with the history, of which a later attempt need not copy any again.
+func (c *Copier) copyContent(ctx context.Context, from, to *Base) error {
+	segments := shelf{Place: c.To}
+	for _, g := range from.History {
+		o, err := segments.ensure(ctx, g.stem(), func() ([]byte, error) { return c.From.get(ctx, g) })
+		if err != nil {
+			return err
+		}
+		to.History = append(to.History, o)
+	}
+	for _, part := range from.Rows {
+		content, err := c.From.get(ctx, part)
+		if isGone(err) {
+			return DamagedBase{err, from}
+		}
+		if err == nil {
+			err = (&partWriter{ctx, c.To, to, content}).flush()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Trim removes from a mirror what comes before one of a shard's bases. It also removes the rows that were written before a date, and are of no base.
+func (p Place) Trim(ctx context.Context, of Source, oldest shard.Point, strays time.Time) error {
+	bases, err := p.basesIn(ctx, of.folder("bases"))
+	if err != nil {
+		return err
+	}
+	return p.expireBefore(ctx, of, bases, oldest, strays)
+}
