@@ -27,4 +27,4 @@ I first prepared it. Then a closing or a freeze could stop what the payer had pr
 `pay --file` stores only a reservation's id for each round, and works the lines' ids out from it. A journal of lines would need a sync before each is sent. To resume, it sends them all again, and the cluster says what became of each.
 One round would not do: ids expire after an hour, and an aborted one cannot be tried again.
 
-A gateway paid 100,000 lines in 4.8 s and 4.0 s, on 4 shards of three replicas that shared 4 cores. Of 61 ways to save one file, 46 paid the same, and 15 were refused with their cause. None was misread.
+A gateway paid 100,000 lines in 4.8 s and 4.0 s, on 4 shards of three replicas that shared 4 cores. On 3 shards and 2 cores, beside a mirror, it took 4.5, 4.1 and 4.2 s. Of 61 ways to save one file, 46 paid the same, and 15 were refused with their cause. None was misread.

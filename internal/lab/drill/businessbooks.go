@@ -124,31 +124,16 @@ type entry struct {
 // reconcile holds the settlements to every member's feed, and both to the books. The
 // load's payments are not in the books, but the history checker has counted all that committed.
 func (d *day) reconcile(loadMembers, committed int) {
-	var members []domain.MemberID
-	for i := range loadMembers {
-		members = append(members, domain.MemberID(1+i))
-	}
-	for member := ownMember; member < firstShop+shops; member++ {
-		members = append(members, member)
-	}
-	feeds, shown := make([][]entry, len(members)), make([][]client.Settlement, len(members))
-	d.each(len(members), 8, func(i int) { feeds[i], shown[i] = d.readAs(members[i]) })
-
+	feed, shown := d.readAsEach(loadMembers)
 	told := positionsOf(d.settlements...)
-	d.compare(told, positionsOf(slices.Concat(shown...)...), "what the member is shown at the end")
+	d.compare(told, positionsOf(shown...), "what the member is shown at the end")
 	sums := positions{}
 	for p, net := range told {
 		sums[position{Period: p.Period, Currency: p.Currency}] += net
 	}
 	d.compare(nil, sums, "the sum over all members")
 
-	byFeed, payments := positions{}, map[client.PaymentID][]entry{}
-	for _, e := range slices.Concat(feeds...) {
-		if e.Payment != (client.PaymentID{}) {
-			byFeed[position{e.Period, e.member, e.Currency}] += e.Amount
-			payments[e.Payment] = append(payments[e.Payment], e)
-		}
-	}
+	byFeed, payments := addUp(feed)
 	d.compare(told, byFeed, "its feed")
 	if len(payments) != committed {
 		d.mismatch("%d payments committed, and the feeds have %d", committed, len(payments))
@@ -160,12 +145,51 @@ func (d *day) reconcile(loadMembers, committed int) {
 		}
 	}
 
-	maps.DeleteFunc(told, func(p position, _ int64) bool { return p.Member < uint32(network) })
+	maps.DeleteFunc(told, isUnbooked)
 	d.compare(told, d.byTheBooks(payments), "the drill's own record")
-	d.checkReport(max(1, d.settled.Load()-1), slices.Concat(feeds...))
+	d.checkReport(max(1, d.settled.Load()-1), feed)
 	d.figure("payments_reconciled", float64(len(payments)))
+}
+
+// reconcileRestored holds the shops' and banks' feeds to the books again. The period that is open cannot be settled for an id window.
+func (d *day) reconcileRestored() {
+	feed, shown := d.readAsEach(0)
+	byFeed, payments := addUp(feed)
+	told, restored := positionsOf(d.settlements...), positionsOf(shown...)
+	for _, all := range []positions{told, restored, byFeed} {
+		maps.DeleteFunc(all, isUnbooked)
+	}
+	d.compare(told, restored, "what the member is shown after the restore")
+	d.compare(d.byTheBooks(payments), byFeed, "its feed after the restore")
 	d.figure("payments_booked", float64(len(d.committed)))
 	d.figure("settlement_mismatches", float64(d.mismatches.Load()))
+}
+
+func isUnbooked(p position, _ int64) bool { return p.Member < uint32(network) }
+
+func addUp(feed []entry) (positions, map[client.PaymentID][]entry) {
+	sums, payments := positions{}, map[client.PaymentID][]entry{}
+	for _, e := range feed {
+		if e.Payment != (client.PaymentID{}) {
+			sums[position{e.Period, e.member, e.Currency}] += e.Amount
+			payments[e.Payment] = append(payments[e.Payment], e)
+		}
+	}
+	return sums, payments
+}
+
+// readAsEach is readAs for so many of the load's members, and all of the drill's own.
+func (d *day) readAsEach(loadMembers int) ([]entry, []client.Settlement) {
+	var members []domain.MemberID
+	for i := range loadMembers {
+		members = append(members, domain.MemberID(1+i))
+	}
+	for member := ownMember; member < firstShop+shops; member++ {
+		members = append(members, member)
+	}
+	feeds, shown := make([][]entry, len(members)), make([][]client.Settlement, len(members))
+	d.each(len(members), 8, func(i int) { feeds[i], shown[i] = d.readAs(members[i]) })
+	return slices.Concat(feeds...), slices.Concat(shown...)
 }
 
 // checkReport holds each account's figures for a period to the members' feeds.

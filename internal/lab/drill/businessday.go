@@ -14,6 +14,8 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -28,6 +30,7 @@ const (
 
 // businessDay has banks and shops do all that a clearing network is for, beside the load and its liars, under the
 // faults of chaos. It settles twice while they trade, and once more when all have stopped. Then it reconciles the books.
+// Last, the cluster is restored from its logs, and they do it all again.
 func businessDay(r *run) {
 	w := r.workload()
 	w.Size.Shards = sized(r, 4, w.Size.Shards)
@@ -35,11 +38,12 @@ func businessDay(r *run) {
 	w.SetAccounts(sized(r, 20_000, 200_000))
 	w.SetRate(cmp.Or(r.Rate, sized(r, 100.0, 2000)))
 	w.Liars.Terminals = 0.2
-	r.start(w, localcluster.Options{Partitionable: true}, 0)
+	r.start(w, localcluster.Options{Partitionable: true, Backups: clusterfile.Backups{Address: r.backupFolder()}}, 0)
 
-	d := &day{run: r, done: map[deed]int{}, books: books{owners: map[uint64]uint32{}, committed: map[client.PaymentID]booking{}}}
+	d := &day{run: r, enroller: r.cluster.Folder, done: map[deed]int{}, books: books{owners: map[uint64]uint32{}, committed: map[client.PaymentID]booking{}}}
 	d.operator = d.enrol(identity.Operator(2))
-	closeShops := d.openShops(sized(r, 6, 48))
+	d.setUpShops(sized(r, 6, 48))
+	closeShops := d.openShops()
 
 	d.trade(func() {})
 	d.settleWithoutALeader()
@@ -57,9 +61,17 @@ func businessDay(r *run) {
 		r.count(told)
 		d.done[lie] += told
 	}
-	d.operator = d.connect(identity.Operator(2))
+	d.reconnect()
 	d.settle()
 	d.reconcile(w.Size.Members, result.Committed)
+	r.auditHealed()
+
+	d.throughARestore()
+	before := d.tally()
+	closeShops = d.openShops()
+	d.awaitEveryDeed(before)
+	closeShops()
+	d.reconcileRestored()
 	r.auditHealed()
 
 	r.figure(string(failedByLostGateway), float64(d.done[failedByLostGateway]))
@@ -104,6 +116,7 @@ const (
 
 	settlement         deed = "settlements"
 	rotation           deed = "rotations"
+	ruleRestored       deed = "rules_kept_through_a_restore"
 	lie                deed = "lies"
 	oldReceiptVerified deed = "receipts_verified_after_rotation"
 )
@@ -112,7 +125,7 @@ var (
 	// Each of these is done in every period.
 	counterDeeds = []deed{sale, refund, authorisation, fullCapture, partialCapture, void, lapse, withdrawalRefused, freeze, confinement, closing, receiptVerified, forgeryRefused,
 		saleThroughABank, gatewayKilled, excessRefundRefused, strayRefundRefused, overLimitRefused, tillOverLimitRefused, missingFeeRefused, raise, furtherCapture, excessDrawRefused, secondPaymentRefused}
-	wholeDayDeeds = []deed{settlement, rotation, lie, oldReceiptVerified}
+	wholeDayDeeds = []deed{settlement, rotation, ruleRestored, lie, oldReceiptVerified}
 )
 
 // A day is a business day in progress.
@@ -121,6 +134,10 @@ type day struct {
 	books
 	operator *client.Client
 	offices  [banks]*bankOffice
+	counters []*counter
+	// enroller has the terminals' credentials, which outlast a restore.
+	enroller   *provision.Folder
+	unrecorded bool
 
 	doneMu sync.Mutex
 	done   map[deed]int
@@ -169,8 +186,8 @@ func (d *day) settleWithoutALeader() {
 	d.ready()
 }
 
-// openShops sets n counters to work, until the function that it returns is called. Each then checks its receipts again.
-func (d *day) openShops(n int) (closeShops func()) {
+// setUpShops makes n counters.
+func (d *day) setUpShops(n int) {
 	currencies := []string{"EUR", "JPY"}
 	fees := map[string]uint64{}
 	var demands client.Demands
@@ -183,18 +200,22 @@ func (d *day) openShops(n int) (closeShops func()) {
 	for i := range d.offices {
 		d.offices[i] = d.openOffice(firstBank + domain.MemberID(i))
 	}
-	counters := make([]*counter, n)
+	d.counters = make([]*counter, n)
 	d.each(n, 8, func(i int) {
 		currency := currencies[i%len(currencies)]
-		counters[i] = d.newCounter(i, currency, fees[currency])
+		d.counters[i] = d.newCounter(i, currency, fees[currency])
 	})
+}
+
+// openShops sets the counters to work, until the function that it returns is called. Each then checks its receipts again.
+func (d *day) openShops() (closeShops func()) {
 	var stop atomic.Bool
-	stopped := d.crowd(n, func(i int) {
+	stopped := d.crowd(len(d.counters), func(i int) {
 		for turn := i; !stop.Load(); turn++ {
-			counters[i].serve(counterStories[turn%len(counterStories)])
+			d.counters[i].serve(counterStories[turn%len(counterStories)])
 			d.sleep(rand.N(50 * time.Millisecond))
 		}
-		counters[i].verifyAgain()
+		d.counters[i].verifyAgain()
 	})
 	return func() { stop.Store(true); stopped() }
 }
@@ -202,9 +223,21 @@ func (d *day) openShops(n int) (closeShops func()) {
 // enrol connects a recorded client that reads its credentials from a folder, as a real one does, and so follows the rotation.
 func (d *day) enrol(id identity.Identity) *client.Client {
 	d.must(d.cluster.Enrol(id))
-	credentials, err := client.LoadCredentials(d.cluster.TerminalDir(id.Terminal))
+	return d.dial(d.enrolled(id.Terminal))
+}
+
+func (d *day) enrolled(id domain.TerminalID) client.Config {
+	credentials, err := client.LoadCredentials(d.enroller.TerminalDir(id))
 	d.must(err)
-	return d.dial(client.Config{Servers: d.doorsFor(id), TLS: credentials, Observer: d.history().Observer(name(id.Terminal).Proto())})
+	config := client.Config{Servers: d.doorsFor(identity.Terminal(id)), TLS: credentials}
+	if !d.unrecorded {
+		config.Observer = d.history().Observer(name(id).Proto())
+	}
+	return config
+}
+
+func idOf(c *client.Client) domain.TerminalID {
+	return domain.Terminal(domain.MemberID(c.Self().Member), c.Self().Number)
 }
 
 // connect is for a client that comes after the history has been checked.

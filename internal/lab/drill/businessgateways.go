@@ -44,15 +44,15 @@ func (d *day) openOffice(bank domain.MemberID) *bankOffice {
 }
 
 func (o *bankOffice) start(i int, id domain.TerminalID) {
-	credentials, err := client.LoadCredentials(o.cluster.TerminalDir(id))
-	o.must(err)
-	o.gateways[i] = o.dial(client.Config{Servers: o.cluster.Config.ForTerminals(), TLS: credentials, Observer: o.history().Observer(name(id).Proto()), ForMember: true,
-		Vote: func(ctx context.Context, invitation client.Invitation) (bool, error) {
-			return o.vote(ctx, i, invitation)
-		},
-		Consent: func(_ context.Context, invitation client.Invitation) (client.Consent, error) {
-			return o.order(invitation).consent, nil
-		}})
+	config := o.enrolled(id)
+	config.ForMember = true
+	config.Vote = func(ctx context.Context, invitation client.Invitation) (bool, error) {
+		return o.vote(ctx, i, invitation)
+	}
+	config.Consent = func(_ context.Context, invitation client.Invitation) (client.Consent, error) {
+		return o.order(invitation).consent, nil
+	}
+	o.gateways[i] = o.dial(config)
 }
 
 func (o *bankOffice) order(i client.Invitation) *bankOrder {
@@ -111,10 +111,10 @@ func (o *bankOffice) killTheOneAsked(asked <-chan int, decided <-chan struct{}) 
 	select {
 	case <-decided: // it aborted before anyone was asked
 	case i := <-asked:
-		self := o.gateways[i].Self()
+		id := idOf(o.gateways[i])
 		o.gateways[i].Close()
 		o.did(gatewayKilled)
 		<-decided
-		o.start(i, domain.Terminal(domain.MemberID(self.Member), self.Number))
+		o.start(i, id)
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -115,8 +114,7 @@ func (c *counter) verifyAgain() {
 
 // trusted returns the shop's ca.pem as it is now.
 func (c *counter) trusted() []byte {
-	shop := c.shop[0].Self()
-	text, err := os.ReadFile(filepath.Join(c.cluster.TerminalDir(domain.Terminal(domain.MemberID(shop.Member), shop.Number)), identity.AuthorityFile))
+	text, err := os.ReadFile(filepath.Join(c.enroller.TerminalDir(idOf(c.shop[0])), identity.AuthorityFile))
 	c.must(err)
 	return text
 }

@@ -49,15 +49,13 @@ func (c *counter) refundTooMuch() {
 
 // spendTooMuch has the bank spend as a delegate of the network, of which a fee is required. First one of its tills has a daily limit, and then the account.
 func (c *counter) spendTooMuch() {
-	account := c.openAccount(network, c.currency, workload.OpeningBalance)
-	_, err := c.operator.SetDelegates(c.ctx, account, c.bank[0].Self().Member)
-	c.must(err)
+	account := c.openNetworkAccount()
 	c.mustAbort(c.pay(c.bank[0], client.Transfer(account, c.takings, 100, c.currency)), client.RequirementUnmet, missingFeeRefused)
 
 	terms, till := c.purchase(c.takings), c.bank[1]
 	terms.Legs[0].Account = account
 	limit := -2 * terms.Legs[0].Amount
-	_, err = c.bank[0].Confine(c.ctx, till.Self(), client.Restrictions{Accounts: []uint64{account}, DailyLimit: limit, Currency: c.currency})
+	_, err := c.bank[0].Confine(c.ctx, till.Self(), client.Restrictions{Accounts: []uint64{account}, DailyLimit: limit, Currency: c.currency})
 	c.must(err)
 	c.race([2]*client.Client{till, till}, terms, 2, client.OverLimit, tillOverLimitRefused)
 	_, err = c.bank[0].Confine(c.ctx, till.Self(), client.Restrictions{})
@@ -66,6 +64,14 @@ func (c *counter) spendTooMuch() {
 	_, err = c.operator.SetDailyLimit(c.ctx, account, limit)
 	c.must(err)
 	c.race(c.bank, terms, 2, client.OverLimit, overLimitRefused)
+}
+
+// openNetworkAccount returns one of which the bank is a delegate.
+func (c *counter) openNetworkAccount() uint64 {
+	account := c.openAccount(network, c.currency, workload.OpeningBalance)
+	_, err := c.operator.SetDelegates(c.ctx, account, c.bank[0].Self().Member)
+	c.must(err)
+	return account
 }
 
 // captureInParts raises a hold to three times its price. Both tills then send each of two captures at once, and a third is too large.
@@ -115,17 +121,23 @@ func (c *counter) payTwice() {
 	terms := c.purchase(c.takings)
 	terms.OnceWithin = longHold
 	c.race(c.bank, terms, 1, client.DuplicateReference, secondPaymentRefused)
-	var paid, found []client.PaymentID
-	switch p, err := c.bank[1].Order(c.ctx, c.takings, terms.Reference); {
+	c.lookUp(terms.Reference)
+}
+
+// lookUp returns the payment of an order that is paid once, if there is one.
+func (c *counter) lookUp(reference string) (found []client.PaymentID) {
+	var paid []client.PaymentID
+	switch p, err := c.bank[1].Order(c.ctx, c.takings, reference); {
 	case errors.Is(err, client.NotFound):
 	case c.answer(p, err).Committed():
 		paid = append(paid, p.ID)
 	}
-	for posting, err := range c.shop[0].LookUp(c.ctx, terms.Reference, time.Time{}, time.Time{}) {
+	for posting, err := range c.shop[0].LookUp(c.ctx, reference, time.Time{}, time.Time{}) {
 		c.must(err)
 		found = append(found, posting.Payment)
 	}
 	if !slices.Equal(paid, found) {
-		c.violate("%q was paid by %v, and its payee finds %v", terms.Reference, paid, found)
+		c.violate("%q was paid by %v, and its payee finds %v", reference, paid, found)
 	}
+	return found
 }

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -21,8 +22,8 @@ import (
 // maxLostWindow is how much a restore from the place of the backups may lose.
 const maxLostWindow = 5 * time.Second
 
-// disaster loses a loaded cluster four times in a row. Twice nothing is left but the place of its backups. Then enough
-// disks survive to lose nothing, and then too few. Each new cluster must account for every payment that was ever confirmed.
+// disaster loses a loaded cluster five times in a row. Twice nothing is left but the place of its backups, and once only a mirror of that.
+// Then enough disks survive to lose nothing, and then too few. Each new cluster must account for every payment that was ever confirmed.
 func disaster(r *run) {
 	place, size := r.backupFolder(), r.workload().Size
 	limits := domain.DefaultLimits()
@@ -33,7 +34,7 @@ func disaster(r *run) {
 	var window, slowest time.Duration
 	for range 2 {
 		struck := d.strike(func() []domain.MachineID { return nil })
-		slowest = max(slowest, d.restore(place))
+		slowest = max(slowest, d.restore(place, time.Time{}))
 		for _, p := range d.book.settle() {
 			window = max(window, struck.Sub(p.confirmed))
 		}
@@ -41,6 +42,7 @@ func disaster(r *run) {
 	r.promised("lost_window_ms", ms(window), ms(maxLostWindow))
 	r.figure("restore_s", slowest.Seconds())
 	r.figure("payments_lost", float64(d.book.lost))
+	d.loseTheRegion()
 	d.loseEachLeader()
 	d.loseOneShard()
 	r.result.Committed = d.book.confirmations
@@ -61,7 +63,7 @@ func (d *disasters) strike(last func() (survivors []domain.MachineID)) time.Time
 	w.Size.FirstAccount = d.count * 100_000_000
 	d.startLoad(w, 0)
 	stop := d.book.keepPaying()
-	d.awaitFirstPoint()
+	d.awaitPoint(time.Time{})
 	d.sleep(sized(d.run, 3*time.Second, 20*time.Second) + time.Duration(d.Seed*uint64(d.count)*381%1000)*time.Millisecond)
 	survivors := last()
 	d.must(d.cluster.Crashes())
@@ -81,32 +83,82 @@ func (d *disasters) strike(last func() (survivors []domain.MachineID)) time.Time
 	return struck
 }
 
-// awaitFirstPoint waits for the first backups of a new cluster. Only on a slow machine has it yet to take them.
-func (d *disasters) awaitFirstPoint() {
-	place, err := backup.OpenPlace(d.place)
-	d.must(err)
-	d.must(localcluster.Poll(d.ctx, func() error {
-		_, err := place.Plan(d.ctx, d.cluster.Config.ID, time.Time{})
+// awaitPoint waits until the cluster can be restored to after a time. Only on a slow machine has a new one yet to take its first backups.
+func (r *run) awaitPoint(after time.Time) {
+	place, err := backup.OpenPlace(r.cluster.Config.Backups.Address)
+	r.must(err)
+	r.must(localcluster.Poll(r.ctx, func() error {
+		plan, err := place.Plan(r.ctx, r.cluster.Config.ID, time.Time{})
+		if err == nil && !plan.Time.After(after) {
+			return fmt.Errorf("the newest point that can be restored is at %v", plan.Time)
+		}
 		return err
 	}))
 }
 
-// restore replaces the cluster, and returns how long it took until the new one let the terminals in.
-func (d *disasters) restore(from string) time.Duration {
-	if d.Dir != "" {
-		d.Dir = filepath.Join(d.Dir, "restored")
+// restore replaces the cluster, and returns how long it took until the new one let the terminals in. The zero time is the newest point.
+func (r *run) restore(from string, until time.Time) time.Duration {
+	if r.Dir != "" {
+		r.Dir = filepath.Join(r.Dir, "restored")
 	}
 	began := time.Now()
-	d.startCluster(localcluster.Options{Shards: len(d.shards()), Restore: provision.Restore{Backup: from, Replaces: d.cluster.Dir}})
-	if !d.cluster.Admits() { // nobody was revoked
-		d.must(d.cluster.AddRevoked())
-		_, err := d.cluster.Activate(d.ctx, domain.Terminal(0, 1))
-		d.must(err)
-		d.ready()
+	r.startCluster(localcluster.Options{Shards: len(r.shards()), Restore: provision.Restore{Backup: from, Until: until, Replaces: r.cluster.Dir}})
+	if !r.cluster.Admits() { // nobody was revoked
+		r.must(r.cluster.AddRevoked())
+		_, err := r.cluster.Activate(r.ctx, domain.Terminal(0, 1))
+		r.must(err)
+		r.ready()
 	}
 	took := time.Since(began)
-	d.judge(d.takeCut().AuditFully(d.ctx), "restored")
+	r.judge(r.takeCut().AuditFully(r.ctx), "restored")
 	return took
+}
+
+// loseTheRegion destroys the place too. Its mirror has been killed and started again under the load.
+func (d *disasters) loseTheRegion() {
+	mirror := d.backupFolder()
+	d.awaitPoint(time.Time{})
+	kill := d.startMirror(mirror)
+	struck := d.strike(func() []domain.MachineID {
+		kill()
+		kill = d.startMirror(mirror)
+		return nil
+	})
+	d.must(os.RemoveAll(d.place))
+	kill()
+	d.place = mirror
+	d.atMost("takeover_s", d.restore(mirror, time.Time{}).Seconds(), 60)
+	var window time.Duration
+	for _, p := range d.book.settle() {
+		window = max(window, struck.Sub(p.confirmed))
+	}
+	d.promised("takeover_lost_window_ms", ms(window), ms(maxLostWindow))
+}
+
+// startMirror runs the command, and returns once that has applied all that came before its start.
+func (d *disasters) startMirror(to string) (kill func()) {
+	began := time.Now()
+	cmd := exec.CommandContext(d.ctx, d.cluster.Binary, "mirror", "--json", "--from", d.place, "--to", to, "--scratch", d.cluster.Dir, "--every", sized(d.run, "1s", "15s"))
+	var complaint bytes.Buffer
+	cmd.Stderr = &complaint
+	out, err := cmd.StdoutPipe()
+	d.must(err)
+	d.must(cmd.Start())
+	kill = sync.OnceFunc(func() {
+		_ = cmd.Process.Kill() // Wait says if it had ended already
+		if err := cmd.Wait(); cmd.ProcessState.Exited() {
+			d.violate("the mirror ended by itself, with %v: %s", err, &complaint)
+		}
+	})
+	d.cleanups = append(d.cleanups, func() error { kill(); return nil })
+	lines := json.NewDecoder(out)
+	for lag := new(salvage.Lag); lag.Applied.Before(began); {
+		if err := lines.Decode(lag); err != nil {
+			kill()
+			d.must(fmt.Errorf("tollgate mirror: %w", err))
+		}
+	}
+	return kill
 }
 
 // salvage runs the command on every disk that is left.
@@ -138,7 +190,7 @@ func (d *disasters) loseEachLeader() {
 	began := time.Now()
 	report, dir := d.salvage()
 	d.figure("salvage_s", time.Since(began).Seconds())
-	d.restore(dir)
+	d.restore(dir, time.Time{})
 	if lost := d.book.settle(); len(lost) > 0 || !report.NothingLost {
 		d.violate("most of each shard's disks survived, and yet %d payments are lost, and the salvage says:\n%s", len(lost), &report)
 	}
@@ -160,7 +212,7 @@ func (d *disasters) loseOneShard() {
 	exported, err := os.ReadFile(filepath.Join(dir, salvage.LaterFile))
 	d.must(err)
 	d.figure("payments_exported", float64(report.LaterPayments))
-	d.restore(dir)
+	d.restore(dir, time.Time{})
 	for _, p := range d.book.settle() {
 		doubt := report.Shards[d.cluster.Topology.ShardOfAccount(domain.AccountID(p.id.Anchor))].MayBeLost
 		if !bytes.Contains(exported, []byte(p.id.String())) && (doubt == nil || p.confirmed.Before(doubt.From)) {

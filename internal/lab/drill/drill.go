@@ -46,7 +46,7 @@ var All = []Drill{
 	{"storm", "three times the load that the cluster can take, and a hostile gateway", storm},
 	{"hostile", "one member and then ten try every known attack, beside honest payments", hostileMembers},
 	{"backup-restore", "a cluster is backed up under load, lost, and restored as a new one", backupRestore},
-	{"disaster", "a loaded cluster is destroyed, and restored from its shipped logs, twice; then it is salvaged from some disks", disaster},
+	{"disaster", "a loaded cluster is destroyed, and restored from its shipped logs, from a mirror, and from some disks", disaster},
 	{"long-life", "one shard makes a long history, and is compared with itself when young", longLife},
 	{"late-calls", "abandoned attempts of every call arrive after their clients have moved on", lateCalls},
 	{"upgrade", "a loaded cluster rolls to a release with other rules, back, and forward, and finishes", upgrade},
@@ -58,7 +58,7 @@ var All = []Drill{
 	{"pools", "a busy pool has an election, is resized, and loses every holder", pools},
 	{"lock-churn", "millions of locks come and go while hostile terminals fill queues", lockChurn},
 	{"melee", "every fault, while a few terminals fight over a few accounts and locks", melee},
-	{"business-day", "banks and shops authorise, capture, refund and settle under every fault, as the authority is rotated", businessDay},
+	{"business-day", "banks and shops authorise, capture, refund and settle under every fault, a rotation and a restore", businessDay},
 }
 
 // Greedy names the drills that overload their clusters, and so take whatever processor time there is.
