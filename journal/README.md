@@ -107,6 +107,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 |---|---|---|
 | [One client](client.md) | One state machine with four rules, and a window that the server sets | Three copies; a throttle in the client; polling; heartbeats |
 | [Doors that say what they know](hints.md) | A door tells how far behind it is and which shards it misses; a client keeps two equal streams | Guessing from silence; numbered pings; listening twice |
+| [Terminals that share one line](shared-uplink.md) | A budget for the handshakes that silence causes | Backing off within one search; keeping silent streams |
 | [Standby connections](standby.md) | An idle second connection, which changes places with the first | Keepalives; pings; listening twice |
 | [A voter that has moved](returning-sites.md) | Inviting it at every door that reports it | Only the newest door |
 | [An idle client that no standby can warn](idle-clients.md) | Keepalives 10 s apart, and probes at random times | Keepalives 30 s apart; a new standby at once |

@@ -8,7 +8,7 @@
 //  2. Keep within the stream's window (window.go).
 //  3. Ping a server that owes an answer (watch.go).
 //  4. Keep up to two streams, and put the better one first (pair.go).
-//  5. Open another when those are not enough, at the pace of that need (dial.go).
+//  5. Open another when those are not enough, at the pace of that need (dial.go), and within a budget (budget.go).
 //
 // docs/writing-a-client.md has the same in prose. The scripts in testdata hold a client in any language to it.
 package clientcore

@@ -55,6 +55,7 @@ type dialler struct {
 	tried    []string
 	pausedAt Time    // when a stream was last lost, found or not found
 	stretch  float64 // of the pause since then
+	savedAt  Time    // when its budget will be full
 
 	address      string // in use, or tried last
 	home         string // where it first settled, or was last sent
@@ -177,7 +178,7 @@ func (c *Client) dialAt() Time {
 	if c.wants != forWaiter { // whose leader counts on that pace
 		pause = Time(float64(pause) * c.stretch)
 	}
-	at := c.pausedAt + pause
+	at := max(c.pausedAt+pause, c.affordsAt())
 	opening := c.opening()
 	if len(opening) == 0 {
 		return at
@@ -210,6 +211,7 @@ func (c *Client) dial(now Time) {
 	if c.config.Listens && (c.wants == forFirstStandby || c.wants == forStandby || c.wants.isForReach()) {
 		s.StandbyFor = c.first.welcome.Server // leaders hear of it only if it proves to be of use
 	}
+	c.spend(now)
 	if len(c.wants.pauses) > 1 {
 		c.attempts++
 	}
@@ -246,6 +248,7 @@ func (c *Client) Opened(now Time, s *Stream, first Batch) {
 	if s.closed {
 		return
 	}
+	c.refund(now, s, c.config.Silence, 1)
 	s.welcome = first.Welcome
 	s.idleAfter = c.between(idleFrom, idleUntil)
 	s.doubtedAt = never
@@ -338,6 +341,7 @@ func (c *Client) Failed(now Time, s *Stream, problem *pb.Problem) {
 	if s.closed {
 		return
 	}
+	c.refund(now, s, 2*DialLimit, 2) // TCP did not connect, and nor will it have for the attempt beside this one
 	c.closeStream(now, s)
 	c.pauseDialling(now)
 	if refusal := c.bar(s.Address, problem); refusal != nil {

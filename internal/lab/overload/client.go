@@ -170,7 +170,7 @@ func (c *client) Connect(s stream, limit time.Duration) {
 			c.ended(conn)
 		}
 	})
-	conn.carry(c.now, func() {
+	conn.connect(func() {
 		if server.dead {
 			conn.reset()
 			return

@@ -21,11 +21,13 @@ type connection struct {
 	stream *clientcore.Stream
 
 	// These are the client's end.
-	open, closed bool
+	connected, open, closed bool
+	up                      flow
 
 	// These are the server's.
 	attached                 *door.Attached // nil before the handshake, and after the end
 	unread                   []unread
+	down                     flow
 	hungUp                   bool // the client has
 	queued                   bool // it is due to be read, or resting
 	nap                      time.Duration
@@ -40,15 +42,27 @@ type unread struct {
 }
 
 // carry has something cross the connection, which loses nothing, but waits while its path is dark.
-func (c *connection) carry(sentAt time.Duration, arrive func()) {
+func (c *connection) carry(f *flow, bytes int, sentAt time.Duration, arrive func()) {
 	w := c.server.world
-	w.at(w.scene.lightAgain(c.server.id, sentAt)+latency, arrive)
+	crossed := func(at time.Duration) { w.at(w.scene.lightAgain(c.server.id, at)+latency, arrive) }
+	if w.scene.Uplinks == nil {
+		crossed(sentAt)
+	} else {
+		w.at(sentAt, func() { f.send(w, segment{bytes, crossed}) })
+	}
+}
+
+// connect is the client's. The greeting follows TCP's own handshake.
+func (c *connection) connect(greeted func()) {
+	c.up.pause = firstResendOfSYN
+	c.up.send(c.server.world, segment{0, func(time.Duration) { c.connected = true }})
+	c.carry(&c.up, greetingBytes, c.client.now, greeted)
 }
 
 // write is the client's.
 func (c *connection) write(batch *pb.ClientBatch) {
 	bytes := must(proto.Marshal(batch))
-	c.carry(c.client.now, func() {
+	c.carry(&c.up, len(bytes), c.client.now, func() {
 		last := len(c.unread) - 1
 		if len(batch.Requests) > 0 && last >= 0 && c.unread[last].requests > 0 && c.unread[last].requests < maxBatch && len(c.unread[last].bytes) < turnBytes {
 			c.unread[last].bytes = append(c.unread[last].bytes, bytes...)
@@ -63,7 +77,13 @@ func (c *connection) write(batch *pb.ClientBatch) {
 // hangUp is the client's.
 func (c *connection) hangUp() {
 	c.closed = true
-	c.carry(c.client.now, func() {
+	c.up.closed = true
+	if !c.connected {
+		c.up.unsent = nil
+		return
+	}
+	c.carry(&c.up, 0, c.client.now, func() {
+		c.down.unsent = nil
 		c.hungUp = true
 		c.queue()
 	})
@@ -87,6 +107,7 @@ func (c *connection) rest(wait time.Duration) {
 
 func (c *connection) attach() {
 	s := c.server
+	c.down.send(s.world, segment{greetingBytes, func(time.Duration) {}})
 	var pause time.Duration
 	c.attached, pause = s.door.Attach(c.client.identity, func(bytes []byte) {
 		batch := new(pb.ServerBatch)
@@ -94,7 +115,7 @@ func (c *connection) attach() {
 		refused := s.door.Refusals() - s.refusals
 		s.refusals += refused
 		s.spend(packetCost + time.Duration(refused)*refusalCost)
-		c.carry(s.now, func() { c.client.receive(c, batch) })
+		c.carry(&c.down, len(bytes), s.now, func() { c.client.receive(c, batch) })
 	}, func() {
 		c.hungUp = true
 		c.reset()
@@ -144,6 +165,6 @@ func (c *connection) end() {
 func (c *connection) reset() {
 	if !c.toldOfHangUp {
 		c.toldOfHangUp = true
-		c.carry(max(c.server.now, c.client.now), func() { c.client.ended(c) })
+		c.carry(&c.down, 0, max(c.server.now, c.client.now), func() { c.client.ended(c) })
 	}
 }

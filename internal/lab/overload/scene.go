@@ -26,6 +26,8 @@ type Scene struct {
 	Doors  int // further servers that are only doors, and then take all the terminals
 	Limits domain.Limits
 	Faults []Fault
+	// Outside the spans of its Uplinks, terminals have all the bandwidth that they want.
+	Uplinks []Uplink
 	// Reset, unless zero, is when every terminal loses its connections.
 	Reset  time.Duration
 	Crowds []Crowd

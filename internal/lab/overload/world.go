@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
@@ -51,6 +52,7 @@ type world struct {
 	doors       []domain.MachineID // the servers for terminals
 	servers     []*server          // the latest run of each
 	shards      []*shard.Shard
+	uplink      ratelimit.Bucket // what waits to cross it
 	term        uint64
 	lastAccount domain.AccountID
 }

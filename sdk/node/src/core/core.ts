@@ -112,6 +112,10 @@ const [longestPatience, handshakeLimit] = [3000, 16_000];
 const drainedAfter = 8;
 // Attempts are counted afresh after this long without any.
 const forgetAfter = 90_000;
+// Attempts beside a stream or another attempt have a budget, or the handshakes of many terminals would keep their shared line full.
+// It gains one in each dialCost, up to savedDials. A standby is opened only with standbyFrom.
+const dialCost = 60_000;
+const [savedDials, standbyFrom] = [5, 3];
 
 /** One terminal's state. */
 export class Core {
@@ -129,6 +133,7 @@ export class Core {
   #attempts = 0;
   #pausedAt = 0; // when a stream was last lost, found or not found
   #stretch = 0; // of the pause since then
+  #savedAt = 0; // when its budget will be full
   #asked = false; // for a stream, with no call to send
   #sent = false; // to another home, and has yet to try it
   #barred = true; // it opens none until it is next used
@@ -689,13 +694,29 @@ export class Core {
   /** A second attempt starts beside one that is slow, since its server may be frozen. But all may be as slow, so the oldest goes on, and the waits double. */
   #dialAt(need: needs.Need): number {
     const stretch = need === needs.forWaiter ? 1 : this.#stretch; // its leader counts on that pace
-    const at = this.#pausedAt + need[Math.min(this.#attempts, need.length - 1)] * stretch;
+    const at = Math.max(this.#pausedAt + need[Math.min(this.#attempts, need.length - 1)] * stretch, this.#affordsAt(need));
     const opening = this.#opening;
     if (opening.length === 0) return at;
     if (need.length === 1) return Infinity;
     const [oldest, newest] = [opening[0].dialledAt, opening.at(-1)!.dialledAt];
     const patience = need === needs.toListen ? longestPatience : Math.max(silence, Math.min(newest - oldest, longestPatience));
     return Math.max(at, newest + (this.#urgent > 0 ? silence : patience));
+  }
+
+  /** When the budget allows an attempt. A lease or a place in a queue cannot wait for that. */
+  #affordsAt(need: needs.Need): number {
+    if (!needs.isBudgeted(need) || this.#urgent > 0 || (!this.#first && this.#opening.length === 0)) return 0;
+    return this.#savedAt - (savedDials - (need === needs.forStandby ? standbyFrom : 1)) * dialCost;
+  }
+
+  /** Bounds the debt at random, or all who began together would go on together. */
+  #spend(now: number): void {
+    this.#savedAt = Math.min(Math.max(this.#savedAt, now) + dialCost, now + (savedDials - 1) * dialCost + dialCost * this.#stretch);
+  }
+
+  /** Is for an attempt that has ended within a time, and so has met no full line. */
+  #refund(now: number, s: Stream, within: number, attempts: number): void {
+    if (needs.isBudgeted(s.need) && now - s.dialledAt < within) this.#savedAt -= attempts * dialCost;
   }
 
   #dial(now: number, need: needs.Need): void {
@@ -712,6 +733,7 @@ export class Core {
     const s = new Stream(address, need, now);
     // Leaders hear of it only if it proves to be of use.
     if (this.settings.listens && (needs.isForStandby(need) || needs.isForReach(need))) s.standbyFor = first!.welcome!.server;
+    if (needs.isBudgeted(need)) this.#spend(now);
     if (need.length > 1) this.#attempts++;
     this.#streams = [...this.#streams, s];
     this.out.connect(s, handshakeLimit);
@@ -740,6 +762,7 @@ export class Core {
   opened(now: number, s: Stream, batch: Batch): void {
     if (s.closed) return;
     const [welcome, isNew] = [batch.welcome!, !this.welcome];
+    this.#refund(now, s, silence, 1);
     s.welcome = welcome;
     s.idleAfter = this.#between(idleFrom, idleUntil);
     this.#note(now, s, batch);
@@ -797,6 +820,7 @@ export class Core {
   /** Says that a stream could not be opened. The problem is the reason, if one is known. */
   failed(now: number, s: Stream, problem?: Problem): void {
     if (s.closed) return;
+    this.#refund(now, s, 2 * longestPatience, 2); // TCP did not connect, and nor will it have for the attempt beside this one
     this.#closeStream(now, s);
     this.#pauseDialling(now);
     const refusal = this.#bar(s.address, problem);

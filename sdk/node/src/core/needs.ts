@@ -25,3 +25,5 @@ export const whenSent: Need = [0];
 export const isForReach = (need?: Need) => need === forShard || need === forWaiter;
 export const isForHome = (need?: Need) => need === toGoHome || need === whenSent;
 export const isForStandby = (need: Need) => need === forFirstStandby || need === forStandby;
+/** Leaves out the needs that come from what a server has said. */
+export const isBudgeted = (need?: Need) => need === forCall || need === toListen || need === forStandby;
