@@ -27,7 +27,10 @@ func (w *world) planGrowth() *growth {
 	g := &growth{story: story{w, w.random("growth")}}
 	g.current.Store("")
 	if *growing {
-		g.steps = append(oneOf(g.rng, []string{"grow", "add"}, []string{"add", "grow"}), "spread", "move", "remove")
+		g.steps = []string{"grow", "add", "spread", "move", "remove"}
+		if w.machines == 0 { // the children are then born on servers that hold nothing else
+			slices.Reverse(g.steps[:2])
+		}
 	}
 	return g
 }
