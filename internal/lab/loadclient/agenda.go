@@ -13,8 +13,8 @@ import (
 // mostInTurn functions are run between two readings of the sockets.
 const mostInTurn = 1024
 
-// A thrifty agenda rests for doze between its turns.
-const doze = 700 * time.Microsecond
+// A thrifty agenda wakes every thriftyPeriod, and the kernel's slack. Its work counts towards that, so a busy one rests less.
+const thriftyPeriod = 900 * time.Microsecond
 
 // An Agenda reads its lines' connections, and runs short functions at given times, all on one goroutine.
 // A goroutine for each connection has a stack that is never in the cache, and makes two calls for each read.
@@ -71,6 +71,7 @@ func (a *Agenda) Close() {
 
 func (a *Agenda) run() {
 	defer a.poller.Close()
+	var woke time.Duration
 	for {
 		a.poller.Pass()
 		switch wait, open := a.runDue(); {
@@ -79,7 +80,8 @@ func (a *Agenda) run() {
 		case wait <= 0:
 			runtime.Gosched()
 		case a.thrifty.Load():
-			a.poller.Doze(doze, a.dialling.Load() == 0)
+			a.poller.Doze(woke+thriftyPeriod-a.now(), a.dialling.Load() == 0)
+			woke = a.now()
 			runtime.Gosched() // so that what woke with it is sent in this pass
 		default:
 			a.poller.Wait(wait)
