@@ -93,6 +93,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Batches](batches.md) | Many calls on one channel in the clients, and a dozen small savings in the servers | Calls as bytes; a request with many payments; followers that copy segments |
 | [The serial core](serial-core.md) | Steps for a shard's own parts, memory that is used again, and reading every account ahead | A second way to commit; answering on another core; faster varints and timers |
 | [Floods](floods.md) | A credit for each member at each door, charged on reading and refunded on serving | A plain rate; a smaller total |
+| [Terminals' messages](terminal-messages.md) | Terminals go on pinging; no moves by handshake on a crowded host | Doors that speak first, read more often, or fetch ahead |
 | [A door's costs](door-costs.md) | One price list; an allowance for each caller, and its member's credit for the rest | No budget for each caller; handshakes as a debt, or at a fixed rate |
 | [Load balancers](balancers.md) | The cluster advertises an address for each server; a named proxy must send its header | Only a setting in each terminal; an optional header |
 | [Deadlines](deadlines.md) | One for each request, 1.7 s from when it came | 1.5 s; one for each step |

@@ -43,7 +43,7 @@ Home was only as good as the first choice. Terminals stayed at a server that had
 | **Each door reports its work and its drawbacks, and names another door to some of its terminals** | Chosen |
 
 A client has one new rule: `move_to` is its new home, and it goes now. Most go to their standbys, which takes no handshake. The rest keep one of their two old streams as a standby.
-Doors give at most a fifth of their work in a second, only to doors with processor time to spare, and not within 10 s of a take-over. A gateway that is more than a second's share goes by lot.
+Doors give at most a fifth of their work in a second, only to doors with [processor time to spare](terminal-messages.md#a-server-for-each-replica-on-one-machine), and not within 10 s of a take-over. A gateway that is more than a second's share goes by lot.
 
 In [the simulation](../internal/lab/overload/README.md), at `6726154c`, no move made a payment take over 60 ms, or a call be repeated. The slowest are those whose invitation reached the old door just too late, and is sent again a tick later.
 

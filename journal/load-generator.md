@@ -81,7 +81,7 @@ So it now keeps time, and costs only a little less. Two things probably explain 
 
 What is left has no peak. Two fifths is the kernel, where a write on loopback also pays for delivering the packet. Sleeping and waking is a sixth, and the rest is cache misses, in some forty objects of each connection.
 Sending idle terminals' pings, about 45,000 a second, was 10 to 25% before reading their answers. The load may not skip those, since the shipped clients send them.
-Connecting is 500,000 handshakes, a little over half of it on the load's side, and was not improved.
+Connecting is 500,000 handshakes, a little over half of it on the load's side, and [later lost a search for ports](terminal-messages.md).
 
 Waking once a millisecond can add that much to each answer and invitation. So only a load of four processes or more does it, and only beside its servers.
 
