@@ -254,6 +254,20 @@ func TestADamagedFileThatIsKeptIsFetchedFromTheArchive(t *testing.T) {
 	}
 }
 
+// With ample room, no flush is asked for when a segment is archived.
+func TestFilesThatWereKeptGoWhenTheyAreTooOld(t *testing.T) {
+	t.Parallel()
+	s := newArchivedSaga(t, 1<<30, placeFaults{})
+	s.runFor(time.Minute)
+	for _, server := range s.servers {
+		if s.files(server) == 0 {
+			t.Fatalf("%v has kept no file", server)
+		}
+		server.skew = 2 * time.Hour
+	}
+	s.awaitDropping()
+}
+
 func TestAReplicaThatCannotReachTheArchiveDropsNothing(t *testing.T) {
 	t.Parallel()
 	s := newArchivedSaga(t, 1<<30, placeFaults{})

@@ -52,6 +52,9 @@ type Keep struct {
 	For   time.Duration
 }
 
+// scant reports whether a file may be due to go within a minute of being archived.
+func (k Keep) scant() bool { return k.Bytes < 1<<30 || k.For < time.Hour }
+
 // An archiver has two jobs, of which it runs one each at a time. A leader uploads the segment after the last
 // that is archived. Every replica tidies: it drops archived files, replaces those of them that are damaged,
 // and checks and mends the archive's copies.
@@ -253,7 +256,7 @@ func openAs(file io.ReaderAt, size int64, hash segment.Hash) (*segment.Segment, 
 // startTidying does nothing without an archive, so then nothing is dropped.
 func (h *History) startTidying(k *shard.Catalogue) {
 	a, s, now := &h.archiver, h.state, h.Clock.Now()
-	s.flushArchived()
+	s.flushArchived(h.Keep.scant() || a.shortRoom.Load())
 	if h.Archive == nil || k.Archived == 0 || now < a.tidiedAt+tidyEvery || a.tidying.Load() {
 		return
 	}
@@ -268,10 +271,11 @@ func (h *History) startTidying(k *shard.Catalogue) {
 	a.idleUntil = now + tidyIdleEvery
 	a.tidying.Store(true)
 	wall := h.Clock.Wall()
+	fetchable := min(shard.CatalogueOf(s.rows).Archived, s.collected.Load()) // only dropping a file must wait for a flush
 	h.start(func() {
 		defer a.tidying.Store(false)
 		t := &tidying{History: h, state: s, through: through, places: map[string]error{}}
-		err := errors.Join(h.drop(t, wall), h.replaceDamaged(s, through))
+		err := errors.Join(h.drop(t, wall), h.replaceDamaged(s, fetchable))
 		if !s.stopped.Load() {
 			h.noteOutcome(&a.tidyFailure, "could not drop or replace an archived segment", err)
 			t.checkNext()
@@ -288,18 +292,18 @@ func (s *state) archivedForGood() uint64 {
 		s.saved.archived = shard.CatalogueOf(s.rows).Archived
 		s.saved.index = s.rows.Applied().Index
 	}
-	s.flushArchived()
+	s.flushArchived(false)
 	return s.durablyArchived
 }
 
-// flushArchived makes the rows that archivedForGood last saw durable. It is called in every round of
-// work, since it must pass while rows are being saved, and that may be so at each look at the files.
-func (s *state) flushArchived() {
+// flushArchived notes when the rows that archivedForGood last saw are durable. Unless that is urgent, it waits for the replica's own flush.
+// It is called in every round of work, since it must pass while rows are being saved, and that may be so at each look at the files.
+func (s *state) flushArchived(urgent bool) {
 	switch {
 	case s.saved.archived == s.durablyArchived:
 	case s.rows.Durable() >= s.saved.index:
 		s.durablyArchived = s.saved.archived
-	case !s.rows.Saving():
+	case urgent && !s.rows.Saving():
 		s.rows.Flush()
 	}
 }

@@ -139,6 +139,7 @@ func (h *History) Close() {
 // Stop waits for the jobs, so that none touches the rows until the next Load.
 func (h *History) Stop() {
 	h.state.stopped.Store(true)
+	h.state.rows.Hurry()
 	h.Store.Scheduler.Yield(func() bool { return h.running.Load() == 0 })
 	h.jobs.Wait()
 }

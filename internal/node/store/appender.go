@@ -69,6 +69,7 @@ type appender struct {
 	dir   string
 	db    *pebble.DB
 	sizes extentSizes
+	pace  compactionPace
 
 	mu         sync.Mutex // is held for the whole of a write
 	open       map[rows.Table]*growingFile
@@ -85,7 +86,8 @@ type growingFile struct {
 
 func newAppender(s *Store, dir string) *appender {
 	a := &appender{store: s, dir: dir, sizes: usualSizes, open: map[rows.Table]*growingFile{}}
-	a.db = s.openRows(dir, a.files.sync)
+	a.pace.sleep = s.Scheduler.Sleep
+	a.db = s.openRows(dir, a.files.sync, &a.pace)
 	if s.Simulated {
 		a.sizes = simulatedSizes
 	}
@@ -222,6 +224,7 @@ func (a *appender) endFile(table rows.Table) {
 func (a *appender) close() (err error) {
 	defer func() { err = errors.Join(err, a.files.close()) }()
 	defer Recover(&err)
+	a.pace.stopped.Store(true)
 	return a.db.Close()
 }
 

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"io/fs"
 	"strings"
@@ -83,4 +84,59 @@ func TestACompactionThatIsDueRunsAfterAStart(t *testing.T) {
 		}
 	}
 	check(t, s.Close())
+}
+
+// rests is the usual scheduler, but for a function that takes the place of each rest.
+type rests func()
+
+func (rests) Go(work func())                     { go work() }
+func (rests) Begin(start func() <-chan struct{}) { start() }
+func (rests) Yield(func() bool)                  {}
+func (r rests) Sleep(time.Duration)              { r() }
+
+func TestACompactionRestsUntilSomethingWaitsForIt(t *testing.T) {
+	save := func(s *store.Store, pages uint64) {
+		s.State.Save(domain.Position{Term: 1, Index: s.State.Applied().Index + 1}, func(w rows.Writer) {
+			for n := range pages {
+				value := make([]byte, 1000)
+				rand.Read(value)
+				w.Set(rows.Accounts.Key(n), value)
+			}
+		})
+		flush(s)
+	}
+	for name, meanwhile := range map[string]func(*store.Store){
+		"nothing": func(*store.Store) {},
+		"a flush": func(s *store.Store) { save(s, 1) },
+		"a stop":  func(s *store.Store) { s.State.Hurry() },
+	} {
+		var count atomic.Int32
+		resting, resume, ended := make(chan struct{}), make(chan struct{}), make(chan struct{})
+		o := on(formatted(t, nil))
+		o.Scheduler = rests(func() {
+			if first := count.Add(1) == 1; first {
+				close(resting)
+			}
+			<-resume
+		})
+		s, err := store.Open(o, func(*store.Store) {})
+		check(t, err)
+		save(s, 1000)
+		save(s, 1000)
+		go func() {
+			defer close(ended)
+			s.State.Current().Reclaim(nil)
+		}()
+		select {
+		case <-resting:
+			meanwhile(s)
+		case <-ended:
+		}
+		close(resume)
+		<-ended
+		if n := count.Load(); name == "nothing" && n < 10 || name != "nothing" && n != 1 {
+			t.Errorf("with %s during its first rest, a compaction of 1 MB rested %d times", name, n)
+		}
+		check(t, s.Close())
+	}
 }

@@ -219,6 +219,46 @@ func TestAPowerCutLeavesTheRowsOfOneSave(t *testing.T) {
 	}
 }
 
+// The outcomes are few beside the postings, so their file is not worth a flush of its own.
+func TestASmallFileWaitsForAFlushThatBeginsAfterItIsGivenUp(t *testing.T) {
+	const outcomes = "s-00000002.rows"
+	fs := formatted(t, nil)
+	s := open(t, fs)
+	save := func(index uint64, postings, settled uint64) {
+		s.State.Save(domain.Position{Term: 1, Index: index}, func(w rows.Writer) {
+			for n := range postings {
+				w.Set(rows.Postings.Key(n), make([]byte, 100))
+			}
+			for n := range settled {
+				w.Set(rows.Settled.Key(0, n), make([]byte, 100))
+			}
+		})
+	}
+	save(2, 200, 10)
+	s.State.Flush() // it is too early to count, though its end is noticed only later
+	check(t, s.State.FlushNow())
+	ranges := []rows.Range{{From: rows.Settled.Key(0), To: rows.Settled.Key(1000)}}
+	view := s.State.View()
+	view.Collect(1, ranges)
+	view.Close()
+	reclaim(s, nil)
+	flush(s)
+	reclaim(s, nil)
+	if !slices.Contains(rowFiles(t, fs), outcomes) {
+		t.Fatal("the file went before any flush was due")
+	}
+	save(3, 0, 0)
+	flush(s)
+	reclaim(s, nil)
+	if slices.Contains(rowFiles(t, fs), outcomes) {
+		t.Fatal("the file has outlasted a flush")
+	}
+	check(t, store.SyncDir(fs, "/data/state"))
+	if after := open(t, fs.CrashClone(vfs.CrashCloneCfg{})); after.State.Applied().Index != 3 {
+		t.Fatalf("a power cut leaves the rows at %v", after.State.Applied())
+	}
+}
+
 func TestAPowerCutLeavesAllOfASnapshotsHistoryOrNone(t *testing.T) {
 	l, leader := newLedger(1), open(t, formatted(t, nil))
 	l.save(leader, 300)

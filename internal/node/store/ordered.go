@@ -15,6 +15,7 @@ type orderedFS struct {
 	halt func(error)
 	// beforeTable syncs the files that a table's rows may point to.
 	beforeTable func() error
+	pace        *compactionPace
 }
 
 func (fs orderedFS) OpenDir(name string) (vfs.File, error) {
@@ -53,7 +54,11 @@ func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 			return nil, err
 		}
 	}
-	return fs.FS.Create(name, category)
+	file, err := fs.FS.Create(name, category)
+	if err == nil && category == compactionWrites {
+		file = &pacedFile{File: file, pace: fs.pace}
+	}
+	return file, err
 }
 
 func (fs orderedFS) Unwrap() vfs.FS { return fs.FS }

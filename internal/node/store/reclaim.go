@@ -14,8 +14,12 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
-// Pebble is told to compact only if that would give back one part in wasteShare of all that the rows take.
-const wasteShare = 8
+// Pebble is told to flush or to compact only if that would give back one part in wasteShare of what the rows take.
+// Less waits until it does so anyway. A flush for each segment would be cheap, but every sixth has it rewrite all the accounts.
+const wasteShare = 3
+
+// A file is ended once it has one part in fileShare of what all take, so that it does not keep sealed rows for long.
+const fileShare = 16
 
 // collectedKey holds the number of the last segment of history whose rows have been deleted.
 var collectedKey = rows.Local.Key('c')
@@ -118,7 +122,7 @@ func (v *View) Reclaim(ranges []rows.Range) {
 		}
 	}
 	v.reading(func(*Store) {
-		v.state.removeFiles(unshown)
+		v.state.removeFiles(unshown, kept)
 		v.state.compact(withIndex(ranges), uint64(kept))
 	})
 }
@@ -142,29 +146,52 @@ func (v *View) unshown(files []rowFile) []rowFile {
 	return files
 }
 
-// removeFiles leaves any that have grown since they were listed.
+// A doomedFile has been given up, and may go once a flush that began after so many others has ended.
+type doomedFile struct {
+	rowFile
+	afterFlushes uint64
+}
+
+// removeFiles leaves any that have grown since they were listed. The others go now, or in a later call.
 //
 // Invariant (durability): a file goes only once Pebble has flushed the deletion of its rows.
 // Otherwise the power fails, and each replica comes back with an index that names a missing file.
-func (s *State) removeFiles(files []rowFile) {
-	files = s.appender.giveUp(files)
-	if len(files) == 0 {
+func (s *State) removeFiles(files []rowFile, kept int64) {
+	for _, f := range s.appender.giveUp(files, kept/fileShare) {
+		s.doomed = append(s.doomed, doomedFile{f, s.flushesBegun.Load()})
+	}
+	ended := s.flushesEnded.Load()
+	var free int
+	var waiting int64
+	for _, f := range s.doomed {
+		if f.afterFlushes < ended {
+			free++
+		} else {
+			waiting += f.size
+		}
+	}
+	if waiting*wasteShare > kept {
+		s.store.check("flush rows", s.db.Flush())
+		free = len(s.doomed)
+	}
+	if free == 0 {
 		return
 	}
-	s.store.check("flush rows", s.db.Flush())
 	s.awaitReads()
-	for _, f := range files {
+	for _, f := range s.doomed[:free] {
+		s.doomed = s.doomed[1:] // first, so that one failure is not repeated for ever
 		s.store.check("remove a file of rows", s.store.FS.Remove(s.store.rowFilePath(stateDir, f.table, f.number)))
 	}
 }
 
-// giveUp deletes the rows of those files that have not grown, and returns them. It also ends
-// the files that are open, so that one which grows slowly does not keep sealed rows for long.
-func (a *appender) giveUp(files []rowFile) []rowFile {
+// giveUp deletes the rows of those files that have not grown, and returns them. It also ends the open files that have reached a size.
+func (a *appender) giveUp(files []rowFile, enough int64) []rowFile {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, table := range appendedTables {
-		a.endFile(table)
+	for table, f := range a.open {
+		if f.size >= enough || slices.Contains(files, f.rowFile) {
+			a.endFile(table)
+		}
 	}
 	now := a.store.rowFiles(a.db)
 	files = slices.DeleteFunc(files, func(f rowFile) bool { return !slices.Contains(now, f) })

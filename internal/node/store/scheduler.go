@@ -13,7 +13,7 @@ type Scheduler interface {
 	// Yield comes before the store blocks on background work. A scheduler that
 	// holds work back must let it run until done reports true.
 	Yield(done func() bool)
-	// Sleep holds up the work that calls it, which Go must have started.
+	// Sleep holds up the work that calls it, which Go must have started. Compactions call it too, but a simulation has none.
 	Sleep(time.Duration)
 }
 

@@ -35,8 +35,9 @@ type State struct {
 
 	// reads is held by each read that has no View, and so might find an extent just before its file goes.
 	reads sync.RWMutex
-	// leastOfAccounts is what the accounts took when they were last compacted. It belongs to Reclaim.
+	// These belong to Reclaim: what the accounts took when they were last compacted, and the files that wait for a flush, oldest first.
 	leastOfAccounts uint64
+	doomed          []doomedFile
 
 	// Other goroutines use db only through a View, so closing those keeps them all out.
 	viewsMu  sync.Mutex
@@ -63,6 +64,8 @@ type State struct {
 	// Save was written before the flush began: one still on its way would miss it.
 	flushed  <-chan struct{}
 	flushing uint64
+	// These count the flushes of Flush. One is counted as begun before it has, and as ended only afterwards.
+	flushesBegun, flushesEnded atomic.Uint64
 }
 
 func openState(s *Store) *State {
@@ -84,6 +87,7 @@ func openState(s *Store) *State {
 }
 
 func (s *State) close() error {
+	s.Hurry()
 	if s.held != nil {
 		s.held = nil
 		s.saving = nil
@@ -299,6 +303,7 @@ func (s *State) Flush() {
 	s.settle()
 	s.flushing = s.applied.Index
 	s.store.Scheduler.Begin(func() <-chan struct{} {
+		s.flushesBegun.Add(1)
 		flushed, err := s.db.AsyncFlush()
 		s.store.check("flush rows", err)
 		s.flushed = flushed
@@ -320,6 +325,7 @@ func (s *State) Durable() uint64 {
 	if s.flushed != nil && !s.flushRuns() {
 		s.durable = s.flushing
 		s.flushed = nil
+		s.flushesEnded.Add(1)
 	}
 	return s.durable
 }

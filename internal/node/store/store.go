@@ -239,14 +239,14 @@ func (s *Store) setAside() {
 	s.syncDir(s.Dir)
 }
 
-func (s *Store) openRows(dir string, beforeTable func() error) *pebble.DB {
+func (s *Store) openRows(dir string, beforeTable func() error, pace *compactionPace) *pebble.DB {
 	o := &pebble.Options{DisableWAL: true, MemTableSize: uint64(s.cacheSize() / 6), MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
 	// Each flush overlaps the last, and open work leaves tombstones. Compacting as soon as Pebble would rewrites the accounts many times.
 	o.L0CompactionThreshold = 12
 	o.Experimental.TombstoneDenseCompactionThreshold = -1
 	o.Levels[0].BlockSize = 16 << 10
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // most rows that are looked up are not there
-	o.FS = orderedFS{s.FS, s.halt, beforeTable}
+	o.FS = orderedFS{s.FS, s.halt, beforeTable, pace}
 	o.Cache = s.cache
 	o.Logger = pebbleLogger{s}
 	o.FormatMajorVersion = pebble.FormatTableFormatV6
@@ -263,6 +263,7 @@ func (s *Store) openRows(dir string, beforeTable func() error) *pebble.DB {
 			s.failInBackground(fmt.Errorf("%w: %w", errDamaged, info.Details))
 		},
 	}
+	pace.listen(o.EventListener)
 	gate := newCompactionGate()
 	o.Experimental.CompactionScheduler = gate
 	db, err := pebble.Open(s.path(dir), o)
