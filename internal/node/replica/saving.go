@@ -60,9 +60,15 @@ func (r *Replica) save(now time.Duration) {
 		due = r.applied.Index >= state.Applied().Index+minEntries || now >= r.saving.checkpointAt+maxDelay || pending >= maxPending
 	}
 	if due {
-		r.saving.checkpointAt = now + checkpointEvery
+		r.saving.checkpointAt = r.nextCheckpoint(now)
 		r.checkpoint()
 	}
+}
+
+// nextCheckpoint gives each replica its own moment of the second. Those that started together would otherwise all write at once.
+func (r *Replica) nextCheckpoint(now time.Duration) time.Duration {
+	const stride = checkpointEvery * 618 / 1000 // the golden ratio spreads any series of ids
+	return now + checkpointEvery - (now+time.Duration(r.Self)*stride)%checkpointEvery
 }
 
 // SaveSoon, called from Apply, asks for the rows to be made durable through that entry.
