@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,10 @@ type turns struct {
 	working sync.Mutex
 	failure error
 }
+
+// yieldEvery keeps a write from finding its goroutine overdue. Go's monitor takes the processor from one that is in a system
+// call and has not met the scheduler for 10 ms, and then polls every 20 µs for a while. A wait on a Notifier never meets it.
+const yieldEvery = 5 * time.Millisecond
 
 type waker interface {
 	Notify()
@@ -52,6 +57,7 @@ func (t *turns) run(ctx context.Context, work func() (time.Duration, error), wri
 	standIn.Go(func() { t.standInFor(ctx, work) })
 
 	var lastWrite time.Duration
+	var yielded time.Time
 	for ctx.Err() == nil {
 		wait, err := t.take(work)
 		if err != nil {
@@ -61,6 +67,10 @@ func (t *turns) run(ctx context.Context, work func() (time.Duration, error), wri
 		if !due {
 			t.waker.Wait(wait)
 			continue
+		}
+		if time.Since(yielded) >= yieldEvery {
+			runtime.Gosched()
+			yielded = time.Now()
 		}
 		t.writing.Store(true)
 		if t.woken.Load() || wait < lastWrite { // if it takes longer than the last, a message or the door's tick will wake the other
