@@ -103,6 +103,7 @@ func Run(ctx context.Context, o Options) error {
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
+	go tuneCollector(running)
 	if err := s.start(running, syncMarker); err != nil {
 		return errors.Join(err, stopAll(s.replicas()))
 	}
