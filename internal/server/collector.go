@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -21,7 +22,8 @@ func garbagePercent(live, scanned uint64) int {
 
 // tuneCollector sets that after each collection, until ctx ends. It leaves an operator's GOGC alone.
 func tuneCollector(ctx context.Context) {
-	if os.Getenv("GOGC") != "" {
+	go store.Sample()
+	if os.Getenv("GOGC") != "" || !store.X("g") {
 		return
 	}
 	sizes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
