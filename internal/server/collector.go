@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -22,8 +21,7 @@ func garbagePercent(live, scanned uint64) int {
 
 // tuneCollector sets that after each collection, until ctx ends. It leaves an operator's GOGC alone.
 func tuneCollector(ctx context.Context) {
-	go store.Sample()
-	if os.Getenv("GOGC") != "" || !store.X("g") {
+	if os.Getenv("GOGC") != "" {
 		return
 	}
 	sizes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}

@@ -3,7 +3,6 @@
 package server
 
 import (
-	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"runtime"
 	"runtime/debug"
 	"strings"
@@ -13,13 +12,7 @@ import (
 )
 
 // hugeHeap is how much of the heap's address space is offered huge pages.
-var hugeHeap = 1 << 30
-
-func init() {
-	if store.X("h") {
-		hugeHeap = 4 << 30
-	}
-}
+const hugeHeap = 1 << 30
 
 // UseHugePages asks for the heap to be backed by huge pages. A shard touches
 // memory all over, and translating the addresses costs more than reading it,

@@ -242,9 +242,6 @@ func (h *hosted) work(r *run) (wait time.Duration, err error) {
 	}
 	wait, err = r.Work()
 	r.busySince.Store(0)
-	if d := clock.Now() - began; d > 10*time.Millisecond {
-		store.Ev("wrk", 1)
-	}
 	notePause(h.log, "replica", clock.Now()-began)
 	return wait, err
 }

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
@@ -69,7 +68,7 @@ func (t *turns) run(ctx context.Context, work func() (time.Duration, error), wri
 			t.waker.Wait(wait)
 			continue
 		}
-		if store.X("y") && time.Since(yielded) >= yieldEvery {
+		if time.Since(yielded) >= yieldEvery {
 			runtime.Gosched()
 			yielded = time.Now()
 		}

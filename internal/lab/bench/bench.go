@@ -255,10 +255,6 @@ func (l *Load) endTracing() {
 }
 
 func (l *Load) settleAndCheck(ctx context.Context) (*check.Report, error) {
-	if os.Getenv("NOCHECK") != "" {
-		l.meter.stop()
-		return &check.Report{}, nil
-	}
 	l.log("reading the final state")
 	var doors []pb.ClearingClient
 	for _, conn := range l.target.Holders {

@@ -256,7 +256,7 @@ func openAs(file io.ReaderAt, size int64, hash segment.Hash) (*segment.Segment, 
 // startTidying does nothing without an archive, so then nothing is dropped.
 func (h *History) startTidying(k *shard.Catalogue) {
 	a, s, now := &h.archiver, h.state, h.Clock.Now()
-	s.flushArchived(!store.X("r") || h.Keep.scant() || a.shortRoom.Load())
+	s.flushArchived(h.Keep.scant() || a.shortRoom.Load())
 	if h.Archive == nil || k.Archived == 0 || now < a.tidiedAt+tidyEvery || a.tidying.Load() {
 		return
 	}

@@ -67,9 +67,6 @@ func (r *Replica) save(now time.Duration) {
 
 // nextCheckpoint gives each replica its own moment of the second. Those that started together would otherwise all write at once.
 func (r *Replica) nextCheckpoint(now time.Duration) time.Duration {
-	if !store.X("c") {
-		return now + checkpointEvery
-	}
 	const stride = checkpointEvery * 618 / 1000 // the golden ratio spreads any series of ids
 	return now + checkpointEvery - (now+time.Duration(r.Self)*stride)%checkpointEvery
 }

@@ -64,12 +64,7 @@ type compactionPace struct {
 
 func (p *compactionPace) listen(to *pebble.EventListener) {
 	to.CompactionBegin = func(pebble.CompactionInfo) { p.running.Add(1) }
-	to.CompactionEnd = func(i pebble.CompactionInfo) {
-		p.running.Add(-1)
-		for _, t := range i.Output.Tables {
-			Ev("cmp", int64(t.Size/1000))
-		}
-	}
+	to.CompactionEnd = func(pebble.CompactionInfo) { p.running.Add(-1) }
 	to.FlushBegin = func(pebble.FlushInfo) { p.behind.Store(p.running.Load() > 0) }
 }
 
@@ -85,7 +80,7 @@ type pacedFile struct {
 
 func (f *pacedFile) Write(p []byte) (int, error) {
 	f.sinceRest += len(p)
-	if X("p") && f.sinceRest >= compactionStep && !f.pace.behind.Load() && !f.pace.stopped.Load() {
+	if f.sinceRest >= compactionStep && !f.pace.behind.Load() && !f.pace.stopped.Load() {
 		f.sinceRest = 0
 		f.pace.sleep(compactionRest)
 	}

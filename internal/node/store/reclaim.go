@@ -170,7 +170,7 @@ func (s *State) removeFiles(files []rowFile, kept int64) {
 			waiting += f.size
 		}
 	}
-	if waiting*wasteShare > kept || waiting > 0 && !X("r") {
+	if waiting*wasteShare > kept {
 		s.store.check("flush rows", s.db.Flush())
 		free = len(s.doomed)
 	}
@@ -189,7 +189,7 @@ func (a *appender) giveUp(files []rowFile, enough int64) []rowFile {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for table, f := range a.open {
-		if !X("r") || f.size >= enough || slices.Contains(files, f.rowFile) {
+		if f.size >= enough || slices.Contains(files, f.rowFile) {
 			a.endFile(table)
 		}
 	}
@@ -215,11 +215,7 @@ func (s *State) compact(deleted []rows.Range, inFiles uint64) {
 	for _, r := range deleted {
 		waste += usage(r)
 	}
-	share := uint64(8)
-	if X("r") {
-		share = wasteShare
-	}
-	if waste*share < inFiles+usage(rows.Range{From: appliedKey, To: prefixEnd([]byte(indexRows))}) {
+	if waste*wasteShare < inFiles+usage(rows.Range{From: appliedKey, To: prefixEnd([]byte(indexRows))}) {
 		return
 	}
 	// Rows that a view kept may have reached the last level, where Compact rewrites only what something newer overlaps.

@@ -10,7 +10,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -196,12 +195,6 @@ func (g *segments) write(record []byte) (*segment, int64) {
 		g.size = g.offset + full/growthSteps
 		record = append(record, make([]byte, full/growthSteps)...)
 	}
-	t0 := time.Now()
-	defer func() {
-		if d := time.Since(t0); d > 10*time.Millisecond {
-			Ev("syn", 1)
-		}
-	}()
 	_, err := s.file.WriteAt(record, at)
 	g.store.check("write the log", err)
 	g.store.check("sync the log", s.file.SyncData())
