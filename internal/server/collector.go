@@ -12,7 +12,7 @@ import (
 const leastGarbage = 256 << 20
 
 // garbagePercent returns the collector's setting. Go's own lets as much garbage gather as there is live memory, to bound its work.
-// But most of a replica's is accounts, which it never reads. journal/collector.md has the figures.
+// But most of a replica's is accounts, which it never reads. journal/bad-seconds.md has the figures.
 func garbagePercent(live, scanned uint64) int {
 	const step = 5 // each change stops the world
 	percent := 100 * max(leastGarbage, 2*scanned) / max(live, 1)

@@ -3,4 +3,4 @@
 package server
 
 // UseHugePages does nothing here.
-func UseHugePages() {}
+func UseHugePages(int) {}

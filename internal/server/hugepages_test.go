@@ -27,7 +27,7 @@ func TestAskingForHugePagesTouchesNone(t *testing.T) {
 	}
 	new(strings.Builder).Grow(hugeHeap) // which clears nothing
 	runtime.GC()
-	UseHugePages()
+	UseHugePages(8)
 	status, err := os.ReadFile("/proc/self/status")
 	if err != nil {
 		t.Fatal(err)

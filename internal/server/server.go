@@ -82,7 +82,7 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	UseHugePages()
+	UseHugePages(len(b.topology.ReplicasOn(b.self.ID)))
 	claim, err := b.claimFolder()
 	if err != nil {
 		return err

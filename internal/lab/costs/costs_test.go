@@ -68,7 +68,7 @@ func TestACommitStaysWithinItsCounts(t *testing.T) {
 // BenchmarkCommit reports the time of each of the servers' goroutines for a commit, and the counts. Both followers' time is added up.
 // Give it a number of payments, such as -benchtime 300000x.
 func BenchmarkCommit(b *testing.B) {
-	process.UseHugePages()
+	process.UseHugePages(1)
 	for _, c := range []struct {
 		name         string
 		shards, rate int
