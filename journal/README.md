@@ -65,7 +65,8 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Protobuf by hand](protobuf.md) | Hand-written code for the common messages | vtprotobuf, which took twice as long |
 | [More than one thread for the sockets](pollers.md) | One poller that takes on hands | A poller for each core |
 | [Machines that are only doors](doors.md) | A mark in the certificate, and a list of what a door may say | A role of its own; a new field in the welcome |
-| [One beat for all machines](beat.md) | Steps in one beat, which slows while entries queue | A timer for each stage; doors that packets wake; machines that take turns |
+| [The beat](beat.md) | A gap for each stage, and a length that follows a budget of syncs and the queueing | Steps that all machines share; a fixed pace; a second poller |
+| [Many replicas on one path](shared-paths.md) | Trays for each replica, no lock through a write, and shared packets | A lock that spins; slower resending alone |
 | [Tuning machines and doors](tuning-machines.md) | A pace for crowded hosts, which the beat has replaced | A shorter one; a longer grace; fewer polls or threads; longer gaps |
 | [How to lay out 48 machines](layout.md) | A server for each replica, timed beside a floor of bare probes | Fewer servers with replicas, and many that are only doors; other paces |
 | [Moving a replica or a witness](moves.md) | The same number on an empty folder | Raft's changes of membership |

@@ -1,78 +1,76 @@
-# One beat for all machines
+# The beat
 
-**Problem.** `peak.yaml --machines 6 --doors 32` had a p99 of 257 to 1,167 ms at a pace of 7.5 ms, and tipped over at 5 ms. Deployments needed 2 ms, and distant sites another rule again.
-A voted payment between two shards met these deliberate waits, each on a timer of its own. They are reckoned from the code, in paces.
+**Problem.** A round of one shard's log costs about a millisecond of processor time, however little it holds, so work must gather. But a voted payment between two shards meets a dozen stages, and each may make it wait.
+With a fixed pace, `peak.yaml --machines 6 --doors 32` had a p99 of 257 to 1,167 ms at 7.5 ms, and tipped over at 5. Deployments needed 2 ms, and distant sites another rule again.
 
-| Wait | Times met | Mean | Worst |
-|---|---|---|---|
-| A poller reads | 8 | 1/8 | 1/4 |
-| A path to or from a door sends | 4 | 1/2 | 1 |
-| A path between leaders sends | 2 | 1/4 | 1/2 |
-| A leader logs. Its pace stretched to 3/4 of a round | 3 | 1/2 | 1 |
-| A resting leader looks at an acknowledgement | 1 | 1/2 | 1 |
-| A gateway's outbox is written | 2 | 1/2 | 1 |
-| **All** | 20 | **6.5** | **13** |
+**Chosen.** All machines agree on the length of a beat. Each stage acts at once, unless it is busy and has acted within its *gap*, which is a share of the beat. The gaps follow roughly the square root of what an act costs, over how often a payment meets it.
 
-That is 49 ms at 7.5, and [a scale model](tuning-machines.md) had a p50 of 49 to 58. The witnesses' grace is no such wait: it ends when the third replica answers, and costs at most 2 ms in each of three rounds.
+| Stage | Gap, % | Times met |
+|---|---|---|
+| A machine that is only a door reads | 50 | 4 |
+| Any other reads, unless Raft's packets wake it | 12 | 4, or 8 with no such doors |
+| Such a machine sends its own door's calls | 60 | 0, or 2 |
+| A leader logs | 100 | 3 |
+| Answers leave for a door | 60 | 2 |
+| Leaders send to each other; take acknowledgements | 12; 25 | 2; 1 |
+| A gateway is written to | 90 | Up to 2 |
 
-**Chosen.** All machines keep one beat, whose phase comes from the id clock. Each stage has its step: doors send calls at 0 of 32, leaders log at 6 and take acknowledgements at 22, answers leave at 24, and doors pass them on at 28.
-The proposal and the vote each wait once, and the decision takes one more beat. That is 3.75 beats, *with* the trips and syncs. A stage that has been quiet acts at once.
+The beat is the longest of these, up to 20 ms. Leaders' machines report them, and every machine takes the median.
 
-The beat lasts three times as long as entries queue beyond mere jitter, from `pace` up to 20 ms. Queueing is what a round takes beyond the quickest of the last seconds, without applying. So distance does not count, and neither does a disk that is always as slow.
-Jitter may be 7 ms while processors are up to 55% busy, and only 2 ms from 70%. Leaders report the rest, and every machine takes the median.
+- `pace`.
+- 0.14 ms for each busy replica on the host, which is a budget of about 7,000 syncs a second. That doubles as processors go from 80% to 90% busy.
+- Three times as long as entries queue beyond mere jitter. Queueing is what a round takes beyond the quickest of the last seconds, so distance does not count. Jitter may be 7 ms while processors are up to 55% busy, and only 2 ms from 70%.
 
 ## What it came to
 
-**The peak's targets, of 50 ms and 250 µs, are still missed.** These ran at `f018f10d` on 32 cores, whose memory had been touched once beforehand. The earlier figures are from other days, and that commit has much other work too.
+With steps, at `f018f10d`, the peak's p99 in the worst 10 s was 237, 133 and 153 ms, at 426 to 435 µs a commit. The bare trips and syncs took 18 to 23 ms. 64 shards [collapsed](shared-paths.md).
 
-| | Earlier | Now |
+## Gaps against steps
+
+The design before, last at `58cd319e`, also agreed on the beat's phase, and gave each stage a *step* just after the one before. On paper a call then waits once and rides through.
+
+`b261c4f8` can change between the two while a cluster runs. These are two or three seconds each of one run for each layout, on 32 cores, with that commit and a few more settings. No history was checked, and the p99 is the median second's.
+The rows with gaps also have [trays and the new flush](shared-paths.md), a grace of 5 ms before the witnesses, and followers that apply after they acknowledge. Their gaps for calls and answers were 40% and 50%.
+
+| Load | Rule | Beat, ms | p50, p99 ms | Servers' cores | Thousands of syncs a second |
+|---|---|---|---|---|---|
+| The peak on 6 + 32, sealing | Steps | 9, by itself | 62, 126 | 16.9 | 7.8 |
+| | Steps, and that grace | 6.5, by itself | 60, 98 | 15.8 | 6.8 |
+| | Gaps | 10 | 65, 97 | 16.8 | 4.8 |
+| | | 7, in seven variants | 50 to 70, 87 to 132 | 17.6 to 18.8 | 6.5 to 7.9 |
+| | | 5, in three | 50 to 60, 86 to 112 | 18.5 to 18.7 | 7.2 to 8.9 |
+| | | 3.5 | 55, 96 | 20.0 | 11.2 |
+| | | 7.5, by itself | 46, 83 | 18.8 | 8.6 |
+| Gateways on 6, at 100,000 | Steps | 3.5 to 4.5, by itself | 56 to 58, 87 to 92 | 17.5 to 17.8 | 13.1 to 14.6 |
+| | Gaps | 10 | 61, 98 | 13.5 | 5.0 |
+| | | 6 | 52, 83 | 15.8 | 8.0 |
+| The peak on 48, with 100,000 terminals | Steps | 6.5 to 8, by itself | 63 to 67, 133 to 196 | 21.0 | 8.5 |
+| | Steps, and that grace | 8 | 45, 71 | 19.2 | 6.5 |
+| | Gaps | 8 | 45, 74 | 19.6 | 6.3 |
+| | | 12 | 58, 93 | 17.7 | 4.4 |
+| A lone payment | `8f32eda5`, before any beat | | 2.8 | | |
+| | Steps | 2 | 3.2 | | |
+| | | None | 2.9 | | |
+| | Gaps | 2 | 2.6 | | |
+
+The first run waited 73 core-seconds for its host, unevenly, and its variants differ mostly by that. The others waited 6 or less.
+
+**At one length the two rules about tie.** So they did on 48 virtual machines, in one run each: the p50 was 13.7 ms above its floor with gaps, and 13.0 with steps. Gaps send more packets: with 21 + 27 there, 6.7 a commit against 5.1 to 5.5.
+They were chosen because they need no common phase, which the id clock gives only to a millisecond, and cause less of the queueing that slows the beat: 1.6 ms against 2.8, on 48 servers at 8 ms.
+
+**The length matters more.** Gateways had got dearer because processors were only 60% busy, so a full disk passed for jitter, and the beat stayed near 4 ms. Every layout did best at 6,000 to 10,000 syncs a second, and queueing is nearly flat around there, so it cannot find that length.
+The budget is from this one kind of disk. A slower one still shows as queueing, and a faster one is not used to the full. Its rise beyond 80% is reasoned from the last rows for 48, and was not timed by itself.
+
+| Also tried | Result | Kept |
 |---|---|---|
-| The peak: p99 in the worst 10 s, three runs | 257, 1,167, 475 ms, without sealing | 237, 133, 153 ms, with it. The bare trips and syncs took 18 to 23 |
-| Its cost for a commit | 419 to 443 µs | 426 to 435 µs |
-| The peak with sealing, one run at `8f32eda5` on untouched memory | 9,907 ms and 509 µs, and 2,987 clean payments failed | None failed |
-| `gateways.yaml` at 100,000 a second, 16 shards | 192 µs | 183 µs |
-| The same, 64 shards | 25,995 a second | **3,253 a second** |
-| Idle: 48 machines; 256 shards on 12 | 2.21; 3.49 cores | 2.08; 2.43 |
-| A lone payment's p50 | 2.2 to 2.5 ms, at `b23728b` | 3.2 ms |
+| A second poller for Raft's packets | Gateways: 46, 71 against 52, 83, for 1.1 more cores, in separate runs | No. It was not tried with shared packets |
+| One for all other servers | 48, 87 | No |
+| A leader logs only when its last entry is done | The peak at 5 ms: 51, 95 against 60, 112. At 64 shards and 12 ms, rounds still took 27 ms | No |
+| A machine's leaders log together | 66, 110 against 67, 132 | No |
+| Followers apply after they acknowledge | Gateways: 52, 83 against 55, 91, for 0.8 more cores | No |
+| Gaps of 90% for calls and answers | On 48: 49, 78 against 45, 74, with a sixth fewer packets | 60% |
 
-## The collapse at 64 shards
-
-**A pass of the poller read at most 256 KiB from each server, or 1 MiB from a mate.** When the load begins, 32 leaders are on one machine, and its passes take up to 200 to 500 ms. So it read less than it was sent.
-Within five seconds a sender's backlog reached 32 MiB, and packets were dropped. Each loss had the doors send their calls again, and links timed out 4,000 to 8,000 times a second. Traffic tripled, so the backlog never cleared.
-A turn is now 8 MiB, unless the sender is only a door.
-
-Each row is one run of the first 13 s of that load, with the commit "Let an experiment trace the collapse at 64 shards". The doors counted payments that a leader answered without a problem, so repeats count too. No history was checked.
-
-| Change | Thousands a second, in each of the last five | Wait for the host, core-seconds |
-|---|---|---|
-| None | 3 to 14 | 157 |
-| A beat of 20 ms from the start | 0 to 2 | 185 |
-| Leaders do not move for fitness or load | 0 to 9 | 284 |
-| Links send again after 4 s, not 0.4 | 1 to 16 | 28 |
-| Links wait four round trips longer | 0 to 15 | 11 |
-| **Turns of 8 MiB**, two runs | 40 to 65; 112 to 118 | 38; 28 |
-| Those, and four round trips | 57 to 81 | 6 |
-| Those, and 4 s | 62 to 86 | 209 |
-| Those, 4 s, and each replica gathers its letters before it locks a path | 44 to 78 | 149 |
-| All three, and leaders do not move | 29 to 73 | 187 |
-
-**No run with long turns collapsed, but only one kept up.** In the worse of the two with no other change, the backlog still filled for six seconds. The first seconds are slow in every run, and the full benchmark is yet to be repeated.
-
-We first blamed the cost of rounds, and then the paths' locks, at which goroutines did wait 1,090 s in one run. But a lock that spins committed 5,235 a second and gathered letters 17,252, against 6,340.
-Those locks may still be why passes are slow. Links that wait by the round trip are the next thing to try: that run lost no packet. They change the protocol's timing, so they need the simulator first.
-
-## What each part gained
-
-| Change, by itself | Where | Before | After |
-|---|---|---|---|
-| Machines in step, and not each at a phase of its own; 8 ms | 4 cores, a third busy, 4,000 a second | p50 36 ms, p99 61 to 66 | 32, 50 to 51 |
-| The same | The full peak, on 32 cores | 71, 117 to 244 | 65 and 91, 110 to 330 |
-| An idle poller is not woken every 20 ms | 48 idle machines, on 4 crowded cores | 1.80 cores | 1.59 |
-| A busy poller's files no longer wake Go's own | 4 doors, 4,000 a second | 3,300 switches a second | 2,800 |
-
-Each is one run, and the p99s are of single seconds. **So the steps gain only while a hop is surer than an eighth of a beat.** At the full peak it is not, and what helps there is fewer packets and wake-ups, and a beat that slows.
-
-## The options, at full size
+## Other arrangements of steps
 
 `7e351532` can change the steps while a cluster runs. These are 6 s each of one run with `--window 10s` on 32 cores, in order, at about `c07df2ed` with those settings put back. It waited 149 core-seconds for its host. No clean payment failed.
 Sealing comes and goes, so only large differences count.
@@ -97,8 +95,7 @@ Sealing comes and goes, so only large differences count.
 | 6.5 | The six holders take turns | 95 | 343 to 923 | 9.8, 7.8 |
 | 6.5 | | 60 | 94 to 170 | 9.6, 6.6 |
 
-Whatever woke the doors more than twice in a beat lost, though on paper it waits less. Two candidates were not built. One packet in flight on each path would send as fast as a near network answers, and as slowly as a far one does.
-A budget of processor time sees neither a host that is shared nor a network that is full.
+Whatever woke the doors more than twice in a beat lost, though on paper it waits less.
 
 ## What we got wrong
 
@@ -116,4 +113,6 @@ So 67 µs is the floor for these messages, and TLS adds about 16. No other part 
 
 Only fewer messages would gain much. Idle listeners' probes are 46,000 a second by arithmetic, about two fifths of all that doors read and write. They are what finds [a frozen server](idle-clients.md) within a vote's time, so they stay.
 
-At rest, pings are a third of the time, and Go's scheduler and monitor nearly half: a machine wakes about a hundred times a second, for its ticks, heartbeats and their acknowledgements.
+At rest, heartbeats gather for a beat, and leaders pass over links that have nothing to say. That took 256 shards on 12 servers from 1.93 cores to 1.45, in one run each on five crowded cores.
+Of 48 idle servers' time, 41% is Go's scheduler and monitor: each wakes about a hundred times a second, for ticks, heartbeats and their acknowledgements. There, replicas that tick with their door took 1.26 cores and a tenth of the pings 1.29, against 1.24.
+Only fewer ticks would help, and failures are found by those.
