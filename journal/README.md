@@ -58,6 +58,8 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [From 4 shards to 64](scale.md) | What limits a large cluster | A grid of leaders |
 | [Storage](storage.md) | Segment files for the log; accounts in pages | Pebble for the log; a row for each account |
 | [Writing history once](history-once.md) | Postings and outcomes appended to files, with their index in Pebble; sealing in turns | Writing segments directly; an index in memory; a sync in each save |
+| [Storage and the collector in the tail](bad-seconds.md) | No flush for a segment; paced compactions; garbage that follows the collector's work | Fewer checkpoints |
+| [A log for each replica](one-log.md) | Keeping it | One for each machine; direct writes |
 | [Segments and the archive](segments.md) | Sorted tables, with Parquet as an export; minio-go | Parquet as the format; gocloud.dev |
 | [Using the archive](archive.md) | Every segment in every place; ranged reads on their own workers; a full disk as a bit in each packet | Any two places; fetching whole segments; logging that a shard is full |
 | [Copying to a replica](snapshots.md) | Segments first, listed in each offer; the old leader keeps serving; bursts sized to the link | Listing once; beginning again with each leader; reconciling by checksums; asking again after a timeout |
