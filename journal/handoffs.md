@@ -42,7 +42,35 @@ These are `go run . locks -lockers queue:1000` in compare/, one run each on a qu
 The two were not timed apart on that machine. On four crowded cores the second gained nothing: 530 against 531. The last row shows that pacing no longer limits a queue: what is left is a sync, and the wake-ups along the chain.
 
 `drill hot-account --full` gave 432 a second with those early forms, against a target of 1,000, and 175 for its waiters that never renew. I guessed that the quicker beat made the other shards sync too often,
-and that a fixed wait of 2 ms ran out before the next release. The rules above answer both guesses, and gained little: one run at `f018f10d` gave 486 and 231. Why the drill is slower than the comparison has not been traced. It has witnesses, other payments, and 12 servers on one disk.
+and that a fixed wait of 2 ms ran out before the next release. The rules above answer both guesses, and gained little: one run at `f018f10d` gave 486 and 231.
+
+## Where the 2 ms go
+
+A throwaway build noted the time at each step of each hand-off, in every process of `drill hot-account --full`. It had 1,000 waiters, and spans of 3 s. The machine had 32 cores, and its host kept them waiting for 9 to 21 s in each 50.
+These are medians in µs, among the Go client's own waiters.
+
+| Step | Three runs | With the data in memory, twice | With no other load but the credits |
+|---|---|---|---|
+| From the client to its door's router | 143 to 167 | 131, 134 | 126 |
+| To the leader's goroutine | 173 to 195 | 166, 154 | 134 |
+| Into an entry | 23 to 28 | 21, 21 | 19 |
+| Until the last replica begins its write | 376 to 429 | 365, 357 | 329 |
+| That write and its sync | 457 to 592 | 7, 6 | 397 |
+| Until the leader has applied it | 286 to 348 | 237, 236 | 226 |
+| Through a door to the next client | 456 to 532 | 422, 434 | 381 |
+| Hand-offs a second | 495, 395, 426 | 625, 647 | 541 |
+
+I expected to find waits, and there are none. A hand-off takes 1.02 entries, and its release is logged in under 30 µs. With no beat at all while the queue moves, three runs gave 440, 392 and 343, so that was dropped. The last two columns had none either.
+
+A quarter is the sync. The rest is six trips over loopback and about a dozen wakings of threads, so **even a free disk would miss 1,000 here.** I take the wakings of idle virtual processors to be what costs. On two cores that were never idle, the small drill's steps other than the sync took 740 µs, and not 1,600.
+Pollers and replicas that spin while a queue moves might save that, but one member could then burn a core or two of every machine. It was not tried.
+
+## Waiters that never renew
+
+Each had to show that it was alive after its grant, which took a second entry. Now the leader answers the second in line early, so that it asks again. If that call is under 50 ms old at the next release, it goes into the same entry and accepts the lease.
+A waiter that dies in that time costs a whole lease, as one that dies just after accepting always has. No rule of the shard changed.
+
+With 1,000 such waiters, in the runs above, it went from 222, 221 and 222 hand-offs a second to 414, 364 and 252. The host starved the last of those, for 116 s.
 
 ## Why a long queue is slower
 

@@ -16,7 +16,7 @@ import (
 // hotAccount passes one account's lease along a queue as fast as it will go,
 // first a short queue and then a long one. Each waiter has its own connection,
 // releases at once, and queues again. These waiters never renew, so each must accept its
-// lease with a second entry. Last comes a queue of the Go client's own, which need only one.
+// lease by asking again. Last comes a queue of the Go client's own, which need not.
 func hotAccount(r *run) {
 	r.startForLeases(nil)
 	few := sized(r, 10, 100)

@@ -203,6 +203,9 @@ func (l *Leader) takeResult(a *ask, result shard.Result) {
 		l.heardFrom(keyOf(a, r.Resource, r.Ticket), a.door)
 	case *call.Await:
 		l.heardFrom(keyOf(a, r.Resource, r.Ticket), a.door)
+		if standing, ok := result.Answer.(*domain.Standing); ok && standing.Lease != nil && !a.read {
+			l.noteHandedOn(r.Resource)
+		}
 	case *call.Split:
 		if _, recorded := result.Answer.(*domain.Done); recorded {
 			l.pauseForSplit(a)

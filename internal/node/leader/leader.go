@@ -476,6 +476,9 @@ func (l *Leader) log(r *round, a *ask) {
 	}
 	r.asks = append(r.asks, a)
 	r.entry.Calls = append(r.entry.Calls, a.call)
+	if release, ok := a.call.Request.(*call.Release); ok {
+		l.passOn(r, a.call.Caller, release)
+	}
 }
 
 // Oldest returns the oldest entry in flight, which is the next to be applied.

@@ -118,6 +118,11 @@ func (l *Leader) hurryQueue(r domain.Resource) {
 	}
 }
 
+func (l *Leader) noteHandedOn(r domain.Resource) {
+	l.unpacedUntil = l.now().Add(unpacedFor)
+	l.handedOn = r
+}
+
 // queueMoving reports whether a lease was handed over just now. A queue moves one
 // place for each entry, however much is batched, so its releases skip the pace.
 func (l *Leader) queueMoving() bool { return l.now() < l.unpacedUntil }

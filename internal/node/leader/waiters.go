@@ -31,6 +31,8 @@ const (
 	longestSilence = 3 * grace
 	// timeToRenew is how long a lease must be sure to last, for its waiter to be told of it before it has accepted it.
 	timeToRenew = grace / 2
+	// A call shows that its waiter is alive for freshFor, which is no more than it might spend on its way.
+	freshFor = 50 * time.Millisecond
 )
 
 // A silenceClock times the waiters. It runs only while this leader applies entries. Otherwise:
@@ -84,6 +86,28 @@ func (l *Leader) receiveRelease(a *ask, r *call.Release) {
 		l.hurryQueue(r.Resource)
 	}
 	l.enqueue(a, class)
+}
+
+// passOn follows a release into its entry. A waiter that will not renew must show that it is alive before it has its lease,
+// which takes a second entry. So while a queue moves, each is made to ask again one turn early, and that call accepts the lease in the entry that grants it.
+func (l *Leader) passOn(r *round, holder domain.TerminalID, release *call.Release) {
+	if !l.queueMoving() || release.Resource != l.handedOn || release.Ticket != 0 || !l.holds(holder, release.Resource, release.Token, 0) {
+		return
+	}
+	for before := range 2 {
+		k := l.shard.Leases.Waiter(release.Resource, before)
+		a := l.onLease[k]
+		switch {
+		case a == nil || a.call.Request.(*call.Await).Renews:
+		case l.shard.Now.Lease.Sub(a.arrived) > freshFor:
+			l.answerAwait(a, k)
+		case before == 0:
+			delete(l.onLease, k)
+			l.held.Stop(a)
+			a.read = false
+			l.log(r, a)
+		}
+	}
 }
 
 // receivePut keeps a value out of the log unless its token is good.
@@ -158,8 +182,7 @@ func (l *Leader) waiterMoved(k lease.Key) {
 		l.heardFrom(k, heard.door) // it may have queued again in the same entry
 	}
 	if a := l.onLease[k]; a != nil {
-		l.unpacedUntil = l.now().Add(unpacedFor)
-		l.handedOn = k.Resource
+		l.noteHandedOn(k.Resource)
 		l.answerAwait(a, k)
 	}
 }

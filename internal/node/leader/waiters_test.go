@@ -173,3 +173,67 @@ func TestOneMembersSilentWaitersDoNotKeepAnothers(t *testing.T) {
 			state.WaiterCount, dead, waiters)
 	}
 }
+
+// A movingQueue has waiters that never renew, whose calls have been held for a while. The first has just been told of its lease.
+type movingQueue struct {
+	*rig
+	on     call.OnResource
+	awaits map[domain.Ticket]uint64
+}
+
+func newMovingQueue(waiters domain.Ticket) *movingQueue {
+	q := &movingQueue{newRig(), call.OnResource{Resource: domain.Resource{Account: 2}}, map[domain.Ticket]uint64{}}
+	for ticket := domain.Ticket(1); ticket <= 1+waiters; ticket++ {
+		q.ask(call.Call{Caller: honest, Gateway: true, Request: &call.Acquire{OnResource: q.on, Ticket: ticket, Serial: domain.Serial(ticket), TTL: time.Minute, WaitLimit: time.Hour}}, time.Second)
+		q.pass(time.Millisecond)
+		q.await(ticket)
+	}
+	q.passInSteps(300 * time.Millisecond)
+	q.release(1)
+	q.await(2)
+	q.pass(time.Millisecond)
+	return q
+}
+
+func (q *movingQueue) await(ticket domain.Ticket) {
+	q.awaits[ticket] = q.ask(call.Call{Caller: honest, Request: &call.Await{OnResource: q.on, Ticket: ticket, Wait: true}}, time.Second)
+}
+
+func (q *movingQueue) told(ticket domain.Ticket) *domain.Standing {
+	standing, _ := q.answers[q.awaits[ticket]].(*domain.Standing)
+	return standing
+}
+
+func (q *movingQueue) release(ticket domain.Ticket) {
+	q.ask(call.Call{Caller: honest, Request: &call.Release{OnResource: q.on, Token: q.told(ticket).Lease.Token}}, time.Second)
+	q.pass(time.Millisecond)
+}
+
+func TestAMovingQueueHandsWholeLeasesOnInOneEntry(t *testing.T) {
+	q := newMovingQueue(20)
+	q.release(2)
+	q.await(3)
+	q.pass(time.Millisecond)
+	for holder := domain.Ticket(3); holder < 20; holder++ {
+		if q.told(holder+1) != nil {
+			q.await(holder + 1)
+		}
+		entries := q.Tally.Entries
+		q.release(holder)
+		if next := q.told(holder + 1); next.Lease == nil || next.Lease.ValidFor < time.Minute || q.Tally.Entries != entries+1 {
+			t.Fatalf("after %d entries, waiter %d is told %+v", q.Tally.Entries-entries, holder+1, next)
+		}
+	}
+}
+
+func TestAWaiterThatDoesNotAskAgainInAMovingQueueAcceptsNothing(t *testing.T) {
+	q := newMovingQueue(3)
+	q.release(2)
+	q.await(3)
+	q.pass(time.Millisecond)
+	q.release(3)
+	q.passInSteps(grace + time.Second)
+	if state := q.shard.Leases.Inspect(q.on.Resource); state.HolderCount > 0 {
+		t.Errorf("a dead waiter has the lease: %+v", state)
+	}
+}

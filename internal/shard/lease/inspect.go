@@ -67,3 +67,11 @@ func (t *Table) Arrival(k Key) uint64 {
 	}
 	return 0
 }
+
+// Waiter returns the one that has so many before it in a resource's queue, or the zero Key.
+func (t *Table) Waiter(r domain.Resource, before int) Key {
+	if p := t.active[r]; p != nil && before < len(p.waiters) {
+		return p.waiters[before].key()
+	}
+	return Key{}
+}
