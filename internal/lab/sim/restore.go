@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
@@ -130,6 +131,9 @@ func (o *oracle) inherit(old *oracle, cut uint64) {
 		restored := maps.Clone(part.rows)
 		lease.Restore(part.rows, restored)
 		shard.RestoreHistory(part.rows, restored, shard.Restoration{First: restoredGeneration})
+		if store.Collected(restored) > 0 {
+			inheritHistory(restored, o.truths[old.world.topology.Sharding().ParentOf(t.Self)].origin)
+		}
 		t.beginWith(restored)
 		o.history.sealed[i] = t.Catalogue.Sealed
 		o.revocations.revoked[t.Self] = t.IsRevoked(thief)
@@ -157,6 +161,18 @@ func (o *oracle) inherit(old *oracle, cut uint64) {
 			}
 		}
 	}
+}
+
+// inheritHistory gives a child the rows that its parent had sealed before it was copied. A real backup has
+// those segments' files. Here every restored shard gets all its history as rows, and seals them again.
+func inheritHistory(child, parent rows.Memory) {
+	sealed := shard.RowsBetween(shard.Segment{}, shard.SegmentOn(child, store.Collected(child))).All()
+	parent.Scan(nil, func(key, value []byte) {
+		if slices.ContainsFunc(sealed, func(r rows.Range) bool { return r.Has(key) }) {
+			child.Set(key, value)
+		}
+	})
+	store.SetCollected(child, 0)
 }
 
 // beginWith makes the truth that of some restored rows.
