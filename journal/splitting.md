@@ -35,6 +35,8 @@ A call about a key carries no count of shards, since its receiver can see whethe
 | The simulator | A restarted door heard from a child before it heard of the split again, and crashed |
 | The simulator | An audit raised a false alarm if a shard split while it was sealing its first segment |
 | The simulator | Where groups of machines overlap, two leaders that were cut from each other found no relay, and both went on leading |
+| The simulator | An empty replica took over 10 s to copy 100 tiny segments on a slow disk. Each took five syncs, and now takes two |
+| The simulator, in itself | It restored a child with neither the files nor the rows of its inherited segments |
 | The drill | Every server crashed on reading a cluster file with more replicas than it had started with |
 
 ## The full drill

@@ -100,8 +100,12 @@ func (h *History) writeBurst(c *copying, burst copier.Burst) {
 	var err error
 	h.runJob(func() {
 		err = h.Files.extendPartial(c.Seal, burst.Bytes, at)
-		if err == nil && last {
+		switch {
+		case err != nil:
+		case last:
 			err = h.Files.adoptPartial(c.Seal)
+		case at == 0: // so that the copy can go on after a loss of power
+			err = h.Files.syncFolder()
 		}
 	}, func() {
 		switch {

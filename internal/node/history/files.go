@@ -31,6 +31,8 @@ type Files struct {
 	Misread func(shard.Seal)
 
 	stopped atomic.Bool // ends checks early
+	// made counts the times that the folder has been made, and rooted the folders whose own names are synced.
+	made, rooted atomic.Int64
 
 	mu     sync.Mutex
 	open   map[segment.Hash]*openFile
@@ -54,7 +56,7 @@ func (f *Files) path(g shard.Seal) string { return f.FS.PathJoin(f.Dir, Name(g.N
 
 // Create makes a segment's file out of what write gives it, which must have the hash that it returns.
 func (f *Files) Create(number uint64, write func(io.Writer) (segment.Hash, error)) (hash segment.Hash, err error) {
-	if err := f.FS.MkdirAll(f.Dir, 0o700); err != nil {
+	if err := f.makeFolder(); err != nil {
 		return hash, err
 	}
 	f.mu.Lock()

@@ -151,3 +151,14 @@ func TestASegmentThatIsSealedHereAfterItWasGatheredIsGatheredAgain(t *testing.T)
 		t.Fatal("the snapshot waits for a segment that nothing is looking at")
 	}
 }
+
+func TestASegmentSurvivesAPowerCutThoughItsFolderWasMadeAgain(t *testing.T) {
+	r, fs := newCopyRig(t), vfs.NewCrashableMem()
+	files := &Files{FS: fs, Dir: "/" + Folder}
+	for range 2 {
+		r.check(files.createVerified(r.seal, r.write))
+		after := &Files{FS: fs.CrashClone(vfs.CrashCloneCfg{}), Dir: files.Dir}
+		r.check(after.check(Name(1, r.seal.Hash), r.seal, true))
+		r.check(errors.Join(fs.RemoveAll(files.Dir), files.syncDir("/")))
+	}
+}

@@ -75,7 +75,7 @@ func (f *Files) partialSize(g shard.Seal) int64 {
 }
 
 func (f *Files) extendPartial(g shard.Seal, part []byte, offset int64) error {
-	if err := f.FS.MkdirAll(f.Dir, 0o700); err != nil {
+	if err := f.makeFolder(); err != nil {
 		return err
 	}
 	file, err := f.FS.OpenReadWrite(f.FS.PathJoin(f.Dir, partialName(g)), vfs.WriteCategoryUnspecified)
@@ -83,15 +83,12 @@ func (f *Files) extendPartial(g shard.Seal, part []byte, offset int64) error {
 		return err
 	}
 	_, err = file.WriteAt(part, offset)
-	if offset == 0 {
-		err = errors.Join(err, f.syncFolder())
-	}
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // createVerified makes a segment's file out of all that write gives it, if that is the segment.
 func (f *Files) createVerified(g shard.Seal, write func(io.Writer) error) error {
-	if err := f.FS.MkdirAll(f.Dir, 0o700); err != nil {
+	if err := f.makeFolder(); err != nil {
 		return err
 	}
 	// What replicas have sent so far stays, in case this fails.
@@ -127,8 +124,31 @@ func (f *Files) adopt(name string, g shard.Seal) error {
 	return f.syncFolder()
 }
 
+// makeFolder also makes again one that has been removed.
+func (f *Files) makeFolder() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if _, err := f.FS.Stat(f.Dir); err == nil {
+		return nil
+	}
+	defer f.made.Add(1)
+	return f.FS.MkdirAll(f.Dir, 0o700)
+}
+
+// syncFolder syncs the names in the folder, and its own if that may be new.
 func (f *Files) syncFolder() error {
-	return errors.Join(f.syncDir(f.Dir), f.syncDir(f.FS.PathDir(f.Dir)))
+	if err := f.syncDir(f.Dir); err != nil {
+		return err
+	}
+	folders := f.made.Load() + 1 // an earlier process may have made one
+	if f.rooted.Load() == folders {
+		return nil
+	}
+	err := f.syncDir(f.FS.PathDir(f.Dir))
+	if err == nil {
+		f.rooted.Store(folders)
+	}
+	return err
 }
 
 // check returns an error unless a file has a segment's trailer and, if it is to be thorough, all its rows.
