@@ -63,7 +63,9 @@ func (p *payment) mayBeUnheld() bool {
 		return true
 	}
 	taken := -sum(h.draws, h.payer(), func(d *payment) bool {
-		return d != p && d.sent < p.told && (d.committed() || d.told > p.sent && !d.abortedAs(pb.Code_CODE_NOT_HELD))
+		// One that was not held either took nothing, unless it was pending when the hold ended.
+		took := !d.abortedAs(pb.Code_CODE_NOT_HELD) || !d.isFurtherCapture() && h.standsUntil() < d.told
+		return d != p && d.sent < p.told && (d.committed() || d.told > p.sent && took)
 	})
 	if p.isRaise() { // it needs only that something is left, and that no other draw is under way
 		return taken >= h.debit() || slices.ContainsFunc(h.draws, func(d *payment) bool { return d != p && overlap(Span{d.sent, d.told}, Span{p.sent, p.told}) })
