@@ -136,5 +136,5 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 
 **Evidence and tools**
 
-[The simulator](simulator.md) with [its saves and flushes](simulated-storage.md), [its resumed machines](resuming-in-the-simulator.md) and [its machines](simulated-machines.md), [the history checker](history-checker.md), [the drills](drills.md), [changing the rig under a drill](drill-changes.md),
+[The simulator](simulator.md) with [its saves and flushes](simulated-storage.md), [its resumed machines](resuming-in-the-simulator.md) and [its machines](simulated-machines.md), [the history checker](history-checker.md), [the outside check](outside-check.md), [the drills](drills.md), [changing the rig under a drill](drill-changes.md),
 [a network that loses packets](lossy-network.md), [tests that fail by chance](steady-ci.md), [the early bugs](early-bugs.md), [what later features cost](costs-of-features.md), [tracing a payment](tracing.md), [the load generator](load-generator.md) and [how it reconnects](connecting-the-load.md).

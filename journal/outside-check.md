@@ -1,0 +1,28 @@
+# Checking the second release from outside
+
+[The outside check](../internal/lab/outside/README.md) was written for the first release. By the second, thirteen of the listed promises had no rule, no run changed its layout or restored from shipped logs, and only Go clients were recorded.
+Someone who had written none of the product extended it from the documents.
+
+## Choices
+
+| For | Chosen | Over |
+|---|---|---|
+| Recording the Node client, which has no observer | A tap on its TLS sockets. The checker reads the frames itself, and shares the machine's monotonic clock | Recording whole calls, which hides the attempts that P9 and P23 are about. A proxy, which would change how a cut or a frozen door looks to the client |
+| Trying Node and JSON | A till of each kind for every trader, so that all the stories and rules apply | Stories of their own, which would meet no lease, freeze or liar |
+| A restore from shipped logs | Renaming the place at one instant under load. The cluster goes on, so its final state can be compared, and it must fill the empty place too | Killing the cluster, which leaves no final state. A copy, which is not of one instant |
+| Faults during growth | Any during a split, but no lost disk during a move | All at any time: a shard is a replica short during a move, so that would lose two disks of three |
+| A voter that is never reached | Judged whenever the payment had 15 s with every majority | Excusing any that met a lost majority. Nearly every payment that waits 30 s does |
+
+## Wrong guesses
+
+Each breach in the trial runs was the checker's own. Each record was checked again after the rule was mended, but for the fifth, whose cause was in the load.
+
+| Reported | The cause | Now |
+|---|---|---|
+| P3 and P69 | Only the first bank's gateways counted as a member's voters | So do the second's |
+| P34, for every no of a bank | We took the culprit to be the member. It is the gateway | The first release's rule, which an earlier change had loosened without need |
+| P36, for an honest till | `CaptureMore` may guess twice whether it pays the fee, and the load replayed the refused guess | That replay may be evidence. The client's own attempts still may not |
+| P34 and P138, in two runs | A pending raise had the whole hold, and later ended as `not_held` itself, so the rule left it out | It counts, if the hold may have ended before it did |
+| P104 | Probably an idle JSON connection, which kept its old certificate and so held up a rotation | Idle connections close after 3 s. It has not come again |
+
+The first release's rule for `not_permitted` accepted any credit to another member's account as its cause. It now needs a debit, an authorisation's payee or a guard.
