@@ -8,7 +8,8 @@ import (
 )
 
 // Grace is how long a leader waits for one replica more than a majority before it turns to the witnesses too.
-const Grace = 500 * time.Microsecond
+// Marks take packets and syncs from the logs of the witnesses' machines, so a shorter one saves no time. See journal/marks.md.
+const Grace = 2 * time.Millisecond
 
 // leadership is how far a leader's log has got. Each index begins just before its first entry.
 type leadership struct {
@@ -18,7 +19,7 @@ type leadership struct {
 	// A majority has synced the log through majority, which last rose at majorityAt, and one more has through full.
 	majority, full uint64
 	majorityAt     time.Duration
-	// markAt is when the Grace ends, while the majority is ahead of what is settled.
+	// markAt is when the grace ends, while the majority is ahead of what is settled.
 	markAt time.Duration
 }
 
@@ -82,7 +83,7 @@ func (g *Gate) settle(now time.Duration) {
 	case l.full < l.settled: // the further replica lost the last race, and has still not caught up
 		l.markAt = now
 	case l.settled > before.settled || !before.unsettled():
-		l.markAt = l.majorityAt + Grace
+		l.markAt = l.majorityAt + Grace + g.Slowing()
 	}
 }
 

@@ -114,6 +114,18 @@ func TestTheWitnessesRaceTheThirdReplica(t *testing.T) {
 	s.asks("")
 }
 
+func TestTheGraceGrowsAsTheBeatSlows(t *testing.T) {
+	s := leading(t, 3, 3)
+	s.slowing = 3 * Grace
+	s.append()
+	s.acks(1, 7)
+	s.now = Grace
+	s.asks("")
+	s.expect("it is due when the longer grace ends", s.due == 4*Grace)
+	s.now = s.due
+	s.asks("0: mark 6-7, 1: mark 6-7, 2: mark 6-7")
+}
+
 func TestALostOrRefusedMarkIsRepeatedOnlyAfterAWhile(t *testing.T) {
 	s := leading(t, 3, 3)
 	s.append()

@@ -54,6 +54,8 @@ type Config struct {
 	FirstRound uint64
 	// UntilRound, if set, shortens or lengthens a period so that many shards' marks share a witness's sync.
 	UntilRound func(period time.Duration) time.Duration
+	// Slowing is added to the Grace. It says how much the beat has slowed for want of processors or disks.
+	Slowing func() time.Duration
 }
 
 // A Gate is one replica's count of who stands behind it.

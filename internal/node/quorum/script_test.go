@@ -57,11 +57,13 @@ type script struct {
 	now  time.Duration
 	due  time.Duration
 	tags map[int]uint64 // of the last request to each witness
+
+	slowing time.Duration
 }
 
 func newScript(t *testing.T, replicas, witnesses int) *script {
 	s := &script{t: t, log: log{0, 1, 1, 1, 1, 1}, tags: map[int]uint64{}}
-	s.Gate = New(Config{Replicas: replicas, Witnesses: witnesses, Log: &s.log, FirstRound: 1000})
+	s.Gate = New(Config{Replicas: replicas, Witnesses: witnesses, Log: &s.log, FirstRound: 1000, Slowing: func() time.Duration { return s.slowing }})
 	return s
 }
 
