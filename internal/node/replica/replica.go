@@ -213,6 +213,16 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return &raftpb.HardState{Term: new(s.Head.Term), Vote: new(s.Vote), Commit: new(s.r.applied.Index)}, s.r.voters(), nil
 }
 
+// Entries puts at most maxOldEntries in an append for a follower that is catching up, and so bounds how many are in flight.
+// Otherwise: a site comes back; each leader reads and sends thousands in one turn; its payments wait, and it may be deposed.
+func (s storage) Entries(from, to, maxSize uint64) ([]*raftpb.Entry, error) {
+	const maxOldEntries = 8
+	if from <= s.r.applied.Index {
+		to = min(to, from+maxOldEntries)
+	}
+	return s.Log.Entries(from, to, maxSize)
+}
+
 func (s storage) Snapshot() (*raftpb.Snapshot, error) { return s.r.describeSnapshot(), nil }
 
 func (r *Replica) voters() *raftpb.ConfState {
