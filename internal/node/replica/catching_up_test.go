@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -48,6 +49,29 @@ func TestAReplicaThatWakesFromAHangIsNotSentTheLogForEachHeartbeat(t *testing.T)
 				t.Errorf("it lacked %d entries, and was sent %d", len(entries), sent)
 			}
 		})
+	}
+}
+
+func TestAReplicaThatIsFarBehindIsSentItsEntriesOverSeveralTurns(t *testing.T) {
+	g := newRig(t)
+	g.twins = nil
+	leader, away, _ := g.cast()
+	leader.KeepEntries = 1 << 20
+	g.isolate(away)
+	entries := slices.Repeat([]string{"entry"}, 6000)
+	leader.propose(entries...)
+
+	sentAt := map[time.Duration]int{}
+	g.lose = func(_, to domain.ReplicaID, m peer.Message) bool {
+		if envelope, is := m.(*peer.Raft); is && to == away.id {
+			sentAt[g.now] += len(envelope.Message.Entries)
+		}
+		return false
+	}
+	g.run(2 * time.Second)
+	g.expect(g.machines, entries...)
+	if most := slices.Max(slices.Collect(maps.Values(sentAt))); most < 1000 || most > 2500 {
+		t.Errorf("the leader sent %d entries in one turn", most)
 	}
 }
 
