@@ -47,7 +47,14 @@ type Lag struct {
 }
 
 // Run returns nil once the context ends. It fails if it cannot start, or cannot apply what it has. It outlasts any failure to copy.
-func (m Mirror) Run(ctx context.Context) (err error) {
+func (m Mirror) Run(ctx context.Context) error {
+	if err := m.run(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (m Mirror) run(ctx context.Context) (err error) {
 	c := &copying{chosen: m.Cluster, copiers: map[backup.Source]*backup.Copier{}}
 	c.from, err = backup.OpenPlace(m.From)
 	if err != nil {
@@ -70,10 +77,7 @@ func (m Mirror) Run(ctx context.Context) (err error) {
 			c.round(running)
 		}
 	})
-	if err := m.keepApplying(ctx, c, began); ctx.Err() == nil {
-		return err
-	}
-	return nil
+	return m.keepApplying(ctx, c, began)
 }
 
 func await(ctx context.Context, pace <-chan time.Time) {

@@ -125,6 +125,9 @@ func TestAMirrorGoesOnAfterExpiredLogsAndAfterARestore(t *testing.T) {
 	m.From, m.To = m.To, m.From
 	m.Cluster = s.Config.ID
 	refuses(t, m.Run(t.Context()), "that no mirror put there")
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	check(t, m.Run(stopped))
 }
 
 func TestTheServersOfARestoreNeedNoLogs(t *testing.T) {
