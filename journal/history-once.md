@@ -26,7 +26,7 @@ and each block's last key and checksum. Whatever does not fit is a plain row in 
 that gives all its ids one time, and the first release's folders, which need no migration. Nothing above the store changed, so neither did any replica's checksum.
 
 - **Durability.** The files are synced before Pebble creates any table, so no flush can name bytes that a power cut would take. A process appends only to files that it began, so a failed sync is never believed.
-- **Space.** A file goes once no open view shows any of it, and Pebble has flushed the deletion. Pebble is told to flush or compact only if that would give back [a third](bad-seconds.md).
+- **Space.** A file goes once no open view shows any of it, and Pebble has flushed the deletion. Pebble is told to compact only if that would give back an eighth, and to flush only for [a third](bad-seconds.md).
 - **Tiny files** came from giving each table its own, so that history would move down without being rewritten. That rule is gone.
 - **Sealing in turns.** The time until the next segment is cut into a turn for each replica and one to spare, and each spreads its rows evenly over its turn. So the work is level even when all shards begin together.
   A limit of one sealer for each machine was the other idea. It needs a way round it when it falls behind, and then all run at once.

@@ -18,4 +18,4 @@ Nothing is kept for a lock that has gone. There are two causes.
 **Chosen.** The table makes its maps again each time that their keys have turned over 16 times. The bare map then stayed at 1.4 MB. The price is a copy of each, on the replica's goroutine, once in 280,000 acquisitions at that size.
 A map of our own that leaves no tombstones would need no copying, but would be far more code for a few megabytes.
 
-**Left as it is.** The first cause is a fault of the drill: it should let the hoard fill before it counts. That changes its timing, so someone else must check it. The full drill has not been run since the maps were changed.
+**Left as it is.** The first cause is a fault of the drill: it should let the hoard fill before it counts. That changes its timing, so someone else must check it. The full drill has not been run since the maps were changed. The small one, with 3 million locks, gave 1.05 at `3d9fea28`.

@@ -14,9 +14,13 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
-// Pebble is told to flush or to compact only if that would give back one part in wasteShare of what the rows take.
+// Pebble is told to flush, or to compact, only if that would give back one part in so many of what the rows take.
 // Less waits until it does so anyway. A flush for each segment would be cheap, but every sixth has it rewrite all the accounts.
-const wasteShare = 3
+const (
+	flushShare, compactionShare = 3, 8
+	// firstCompactionShare asks for more, since until then even the accounts' only versions count as waste.
+	firstCompactionShare = 3
+)
 
 // A file is ended once it has one part in fileShare of what all take, so that it does not keep sealed rows for long.
 const fileShare = 16
@@ -170,7 +174,7 @@ func (s *State) removeFiles(files []rowFile, kept int64) {
 			waiting += f.size
 		}
 	}
-	if waiting*wasteShare > kept {
+	if waiting*flushShare > kept {
 		s.store.check("flush rows", s.db.Flush())
 		free = len(s.doomed)
 	}
@@ -215,7 +219,11 @@ func (s *State) compact(deleted []rows.Range, inFiles uint64) {
 	for _, r := range deleted {
 		waste += usage(r)
 	}
-	if waste*wasteShare < inFiles+usage(rows.Range{From: appliedKey, To: prefixEnd([]byte(indexRows))}) {
+	share := uint64(compactionShare)
+	if s.leastOfAccounts == 0 {
+		share = firstCompactionShare
+	}
+	if waste*share < inFiles+usage(rows.Range{From: appliedKey, To: prefixEnd([]byte(indexRows))}) {
 		return
 	}
 	// Rows that a view kept may have reached the last level, where Compact rewrites only what something newer overlaps.
