@@ -32,8 +32,9 @@ func startTollgate(ctx context.Context, y *yard, w *workload.Workload) (system, 
 	return t, buildTollgate(ctx, t.program)
 }
 
+// buildTollgate guides the compiler with the profile that a release does.
 func buildTollgate(ctx context.Context, program string) error {
-	return runQuietly(exec.CommandContext(ctx, "go", "build", "-C", "..", "-o", program, "./cmd/tollgate"))
+	return runQuietly(exec.CommandContext(ctx, "go", "build", "-C", "..", "-pgo", "cmd/tollgate/release.pgo", "-o", program, "./cmd/tollgate"))
 }
 
 func declareTollgate(flags *flag.FlagSet, options *localcluster.Options) {

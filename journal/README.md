@@ -94,6 +94,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [Voters that are behind](voters-that-are-behind.md) | A limit on open invitations, once even the quickest votes slow down | Asking the voter; the mean wait; time-outs |
 | [A hot leader](hot-leader.md) | Short keys, fewer allocations, and reading ahead | A profile-guided build; overlapping replication with applying |
 | [Batches](batches.md) | Many calls on one channel in the clients, and a dozen small savings in the servers | Calls as bytes; a request with many payments; followers that copy segments |
+| [Full entries](full-entries.md) | Sending and writing before applying; releases built with a profile | Rows written by hand; prefetch instructions; fewer pages of accounts; a profile for every build |
 | [The serial core](serial-core.md) | Steps for a shard's own parts, memory that is used again, and reading every account ahead | A second way to commit; answering on another core; faster varints and timers |
 | [Floods](floods.md) | A credit for each member at each door, charged on reading and refunded on serving | A plain rate; a smaller total |
 | [Terminals' messages](terminal-messages.md) | Terminals go on pinging; no moves by handshake on a crowded host | Doors that speak first, read more often, or fetch ahead |

@@ -57,7 +57,7 @@ and the thousands committed in a second. Five clusters ran at once, so all 32 co
 | Three legs | 53, 47, 39 at 76, 76, 118 | 34, 33, 34 at 87, 81, 106 | |
 | One vote | 65, 57, 54 at 44, 43, 70 | 48, 46, 45 at 56, 53, 68 | 47, 44, 42 at 56, 54, 75 |
 
-Building with a profile (`go build -pgo`) took four minutes of processor time, and compiles every package again, so neither builds nor releases use one yet.
+Releases are now [built with a profile](full-entries.md#building-with-a-profile).
 
 `gateways.yaml --machines 6 --window 10s --warmup 16s --duration 10s` gained nothing. At 6202d7b9, with only 100,000 commits read again, 100,000 a second cost 192, 189 and 190 µs, with a p99 of 120 to 134 ms.
 Offered 150,000, it committed 125,000 to 127,000, with a p99 of 7 s. The aim was 300,000 at 60 µs. We have no profile of those runs. In a small copy, system calls had risen from 18 µs to 28 since the beat came.

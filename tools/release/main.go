@@ -73,7 +73,7 @@ func release(version, dir string) error {
 }
 
 func (t target) compile() error {
-	build := exec.Command("go", "build", "-tags", "release", "-trimpath", "-o", t.program(),
+	build := exec.Command("go", "build", "-tags", "release", "-trimpath", "-pgo", "cmd/tollgate/release.pgo", "-o", t.program(),
 		"-ldflags", "-X github.com/tollgate-clearing/tollgate/internal/base/version.name="+t.version, "./cmd/tollgate")
 	build.Dir = repository
 	build.Env = append(os.Environ(), "CGO_ENABLED=0", "GOOS=linux", "GOARCH="+t.processor)
