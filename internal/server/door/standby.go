@@ -16,6 +16,10 @@ import (
 // the other dark; their terminals swap, and repeat every open call, at each tick; so the doors are overloaded.
 const takeOverEvery = time.Second
 
+// Terminals are told to take over a slice at a time: leastSlice of them, or enough to finish in mostSlices. Otherwise: a site
+// is lost; each door does nothing but write to thousands; its gateways and its machine's elections wait behind that.
+const sliceEvery, leastSlice, mostSlices = 4 * time.Millisecond, 64, 32
+
 // Standbys give way when files run short. These are shares of Config.Files.
 const (
 	refuseStandbysAt = 0.85
@@ -33,6 +37,9 @@ type standbys struct {
 	waiting map[domain.MachineID]map[*session]time.Duration // by the server that they stand by for, with when each is renewed
 	// invited are the listeners with a standby elsewhere that were invited in the last checkAfter, in order.
 	invited []invitedSession
+	// untold are yet to be told to take over, slice of them at a time. While there are any, tellSlice is due.
+	untold []*session
+	slice  int
 }
 
 type invitedSession struct {
@@ -176,10 +183,49 @@ func (d *Door) TakeOver(silent domain.MachineID) {
 	d.counts.takeOvers.Add(int64(len(sessions)))
 	d.after(0, func() {
 		slices.SortStableFunc(sessions, byCaller)
+		var terminals []*session
 		for _, s := range sessions {
-			s.out.post(func(m *mail) { m.takeOver = true })
+			if s.conn.caller().gateway {
+				s.sayTakeOver()
+			} else {
+				terminals = append(terminals, s)
+			}
+		}
+		first := d.standbys.addUntold(terminals)
+		if first {
+			d.tellSlice()
 		}
 	})
+}
+
+func (s *session) sayTakeOver() { s.out.post(func(m *mail) { m.takeOver = true }) }
+
+func (d *Door) tellSlice() {
+	slice, more := d.standbys.takeSlice()
+	if more {
+		d.after(sliceEvery, d.tellSlice)
+	}
+	for _, s := range slice {
+		s.sayTakeOver()
+	}
+}
+
+// addUntold reports whether there were none.
+func (b *standbys) addUntold(sessions []*session) (first bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	first = len(b.untold) == 0
+	b.untold = append(b.untold, sessions...)
+	b.slice = max(leastSlice, len(b.untold)/mostSlices)
+	return first
+}
+
+func (b *standbys) takeSlice() (slice []*session, more bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	slice = slices.Clone(b.untold[:min(b.slice, len(b.untold))])
+	b.untold = slices.Delete(b.untold, 0, len(slice))
+	return slice, len(b.untold) > 0
 }
 
 func (b *standbys) takeFor(server domain.MachineID, now time.Duration) (taken []*session) {

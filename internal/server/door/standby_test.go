@@ -1,6 +1,7 @@
 package door
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -55,6 +56,32 @@ func TestAStandbyIsToldOnceAndIsPresentOnlyWhenItListens(t *testing.T) {
 			t.Error("a standby that had gone was still filed")
 		}
 	})
+}
+
+func TestManyStandbysAreToldInOrderAndInFewSlices(t *testing.T) {
+	for eachServer, want := range map[int]int{0: 1, 4: 1, 40: 10, 4000: mostSlices} {
+		var b standbys
+		var added, told []*session
+		for range 16 {
+			sessions := make([]*session, eachServer)
+			for i := range sessions {
+				sessions[i] = new(session)
+			}
+			if first := b.addUntold(sessions); first != (added == nil) {
+				t.Fatalf("after %d, the next were said to be first: %v", len(added), first)
+			}
+			added = append(added, sessions...)
+		}
+		taken := 0
+		for more := true; more; taken++ {
+			var slice []*session
+			slice, more = b.takeSlice()
+			told = append(told, slice...)
+		}
+		if taken != want || !slices.Equal(told, added) {
+			t.Errorf("%d of %d were told in %d slices, want all in order in %d", len(told), len(added), taken, want)
+		}
+	}
 }
 
 func TestAStandbyIsRenewedBeforeItsTicketExpires(t *testing.T) {
