@@ -70,6 +70,7 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 | [The beat](beat.md) | A gap for each stage, and a length that follows a budget of syncs and the queueing | Steps that all machines share; a fixed pace; a second poller |
 | [Many replicas on one path](shared-paths.md) | Trays for each replica, no lock through a write, and shared packets | A lock that spins; slower resending alone |
 | [Tuning machines and doors](tuning-machines.md) | A pace for crowded hosts, which the beat has replaced | A shorter one; a longer grace; fewer polls or threads; longer gaps |
+| [What replication takes above its floor](marks.md) | A grace of 2 ms that follows the beat | No grace; several marks in flight; direct writes; quicker handovers |
 | [How to lay out 48 machines](layout.md) | A server for each replica, timed beside a floor of bare probes | Fewer servers with replicas, and many that are only doors; other paces |
 | [Moving a replica or a witness](moves.md) | The same number on an empty folder | Raft's changes of membership |
 | [Spreading shards over added machines](spreading.md) | Groups of three, planned afresh from the file | Single replicas; a saved plan |

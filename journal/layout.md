@@ -60,6 +60,17 @@ It is not known whether the clients' pings and redials kept that going, as they 
 **Gateways miss 500,000 a second.** Offered that, with a window of 10 s, it committed 437,115 at 112 µs each, and 6.5% of clean payments failed. No machine was over 62% busy.
 Nearly half of the median wait was for other shards to log the decision, so one shard is the likely limit: we suspect the fee account's. On set A, 18 + 30 carried 400,000 for 10 s, with a p99 of 531 ms and no failure.
 
+## The release's runs
+
+These were fixed before its code was, and each is made once, on one set of machines, with a fresh cluster that has a server for each replica. One computer cannot give their figures.
+
+1. `peak.yaml`, three times in turns with `ceb0ca6`.
+2. Five minutes of it, with sealing.
+3. 140 s of it, in which the busiest leader, the door with most terminals and the site with most leaders lose power for 12 s, at about 23, 45 and 89 s.
+4. `gateways.yaml` for 20 s with sealing, at 500,000 a second, and at 400,000 if that misses.
+5. `growth-before.yaml` on six machines with four shards, which are the fewest with witnesses. Then `machine spread`, `grow` and `growth-after.yaml`. What a cluster carries is the most that it commits in 3 s whose median p99 is within 250 ms.
+6. If there is time, 1,000,000 terminals without standbys and 100 million accounts. Their files need 60 servers.
+
 ## What we guessed wrong
 
 - That fewer packets would be quicker ones. On 48 servers, a beat of about 10 ms in place of 1 cut the floor's p50 by under 5 ms, and each step above 2 ms added more than it saved.

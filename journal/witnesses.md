@@ -16,8 +16,7 @@ Those proofs assume that a shard's replicas are the only parties, and a cluster 
 
 Only the last was built.
 
-The grace was 2 ms when the costs below were measured, and is now 0.5 ms. In one run each on many machines, having none cut the p50 from 39.6 to 36.6 ms, and the worst 10 s's p99 from 84 to 73.
-A commit took the same 583 µs, with 5.18 packets instead of 5.06, and 0.73 syncs instead of 0.64. Half a millisecond itself was not measured.
+The grace is 2 ms. [A shorter one gained nothing](marks.md).
 
 ## What it costs
 
@@ -34,7 +33,7 @@ Each cluster took lone payments, and then `peak.yaml` at 10,000 a second, which 
 At the peak, the servers' processor time for a commit rose by 2%, or by 9% with a replica down. The first run waited 134 core-seconds for its host.
 
 These runs say nothing about the p99, which was 195 to 1,004 ms before and 119 to 279 ms after: the machine's noise is larger than the effect. All the servers also shared one disk, and had no real network.
-On 48 machines, a prototype that only waited for the third replica raised the p50 from 56 to 64 ms and the p99 from 126 to 136 ms, by the medians of three runs. The real code has not run there.
+On 48 machines, a prototype that only waited for the third replica raised the p50 from 56 to 64 ms and the p99 from 126 to 136 ms, by the medians of three runs. The real code [cost 8 of 38 ms at the p50](marks.md).
 
 ## What changed on the way
 
