@@ -4,12 +4,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 )
 
 // Grace is how long a leader waits for one replica more than a majority before it turns to the witnesses too.
 // Marks take packets and syncs from the logs of the witnesses' machines, so a shorter one saves no time. See journal/marks.md.
 const Grace = 2 * time.Millisecond
+
+// maxPending bounds the marks in flight to one witness. With only one, an entry would wait for the answer to the last entry's mark, and then for its own.
+const maxPending = 8
 
 // leadership is how far a leader's log has got. Each index begins just before its first entry.
 type leadership struct {
@@ -93,7 +97,7 @@ func reachedBy(n int, indexes []uint64) uint64 {
 	return indexes[len(indexes)-n]
 }
 
-// mark returns what a leader has to ask of a witness. That is urgent if an entry waits for it, and no other request is in flight.
+// mark returns what a leader has to ask of a witness. That is urgent if an entry waits for it, and few others are in flight.
 //
 // Invariant (termination): a mark names only what a majority has synced. Otherwise: the leader
 // dies; the floor is on no other disk; the rest cannot elect.
@@ -108,12 +112,27 @@ func (g *Gate) mark(w *witness, now time.Duration) (_ peer.WitnessRequest, urgen
 		w.said.Standing != peer.Proven && index < w.provesFrom {
 		return peer.WitnessRequest{Purpose: peer.Read}, false
 	}
-	mark := peer.WitnessRequest{Purpose: peer.Mark, Term: g.term, At: at, Replaces: w.said.Floor}
+	mark := peer.WitnessRequest{Purpose: peer.Mark, Term: g.term, At: at, Replaces: w.said.Floor, Pending: w.pending}
 	if index >= w.provesFrom {
 		mark.Nonce = w.nonce
 	}
-	repeats := mark.At == w.asked.At && mark.Replaces == w.asked.Replaces
-	return mark, racing && !w.awaited && !repeats
+	repeats := mark.At == w.asked.At && w.asked.Expects(mark.Replaces)
+	return mark, racing && (!w.awaited || len(w.pending) < maxPending) && !repeats
+}
+
+func (w *witness) noteAsked(request peer.WitnessRequest) {
+	w.asked = request
+	w.awaited = true
+	if n := len(w.pending); request.Purpose == peer.Mark && (n == 0 || w.pending[n-1].Index < request.At.Index) {
+		w.pending = append(w.pending[max(n+1-maxPending, 0):], request.At)
+	}
+}
+
+// dropPending forgets the marks that a floor has reached. It changes none, since requests share them.
+func (w *witness) dropPending(floor domain.SummedPosition) {
+	for len(w.pending) > 0 && !floor.Behind(w.pending[0].Position) {
+		w.pending = w.pending[1:]
+	}
 }
 
 // hearAsLeader notes a witness's nonce and floor.
@@ -126,6 +145,7 @@ func (g *Gate) hearAsLeader(w *witness, now time.Duration) {
 		w.provesFrom = g.Log.SummedEnd().Index + 1
 	}
 	floor, proven := w.said.Floor, w.said.Standing == peer.Proven
+	w.dropPending(floor)
 	switch has := g.Log.Has(floor); {
 	case floor.Term < g.term:
 		w.lacked = !has
