@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -226,7 +227,7 @@ func (n *Replica) work() time.Duration {
 	n.flush()
 	if n.leader != nil && n.Raft.CanPropose() {
 		wait = min(wait, n.leader.Due())
-		if rest := n.leader.Resting(); rest > 0 {
+		if rest := n.leader.Resting(); rest > 0 && !knob.Now().NoRest {
 			wait = min(wait, rest)
 			n.resting.Store(true)
 		}

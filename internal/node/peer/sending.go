@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"math"
 	"slices"
 	"time"
@@ -299,6 +300,8 @@ func (m *Mesh) pack(to domain.MachineID, now time.Duration) {
 		p.written.Store(true)
 	} else {
 		head := m.header(to, now)
+		knob.Packets[p.kind].Add(1)
+		p.kind = 0
 		m.write(to, head, body)
 		if len(body) > 0 {
 			p.expect(now)

@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"cmp"
+	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -143,7 +145,8 @@ func (m *Mesh) keepTime() {
 		usual := reported[(len(reported)-1)/2]
 		length = max(length, min(usual, maxBeat).Truncate(beatUnit))
 	}
-	m.LogBeat.Set(length)
+	length = cmp.Or(knob.Now().Beat, length)
+	m.LogBeat.Set(cmp.Or(knob.Now().LogBeat, length))
 	if brisk {
 		length = max(length-m.tempo.least, m.tempo.least/briskShare)
 	}

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"slices"
 	"time"
 
@@ -80,6 +81,9 @@ func (g *Gate) settle(now time.Duration) {
 	l.majority = reachedBy(g.Replicas/2+1, acked)
 	l.full = reachedBy(g.Replicas/2+2, acked)
 	l.settled = max(l.settled, l.full, reachedBy(g.Witnesses/2+1, marked))
+	if knob.Now().Majority { // unsafe: it only shows the most that there is to gain
+		l.settled = max(l.settled, l.majority)
+	}
 	if l.majority > before.majority {
 		l.majorityAt = now
 	}
@@ -87,7 +91,7 @@ func (g *Gate) settle(now time.Duration) {
 	case l.full < l.settled: // the further replica lost the last race, and has still not caught up
 		l.markAt = now
 	case l.settled > before.settled || !before.unsettled():
-		l.markAt = l.majorityAt + Grace + g.Slowing()
+		l.markAt = l.majorityAt + knob.Now().Grace + g.Slowing()
 	}
 }
 
@@ -117,7 +121,7 @@ func (g *Gate) mark(w *witness, now time.Duration) (_ peer.WitnessRequest, urgen
 		mark.Nonce = w.nonce
 	}
 	repeats := mark.At == w.asked.At && w.asked.Expects(mark.Replaces)
-	return mark, racing && (!w.awaited || len(w.pending) < maxPending) && !repeats
+	return mark, racing && (!w.awaited || len(w.pending) < knob.Now().Marks) && !repeats
 }
 
 func (w *witness) noteAsked(request peer.WitnessRequest) {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"hash/crc32"
 	"io"
 	"io/fs"
@@ -62,10 +63,12 @@ func decodePage(data []byte) (p page, sound bool) {
 
 // A file holds a machine's records.
 type file struct {
-	fs    vfs.FS
-	dir   string
-	open  vfs.File // nil until the first write
-	grown bool     // since the last sync
+	fs     vfs.FS
+	dir    string
+	direct knob.Direct
+	dirty  bool
+	open   vfs.File // nil until the first write
+	grown  bool     // since the last sync
 }
 
 func (f *file) path() string { return f.fs.PathJoin(f.dir, store.WitnessDir, "records.witness") }
@@ -110,6 +113,10 @@ func (f *file) read(shard domain.ShardID) (newest page, _ error) {
 
 // write replaces the older of a record's pages.
 func (f *file) write(shard domain.ShardID, p *page) error {
+	if knob.Now().Direct {
+		return f.direct.Write(f.path(), offsetOf(shard)+int64(p.Serial%pages)*pageSize, nil, p.encode())
+	}
+	f.dirty = true
 	_, err := f.open.WriteAt(p.encode(), offsetOf(shard)+int64(p.Serial%pages)*pageSize)
 	return err
 }
@@ -133,7 +140,11 @@ func (f *file) fill(shard domain.ShardID, p *page) (err error) {
 // sync syncs the folders too after a fill. The last process may have stopped before it had done that.
 func (f *file) sync() error {
 	if !f.grown {
-		return f.open.SyncData()
+		if !f.dirty {
+			return nil
+		}
+		f.dirty = false
+		return knob.Sync(f.open)
 	}
 	f.grown = false
 	return errors.Join(f.open.Sync(), store.SyncDir(f.fs, f.fs.PathDir(f.path())), store.SyncDir(f.fs, f.dir))
