@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"fmt"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -227,7 +226,7 @@ func (n *Replica) work() time.Duration {
 	n.flush()
 	if n.leader != nil && n.Raft.CanPropose() {
 		wait = min(wait, n.leader.Due())
-		if rest := n.leader.Resting(); rest > 0 && !knob.Now().NoRest {
+		if rest := n.leader.Resting(); rest > 0 {
 			wait = min(wait, rest)
 			n.resting.Store(true)
 		}

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -75,11 +74,7 @@ func (m *processorMeter) take(now processorTimes, threads int) peer.Processors {
 	spare := min(max(float64(threads)-used, 0), rate(now.idle, last.idle))
 	// A virtual network takes about as much again, outside the process. Any more is taken to be other programs'.
 	used = min(max(float64(threads)-spare, used), 2*used)
-	change := stolen/max(stolen+rate(now.busy, last.busy), leastWanted) - m.withheld
-	if change > 0 && knob.Now().Eager {
-		change *= 3
-	}
-	m.withheld += change / withheldMemory
+	m.withheld += (stolen/max(stolen+rate(now.busy, last.busy), leastWanted) - m.withheld) / withheldMemory
 	busy := rate(now.allowedBusy, last.allowedBusy)
 	busy /= max(busy+rate(now.allowedIdle, last.allowedIdle), leastWanted)
 	m.busy = max(busy, m.busy+(busy-m.busy)/busyMemory)

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -256,19 +255,9 @@ func (s *server) receive(via domain.MachineID, packet []byte) error {
 func (s *server) tickDoor(ctx context.Context) {
 	lookout := s.door.NewLookout(s.node.Mesh, s.node.Router)
 	last := time.Now()
-	var logged int64
 	for ; ctx.Err() == nil; time.Sleep(s.node.UntilTick()) {
 		notePause(s.Log, "door", time.Since(last)-node.DoorTick)
 		last = time.Now()
-		knob.Tick()
-		if second := last.Unix(); second%10 == 0 && second != logged {
-			logged = second
-			var counts []int64
-			for i := range knob.Packets {
-				counts = append(counts, knob.Packets[i].Swap(0)/10)
-			}
-			s.Log.Info("packets: empty, other, call, answer, link, witness, raft", "second", second, "counts", counts)
-		}
 		s.door.Hold()
 		s.node.TickDoor()
 		s.door.Release()

@@ -74,7 +74,6 @@ type Load struct {
 	parts     []*part
 	meter     *meter
 	clocks    clocks
-	variants  variants
 	profiling errgroup.Group
 
 	prober      *prober // nil unless the floor is timed
@@ -178,7 +177,6 @@ func (l *Load) start(ctx context.Context) (err error) {
 
 	const notice = 200 * time.Millisecond // for every part to hear the time
 	l.origin = time.Now().Add(notice + l.plan.Warmup)
-	l.origin = l.origin.Add(time.Second + 15*time.Millisecond - time.Duration(l.origin.Nanosecond()))
 	l.meter = startMeter(ctx, l.target.Conns, l.origin)
 	if l.options.Profiles != "" {
 		l.profiling.Go(func() error {
@@ -296,7 +294,6 @@ func (l *Load) result(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	l.log("done")
-	l.logVariants()
 	result := newResult(tally, l.meter, report)
 	if l.prober != nil {
 		result.Floor = newFloor(l.divided, l.prober.probes, l.prober.lost)
@@ -309,7 +306,6 @@ func (l *Load) result(ctx context.Context) (*Result, error) {
 
 // observe sees every timed payment.
 func (l *Load) observe(t Timed) {
-	l.observeVariant(t)
 	if parts, known := l.traces.divide(t.Payment.Number, t); known && t.Clean && t.Committed {
 		l.divided = append(l.divided, parts)
 	}

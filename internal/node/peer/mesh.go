@@ -169,7 +169,6 @@ type path struct {
 	turns   [stages]beat.Turn
 	head    codec.Coder
 	sent    uint64
-	kind    int
 	sentAt  time.Duration
 	kept    kept
 	receipt receipt

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"math"
 	"slices"
 	"time"
@@ -300,8 +299,6 @@ func (m *Mesh) pack(to domain.MachineID, now time.Duration) {
 		p.written.Store(true)
 	} else {
 		head := m.header(to, now)
-		knob.Packets[p.kind].Add(1)
-		p.kind = 0
 		m.write(to, head, body)
 		if len(body) > 0 {
 			p.expect(now)

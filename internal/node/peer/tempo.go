@@ -1,8 +1,6 @@
 package peer
 
 import (
-	"cmp"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -145,8 +143,7 @@ func (m *Mesh) keepTime() {
 		usual := reported[(len(reported)-1)/2]
 		length = max(length, min(usual, maxBeat).Truncate(beatUnit))
 	}
-	length = cmp.Or(knob.Now().Beat, length)
-	m.LogBeat.Set(cmp.Or(knob.Now().LogBeat, length))
+	m.LogBeat.Set(length)
 	if brisk {
 		length = max(length-m.tempo.least, m.tempo.least/briskShare)
 	}

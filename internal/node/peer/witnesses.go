@@ -1,8 +1,6 @@
 package peer
 
 import (
-	"slices"
-
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/rejoin"
@@ -52,8 +50,6 @@ type (
 		At      domain.SummedPosition
 		// Replaces is the floor that a mark's sender expects, and has found in its log.
 		Replaces domain.SummedPosition
-		// Pending are the sender's marks since then, any of which may have become the floor.
-		Pending []domain.SummedPosition
 	}
 	// WitnessAnswer answers it.
 	WitnessAnswer struct {
@@ -96,12 +92,6 @@ func (m *WitnessRequest) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Term)
 	m.At.Fields(c)
 	m.Replaces.Fields(c)
-	codec.Slice(c, &m.Pending)
-}
-
-// Expects reports whether a mark names a floor as one that its sender's log has.
-func (m *WitnessRequest) Expects(floor domain.SummedPosition) bool {
-	return m.Replaces == floor || slices.Contains(m.Pending, floor)
 }
 
 func (m *WitnessAnswer) Fields(c *codec.Coder) {

@@ -1,20 +1,15 @@
 package quorum
 
 import (
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"slices"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 )
 
 // Grace is how long a leader waits for one replica more than a majority before it turns to the witnesses too.
 // Marks take packets and syncs from the logs of the witnesses' machines, so a shorter one saves no time. See journal/marks.md.
 const Grace = 2 * time.Millisecond
-
-// maxPending bounds the marks in flight to one witness. With only one, an entry would wait for the answer to the last entry's mark, and then for its own.
-const maxPending = 8
 
 // leadership is how far a leader's log has got. Each index begins just before its first entry.
 type leadership struct {
@@ -81,9 +76,6 @@ func (g *Gate) settle(now time.Duration) {
 	l.majority = reachedBy(g.Replicas/2+1, acked)
 	l.full = reachedBy(g.Replicas/2+2, acked)
 	l.settled = max(l.settled, l.full, reachedBy(g.Witnesses/2+1, marked))
-	if knob.Now().Majority { // unsafe: it only shows the most that there is to gain
-		l.settled = max(l.settled, l.majority)
-	}
 	if l.majority > before.majority {
 		l.majorityAt = now
 	}
@@ -91,7 +83,7 @@ func (g *Gate) settle(now time.Duration) {
 	case l.full < l.settled: // the further replica lost the last race, and has still not caught up
 		l.markAt = now
 	case l.settled > before.settled || !before.unsettled():
-		l.markAt = l.majorityAt + knob.Now().Grace + g.Slowing()
+		l.markAt = l.majorityAt + Grace + g.Slowing()
 	}
 }
 
@@ -101,7 +93,7 @@ func reachedBy(n int, indexes []uint64) uint64 {
 	return indexes[len(indexes)-n]
 }
 
-// mark returns what a leader has to ask of a witness. That is urgent if an entry waits for it, and few others are in flight.
+// mark returns what a leader has to ask of a witness. That is urgent if an entry waits for it, and no other request is in flight.
 //
 // Invariant (termination): a mark names only what a majority has synced. Otherwise: the leader
 // dies; the floor is on no other disk; the rest cannot elect.
@@ -116,27 +108,12 @@ func (g *Gate) mark(w *witness, now time.Duration) (_ peer.WitnessRequest, urgen
 		w.said.Standing != peer.Proven && index < w.provesFrom {
 		return peer.WitnessRequest{Purpose: peer.Read}, false
 	}
-	mark := peer.WitnessRequest{Purpose: peer.Mark, Term: g.term, At: at, Replaces: w.said.Floor, Pending: w.pending}
+	mark := peer.WitnessRequest{Purpose: peer.Mark, Term: g.term, At: at, Replaces: w.said.Floor}
 	if index >= w.provesFrom {
 		mark.Nonce = w.nonce
 	}
-	repeats := mark.At == w.asked.At && w.asked.Expects(mark.Replaces)
-	return mark, racing && (!w.awaited || len(w.pending) < knob.Now().Marks) && !repeats
-}
-
-func (w *witness) noteAsked(request peer.WitnessRequest) {
-	w.asked = request
-	w.awaited = true
-	if n := len(w.pending); request.Purpose == peer.Mark && (n == 0 || w.pending[n-1].Index < request.At.Index) {
-		w.pending = append(w.pending[max(n+1-maxPending, 0):], request.At)
-	}
-}
-
-// dropPending forgets the marks that a floor has reached. It changes none, since requests share them.
-func (w *witness) dropPending(floor domain.SummedPosition) {
-	for len(w.pending) > 0 && !floor.Behind(w.pending[0].Position) {
-		w.pending = w.pending[1:]
-	}
+	repeats := mark.At == w.asked.At && mark.Replaces == w.asked.Replaces
+	return mark, racing && !w.awaited && !repeats
 }
 
 // hearAsLeader notes a witness's nonce and floor.
@@ -149,7 +126,6 @@ func (g *Gate) hearAsLeader(w *witness, now time.Duration) {
 		w.provesFrom = g.Log.SummedEnd().Index + 1
 	}
 	floor, proven := w.said.Floor, w.said.Standing == peer.Proven
-	w.dropPending(floor)
 	switch has := g.Log.Has(floor); {
 	case floor.Term < g.term:
 		w.lacked = !has

@@ -95,8 +95,6 @@ type witness struct {
 	lacked            bool                // it had a floor of an earlier term that this leader's log lacks
 	asked             peer.WitnessRequest // last
 	awaited           bool                // it has not answered since
-	// Invariant (durability): these marks, which are beyond the floor that it last showed, are all in this leader's log.
-	pending []domain.SummedPosition
 }
 
 // New returns a Gate that is Following.
@@ -149,7 +147,8 @@ func (g *Gate) Ask(now time.Duration, send func(witness int, request peer.Witnes
 		w := &g.witnesses[i]
 		if request, urgent := g.request(w, now); urgent || now >= w.askAt {
 			request.Tag = g.round
-			w.noteAsked(request)
+			w.asked = request
+			w.awaited = true
 			w.askAt = now + g.untilNextAsk()
 			if g.role == Trying || g.role == Campaigning {
 				w.askAt = Never

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"math"
 	"slices"
 	"time"
@@ -57,7 +56,6 @@ func (r *Replica) moveIfMisplaced() {
 	giveWay := r.GiveWay
 	switch {
 	case to != 0 || !moment:
-	case own.Load.TooBusyToLead() && own.Load.Leads == 1 && !own.Load.Crowded() && knob.Now().Sticky:
 	case own.Load.TooBusyToLead():
 		to, why = r.roomierReplica(own, r.leadOrder(r.Self), peer.Load.Relieves), "has more processor time to spare"
 	default:
@@ -81,9 +79,6 @@ func (r *Replica) momentHasCome() bool {
 // fitterReplica returns one that is much fitter than this one, or 0. A slow follower costs
 // little, since a majority need not include it. A slow leader slows every payment on its shard.
 func (r *Replica) fitterReplica(own peer.Health) domain.ReplicaID {
-	if knob.Now().Sticky { // a leader wants more of its host, so more is withheld
-		own.Fitness.Withheld -= min(own.Fitness.Withheld, 15)
-	}
 	fitter := func(id domain.ReplicaID) bool {
 		return r.health(id).Fitness.Fitter(own.Fitness) && r.isSoundSuccessor(id)
 	}

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"hash/crc32"
 	"io"
 	"math/rand/v2"
@@ -48,8 +47,6 @@ type segments struct {
 	decayed bool
 	// removing is closed once the files that were last given up have gone.
 	removing chan struct{}
-	direct   knob.Direct
-	tail     []byte
 }
 
 func (g *segments) path(s *segment) string {
@@ -198,15 +195,9 @@ func (g *segments) write(record []byte) (*segment, int64) {
 		g.size = g.offset + full/growthSteps
 		record = append(record, make([]byte, full/growthSteps)...)
 	}
-	g.tail = g.tail[len(g.tail)-int(at%4096):]
-	if knob.Now().Direct {
-		g.store.check("write the log", g.direct.Write(g.path(s), at-at%4096, g.tail, record))
-	} else {
-		_, err := s.file.WriteAt(record, at)
-		g.store.check("write the log", err)
-		g.store.check("sync the log", knob.Sync(s.file))
-	}
-	g.tail = append(g.tail, record[:g.offset-at]...)
+	_, err := s.file.WriteAt(record, at)
+	g.store.check("write the log", err)
+	g.store.check("sync the log", s.file.SyncData())
 	g.store.LogSyncs.Add(1)
 	return s, at
 }

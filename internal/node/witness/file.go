@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"hash/crc32"
 	"io"
 	"io/fs"
@@ -63,12 +62,10 @@ func decodePage(data []byte) (p page, sound bool) {
 
 // A file holds a machine's records.
 type file struct {
-	fs     vfs.FS
-	dir    string
-	direct knob.Direct
-	dirty  bool
-	open   vfs.File // nil until the first write
-	grown  bool     // since the last sync
+	fs    vfs.FS
+	dir   string
+	open  vfs.File // nil until the first write
+	grown bool     // since the last sync
 }
 
 func (f *file) path() string { return f.fs.PathJoin(f.dir, store.WitnessDir, "records.witness") }
@@ -113,10 +110,6 @@ func (f *file) read(shard domain.ShardID) (newest page, _ error) {
 
 // write replaces the older of a record's pages.
 func (f *file) write(shard domain.ShardID, p *page) error {
-	if knob.Now().Direct {
-		return f.direct.Write(f.path(), offsetOf(shard)+int64(p.Serial%pages)*pageSize, nil, p.encode())
-	}
-	f.dirty = true
 	_, err := f.open.WriteAt(p.encode(), offsetOf(shard)+int64(p.Serial%pages)*pageSize)
 	return err
 }
@@ -140,11 +133,7 @@ func (f *file) fill(shard domain.ShardID, p *page) (err error) {
 // sync syncs the folders too after a fill. The last process may have stopped before it had done that.
 func (f *file) sync() error {
 	if !f.grown {
-		if !f.dirty {
-			return nil
-		}
-		f.dirty = false
-		return knob.Sync(f.open)
+		return f.open.SyncData()
 	}
 	f.grown = false
 	return errors.Join(f.open.Sync(), store.SyncDir(f.fs, f.fs.PathDir(f.path())), store.SyncDir(f.fs, f.dir))

@@ -2,7 +2,6 @@ package door
 
 import (
 	"cmp"
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -67,7 +66,7 @@ func isStarved(own place, others []place) bool {
 	own.fitness.Distance = 0 // that is from its mates, which a door's calls do not go to
 	for _, other := range others {
 		other.fitness.Distance = 0
-		if other.fitness.Fitter(own.fitness) || knob.Now().Picky && own.fitness.Withheld > other.fitness.Withheld+8 {
+		if other.fitness.Fitter(own.fitness) {
 			fitter++
 		}
 	}

@@ -1,7 +1,6 @@
 package netpoll
 
 import (
-	"github.com/tollgate-clearing/tollgate/internal/base/knob"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/beat"
@@ -37,9 +36,6 @@ func (r *rhythm) Beat() *beat.Beat { return r.beat }
 
 func (r *rhythm) untilPass() time.Duration {
 	now := r.beat.Now()
-	if gap := knob.Now().Reads; gap != 0 {
-		return min(r.load.Wait(now, burstBeats*r.beat.Length()), r.last+gap-now)
-	}
 	return min(r.load.Wait(now, burstBeats*r.beat.Length()), r.last+r.beat.Of(r.gap)-now)
 }
 
