@@ -199,12 +199,13 @@ func (s *session) take() (pause time.Duration) {
 	d, c, now := s.door, s.conn.caller(), s.door.now()
 	if len(s.batch.Asks) == 0 {
 		if s.batch.Hello == nil {
-			s.out.post(func(*mail) {})
+			s.out.answerPing()
 		}
 		d.chargeMember(c, pingCost, now)
 		return c.chargeRequests(refusalCost, now)
 	}
 
+	d.patience.batches.Add(1)
 	s.seat.calls.Add(uint32(len(s.batch.Asks)))
 	s.out.expect(len(s.batch.Asks))
 	d.Hold()
