@@ -32,7 +32,7 @@ const (
 	Slow
 	// Starved servers report that their hosts withhold half of their time. They are no slower for that.
 	Starved
-	// Crowded servers find that other programs keep nearly all their processors busy. They too are no slower.
+	// Crowded servers find that other programs keep nine tenths of their processors busy. They too are no slower.
 	Crowded
 )
 
@@ -73,7 +73,7 @@ func (w *world) plan(f Fault) {
 			w.at(f.During.From, func() { w.servers[id-1].kill() })
 			w.at(f.During.To, func() { w.boot(id, election) })
 		case Crowded:
-			w.at(f.During.From, func() { w.servers[id-1].machine.Mesh.NoteBusy(95) })
+			w.at(f.During.From, func() { w.servers[id-1].machine.Mesh.NoteBusy(90) })
 			w.at(f.During.To, func() { w.servers[id-1].machine.Mesh.NoteBusy(0) })
 		case Starved:
 			w.at(f.During.From, func() { w.servers[id-1].machine.Mesh.SetProcessors(peer.Processors{Withheld: 50}) })

@@ -209,21 +209,3 @@ func TestAfterABlackoutSlowDoorsAreGivenOnlyWhatTheyCanAnswer(t *testing.T) {
 	wantTermination(t, run(t, Scene{Length: 20 * second, Doors: 1, Crowds: crowds,
 		Faults: []Fault{{Killed, servers(1, 2, 3, 4), out}, {Slow, servers(4), Span{out.To + ms, time.Hour}}}}))
 }
-
-func TestTerminalsThatWaitLongPingACrowdedDoorLessUntilItHasTimeAgain(t *testing.T) {
-	t.Parallel()
-	paying := Span{2 * second, 9 * second}
-	pings := func(faults ...Fault) int {
-		crowd := tills(900, 400, paying)
-		crowd.Think = 500 * ms
-		all := run(t, Scene{Length: paying.To + 10*second, Crowds: []Crowd{crowd}, Faults: faults})
-		wantTermination(t, all)
-		return all.Pings
-	}
-	never := pings()
-	briefly := pings(Fault{Crowded, servers(1, 2, 3), Span{2 * second, 3 * second}})
-	throughout := pings(Fault{Crowded, servers(1, 2, 3), paying})
-	if throughout > never*2/3 || throughout > briefly*9/10 {
-		t.Errorf("there were %d pings at doors that were crowded throughout, %d if briefly, and %d if never", throughout, briefly, never)
-	}
-}

@@ -78,7 +78,6 @@ type Door struct {
 	sender   sender
 	standbys standbys
 	rush     rush
-	patience patience
 	reach    atomic.Pointer[referral]         // nil while it reaches every shard
 	troubled atomic.Pointer[[]domain.ShardID] // those with no leader, or a dark one; nil if there are none
 	signing  chan struct{}                    // is full while a receipt is signed, so that receipts take at most one core

@@ -60,7 +60,6 @@ func (l *Lookout) Tick() {
 	for _, silent := range l.detector.Silent() {
 		d.TakeOver(silent)
 	}
-	d.patience.review(l.mesh.Busy(), now)
 	l.findTroubled()
 	l.tellReach(l.findReach(now))
 	l.sendAway(now)

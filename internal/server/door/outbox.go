@@ -114,14 +114,6 @@ func (o *outbox) post(change func(*mail)) {
 	o.unlockAndSend()
 }
 
-func (o *outbox) answerPing() {
-	o.mu.Lock()
-	if o.expected > 0 {
-		o.session.door.patience.pings.Add(1)
-	}
-	o.unlockAndSend()
-}
-
 // apologise tells a terminal that it has yet to be read, since it would otherwise take the silence for death.
 func (o *outbox) apologise(unread time.Duration) {
 	o.mu.Lock()
@@ -282,7 +274,6 @@ func (o *outbox) take(m *mail) bool {
 	if window := int32(admission.Narrow(o.earnedWindow(int(c.window.Load()), m.behind, now), c.limits.InFlight, m.behind)); window != o.told {
 		m.window, o.told = window, window
 	}
-	m.behind = max(m.behind, o.session.door.patience.asked(now)) // which narrows no window
 	m.time, m.guess = o.session.door.idTime()
 	m.welcome = o.welcome
 	m.leave = o.leave

@@ -199,13 +199,12 @@ func (s *session) take() (pause time.Duration) {
 	d, c, now := s.door, s.conn.caller(), s.door.now()
 	if len(s.batch.Asks) == 0 {
 		if s.batch.Hello == nil {
-			s.out.answerPing()
+			s.out.post(func(*mail) {})
 		}
 		d.chargeMember(c, pingCost, now)
 		return c.chargeRequests(refusalCost, now)
 	}
 
-	d.patience.batches.Add(1)
 	s.seat.calls.Add(uint32(len(s.batch.Asks)))
 	s.out.expect(len(s.batch.Asks))
 	d.Hold()

@@ -72,7 +72,7 @@ func (d *Door) Unheard(visit func(terminal domain.TerminalID, standby domain.Mac
 	b.mu.Unlock()
 	for _, i := range due {
 		// At a door that is behind, it has most likely spoken, and lies unread.
-		unheard := i.session.invitedAt.CompareAndSwap(int64(i.at), 0) && i.session.conn.caller().member.lag.Behind(now)+d.patience.asked(now) == 0
+		unheard := i.session.invitedAt.CompareAndSwap(int64(i.at), 0) && i.session.conn.caller().member.lag.Behind(now) == 0
 		if standby := i.session.standbyAt.Load(); unheard && standby != 0 {
 			visit(i.session.conn.caller().id, domain.MachineID(standby))
 		}
