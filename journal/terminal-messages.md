@@ -8,7 +8,7 @@
 
 | Part of those stages | Size |
 |---|---|
-| A call waits for the door's step of [the beat](beat.md) | Reading every millisecond cut `terminal` from 5.7 to 2.9 ms at the p50, but `door` rose from 7.5 to 9.5. The call only waited further on |
+| A call waited for the door's step of [the beat](beat.md), as that then was | Reading every millisecond cut `terminal` from 5.7 to 2.9 ms at the p50, but `door` rose from 7.5 to 9.5. The call only waited further on |
 | A gateway's own pace, which the workload sets | By arithmetic, half of 2 or 5 ms for a proposal, and again for a vote |
 | The load's dozing | By arithmetic, half a millisecond each for an invitation, a vote and an answer |
 | Getting a lease | A whole round, for 2% of payments. It was counted in `terminal`, and is now a stage of its own |
@@ -63,16 +63,26 @@ These ran on a few cores of a busy machine.
 
 ## A server for each replica, on one machine
 
-**That layout still collapses at the peak.** In one run, which waited 175 core-seconds for its host, the servers took 18.5 cores and the load 8.6, and the p50 was 2 to 5 s.
+**That layout collapsed at the peak.** In one run of the experiment, before the beat lost its steps, the servers took 18.5 cores and the load 8.6, and the p50 was 2 to 5 s. It waited 175 core-seconds for its host.
 Slowness feeds itself there: pings doubled to 88,000 a second, and segments to 750,000. What began it was not traced.
 
 An eighth of the load, with 12 servers on 3 cores, showed one way in. Ten seconds after a stall of 2.5 s, two doors that seemed slower than the rest began to move their terminals.
 Handshakes then took a fifth of the processors for 4 s, the p50 was 2 s, and 291 clean payments failed. Doors count all of a host's idle processors as their own to spare.
 A door whose processors are over 75% busy, with any program, now takes only terminals that have a standby there. The same run then had no such spell, and 2 failed. That is one run each, and in the second no door sent terminals away for being slow.
+In a third, at `a7d7cc26`, three did, with hardly a handshake, and 1 payment failed. But its p50 was 707 ms: it was short of processor time nearly throughout.
+
+Even without handshakes, the pings and checks of a slow spell took about a sixth of those cores. Two cures were switched on and off during runs of that eighth, on a busy machine. **Neither was kept, or tried at full size.**
+
+| Cure | Seconds until the p50 was under 100 ms again: without it | With it |
+|---|---|---|
+| The load has three times the servers' weight with the kernel. Stalls of 0.8 s | 1, 1, 1 | 1, 4, 1 |
+| A door that is over 90% busy and much pinged says that it is 200 ms behind (`c94e3928`). Stalls of 1.5 s, at 6,200 payments a second | 5, 7, 6, 2, 7, 3 | 4, 5, 5, 5, 3, 3 |
+| The same, with stalls of 0.5 s at 8,000 | 3, 1, over 10 | 1, 2, 2 |
+
+In the simulation the second cut pings from 8,519 to 3,138. But a terminal would notice a dark path half a second later, and the noise is as large as the gain. It is the next thing to try at full size.
 
 ## What we got wrong
 
 - Much of a door's profile is cache misses, so we expected a tenth from fetching ahead. The time moved into the fetching.
 - We expected the needless wake-ups to be most of the kernel's sending. On five cores they were up to a sixth of a door's time, and at full size too little to see.
-- Raising the load's priority did not end a collapse that had begun.
 - We suspected that the history's mapped file made the load wait for the disk. A trace of 9 s found no such wait.
