@@ -17,6 +17,8 @@ const (
 	// creditPerSecond is what a door gives back to all members together. So it bounds the work that a door does in vain.
 	creditPerSecond = 60_000
 	refillEvery     = time.Second / creditPerSecond
+	// In an overload, no member gets more of that than if leastSharers were short. Otherwise one flood takes a fifth of a core at every door.
+	leastSharers = 8
 	// smallDebt is what a caller may owe and never wait, so that a flood does not stop its member's other terminals.
 	smallDebt = 32
 	// mostCharged keeps one window of the largest calls, if a leader refuses them, from stopping a polite caller for seconds.
@@ -33,6 +35,8 @@ type Credit struct {
 	// Invariant: these are the accounts that are marked short, and every account below firstCredit is.
 	short    []*Account
 	refilled time.Duration
+	// Overload is told of every mark.
+	Overload Pressure
 }
 
 // An Account is one member's credit at one door. Its zero value is ready.
@@ -89,16 +93,25 @@ func (c *Credit) Refund(d *Debtor, cost int) {
 // Wait returns how long a caller has yet to wait, if nothing is refunded and no other member runs short.
 func (c *Credit) Wait(d *Debtor, now time.Duration) time.Duration {
 	c.refill(now)
-	return time.Duration(max(d.turn-d.Account.paid, 0)) * time.Duration(len(c.short)) * refillEvery
+	return time.Duration(max(d.turn-d.Account.paid, 0)) * time.Duration(c.sharers(now)) * refillEvery
+}
+
+func (c *Credit) sharers(now time.Duration) int {
+	if c.Overload.holds(now) {
+		return max(len(c.short), leastSharers)
+	}
+	return max(len(c.short), 1)
 }
 
 // refill shares out what has come due, equally between the accounts that need it.
 func (c *Credit) refill(now time.Duration) {
 	due := int64((now - c.refilled) / refillEvery)
-	if due < int64(len(c.short)) {
+	sharers := int64(c.sharers(now))
+	if due < sharers {
 		return
 	}
 	c.refilled += time.Duration(due) * refillEvery
+	due = due * int64(len(c.short)) / sharers
 	slices.SortFunc(c.short, func(a, b *Account) int { return cmp.Compare(a.charged-a.paid, b.charged-b.paid) })
 	for i, a := range c.short {
 		given := min(due/int64(len(c.short)-i), max(a.charged-a.paid, 0))

@@ -88,3 +88,23 @@ func TestABurstThatWasServedCanComeAgainWithoutWaiting(t *testing.T) {
 		t.Error("it has saved up more than mostCredit")
 	}
 }
+
+func TestInAnOverloadALoneFloodGetsOnlyAPartOfTheCredit(t *testing.T) {
+	for overloaded, want := range map[bool]int{false: creditPerSecond, true: creditPerSecond / leastSharers} {
+		var c Credit
+		flood, read := Debtor{Account: new(Account)}, 0
+		for now := time.Duration(0); now <= time.Second; now += time.Millisecond {
+			if overloaded {
+				c.Overload.Marked(now)
+			}
+			for c.Wait(&flood, now) == 0 {
+				c.Charge(&flood, 1, now)
+				read++
+			}
+		}
+		read -= firstCredit
+		if read < want*9/10 || read > want+2*smallDebt {
+			t.Errorf("overloaded is %v: %d calls were read in a second, want %d", overloaded, read, want)
+		}
+	}
+}

@@ -26,6 +26,8 @@ type Pressure struct{ until atomic.Int64 }
 // Marked says that a call of the member's has been marked.
 func (p *Pressure) Marked(now time.Duration) { p.until.Store(int64(now + pressedFor)) }
 
+func (p *Pressure) holds(now time.Duration) bool { return now < time.Duration(p.until.Load()) }
+
 // A Window bounds the calls that a door has under way for one caller. The caller is told its
 // size. One that sends more gains nothing: the excess is parked, and is refused only after
 // RefuseAfter. So refusals come no faster than the limit allows in that time, polite or not.
@@ -70,7 +72,7 @@ func NewWindow[T any](limit, unproven int) Window[T] {
 // Start says that the caller has a new stream. If its member has its share already, the window starts narrow.
 // Otherwise callers that move in an overload bring all that they have held back, and a leader does nothing but refuse it.
 func (w *Window[T]) Start(member *Pressure, now time.Duration) {
-	if now < time.Duration(member.until.Load()) {
+	if member.holds(now) {
 		w.size = min(w.size, float64(max(w.limit/pressedShare, 1)))
 	}
 }

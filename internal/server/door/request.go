@@ -232,6 +232,7 @@ func (r *request) answered(answer call.Answer, marked bool) {
 	delay := marked && refused && passing(problem)
 	if marked {
 		c.member.pressure.Marked(now)
+		d.credit.Overload.Marked(now)
 	}
 	// Payments are spared, since what a storm of them leaves unread would outlast it.
 	if _, pays := r.call.(*call.Pay); delay && !pays {
