@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 	"github.com/tollgate-clearing/tollgate/proto/frame"
+	"github.com/tollgate-clearing/tollgate/proto/tcp"
 )
 
 const (
@@ -26,7 +27,8 @@ const (
 
 // greet learns who is calling, and hands the connection to whatever speaks its protocol.
 func (d *Door) greet(stranger *accept.Stranger) {
-	noticeDeath(stranger.Conn.Conn.(*net.TCPConn))
+	socket := stranger.Conn.Conn.(*net.TCPConn)
+	noticeDeath(socket)
 	s := &metered{Conn: stranger.Conn, door: d, from: stranger.RemoteAddr()}
 	trust, resumptions := d.Keys.Trust(), d.Backend.Resumptions()
 	secure, err := stranger.Handshake(d.settings(), s)
@@ -48,6 +50,9 @@ func (d *Door) greet(stranger *accept.Stranger) {
 	if !d.takeFile(who.Terminal) {
 		d.turnAway(stranger, secure)
 		return
+	}
+	if who.Role == identity.RoleGateway {
+		tcp.ResendSooner(socket)
 	}
 	if state.DidResume {
 		d.counts.resumed.Add(1)
