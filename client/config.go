@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -181,14 +180,6 @@ func (cfg *Config) dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if cfg.isGateway() {
-		tcp.ResendSooner(conn)
-	}
+	tcp.ResendSooner(conn)
 	return conn, nil
-}
-
-// isGateway reads the role from the client's certificate, if it has one already.
-func (cfg *Config) isGateway() bool {
-	own := cfg.TLS.Certificates
-	return len(own) > 0 && own[0].Leaf != nil && len(own[0].Leaf.URIs) == 1 && strings.HasPrefix(own[0].Leaf.URIs[0].Path, "/gateway/")
 }

@@ -9,11 +9,8 @@ import (
 // resendAfter must be more than the 40 ms for which the other end may delay an acknowledgement.
 const resendAfter = 50 * time.Millisecond
 
-// ResendSooner has a lost packet sent again after 50 ms. TCP usually waits 200 ms, unless other packets follow.
-// Only Linux 6.15 and later allow this. Elsewhere it does nothing.
-//
-// It is only for servers and gateways, which are few. Thousands of terminals that share a line would
-// keep it full with their resends: see journal/shared-uplink.md.
+// ResendSooner has a lost packet sent again after 50 ms. TCP usually waits 200 ms, unless other packets follow,
+// and a terminal's seldom do. Only Linux 6.15 and later allow this. Elsewhere it does nothing.
 func ResendSooner(c *net.TCPConn) {
 	raw, err := c.SyscallConn()
 	if err == nil {

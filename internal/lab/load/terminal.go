@@ -84,7 +84,6 @@ func (t *terminal) config() loadclient.Config {
 		Crowded: len(h.terminals) > loadclient.Crowd, Impolite: h.plan.IsImpolite(t.party),
 	}
 	if h.plan.Size.IsGateway(t.party) {
-		config.Gateway = true
 		config.Pace = h.plan.GatewayPace
 	}
 	if h.plan.Previews {

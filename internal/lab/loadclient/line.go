@@ -24,8 +24,6 @@ type Config struct {
 	Self  recording.Terminal
 	TLS   *tls.Config
 	Doors []string
-	// Gateway says that the certificate is a gateway's.
-	Gateway bool
 	// First is the index of the door to try first.
 	First int
 	// Pace is the least time between two batches.

@@ -12,7 +12,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/clientcore"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 	"github.com/tollgate-clearing/tollgate/proto/frame"
-	"github.com/tollgate-clearing/tollgate/proto/tcp"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -48,14 +47,14 @@ func (s secured) watch(poller *netpoll.Driven, read func(*netpoll.Task) bool) er
 // dialStream uses frames if the server offers them, unless told to use gRPC.
 func dialStream(ctx context.Context, address string, config *Config, ticket tls.ClientSessionCache, h *handshake) (stream, error) {
 	dialer := net.Dialer{Timeout: clientcore.DialLimit, Control: useAllPorts, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: config.KeepAlive, Interval: time.Second, Count: 3}}
-	var raw net.Conn
+	var tcp net.Conn
 	var err error
-	h.await(func() { raw, err = dialer.DialContext(ctx, "tcp", address) })
+	h.await(func() { tcp, err = dialer.DialContext(ctx, "tcp", address) })
 	if err != nil {
 		return nil, err
 	}
 	if err := ctx.Err(); err != nil { // it may have had no turn
-		raw.Close()
+		tcp.Close()
 		return nil, err
 	}
 	settings := config.TLS.Clone()
@@ -65,13 +64,10 @@ func dialStream(ctx context.Context, address string, config *Config, ticket tls.
 	if config.GRPC {
 		settings.NextProtos = []string{"h2"}
 	}
-	if config.Gateway {
-		tcp.ResendSooner(raw.(*net.TCPConn))
-	}
-	socket := netpoll.Wrap(raw.(*net.TCPConn))
+	socket := netpoll.Wrap(tcp.(*net.TCPConn))
 	secure := tls.Client(takingTurns{netpoll.NewQueue(socket), h}, settings)
 	if err := secure.HandshakeContext(ctx); err != nil {
-		raw.Close()
+		tcp.Close()
 		return nil, err
 	}
 	if secure.ConnectionState().NegotiatedProtocol != frame.Protocol {

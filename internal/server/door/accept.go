@@ -15,7 +15,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 	"github.com/tollgate-clearing/tollgate/proto/frame"
-	"github.com/tollgate-clearing/tollgate/proto/tcp"
 )
 
 const (
@@ -27,8 +26,7 @@ const (
 
 // greet learns who is calling, and hands the connection to whatever speaks its protocol.
 func (d *Door) greet(stranger *accept.Stranger) {
-	socket := stranger.Conn.Conn.(*net.TCPConn)
-	noticeDeath(socket)
+	noticeDeath(stranger.Conn.Conn.(*net.TCPConn))
 	s := &metered{Conn: stranger.Conn, door: d, from: stranger.RemoteAddr()}
 	trust, resumptions := d.Keys.Trust(), d.Backend.Resumptions()
 	secure, err := stranger.Handshake(d.settings(), s)
@@ -50,9 +48,6 @@ func (d *Door) greet(stranger *accept.Stranger) {
 	if !d.takeFile(who.Terminal) {
 		d.turnAway(stranger, secure)
 		return
-	}
-	if who.Role == identity.RoleGateway {
-		tcp.ResendSooner(socket)
 	}
 	if state.DidResume {
 		d.counts.resumed.Add(1)

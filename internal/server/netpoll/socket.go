@@ -15,6 +15,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/proto/tcp"
 )
 
 // ErrWouldBlock is what a watched connection's Read returns instead of waiting. It is
@@ -58,6 +60,7 @@ type transfer struct {
 // Wrap takes over a TCP connection.
 func Wrap(conn *net.TCPConn) *Conn {
 	raw, _ := conn.SyscallConn() // fails only for a nil connection
+	tcp.ResendSooner(conn)
 	c := &Conn{Conn: conn}
 	c.read.poll = raw.Read
 	c.read.attempt = c.read.reading

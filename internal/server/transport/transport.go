@@ -152,7 +152,6 @@ func (t *Transport) Run(ctx context.Context, listener net.Listener, receive func
 }
 
 func (t *Transport) answer(ctx context.Context, s *accept.Stranger) {
-	tcp.ResendSooner(s.Conn.Conn.(*net.TCPConn))
 	queue := &corked{Queue: netpoll.NewQueue(s.Conn)}
 	secure, err := s.Handshake(t.AcceptTLS, queue)
 	switch {
@@ -174,7 +173,6 @@ func (t *Transport) keepDialling(ctx context.Context, id domain.MachineID) {
 		}
 		raw, err := tcp.Dial(ctx, &dialer, address)
 		if err == nil {
-			tcp.ResendSooner(raw)
 			queue := &corked{Queue: netpoll.NewQueue(netpoll.Wrap(raw))}
 			err = t.serve(ctx, &conn{corked: queue, secure: tls.Client(queue, t.DialTLS(id)), dialled: address})
 		}
