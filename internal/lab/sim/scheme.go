@@ -251,7 +251,7 @@ func (r *schemeRules) checkRefund(p, sale *payment) {
 	if p.legs[0].Account == boundPayer {
 		r.world.counts["refunds of a share"]++
 		if share < 0 {
-			r.world.fail("requirements", "account %d has given back %d more than its share of %v, with no fee", boundPayer, -share, sale.id)
+			r.world.fail("refunds", "account %d has given back %d more than its share of %v, with no fee", boundPayer, -share, sale.id)
 		}
 	}
 	if left < 0 {
