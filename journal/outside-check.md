@@ -15,7 +15,8 @@ Someone who had written none of the product extended it from the documents.
 
 ## Wrong guesses
 
-Each breach in the trial runs was the checker's own. Each record was checked again after the rule was mended, but for the fifth, whose cause was in the load.
+[The trial runs](../docs/results/runs.md#outside) have the seeds 900 and 1001 to 1027. In seed 1021, six answers took over 2 s, while its three cores also ran a build and other runs. That was not traced further.
+Every other breach was the checker's own. Each record was checked again after the rule was mended, but for the fifth, whose cause was in the load.
 
 | Reported | The cause | Now |
 |---|---|---|

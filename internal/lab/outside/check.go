@@ -229,6 +229,9 @@ func (c *checker) checkOperations() {
 			if len(c.faultsIn(Span{o.Start - 5*time.Second, o.End})) == 0 && !placeTaken {
 				c.expect(120, o.N < 5000, "in calm weather, the newest point was %d ms old: %v", o.N, o)
 			}
+		case "mirror":
+			placeDown := slices.ContainsFunc(c.faultsIn(Span{o.Start, o.End}), func(f Fault) bool { return slices.Contains(f.Kinds, "place-down") })
+			c.expect(159, o.Exit == -1 || o.Exit == 1 && placeDown && o.N == 0, "it ended by itself: %v", o) // it need not start while the place is down
 		case "place-taken":
 			placeTaken = true
 		case "needs-vote":

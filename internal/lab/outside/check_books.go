@@ -338,7 +338,7 @@ func (c *checker) checkSettlement() {
 	}
 }
 
-// checkRestore holds the cluster that was restored from the last backup (P108), or from shipped logs (P120), to the one that it replaced.
+// checkRestore holds the cluster that was restored from the last backup (P108), from shipped logs (P120) or from a mirror (P159) to the one that it replaced.
 func (c *checker) checkRestore() {
 	whole, began := c.restoredUntil()
 	restored, highest := false, uint64(0)

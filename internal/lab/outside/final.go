@@ -173,14 +173,16 @@ func (w *world) rollBackMostDisks() {
 	ask(tagAllOld, nil)
 }
 
-// restoreAs replaces the cluster with one made from the last backup, or from the place that was kept, as far as step 2 of docs/restore.md.
-// It returns the command that activates the new one. Only after a backup does that have the old servers' lists of revocations.
+// restoreAs replaces the cluster with one made from the last backup, the mirror or the place that was kept, as far as step 2 of docs/restore.md.
+// It returns the command that activates the new one. That has the old servers' lists of revocations, unless the place has the register.
 func (w *world) restoreAs(name string) (activate []string, err error) {
 	w.stopAll()
 	lists, _ := filepath.Glob(filepath.Join(w.dir, "servers", "*", "data", "revoked.txt"))
 	shared, _ := filepath.Glob(filepath.Join(w.dir, "servers", "*", "data", "shard-*", "revoked.txt"))
 	lists = append(lists, shared...)
 	switch last := name == "restored"; {
+	case last && *mirroring:
+		err = w.recoverAs(name, w.path(mirror))
 	case last && *shipping:
 		lists, err = []string{os.DevNull}, w.recoverAs(name, w.path(keptPlace))
 	case last && *growing:

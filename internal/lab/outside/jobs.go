@@ -63,7 +63,11 @@ func (w *world) startJobs(ctx context.Context, length time.Duration) {
 	})
 	if *shipping {
 		every(2000, 5000, func(s story) { s.askRestorable() })
-		w.busy.Go(func() { w.takePlace(ctx, length*3/4) })
+		keep := w.takePlace
+		if *mirroring {
+			keep = w.keepMirror
+		}
+		w.busy.Go(func() { keep(ctx, length*3/4) })
 	}
 	for _, server := range w.everyHost() {
 		every(200, 400, func(story) { w.describe(server) })

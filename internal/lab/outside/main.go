@@ -35,6 +35,7 @@ var (
 	restored    = flag.Bool("restored", false, "make the cluster by restoring another, before the load and the faults")
 	growing     = flag.Bool("growing", false, "under the faults, add servers, split every shard, spread them, move a replica and remove servers")
 	shipping    = flag.Bool("shipping", false, "give the cluster a place for backups, and restore from its shipped logs at the end")
+	mirroring   = flag.Bool("mirror", false, "like -shipping, but restore from a mirror, whose command is killed again and again")
 	keep        = flag.String("keep", "", "a `folder` for the record and the servers' logs (default: a new one, and only if a promise broke)")
 	recheck     = flag.String("record", "", "check this record `file` again, in place of a run")
 	show        = flag.String("show", "", "with -record: print the faults, and the events that contain this `text`")
@@ -47,6 +48,7 @@ func main() {
 	perShard := flag.Uint("replicas", 3, "servers for each shard: 3 or 5")
 	flag.Parse()
 	replicas = uint32(*perShard)
+	*shipping = *shipping || *mirroring
 	var record *Record
 	work := ""
 	if *recheck != "" {

@@ -224,4 +224,5 @@ var schemeBreaches = []breach{
 	{149, "Node says committed of an abort", inOp(func(o Op) bool { return o.Kind == "pay" && usesNode(o.Who) && o.Result.State == aborted }, func(o *Op) { o.Result.State, o.Result.Reason = committed, 0 })},
 	{149, "a capture succeeds with another amount", inOp(func(o Op) bool { return strings.HasPrefix(o.Kind, "capture") && o.Result.State == committed }, func(o *Op) { o.N++ })},
 	{150, "a door never comes back", getsStuck("door-kill")},
+	{159, "a mirror says that it is newer than it is", inOp(func(o Op) bool { return o.Kind == "mirror" }, func(o *Op) { o.N = 1 << 30 })},
 }

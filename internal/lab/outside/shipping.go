@@ -16,6 +16,7 @@ import (
 const (
 	place     = "place"
 	keptPlace = "kept-place"
+	mirror    = "mirror"
 )
 
 // askRestorable records how old `tollgate status` says that the newest point is, which can be restored.
@@ -46,6 +47,20 @@ func (w *world) takePlace(ctx context.Context, after time.Duration) {
 	must(os.Rename(w.path(place), w.path(keptPlace)))
 	must(os.MkdirAll(w.path(place), 0o755))
 	w.rec.op(Op{Kind: "place-taken"}, start, nil)
+}
+
+// keepMirror runs `tollgate mirror` for a time, and kills it again and again. It records the newest point that each run reported.
+func (w *world) keepMirror(ctx context.Context, length time.Duration) {
+	must(os.MkdirAll(w.path(mirror), 0o755))
+	rng := w.random("mirror")
+	for end := w.rec.now() + length; w.rec.now() < end && sleep(ctx, 300*time.Millisecond); {
+		start := w.rec.now()
+		out, exit := w.command(between(rng, 1000, 12000), "mirror", "--from", w.path(place), "--to", w.path(mirror), "--scratch", w.work, "--every", "2s", "--json")
+		said := struct{ Restorable time.Time }{w.rec.Began}
+		for lines := json.NewDecoder(strings.NewReader(out)); lines.Decode(&said) == nil; {
+		}
+		w.rec.op(Op{Kind: "mirror", N: uint64(max(0, said.Restorable.Sub(w.rec.Began).Milliseconds())), Exit: exit, Text: out}, start, nil)
+	}
 }
 
 func (e *episode) placeDown() {
@@ -93,11 +108,14 @@ func (w *world) recoverAs(name, from string) error {
 // restoredUntil returns a time by which all that anyone had been told must be in the restored cluster, and the promise that says so.
 func (c *checker) restoredUntil() (promise int, until Time) {
 	promise, until = 108, never
-	shipped := Time(0)
+	var shipped, mirrored Time
 	for _, o := range c.Ops {
 		switch {
-		case o.Kind == "backup" && o.OK:
+		case o.Kind == "backup" && o.OK && promise == 108:
 			until = o.Start
+		case o.Kind == "mirror":
+			mirrored = max(mirrored, millis(uint32(o.N))-clockSlack)
+			promise, until = 159, mirrored
 		case o.Kind == "restorable":
 			shipped = max(shipped, o.Start-millis(uint32(o.N))-clockSlack)
 		case o.Kind == "place-taken":

@@ -162,4 +162,5 @@ upgrading the first release
 where leaders and terminals are
 one slow disk
 fresh ids
-operators' mistakes`, "\n")
+operators' mistakes
+a mirror`, "\n")
