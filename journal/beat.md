@@ -25,6 +25,18 @@ The beat is the longest of these, up to 20 ms. Leaders' machines report them, an
 
 With steps, at `f018f10d`, the peak's p99 in the worst 10 s was 237, 133 and 153 ms, at 426 to 435 µs a commit. The bare trips and syncs took 18 to 23 ms. 64 shards [collapsed](shared-paths.md).
 
+These are every full-size run with gaps, at `b291ca22` on 32 cores, timed for 5 to 15 s. That commit has other work too. None that finished had a violation.
+
+| Load | Result | Wait for the host, core-seconds |
+|---|---|---|
+| The peak on 48 | **No figures within 120 s** | 1,093 |
+| The peak on 6 + 32, sealing | **A p50 of 2.3 s, and 2.4% of clean payments failed** | 273 |
+| Gateways on 6, at 100,000 | p50 52 ms, p99 102, 153 µs a commit | 1 |
+| At 200,000 | 93, 189, 94 µs | 32 |
+| At 100,000, with 64 shards | **51,756 a second, and 3.2% failed** | 412 |
+| A lone payment | p50 3.5 ms. Seven bare probes had 3.8 | 0 |
+| Idle: 48 servers; 256 shards on 12 | 2.13; 2.02 cores. With steps, 2.08; 2.43 | 0 |
+
 ## Gaps against steps
 
 The design before, last at `58cd319e`, also agreed on the beat's phase, and gave each stage a *step* just after the one before. On paper a call then waits once and rides through.
