@@ -46,9 +46,38 @@ So terminals came back at about 9,000 a second, and each payment waited for its 
 | To calls that have waited 100 ms | 5.6 s | 6 | 0 | 1 |
 | The same, at `526c94b3` | | 8, 6.25, 7.5 | 120, 10, 338 | 36, 2, 36 |
 
-The third row's one good run misled us. The 2 s are a promise and the 5 s a target, so it was taken out again, and **recovery is as slow as it was**. No wait between 0 and 100 ms has been tried.
-That rate is about a millisecond for each step of a handshake, so their short rests are probably rounded up, and they get well under their quarter.
-Terminals that come back sooner bring their held calls sooner, so the next step is probably to start their windows narrow.
+The third row's one good run misled us. The 2 s are a promise and the 5 s a target, so it was taken out again.
+
+## Taking on only what can be answered
+
+[Answers were late again](bugs/late-answers-after-a-blackout.md#it-is-back), and two rules replaced the yielding:
+
+- **In a rush, a stream's window starts at 16 and opens as it is served** (`door/rush.go`).
+- **Handshakes begin at the poller's pace:** 20 on each thread, in the time that a connection waits to be read. One that has begun is not slowed, and neither is the peer port (`accept/pace.go`).
+
+Besides, a socket that goes first for its age is read for 128 KiB, and a change of the id clock is told to 64 callers at a time.
+These are a quarter of the drill on 4 cores, which is half of what it needs, with the switches of `b897395f`. Each figure is one run on a crowded machine.
+
+| Rules | Answers over 2 s | Failed | Recovery, s |
+|---|---|---|---|
+| None | 4,768 | 73 | 11 |
+| The pace, with a first measure of the wait | 749 | 158 | 11.25 |
+| That, with two hands and up to 250 ms of reading in a pass | 8,795 | 84 | 13 |
+| The pace and the long turn | 5,195 | 137 | 11.75 |
+| Narrow windows and the long turn, with no pace | 14 | 2 | 7.75 |
+| **All three** | 0 | 26 | 8 |
+| The same, while busy loops took a further quarter | 27, all under 2.05 s | 21 | 9.75 |
+| At half the pace | 0 | 5 | 7.75 |
+| That, with up to 100 ms of reading in a pass | 0; 0 | 3; 160 | 8.25; 10 |
+
+So the windows did most, and reading more only moved the queue to the leader. In those runs the narrow windows ended all at once. The simulation then still had an answer of 2.7 s, and with gradual doubling 0.5 s.
+
+These are the whole drill, on 32 cores that ran nothing else. The later commit has other changes too, to the beat and the store.
+
+| | Answers over 2 s | Failed | Recovery, s | Wait for the host, core-seconds |
+|---|---|---|---|---|
+| `58cd319e` | 6,852 | 14 | 9.25 | 38 |
+| `81c48839` | 0, 0, 0 | 4, 3, 3 | 5.25, 5.5, 4.75 | 10, 106, 7 |
 
 ## What it leaves
 
@@ -59,5 +88,6 @@ Terminals that come back sooner bring their held calls sooner, so the next step 
 
 ## What we got wrong
 
+- We blamed the handshakes for the late answers, since they had most of the processor time. Slowing them alone did little.
 - We suspected the log, which a start reads whole and partly applies again. It was the smallest part.
 - We took loading for pure computation. On a virtual machine, up to half of its processor time was the kernel's, probably in mapping fresh memory.

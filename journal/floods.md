@@ -43,3 +43,9 @@ Other changes came between some of these pairs of runs, so each shows a directio
 - **We refunded every `unavailable`,** since an outage is no caller's doing. But `false-claims` filled the way to the leader, its calls timed out there, and each paid for the next: a million requests a second, and 2,523 failures.
 - **A closed connection that was waiting for credit kept the poller spinning.** Only a profile showed it.
 - **We hoped that a flood which is not read would hardly raise others' waits.** The worst of it is its first two seconds, when 3,000 connections shake hands and each has one batch read. After that the p99 is mostly 20 to 300 ms, against 10 to 15 in a quiet spell, since leaders serve all that the budgets allow.
+
+## In an overload
+
+In the small `storm`, polite clients alone kept about 95% of the best rate. With its one hostile gateway, three doors refused 47,000 calls a second on cores that the replicas needed.
+So within a second of any mark, no member gets over an eighth of the 60,000. In two pairs of 12 s storms on 4 crowded cores, refusals fell to 13,000 a second, and commits went from 30,507 to 34,481 and from 36,621 to 36,914.
+Only the refusals are beyond the noise. The simulation's bounds on recovery still hold.

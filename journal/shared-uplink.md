@@ -29,11 +29,24 @@ With 280 KB a second, the chosen rule failed 1,134 and 832, of which about 600 f
 A budget for every attempt, and keeping a silent stream until there was budget to replace it, did better on a line of 120 KB. But a till could then sit out a minute after a blackout, so a client with no stream and no attempt never waits.
 The reset needs a change in each driver, and was not built.
 
+## With real TCP
+
+The load's 1,000 terminals made 80 payments a second from another network namespace, through `tc`'s `tbf` with 200 ms of queue. The line fell to 120 kbit/s for 15 s of the 70. These are failed payments of 5,583, in one run each, side by side on a crowded machine.
+
+| The line, each way | `58cd319e` | With the budget | And [TCP's own 200 ms](second-paths.md) before a resend (`20faab5e`) |
+|---|---|---|---|
+| 2 Mbit/s | 1,216 | 1,175 | 1,090 |
+| 1 Mbit/s, which was too little even before it fell | 3,610 | 2,794 | 2,724 |
+| Commits a second in the last 5 s of that | 44 | 89 | 84 |
+| Segments that the terminals resent | 72,896 | 32,196 | 30,557 |
+
+So the model is harsher than the kernel, and the budget matters only on the narrower line. The longer pause gained under a tenth, and doubles the p99 on a lossy network, so it was taken out again.
+
 ## What it leaves
 
 - The line must still carry one handshake for each terminal in 16 s, with room to spare. At 120 KB a second, no rule that was tried there recovered within the run.
 - A client that has used its budget leaves a frozen server after 6 s, and not 1, and waits 16 s for a handshake with one. Its standby can be minutes late.
-- This is a model. It has no fast retransmission, and has not been compared with a real line or with the run that raised the question.
+- TCP itself is slow to recover when thousands of thin streams share a full queue, whatever clients do. The run that raised the question has not been repeated with the budget.
 
 ## What we got wrong
 

@@ -1,6 +1,6 @@
 # Answers take over 2 s after a blackout
 
-**Kind:** broken promise (Termination), and a fault of the load. **State:** fixed once, and [back](#it-is-back). **Found by:** `drill blackout --full`.
+**Kind:** broken promise (Termination), and a fault of the load. **State:** partly fixed: it [came back](#it-is-back), and remains on a badly starved host. **Found by:** `drill blackout --full`.
 
 **How it showed.** `drill blackout --full` counted 60 to 3,811 answers over 2 s in six runs. The load ran late too. Once it kept time, there were still up to 1,626, on 32 cores that ran nothing else.
 
@@ -72,4 +72,18 @@ On a quiet machine, with [the last change to the clients](ceiling-outlasts-a-sho
 ## It is back
 
 Three valid runs at `c47be83` had 199, 69,297 and 5,967 violations, all of them of the 2 s. Their host withheld 215, 502 and 121 core-seconds. Four runs before the beat and the asynchronous writes had none.
-Quicker handshakes had been blamed for the late answers at `526c94b`, but these runs lack them. The cause is not traced, and no test in CI shows it.
+Quicker handshakes had been blamed for the late answers at `526c94b`, but these runs lack them.
+
+Calls were stamped again (`b897395f`), in four runs at full size on a host that withheld 62 to 479 core-seconds. Late calls had lain unread for 1.7 to 2 s on average. The outbox added under 100 ms, and so did the load, unless busy loops were added.
+A pass of the poller took 0.4 to 2 s, of which it often read terminals for 25 ms. The 8 MiB turns were not needed for that, since `c47be83` lacks them.
+
+7. **Gateways sent their whole backlogs at once.** Each began with a window of 1,024, and a door narrows windows only when it has read late.
+8. **Handshakes did not yield when it mattered.** The poller counted as behind for only the first 100 ms of a long pass. In one profile handshakes had 8.6 s of processor time, and the poller 3.
+9. **A gateway got 16 KiB of each pass,** however long it had waited. And when the first leader brought the id clock, the poller wrote to every stream at once.
+
+[The fixes and their runs](../blackout.md#taking-on-only-what-can-be-answered) have their own entry. The tests are `TestAfterABlackoutSlowDoorsAreGivenOnlyWhatTheyCanAnswer`,
+`TestHandshakesBeginMoreSlowlyTheLongerCallsWaitAndNeverStop` and `TestAConnectionThatGoesFirstForItsAgeHasALongTurn`.
+
+**Still open.** No window is less than one call, and a pass writes all that it owes before it reads again. So a door that is starved enough falls seconds behind its own terminals, and its leaders' answers wait too.
+Calls then time out and are repeated. Beside other programs that took much of the machine, six runs at full size had 2, 299, 978, 3,093, 20,992 and over two million late answers. Four did not recover, and in the last two the load itself was late or was stopped.
+`TestAfterABlackoutOnAStarvedHostNoAnswerIsLate` is expected to fail. A bound on each pass's writing is the next thing to try.
