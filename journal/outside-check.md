@@ -15,7 +15,7 @@ Someone who had written none of the product extended it from the documents.
 
 ## Wrong guesses
 
-[The trial runs](../docs/results/runs.md#outside) have the seeds 900 and 1001 to 1027. In seed 1021, six answers took over 2 s, while its three cores also ran a build and other runs. That was not traced further.
+[The trial runs](../docs/results/runs.md#outside) have the seeds 900 and 1001 to 1029. In seed 1021, six answers took over 2 s, while its three cores also ran a build and other runs. That was not traced further.
 Every other breach was the checker's own. Each record was checked again after the rule was mended, but for the fifth, whose cause was in the load.
 
 | Reported | The cause | Now |
@@ -25,5 +25,6 @@ Every other breach was the checker's own. Each record was checked again after th
 | P36, for an honest till | `CaptureMore` may guess twice whether it pays the fee, and the load replayed the refused guess | That replay may be evidence. The client's own attempts still may not |
 | P34 and P138, in two runs | A pending raise had the whole hold, and later ended as `not_held` itself, so the rule left it out | It counts, if the hold may have ended before it did |
 | P104 | Probably an idle JSON connection, which kept its old certificate and so held up a rotation | Idle connections close after 3 s. It has not come again |
+| P110 | The restored point fell inside a payroll, whose reservation outlasts the run | That account may hold exactly what one payroll has yet to pay |
 
 The first release's rule for `not_permitted` accepted any credit to another member's account as its cause. It now needs a debit, an authorisation's payee or a guard.

@@ -360,7 +360,7 @@ func (c *checker) checkRestore() {
 	if !restored || began == never {
 		return
 	}
-	posted, last := map[idKey]map[uint64]int64{}, map[idKey]*Event{}
+	posted, last, references := map[idKey]map[uint64]int64{}, map[idKey]*Event{}, map[string]bool{}
 	for _, e := range c.Events {
 		if e.Tag != tagRestored {
 			continue
@@ -370,6 +370,7 @@ func (c *checker) checkRestore() {
 				posted[keyOf(m.Payment)] = map[uint64]int64{}
 			}
 			posted[keyOf(m.Payment)][m.Account] += m.Amount
+			references[m.Reference] = true
 			if x := c.postings[Place{m.Shard, m.Number}]; x != nil && x.visible() < began {
 				c.expect(whole, proto.Equal(m, x.Posting), "%v was restored as %v", x, m)
 			}
@@ -382,7 +383,7 @@ func (c *checker) checkRestore() {
 			}
 		}
 		if a := e.Response.GetAccount(); a != nil {
-			c.expect(110, number(a.Held) == 0 && !slices.ContainsFunc(c.controls(a.Id).sights, func(s change) bool {
+			c.expect(110, (number(a.Held) == 0 || c.reservesWages(a, references)) && !slices.ContainsFunc(c.controls(a.Id).sights, func(s change) bool {
 				return s.Got < began && s.version > uint64(a.ControlsVersion)
 			}), "money is still held, or controls from before the backup are gone: %v", e)
 		}

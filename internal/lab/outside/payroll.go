@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // A Payroll is one file, and how `tollgate pay --file` last ended on it. The command's attempts are not recorded, so only its postings are judged.
@@ -64,4 +66,17 @@ func (c *checker) checkPayrolls() {
 			c.expect(2, len(p.postings) == 2 && p.postings[0].Amount == -p.postings[1].Amount, "a wage was posted as %v", p.postings)
 		}
 	}
+}
+
+// reservesWages reports whether a restored account holds exactly what one payroll has yet to pay. Only such a reservation outlasts a run.
+func (c *checker) reservesWages(a *pb.Account, paid map[string]bool) bool {
+	return a.Id == payrollAccount && slices.ContainsFunc(c.Payrolls, func(p Payroll) bool {
+		var unpaid int64
+		for _, w := range p.Lines {
+			if !paid[w.Reference] {
+				unpaid += w.Amount
+			}
+		}
+		return p.Funded && unpaid == number(a.Held)
+	})
 }

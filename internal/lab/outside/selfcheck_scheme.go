@@ -3,6 +3,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -128,6 +129,12 @@ var schemeBreaches = []breach{
 		func(p *payment) (*pb.Request, *pb.Response) {
 			return voteRequest(p.id, nil, true, 0), refusal(pb.Code_CODE_ID_REUSED)
 		})},
+	{110, "a restored account holds a cent too much", func(f *forgery) bool {
+		return f.editAll(func(e *Event) bool { return e.Tag == tagRestored && e.Response.GetAccount().GetId() == payrollAccount }, func(e *Event) {
+			a := e.Response.GetAccount()
+			a.Held = fmt.Sprint(number(a.Held) + 1)
+		})
+	}},
 	{120, "status says that the shipped logs are newer than they are", inOp(func(o Op) bool { return o.Kind == "restorable" }, func(o *Op) { o.Start = time.Hour })},
 	{121, "a payment waits for the place", func(f *forgery) bool {
 		f.Faults = append(slices.Clone(f.Faults), Fault{Kinds: []string{"place-down"}, Start: -time.Minute})
