@@ -133,7 +133,7 @@ func TestEachPromiseHasARowThatNamesACheck(t *testing.T) {
 		t.Fatal(err)
 	}
 	rows := regexp.MustCompile(`(?m)^\| P\d+ \|.*$`).FindAllString(page, -1)
-	if len(rows) != 143 {
+	if len(rows) != 159 {
 		t.Errorf("there are %d rows", len(rows))
 	}
 	for _, row := range rows {
