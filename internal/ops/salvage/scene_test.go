@@ -5,21 +5,27 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/ops/cut"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 	"github.com/tollgate-clearing/tollgate/internal/ops/salvage"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/replay"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 func check(t *testing.T, err error) {
@@ -149,13 +155,41 @@ func (s *scene) replace(r provision.Restore) *scene {
 	s.t.Helper()
 	s.Kill(s.Servers()...)
 	r.Replaces = s.Dir
+	var untouched string
+	if filepath.IsAbs(r.Backup) && backup.IsPlace(r.Backup) {
+		untouched = s.t.TempDir()
+		check(s.t, os.CopyFS(untouched, os.DirFS(r.Backup)))
+	}
 	next := start(s.t, localcluster.Options{Restore: r})
+	if untouched != "" {
+		next.expectSameRows(r, untouched)
+	}
 	c := next.cut()
 	defer c.Close()
 	if report := c.AuditFully(s.t.Context()); !report.Passed() {
 		s.t.Fatal(report)
 	}
 	return next
+}
+
+// expectSameRows compares the cut that a restore stored with what a server gets by applying
+// the logs in an untouched copy of the place, as it must in a rehearsal or if the place is read-only.
+func (s *scene) expectSameRows(r provision.Restore, untouched string) {
+	s.t.Helper()
+	keys, err := backup.ReadKeys(r.Key)
+	check(s.t, err)
+	for id := range domain.ShardID(len(s.Config.Restore.Replay.Stops)) {
+		rowsFrom := func(place string) rows.Memory {
+			got := rows.Memory{}
+			fill, err := replay.Filler(s.t.Context(), place, s.Config, id, keys, filepath.Join(s.t.TempDir(), "scratch"))
+			check(s.t, err)
+			check(s.t, fill(got, &history.Files{FS: vfs.NewMem(), Dir: "/" + history.Folder}))
+			return got
+		}
+		if !maps.EqualFunc(rowsFrom(r.Backup), rowsFrom(untouched), bytes.Equal) {
+			s.t.Errorf("the stored cut and the logs give shard %d different rows", id)
+		}
+	}
 }
 
 type line struct {
