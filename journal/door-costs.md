@@ -22,7 +22,7 @@ With the attackers in a process of their own, and the same servers, none failed,
 
 The prices are in `door/costs.go`, and the rules in [admission's page](../internal/node/admission/README.md#a-flood-is-not-read). They replace a rate of bytes, a share of a thread for decoding, and a cap on arrivals, each of which had its own unit.
 A handshake is paid out of what the member can spare, or else the caller saves it up, so it never makes anyone else wait. A served request is refunded twice, which pays for its bytes with no second account.
-Whose a handshake is shows only at its end. So strangers as a whole yield: while the poller leaves calls unread, they get a quarter of their threads. What that gains by itself was not measured.
+Whose a handshake is shows only at its end. So strangers as a whole yield. At first they got a quarter of their threads while the poller left calls unread, and what that gained by itself was not measured. Now they [begin at the poller's pace](blackout.md).
 
 ## What it gained
 

@@ -23,6 +23,8 @@ clients do, or if it only spares the machine. It is undone if it makes the serve
 | Each load process of `blackout --full` has [three threads](bugs/late-answers-after-a-blackout.md) instead of one. | Less of its own delay counts against the servers. Calls are timed as before, and the servers get less of the machine in the rush. | Kept |
 | `storm` [stops a search for the capacity](bugs/storm-waits-under-overload.md) before it waits for every replica to be up to date. | Under that overload every server must still answer, and every shard commit. The servers' work is the same. | Kept |
 | A load process writes its records of times on a goroutine of its own, and not on a connection's reader. | It came after `chaos --full --machines 6 --doors 6` at 9e93d55d had 15 late answers. The five that were printed took 2.3 to 2.5 s, and all arrived within 30 ms, from two doors, as they would after a stall of that write. That is an inference. Two runs at 9cc35b9a, which has other changes too, had none. Calls are timed as before. | Kept |
+| A thrifty load [dozes for less time, and packets no longer wake it](terminal-messages.md). Any load also uses odd ports. | It sends the same calls, and less of its own delay counts against the servers. One of these took 3 ms off the peak's p50 and 4 off its p99, for which the servers get no credit. | Kept |
+| Restores [store their cut](mirror.md), so the servers in their tests no longer applied any logs. | Only one plain test still covered what a rehearsal or a read-only place needs. | Mended: in `ops/salvage`, each restore from a folder's logs now does both, and compares the rows |
 
 ## What we got wrong
 

@@ -10,7 +10,7 @@ library panics if that happens under the same leader, and says nothing under a n
 | Ask a majority what was forgotten | The one not asked may be a candidate that holds the forgotten vote (`spec/`). With five replicas [it is now done](bugs/five-replicas-reboot.md), since every message names all the incarnations |
 | A sync marker in memory for the same boot; otherwise ask all the others | The first release. [A reboot while another is down waited](bugs/reboot-while-another-is-down.md), [an old disk and then a lost one forgot](bugs/old-disk-then-lost-disk.md), and two lost disks needed an operator |
 | Ask the witnesses too, and count one that has rebooted only if all answer | One dead witness would stop a whole shard after a blackout |
-| **The sync marker; otherwise ask the others and the witnesses, by [a table of five cases](../docs/protocol.md#rejoining)** | Chosen |
+| **The sync marker; otherwise ask the others and the witnesses, by [a table of five cases](../internal/node/rejoin/README.md)** | Chosen |
 
 A confirmed entry is on more than a majority, or is at or below the floor of most witnesses. So one replica fewer need answer, or one more disk may be lost.
 The rules are in [node/rejoin](../internal/node/rejoin), which has no clock, disk or network, so each case is a script of a few lines.
