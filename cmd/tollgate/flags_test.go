@@ -1,6 +1,7 @@
 package main
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -65,6 +66,17 @@ func TestNoTimeInAFlagIsNegative(t *testing.T) {
 			t.Errorf("%s may be negative", name)
 		}
 	})
+}
+
+func TestEveryBucketInAnExampleIsAccepted(t *testing.T) {
+	buckets := regexp.MustCompile(`--(\S+) '?(s3://[^\s']+)`)
+	for _, cmd := range rootCommand().Commands() {
+		for _, given := range buckets.FindAllStringSubmatch(cmd.Example, -1) {
+			if flag := cmd.Flags().Lookup(given[1]); flag != nil && flag.Value.Set(given[2]) != nil {
+				t.Errorf("%s refuses %s", cmd.Name(), given[0])
+			}
+		}
+	}
 }
 
 func TestAURLIsNeverTakenForAFolder(t *testing.T) {

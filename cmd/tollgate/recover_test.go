@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
+	"github.com/tollgate-clearing/tollgate/internal/ops/salvage"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
@@ -110,6 +111,36 @@ step 2 of 5
 $ tollgate restore --bundle "$NEXT/servers/1" --data "$OLD/servers/1/data" 2>&1 | grep -o 'move it aside'
 move it aside
 `)
+}
+
+func TestATakeoverWithADiskBacksUpToTheMirror(t *testing.T) {
+	t.Parallel()
+	old, sh, next := lostCluster(t, localcluster.Options{Backups: clusterfile.Backups{Address: t.TempDir()}})
+	errApplied := errors.New("it has a point")
+	mirror := salvage.Mirror{From: old.Config.Backups.Address, To: t.TempDir(), Scratch: t.TempDir(), Every: 100 * time.Millisecond}
+	mirror.Tell = func(lag salvage.Lag) error {
+		if lag.Applied.IsZero() {
+			return nil
+		}
+		return errApplied
+	}
+	localtest.Eventually(t, func(ctx context.Context) error {
+		if err := mirror.Run(ctx); !errors.Is(err, errApplied) {
+			return errors.Join(err, ctx.Err())
+		}
+		return nil
+	})
+	old.Kill(old.Servers()...)
+	noError(t, os.RemoveAll(mirror.From))
+	sh.play(`
+$ tollgate recover --replaces "$OLD" --dir "$NEXT" --disk "$OLD/servers/1/data" --from ` + mirror.To + ` 2>&1 | grep -o 'step . of 5'
+step 2 of 5
+`)
+	config, err := clusterfile.LoadAsWritten(filepath.Join(next, clusterfile.FileName))
+	noError(t, err)
+	if config.Backups.Address != mirror.To {
+		t.Errorf("the new cluster backs up to %s", config.Backups.Address)
+	}
 }
 
 func TestADiskOfAReplacedClusterExportsOnlyOnRequest(t *testing.T) {

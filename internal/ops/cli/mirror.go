@@ -30,7 +30,7 @@ After each round it says how old its newest point is. To take over, stop it, and
 	var m salvage.Mirror
 	var key, scratch string
 	cmd.Flags().StringVar(&m.From, "from", "", "the `place` of the cluster's backups and logs")
-	cmd.Flags().StringVar(&m.To, "to", "", "the mirror: a bucket, or a `folder` that exists, which the other region's servers can read and write")
+	cmd.Flags().StringVar(&m.To, "to", "", "the mirror's `place`: a bucket, or a folder that exists, which the other region's servers can read and write")
 	cmd.Flags().StringVar(&m.Cluster, "cluster-id", "", "whose backups to copy, if the place has those of unrelated clusters")
 	cmd.Flags().StringVar(&scratch, "scratch", ".", "a `folder` with room for the live state, in which it makes one of its own")
 	cmd.Flags().DurationVar(&m.Every, "every", 15*time.Second, "the least time between two rounds of applying")
@@ -58,8 +58,10 @@ func describeLag(lag salvage.Lag) string {
 	age := func(t time.Time) time.Duration { return time.Since(t).Round(100 * time.Millisecond) }
 	text := fmt.Sprintf("The mirror has no point of cluster %s yet.", lag.Cluster)
 	if !lag.Restorable.IsZero() {
-		text = fmt.Sprintf("The mirror's newest point of cluster %s is %v old. It has applied all but the last %v, in a round of %v.",
-			lag.Cluster, age(lag.Restorable), age(lag.Applied), time.Duration(lag.RoundMilliseconds)*time.Millisecond)
+		text = fmt.Sprintf("The mirror's newest point of cluster %s is %v old.", lag.Cluster, age(lag.Restorable))
+	}
+	if !lag.Restorable.IsZero() && !lag.Applied.IsZero() {
+		text += fmt.Sprintf(" It has applied all but the last %v, in a round of %v.", age(lag.Applied), time.Duration(lag.RoundMilliseconds)*time.Millisecond)
 	}
 	if lag.Problem != "" {
 		text += " It cannot copy, and keeps trying: " + lag.Problem

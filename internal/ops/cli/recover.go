@@ -183,6 +183,7 @@ func (r *recovery) salvage(old *provision.Folder) error {
 	if err != nil {
 		return err
 	}
+	from.SalvagedFrom = from.Backup
 	from.Backup = fmt.Sprintf("%s-salvaged-%.8s", filepath.Clean(r.dir), report.Manifest.ID)
 	from.Until = time.Time{}
 	from.Cluster = ""

@@ -35,6 +35,8 @@ const pendingFile = "PENDING"
 type Restore struct {
 	// Backup is the backup's folder, or the place of a cluster's backups and logs. Key is the file that decrypts it.
 	Backup, Key string
+	// SalvagedFrom is what a salvage was given, if that wrote the backup.
+	SalvagedFrom string
 	// Until and Cluster choose among a place's points, as in salvage.Options.
 	Until   time.Time
 	Cluster string
@@ -88,9 +90,16 @@ func InitFromBackup(ctx context.Context, dir string, config *clusterfile.Config,
 	if err != nil {
 		return nil, err
 	}
+	mirror, err := r.mirror(ctx, m.Cluster)
+	if err != nil {
+		return nil, err
+	}
 	if old != nil {
 		config.Restore.Origin = old.Config.Origin()
-		err = errors.Join(r.checkNotGivenUp(old, source.replay), r.inheritSettings(config, old), r.leaveLostPlace(ctx, config, old))
+		err = errors.Join(r.checkNotGivenUp(old, source.replay), r.inheritSettings(config, old))
+	}
+	if mirror != nil {
+		err = errors.Join(err, r.leaveLostPlace(config, old))
 	}
 	if err := errors.Join(err, m.Fits(config), config.Check()); err != nil {
 		return nil, err
@@ -130,6 +139,9 @@ func InitFromBackup(ctx context.Context, dir string, config *clusterfile.Config,
 			return nil, err
 		}
 		return f, f.noteRevoked(nil) // which gives the bundles their copies
+	}
+	if mirror != nil {
+		_ = mirror.EndMirror(ctx, m.Cluster) // a place that can only be read must not hold up a takeover
 	}
 	return replace(ctx, old, dir, config, authority, m)
 }

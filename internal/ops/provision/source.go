@@ -120,24 +120,33 @@ func (r Restore) inheritSettings(config *clusterfile.Config, old *Folder) (err e
 	return err
 }
 
+// place returns the address that the operator named.
+func (r Restore) place() string { return cmp.Or(r.SalvagedFrom, r.Backup) }
+
+// mirror returns nil unless the restore takes over from a cluster's.
+func (r Restore) mirror(ctx context.Context, cluster string) (*backup.Place, error) {
+	if r.Replaces == "" || !backup.IsPlace(r.place()) {
+		return nil, nil
+	}
+	place, err := backup.OpenPlace(r.place())
+	if err != nil {
+		return nil, err
+	}
+	if mirrors, err := place.Mirrors(ctx, cluster); !mirrors {
+		return nil, err
+	}
+	return &place, nil
+}
+
 // leaveLostPlace gives a cluster that takes over from a mirror that place for its own backups, unless it has been given a new one.
 // The old one may be lost with its region.
-func (r Restore) leaveLostPlace(ctx context.Context, config *clusterfile.Config, old *Folder) error {
-	point, was := config.Restore.Replay, old.Config.Backups.Address
-	if point == nil || was == "" {
+func (r Restore) leaveLostPlace(config *clusterfile.Config, old *Folder) error {
+	if old.Config.Backups.Address == "" {
 		return nil
 	}
 	inherited, err := clusterfile.Absolute(old.BackupsAddress())
-	if err != nil || config.Backups.Address != inherited {
-		return err
-	}
-	place, err := backup.OpenPlace(r.Backup)
-	if err != nil {
-		return err
-	}
-	mirrors, err := place.Mirrors(ctx, point.Cluster)
-	if mirrors {
-		config.Backups.Address = config.Restore.From
+	if err == nil && config.Backups.Address == inherited {
+		config.Backups.Address, err = clusterfile.Absolute(r.place())
 	}
 	return err
 }

@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"filippo.io/age"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
@@ -26,7 +30,7 @@ type Mirror struct {
 	Keys     []age.Identity
 	// Cluster chooses one of several. By default it follows the one that ran last, through restores.
 	Cluster string
-	// Scratch is as in Options.
+	// Scratch is a folder to make and work in, which it locks. It needs room for the live state and the logs.
 	Scratch string
 	// Every is the least time between two cuts.
 	Every time.Duration
@@ -44,6 +48,8 @@ type Lag struct {
 	RoundMilliseconds int64 `json:"round_ms"`
 	// Problem is why the last copying failed, if it did.
 	Problem string `json:"problem,omitempty"`
+
+	recipients map[domain.ShardID][]string // as in Options
 }
 
 // Run returns nil once the context ends. It fails if it cannot start, or cannot apply what it has. It outlasts any failure to copy.
@@ -55,6 +61,14 @@ func (m Mirror) Run(ctx context.Context) error {
 }
 
 func (m Mirror) run(ctx context.Context) (err error) {
+	if err := os.MkdirAll(m.Scratch, 0o700); err != nil {
+		return err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(m.Scratch, "LOCK"))
+	if err != nil {
+		return fmt.Errorf("another mirror seems to be running in %s: %w", m.Scratch, err)
+	}
+	defer lock.Close()
 	c := &copying{chosen: m.Cluster, copiers: map[backup.Source]*backup.Copier{}}
 	c.from, err = backup.OpenPlace(m.From)
 	if err != nil {
@@ -92,13 +106,16 @@ func (m Mirror) keepApplying(ctx context.Context, c *copying, began time.Time) e
 	var took time.Duration
 	for pace := time.Tick(m.Every); ctx.Err() == nil; await(ctx, pace) {
 		lag, err := c.lag(ctx)
-		if err == nil && !lag.Restorable.IsZero() && !lag.Restorable.Equal(applied) {
+		stalled := lag.Restorable.IsZero() || lag.Restorable.Equal(applied)
+		c.stalled.Store(stalled)
+		if err == nil && !stalled {
 			start := time.Now()
-			if err := m.apply(ctx, c.to, lag.Cluster, began); err != nil {
+			if err := m.apply(ctx, c.to, lag, began); err == nil {
+				applied = lag.Restorable
+				took = time.Since(start)
+			} else if !errors.Is(err, errKeysUnknown) {
 				return err
 			}
-			applied = lag.Restorable
-			took = time.Since(start)
 			lag, err = c.lag(ctx)
 		}
 		if err != nil {
@@ -116,8 +133,8 @@ func (m Mirror) keepApplying(ctx context.Context, c *copying, began time.Time) e
 // apply stores the newest cut.
 //
 // Invariant (durability): it keeps the bases from which that cut has just been reached, and all that follows them.
-func (m Mirror) apply(ctx context.Context, to backup.Place, cluster string, began time.Time) error {
-	report, err := Run(ctx, Options{From: m.To, Keys: m.Keys, Cluster: cluster, Scratch: m.Scratch, Cut: InPlace})
+func (m Mirror) apply(ctx context.Context, to backup.Place, lag Lag, began time.Time) error {
+	report, err := Run(ctx, Options{From: m.To, Keys: m.Keys, Cluster: lag.Cluster, Scratch: filepath.Join(m.Scratch, "round"), Cut: InPlace, recipients: lag.recipients})
 	if err != nil {
 		return err
 	}
@@ -125,7 +142,7 @@ func (m Mirror) apply(ctx context.Context, to backup.Place, cluster string, bega
 		return report.unstored
 	}
 	for id, start := range report.starts {
-		if err := to.Trim(ctx, backup.Source{Cluster: cluster, Shard: id}, start, began); err != nil {
+		if err := to.Trim(ctx, backup.Source{Cluster: lag.Cluster, Shard: id}, start, began); err != nil {
 			return err
 		}
 	}
@@ -143,9 +160,13 @@ type copying struct {
 	bases  map[backup.Source][]*backup.Base
 	listed []backup.Object
 
-	mu      sync.Mutex
-	cluster string
-	problem error
+	// stalled says that the mirror's point stands still, perhaps because it has lost what was copied.
+	stalled atomic.Bool
+
+	mu         sync.Mutex
+	recipients map[domain.ShardID][]string
+	cluster    string
+	problem    error
 }
 
 // survey finds the cluster to follow. Of each shard's bases it keeps the one that leads to the newest cut, and all later ones.
@@ -165,7 +186,11 @@ func (c *copying) survey(ctx context.Context) error {
 		return err
 	}
 	c.bases = map[backup.Source][]*backup.Base{}
+	recipients := map[domain.ShardID][]string{}
 	for _, b := range bases {
+		if b.Set == "" { // one that was taken by hand has keys of its own
+			recipients[b.Shard] = b.Recipients
+		}
 		if b.Shard >= domain.ShardID(len(plan.Shards)) || comparePoints(b.At, plan.Shards[b.Shard].At) >= 0 {
 			c.bases[b.Source] = append(c.bases[b.Source], b)
 		}
@@ -176,10 +201,15 @@ func (c *copying) survey(ctx context.Context) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cluster = bases[0].Cluster
+	c.recipients = recipients
 	return nil
 }
 
 func (c *copying) round(ctx context.Context) {
+	if c.stalled.Swap(false) {
+		clear(c.copiers)
+		c.listed = nil
+	}
 	unsurveyed := c.survey(ctx)
 	errs := make(chan error, len(c.bases))
 	for of, bases := range c.bases {
@@ -207,6 +237,7 @@ func (c *copying) round(ctx context.Context) {
 func (c *copying) lag(ctx context.Context) (lag Lag, _ error) {
 	c.mu.Lock()
 	lag.Cluster = c.cluster
+	lag.recipients = c.recipients
 	if c.problem != nil {
 		lag.Problem = c.problem.Error()
 	}

@@ -2,6 +2,7 @@ package salvage_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 	"github.com/tollgate-clearing/tollgate/internal/ops/salvage"
 	"github.com/tollgate-clearing/tollgate/internal/server"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
 type mirror struct {
@@ -128,6 +130,64 @@ func TestAMirrorGoesOnAfterExpiredLogsAndAfterARestore(t *testing.T) {
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
 	check(t, m.Run(stopped))
+}
+
+func TestAMirrorFollowsAChangeOfKeys(t *testing.T) {
+	t.Parallel()
+	first, _ := newKey(t)
+	second, _ := newKey(t)
+	s := start(t, sealing(shipping(t)))
+	m := s.mirror(first, second)
+	s.payUntil("segments_sealed", 1)
+	plain, err := os.ReadFile(filepath.Join(s.Dir, clusterfile.FileName))
+	check(t, err)
+	for _, key := range []*age.X25519Identity{first, second} {
+		s.Kill(s.Servers()...)
+		file := strings.Replace(string(plain), "\nbackups:", fmt.Sprintf("\nbackups:\n  recipients: [%s]", key.Recipient()), 1)
+		for _, id := range s.Servers() {
+			check(t, os.WriteFile(filepath.Join(s.Bundle(id), clusterfile.FileName), []byte(file), 0o600))
+		}
+		check(t, s.Restart(s.Servers()...))
+		localtest.Eventually(t, func(context.Context) error {
+			m.awaitApplied()
+			m.stop()
+			defer m.start()
+			o := salvage.Options{From: m.To, Scratch: t.TempDir(), Cut: salvage.Nowhere}
+			if _, err := salvage.Run(t.Context(), o); err == nil {
+				return errors.New("the mirror can be read with no key")
+			}
+			o.Keys, o.Cut, o.To = []age.Identity{key}, salvage.InFolder, t.TempDir()
+			_, err := salvage.Run(t.Context(), o)
+			return err
+		})
+	}
+}
+
+func TestAMirrorRefillsItsPlaceAndEndsAtATakeover(t *testing.T) {
+	t.Parallel()
+	s := start(t, shipping(t))
+	m := s.mirror()
+	m.awaitApplied()
+	refuses(t, m.Run(t.Context()), "another mirror")
+	m.stop()
+
+	// Only between two rounds can it lose its bases and not fail.
+	tell, lost := m.Tell, false
+	m.Tell = func(lag salvage.Lag) error {
+		if lost {
+			return tell(lag)
+		}
+		lost = true
+		return os.RemoveAll(filepath.Join(m.To, "bases"))
+	}
+	m.start()
+	paid := s.pay(0, 1)
+	m.awaitApplied()
+	m.stop()
+
+	s.awaitShipped()
+	s.replace(provision.Restore{Backup: m.To}).expect(true, paid)
+	refuses(t, m.Run(t.Context()), "has been replaced")
 }
 
 func TestTheServersOfARestoreNeedNoLogs(t *testing.T) {

@@ -20,6 +20,8 @@ type remains struct {
 	planned *course
 	// newest is nil unless a place has a base of it.
 	newest *backup.Base
+	// encrypts says that the last of its logs there is encrypted.
+	encrypts bool
 	// disks are those of its newest life, with the best log first.
 	disks []*disk
 	// doubt says why it may have confirmed more than any course has. It is empty if that is ruled out.
@@ -157,6 +159,9 @@ func (s *salvage) addPlace() error {
 	add := func(run backup.Run) *course {
 		c := &course{s.From, run.Life, place.Part(s.ctx, run.Base, s.Keys), replay.Shipped(s.ctx, place, run, s.Keys), run.At, run.End(), run.Growth()}
 		s.shards[run.Shard].courses = append(s.shards[run.Shard].courses, c)
+		if len(run.Logs) > 0 {
+			s.shards[run.Shard].encrypts = run.Logs[len(run.Logs)-1].Sealed
+		}
 		return c
 	}
 	newest := map[domain.ShardID]*backup.Base{}

@@ -56,6 +56,9 @@ type Options struct {
 	// To is a new folder for LaterFile and ReportFile. It may be empty, unless the cut goes there.
 	To  string
 	Cut Destination
+
+	// recipients, for a mirror, are each shard's in the first place. Otherwise a stored cut has those of the base before it.
+	recipients map[domain.ShardID][]string
 }
 
 // A Destination is where the cut goes.

@@ -61,8 +61,20 @@ func (s *salvage) write(c cut, report *Report) error {
 	return s.ctx.Err()
 }
 
+var errKeysUnknown = errors.New("the logs are encrypted, and no backup shows yet to which keys")
+
+func (s *salvage) recipientsOf(r *remains) []string {
+	if recipients, known := s.recipients[r.id]; known {
+		return recipients
+	}
+	return r.newest.Recipients
+}
+
 // store adds to the place the bases that each shard would have taken at the cut.
 func (s *salvage) store(c cut) error {
+	if slices.ContainsFunc(s.shards[:len(c)], func(r *remains) bool { return r.encrypts && len(s.recipientsOf(r)) == 0 }) {
+		return errKeysUnknown
+	}
 	place, err := backup.OpenPlace(s.From)
 	if err != nil {
 		return err
@@ -74,6 +86,7 @@ func (s *salvage) store(c cut) error {
 		}
 		like := *r.newest
 		like.Shards = at.founded
+		like.Recipients = s.recipientsOf(r)
 		rows, stop := pullChunks(at.loggedPart)
 		defer stop()
 		return place.PutBase(s.ctx, like, rows, func(g *shard.Segment) ([]byte, error) { return firstSound(g, at.loggedPart.Segment, s.segmentsOf(r)) })

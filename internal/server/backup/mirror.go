@@ -34,6 +34,9 @@ func (p Place) hasAnyIn(ctx context.Context, folder string) (bool, error) {
 //
 // Invariant (durability): a cluster's own place never becomes its mirror, which would remove all its older backups.
 func (p Place) BeginMirror(ctx context.Context, cluster string) error {
+	if err := p.checkNotEnded(ctx, cluster); err != nil {
+		return err
+	}
 	if begun, err := p.Mirrors(ctx, cluster); begun || err != nil {
 		return err
 	}
@@ -42,6 +45,24 @@ func (p Place) BeginMirror(ctx context.Context, cluster string) error {
 	}
 	_, err := p.put(ctx, path.Join("mirrors", cluster, "begun"), []byte("This place is a mirror of that cluster's backups, and keeps only the newest.\n"))
 	return err
+}
+
+// EndMirror is for a takeover.
+//
+// Invariant (durability): the point that a new cluster starts from stays. Otherwise: a supervisor starts the mirror again;
+// the first place comes back with a few more logs; the mirror applies those, and removes that point before the servers have it.
+func (p Place) EndMirror(ctx context.Context, cluster string) error {
+	_, err := p.put(ctx, path.Join(endOfMirror(cluster), "note"), []byte("Another cluster has taken over from this mirror.\n"))
+	return err
+}
+
+func endOfMirror(cluster string) string { return path.Join("mirrors", cluster, "ended") }
+
+func (p Place) checkNotEnded(ctx context.Context, cluster string) error {
+	if ended, err := p.hasAnyIn(ctx, endOfMirror(cluster)); !ended {
+		return err
+	}
+	return fmt.Errorf("cluster %s has been replaced from %s, so its mirror there has ended: do not start it again", cluster, p)
 }
 
 // ListBases is much quicker than Bases, and changes whenever that would.
@@ -173,6 +194,9 @@ func (c *Copier) copyContent(ctx context.Context, from, to *Base) error {
 
 // Trim removes from a mirror what comes before one of a shard's bases. It also removes the rows that were written before a date, and are of no base.
 func (p Place) Trim(ctx context.Context, of Source, oldest shard.Point, strays time.Time) error {
+	if err := p.checkNotEnded(ctx, of.Cluster); err != nil {
+		return err
+	}
 	bases, err := p.basesIn(ctx, of.folder("bases"))
 	if err != nil {
 		return err

@@ -22,6 +22,7 @@ import (
 //	logs/CLUSTER/shard-N/HOUR/SPAN     a piece of the shard's log
 //	history/shard-N/KEYS/SEGMENT       a segment, for every base that names its hash and has those keys
 //	mirrors/CLUSTER/begun              in a mirror only
+//	mirrors/CLUSTER/ended/note         once a cluster has taken over from it
 //	revoked/AUTHORITY/ENTRY            the Register, whose names have no checksum
 //
 // Each name ends in the object's SHA-256 and a random word. So a listing is enough to check an object.
