@@ -186,6 +186,9 @@ func (p *Place) Each(ctx context.Context, folder, after string) iter.Seq2[Object
 	}
 }
 
+// Timeout is how long the place may take to begin an answer.
+func (p *Place) Timeout() time.Duration { return p.timeout }
+
 // Remove deletes an object, if it is there.
 func (p *Place) Remove(ctx context.Context, name string) error {
 	return p.failed("removing", name, p.call(ctx, name, 0, io.Discard, func(ctx context.Context, _ io.Writer) error { return p.store.remove(ctx, name) }))

@@ -1,8 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
@@ -18,18 +21,31 @@ type Listing map[[2]string]int64
 func ListArchive(ctx context.Context, a clusterfile.Archive) (Listing, error) {
 	listing := Listing{}
 	for _, p := range a.Lasting() {
-		place, err := archive.Open(p.Address)
-		if err != nil {
+		if err := listing.add(ctx, p); err != nil {
 			return nil, err
-		}
-		for o, err := range place.Each(ctx, ".", "") {
-			if err != nil {
-				return nil, err
-			}
-			listing[[2]string{p.Name, o.Name}] = o.Size
 		}
 	}
 	return listing, nil
+}
+
+// add gives up on a place that falls silent, as one does that is lost with its region.
+func (l Listing) add(ctx context.Context, p clusterfile.Place) error {
+	place, err := archive.Open(p.Address)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(place.Timeout(), func() { cancel(fmt.Errorf("archive %s: no answer for %v", place, place.Timeout())) })
+	defer silence.Stop()
+	for o, err := range place.Each(ctx, ".", "") {
+		if err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+		l[[2]string{p.Name, o.Name}] = o.Size
+		silence.Reset(place.Timeout())
+	}
+	return nil
 }
 
 // ArchivedIn returns the segment through which an archive still has enough of the copies that the shard logged.

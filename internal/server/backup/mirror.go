@@ -92,7 +92,16 @@ func (c *Copier) CatchUp(ctx context.Context, bases []*Base) error {
 		return err
 	}
 	for _, b := range bases {
-		if c.isBefore(b) && b.At.Clock < c.end.Clock.Add(farBehind) {
+		if !c.isBefore(b) {
+			continue
+		}
+		// The log that leads to a base may be shipped just after it. Only one that follows it shows that none is on its way.
+		if run, err := c.From.runOf(ctx, b, b.At.Clock+1); err != nil {
+			return err
+		} else if len(run.Logs) == 0 && b.Set == "" {
+			continue
+		}
+		if b.At.Clock < c.end.Clock.Add(farBehind) {
 			if err := c.copyLogs(ctx); err != nil && !isGone(err) {
 				return err
 			}
