@@ -34,6 +34,7 @@ Seven fit in 5 s only up to 0.7 s each. If the leader's disk hangs, its follower
 **What is left.** In 300 random stories, syncs or round trips took 0.7 to 0.995 s, and the leader was left alone, killed, drained or given a hung disk. None with slow disks missed the 5 s.
 Seven did in which the leader was killed and round trips took 0.87 s or more. A death is then known after half a round trip and 700 ms, and four more follow. Only appending the abort with the leader's first entry would save one.
 `TestAShardWithVerySlowPathsWhoseLeaderDiesDecidesInTime` is expected to fail.
+A handover can miss them too. In seed 2000944248000658 at `b4823e64`, one began just as round trips rose to 0.89 s. The successor was deposed 22 ms after it began to lead, and the shard still had no leader 3.4 s later.
 
 **Test.** `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` fails without 1 or 2, `TestASlowShardWhoseLeaderDiesDecidesInTime` without 4, `TestASlowReplicaCompactsItsLogWithNoSyncOfItsOwn` without 5, and `TestASuccessorThatCatchesUpAtTheLastMomentWins` without 6.
 3 has no test of its own: without it, 4 of 156 random deaths among slow disks took a second election, and with it none of 162.
