@@ -25,7 +25,10 @@ The beat is the longest of these, up to 20 ms. Leaders' machines report them, an
 
 With steps, at `f018f10d`, the peak's p99 in the worst 10 s was 237, 133 and 153 ms, at 426 to 435 µs a commit. The bare trips and syncs took 18 to 23 ms. 64 shards [collapsed](shared-paths.md).
 
-These are every full-size run with gaps, at `b291ca22` on 32 cores, timed for 5 to 15 s. That commit has other work too. None that finished had a violation.
+In turns of 10 s, that peak's p99 was 396, 233 and 175 ms at `58cd319e`, and 109, 69 and 67 at `b4823e64`, which has gaps and less compaction. Those runs waited 131, 58 and 1, and 98, 1 and 1 core-seconds for their host.
+A commit took 432 to 453 µs, and then 410 to 433. **The targets of 50 ms and 250 µs are missed.**
+
+These came before, at `b291ca22` on 32 cores, timed for 5 to 15 s. That commit has other work too. None that finished had a violation.
 
 | Load | Result | Wait for the host, core-seconds |
 |---|---|---|
