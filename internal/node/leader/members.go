@@ -43,13 +43,13 @@ type asking struct {
 	timers.Timer // Due is when to think of asking another
 	seat
 	asked []domain.TerminalID
+	moves []uint32 // of each of those, when it was last asked
 	// inherited means that an earlier leader may have asked others.
 	inherited bool
 
-	// The one that was asked last, when, and its count of moves then. It is nil if no vote is awaited from it.
+	// The one that was asked last, and when. It is nil if no vote is awaited from it.
 	awaited *gateway
 	at      domain.LeaseTime
-	moves   uint32
 	patient bool // it has been found to be alive since
 }
 
@@ -79,10 +79,13 @@ func (l *Leader) inviteMember(s seat) int {
 		a.inherited = true
 	}
 	if g := a.awaited; g != nil && l.choose(s, func(id domain.TerminalID) bool { return id == g.id }) != 0 {
-		if g.moves == a.moves {
-			return 0
+		if !l.hasInvitation(a, g.id) {
+			return l.askGateway(a, g.id)
 		}
-		return l.askGateway(a, g.id)
+		if !a.Running() { // there was nobody else to ask, and now there may be
+			l.awaitVote(a)
+		}
+		return 0
 	}
 	return l.askGateway(a, l.choose(s, func(domain.TerminalID) bool { return true }))
 }
@@ -126,15 +129,34 @@ func (l *Leader) askGateway(a *asking, id domain.TerminalID) (copies int) {
 	g.open++
 	a.awaited = g
 	a.at = l.now()
-	a.moves = g.moves
 	a.patient = false
-	if !slices.Contains(a.asked, id) {
+	if i := slices.Index(a.asked, id); i >= 0 {
+		a.moves[i] = g.moves
+	} else {
 		a.asked = append(a.asked, id)
+		a.moves = append(a.moves, g.moves)
 	}
-	if len(a.asked) < maxAsked {
+	l.awaitVote(a)
+	return l.sendInvitation(a.payment, id, true)
+}
+
+// hasInvitation reports whether a gateway has been asked, and has not moved since.
+func (l *Leader) hasInvitation(a *asking, id domain.TerminalID) bool {
+	i := slices.Index(a.asked, id)
+	return i >= 0 && a.moves[i] == l.members.gateways[id].moves
+}
+
+// awaitVote sets the time to ask another, unless enough have the invitation.
+func (l *Leader) awaitVote(a *asking) {
+	invited := 0
+	for _, id := range a.asked {
+		if l.hasInvitation(a, id) {
+			invited++
+		}
+	}
+	if invited < maxAsked {
 		l.members.overdue.Set(a, a.at.Add(min(askAnotherAfter, a.payment.Terms.VoteTimeout/4)))
 	}
-	return l.sendInvitation(a.payment, id, true)
 }
 
 func (l *Leader) stopAwaiting(a *asking) {
@@ -165,7 +187,7 @@ func (l *Leader) askAnother(a *asking, now domain.LeaseTime) {
 		l.members.overdue.Set(a, now.Add(-l.shard.Coordinator.Overdue(a.payment, now)/2))
 		return
 	}
-	if other := l.choose(a.seat, func(id domain.TerminalID) bool { return !slices.Contains(a.asked, id) }); other != 0 {
+	if other := l.choose(a.seat, func(id domain.TerminalID) bool { return !l.hasInvitation(a, id) }); other != 0 {
 		if silent {
 			a.awaited.ignored++
 		}
