@@ -10,7 +10,7 @@
 4. How much processor time does the virtual network take, on doors, leaders and load machines?
 5. In the best layout, how do the last release and today's code compare? What do sealing, and the loss of a leader, a door or a site, cost?
 
-**Chosen.** A server for each replica, and no machine that is only a door. It tied with two other layouts on the wait, and leaves most files and processors for when a site is lost. It costs the most processor time.
+**Chosen.** A server for each replica, and no machine that is only a door. It tied with two other layouts on the wait, and leaves most files and processors for when a site is lost. It once cost the most processor time, and now ties on that too.
 
 ## The floor
 
@@ -21,7 +21,7 @@ And it rises with the servers' own packets, so a design that sent fewer would ha
 
 ## The options
 
-Each row is one run of `peak.yaml`, for 15 or 20 s, in milliseconds. A and B are two sets of machines, and B's hosts were busier. No clean payment failed, and no promise broke.
+Each row is one run of `peak.yaml`, for 15 to 40 s, in milliseconds. A, B and C are sets of machines. B's hosts were the busiest, and C's the quietest. No clean payment failed, and no promise broke.
 
 | Set | Code | Holders + doors | p50 | Worst p99 | Floor: p50, p99 | µs a commit |
 |---|---|---|---|---|---|---|
@@ -39,26 +39,12 @@ Each row is one run of `peak.yaml`, for 15 or 20 s, in milliseconds. A and B are
 | B | | 18 + 30 | 52 | 106 | 31, 70 | 557 |
 | B | | 21 + 27 | 50 | 103 | 27, 57 | 641 |
 | B | | **48** | 46 | 102 | 28, 59 | 745 |
+| C | [An experiment](marks.md), whose beat has gaps | 21 + 27 | 33 | 76 | 18, 43 | 652 |
+| C | | **48** | 30 | 73 | 17, 37 | 648 |
 
-Set A led to three changes: [the beat](beat.md) no longer takes jitter for queues, leaders leave a machine that is 40% busy, and the grace is 0.5 ms.
+Set A led to three changes: [the beat](beat.md) no longer takes jitter for queues, leaders leave a machine that is 40% busy, and the grace was 0.5 ms, until [that proved useless](marks.md).
 
 The network's tunnel took 0.4 to 0.5 of a core on a leader's machine or a load machine, 0.3 to 0.4 on a door, and about 0.2 on one that only followed. Most machines resent under 10 segments a second, of tens of thousands.
-
-## What it came to
-
-In turns on set B, the p99 in the worst 10 s was 107, 139 and 124 ms at `56242644`, and 242, 155 and 196 at `ceb0ca6`. **That is 0.63 of it, and misses a half.** The p50 is no better, and a commit takes 30% more processor time.
-The floor's p99 was 63, 64 and 84 ms, so 50 is out of reach on those hosts without fewer trips or packets.
-
-**A lost site misses its 400 ms, and is worse than the 493 last measured,** on other machines. Its shards had leaders within half a second, but the p99.9 was 911 ms, and the p99 stayed between 220 and 630 until the site was back.
-The likely cause is that a shard then needs both of its other replicas, and one shard had them on hosts that withheld 20% and 65% of their time. No machine was over 60% busy.
-With 18 + 30 it was 1,864 ms, and the slowest payments all ended about 3.8 s after the fault. Those doors were nearly out of files, so some terminals may have had no standby.
-
-**Five minutes of sealing failed 52,915 clean payments,** with no violation, and was not run again. From second 78 to 151, the p99 was mostly seconds. The stages put that between terminals and doors, while the servers' own were as usual.
-First one load machine, whose host withheld 55% of its time, resent 16,500 segments a second. Then another, at 45%, resent 9,300. So their tunnels probably dropped packets, though other machines were as starved and resent none.
-It is not known whether the clients' pings and redials kept that going, as they might on a shop's one uplink. In the last 110 s, which also sealed, the seconds' p99s were 71 to 167 ms.
-
-**Gateways miss 500,000 a second.** Offered that, with a window of 10 s, it committed 437,115 at 112 µs each, and 6.5% of clean payments failed. No machine was over 62% busy.
-Nearly half of the median wait was for other shards to log the decision, so one shard is the likely limit: we suspect the fee account's. On set A, 18 + 30 carried 400,000 for 10 s, with a p99 of 531 ms and no failure.
 
 ## The release's runs
 
@@ -70,6 +56,38 @@ These were fixed before its code was, and each is made once, on one set of machi
 4. `gateways.yaml` for 20 s with sealing, at 500,000 a second, and at 400,000 if that misses.
 5. `growth-before.yaml` on six machines with four shards, which are the fewest with witnesses. Then `machine spread`, `grow` and `growth-after.yaml`. What a cluster carries is the most that it commits in 3 s whose median p99 is within 250 ms.
 6. If there is time, 1,000,000 terminals without standbys and 100 million accounts. Their files need 60 servers.
+
+## What it came to
+
+These ran at `b4823e64`, on set D, and no promise broke. The earlier figures are of `56242644`, on set B, so the hosts explain some of each difference.
+
+| | Earlier | Now |
+|---|---|---|
+| The peak: p99 in the worst 10 s | 107, 139, 124 ms | 115 ms; 20,017 payments failed; 85 ms |
+| The same for `ceb0ca6`, in turns | 242, 155, 196 | 132, 122, 189 |
+| **The ratio of their medians, which should be a half** | 0.63 | **0.87** |
+| The p50, and `ceb0ca6`'s | 43 to 46; 41 to 57 | 38 to 43; 33 to 39 |
+| The floor's p99 | 63 to 84 | 51 to 62 |
+| µs a commit, and `ceb0ca6`'s | 743 to 755; 573 to 579 | 694 to 711; 565 to 571 |
+| Five minutes of sealing: the worst 10 s, and the median second | 52,915 payments failed | 106 and 78 ms, or 1.36 times |
+| p99.9 after a lost leader; a door; a site | 194; not valid; 911 ms | 283; 195; 609 |
+| Gateways: committed a second, of 500,000; of 400,000 | 437,115 | 391,036; 339,999 |
+
+**A starved load machine stalls its terminals.** That has now happened in four runs at the peak, and in none of `ceb0ca6`'s here, though one of those also had a load machine lose 60% for a moment.
+Once its host withholds over half of its time, its tunnel queues, and it resends 20,000 segments a second. It then carries twice its usual segments, so the stall outlasts the starving: by about 10 s in the two runs where we saw both end.
+On one computer, 3,000 terminals behind a line that was a sixth too narrow for 3 s, and then had room to spare, failed 836 payments. With TCP's own 200 ms before a resend they failed 1,002, with pings 20 times later 1,274, and with both 749. So [neither rule](shared-uplink.md) is the cause. By arithmetic, idle terminals send about half of the packets.
+
+**The faults came at 23, 53 and 102 s.** The lost leader was the fee account's, which half of all payments need. The earlier run lost the one that sent most messages, so 283 and 194 ms are not alike.
+The lost site's six shards all had leaders within 0.1 s of each other. But 104,000 terminals changed doors, and that second's p99 was 601 ms. It was then 143 to 255 ms until the site was back, since each shard needs all four of its remaining replicas and witnesses.
+Two trials on set C had a p99.9 of 482 ms, before terminals were [told in slices](standby.md), and of about 4 s, during one of those stalls. So slices have shown no gain at this size. With 18 + 30 on set A it was 1,864 ms, and those doors were nearly out of files.
+
+**Gateways fail at both rates.** Two or three shards had calls queue for half a second, and entries take 125 to 236 ms. The fee account's was always one, and no machine was over 68% busy.
+In a trial on set C, those replicas' goroutines had 0.5 to 0.7 of a core, and threads waited nearly as long for one as they ran. All three of the fee account's paused for 100 to 200 ms every second or two, which is not traced.
+A commit also took 0.68 packets, against 0.41 before [the beat](beat.md) had gaps. On set A, 18 + 30 carried 400,000 for 10 s without sealing, with 0.15 packets, a p99 of 531 ms and no failure. So that layout may suit gateways better.
+
+**Doubling carries 1.91 times as much:** 107,421 a second became 205,300, or 135,053 became 249,413 at any wait. `machine spread` took 25 s and `grow` 29 s, with no load, and the second run used new accounts. Both runs failed payments once they were past full.
+
+**A million terminals failed no clean payment** in 30 s, on 60 servers and 32 load machines. The worst p99 was 169 ms, beside a floor of 108.
 
 ## What we guessed wrong
 

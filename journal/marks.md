@@ -42,7 +42,7 @@ Each row has 9 or 10 seconds, and its p99 is their median. That varies by 10 ms 
 The commit "Send a witness each mark without waiting for its last answer" has that design. On one crowded host, with a beat of about 8 ms, a grace of 5 ms in place of 0.5 took the p50 from 63 to 45 ms, in turns of a few seconds. That is why it follows the beat.
 
 **The slowest payments have one slow leader.** In two runs, 35% and 45% of the slowest hundredth had their first payer on the same shard. So in a sixth run, three rules for handing over took turns of 8 s.
-Noticing withheld time three times as soon gave a p99 of 54 ms, and ignoring a leader's first 15% gave 57, against 55. The rule stays.
+Noticing withheld time three times as soon gave a p99 of 54 ms, and ignoring a leader's first 15% gave 57, against 55. The rule stays. That run also failed 947 clean payments, in [a stall of one load machine](layout.md#what-it-came-to).
 
 ## The packets
 

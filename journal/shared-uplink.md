@@ -47,7 +47,7 @@ So the model is harsher than the kernel, and the budget matters only on the narr
 - The line must still carry one handshake for each terminal in 16 s, with room to spare. At 120 KB a second, no rule that was tried there recovered within the run.
 - A client that has used its budget leaves a frozen server after 6 s, and not 1, and waits 16 s for a handshake with one. Its standby can be minutes late.
   A tester froze all three doors of 12 real Go tills for 30 s, and later for 10 s, after which only one came back. The worst five tills then waited 7 to over 25 s. Without the budget, none waited over 4.1 s. Each was one run.
-- TCP itself is slow to recover when thousands of thin streams share a full queue, whatever clients do. The run that raised the question has not been repeated with the budget.
+- TCP itself is slow to recover when thousands of thin streams share a full queue, whatever clients do. With the budget, [a starved load machine still stalled](layout.md#what-it-came-to).
 
 ## What we got wrong
 

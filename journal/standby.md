@@ -37,7 +37,7 @@ The table covers the 10 s after a third of the servers were lost. Each cell is o
 
 The payments that took 3.7 s probably waited behind a liar's lease, since those that we sampled ended one lease's length after the partition. That was not traced.
 
-**Gateways are told first, and terminals in up to 32 slices, 4 ms apart.** On 48 machines, 115,000 were told at once, and gateways then waited up to 450 ms more behind them.
+**Gateways are told first, and terminals in up to 32 slices, 4 ms apart.** On 48 machines, 80,000 were told at once, and gateways then waited up to 450 ms more behind them.
 With 3,500 terminals at a frozen door, on two cores, the p99 of three seconds fell from 463, 522 and 426 ms to 339, 354 and 415, in turns.
 
 ## What it costs
