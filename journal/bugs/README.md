@@ -269,6 +269,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [fourth-listener-deafens-the-first](fourth-listener-deafens-the-first.md) | fixed | `TestTheOnlyListenerLeftIsInvited` |
 | [freeze-waits-for-a-closing](freeze-waits-for-a-closing.md) | fixed | `TestAClosingAccountCanBeFrozenWhileAShardIsCutOff` |
 | [full-disk-leaves-an-idle-server](full-disk-leaves-an-idle-server.md) | fixed | `TestAReplicaThatCannotCloseEndsItsServerOnceNoOtherRuns` |
+| [full-shared-line-stays-full](full-shared-line-stays-full.md) | **partly fixed** | `TestTillsRecoverOnceTheirSharedUplinkDoes` |
 | [giant-segment-blocks-archive](giant-segment-blocks-archive.md) | fixed | `TestTheSegmentAfterAGapCanBeArchived` |
 | [handover-after-a-pause-stops-the-shard](handover-after-a-pause-stops-the-shard.md) | fixed | `TestAHandoverThatFailsAfterAPauseDoesNotStopTheShard` |
 | [handover-outlasts-its-successor](handover-outlasts-its-successor.md) | fixed | `TestALeaderThatHasStalledSoonGivesUpAHandoverThatFails` |

@@ -120,6 +120,7 @@ type promise struct {
 var breaks = map[string]string{
 	"dead-waiter-keeps-a-lock-for-an-outage": "P14 P16 P92 P96 P117",
 	"fork-and-blackout-stop-a-shard":         "P7 P117",
+	"full-shared-line-stays-full":            "P117",
 	"late-answers-after-a-blackout":          "P9",
 	"slow-door-reconnect-storm":              "P105",
 	"slow-election-misses-the-deadline":      "P7 P64",

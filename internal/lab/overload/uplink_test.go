@@ -11,15 +11,23 @@ func TestTillsRecoverOnceTheirSharedUplinkDoes(t *testing.T) {
 	for _, standby := range []bool{false, true} {
 		t.Run(fmt.Sprint("standby ", standby), func(t *testing.T) {
 			t.Parallel()
-			paying, narrow := Span{second, 90 * second}, Span{10 * second, 25 * second}
-			line := func(during Span, bytesPerSecond int) Uplink { return Uplink{during, bytesPerSecond, 200 * ms, 0.002} }
-			all := run(t, Scene{Length: paying.To + 5*second,
-				Crowds:  []Crowd{{Member: 1, Clients: 500, Standby: standby, Staggered: true, Patience: 10 * second, PerSecond: 40, During: paying, Think: 50 * ms}},
-				Uplinks: []Uplink{line(Span{2 * second, narrow.From}, 280_000), line(narrow, 15_000), line(Span{narrow.To, time.Hour}, 280_000)}})
-			if wait := all.Wait(0.99, Span{narrow.To + 45*second, paying.To}); wait > second || all.Hanging > 0 {
-				t.Errorf("45 s after the line was mended, the p99 was %v, and %d payments hang", wait, all.Hanging)
-			}
+			wantRecoveryOnALine(t, 280_000, standby)
 		})
+	}
+}
+
+// wantRecoveryOnALine narrows one for 15 s. It carries so many bytes a second before and after.
+func wantRecoveryOnALine(t *testing.T, usual int, standby bool) {
+	paying, narrow := Span{second, 90 * second}, Span{10 * second, 25 * second}
+	line := func(during Span, bytesPerSecond int) Uplink { return Uplink{during, bytesPerSecond, 200 * ms, 0.002} }
+	all := run(t, Scene{Length: paying.To + 5*second,
+		Crowds:  []Crowd{{Member: 1, Clients: 500, Standby: standby, Staggered: true, Patience: 10 * second, PerSecond: 40, During: paying, Think: 50 * ms}},
+		Uplinks: []Uplink{line(Span{2 * second, narrow.From}, usual), line(narrow, 15_000), line(Span{narrow.To, time.Hour}, usual)}})
+	if wait := all.Wait(0.99, Span{narrow.From - 4*second, narrow.From - second}); wait > second {
+		t.Fatalf("before the line was narrowed, the p99 was %v", wait)
+	}
+	if wait := all.Wait(0.99, Span{narrow.To + 45*second, paying.To}); wait > second || all.Hanging > 0 {
+		t.Errorf("45 s after the line was mended, the p99 was %v, and %d payments hang", wait, all.Hanging)
 	}
 }
 
