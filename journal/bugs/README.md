@@ -495,6 +495,7 @@ Testers and developers suspected these, mostly from reading, and had no time to 
 - A batch of over 16 KiB is not counted as waiting while it is decoded, which may add to [late answers](late-answers-after-a-blackout.md).
 - `ReadCut` has no deadline, so a disk that hangs on reads may hang a backup. A replica that has lost the cut costs a backup 5 s for each segment.
 - Renewing a server during step 2 of a rotation would issue from the new authority, which terminals that are not yet renewed refuse. Once, `drain` just after a move used the old address.
+- A late duplicate of a packet makes its path count as lagging for up to 3 s more, and such a path is no relay. In seed 8000944420801386 at `bc7ce1b9`, duplicates did that to every path, and two drained leaders that were then cut apart committed nothing for 5 s. TCP delivers no duplicates, but paths that really lag may do the same for 3 s.
 - `--ttl 0s` and `--vote-timeout 0s` mean the defaults. The error of `lock --json` follows a job's unfinished line with no break.
 
 These were refuted. The empty lists of a cluster that was wholly wiped let nobody in. A debit without a fence needs no holding back after a restore, which ends every lease.
