@@ -96,9 +96,9 @@ func functions(docs string) template.FuncMap {
 		}
 		return r.Newest(), nil
 	}
-	// A drill is judged at full size, on a whole machine.
-	drill := func(name string) (runs, error) {
-		return newest("drills", "drill="+name, "full=true", "machine!~16 cores of")
+	// A drill is judged at full size.
+	drill := func(name string, conditions ...string) (runs, error) {
+		return newest("drills", append(conditions, "drill="+name, "full=true")...)
 	}
 	promises := func() ([]section, error) { return readPromises(docs) }
 	return template.FuncMap{"all": all, "newest": newest, "drill": drill, "promises": promises}
