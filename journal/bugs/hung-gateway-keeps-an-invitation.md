@@ -8,6 +8,8 @@
 
 **Fix.** A gateway has an invitation only until it moves. The search begins again whenever one arrives.
 
+A gateway whose door falls silent and comes back with no news of it is not asked again. That matters only if the invitation can be lost in that way, which has not been shown.
+
 **Test.** `TestAGatewayThatReconnectsIsAskedInPlaceOfOneThatHangs`.
 
 **Cost.** A gateway that keeps reconnecting may be asked again, about once a second. No format changed.
