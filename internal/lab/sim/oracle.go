@@ -182,6 +182,7 @@ func (o *oracle) apply(t *truth, data []byte) (idle bool) {
 		o.checkHandOver(t)
 		o.handOver(t)
 	}
+	t.noteOpened(&entry, beforeTheTimeline)
 	results := t.Apply(&entry)
 	o.checkCauses(t, &entry, data)
 	o.history.checkpoint(t)

@@ -173,6 +173,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		8001799431951010, // a second child was seeded with the view that the first had used
 		8001799431951032, // a child waited 8 s to find its first backup
 		8000944060200220, // an empty replica took five syncs to copy each tiny segment
+		944420802258,     // the oracle took a repeat, after a restore, for an account's opening
 		929348814062,     // TestALeaderThatHasStalledSoonGivesUpAHandoverThatFails
 	} {
 		if err := Run(seed, nil).Err; err != nil {

@@ -68,11 +68,7 @@ func (o *oracle) checkCauses(t *truth, e *shard.Entry, data []byte) {
 			o.world.fail("id-clock cuts", "at %d, shard %d has taken in a split that shard %d has yet to make", now.Clock, t.Self, parent.Self)
 		}
 	}
-	for _, c := range e.Calls {
-		if open, ok := c.Request.(*call.OpenAccounts); ok {
-			t.noteOpened(open.Runs)
-		}
-	}
+	t.noteOpened(e, t.IDClock)
 	for _, p := range t.Coordinator.Proposed {
 		for _, credit := range p.CountsOn() {
 			if opened := o.ofAccount(credit.Account).timeline.opened[credit.Account]; opened > now.Clock {
@@ -95,11 +91,21 @@ func (o *oracle) slotOf(t *truth, among cursors) domain.ShardID {
 	return domain.Sharding{Founded: o.world.topology.Sharding().Founded, Count: len(among.applied)}.Forebear(t.Self)
 }
 
-func (t *truth) noteOpened(runs []domain.AccountRun) {
-	for _, run := range runs {
-		for id := run.First; id < run.First+domain.AccountID(run.Count); id++ {
-			if t.timeline.opened[id] == 0 && t.Ledger.Account(id) != nil {
-				t.timeline.opened[id] = t.IDClock
+// beforeTheTimeline is when the accounts that came with a restore were opened.
+const beforeTheTimeline domain.IDTime = 1
+
+// noteOpened gives a time to the accounts that an entry asks for, if they exist and have none.
+func (t *truth) noteOpened(e *shard.Entry, at domain.IDTime) {
+	for _, c := range e.Calls {
+		open, ok := c.Request.(*call.OpenAccounts)
+		if !ok {
+			continue
+		}
+		for _, run := range open.Runs {
+			for id := run.First; id < run.First+domain.AccountID(run.Count); id++ {
+				if t.timeline.opened[id] == 0 && t.Ledger.Account(id) != nil {
+					t.timeline.opened[id] = at
+				}
 			}
 		}
 	}
