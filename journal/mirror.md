@@ -29,3 +29,10 @@ Three shards on three servers had a million accounts, and 300,000 payments since
 The mirror's rounds took 1.5 to 4.4 s, beside the servers. The small `drill disaster` gave a `takeover_s` of 2.2, and lost 1,275 ms, where a restore from the place lost 978.
 
 No history was sealed in those runs. A restore that stores its cut must seal all that its logs have, even what the archive has too. Neither that nor a mirror of the peak has been timed.
+
+## What it leaves
+
+A second reader found these. None has been shown on real processes.
+
+- A mirror that is left running, against the guide, can still remove a takeover's point. The mark that ends it comes after that point is chosen, may fail to be written, and is not written with `--generation`.
+- If logs stop coming while backups go on, the mirror stays where it is. Only `restorable` shows that.
