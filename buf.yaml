@@ -4,9 +4,6 @@ modules:
 breaking:
   # proto/released.binpb is what `buf build --exclude-source-info` made of the last release.
   use: [WIRE_JSON, RPC_NO_DELETE, SERVICE_NO_DELETE]
-  ignore_only:
-    # OpenAccounts answered with Done, which has no fields, so its new answer still reads as that.
-    RPC_SAME_RESPONSE_TYPE: [proto/tollgate/v1/operator.proto]
 lint:
   use: [STANDARD]
   except:

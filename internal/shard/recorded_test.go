@@ -42,7 +42,7 @@ func TestRecordedLogs(t *testing.T) {
 			saveLogs(t, fmt.Sprint("seed-", seed), func() [][][]byte { return sim.Run(seed, nil).Logs })
 		}
 	}
-	for _, v := range slices.Compact([]version.Number{version.This.Oldest, version.This.Newest}) {
+	for _, v := range version.This.Versions() {
 		t.Run(v.String(), func(t *testing.T) {
 			t.Parallel()
 			paths, _ := filepath.Glob(recordedPath(v, "*"+logsSuffix))

@@ -21,8 +21,10 @@ const (
 	First Number = 1
 	// Second is the version of the release after that.
 	Second Number = 2
+	// Third is the version of this release.
+	Third Number = 3
 	// Released is the newest version that has been released. A later one may still change.
-	Released = First
+	Released = Second
 	// Trial is a version that only tests and drills run, as a stand-in for the next.
 	// It has one other rule, in package commit, and one other encoding, in package domain.
 	Trial Number = 255
@@ -35,7 +37,7 @@ func (n Number) String() string {
 	return strconv.Itoa(int(n))
 }
 
-// A Release is a build of the program. It can apply its own version and the one before.
+// A Release is a build of the program. It can apply every version from Oldest to Newest.
 // It can decode every earlier one, since history is never rewritten.
 type Release struct {
 	Name           string
@@ -46,7 +48,7 @@ type Release struct {
 var name string
 
 // This is the running release.
-var This = Release{Name: buildName(), Oldest: First, Newest: Second}
+var This = Release{Name: buildName(), Oldest: First, Newest: Third}
 
 // Next returns a stand-in for the release after r, whose newest version is Trial.
 func (r Release) Next() Release {
@@ -54,7 +56,19 @@ func (r Release) Next() Release {
 }
 
 // Applies reports whether the release has a version's rules.
-func (r Release) Applies(n Number) bool { return n == r.Oldest || n == r.Newest }
+func (r Release) Applies(n Number) bool {
+	return r.Oldest <= n && n <= r.Newest && (n <= Third || n == Trial)
+}
+
+// Versions returns the versions whose rules the release has, oldest first.
+func (r Release) Versions() (all []Number) {
+	for n := r.Oldest; n < r.Newest; n++ {
+		if r.Applies(n) {
+			all = append(all, n)
+		}
+	}
+	return append(all, r.Newest)
+}
 
 // A Mismatch says that something is at a version which a release does not have. It names both, and the remedy.
 type Mismatch string

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,7 +24,7 @@ func VersionCommand() *cobra.Command {
 	cmd.RunE = func(*cobra.Command, []string) error {
 		r := version.This
 		return p.say(object{"release": r.Name, "oldest_version": r.Oldest, "newest_version": r.Newest},
-			"tollgate %s, for clusters at version %s", r.Name, list(slices.Compact([]version.Number{r.Oldest, r.Newest})))
+			"tollgate %s, for clusters at version %s", r.Name, list(r.Versions()))
 	}
 	return cmd
 }
