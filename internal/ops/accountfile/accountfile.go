@@ -21,6 +21,8 @@ type File struct {
 	Runs []client.AccountRun
 	// Ignored are the headings of columns that say nothing about an opening.
 	Ignored []string
+	// Skipped are the lines that are titles, comments or the rest of a cell.
+	Skipped []int
 }
 
 // A lineError is a mistake on one line.
@@ -58,7 +60,7 @@ func parse(data []byte, notation amount.Notation) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	file := File{Ignored: l.ignored}
+	file := File{Ignored: l.ignored, Skipped: l.skipped}
 	var spans []span
 	for _, row := range rows {
 		run, err := l.run(row.cells)

@@ -36,8 +36,6 @@ type form struct {
 	headings             map[string]field
 	// isItem tells a row that is to be read, even one with a mistake in it, from a title.
 	isItem func(row) bool
-	// isWhole reports whether some cells could be read as they stand.
-	isWhole func(*layout, []string) bool
 }
 
 var required = []field{first, owner, currency, balance}
@@ -51,10 +49,6 @@ var accounts = &form{
 		"balance": balance, "opening balance": balance, "floor": floor, "delegate": delegate, "delegates": delegate,
 	},
 	isItem: row.isAccount,
-	isWhole: func(l *layout, cells []string) bool {
-		_, err := l.run(cells)
-		return err == nil
-	},
 }
 
 type column struct {
@@ -80,6 +74,7 @@ type layout struct {
 	*form
 	columns   []column
 	ignored   []string
+	skipped   []int // lines that begin no row, and are not empty
 	headed    bool
 	ragged    bool // some row leaves its last cells out
 	separator rune
@@ -99,25 +94,18 @@ func (f *form) layoutOf(s sheet, notation amount.Notation) (*layout, []row, erro
 			s.rows = s.rows[1:]
 		}
 		f.dropSpacers(s.rows)
-		return l, s.rows, nil
+		return l, s.rows, l.checkLines(s.text, s.rows)
 	}
 	heading := s.rows[at]
 	if err := l.readHeadings(heading.cells, notation.Unit); err != nil {
 		return nil, nil, lineError{heading.line, err}
 	}
+	if err := l.checkLines(s.text, s.rows[at:]); err != nil {
+		return nil, nil, err
+	}
 	rows := slices.DeleteFunc(s.rows[at+1:], func(r row) bool { return slices.Equal(r.cells, heading.cells) })
 	l.ragged = slices.ContainsFunc(rows, func(r row) bool { return len(r.cells) < len(l.columns) })
-	return l, rows, l.checkComments(s.comments)
-}
-
-// checkComments refuses one that is a whole account as it stands, as when the first column has names, and one is "#1 Pizza".
-func (l *layout) checkComments(comments []row) error {
-	for _, r := range comments {
-		if l.isWhole(l, r.cells) {
-			return lineError{r.line, fmt.Errorf("%q could begin a comment or an account: remove the #, or the line", r.cells[0])}
-		}
-	}
-	return nil
+	return l, rows, nil
 }
 
 // dropSpacers removes empty columns from rows that have no headings, until the currency is in its usual place.
@@ -203,14 +191,14 @@ func (l *layout) run(cells []string) (client.AccountRun, error) {
 		case count:
 			run.Count, err = number[uint64](l.mark, "a count", cell)
 		case owner:
-			run.Owner, err = number[uint32](l.mark, "a member's number", cell)
+			run.Owner, err = l.member(cell)
 		case balance:
 			run.OpeningBalance, err = l.amount(cells, i, run.Currency)
 		case floor:
 			run.Floor, err = l.amount(cells, i, run.Currency)
 		case delegate:
 			var member uint32
-			member, err = number[uint32](l.mark, "a member's number", cell)
+			member, err = l.member(cell)
 			run.Delegates = append(run.Delegates, member)
 		}
 		if err != nil {
@@ -227,6 +215,15 @@ func number[T uint32 | uint64](mark amount.Mark, what, cell string) (T, error) {
 		return 0, err
 	}
 	return domain.ParseNumber[T](what, digits)
+}
+
+// member reads a member's number. Digits in groups could be several members, and together they would name a stranger.
+func (l *layout) member(cell string) (uint32, error) {
+	member, err := number[uint32](l.mark, "a member's number", cell)
+	if err == nil && !strings.Contains(cell, fmt.Sprint(member)) {
+		return 0, fmt.Errorf("%q could be member %d, or several: write each member in a cell of its own, with nothing between its digits", cell, member)
+	}
+	return member, err
 }
 
 // amount reads cell i of a row.

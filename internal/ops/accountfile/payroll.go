@@ -24,6 +24,8 @@ type Payroll struct {
 	Lines []payroll.Line
 	// Ignored are the headings of columns that say nothing about a payment.
 	Ignored []string
+	// Skipped are the lines that are titles, comments or the rest of a cell.
+	Skipped []int
 }
 
 // ReadPayroll reads a file that has at least one payment, and none twice. All are in one currency.
@@ -38,10 +40,6 @@ func payrollIn(code string) *form {
 		required:   []field{payee, pay},
 		headings:   map[string]field{"account": payee, "account number": payee, "to": payee, "amount": pay, "reference": reference, "currency": currency},
 		isItem:     func(r row) bool { return r.count(hasDigit) >= 2 && r.count(digits.MatchString) >= 1 },
-		isWhole: func(l *layout, cells []string) bool {
-			_, err := l.payment(cells, code)
-			return err == nil
-		},
 	}
 }
 
@@ -55,9 +53,9 @@ func parsePayroll(data []byte, code string, notation amount.Notation) (Payroll, 
 	if err != nil {
 		return Payroll{}, err
 	}
-	file, seen := Payroll{Ignored: l.ignored}, map[payroll.Line]int{}
+	file, seen := Payroll{Ignored: l.ignored, Skipped: l.skipped}, map[payroll.Line]int{}
 	for _, row := range rows {
-		line, err := l.payment(row.cells, code)
+		line, err := l.payment(row, code)
 		key := payroll.Line{Account: line.Account, Reference: line.Reference}
 		if err == nil && seen[key] != 0 {
 			err = fmt.Errorf("account %d is also on line %d: to pay it twice, give the two lines different references", line.Account, seen[key])
@@ -72,11 +70,29 @@ func parsePayroll(data []byte, code string, notation amount.Notation) (Payroll, 
 	if len(file.Lines) == 0 {
 		return Payroll{}, errors.New("it has no payments: " + payrollHelp)
 	}
-	return file, nil
+	return file, checkNoTotal(file.Lines)
+}
+
+// checkNoTotal refuses a row of totals, whose sum or count of the accounts would pass for an account.
+func checkNoTotal(lines []payroll.Line) error {
+	var accounts uint64
+	var amounts int64
+	for _, line := range lines {
+		accounts += line.Account
+		amounts += line.Amount
+	}
+	others := uint64(len(lines) - 1)
+	for _, line := range lines {
+		if others > 1 && line.Amount == amounts-line.Amount && (line.Account == accounts-line.Account || line.Account == others) {
+			return lineError{line.Number, errors.New("this looks like the total of the other lines: remove it, or pay it by itself")}
+		}
+	}
+	return nil
 }
 
 // payment reads one row.
-func (l *layout) payment(cells []string, code string) (line payroll.Line, err error) {
+func (l *layout) payment(r row, code string) (line payroll.Line, err error) {
+	cells := r.cells
 	for i := 0; i < len(cells) && err == nil; i++ {
 		switch cell, f := cells[i], l.column(i).field; {
 		case cell == "":
@@ -91,7 +107,7 @@ func (l *layout) payment(cells []string, code string) (line payroll.Line, err er
 		case f == reference && !l.headed && digitsAndMarks(cell):
 			err = fmt.Errorf("%s could be a reference or an amount: begin the file with the headings ACCOUNT,AMOUNT,REFERENCE", cell)
 		case f == reference:
-			line.Reference = cell
+			line.Reference = r.written[i]
 		}
 	}
 	switch problem := domain.CheckReference(line.Reference); {

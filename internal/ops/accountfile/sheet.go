@@ -14,15 +14,18 @@ import (
 	"golang.org/x/text/width"
 )
 
-// A sheet is a file's rows, without the empty ones.
+// A sheet is a file's rows, without comments and empty ones.
 type sheet struct {
-	separator      rune
-	rows, comments []row
+	separator rune
+	text      string
+	rows      []row
 }
 
 type row struct {
-	line  int
-	cells []string
+	// A row ends on a later line than it begins if a cell has line breaks.
+	line, last int
+	// cells have digits and letters in their usual width, and written has them as the file does.
+	cells, written []string
 }
 
 var (
@@ -52,33 +55,15 @@ func (f *form) readSheet(data []byte) (sheet, error) {
 	for _, separator := range ",;\t" {
 		s, err := f.split(text, separator)
 		if slices.ContainsFunc(s.rows, func(r row) bool { return f.isItem(r) && r.count(hasSeparator) == 0 || f.isHeading(r) }) {
-			f.addPlainComments(&s, text)
 			return s, err
 		}
 	}
 	return f.split(text, ',')
 }
 
-// addPlainComments adds the lines that split has skipped. It reads each alone, since a comment may have a stray quote.
-func (f *form) addPlainComments(s *sheet, text string) {
-	number := 0
-	for line := range strings.Lines(text) {
-		number++
-		rest, isComment := strings.CutPrefix(line, "#")
-		if !isComment {
-			continue
-		}
-		if alone, err := f.split(rest, s.separator); err == nil && len(alone.rows) > 0 {
-			cells := alone.rows[0].cells
-			cells[0] = "#" + cells[0]
-			s.comments = append(s.comments, row{number, cells})
-		}
-	}
-}
-
 // split returns the rows before a mistake too.
 func (f *form) split(text string, separator rune) (sheet, error) {
-	s := sheet{separator: separator}
+	s := sheet{separator: separator, text: text}
 	lines := csv.NewReader(strings.NewReader(text))
 	lines.Comma = separator
 	lines.Comment = '#'
@@ -92,16 +77,21 @@ func (f *form) split(text string, separator rune) (sheet, error) {
 		if err != nil {
 			return s, err
 		}
-		for i := range cells {
-			cells[i] = strings.TrimSpace(width.Fold.String(cells[i]))
-		}
 		line, _ := lines.FieldPos(0)
-		if r := (row{line, cells}); f.isComment(r) {
-			s.comments = append(s.comments, r)
-		} else if r.count(isFilled) > 0 {
+		if r := newRow(line, cells); !f.isComment(r) && r.count(isFilled) > 0 {
 			s.rows = append(s.rows, r)
 		}
 	}
+}
+
+func newRow(line int, cells []string) row {
+	r := row{line: line, last: line, cells: make([]string, len(cells)), written: cells}
+	for i, cell := range cells {
+		r.last += strings.Count(cell, "\n")
+		r.written[i] = strings.TrimSpace(cell)
+		r.cells[i] = width.Fold.String(r.written[i])
+	}
+	return r
 }
 
 func (r row) count(matches func(cell string) bool) (n int) {

@@ -97,6 +97,7 @@ func (o *openFlags) runs(r *run) ([]client.AccountRun, error) {
 		for _, heading := range file.Ignored {
 			r.note("%s: the column %q is ignored", o.file, heading)
 		}
+		r.noteSkipped(o.file, file.Skipped)
 		return file.Runs, err
 	case o.file == "" && len(r.args) == 1:
 		one := o.one
@@ -111,6 +112,12 @@ func (o *openFlags) runs(r *run) ([]client.AccountRun, error) {
 		return []client.AccountRun{one}, accountfile.Check(one)
 	}
 	return nil, errors.New("give either the first account's number or --file")
+}
+
+func (r *run) noteSkipped(path string, lines []int) {
+	if len(lines) > 0 {
+		r.note("%s: these lines are titles, comments or the rest of a cell: %s", path, list(lines))
+	}
 }
 
 // An openingSum is what a person checks against their own books.

@@ -20,20 +20,17 @@ never pays a line twice. --timeout is for each answer. A gateway's credentials a
 
 // payFile exits as pay does, by the worst of its lines.
 func (r *run) payFile(t *termFlags) error {
-	file, err := os.Open(t.file)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return fmt.Errorf("%s cannot be locked, so another run may be paying it: %w", t.file, err)
-	}
 	order, err := r.readOrder(t)
 	if err != nil {
 		return err
 	}
+	record, err := lockRecord(t.file)
+	if err != nil {
+		return err
+	}
+	defer record.Close()
 	var draw func(uint64)
-	payer := payroll.Payer{Client: r.Client, Order: order, RecordPath: t.file + ".run", Patience: r.timeout}
+	payer := payroll.Payer{Client: r.Client, Order: order, RecordPath: record.Name(), Patience: r.timeout}
 	payer.Reserved = func(hold client.PaymentID, total, fees int64, lines int) {
 		r.note("reserved %s for %d lines, as %s", money(total, order.Currency), lines, hold)
 		if fees != 0 {
@@ -50,6 +47,23 @@ func (r *run) payFile(t *termFlags) error {
 	}
 	results, err := payer.Run(r.cmd.Context())
 	return r.reportPayroll(&order, results, err)
+}
+
+// lockRecord opens a payroll's record, and keeps other runs away until that is closed.
+func lockRecord(path string) (*os.File, error) {
+	if target, err := os.Readlink(path); err == nil {
+		if _, err := os.Stat(path + ".run"); err != nil {
+			return nil, fmt.Errorf("%s is a link to %s, which may have been paid under its own name: give that name", path, target)
+		}
+	}
+	record, err := os.OpenFile(path+".run", os.O_RDONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(record.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s cannot be locked, so another run may be paying it: %w", path, err), record.Close())
+	}
+	return record, nil
 }
 
 func (r *run) readOrder(t *termFlags) (payroll.Order, error) {
@@ -69,6 +83,7 @@ func (r *run) readOrder(t *termFlags) (payroll.Order, error) {
 	if len(file.Ignored) > 0 {
 		r.note("these columns are ignored: %q", file.Ignored)
 	}
+	r.noteSkipped(t.file, file.Skipped)
 	order.Lines = file.Lines
 	order.Shared.Voters, err = parseAll(t.voters, client.ParseParty)
 	return order, err
@@ -119,6 +134,8 @@ func (r *run) reportPayroll(order *payroll.Order, results []payroll.Result, fail
 		r.note("an earlier run began %d of those, and none was paid twice", earlier)
 	}
 	switch {
+	case errors.Is(failure, client.Lost):
+		return exit{exitUnknown, fmt.Errorf("%w\nA line that is lost may have been paid before a restore, so no run pays it again: resolve it with the operator", failure)}
 	case failure != nil && !short:
 		return exit{exitUnknown, fmt.Errorf("%w\nSome money may still be reserved, and some lines may yet commit. Repeat the command to go on", failure)}
 	case failure == nil && count["aborted"] > 0:

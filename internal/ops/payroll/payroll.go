@@ -3,7 +3,8 @@
 // A payroll is paid in rounds. Each has a reservation, whose id is stored before it is sent, and from which the ids of its
 // payments follow. So a run goes through the stored rounds again, and the cluster says what became of each line.
 //
-// Invariant: a line is in a round only if its payments in all earlier rounds have aborted. So it is paid at most once.
+// Invariant: a line is in a round only if its payments in all earlier rounds have aborted, and it is sent only in the last
+// round that has it. So it is paid at most once, even after a restore that has forgotten those aborts.
 package payroll
 
 import (
@@ -15,11 +16,16 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tollgate-clearing/tollgate/client"
 )
 
 // reserveFor is how long the money stays reserved if a run is interrupted and never resumed.
 const reserveFor = 24 * time.Hour
+
+// cancelsAtOnce is how many of an earlier round's ids are asked about at a time.
+const cancelsAtOnce = 64
 
 // A Line is one payment.
 type Line struct {
@@ -49,7 +55,7 @@ type Result struct {
 type Payer struct {
 	*client.Client
 	Order
-	// RecordPath is where the rounds are stored. Nobody else may use that file meanwhile.
+	// RecordPath is where the rounds are stored.
 	RecordPath string
 	// Patience is how long a run goes on without any answer.
 	Patience time.Duration
@@ -75,24 +81,60 @@ func (p *Payer) Run(ctx context.Context) (_ []Result, err error) {
 	defer p.idle.Stop()
 
 	p.results = make([]Result, len(p.Lines))
-	unpaid := make([]int, len(p.Lines))
-	for i, line := range p.Lines {
+	for _, line := range p.Lines {
 		if line.Account == p.From {
 			return p.results, fmt.Errorf("line %d pays account %d, which is the payer: remove it", line.Number, p.From)
 		}
-		unpaid[i] = i
 	}
-	p.record, err = loadRecord(p.RecordPath, p.Self().Member, &p.Order)
-	for stored, n := len(p.record.Rounds), 0; err == nil && n <= stored && len(unpaid) > 0; n++ {
-		if n == stored {
-			err = p.addRound(ctx, unpaid)
+	if err := p.openRecord(); err != nil {
+		return p.results, err
+	}
+	err = p.playAll(ctx)
+	for i, result := range p.results {
+		switch last := p.record.lastSent(i); {
+		case result.lost():
+			err = cmp.Or(err, result.Err)
+		case !result.Committed() && last != nil && result.ID != last.id(i):
+			p.results[i] = Result{Result: client.Result{Payment: client.Payment{ID: last.id(i)}, Err: errNotAsked}}
 		}
-		if err == nil {
-			err = p.play(ctx, &p.record.Rounds[n], unpaid, n < stored)
-		}
-		unpaid = slices.DeleteFunc(unpaid, func(i int) bool { return p.results[i].Committed() })
 	}
 	return p.results, err
+}
+
+var errNotAsked = &client.Error{Code: client.Unavailable, Message: "the run ended before it had asked", Unknown: true}
+
+// lost reports whether the line may have been paid in a time that a restore lost. No run pays it under a new id.
+func (r *Result) lost() bool { return errors.Is(r.Err, client.Lost) }
+
+func (p *Payer) openRecord() error {
+	p.record = record{path: p.RecordPath, order: p.hash(p.Self().Member)}
+	err := p.record.load()
+	if errors.Is(err, errOtherOrder) { // the stored ids may have been sent with these terms instead
+		p.Order = p.narrowed()
+		p.record.order = p.hash(p.Self().Member)
+		return p.record.load()
+	}
+	return err
+}
+
+func (p *Payer) playAll(ctx context.Context) error {
+	stored := len(p.record.rounds)
+	unpaid := make([]int, len(p.Lines))
+	for i := range unpaid {
+		unpaid[i] = i
+	}
+	for n := 0; len(unpaid) > 0 && (n <= stored || n < len(p.record.rounds)); n++ {
+		if n == len(p.record.rounds) {
+			if err := p.addRound(ctx, unpaid); err != nil {
+				return err
+			}
+		}
+		if err := p.play(ctx, n, unpaid, n < stored); err != nil {
+			return err
+		}
+		unpaid = slices.DeleteFunc(unpaid, func(i int) bool { return p.results[i].Committed() || p.results[i].lost() })
+	}
+	return nil
 }
 
 func (p *Payer) addRound(ctx context.Context, lines []int) error {
@@ -116,8 +158,10 @@ func (p *Payer) addRound(ctx context.Context, lines []int) error {
 	if err != nil {
 		return err
 	}
-	p.record.Rounds = append(p.record.Rounds, r)
-	return p.record.save(p.RecordPath)
+	if len(p.record.rounds) > 0 {
+		r.Lines = lines
+	}
+	return p.record.offer(len(p.record.rounds), r)
 }
 
 func (p *Payer) reservation(r *round) client.Terms {
@@ -128,15 +172,49 @@ func (p *Payer) reservation(r *round) client.Terms {
 }
 
 // play returns nil only once none of the round's payments can still commit.
-func (p *Payer) play(ctx context.Context, r *round, lines []int, earlier bool) error {
-	hold, err := p.Pay(ctx, r.Hold, p.reservation(r))
+func (p *Payer) play(ctx context.Context, n int, unpaid []int, earlier bool) error {
+	r, later := p.record.rounds[n], p.record.rounds[n+1:]
+	var own, passedOn []int
+	for _, i := range unpaid {
+		switch {
+		case !r.has(i):
+		case slices.ContainsFunc(later, func(l round) bool { return l.has(i) }):
+			passedOn = append(passedOn, i)
+		default:
+			own = append(own, i)
+		}
+	}
+	if r.Reserved && len(passedOn) > 0 {
+		if err := p.retire(ctx, &r, passedOn, later[0].Lines != nil); err != nil {
+			return err
+		}
+	}
+	if len(own) > 0 {
+		if err := p.reserve(ctx, n, own, earlier); err != nil || !p.record.rounds[n].Reserved {
+			return err
+		}
+		if err := p.draw(ctx, &r, own, earlier); err != nil {
+			return err
+		}
+	}
+	if _, err := p.Cancel(ctx, r.Hold); !errors.Is(err, client.Lost) {
+		return err
+	}
+	return nil
+}
+
+// reserve sends a round's reservation. Unless the record then calls the round reserved, none of its payments can ever commit.
+func (p *Payer) reserve(ctx context.Context, n int, lines []int, earlier bool) error {
+	r := p.record.rounds[n]
+	hold, err := p.Pay(ctx, r.Hold, p.reservation(&r))
 	switch {
 	case err != nil && !errors.Is(err, client.Lost): // which is how a reservation from before a restore ends
 		return err
 	case r.Reserved:
-	case hold.State == client.Authorised:
+		return nil
+	case hold.State == client.Authorised, hold.Reason == client.Drawn:
 		r.Reserved = true
-		if err := p.record.save(p.RecordPath); err != nil {
+		if err := p.record.offer(n, r); err != nil {
 			return err
 		}
 		fees := r.Total
@@ -144,18 +222,33 @@ func (p *Payer) play(ctx context.Context, r *round, lines []int, earlier bool) e
 			fees -= p.Lines[i].Amount
 		}
 		p.Reserved(r.Hold, r.Total, fees, len(lines))
-	case earlier:
 		return nil
-	default:
-		return cmp.Or[error](err, NotReserved{hold})
+	case earlier:
+		return p.record.load() // another run may have used the reservation meanwhile
 	}
-	if err := p.draw(ctx, r, lines, earlier); err != nil {
-		return err
+	return cmp.Or[error](err, NotReserved{hold})
+}
+
+// retire learns what became of the ids that a later round has replaced, without sending their payments.
+// It cancels them, since a restore may have left one open. One that a restore has forgotten is lost, unless the record shows that it had aborted.
+func (p *Payer) retire(ctx context.Context, r *round, lines []int, hadAborted bool) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(cancelsAtOnce)
+	for _, i := range lines {
+		group.Go(func() error {
+			outcome, err := p.Cancel(ctx, r.id(i))
+			if err != nil && !errors.Is(err, client.Lost) {
+				return err
+			}
+			p.idle.Reset(p.Patience)
+			if err == nil || !hadAborted {
+				outcome.ID = r.id(i)
+				p.results[i] = Result{client.Result{Payment: outcome, Err: err}, true}
+			}
+			return nil
+		})
 	}
-	if _, err := p.Cancel(ctx, r.Hold); !errors.Is(err, client.Lost) {
-		return err
-	}
-	return nil
+	return group.Wait()
 }
 
 func (p *Payer) draw(ctx context.Context, r *round, lines []int, earlier bool) error {
@@ -172,7 +265,7 @@ func (p *Payer) draw(ctx context.Context, r *round, lines []int, earlier bool) e
 	})
 	for n, i := range lines {
 		result := &p.results[i]
-		if result.Err == nil {
+		if result.Err == nil || result.lost() {
 			continue
 		}
 		// A refusal is not final, since an earlier run's attempt may be on its way.

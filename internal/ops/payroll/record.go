@@ -1,38 +1,38 @@
 package payroll
 
 import (
-	"cmp"
+	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
-	"math/big"
 	"os"
+	"path/filepath"
 	"slices"
 
-	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"golang.org/x/text/width"
+
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 )
 
-// A record is what is stored of a payroll.
+// A record is what is stored of a payroll. Its file is only appended to, and the first entry that gives
+// a round decides that round's ids. So runs that overlap all send the same payments.
 type record struct {
-	// Order is a hash, so that the ids are never sent with other terms.
-	Order  string  `json:"order"`
-	Rounds []round `json:"rounds"`
+	path   string
+	order  string
+	rounds []round
 }
 
-type round struct {
-	Hold  client.PaymentID `json:"hold"`
-	Total int64            `json:"total"`
-	// Fee and Voter are what was required of the member when the round began.
-	Fee   client.Fee      `json:"fee,omitzero"`
-	Voter client.Terminal `json:"voter,omitzero"`
-	// Reserved is stored before any of its payments is sent.
-	Reserved bool `json:"reserved"`
+// An entry is one JSON value in the file.
+type entry struct {
+	// Order is a hash, so that the ids are never sent with other terms.
+	Order string `json:"order"`
+	// First is how many rounds come before these.
+	First  int     `json:"first,omitzero"`
+	Rounds []round `json:"rounds"`
 }
 
 // hash leaves out the lines' numbers, so a file may be saved again in another way.
@@ -45,58 +45,81 @@ func (o *Order) hash(member uint32) string {
 	return hex.EncodeToString(h.Sum(nil))
 }
 
-func loadRecord(path string, member uint32, order *Order) (r record, _ error) {
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return record{Order: order.hash(member)}, nil
+// narrowed is the order as the second release read it, with wide and narrow letters in their usual width.
+func (o Order) narrowed() Order {
+	o.Lines = slices.Clone(o.Lines)
+	for i, line := range o.Lines {
+		o.Lines[i].Reference = width.Fold.String(line.Reference)
 	}
-	if err != nil {
-		return r, err
-	}
-	if err := json.Unmarshal(data, &r); err != nil {
-		return r, fmt.Errorf("%s: %w", path, err)
-	}
-	if r.Order != order.hash(member) {
-		return r, fmt.Errorf("%s is the record of a run with other lines or flags, or by another member: repeat that run exactly to see who was paid, "+
-			"and put new payments in a file with another name", path)
-	}
-	return r, nil
+	return o
 }
 
-func (r *record) save(path string) error {
-	data, err := json.MarshalIndent(r, "", "  ")
+var errOtherOrder = errors.New("it is the record of a run with other lines or flags, or by another member: " +
+	"repeat that run exactly to see who was paid, and put new payments in a file with another name")
+
+// load reads the file again.
+func (r *record) load() error {
+	data, err := os.ReadFile(r.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	rounds, err := r.parse(data)
+	if err != nil {
+		return fmt.Errorf("%s: %w", r.path, err)
+	}
+	for n, known := range r.rounds {
+		if n >= len(rounds) || rounds[n].Hold != known.Hold || known.Reserved && !rounds[n].Reserved {
+			return fmt.Errorf("%s was removed or replaced during the run, and lacks the reservation %s: put it back before you repeat the command", r.path, known.Hold)
+		}
+	}
+	r.rounds = rounds
+	return nil
+}
+
+func (r *record) parse(data []byte) (rounds []round, _ error) {
+	for entries := json.NewDecoder(bytes.NewReader(data)); ; {
+		var e entry
+		switch err := entries.Decode(&e); {
+		case err == io.EOF:
+			return rounds, nil
+		case err == io.ErrUnexpectedEOF:
+			return nil, errors.New("it is cut short: use a whole copy, or remove its last line if the machine or its disk failed as that was written")
+		case err != nil:
+			return nil, err
+		case e.Order != r.order:
+			return nil, errOtherOrder
+		case e.First < 0 || e.First > len(rounds):
+			return nil, errors.New("it lacks a line: use a whole copy")
+		}
+		for i, given := range e.Rounds {
+			if n := e.First + i; n == len(rounds) {
+				rounds = append(rounds, given)
+			} else if given.Reserved && given.Hold == rounds[n].Hold {
+				rounds[n].Reserved = true
+			}
+		}
+	}
+}
+
+// offer stores round n, and loads the record again. That has another round n if another run came first.
+func (r *record) offer(n int, offered round) error {
+	file, err := os.OpenFile(r.path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(path, append(data, '\n'), 0o600)
+	err = json.NewEncoder(file).Encode(entry{r.order, n, []round{offered}})
+	if err := errors.Join(err, file.Sync(), file.Close(), atomicfile.SyncFolder(filepath.Dir(r.path))); err != nil {
+		return err
+	}
+	return r.load()
 }
 
-// debitFor returns the least debit that leaves an amount after the fee.
-func (r *round) debitFor(amount int64) *big.Int {
-	kept := int64(domain.WholeInBasisPoints - r.Fee.BasisPoints)
-	debit := big.NewInt(amount)
-	debit.Add(debit, big.NewInt(r.Fee.Fixed))
-	debit.Mul(debit, big.NewInt(domain.WholeInBasisPoints))
-	debit.Add(debit, big.NewInt(kept-1))
-	return debit.Div(debit, big.NewInt(kept))
-}
-
-func (r *round) proposal(o *Order, i int) client.Proposal {
-	line, id, terms := o.Lines[i], r.Hold, o.Shared
-	binary.BigEndian.PutUint64(id.Key[8:], binary.BigEndian.Uint64(id.Key[8:])+1+uint64(i))
-
-	debit := r.debitFor(line.Amount).Int64()
-	terms.Legs = client.Transfer(o.From, line.Account, line.Amount, o.Currency).Legs
-	terms.Legs[0].Amount = -debit
-	if line.Account == r.Fee.Account {
-		terms.Legs[1].Amount = debit
-	} else if debit > line.Amount {
-		terms.Legs = append(terms.Legs, client.Leg{Account: r.Fee.Account, Amount: debit - line.Amount, Currency: o.Currency})
+// lastSent returns the last round in which a line may have been sent, or nil.
+func (r *record) lastSent(line int) *round {
+	for n := len(r.rounds) - 1; n >= 0; n-- {
+		if round := &r.rounds[n]; round.Reserved && round.has(line) {
+			return round
+		}
 	}
-	if r.Voter != (client.Terminal{}) && !slices.Contains(terms.Voters, r.Voter) {
-		terms.Voters = append(slices.Clip(terms.Voters), r.Voter)
-	}
-	terms.Reference = cmp.Or(line.Reference, terms.Reference)
-	terms.DrawsOn = r.Hold
-	return client.Proposal{ID: id, Terms: terms}
+	return nil
 }
