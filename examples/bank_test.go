@@ -34,7 +34,8 @@ func newBank(t *testing.T) *bank {
 		client.AccountRun{First: 1, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: 1_000_000},
 		client.AccountRun{First: 2, Count: 1, Owner: 2, Currency: "EUR"},
 		client.AccountRun{First: 3, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: 1_000_000},
-		client.AccountRun{First: 4, Count: 1, Owner: 3, Currency: "EUR"})
+		client.AccountRun{First: 4, Count: 1, Owner: 3, Currency: "EUR"},
+		client.AccountRun{First: 5, Count: 1, Owner: 2, Currency: "EUR", OpeningBalance: 100})
 	b := &bank{T: t, cluster: c, records: t.TempDir(), shop: localtest.Dial(t, c, "2.1", client.Config{})}
 	b.check(os.Mkdir(filepath.Join(b.records, "orders"), 0o700))
 	return b
@@ -115,6 +116,9 @@ func TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled(t *testi
 				"most of it for a stranger": func(t *client.Terms) {
 					t.Legs[1].Amount = 1
 					t.Legs = append(t.Legs, client.Leg{Account: 4, Amount: 99, Currency: "EUR"})
+				},
+				"a credit that two debits pay for": func(t *client.Terms) {
+					t.Legs = append(t.Legs, client.Leg{Account: 3, Amount: 100, Currency: "EUR"}, client.Leg{Account: 5, Amount: -100, Currency: "EUR"})
 				},
 				"the gateway's own signature": func(t *client.Terms) { t.Legs[0].Signer.Number = 1 },
 			} {

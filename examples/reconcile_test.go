@@ -59,6 +59,10 @@ func TestMerchantReconcilesItsOrdersWithASettlement(t *testing.T) {
 
 	must(db.Exec(ctx, "UPDATE orders SET period = 1 WHERE name = 'declined'")) // as if a restore had lost it since
 	run("-reconcile 1", "declined is marked as settled, and is not in the period")
+
+	run("-payer 1 -signer 1.1 -shop 3 -fees 2 -order astray -cents 200", "astray is paid")
+	run("-reconcile 2", "astray is marked as paid, and was not")
+	run(sell+"-cents 100 -order table 2", `"2" belongs to no flag`)
 }
 
 func TestMerchantReportsAnOrderOfALaterPeriodThatARestoreLost(t *testing.T) {

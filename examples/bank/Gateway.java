@@ -36,8 +36,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Matcher;
@@ -60,7 +63,7 @@ import javax.net.ssl.TrustManagerFactory;
  *
  * <pre>
  * orders/REFERENCE    what the bank has approved: "PAYER PAYEE AMOUNT CURRENCY"
- * claims/REFERENCE    the digest of the one payment that may use the order
+ * claims/REFERENCE    the id of the one payment that may use the order
  * doubts/DIGEST       a payment that may have a yes, until its outcome is recorded
  * outcomes/REFERENCE  "committed" or "aborted"
  * </pre>
@@ -180,9 +183,18 @@ public final class Gateway {
             if (!reference.matches("[A-Za-z0-9-]+") || !approved(reference, terms)) {
                 return false;
             }
+            if (read("outcomes", reference).equals("aborted")) { // a restore may lose an abort, and the payment may then come again
+                return false;
+            }
             var digest = invitation.get("digest").hex();
             writeOnce("doubts", digest, "{\"id\":%s,\"reference\":\"%s\"}".formatted(invitation.get("id"), reference));
-            return writeOnce("claims", reference, digest).equals(digest);
+            return claim(reference, invitation.get("id"));
+        }
+
+        /** Goes by the id. After a restore another of the shop's terminals may send it again, and the digest then differs. */
+        boolean claim(String reference, Json id) throws IOException {
+            var name = String.join(" ", id.get("proposer").get("member").text(), id.get("anchor").text(), id.get("time").text(), id.get("key").text());
+            return writeOnce("claims", reference, name).equals(name);
         }
 
         /** A yes signs every debit that names the bank, and anyone may write such terms. So this reads them all. */
@@ -201,7 +213,8 @@ public final class Gateway {
                 }
                 paid |= moves.equals(List.of(order[1], order[2], order[3]));
             }
-            return signed.equals(List.of(List.of(order[0], "-" + order[2], order[3]))) && paid;
+            // With a further debit, another bank could take the same credit for its own customer's.
+            return terms.get("legs").items().size() == 2 && signed.equals(List.of(List.of(order[0], "-" + order[2], order[3]))) && paid;
         }
 
         /** Goes by the outcome and never by the vote, since another gateway's may have counted. */
@@ -211,11 +224,17 @@ public final class Gateway {
             if (doubt.isEmpty() || !Set.of("STATE_COMMITTED", "STATE_ABORTED").contains(state)) {
                 return;
             }
-            // After a restore an id may have other terms, and then ours can never commit.
-            boolean committed = state.equals("STATE_COMMITTED") && payment.get("digest").hex().equals(digest);
             var reference = Json.parse(doubt).get("reference").text();
-            if (writeOnce("claims", reference, digest).equals(digest)) { // its gateway may have yet to claim it
-                writeOnce("outcomes", reference, committed ? "committed" : "aborted");
+            boolean committed = state.equals("STATE_COMMITTED");
+            if (committed && !payment.get("digest").hex().equals(digest)) { // after a restore an id may have other terms
+                var terms = payment.get("detail").get("terms");
+                committed = terms.get("reference").text().equals(reference) && approved(reference, terms);
+            }
+            var outcome = committed ? "committed" : "aborted";
+            // Its gateway may have yet to claim the order.
+            if (claim(reference, Json.parse(doubt).get("id")) && !writeOnce("outcomes", reference, outcome).equals(outcome)) {
+                LOG.severe(reference + " has " + outcome + ", but another outcome was recorded before a restore: correct the record");
+                return;
             }
             Files.deleteIfExists(records.resolve("doubts").resolve(digest));
         }
@@ -267,6 +286,7 @@ public final class Gateway {
         private final Path credentials;
         private final List<String> addresses;
         private HttpClient http;
+        private String files = ""; // those that http was made with
 
         Door(Path credentials, List<String> addresses) {
             this.credentials = credentials;
@@ -308,12 +328,23 @@ public final class Gateway {
         }
 
         private HttpResponse<String> post(String method, String request) throws IOException, GeneralSecurityException, InterruptedException {
-            if (http == null) {
+            var present = Files.readString(credentials.resolve("ca.pem")) + Files.readString(credentials.resolve("cert.pem"));
+            if (http == null || !present.equals(files)) { // a rotation waits until no connection has an old certificate
                 http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(tls()).build();
+                if (!files.isEmpty() && !present.equals(files)) {
+                    System.gc(); // Java 17 has no other way to close the last client's connection
+                }
+                files = present;
             }
             var uri = URI.create("https://" + addresses.get(0) + "/tollgate.v1.Clearing/" + method);
-            var post = HttpRequest.newBuilder(uri).timeout(ANSWER_WITHIN).POST(HttpRequest.BodyPublishers.ofString(request));
-            return http.send(post.build(), HttpResponse.BodyHandlers.ofString());
+            var post = HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.ofString(request));
+            var response = http.sendAsync(post.build(), HttpResponse.BodyHandlers.ofString());
+            try {
+                return response.get(ANSWER_WITHIN.toMillis(), TimeUnit.MILLISECONDS); // a request's own timeout ends at the headers
+            } catch (ExecutionException | TimeoutException error) {
+                response.cancel(true);
+                throw new IOException(error);
+            }
         }
 
         /** Reads the credentials again, since renewals replace them. */

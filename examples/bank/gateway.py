@@ -9,7 +9,7 @@ Run several, and the bank votes while any of them lives. Gateway.java is the sam
 RECORDS is a folder that stands for the bank's database, which all its gateways share:
 
     orders/REFERENCE    what the bank has approved: "PAYER PAYEE AMOUNT CURRENCY"
-    claims/REFERENCE    the digest of the one payment that may use the order
+    claims/REFERENCE    the id of the one payment that may use the order
     doubts/DIGEST       a payment that may have a yes, until its outcome is recorded
     outcomes/REFERENCE  "committed" or "aborted"
 """
@@ -49,6 +49,7 @@ class Door(threading.local):
         self.credentials = credentials
         self.addresses = itertools.cycle(random.sample(addresses, len(addresses)))
         self.connection: http.client.HTTPSConnection | None = None
+        self.files: list[bytes] = []
 
     def call(self, method: str, request: Json, deadline: float) -> Json:
         """Repeats a call until it is answered, or time.monotonic() passes the deadline. Every call may be repeated."""
@@ -70,6 +71,10 @@ class Door(threading.local):
             time.sleep(pause)
 
     def post(self, method: str, request: Json) -> tuple[int, Json]:
+        files = [(self.credentials / name).read_bytes() for name in ("ca.pem", "cert.pem")]
+        if files != self.files:  # a rotation waits until no connection has an old certificate
+            self.files = files
+            self.leave()
         self.connection = self.connection or self.connect()
         self.connection.request("POST", f"/tollgate.v1.Clearing/{method}", json.dumps(request).encode())
         response = self.connection.getresponse()
@@ -112,9 +117,16 @@ class Bank:
         reference = terms.get("reference", "")
         if not re.fullmatch(r"[A-Za-z0-9-]+", reference) or not self.approved(reference, terms):
             return False
+        if self.read("outcomes", reference) == "aborted":  # a restore may lose an abort, and the payment may then come again
+            return False
         digest = base64.b64decode(invitation["digest"]).hex()
         self.write_once("doubts", digest, json.dumps({"id": invitation["id"], "reference": reference}))
-        return self.write_once("claims", reference, digest) == digest
+        return self.claim(reference, invitation["id"])
+
+    def claim(self, reference: str, payment_id: Json) -> bool:
+        """Goes by the id. After a restore another of the shop's terminals may send it again, and the digest then differs."""
+        name = f"{payment_id['proposer']['member']} {payment_id['anchor']} {payment_id.get('time', '')} {payment_id['key']}"
+        return self.write_once("claims", reference, name) == name
 
     def approved(self, reference: str, terms: Json) -> bool:
         """A yes signs every debit that names the bank, and anyone may write such terms. So this reads them all."""
@@ -125,7 +137,8 @@ class Bank:
         legs = terms["legs"]
         signed = [(leg["account"], leg["amount"], leg["currency"]) for leg in legs if leg.get("signer") == {"member": self.member}]
         paid = any((leg["account"], leg["amount"], leg["currency"]) == (payee, amount, currency) for leg in legs)
-        return signed == [(payer, f"-{amount}", currency)] and paid
+        # With a further debit, another bank could take the same credit for its own customer's.
+        return len(legs) == 2 and signed == [(payer, f"-{amount}", currency)] and paid
 
     def finish(self, digest: str, payment: Json) -> None:
         """Goes by the outcome and never by the vote, since another gateway's may have counted."""
@@ -133,11 +146,16 @@ class Bank:
         state = payment["state"]
         if not doubt or state not in ("STATE_COMMITTED", "STATE_ABORTED"):
             return
-        # After a restore an id may have other terms, and then ours can never commit.
-        committed = state == "STATE_COMMITTED" and base64.b64decode(payment["digest"]).hex() == digest
-        reference = json.loads(doubt)["reference"]
-        if self.write_once("claims", reference, digest) == digest:  # its gateway may have yet to claim it
-            self.write_once("outcomes", reference, "committed" if committed else "aborted")
+        reference, payment_id = json.loads(doubt)["reference"], json.loads(doubt)["id"]
+        committed = state == "STATE_COMMITTED"
+        if committed and base64.b64decode(payment["digest"]).hex() != digest:  # after a restore an id may have other terms
+            terms = payment["detail"]["terms"]
+            committed = terms.get("reference") == reference and self.approved(reference, terms)
+        outcome = "committed" if committed else "aborted"
+        # Its gateway may have yet to claim the order.
+        if self.claim(reference, payment_id) and self.write_once("outcomes", reference, outcome) != outcome:
+            logging.error("%s has %s, but another outcome was recorded before a restore: correct the record", reference, outcome)
+            return
         (self.records / "doubts" / digest).unlink(missing_ok=True)
 
     def in_doubt(self) -> dict[str, Json]:

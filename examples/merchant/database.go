@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -94,14 +95,28 @@ func (db database) neverPaid(ctx context.Context, shop *client.Client, s client.
 		if err != nil {
 			return err
 		}
-		p, err := shop.Status(ctx, id)
-		if err != nil && !errors.Is(err, client.NotFound) && !errors.Is(err, client.Lost) {
-			return err
-		}
-		if !p.Committed() {
+		paid, err := paidToShop(ctx, shop, id)
+		if err == nil && !paid {
 			unpaid = append(unpaid, order)
 		}
-		return nil
+		return err
 	})
 	return unpaid, err
+}
+
+// paidToShop reports whether a payment has committed, and credits its takings to one of the shop's own accounts.
+func paidToShop(ctx context.Context, shop *client.Client, id client.PaymentID) (bool, error) {
+	p, err := shop.Explain(ctx, id)
+	if errors.Is(err, client.NotFound) || errors.Is(err, client.Lost) {
+		return false, nil
+	}
+	if err != nil || !p.Committed() {
+		return false, err
+	}
+	credit := slices.IndexFunc(p.Detail.Terms.Legs, func(leg client.Leg) bool { return leg.Amount > 0 }) // the fee comes after it
+	account, err := shop.Account(ctx, p.Detail.Terms.Legs[credit].Account)
+	if errors.Is(err, client.NotPermitted) {
+		return false, nil
+	}
+	return account.Owner == shop.Self().Member, err
 }

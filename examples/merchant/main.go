@@ -53,6 +53,9 @@ func main() {
 	flag.TextVar(&signer, "signer", signer, "the customer's terminal")
 	flag.Parse()
 	log.SetFlags(0)
+	if flag.NArg() > 0 {
+		log.Fatalf("%q belongs to no flag: put quotes round a value that has spaces", flag.Arg(0))
+	}
 	if (*order == "") == (*reconcile == 0) || *reconcile != 0 && *postgres == "" {
 		log.Fatal("give either -order, or -reconcile and -database")
 	}
