@@ -84,8 +84,16 @@ func Postings(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
 	if err != nil {
 		return err
 	}
-	return write(w, s.PostingsAfter(lineage.Birth().Postings), func(p segment.Posting) (posting, error) {
-		row := posting{Shard: uint32(shard), Number: p.Number, Previous: p.Previous, Payment: unlessZero(p.Payment), Act: p.Act, Period: uint32(p.Period),
+	// Both halves of a split seal the postings that were live then, each in its own time. So those go with their account, whose run is then unbroken.
+	postings := func(yield func(segment.Posting, error) bool) {
+		for p, err := range s.PostingsAfter(0) {
+			if (err != nil || lineage.Counts(p.Account)) && !yield(p, err) {
+				return
+			}
+		}
+	}
+	return write(w, postings, func(p segment.Posting) (posting, error) {
+		row := posting{Shard: uint32(lineage.Maker(shard, p.Number)), Number: p.Number, Previous: p.Previous, Payment: unlessZero(p.Payment), Act: p.Act, Period: uint32(p.Period),
 			Account: uint64(p.Account), Owner: uint32(p.Owner), Amount: p.Amount, Currency: p.Currency.String(), PostedAt: micros(p.At)}
 		row.Reference, row.Refunds = purpose(p.Remittance)
 		high, low := p.Balance.Halves()
@@ -162,7 +170,7 @@ func unlessZero[T interface {
 const rowsPerGroup, rowsPerWrite = 128 << 10, 256
 
 func write[From, To any](w io.Writer, source iter.Seq2[From, error], convert func(From) (To, error)) error {
-	file := parquet.NewGenericWriter[To](w, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowsPerGroup))
+	file := parquet.NewGenericWriter[To](w, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowsPerGroup), parquet.KeyValueMetadata(byAccount, "true"))
 	batch := make([]To, 0, rowsPerWrite)
 	for from, err := range source {
 		var row To

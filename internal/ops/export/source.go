@@ -280,6 +280,9 @@ func (p Part) export(ctx context.Context, from *archive.Place, dir string, earli
 			return false, err
 		}
 	}
+	if err := checkSameRule(s, dir); err != nil {
+		return false, err
+	}
 	// A file gets its name only once it is whole, since a later export skips it.
 	drafts := map[string]string{}
 	for table, path := range paths {
