@@ -75,3 +75,9 @@ func (r Resource) withOwner(self Terminal) Resource {
 	}
 	return r
 }
+
+// namesLessThan reports whether c names a debit's account, but not all that the debit takes.
+func (c Consent) namesLessThan(leg Leg) bool {
+	names := func(d Debit) bool { return d.Account == leg.Account }
+	return leg.Amount < 0 && slices.ContainsFunc(c.Debits, names) && !c.coversDebit(leg)
+}

@@ -42,24 +42,32 @@ func (c *Client) inviters(ctx context.Context, request *pb.Request) (Inviters, e
 }
 
 // replaceEverywhere changes a setting that every shard keeps, naming the highest version that it has just read.
-// Two callers can each win on some shards, so after a conflict it starts again even if it has had effect.
+//
+// Once it may have had effect, it never writes over a later change. Otherwise: a resume's answer is lost; a suspension
+// is confirmed; the resume starts again, and undoes that. But two callers that read the same version can each win on
+// some shards, so after its first such conflict it starts again, unless the setting has moved beyond that tie.
 //
 // It also starts again if some shard missed the read. Otherwise: that shard has the same contents at the
 // next version, takes this change for a retry, and goes on to accept an old attempt that read its version.
-func replaceEverywhere[V any](read func() (version V, fromAll bool, _ error), change func(replaces V) error) error {
-	unknown := false
+func replaceEverywhere[V uint32 | uint64](read func() (version V, fromAll bool, _ error), change func(replaces V) error) error {
+	var made V // by the last attempt that may have had effect
 	for {
+		hadEffect := made != 0
 		version, fromAll, err := read()
-		if err == nil {
+		if err == nil && hadEffect && version > made {
+			err = refusal(VersionConflict, "a later change has replaced this one: read the setting, and make the change again only if it is still wanted")
+		} else if err == nil {
 			err = change(version)
-			unknown = unknown || err == nil || errors.Is(err, ErrUnknown)
+			if err == nil || errors.Is(err, ErrUnknown) {
+				made = version + 1
+			}
 		}
 		switch {
 		case err == nil && fromAll:
 			return nil
-		case err != nil && !errors.Is(err, VersionConflict):
+		case err != nil && (hadEffect || !errors.Is(err, VersionConflict)):
 			failure := *asError(err)
-			failure.Unknown = unknown
+			failure.Unknown = made != 0
 			return &failure
 		}
 	}

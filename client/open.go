@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"math"
@@ -32,7 +31,7 @@ type AccountRun struct {
 }
 
 // OpenAccounts opens accounts. One that exists with the same settings is left
-// alone, so a call that failed part way can be made again. It is for operators.
+// alone, so a call that failed part way can be made again. If any exists with other settings, none is opened. It is for operators.
 func (c *Client) OpenAccounts(ctx context.Context, runs ...AccountRun) error {
 	return c.OpenInBulk(ctx, slices.Values(runs), nil)
 }
@@ -56,30 +55,38 @@ type Opened struct {
 
 // OpenAndCount is OpenInBulk, and also says how many of the accounts are open.
 func (c *Client) OpenAndCount(ctx context.Context, runs iter.Seq[AccountRun], progress func(done uint64)) (Opened, error) {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelOpens)
-	var (
-		mu     sync.Mutex
-		opened Opened
-		calls  int
-		beyond error
-	)
+	all := slices.Collect(runs)
 	// A server sees only a part of a long run, so could not tell that its numbers had wrapped round.
-	inRange := func(yield func(AccountRun) bool) {
-		for run := range runs {
-			if run.First > math.MaxUint64-run.Count {
-				beyond = refusal(Malformed, "%d accounts from %d are out of range: the last number is %d", run.Count, run.First, uint64(math.MaxUint64-1))
-			}
-			if beyond != nil || !yield(run) {
-				return
-			}
+	for _, run := range all {
+		if run.First > math.MaxUint64-run.Count {
+			return Opened{}, refusal(Malformed, "%d accounts from %d are out of range: the last number is %d", run.Count, run.First, uint64(math.MaxUint64-1))
 		}
 	}
-	for request, accounts := range openRequests(inRange) {
-		if beyond != nil {
-			break
-		}
+	calls := 0
+	for range openRequests(slices.Values(all)) {
 		calls++
+	}
+	if calls > 1 { // a server checks each call as a whole, but knows nothing of the others
+		if _, err := c.sendOpenings(ctx, all, true, progress); err != nil {
+			failure := *asError(err)
+			failure.Unknown = false
+			return Opened{}, &failure
+		}
+	}
+	opened, err := c.sendOpenings(ctx, all, false, progress)
+	if err != nil && calls > 1 {
+		return opened, afterEffect(err)
+	}
+	return opened, err
+}
+
+func (c *Client) sendOpenings(ctx context.Context, runs []AccountRun, checkOnly bool, progress func(done uint64)) (Opened, error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelOpens)
+	var mu sync.Mutex
+	var opened Opened
+	for request, accounts := range openRequests(slices.Values(runs)) {
+		request.CheckOnly = checkOnly
 		group.Go(func() error {
 			response, err := operate(ctx, c, pb.OperatorClient.OpenAccounts, request)
 			if err != nil {
@@ -87,9 +94,11 @@ func (c *Client) OpenAndCount(ctx context.Context, runs iter.Seq[AccountRun], pr
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			opened.Open += accounts - response.Closed
-			opened.Closed += response.Closed
-			opened.HighestClosed = max(opened.HighestClosed, response.HighestClosed)
+			if !checkOnly {
+				opened.Open += accounts - response.Closed
+				opened.Closed += response.Closed
+				opened.HighestClosed = max(opened.HighestClosed, response.HighestClosed)
+			}
 			if progress != nil {
 				progress(opened.Open + opened.Closed)
 			}
@@ -100,10 +109,7 @@ func (c *Client) OpenAndCount(ctx context.Context, runs iter.Seq[AccountRun], pr
 			break
 		}
 	}
-	err := cmp.Or(beyond, group.Wait())
-	if err != nil && calls > 1 || beyond != nil && calls > 0 {
-		return opened, afterEffect(err)
-	}
+	err := group.Wait()
 	return opened, err
 }
 

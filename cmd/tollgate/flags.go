@@ -16,9 +16,13 @@ import (
 // a script's mistake, such as a variable that was not set. To take it for the default would drop a voter, or a backup's key.
 var mayBeEmpty = []string{"memo", "reference", "cursor", "id", "key"}
 
+// seemsAList are the flags that people repeat to mean "this too", as they do a payer's --from. Any other may be repeated to override a script's default.
+var seemsAList = []string{"file", "to", "amount", "revoked"}
+
 var (
 	errEmpty    = errors.New("empty value")
 	errLines    = errors.New("several lines")
+	errRepeated = errors.New("given twice")
 	errNegative = errors.New("negative time")
 )
 
@@ -70,11 +74,27 @@ func (n nonNegative) Set(text string) error {
 	return n.Value.Set(text)
 }
 
+// A single is a flag that refuses a second value, which pflag would put in place of the first.
+type single struct {
+	pflag.Value
+	given *string
+}
+
+func (s *single) Set(text string) error {
+	if s.given != nil && *s.given != text {
+		return errRepeated
+	}
+	s.given = &text
+	return s.Value.Set(text)
+}
+
 // makeFlagsStrict changes the flags of a command and of all below it, so that a new flag cannot be forgotten.
 func makeFlagsStrict(cmd *cobra.Command) {
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
 		if _, isList := flag.Value.(pflag.SliceValue); isList {
 			flag.Value = oneLine{flag.Value}
+		} else if slices.Contains(seemsAList, flag.Name) || flag.Name == "from" && flag.Value.Type() == "uint64" {
+			flag.Value = &single{Value: flag.Value}
 		}
 		if check := pathCheck(flag.Usage); check != nil && strings.HasPrefix(flag.Value.Type(), "string") {
 			flag.Value = pathFlag{flag.Value, check}
@@ -112,6 +132,8 @@ func explainFlag(_ *cobra.Command, err error) error {
 		return fmt.Errorf("--%s is empty: give it a value, or leave it out", flag.Name)
 	case errors.Is(err, errLines):
 		return fmt.Errorf("--%s has several lines: repeat the flag for each", flag.Name)
+	case errors.Is(err, errRepeated):
+		return fmt.Errorf("--%s is given twice, and takes one value: keep one", flag.Name)
 	case errors.Is(err, errNegative):
 		return fmt.Errorf("--%s is negative: give a length of time, such as 10s", flag.Name)
 	}

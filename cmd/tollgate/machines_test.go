@@ -187,7 +187,7 @@ true
 $ tollgate slow --for 0 --json | jq '[.stages[] | select(.stage == "door" or .stage == "log") | .count > 0] | all'
 true
 $ tollgate audit --full >/dev/null && tollgate backup b >/dev/null && tollgate backup verify b >/dev/null && tollgate upgrade finish
-every server is at version 2, ...
+every server is at version 3, ...
 `)
 	tr.check()
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode/utf16"
 	"unicode/utf8"
 )
@@ -27,16 +28,30 @@ func needsEscape(r rune) bool { return r != '\n' && r != '\t' && !strconv.IsPrin
 
 // Writer returns a writer that escapes whatever is not Text. Characters are
 // escaped as JSON does it, so JSON that passes through keeps its meaning. Bytes that
-// are not UTF-8 become \xff, as do the halves of a character split between writes.
+// are not UTF-8 become \xff. The first bytes of a character wait for the write that has the rest.
 //
 // It cannot tell a stranger's newline from ours, so free text must be quoted as well.
-func Writer(w io.Writer) io.Writer { return writer{w} }
+func Writer(w io.Writer) io.Writer { return &writer{to: w} }
 
-type writer struct{ to io.Writer }
+type writer struct {
+	to io.Writer
 
-func (w writer) Write(p []byte) (int, error) {
-	escaped := make([]byte, 0, len(p))
-	for rest := p; len(rest) > 0; {
+	mu         sync.Mutex
+	unfinished []byte
+}
+
+func (w *writer) Write(p []byte) (int, error) {
+	if _, err := w.to.Write(w.escape(p)); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+func (w *writer) escape(p []byte) []byte {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	escaped, rest := make([]byte, 0, len(p)), append(w.unfinished, p...)
+	for utf8.FullRune(rest) {
 		r, size := utf8.DecodeRune(rest)
 		switch {
 		case r == utf8.RuneError && size == 1:
@@ -50,8 +65,6 @@ func (w writer) Write(p []byte) (int, error) {
 		}
 		rest = rest[size:]
 	}
-	if _, err := w.to.Write(escaped); err != nil {
-		return 0, err
-	}
-	return len(p), nil
+	w.unfinished = rest
+	return escaped
 }

@@ -159,7 +159,7 @@ func statementCommand() *cobra.Command {
 	})
 	cmd.Flags().StringVar(&cursor, "cursor", "", "where the last page ended")
 	cmd.Flags().Uint32Var(&limit, "limit", 20, "postings on the page, at most 200")
-	cmd.Flags().BoolVar(&asCSV, "csv", false, "print every page as CSV, with an apostrophe before each reference so that it stays text")
+	cmd.Flags().BoolVar(&asCSV, "csv", false, "print every page as CSV, with an apostrophe before each reference, and between a semicolon and a formula in it, so that it stays text")
 	cmd.MarkFlagsMutuallyExclusive("csv", "json")
 	cmd.MarkFlagsMutuallyExclusive("csv", "limit")
 	cmd.Flags().BoolVar(&all, "all", false, "go on to the last page; with --json, each line is one")

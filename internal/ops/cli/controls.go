@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -179,9 +180,12 @@ func showConfinement(r *run) error {
 	if err != nil {
 		return err
 	}
-	if members.Suspended {
+	if members.Partial {
+		r.note("the last suspension or resumption of member %d did not reach every shard: make it again", terminal.Member)
+	} else if members.Suspended {
 		r.note("member %d is suspended, and all its terminals with it", terminal.Member)
 	}
+	own.SilentShards = slices.Compact(slices.Sorted(slices.Values(append(own.SilentShards, members.SilentShards...))))
 	return r.printConfinement(terminal.String(), own)
 }
 

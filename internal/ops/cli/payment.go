@@ -289,8 +289,15 @@ func reason(p client.Payment) string {
 		return "its id grew too old before it ever arrived, so it can never be paid: pay under a new id"
 	case client.Recalled, client.StaleToken, client.NotHolder:
 		return "a fence's lease had ended, or was another's: acquire a new lease and pay under a new id"
+	case client.Revoked:
+		if p.Culprit == (client.Terminal{}) {
+			return "one of its parties has been revoked"
+		}
+		return voter + " has been revoked"
+	case client.Overloaded, client.Quota:
+		return "the cluster had no room for it: pay again later, under a new id"
 	}
-	return "the cluster had no room for it: pay again later, under a new id"
+	return "see that reason in docs/api.md"
 }
 
 func partyInWords(t client.Terminal) string {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/big"
+	"regexp"
 	"strings"
 	"time"
 
@@ -67,7 +68,6 @@ func turnoverTable(period uint32, turnovers []client.Turnover, byAccount bool) [
 
 // writeStatement prints every page from a cursor on, as CSV.
 func (r *run) writeStatement(account uint64, from, until time.Time, cursor string) error {
-	out := csv.NewWriter(r.cmd.OutOrStdout())
 	records := [][]string{{"posted", "account", "amount", "currency", "balance", "period", "payment", "reference", "refunds", "draws_on"}}
 	for page := (client.Page{Cursor: cursor, More: true}); page.More; records = nil {
 		var err error
@@ -79,7 +79,11 @@ func (r *run) writeStatement(account uint64, from, until time.Time, cursor strin
 			records = append(records, []string{timestamp(p.Posted), fmt.Sprint(p.Account), amount.Format(p.Amount, p.Currency), p.Currency,
 				amount.Format(p.Balance, p.Currency), fmt.Sprint(p.Period), idOrNothing(p.Payment), asText(p.Reference), idOrNothing(p.Refunds), idOrNothing(p.DrawsOn)})
 		}
-		if err := out.WriteAll(records); err != nil {
+		var text []byte
+		for _, record := range records { // encoding/csv would put no quotes round a semicolon
+			text = fmt.Appendln(text, strings.Join(record, ","))
+		}
+		if _, err := r.cmd.OutOrStdout().Write(text); err != nil {
 			return unprinted(err)
 		}
 	}
@@ -93,11 +97,18 @@ func idOrNothing(id client.PaymentID) string {
 	return id.String()
 }
 
-// asText keeps a spreadsheet from running a stranger's reference as a formula, or taking 0042 for a number and MAR1 for a date.
-// Every reference gets the apostrophe, so that a program can always take it off.
+// afterSemicolon is what a spreadsheet that ends its cells only at semicolons could run, or what a program would take for our apostrophe.
+var afterSemicolon = regexp.MustCompile(`;([\pZ"]*[-=+@'])`)
+
+// asText makes a cell that no spreadsheet runs as a formula, or takes for a number or a date, as it would 0042 and MAR1.
+// A program gets the reference back by taking off the first apostrophe, and any that directly follows a semicolon.
 func asText(reference string) string {
 	if reference == "" {
 		return ""
 	}
-	return "'" + reference
+	cell := "'" + afterSemicolon.ReplaceAllString(reference, ";'$1")
+	if strings.ContainsAny(cell, ",;\"\t\r\n") {
+		return `"` + strings.ReplaceAll(cell, `"`, `""`) + `"`
+	}
+	return cell
 }

@@ -179,12 +179,7 @@ func (r *run) clusterStatus() (*clusterStatus, error) {
 	if addresses == nil {
 		addresses = r.config.Servers
 	}
-	addresses = distinct(addresses)
-	reports, errs := r.describeAll(addresses)
-	// A welcome leaves out those that are only doors. And a server that takes no stream, as when it drains, still says who the others are.
-	if listed := listedIn(reports); listed != nil && !slices.Equal(listed, addresses) {
-		reports, errs = r.describeAll(listed)
-	}
+	reports, errs := r.describeCluster(distinct(addresses))
 	s := &clusterStatus{Servers: reports}
 
 	refusals := 0
@@ -233,7 +228,31 @@ func (s *clusterStatus) findOldFiles(newest int64) {
 	}
 }
 
+// describeCluster asks the given servers, and all that they name. A welcome leaves out those that are only doors, and a server that
+// takes no stream, as when it drains, still says who the others are. Each is asked as soon as it is named, since a silent one uses up the time.
+func (r *run) describeCluster(addresses []string) ([]report, []error) {
+	var answers sync.Map // by address
+	var describeOnce func(string) (client.ServerState, error)
+	describeOnce = func(address string) (client.ServerState, error) {
+		answer, _ := answers.LoadOrStore(address, sync.OnceValues(func() (client.ServerState, error) {
+			state, err := r.describe(address)
+			go describeEach(state.Servers, describeOnce)
+			return state, err
+		}))
+		return answer.(func() (client.ServerState, error))()
+	}
+	reports, errs := describeEach(addresses, describeOnce)
+	if listed := listedIn(reports); listed != nil {
+		return describeEach(listed, describeOnce)
+	}
+	return reports, errs
+}
+
 func (r *run) describeAll(addresses []string) ([]report, []error) {
+	return describeEach(addresses, r.describe)
+}
+
+func describeEach(addresses []string, describe func(string) (client.ServerState, error)) ([]report, []error) {
 	reports, errs := make([]report, len(addresses)), make([]error, len(addresses))
 	var group sync.WaitGroup
 	for i, address := range addresses {
@@ -242,7 +261,7 @@ func (r *run) describeAll(addresses []string) ([]report, []error) {
 		}
 		group.Go(func() {
 			reports[i].Address = address
-			reports[i].ServerState, errs[i] = r.describe(address)
+			reports[i].ServerState, errs[i] = describe(address)
 		})
 	}
 	group.Wait()

@@ -77,7 +77,7 @@ func dial(addresses []string, config *tls.Config) (*cluster, error) {
 		if address == "" {
 			continue
 		}
-		conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithNoProxy(), grpc.WithTransportCredentials(client.GRPCCredentials(config)), grpc.WithConnectParams(eager))
+		conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithNoProxy(), grpc.WithTransportCredentials(client.LastingGRPCCredentials(config)), grpc.WithConnectParams(eager))
 		if err != nil {
 			c.close()
 			return nil, fmt.Errorf("reach %s: %w", address, err)

@@ -263,7 +263,7 @@ func (f *Folder) issueServers(by *identity.Authority, ids []domain.MachineID) er
 	if len(ids) > 0 {
 		servers = nil
 	}
-	for _, id := range ids {
+	for _, id := range distinct(ids) {
 		if err := f.Config.Known(id); err != nil {
 			return err
 		}

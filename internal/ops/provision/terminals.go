@@ -11,7 +11,7 @@ import (
 // maxTerminals stops a mistyped range from filling the disk.
 const maxTerminals = 1_000_000
 
-// ParseTerminals expands names such as "12.3", "12.1-500" and "1-50.1".
+// ParseTerminals expands names such as "12.3", "12.1-500" and "1-50.1". It gives each terminal once, however often that is named.
 func ParseTerminals(names []string) ([]domain.TerminalID, error) {
 	var terminals []domain.TerminalID
 	for _, name := range names {
@@ -30,7 +30,19 @@ func ParseTerminals(names []string) ([]domain.TerminalID, error) {
 			}
 		}
 	}
-	return terminals, nil
+	return distinct(terminals), nil
+}
+
+// distinct leaves out repeats. Two goroutines that issued to one folder would leave one's key beside the other's certificate.
+func distinct[T comparable](all []T) (some []T) {
+	seen := map[T]bool{}
+	for _, one := range all {
+		if !seen[one] {
+			seen[one] = true
+			some = append(some, one)
+		}
+	}
+	return some
 }
 
 func parseRange(text string) ([2]uint64, bool) {

@@ -59,7 +59,7 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 	done := new(pb.Done)
 	switch in := in.(type) {
 	case *pb.OpenAccountsRequest:
-		return openAccounts(c, wire.RunsIn(in.Runs))
+		return openAccounts(c, wire.RunsIn(in.Runs), in.CheckOnly)
 	case *pb.RevokeRequest:
 		target := wire.TerminalIn(in.Terminal)
 		o.Log.Info("revoking", "operator", c.ID(), "terminal", target)
@@ -185,7 +185,7 @@ func RemoveNames(state *pb.ServerState) {
 }
 
 // openAccounts asks every shard first, so that a conflict on one changes none.
-func openAccounts(c Caller, runs []domain.AccountRun) (proto.Message, *domain.Problem) {
+func openAccounts(c Caller, runs []domain.AccountRun, checkOnly bool) (proto.Message, *domain.Problem) {
 	answers, p := c.AskAll(func(s call.OnShard) call.Request {
 		return &call.OpenAccounts{OnShard: s, Runs: runs, CheckOnly: true}
 	})
@@ -201,6 +201,9 @@ func openAccounts(c Caller, runs []domain.AccountRun) (proto.Message, *domain.Pr
 		}
 	}
 	out := &pb.OpenAccountsResponse{Closed: all.Count, HighestClosed: uint64(all.Highest)}
+	if checkOnly {
+		return out, nil
+	}
 	return out, changeAll(c, func(s call.OnShard) call.Request { return &call.OpenAccounts{OnShard: s, Runs: runs} })
 }
 

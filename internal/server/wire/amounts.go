@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -34,7 +35,10 @@ func (names JSONAmounts) add(message protoreflect.MessageDescriptor) {
 	}
 }
 
-// Check refuses a request, in valid JSON, with an amount that has a point or an exponent, or is null.
+// bindingTimes change what a payment does. Without them it is paid outright, or pays its order again.
+var bindingTimes = []string{"capture_within_ms", "captureWithinMs", "once_within_ms", "onceWithinMs"}
+
+// Check refuses a request, in valid JSON, with an amount that has a point or an exponent, or with null for an amount or a binding time.
 // Protobuf's JSON reads 25.00 as 25, which would pay 25 cents to someone who was meant to get 25 euros.
 // It reads null as left out, which would capture a whole hold or lift a limit, and JavaScript writes NaN as null.
 func (names JSONAmounts) Check(body []byte) *domain.Problem {
@@ -42,6 +46,9 @@ func (names JSONAmounts) Check(body []byte) *domain.Problem {
 	tokens.UseNumber()
 	var name string
 	for token, err := tokens.Token(); err == nil; token, err = tokens.Token() {
+		if token == nil && slices.Contains(bindingTimes, name) {
+			return domain.Refuse(domain.Malformed, "%s is null, which may stand for NaN: write a whole number, or leave the field out", name)
+		}
 		if names[name] {
 			if token == nil {
 				return domain.Refuse(domain.BadAmount, "%s is null, which may stand for NaN: write a whole number, or leave the field out", name)

@@ -152,8 +152,11 @@ func (x *AccountRun) GetOpeningBalance() int64 {
 }
 
 type OpenAccountsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Runs          []*AccountRun          `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Runs  []*AccountRun          `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	// Refuse as an opening would, but open nothing. With it, all the calls of a long list can be checked
+	// before any is made. Servers whose newest version is below 3 do not know this field.
+	CheckOnly     bool `protobuf:"varint,2,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +196,13 @@ func (x *OpenAccountsRequest) GetRuns() []*AccountRun {
 		return x.Runs
 	}
 	return nil
+}
+
+func (x *OpenAccountsRequest) GetCheckOnly() bool {
+	if x != nil {
+		return x.CheckOnly
+	}
+	return false
 }
 
 type OpenAccountsResponse struct {
@@ -2435,9 +2445,11 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\tdelegates\x18\x04 \x03(\rR\tdelegates\x12\x1a\n" +
 	"\bcurrency\x18\x05 \x01(\tR\bcurrency\x12\x14\n" +
 	"\x05floor\x18\x06 \x01(\x12R\x05floor\x12'\n" +
-	"\x0fopening_balance\x18\a \x01(\x12R\x0eopeningBalance\"B\n" +
+	"\x0fopening_balance\x18\a \x01(\x12R\x0eopeningBalance\"a\n" +
 	"\x13OpenAccountsRequest\x12+\n" +
-	"\x04runs\x18\x01 \x03(\v2\x17.tollgate.v1.AccountRunR\x04runs\"U\n" +
+	"\x04runs\x18\x01 \x03(\v2\x17.tollgate.v1.AccountRunR\x04runs\x12\x1d\n" +
+	"\n" +
+	"check_only\x18\x02 \x01(\bR\tcheckOnly\"U\n" +
 	"\x14OpenAccountsResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x04R\x06closed\x12%\n" +
 	"\x0ehighest_closed\x18\x02 \x01(\x04R\rhighestClosed\"\x11\n" +

@@ -5,6 +5,7 @@ import { checkConsent, type Consent } from "./consent.js";
 import type { RequestBody } from "./core/call.js";
 import type { Credentials } from "./credentials.js";
 import { SettlementMismatch, TollgateError } from "./errors.js";
+import { replaceEverywhere } from "./everywhere.js";
 import type { AccountPage, Confinement, HoldPage, Invitation, Inviters, PostingPage, Receipt, Refunds, RefundTotal, Requirement, ResourceState, Settlement, Value } from "./gen/tollgate/v1/clearing_pb.js";
 import {
   type Account,
@@ -483,6 +484,7 @@ export class Client {
    */
   async setInviters(members: number[], signal?: AbortSignal): Promise<Inviters> {
     if (!Array.isArray(members)) throw new TollgateError(Code.MALFORMED, false, "the members are not an array: give one, or [] to let anyone invite");
+    members = [...members];
     return replaceEverywhere(
       () => this.inviters(signal),
       ({ version }) => this.call({ case: "setInviters", value: { members, replaces: version } }, signal),
@@ -500,6 +502,7 @@ export class Client {
    */
   async confine(terminal: Pick<Terminal, "member" | "number">, restrictions: RestrictionsInit, signal?: AbortSignal): Promise<Confinement> {
     checkRestrictions(restrictions);
+    [terminal, restrictions] = structuredClone([terminal, restrictions]); // the caller may reuse them while the setting is read
     return replaceEverywhere(
       () => this.confinement(terminal, signal),
       ({ version }) => this.call({ case: "setConfinement", value: { terminal, restrictions, replaces: version } }, signal),
@@ -515,6 +518,7 @@ export class Client {
   /** Replaces what is required of a member's payments. With `{}`, it lifts that. It is for operators, and succeeds once every shard has the change. */
   async require(member: number, demands: Demands, signal?: AbortSignal): Promise<Requirement> {
     if (typeof demands !== "object" || demands === null) throw new TollgateError(Code.MALFORMED, false, "the demands are missing: give {} to require nothing");
+    demands = structuredClone(demands);
     return replaceEverywhere(
       () => this.requirement(member, signal),
       ({ version }) => this.call({ case: "setRequirement", value: { ...demands, member, replaces: version } }, signal),
@@ -783,27 +787,6 @@ function dateBound(date?: Date): bigint {
 
 function warn(error: unknown): void {
   process.emitWarning(error instanceof Error ? error : String(error));
-}
-
-/**
- * Changes a setting that every shard keeps. Two callers can each win on some shards, so after a conflict it starts again
- * even if it has had effect. It does so too if some shard missed the read, and so may have taken the change for a retry.
- */
-async function replaceEverywhere<T>(read: () => Promise<T>, change: (present: T) => Promise<T>, fromAll = (_: T) => true): Promise<T> {
-  let unknown = false;
-  for (;;) {
-    let present: T | undefined;
-    try {
-      present = await read();
-      const changed = await change(present);
-      if (fromAll(present)) return changed;
-      unknown = true;
-    } catch (error) {
-      if (!(error instanceof TollgateError)) throw error;
-      unknown ||= present !== undefined && error.unknown;
-      if (error.code !== Code.VERSION_CONFLICT) throw error.withFate(unknown);
-    }
-  }
 }
 
 /** Returns a handler that swallows a refusal with one code. */

@@ -1,12 +1,12 @@
 import { setMaxListeners } from "node:events";
-import { create } from "@bufbuild/protobuf";
+import { create, fromBinary } from "@bufbuild/protobuf";
 import { Connection, encodeRequest, type Met } from "./connection.js";
 import { Call, noServer, type RequestBody, unanswered } from "./core/call.js";
 import { Core, type Effects, type Settings } from "./core/core.js";
 import type { Stream } from "./core/stream.js";
 import { type Credentials, withdrawalsIn } from "./credentials.js";
 import { TollgateError } from "./errors.js";
-import type { Invitation, Response, ServerBatch, Welcome, Withdrawals } from "./gen/tollgate/v1/clearing_pb.js";
+import { type Invitation, RequestSchema, type Response, type ServerBatch, type Welcome, type Withdrawals } from "./gen/tollgate/v1/clearing_pb.js";
 import { withWithdrawals } from "./withdrawals.js";
 import { Code, type Payment, type Problem, ProblemSchema, State } from "./gen/tollgate/v1/types_pb.js";
 
@@ -36,6 +36,11 @@ class Job extends Call {
   constructor(readonly request?: RequestBody) {
     super(request);
     this.#encoded = encodeRequest(request);
+  }
+
+  /** The request as it was at the call, whatever its caller has changed since. */
+  get asSent(): RequestBody {
+    return fromBinary(RequestSchema, this.#encoded).body;
   }
 
   /** What the next attempt sends. */
@@ -149,8 +154,18 @@ export class Session {
     const ended: Job[] = [];
     let wake = () => {};
     const cancel = () => underWay.forEach((_, job) => this.#core.cancel(performance.now(), job));
+    // All are encoded before the first await, since the caller may then reuse its objects.
+    const jobs = Array.from({ length: count }, (_, index) => {
+      try {
+        return new Job(bodyOf(index));
+      } catch (error) {
+        if (!(error instanceof TollgateError)) throw error;
+        return error;
+      }
+    });
     const start = (index: number) => {
-      const job = new Job(bodyOf(index));
+      const job = jobs[index];
+      if (job instanceof TollgateError) throw job;
       if (signal?.aborted) throw notSent();
       job.follows = true;
       job.finish = () => {
@@ -181,7 +196,7 @@ export class Session {
         const tell = (result: Payment | TollgateError) => done(index, result);
         if (job.problem) tell(this.#explain(job, job.problem));
         else if (payment.state === State.ABORTED || job.request?.case === "status" || Buffer.compare(payment.digest, job.digest) === 0) tell(payment);
-        else restored.push(this.#afterOtherTerms(job.request, signal).then(tell, (error: TollgateError) => tell(error.withFate(true))));
+        else restored.push(this.#afterOtherTerms(job.asSent, signal).then(tell, (error: TollgateError) => tell(error.withFate(true))));
       }
     }
     signal?.removeEventListener("abort", cancel);

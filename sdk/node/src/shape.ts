@@ -14,6 +14,8 @@ export function checkShape(schema: DescMessage, init: unknown): void {
   if (stray !== undefined) throw new TypeError(`a ${schema.name} has no ${stray}`);
   for (const field of schema.fields) {
     const value = valueOf(field, init as Fields);
+    // Left out, an amount takes a whole hold or lifts a limit, and such a time pays outright or pays an order again.
+    if (value === null && (isAmount(field) || field.name.endsWith("_within_ms"))) throw new TypeError(`${field.localName} is null: give a value, or leave it out`);
     if (value === undefined || value === null) continue;
     if (field.fieldKind !== "list") checkItem(field, value);
     else if (Array.isArray(value)) value.forEach((item) => checkItem(field, item));

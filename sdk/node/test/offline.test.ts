@@ -346,3 +346,34 @@ test("short attempts get the answers of slow look-ups", { timeout: 30_000 }, asy
   assert.equal(await answered("192.0.2.2"), "192.0.2.2");
   assert.equal(await attempt(), "192.0.2.2"); // although its own look-up never ends
 });
+
+test("a change that may have had effect undoes no later one", { timeout: 30_000 }, async (t) => {
+  const { client, say, next } = await play(t);
+  const answer = async (body: object) => say({ responses: [{ tag: (await next()).tag, body: body as never }] });
+  const lifting = assert.rejects(client.confine({ member: 2, number: 7 }, {}, t.signal), { code: Code.VERSION_CONFLICT, unknown: true });
+  await answer({ case: "confinement", value: { version: 4n } });
+  await answer({ case: "problem", value: { code: Code.VERSION_CONFLICT, fate: Fate.UNKNOWN } });
+  await answer({ case: "confinement", value: { version: 6n } });
+  await lifting;
+});
+
+test("null takes no whole hold, and pays nothing outright or again", () => {
+  const refused = { code: Code.MALFORMED, unknown: false };
+  assert.throws(() => encodeRequest({ case: "vote", value: { yes: true, amount: null as never } }), refused);
+  for (const time of ["captureWithinMs", "onceWithinMs"]) {
+    assert.throws(() => encodeRequest({ case: "pay", value: { terms: { ...transfer(7n, 8n, 1n, "EUR"), [time]: null } } }), refused);
+  }
+});
+
+test("payAll sends the terms as they were at the call", { timeout: 60_000 }, async (t) => {
+  const { client, say, next } = await play(t);
+  const terms = transfer(7n, 8n, 1n, "EUR");
+  const paying = client.payAll(Array.from({ length: 600 }, () => ({ id: client.newId(terms), terms })), t.signal);
+  terms.legs[1].amount = 5n;
+  for (let i = 0; i < 600; i++) {
+    const { tag, body } = await next();
+    assert.equal(body.case === "pay" && body.value.terms?.legs[1].amount, 1n);
+    await say({ responses: [{ tag, body: { case: "payment", value: { state: State.ABORTED } } }] });
+  }
+  await paying;
+});
