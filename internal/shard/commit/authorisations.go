@@ -91,7 +91,7 @@ func (c *Coordinator) authorise(p *Payment) {
 	p.Deadline = c.Now.Wall + domain.WallTime(p.Terms.CaptureWithin)
 	p.leaptBefore = c.gaps.leapt
 	c.deadlines.Set(p, c.clock.Add(p.Terms.CaptureWithin))
-	c.Authorised = append(c.Authorised, p)
+	c.noteAuthorised(p)
 	c.endDraw(p)
 }
 

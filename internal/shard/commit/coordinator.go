@@ -64,6 +64,8 @@ type Coordinator struct {
 
 	// What the last entry did, for the leader.
 	Proposed, Authorised, Decided []*Payment
+	// decidedBefore has, for each of Authorised, how many of Decided came before it.
+	decidedBefore []int
 	// Started counts the ids that it saw for the first time.
 	Started uint64
 }
@@ -107,6 +109,7 @@ func (c *Coordinator) BeginEntry() {
 	c.Proposed = emptied(c.Proposed)
 	c.Authorised = emptied(c.Authorised)
 	c.Decided = emptied(c.Decided)
+	c.decidedBefore = c.decidedBefore[:0]
 }
 
 func (c *Coordinator) track(p *Payment) {
