@@ -9,7 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 )
 
-// This file is also built with the first release, by testdata/write_test.go.txt.
+// This file is also built with each release, by testdata/write*_test.go.txt.
 
 const (
 	accounts = 32 // the first half are member 1's, and the rest member 2's
@@ -18,7 +18,7 @@ const (
 
 var door = client.Resource{Owner: 1, Name: "door"}
 
-// A story is what the first release told its clients, as it wrote some data.
+// A story is what a release told its clients, as it wrote some data.
 type story struct {
 	Books          []string
 	Ended          []client.PaymentID

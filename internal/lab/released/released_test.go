@@ -22,6 +22,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
@@ -31,86 +32,114 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
-// The first release wrote two clusters. One was stopped, after a backup, and the other was killed. Each has open authorisations,
-// a lease with waiters, sealed history of which some is only in the archive, a settled period, a revocation and an accepted loss.
+// Each release wrote two clusters. One was stopped, after a backup, and the other was killed. Each has open authorisations,
+// a lease with waiters, sealed history of which some is only in the archive, a settled period and a revocation.
+// The first release's also have an accepted loss. The second's have orders, a refund and a raised hold, and the killed one a place of backups.
 var endings = []string{"stopped", "killed"}
 
 // Holds and waiters run out once servers start, so this reads them from the folders.
 func TestFoldersKeepTheirHoldsAndWaiters(t *testing.T) {
-	for _, ending := range endings {
-		f := unpack(t, ending)
-		var held domain.Sum
-		var queues []string
-		for _, server := range f.config.Servers {
-			s := f.replay(t, server)
-			for id := range domain.AccountID(accounts) {
-				if account := s.Ledger.Account(id + 1); account != nil {
-					held = held.Plus(account.Held)
+	eachRelease(t, func(t *testing.T, release version.Number) {
+		for _, ending := range endings {
+			f := unpack(t, release, ending)
+			var held domain.Sum
+			var queues []string
+			for _, server := range f.config.Servers {
+				s := f.replay(t, server)
+				for id := range domain.AccountID(accounts) {
+					if account := s.Ledger.Account(id + 1); account != nil {
+						held = held.Plus(account.Held)
+					}
+				}
+				if state := s.Leases.Inspect(domain.Resource{Owner: 1, Name: door.Name}); len(state.Holders) > 0 {
+					queues = append(queues, fmt.Sprintf("%v %d %v", state.Holders[0].Holder, state.Holders[0].Token, state.Waiters))
+				}
+				if s.Diverged != 0 {
+					t.Errorf("%s: server %d diverges from its former self after %d entries", ending, server.ID, s.Diverged)
 				}
 			}
-			if state := s.Leases.Inspect(domain.Resource{Owner: 1, Name: door.Name}); len(state.Holders) > 0 {
-				queues = append(queues, fmt.Sprintf("%v %d %v", state.Holders[0].Holder, state.Holders[0].Token, state.Waiters))
+			if want := fmt.Sprint(3 * 100 * len(f.Authorisations)); held.String() != want {
+				t.Errorf("%s: the replicas hold %v in all, want %v", ending, held, want)
 			}
-			if s.Diverged != 0 {
-				t.Errorf("%s: server %d diverges from its former self after %d entries", ending, server.ID, s.Diverged)
+			if want := slices.Repeat([]string{fmt.Sprintf("1.1 %d [1.2 1.3]", f.Token)}, 3); !slices.Equal(queues, want) {
+				t.Errorf("%s: the door's queues are %q, want %q", ending, queues, want)
 			}
 		}
-		if want := fmt.Sprint(3 * 100 * len(f.Authorisations)); held.String() != want {
-			t.Errorf("%s: the replicas hold %v in all, want %v", ending, held, want)
-		}
-		if want := slices.Repeat([]string{fmt.Sprintf("1.1 %d [1.2 1.3]", f.Token)}, 3); !slices.Equal(queues, want) {
-			t.Errorf("%s: the door's queues are %q, want %q", ending, queues, want)
-		}
-	}
+	})
 }
 
 // This follows the changelog's steps.
 func TestFoldersAreUpgraded(t *testing.T) {
-	for _, ending := range endings {
-		t.Run(ending, func(t *testing.T) {
-			f := unpack(t, ending)
-			c := f.start(t)
-			f.checkBooks(t, c)
-			run(t, c, "upgrade", "finish")
-			f.checkBooks(t, c)
+	eachRelease(t, func(t *testing.T, release version.Number) {
+		for _, ending := range endings {
+			t.Run(ending, func(t *testing.T) {
+				f := unpack(t, release, ending)
+				c := f.start(t)
+				f.checkBooks(t, c)
+				run(t, c, "upgrade", "finish")
+				f.checkBooks(t, c)
 
-			// A replica that has lost its disk copies rows of both versions.
-			check(t, c.WipeDisk(4))
-			check(t, c.Restart(4))
-			check(t, c.WaitReady(t.Context()))
-			check(t, c.Restart(c.Servers()...))
-			check(t, c.WaitReady(t.Context()))
-			f.checkBooks(t, c)
-			f.goOn(t, c)
-		})
-	}
+				// A replica that has lost its disk copies rows of both versions.
+				check(t, c.WipeDisk(4))
+				check(t, c.Restart(4))
+				check(t, c.WaitReady(t.Context()))
+				check(t, c.Restart(c.Servers()...))
+				check(t, c.WaitReady(t.Context()))
+				f.checkBooks(t, c)
+				f.goOn(t, c)
+			})
+		}
+	})
 }
 
 func TestFoldersServeBeforeTheUpgradeIsFinished(t *testing.T) {
-	f := unpack(t, "killed")
-	f.goOn(t, f.start(t))
+	eachRelease(t, func(t *testing.T, release version.Number) {
+		f := unpack(t, release, "killed")
+		f.goOn(t, f.start(t))
+	})
 }
 
 func TestBackupIsRestored(t *testing.T) {
-	f := unpack(t, "stopped")
-	c := localtest.Start(t, localcluster.Options{Shards: shards, Restore: provision.Restore{Backup: filepath.Join(f.dir, "backup"), Generation: 1, NewAuthority: true}})
+	eachRelease(t, func(t *testing.T, release version.Number) {
+		f := unpack(t, release, "stopped")
+		c := localtest.Start(t, localcluster.Options{Shards: shards, Restore: provision.Restore{Backup: filepath.Join(f.dir, "backup"), Generation: 1, NewAuthority: true}})
+		f.checkBooks(t, c)
+		run(t, c, "upgrade", "finish")
+		f.goOn(t, c)
+	})
+}
+
+func TestFoldersAreSalvaged(t *testing.T) {
+	eachRelease(t, func(t *testing.T, release version.Number) {
+		f := unpack(t, release, "killed")
+		o := salvage.Options{To: t.TempDir(), Scratch: t.TempDir(), Disks: []string{f.data(1), f.data(2), f.data(5), f.data(6)},
+			Last: salvage.Last{Archive: f.config.Archive, Bundle: f.data(1)}}
+		report, err := salvage.Run(t.Context(), o)
+		check(t, err)
+		if !report.NothingLost {
+			t.Error(report)
+		}
+		c := localtest.Start(t, localcluster.Options{Shards: shards, Restore: provision.Restore{Backup: o.To, Generation: 1, NewAuthority: true}})
+		f.checkBooks(t, c)
+		f.goOn(t, c)
+	})
+}
+
+func TestPlaceOfBackupsIsRestored(t *testing.T) {
+	f := unpack(t, version.Second, "killed")
+	o := salvage.Options{From: filepath.Join(f.dir, "place"), To: t.TempDir(), Scratch: t.TempDir(), Last: salvage.Last{Archive: f.config.Archive, Bundle: f.data(1)}}
+	_, err := salvage.Run(t.Context(), o)
+	check(t, err)
+	c := localtest.Start(t, localcluster.Options{Shards: shards, Restore: provision.Restore{Backup: o.To, Generation: 1, NewAuthority: true}})
 	f.checkBooks(t, c)
 	run(t, c, "upgrade", "finish")
 	f.goOn(t, c)
 }
 
-func TestFoldersAreSalvaged(t *testing.T) {
-	f := unpack(t, "killed")
-	o := salvage.Options{To: t.TempDir(), Scratch: t.TempDir(), Disks: []string{f.data(1), f.data(2), f.data(5), f.data(6)},
-		Last: salvage.Last{Archive: f.config.Archive, Bundle: f.data(1)}}
-	report, err := salvage.Run(t.Context(), o)
-	check(t, err)
-	if !report.NothingLost {
-		t.Error(report)
+func eachRelease(t *testing.T, test func(*testing.T, version.Number)) {
+	for release := version.First; release <= version.Released; release++ {
+		t.Run(release.String(), func(t *testing.T) { test(t, release) })
 	}
-	c := localtest.Start(t, localcluster.Options{Shards: shards, Restore: provision.Restore{Backup: o.To, Generation: 1, NewAuthority: true}})
-	f.checkBooks(t, c)
-	f.goOn(t, c)
 }
 
 // A fixture is one of the clusters, unpacked.
@@ -120,8 +149,8 @@ type fixture struct {
 	config *clusterfile.Config
 }
 
-func unpack(t *testing.T, ending string) *fixture {
-	file, err := os.Open("testdata/version-1.tar.zst")
+func unpack(t *testing.T, release version.Number, ending string) *fixture {
+	file, err := os.Open(fmt.Sprintf("testdata/version-%v.tar.zst", release))
 	check(t, err)
 	defer file.Close()
 	plain, err := zstd.NewReader(file)
@@ -186,7 +215,7 @@ func (f *fixture) start(t *testing.T) *localcluster.Cluster {
 	}})
 }
 
-// checkBooks compares what a cluster answers with what the first release did.
+// checkBooks compares what a cluster answers with what its release did.
 func (f *fixture) checkBooks(t *testing.T, c *localcluster.Cluster) {
 	t.Helper()
 	books := f.readBooks(t.Context(), t, localtest.Operator(t, c), localtest.Dial(t, c, "1.1", client.Config{}))
