@@ -18,26 +18,29 @@ var (
 func (l *layout) checkLines(text string, rows []row) error {
 	number, amongRows := 0, !l.headed
 	var current row
+	var complete bool // the current row has had its headings, or its numbers
 	for line := range strings.Lines(text) {
 		number++
+		// Quotes count for nothing here, since a stray one may be why the line began no row.
+		alone := newRow(number, strings.Split(strings.ReplaceAll(line, `"`, ""), string(l.separator)))
 		if len(rows) > 0 && rows[0].line == number {
 			current = rows[0]
 			rows = rows[1:]
 			amongRows = true
+			complete = current.last > number && (l.isHeading(current) || l.hasFigures(alone))
 			if i := slices.IndexFunc(current.written, l.joinsCells); i >= 0 {
 				return lineError{number, fmt.Errorf("two quotes make one cell of %.40q: remove them, or write out what they stand for", current.written[i])}
 			}
 			continue
 		}
-		// Quotes count for nothing here, since a stray one may be why the line began no row.
-		alone := newRow(number, strings.Split(strings.ReplaceAll(line, `"`, ""), string(l.separator)))
 		switch {
 		case alone.count(isFilled) == 0:
-		case number <= current.last && l.hasFigures(alone):
+		case number <= current.last && complete && l.hasFigures(alone):
 			return lineError{number, fmt.Errorf("this looks like a row, but a quote on line %d makes it part of a cell: remove the quotes, or put that cell on one line", current.line)}
 		case number > current.last && l.mayBeRow(alone, amongRows):
 			return lineError{number, fmt.Errorf("%q could begin a comment or an account: remove the # or a stray quote, mend a formula that failed, or remove the line", alone.cells[0])}
 		default:
+			complete = complete || l.hasFigures(alone)
 			l.skipped = append(l.skipped, number)
 		}
 	}

@@ -57,3 +57,10 @@ func TestSeveralMembersInOneCellAreNotReadAsAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestANameOfTwoLinesMayComeBeforeTheNumbers(t *testing.T) {
+	file, err := parsePayroll([]byte("Name,Account,Amount\n\"Ann\nLee\",100,1.00\n"), "EUR", amount.Notation{})
+	if err != nil || len(file.Lines) != 1 || file.Lines[0].Account != 100 {
+		t.Errorf("read %+v and %v", file, err)
+	}
+}
