@@ -4,6 +4,7 @@ package atomicfile
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -26,7 +27,7 @@ func WriteUnsynced(path string, data []byte, mode os.FileMode) error {
 }
 
 func replace(path string, data []byte, mode os.FileMode, sync func(*os.File) error) error {
-	temp, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
+	temp, err := os.CreateTemp(filepath.Dir(path), draftsOf(path))
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
@@ -39,6 +40,20 @@ func replace(path string, data []byte, mode os.FileMode, sync func(*os.File) err
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return nil
+}
+
+func draftsOf(path string) string { return "." + filepath.Base(path) + "-*" }
+
+// Destroy removes a file if it is there, with any drafts of it that a killed Write left.
+func Destroy(path string) error {
+	folder := filepath.Dir(path)
+	drafts, err := fs.Glob(os.DirFS(folder), draftsOf(path))
+	for _, name := range append(drafts, filepath.Base(path)) {
+		if failure := os.Remove(filepath.Join(folder, name)); !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
+	}
+	return err
 }
 
 // MakeFolder makes a private folder, and any above it that are missing. Once it returns nil, those that it made are durable.

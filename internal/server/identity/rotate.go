@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -220,7 +219,7 @@ func (a *Authority) Save(dir string) error {
 		if number == kept {
 			continue
 		}
-		if err := os.Remove(keyPath(dir, number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := atomicfile.Destroy(keyPath(dir, number)); err != nil {
 			return err
 		}
 	}
