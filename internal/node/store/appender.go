@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/exactname"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
@@ -112,7 +113,7 @@ func (a *appender) checkFiles() {
 	s.check("list the files of rows", err)
 	for _, name := range names {
 		var f rowFile
-		if _, err := fmt.Sscanf(name, rowFileName, &f.table, &f.number); err == nil && !needed[name] {
+		if exactname.Scan(name, rowFileName, &f.table, &f.number) && !needed[name] {
 			s.check("remove "+name, s.FS.Remove(s.rowFilePath(a.dir, f.table, f.number)))
 		}
 	}

@@ -2,9 +2,11 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/tollgate-clearing/tollgate/internal/base/exactname"
 )
 
 // orderedFS is the disk as Pebble sees it. Pebble creates a manifest and then a
@@ -24,6 +26,15 @@ func (fs orderedFS) OpenDir(name string) (vfs.File, error) {
 		return nil, err
 	}
 	return haltingDir{dir, fs.halt}, nil
+}
+
+// List hides the names that only begin like one of Pebble's markers. It would believe them, and remove the true one.
+func (fs orderedFS) List(dir string) ([]string, error) {
+	names, err := fs.FS.List(dir)
+	return slices.DeleteFunc(names, func(name string) bool {
+		is := func(format string) bool { return exactname.Scan(name, format, new(uint64), new(uint64)) }
+		return strings.HasPrefix(name, "marker.") && !is("marker.manifest.%06d.MANIFEST-%06d") && !is("marker.format-version.%06d.%03d")
+	}), err
 }
 
 // A haltingDir never tells Pebble that a sync has failed, since Pebble would panic.

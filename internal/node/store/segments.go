@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/tollgate-clearing/tollgate/internal/base/exactname"
 )
 
 // The log is a series of segment files, each a series of records:
@@ -56,7 +57,7 @@ func (g *segments) path(s *segment) string {
 // segmentNamed returns nil for any other file.
 func segmentNamed(name string) *segment {
 	s := new(segment)
-	if _, err := fmt.Sscanf(name, segmentName, &s.number, &s.marker); err != nil {
+	if !exactname.Scan(name, segmentName, &s.number, &s.marker) {
 		return nil
 	}
 	return s

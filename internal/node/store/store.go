@@ -188,8 +188,9 @@ func (s *Store) open(load func(*Store)) (err error) {
 	if applied.Index < s.Log.start.Index {
 		s.check("open", fmt.Errorf("%w: the rows end at %d and the log starts after %d", errDamaged, applied.Index, s.Log.start.Index))
 	}
-	if !s.Log.Has(applied) {
-		s.Log.Reset(applied) // it stopped just after installing a snapshot
+	if !s.Log.Has(applied) { // it stopped just after installing a snapshot, or has lost the end of its log
+		s.Log.Serial-- // so that this sync cannot pass for one that was lost
+		s.Log.Reset(applied)
 	}
 	s.Options.Log.Info("read the log; loading the rows", "entries_to_apply", s.Log.End().Index-applied.Index)
 	load(s)

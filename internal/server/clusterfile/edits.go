@@ -54,7 +54,7 @@ func (c *Config) moveReplica(shard domain.ShardID, from, to domain.MachineID) er
 	r.Data = ""
 	r.Moves++
 	if moves := c.movesOf(shard); moves > 1 { // an earlier one may have left the usual folder there, with another replica's label
-		r.Data = fmt.Sprintf("shard-%d-move-%d", shard, moves)
+		r.Data = fmt.Sprintf(laterFolder, shard, moves)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/exactname"
 )
 
 // These are empty files in data folders. Their names say it all, so that no damage to a file can change what one means.
@@ -26,11 +27,15 @@ type Claim struct {
 func (c Claim) File() string { return fmt.Sprintf(claimFile, c.Server, c.Cluster) }
 
 // ClaimOn returns the claim in a folder, which is zero if there is none.
-func ClaimOn(dir string) (c Claim) {
-	if names, _ := fs.Glob(os.DirFS(dir), "server-*-of-cluster-*"); len(names) > 0 { // only a bad pattern fails
-		_, _ = fmt.Sscanf(names[0], claimFile, &c.Server, &c.Cluster) // a file that only looks like one is nobody's
+func ClaimOn(dir string) Claim {
+	names, _ := fs.Glob(os.DirFS(dir), "server-*") // only a bad pattern fails
+	for _, name := range names {
+		var c Claim
+		if exactname.Scan(name, claimFile, &c.Server, &c.Cluster) && validID.MatchString(c.Cluster) {
+			return c
+		}
 	}
-	return c
+	return Claim{}
 }
 
 // WitnessLeftFile is in the folder of a server whose record of a shard is an old one, since that witness has been moved.
@@ -44,11 +49,16 @@ func Marked(dir, name string) bool {
 	return err == nil
 }
 
+// A replica's folder is named for its shard and, from the shard's second move on, for that move.
+const firstFolder, laterFolder = "shard-%d", "shard-%d-move-%d"
+
 // ReplicasIn returns the folders in a server's that replicas have by default.
 func ReplicasIn(dir string) (folders []string) {
 	names, _ := fs.Glob(os.DirFS(dir), "shard-*") // as above
 	for _, name := range names {
-		folders = append(folders, filepath.Join(dir, name))
+		if exactname.Scan(name, firstFolder, new(uint)) || exactname.Scan(name, laterFolder, new(uint), new(uint)) {
+			folders = append(folders, filepath.Join(dir, name))
+		}
 	}
 	return folders
 }

@@ -50,7 +50,7 @@ func (r Replica) Folder(servers string) string {
 	if filepath.IsAbs(r.Data) {
 		return r.Data
 	}
-	return filepath.Join(servers, cmp.Or(r.Data, fmt.Sprint("shard-", r.Shard)))
+	return filepath.Join(servers, cmp.Or(r.Data, fmt.Sprintf(firstFolder, r.Shard)))
 }
 
 // Server returns the server with the given id, which must exist.

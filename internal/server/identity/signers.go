@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/exactname"
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 )
 
@@ -61,7 +62,7 @@ func (s *signers) read(dir string) (lacking map[signer]bool, _ error) {
 	lacking = maps.Clone(s.all)
 	for _, entry := range entries {
 		var found signer
-		if _, err := fmt.Sscanf(entry.Name(), "%d-%s", &found.authority, &found.fingerprint); err == nil {
+		if exactname.Scan(entry.Name(), "%d-%s", &found.authority, &found.fingerprint) && len(found.fingerprint) == 2*sha256.Size {
 			s.all[found] = true
 			delete(lacking, found)
 		}

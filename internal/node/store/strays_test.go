@@ -1,0 +1,67 @@
+package store_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
+)
+
+func TestAFileBesideEachOfTheStoresChangesNothing(t *testing.T) {
+	for _, kind := range []string{".rows", ".log", "marker.manifest", "marker.format", ""} {
+		fs, l := formatted(t, nil), newLedger(1)
+		s, err := store.Open(on(fs), func(*store.Store) {})
+		check(t, err)
+		s.Log.Append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(2))}})
+		l.save(s, 200)
+		s.State.View().Close()
+		s.Log.Append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(3))}})
+		check(t, errors.Join(s.State.FlushNow(), s.Close()))
+
+		var strays []string
+		for _, dir := range []string{"/data/log/", "/data/state/"} {
+			names, err := fs.List(dir)
+			check(t, err)
+			for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, kind) }) {
+				strays = append(strays, dir+name+".sha256")
+				f, err := fs.Create(dir+name+".sha256", vfs.WriteCategoryUnspecified)
+				check(t, err)
+				check(t, f.Close())
+			}
+		}
+
+		s = open(t, fs)
+		if len(strays) == 0 || !same(shardRows(t, s.State), l.rows) || s.Log.End().Index != 3 {
+			t.Errorf("beside %v, the rows or the log are lost", strays)
+		}
+		for _, stray := range strays {
+			if _, err := fs.Stat(stray); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+}
+
+// The sync marker has the lost record's serial, so the log must not reach that by being opened.
+func TestALogThatLacksItsLastRecordKeepsItsOldSerial(t *testing.T) {
+	fs := formatted(t, nil)
+	s, err := store.Open(on(fs), func(*store.Store) {})
+	check(t, err)
+	s.Log.Append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(2))}, {Term: new(uint64(1)), Index: new(uint64(3))}})
+	marked := s.Log.Serial
+	newLedger(1).save(s, 1)
+	s.State.View().Close()
+	check(t, errors.Join(s.State.FlushNow(), s.Close()))
+	names, err := fs.List("/data/log")
+	check(t, err)
+	check(t, fs.Remove("/data/log/"+slices.Max(names)))
+
+	if serial := open(t, fs).Log.Serial; serial >= marked {
+		t.Errorf("it has lost an entry, and its serial is %d of %d", serial, marked)
+	}
+}
