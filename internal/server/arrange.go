@@ -68,6 +68,9 @@ func (s *server) arrange(ctx context.Context, config *clusterfile.Config) error 
 	}
 	s.node.Mesh.ShareHostWith(config.ReplicasBeside(s.self.ID))
 	s.poller.AllowHands(pollerHands(len(wanted), netpoll.Threads()))
+	for _, h := range kept {
+		h.retrySoon() // it may have stopped for want of this file
+	}
 	for _, r := range wanted {
 		if !slices.ContainsFunc(kept, func(h *hosted) bool { return same(h, r) }) {
 			kept = append(kept, s.host(ctx, r))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/metric"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -24,7 +25,6 @@ func (s *server) Describe(ctx context.Context) (*pb.ServerState, error) {
 	}
 	state.SlowPayments = s.slowPayments()
 	state.Keys = s.describeKeys()
-	state.Shards = uint32(s.topology.Shards())
 	state.NoFourthParty = s.current().NoFourthParty()
 	state.Servers = s.current().Addresses()
 	return state, view.Fill(state)
@@ -36,7 +36,7 @@ func (s *server) Measure(ctx context.Context) (*pb.ServerState, metrics.View, er
 	if err != nil {
 		return nil, metrics.View{}, err
 	}
-	state := &pb.ServerState{Server: uint32(s.self.ID), DoorOnly: s.self.DoorOnly, StateVersion: s.stateVersion(nil), Versions: s.versions()}
+	state := &pb.ServerState{Server: uint32(s.self.ID), DoorOnly: s.self.DoorOnly, Shards: uint32(s.topology.Shards()), StateVersion: s.stateVersion(nil), Versions: s.versions()}
 	for _, shard := range s.topology.Witnessed(s.self.ID) {
 		state.Witnessed = append(state.Witnessed, uint32(shard))
 	}
@@ -86,6 +86,9 @@ func roleOf(state *pb.ServerState) string {
 func (s *server) reachProblems() (problems []string) {
 	if len(s.replicas()) == 0 && len(s.leaders()) == 0 {
 		problems = append(problems, "it hears no shard's leader, and so serves nobody: give every server the newest cluster file, and let them reach its peer port")
+	}
+	if s.node.Mesh.Unlisted() > 0 {
+		problems = append(problems, "it serves nobody, since "+node.ErrUnlisted.Error())
 	}
 	return problems
 }
@@ -159,6 +162,7 @@ func (h *hosted) describe(ctx context.Context) (description, error) {
 
 func (s *server) declareMetrics(r *metrics.Registry) {
 	r.Func("leaders_in_reach", "How many shards have a leader that this server hears.", func() int64 { return int64(len(s.leaders())) })
+	r.Func("shards_unlisted", "How many shards have been born that this server's cluster file lacks. It serves nobody until there are none.", func() int64 { return int64(s.node.Mesh.Unlisted()) })
 	r.Func("layout_edition", "The edition of the cluster file that this server has followed. It rises with each move of a replica or witness, and each server that is added or removed.", s.edition.Load)
 	r.Func("beat_us", "How long busy servers now let work gather. It rises above the cluster file's pace while many busy replicas share a host, or leaders wait for processors, networks or disks.", func() int64 { return s.node.Mesh.Beat.Length().Microseconds() })
 	r.Func("connections_allowed", "How many terminals' connections the limit on open files leaves room for.", func() int64 { return int64(s.files.Load().terminals) })

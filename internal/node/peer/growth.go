@@ -46,6 +46,15 @@ func (m *Mesh) NoteGrowth(g Growth) {
 // Growth returns the latest word. It has more shards than the topology has only while the cluster file lacks a shard that has been born.
 func (m *Mesh) Growth() Growth { return m.path(m.self).report.Load().Growth }
 
+// Unlisted returns how many shards are known to be born that this machine's cluster file lacks.
+func (m *Mesh) Unlisted() int { return max(m.Growth().Shards-m.topology.ListedShards(), 0) }
+
+// SurelyUnborn reports whether the leader that would know of a shard's birth is in reach, and has given no word of it.
+func (m *Mesh) SurelyUnborn(shard domain.ShardID) bool {
+	leader := m.Leader(m.topology.Sharding().Forebear(shard)).Replica
+	return leader != 0 && m.ReplicaAlive(leader) && !m.topology.Born(shard)
+}
+
 // Unaware returns the machines that are in reach, and whose cluster files do not list a shard.
 func (m *Mesh) Unaware(of domain.ShardID) (machines []domain.MachineID) {
 	for _, id := range m.topology.Machines() {

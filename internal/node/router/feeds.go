@@ -67,7 +67,7 @@ func (r *Router) AwaitPostings(member domain.MemberID, cursors []uint64, waited 
 	for i, cursor := range cursors {
 		s := &r.shards[i]
 		foreign := !domain.SameLife(cursor, s.feeds.through) // only the shard can judge it
-		if foreign || cursor < max(s.feeds.since, s.feeds.last[member]) || s.feeds.subscription == unsubscribed || now-s.feeds.currentAt > trustFor {
+		if foreign || r.mesh.Unlisted() > 0 || cursor < max(s.feeds.since, s.feeds.last[member]) || s.feeds.subscription == unsubscribed || now-s.feeds.currentAt > trustFor {
 			unread = append(unread, domain.ShardID(i))
 		} else {
 			cursors[i] = max(cursor, s.feeds.through)

@@ -185,6 +185,9 @@ func (r *Router) check(s Submission) (Submission, *domain.Problem) {
 }
 
 func (r *Router) submit(p *pending, now time.Duration) *domain.Problem {
+	if r.mesh.Unlisted() > 0 { // so it cannot tell which shard has what
+		return domain.Refuse(domain.Unavailable, "this server's cluster file lacks a shard: ask another server").After(retryAfter)
+	}
 	c := &p.call
 	shard := c.Request.Shard(r.routes)
 	if int(shard) >= len(r.shards) {
@@ -224,12 +227,12 @@ func (r *Router) led(shard domain.ShardID) bool {
 
 // Isolated reports whether every shard's leader has gone out of reach, for
 // longer than an election explains. Then the fault is most likely here. With
-// only one shard there is no telling.
+// only one shard there is no telling. A door whose cluster file lacks a shard is isolated too.
 func (r *Router) Isolated() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := r.clock.Now()
-	return r.everLed && len(r.shards) > 1 &&
+	return r.mesh.Unlisted() > 0 || r.everLed && len(r.shards) > 1 &&
 		!slices.ContainsFunc(r.shards, func(s shardState) bool { return now-s.ledAt < isolatedAfter })
 }
 
@@ -437,7 +440,7 @@ func (r *Router) Tick() {
 	for _, w := range r.takeStrandedWatches() {
 		w.done(nil)
 	}
-	wake(r.tendFeeds(), false)
+	wake(r.tendFeeds(), r.mesh.Unlisted() > 0)
 	for _, p := range r.tick() {
 		if p.sends == 0 && p.marked {
 			p.done(domain.Refuse(domain.Overloaded, "your member has its share of the way to shard %d: wait, then ask again", p.shard).After(admission.RetryAfter), true)

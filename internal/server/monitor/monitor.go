@@ -54,6 +54,7 @@ func Serve(ctx context.Context, l net.Listener, gate *accept.Gate, subject Subje
 	mux.Handle("GET /metrics", m.metricsPage())
 	mux.HandleFunc("GET /healthz", m.probe(func(*pb.ServerState) string { return "" }))
 	mux.HandleFunc("GET /readyz", m.probe(m.whyNotReady))
+	mux.HandleFunc("GET /doorz", m.probe(m.whyDoorIsShut))
 	mux.HandleFunc("/debug/pprof/", m.operatorsOnly(pprof.Index))
 	mux.HandleFunc("/debug/pprof/profile", m.operatorsOnly(pprof.Profile))
 	mux.HandleFunc("/debug/pprof/trace", m.operatorsOnly(pprof.Trace))
@@ -61,7 +62,7 @@ func Serve(ctx context.Context, l net.Listener, gate *accept.Gate, subject Subje
 		_ = json.NewEncoder(w).Encode(subject.TakeSamples()) // fails only if the caller has gone
 	}))
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintln(w, "Tollgate's monitor port: /metrics /healthz /readyz /debug/pprof/\nFor the console, run `tollgate console`.")
+		fmt.Fprintln(w, "Tollgate's monitor port: /metrics /healthz /readyz /doorz /debug/pprof/\nFor the console, run `tollgate console`.")
 	})
 
 	server := &http.Server{
@@ -113,17 +114,37 @@ func (m *monitor) probe(whyNot func(*pb.ServerState) string) http.HandlerFunc {
 	}
 }
 
-// whyNotReady is empty if every replica is up to date with its shard, as its role says, and the door wants terminals and can take them.
-func (m *monitor) whyNotReady(s *pb.ServerState) string {
+// whyNoCallers is empty if the door wants terminals and can take them.
+func (m *monitor) whyNoCallers(s *pb.ServerState) string {
 	switch {
 	case time.Now().After(m.keeper.Current().Expires):
 		return "its certificate has expired"
 	case s.Metrics["draining"] != 0:
 		return "draining"
-	case len(s.Replicas) == 0 && s.Metrics["leaders_in_reach"] == 0:
-		return "no leader"
+	case s.Metrics["shards_unlisted"] != 0:
+		return "its cluster file lacks a shard"
 	}
-	for _, r := range s.Replicas {
+	return ""
+}
+
+// whyDoorIsShut is for balancers. A door serves every shard whose leader it hears, whatever its own server's replicas do.
+func (m *monitor) whyDoorIsShut(s *pb.ServerState) string {
+	if why := m.whyNoCallers(s); why != "" || s.Metrics["leaders_in_reach"] > 0 {
+		return why
+	}
+	return "no leader"
+}
+
+// whyNotReady is empty if the door takes callers, and every replica is up to date with its shard. An unborn shard has nothing to lose, and does not count.
+func (m *monitor) whyNotReady(s *pb.ServerState) string {
+	born := slices.DeleteFunc(slices.Clone(s.Replicas), func(r *pb.ReplicaState) bool { return r.Shard >= max(s.Shards, 1) })
+	if len(born) == 0 {
+		return m.whyDoorIsShut(s)
+	}
+	if why := m.whyNoCallers(s); why != "" {
+		return why
+	}
+	for _, r := range born {
 		if why := whyNotInService(r); why != "" && len(s.Replicas) == 1 {
 			return why
 		} else if why != "" {
