@@ -61,6 +61,7 @@ func (s *server) markLeftovers(config *clusterfile.Config, folders []string) {
 			continue
 		}
 		r := config.Replica(label.Server)
+		s.leftovers.Store(filepath.Clean(dir), r.ID)
 		s.mark(dir, clusterfile.MovedFile, r.Moves > 0 && (r.Machine != s.self.ID || r.Folder(s.Data) != filepath.Clean(dir)))
 	}
 	for _, move := range config.WitnessMoves {

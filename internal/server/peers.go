@@ -37,7 +37,7 @@ func (s *server) identify(handshake tls.ConnectionState) (domain.MachineID, erro
 	return who.Server, s.keeper.Trust().CheckStanding(certificate)
 }
 
-// notForDoors guards a call that speaks for an operator.
+// notForDoors guards a call that speaks for an operator, or reads a replica.
 func (s *server) notForDoors(answer transport.Aside) transport.Aside {
 	return func(caller *tls.Conn) error {
 		id, err := s.identify(caller.ConnectionState())

@@ -39,6 +39,8 @@ type hosted struct {
 	disk   diskGauge
 
 	readingCut sync.Mutex
+	// inheritedFrom are the servers whose leftovers it has fetched. Only awaitRemedy uses it.
+	inheritedFrom []domain.MachineID
 
 	running  atomic.Pointer[run]               // nil unless it does
 	failure  atomic.Pointer[string]            // a health problem, from a failure until it runs again
@@ -132,9 +134,10 @@ func (h *hosted) retrySoon() {
 }
 
 // endsServer is true for a server's only replica, which its supervisor starts again, and for the wrong release, which no replica survives.
+// A restart would not bring a newer cluster file, so a replica that needs one only waits.
 func (h *hosted) endsServer(err error) bool {
 	_, wrongRelease := errors.AsType[version.Mismatch](err)
-	return wrongRelease || len(h.server.topology.ReplicasOn(h.server.self.ID)) == 1
+	return wrongRelease || len(h.server.topology.ReplicasOn(h.server.self.ID)) == 1 && !errors.Is(err, node.ErrUnlisted)
 }
 
 // runOnce returns when the replica has been closed or has failed. After a failure it may hang in Pebble for ever, and closed says if it has not.
@@ -144,7 +147,7 @@ func (h *hosted) runOnce(ctx context.Context) (closed chan struct{}, _ error) {
 	closed = make(chan struct{})
 	err := store.Supervise(h.server.storeOptions(h.Replica), func(disk store.Options) error {
 		defer close(closed)
-		return h.openAndWork(ctx, disk)
+		return h.workAndMend(ctx, disk)
 	})
 	if r := h.running.Swap(nil); r != nil {
 		r.Leave()

@@ -57,6 +57,8 @@ type server struct {
 	poller *netpoll.Poller // is the door's side
 	flush  *netpoll.Task
 
+	leftovers sync.Map // the domain.ReplicaID of each folder that a move may have left here
+
 	hosted  atomic.Pointer[[]*hosted]
 	edition atomic.Int64  // of the cluster file, once the replicas are as that says
 	started chan struct{} // is closed once replicas may work
@@ -160,7 +162,7 @@ func assemble(b *bundle) (s *server, err error) {
 		Self: s.self.ID, Log: s.Log, Poller: s.poller, Prompt: s.isMate, Address: s.peerAddress,
 		AcceptTLS: s.keeper.PeerTLS(), DialTLS: s.keeper.DialTLS, Gate: s.gate,
 		Asides: map[string]transport.Aside{trustProtocol: s.compareTrust, secondProtocol: s.notForDoors(s.second),
-			drainProtocol: s.notForDoors(s.beDrained), movesProtocol: s.tellWitnessMoves},
+			drainProtocol: s.notForDoors(s.beDrained), movesProtocol: s.tellWitnessMoves, leftoverProtocol: s.notForDoors(s.sendLeftover)},
 		Identify: func(state tls.ConnectionState) (domain.MachineID, error) {
 			<-s.informed
 			return s.identify(state)

@@ -177,6 +177,8 @@ func TestADiskOfAnEarlierLifeComesBackInABlackout(t *testing.T) {
 				}
 				s.restartOn(back, nil)
 			}
+			s.runFor(2 * time.Second)
+			s.vouchAfterLoss()
 			s.within(10*time.Second, "every replica takes part", s.allTakePart)
 			s.expect("committed", s.alice.await(status))
 		}
@@ -203,6 +205,10 @@ func TestTwoDisksOfAnEarlierLifeDoNotOutvoteTheThird(t *testing.T) {
 			s.restartOn(s.servers[1], present)
 			if generations == formattedTwice { // nothing orders the two lives, so the operator empties the odd disk
 				s.restartOn(s.servers[0], nil)
+			}
+			if !s.hasWitnesses() {
+				s.runFor(2 * time.Second)
+				s.obeys(s.servers[1], (*replica.Replica).Vouch)
 			}
 			s.within(10*time.Second, "every replica takes part", s.allTakePart)
 			s.expect("committed", s.alice.await(status))
@@ -279,6 +285,7 @@ func TestAReplicaThatIsRestoredLateTakesTheOthersLifeAndTerm(t *testing.T) {
 			}
 			late.start()
 			s.runFor(5 * time.Second)
+			s.vouchAfterLoss()
 			s.expectOneLife(1)
 		}
 	}
@@ -428,6 +435,8 @@ func TestANewDiskIsNotVouchedForWhileTheOthersMayHaveGoneOn(t *testing.T) {
 			if hearsAnEmptyDisk && cluster.shards == 1 { // that is two lost disks, and no witnesses
 				s.staysLeaderless(0)
 			} else {
+				s.runFor(2 * time.Second)
+				s.vouchAfterLoss()
 				s.expectOneLife(1)
 			}
 		}

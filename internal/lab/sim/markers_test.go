@@ -137,6 +137,8 @@ func TestAPeerShowsUpAnOldDiskAfterAReboot(t *testing.T) {
 	if s.obeys(b, (*replica.Replica).Vouch) {
 		t.Fatal("the old disk was vouched for")
 	}
+	s.obeys(a, (*replica.Replica).Vouch)
+	s.runFor(time.Second)
 	a.powerOff()
 	s.runFor(time.Second)
 	heal()

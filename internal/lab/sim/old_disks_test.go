@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 )
 
 // A and B commit while W is down, and then go back, with a reboot, to copies from before W last took part.
@@ -63,6 +64,8 @@ func TestAQuietReplicaKeepsTheProofOfAnOldDisk(t *testing.T) {
 		holder.powerOff()
 		s.restartOn(old, files)
 		holder.start()
+		s.runFor(time.Second)
+		s.obeys(holder, (*replica.Replica).Vouch)
 		s.runFor(time.Second)
 		holder.powerOff()
 		s.runFor(time.Second)

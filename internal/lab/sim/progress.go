@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -29,8 +30,20 @@ func (w *world) allTakePart() bool {
 	return w.filesOnTheWay == 0
 }
 
+// vouchAfterLoss is the operator of a shard that has lost a disk, and has no witnesses. It vouches only as advised, and only for true disks.
+func (w *world) vouchAfterLoss() (vouched bool) {
+	advises := func(problem string) bool { return strings.Contains(problem, "has lost a disk, and has no witnesses") }
+	for _, s := range w.servers {
+		if !w.hasWitnesses() && !s.forgot && slices.ContainsFunc(s.status().HealthProblems, advises) {
+			s.post(func(n *node.Replica) { _ = n.Raft.Vouch() }) // if it refuses, the shard does not recover
+			vouched = true
+		}
+	}
+	return vouched
+}
+
 func (w *world) awaitRecovery() {
-	if w.poll(recoverWithin, w.allTakePart) {
+	if w.poll(recoverWithin, w.allTakePart) || w.vouchAfterLoss() && w.poll(recoverWithin, w.allTakePart) {
 		return
 	}
 	for _, s := range w.servers {

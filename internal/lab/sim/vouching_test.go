@@ -60,6 +60,8 @@ func TestATrueVouchLosesNothing(t *testing.T) {
 	}
 
 	s.restartOn(a, kept)
+	s.runFor(time.Second)
+	s.obeys(a, (*replica.Replica).Vouch)
 	s.expect("committed", s.alice.await(&call.Status{ID: pay.ID}))
 	s.end()
 }

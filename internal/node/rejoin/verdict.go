@@ -57,7 +57,7 @@ func (h *Hearing) Judge(shard Shard, own *Report) *Verdict {
 	// A witness that the rules could do without may still hold the only sign of a loss, so each has a moment to answer.
 	waited := len(v.silentWitnesses) == 0 || h.round > patience
 	switch {
-	case v.provenByWitnesses(), v.life != 0 && reached && waited && v.heardEnough():
+	case v.provenByWitnesses(), v.life != 0 && reached && waited && v.heardEnough() && v.inDoubt() == nil:
 		v.Finding = GoOn
 	case v.mostWitnesses(len(v.foreignWitnesses)):
 		v.Finding = OtherLife
@@ -160,6 +160,23 @@ func (v *Verdict) heardEnough() bool {
 	default: // a blackout that one machine does not come back from
 		return len(v.silent()) == 1 && v.lost == 0 && len(v.witnessed) == len(v.Witnesses) && v.mostWitnesses(v.notBlank())
 	}
+}
+
+// inDoubt lists the unproven disks of a shard with no witnesses, if they and those that are lost make a majority. Each then needs a vouch.
+// Otherwise: two replicas confirm an entry; one boots from an old copy; the other, which alone could tell, has lost its disk.
+func (v *Verdict) inDoubt() (unproven []domain.ReplicaID) {
+	if len(v.Witnesses) > 0 || v.lost == 0 || v.best.Index <= 1 { // a shard that is being founded has only its origin
+		return nil
+	}
+	for rank, report := range v.present {
+		if report != nil && report.Phase == Asking && !v.isLost(rank) {
+			unproven = append(unproven, v.Replicas[rank])
+		}
+	}
+	if v.lost+len(unproven) < v.majority() {
+		return nil
+	}
+	return unproven
 }
 
 // tooManyLost reports whether no answer from a witness could make up for the disks that are lost.

@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/node/rejoin"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
 )
 
 // This file does the asking, syncing, stopping and starting that package rejoin's rules call for.
@@ -29,9 +30,10 @@ type rejoining struct {
 	askUntil time.Duration
 }
 
-func (r *Replica) describeLog() rejoin.Log {
-	log := r.Store.Log
-	return rejoin.Log{Serial: log.Serial, Format: log.Format, Term: log.Head.Term, End: log.End(), Applied: r.applied, Decayed: log.Decayed()}
+func (r *Replica) describeLog() rejoin.Log { return describe(r.Store.Log, r.applied) }
+
+func describe(log *store.Log, applied domain.Position) rejoin.Log {
+	return rejoin.Log{Serial: log.Serial, Format: log.Format, Term: log.Head.Term, End: log.End(), Applied: applied, Decayed: log.Decayed()}
 }
 
 func (r *Replica) report() *rejoin.Report { return r.memory.Report(r.describeLog()) }
@@ -52,7 +54,10 @@ func (r *Replica) server(id domain.ReplicaID) domain.MachineID { return r.shard(
 func (r *Replica) checkDisk() bool {
 	log := r.Store.Log
 	r.memory = rejoin.Recall(log.Rejoin, len(r.Replicas))
-	seen, marked := r.readSyncMarker()
+	if r.memory.Life == 0 && log.Format == 0 && log.End().Index > 0 { // only a format or a leader gives a disk rows
+		setAside("there are rows, and their log is gone")
+	}
+	seen, marked := ReadSyncPoint(&r.SyncMarker)
 	if r.memory.CheckDisk(r.rank(r.Self), r.describeLog(), seen) {
 		return true
 	}

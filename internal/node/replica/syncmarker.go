@@ -9,8 +9,9 @@ import (
 // A SyncMarker records the log's last rejoin.SyncPoint outside the data folder, for as long as the machine stays up.
 type SyncMarker = syncmarker.Marker
 
-func (r *Replica) readSyncMarker() (seen rejoin.SyncPoint, marked bool) {
-	marked = r.SyncMarker.Read(&seen.Nonce, &seen.Serial, &seen.TookPart, &seen.Format)
+// ReadSyncPoint returns what a marker says, and whether it was written in this boot.
+func ReadSyncPoint(marker *SyncMarker) (seen rejoin.SyncPoint, marked bool) {
+	marked = marker.Read(&seen.Nonce, &seen.Serial, &seen.TookPart, &seen.Format)
 	return seen, marked
 }
 

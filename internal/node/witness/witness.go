@@ -40,6 +40,8 @@ type Config struct {
 	Log        *slog.Logger
 	// Withheld, if set, reports whether the witness must not answer for a shard yet. It must not block.
 	Withheld func(domain.Duty) bool
+	// Unborn, if set, reports whether a shard is sure to own nothing yet. It must not block.
+	Unborn func(domain.ShardID) bool
 	// Wake asks for Work to be called soon. It must not block.
 	Wake func()
 }
@@ -69,6 +71,8 @@ type witnessed struct {
 	marker syncmarker.Marker
 	synced []byte                         // the record as this process last wrote it
 	shown  atomic.Pointer[peer.Testimony] // to other goroutines
+	// lifeless are the replicas that have asked with no life, since one last asked with any.
+	lifeless map[domain.ReplicaID]bool
 }
 
 type question struct {
@@ -97,7 +101,7 @@ func (w *Witness) takeDuties() error {
 	for _, duty := range w.Topology.Duties(w.Self) {
 		s := w.find(duty.Shard)
 		if s == nil || s.Duty != duty {
-			s = &witnessed{Duty: duty, marker: w.SyncMarker}
+			s = &witnessed{Duty: duty, marker: w.SyncMarker, lifeless: map[domain.ReplicaID]bool{}}
 			s.marker.Slot = 1 + int64(duty.Shard)
 			var err error
 			s.page, err = w.file.read(duty.Shard)
@@ -219,6 +223,7 @@ func (w *Witness) Work() error {
 	}
 	answers := make([]peer.Message, len(questions))
 	for i, q := range questions {
+		w.letUnbornBeginAgain(q)
 		answers[i] = w.answer(q)
 	}
 	if err := w.save(); err != nil {
@@ -250,6 +255,20 @@ func (w *Witness) followHost(s *witnessed) {
 			r.HostShard = shard
 			return
 		}
+	}
+}
+
+// letUnbornBeginAgain gives up the record of an unborn shard once none of its disks has that life. It was only a copy of its parent.
+func (w *Witness) letUnbornBeginAgain(q question) {
+	s := w.find(q.shard)
+	if m, rejoins := q.message.(*peer.WitnessRejoin); !rejoins || m.Life != 0 || s.Record.Life == 0 {
+		clear(s.lifeless)
+		return
+	}
+	s.lifeless[q.from] = true
+	if len(s.lifeless) == len(w.Topology.Replicas(q.shard)) && w.Unborn != nil && w.Unborn(q.shard) {
+		w.Log.Warn("an unborn shard begins again; beginning a blank record", "of_shard", q.shard)
+		w.erase(s)
 	}
 }
 

@@ -2,8 +2,10 @@
 package atomicfile
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 )
@@ -11,6 +13,18 @@ import (
 // Write replaces the file at path. A reader sees the old contents or the new,
 // never a mixture, and so does the disk after a crash. Once it returns nil, the new contents are durable.
 func Write(path string, data []byte, mode os.FileMode) error {
+	return write(path, bytes.NewReader(data), mode)
+}
+
+// Copy is Write for a private file that may be large, in a folder that may be missing.
+func Copy(path string, data io.Reader) error {
+	if err := MakeFolder(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return write(path, data, 0o600)
+}
+
+func write(path string, data io.Reader, mode os.FileMode) error {
 	if err := replace(path, data, mode, (*os.File).Sync); err != nil {
 		return err
 	}
@@ -22,15 +36,15 @@ func Write(path string, data []byte, mode os.FileMode) error {
 
 // WriteUnsynced is Write for a file that need not outlast a reboot. It waits for no sync.
 func WriteUnsynced(path string, data []byte, mode os.FileMode) error {
-	return replace(path, data, mode, func(*os.File) error { return nil })
+	return replace(path, bytes.NewReader(data), mode, func(*os.File) error { return nil })
 }
 
-func replace(path string, data []byte, mode os.FileMode, sync func(*os.File) error) error {
+func replace(path string, data io.Reader, mode os.FileMode, sync func(*os.File) error) error {
 	temp, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	_, err = temp.Write(data)
+	_, err = io.Copy(temp, data)
 	if err = errors.Join(err, temp.Chmod(mode), sync(temp), temp.Close()); err == nil {
 		err = os.Rename(temp.Name(), path)
 	}
