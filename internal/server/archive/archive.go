@@ -1,7 +1,7 @@
 // Package archive keeps named objects in a place: a folder, or a store that speaks S3.
 //
-// An object is written once and never replaced. Every call that a server makes ends within a time limit, and none
-// is tried again here: the caller knows whether to wait, or to go to another place.
+// An object is written once and never replaced. Every call ends if the place falls silent. Only a listing is
+// tried again unasked: the caller knows whether to Repeat any other call, or to go to another place.
 package archive
 
 import (
@@ -13,10 +13,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"iter"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/localpath"
@@ -30,14 +30,7 @@ var (
 	ErrFull    = errors.New("there is no room")
 )
 
-const (
-	defaultTimeout = 10 * time.Second
-	// A call has the place's timeout, and as long as its bytes would take at this rate.
-	slowestBytesPerSecond = 1 << 20
-	// maxCalls bounds the calls in progress at one place, including those that have been
-	// given up on but are stuck in the kernel. Further calls wait, within their time limit.
-	maxCalls = 64
-)
+const defaultTimeout = 10 * time.Second
 
 // An Object is what to remember of an upload, in order to read it and to check it.
 type Object struct {
@@ -55,7 +48,9 @@ type Place struct {
 	address string
 	store   store
 	timeout time.Duration
-	calls   chan struct{}
+
+	calls, listings chan struct{} // a slot for each that is in progress
+	progress        atomic.Uint64 // rises whenever one of them makes any
 }
 
 // A store's methods may block for ever, whatever their context says.
@@ -67,6 +62,8 @@ type store interface {
 	list(ctx context.Context, folder, after string, visit func(Object) bool) error
 	// remove succeeds if there is no such object.
 	remove(ctx context.Context, name string) error
+	// mayPass reports whether a request that has failed is worth repeating.
+	mayPass(error) bool
 }
 
 const whole = -1
@@ -78,7 +75,7 @@ const whole = -1
 //	s3://bucket/prefix?region=eu-west-1
 //	s3://bucket?endpoint=https://store.example:9000&credentials=/etc/tollgate/store
 //
-// A folder must exist already. That does not show that its disk is mounted, which package history checks. The credentials
+// A folder must exist already. That does not show that its disk is mounted, which packages history and backup check. The credentials
 // are a file in the form of ~/.aws/credentials. By default they come from AWS's usual variables, file or role.
 func Open(address string) (*Place, error) {
 	u := &url.URL{Scheme: "file", Path: address}
@@ -91,7 +88,7 @@ func Open(address string) (*Place, error) {
 	} else if err := localpath.CheckPlace(address); err != nil {
 		return nil, err
 	}
-	p := &Place{address: address, timeout: defaultTimeout, calls: make(chan struct{}, maxCalls)}
+	p := &Place{address: address, timeout: defaultTimeout, calls: make(chan struct{}, maxCalls), listings: make(chan struct{}, maxCalls)}
 	if err := p.configure(u); err != nil {
 		return nil, fmt.Errorf("archive %s: %w", address, err)
 	}
@@ -145,8 +142,8 @@ func (p *Place) Put(ctx context.Context, name string, content io.ReaderAt, size 
 		return Object{}, fmt.Errorf("reading what is to be archived as %s: %w", name, err)
 	}
 	strong.Sum(o.SHA256[:0])
-	err := p.call(ctx, name, size, io.Discard, func(ctx context.Context, _ io.Writer) error {
-		return p.store.put(ctx, o, weak.Sum(nil), io.NewSectionReader(content, 0, size))
+	err := p.call(ctx, name, size, io.Discard, func(ctx context.Context, w watch, _ io.Writer) error {
+		return p.store.put(ctx, o, weak.Sum(nil), &watchedUpload{watch: w, content: io.NewSectionReader(content, 0, size)})
 	})
 	if err != nil {
 		return Object{}, p.failed("writing", name, err)
@@ -157,7 +154,7 @@ func (p *Place) Put(ctx context.Context, name string, content io.ReaderAt, size 
 // Fetch copies an object, and returns ErrCorrupt unless it was exactly what was put. After any error, discard the copy.
 func (p *Place) Fetch(ctx context.Context, o Object, to io.Writer) error {
 	hash := sha256.New()
-	err := p.call(ctx, o.Name, o.Size, io.MultiWriter(hash, to), func(ctx context.Context, to io.Writer) error {
+	err := p.call(ctx, o.Name, o.Size, io.MultiWriter(hash, to), func(ctx context.Context, _ watch, to io.Writer) error {
 		return p.store.get(ctx, o.Name, 0, whole, to)
 	})
 	if err == nil && !bytes.Equal(hash.Sum(nil), o.SHA256[:]) {
@@ -166,7 +163,7 @@ func (p *Place) Fetch(ctx context.Context, o Object, to io.Writer) error {
 	return p.failed("reading", o.Name, err)
 }
 
-// List returns every object's name and size. It is for commands, and ends only when ctx does or the place has answered.
+// List returns every object's name and size.
 func (p *Place) List(ctx context.Context) (objects []Object, _ error) {
 	for o, err := range p.Each(ctx, ".", "") {
 		if err != nil {
@@ -180,18 +177,31 @@ func (p *Place) List(ctx context.Context) (objects []Object, _ error) {
 // Each is List for the objects below a folder whose names come after one. An error is the last thing that it yields.
 func (p *Place) Each(ctx context.Context, folder, after string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
-		if err := p.store.list(ctx, folder, after, func(o Object) bool { return yield(o, nil) }); err != nil {
-			yield(Object{}, p.failed("listing", "its objects", err))
+		last := after
+		for ended := false; !ended; {
+			err := p.Repeat(ctx, func() error {
+				began := last
+				err := p.list(ctx, folder, last, func(o Object) bool {
+					last = o.Name
+					return yield(o, nil)
+				})
+				ended = err == nil
+				if !ended && last != began && p.store.mayPass(err) { // it has made progress, so it goes on as if it had not failed
+					return nil
+				}
+				return err
+			})
+			if err != nil {
+				yield(Object{}, p.failed("listing", "its objects", err))
+				return
+			}
 		}
 	}
 }
 
-// Timeout is how long the place may take to begin an answer.
-func (p *Place) Timeout() time.Duration { return p.timeout }
-
 // Remove deletes an object, if it is there.
 func (p *Place) Remove(ctx context.Context, name string) error {
-	return p.failed("removing", name, p.call(ctx, name, 0, io.Discard, func(ctx context.Context, _ io.Writer) error { return p.store.remove(ctx, name) }))
+	return p.failed("removing", name, p.call(ctx, name, 0, io.Discard, func(ctx context.Context, _ watch, _ io.Writer) error { return p.store.remove(ctx, name) }))
 }
 
 // Verify reads an object back, as Fetch does.
@@ -218,7 +228,7 @@ func (r ranges) ReadAt(b []byte, offset int64) (int, error) {
 		return 0, nil
 	}
 	got := bytes.NewBuffer(b[:0:len(b)])
-	err := r.place.call(r.ctx, r.name, int64(len(b)), got, func(ctx context.Context, to io.Writer) error {
+	err := r.place.call(r.ctx, r.name, int64(len(b)), got, func(ctx context.Context, _ watch, to io.Writer) error {
 		return r.place.store.get(ctx, r.name, offset, int64(len(b)), to)
 	})
 	if err == nil && got.Len() != len(b) {
@@ -228,34 +238,6 @@ func (r ranges) ReadAt(b []byte, offset int64) (int, error) {
 		return 0, r.place.failed("reading", r.name, err)
 	}
 	return copy(b, got.Bytes()), nil
-}
-
-// call does some work within its time limit. The work has a goroutine of its own, since nothing can interrupt a read
-// of a network folder that has hung. Its output comes through a pipe, so none reaches the caller after call has returned.
-func (p *Place) call(ctx context.Context, name string, size int64, output io.Writer, work func(context.Context, io.Writer) error) error {
-	if !fs.ValidPath(name) || name == "." {
-		return errors.New("the name is not a plain relative path")
-	}
-	limit := p.timeout + time.Duration(float64(size)/slowestBytesPerSecond*float64(time.Second))
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	select {
-	case p.calls <- struct{}{}:
-	case <-ctx.Done():
-		return fmt.Errorf("waiting behind %d other calls: %w", maxCalls, ctx.Err())
-	}
-	from, to := io.Pipe()
-	context.AfterFunc(ctx, func() { to.CloseWithError(ctx.Err()) })
-	go func() {
-		err := work(ctx, to)
-		if err == io.EOF { // which a pipe would pass on as success
-			err = io.ErrUnexpectedEOF
-		}
-		to.CloseWithError(err)
-		<-p.calls
-	}()
-	_, err := io.CopyBuffer(struct{ io.Writer }{output}, from, make([]byte, min(size+1, 32<<10)))
-	return err
 }
 
 func (p *Place) failed(doing, name string, err error) error {

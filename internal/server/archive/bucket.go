@@ -5,8 +5,10 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"path"
@@ -41,7 +43,7 @@ func openBucket(name, prefix, endpoint, region, credentialsFile string) (store, 
 		Region:     cmp.Or(region, "us-east-1"),
 		MaxRetries: 1, // attempts, in all: a second would use the name again
 	})
-	return &bucket{client, name, strings.Trim(prefix, "/")}, err
+	return &bucket{client, name, strings.Trim(path.Clean("/"+prefix), "/")}, err
 }
 
 // put does not ask the store to refuse a name that is taken, since some refuse that request itself. FreshName makes it needless.
@@ -80,7 +82,7 @@ func (b *bucket) list(ctx context.Context, folder, after string, visit func(Obje
 	}
 	for o := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if o.Err != nil {
-			return o.Err
+			return explain(o.Err)
 		}
 		if !visit(Object{Name: strings.TrimPrefix(o.Key, root), Size: o.Size}) {
 			return nil
@@ -93,12 +95,34 @@ func (b *bucket) remove(ctx context.Context, name string) error {
 	return b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
 }
 
+// mayPass holds for every failure but a refusal, and a mistake on this side.
+func (*bucket) mayPass(err error) bool {
+	for _, lasting := range []error{ErrExists, ErrMissing, ErrCorrupt, ErrFull, errBadName, fs.ErrNotExist, fs.ErrPermission} {
+		if errors.Is(err, lasting) {
+			return false
+		}
+	}
+	answer, _ := errors.AsType[minio.ErrorResponse](err)
+	switch answer.StatusCode {
+	case http.StatusRequestTimeout, http.StatusTooManyRequests:
+		return true
+	case http.StatusNotFound:
+		return !isStoresOwn(answer)
+	}
+	return answer.StatusCode < http.StatusMultipleChoices || answer.StatusCode >= http.StatusInternalServerError || answer.Code == "RequestTimeout"
+}
+
+// isStoresOwn reports whether an answer had S3's form. For any other the client makes up a code, such as NoSuchKey.
+func isStoresOwn(answer minio.ErrorResponse) bool { return answer.XMLName.Local != "" }
+
 // explain adds one of this package's errors to a store's, if one fits.
 func explain(err error) error {
 	var meaning error
 	switch answer := minio.ToErrorResponse(err); {
 	case answer.StatusCode == http.StatusPreconditionFailed:
 		meaning = ErrExists
+	case answer.StatusCode == http.StatusNotFound && !isStoresOwn(answer):
+		return errors.New("the answer is a 404 that does not come from an S3 store, but perhaps from a proxy before it")
 	case answer.Code == minio.NoSuchKey:
 		meaning = ErrMissing
 	case answer.StatusCode == http.StatusRequestedRangeNotSatisfiable:

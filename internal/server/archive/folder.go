@@ -155,3 +155,6 @@ func (f folder) remove(_ context.Context, name string) error {
 	_ = root.Remove(path.Dir(name)) // if it is empty
 	return unlessGone(err)
 }
+
+// mayPass never holds, since the client of a network folder has made its own repeats.
+func (folder) mayPass(error) bool { return false }

@@ -1,11 +1,8 @@
 package backup
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"slices"
-	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
@@ -28,22 +25,16 @@ func ListArchive(ctx context.Context, a clusterfile.Archive) (Listing, error) {
 	return listing, nil
 }
 
-// add gives up on a place that falls silent, as one does that is lost with its region.
 func (l Listing) add(ctx context.Context, p clusterfile.Place) error {
 	place, err := archive.Open(p.Address)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	silence := time.AfterFunc(place.Timeout(), func() { cancel(fmt.Errorf("archive %s: no answer for %v", place, place.Timeout())) })
-	defer silence.Stop()
 	for o, err := range place.Each(ctx, ".", "") {
 		if err != nil {
-			return cmp.Or(context.Cause(ctx), err)
+			return err
 		}
 		l[[2]string{p.Name, o.Name}] = o.Size
-		silence.Reset(place.Timeout())
 	}
 	return nil
 }

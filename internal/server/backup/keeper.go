@@ -55,12 +55,12 @@ func open(settings clusterfile.Backups) (Place, Recipients, error) {
 	return place, recipients, err
 }
 
-// PutLog is for one goroutine at a time.
+// PutLog is for one goroutine at a time. It leaves repeats to the shipper, which reports each failure.
 func (k *Keeper) PutLog(ctx context.Context, piece *shipper.Piece) error {
 	k.encoded = codec.Append(k.encoded[:0], piece)
 	content, err := k.recipients.seal(k.compressor.EncodeAll(k.encoded, nil))
 	if err == nil {
-		_, err = k.place.put(ctx, k.like.logStem(piece.Span, k.like.Sealed()), content)
+		_, err = k.place.putOnce(ctx, k.like.logStem(piece.Span, k.like.Sealed()), content)
 	}
 	return err
 }

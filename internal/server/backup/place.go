@@ -45,7 +45,16 @@ type Object struct {
 
 var objectName = regexp.MustCompile(`^(.+)\.([0-9a-f]{64})\.[a-z2-7]{26}$`)
 
-func (p Place) put(ctx context.Context, stem string, content []byte) (Object, error) {
+// put may leave further objects with the stem, from attempts that seemed to fail.
+func (p Place) put(ctx context.Context, stem string, content []byte) (o Object, err error) {
+	err = p.Repeat(ctx, func() (err error) {
+		o, err = p.putOnce(ctx, stem, content)
+		return err
+	})
+	return o, err
+}
+
+func (p Place) putOnce(ctx context.Context, stem string, content []byte) (Object, error) {
 	o, err := p.Put(ctx, archive.FreshName(fmt.Sprintf("%s.%x", stem, sha256.Sum256(content))), bytes.NewReader(content), int64(len(content)))
 	return Object{o.Name, o.Size}, err
 }
@@ -58,8 +67,16 @@ func (p Place) get(ctx context.Context, o Object) ([]byte, error) {
 	}
 	sum, _ := hex.DecodeString(parts[2]) // the pattern admits nothing else
 	var content bytes.Buffer
-	err := p.Fetch(ctx, archive.Object{Name: o.Name, Size: o.Bytes, SHA256: [sha256.Size]byte(sum)}, &content)
+	err := p.Repeat(ctx, func() error {
+		content.Reset()
+		return p.Fetch(ctx, archive.Object{Name: o.Name, Size: o.Bytes, SHA256: [sha256.Size]byte(sum)}, &content)
+	})
 	return content.Bytes(), err
+}
+
+// Remove deletes an object, if it is there.
+func (p Place) Remove(ctx context.Context, name string) error {
+	return p.Repeat(ctx, func() error { return p.Place.Remove(ctx, name) })
 }
 
 // stem returns an object's name without its checksum and its random word.

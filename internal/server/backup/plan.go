@@ -117,6 +117,9 @@ func setsOf(bases []*Base) (plans []Plan) {
 	sets := map[string]Plan{}
 	for _, b := range bases {
 		plan := sets[b.Set]
+		if slices.ContainsFunc(plan.Shards, func(r Run) bool { return r.Shard == b.Shard }) { // an upload was repeated
+			continue
+		}
 		plan.Shards = append(plan.Shards, Run{Base: b})
 		if date := dateOf(b.At); date.After(plan.Time) {
 			plan.Time = date
