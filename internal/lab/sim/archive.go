@@ -22,7 +22,8 @@ var errArchiveDown = errors.New("the place is down")
 
 // A place is one of the archive's two.
 type place struct {
-	objects map[string][]byte
+	objects    map[string][]byte
+	replicated bool // as the cluster file says
 	placeFaults
 }
 
@@ -52,6 +53,8 @@ func (p *process) archive() history.Archive {
 func (archive) Readers() int { return 32 }
 
 func (archive) Places() []string { return []string{"east", "west"} }
+
+func (a archive) IsReplicated(name string) bool { return a.world.place(name).replicated }
 
 type deadlineKey struct{}
 
@@ -96,7 +99,7 @@ func (a archive) Put(ctx context.Context, name string, g, _ shard.Segment, file 
 	if p.full {
 		return shard.Copy{}, errors.New("the place is full")
 	}
-	c := shard.Copy{Place: name, Name: fmt.Sprint(a.shard, "/", g.Number, ".", len(p.objects)), Size: size, SHA256: sha256.Sum256(content)}
+	c := shard.Copy{Replicated: p.replicated, Place: name, Name: fmt.Sprint(a.shard, "/", g.Number, ".", len(p.objects)), Size: size, SHA256: sha256.Sum256(content)}
 	if p.corruptsUploads {
 		content[len(content)/2] ^= 1
 	}

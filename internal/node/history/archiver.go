@@ -34,6 +34,8 @@ const (
 // An Archive keeps segments in one or more places. Each call ends within a time limit of its own, or sooner if ctx does.
 type Archive interface {
 	Places() []string
+	// IsReplicated reports whether the cluster file says that of a place now.
+	IsReplicated(place string) bool
 	// Readers returns how many statements, feeds and calls about old payments may read it at once. It is at least 2.
 	Readers() int
 	// Put stores a segment's file in a place, under a name that has never been used, and reads it back.
@@ -320,13 +322,16 @@ func (h *History) drop(t *tidying, now domain.WallTime) (waiting error) {
 		room = 0
 	}
 	for _, name := range slices.Backward(names) {
-		var number uint64
-		if _, err := fmt.Sscanf(name, "%d-", &number); err != nil || number > t.through {
+		file, ours := segmentOf(name)
+		if !ours || file.Number > t.through {
 			continue
 		}
-		g, logged, err := t.state.archived(number)
+		g, logged, err := t.state.archived(file.Number)
 		if err != nil {
 			return err
+		}
+		if file != g.Seal() { // it is of another history, so the archive's copies are not of it
+			continue
 		}
 		path := h.Files.FS.PathJoin(h.Files.Dir, name)
 		info, err := h.Files.FS.Stat(path)
@@ -337,7 +342,7 @@ func (h *History) drop(t *tidying, now domain.WallTime) (waiting error) {
 		if room >= 0 && time.Duration(now-g.Begun) <= h.Keep.For {
 			continue
 		}
-		if d := h.archiver.doubts.of(number); d.pause > 0 && (d.checkAt > h.Clock.Now() || h.archiver.mended.Load() != nil) {
+		if d := h.archiver.doubts.of(g.Number); d.pause > 0 && (d.checkAt > h.Clock.Now() || h.archiver.mended.Load() != nil) {
 			waiting = cmp.Or(waiting, d.found) // and it holds up no other
 			continue
 		}

@@ -100,6 +100,13 @@ func (t *tidying) troubleWith(place string) error {
 	return err
 }
 
+// copyIn takes the log's word that a place is replicated only if the operator has not withdrawn it.
+func (t *tidying) copyIn(logged shard.Archival, place string) (shard.Copy, bool) {
+	c, has := logged.In(place)
+	c.Replicated = c.Replicated && t.Archive.IsReplicated(place)
+	return c, has
+}
+
 // mayDrop returns an error unless enough copies of a segment are sound now.
 //
 // Invariant (durability): a replica drops a file only just after it has itself read every byte of copies that are Enough.
@@ -110,7 +117,7 @@ func (t *tidying) mayDrop(g shard.Segment, logged shard.Archival) error {
 	for _, place := range t.Archive.Places() {
 		if err := t.troubleWith(place); err != nil {
 			troubles = append(troubles, err)
-		} else if c, has := logged.In(place); has {
+		} else if c, has := t.copyIn(logged, place); has {
 			inReach.Copies = append(inReach.Copies, c)
 		}
 	}
@@ -130,7 +137,7 @@ func (t *tidying) check(g shard.Segment, logged shard.Archival) (sound shard.Arc
 	var wanting []string
 	var troubles, found []error
 	for _, place := range t.Archive.Places() {
-		c, has := logged.In(place)
+		c, has := t.copyIn(logged, place)
 		if err := t.troubleWith(place); err != nil {
 			troubles = append(troubles, err)
 		} else if !has {

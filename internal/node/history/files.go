@@ -49,9 +49,6 @@ type openFile struct {
 	forgotten bool
 }
 
-// Name returns the name of a segment's file.
-func Name(number uint64, hash segment.Hash) string { return fmt.Sprintf("%08d-%s.seg", number, hash) }
-
 func (f *Files) path(g shard.Seal) string { return f.FS.PathJoin(f.Dir, Name(g.Number, g.Hash)) }
 
 // Create makes a segment's file out of what write gives it, which must have the hash that it returns.

@@ -2,10 +2,7 @@ package history
 
 import (
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -108,18 +105,18 @@ func (h *History) setAsideUnnamed(view *store.View) error {
 	slices.Sort(names)
 	aside := f.FS.PathJoin(h.Store.AsideDir(), Folder)
 	for _, name := range names {
-		var number uint64
-		if _, err := fmt.Sscanf(name, "%d-", &number); err != nil || !strings.HasSuffix(name, ".seg") || h.needs(view, number, name) {
+		g, ours := parseName(name, "")
+		if !ours || h.needs(view, g.Number, name) {
 			continue
 		}
-		maps.DeleteFunc(h.mender.conditions, func(g shard.Seal, _ condition) bool { return g.Number == number && Name(number, g.Hash) == name })
+		delete(h.mender.conditions, g)
 		if err := f.FS.MkdirAll(aside, 0o700); err != nil {
 			return err
 		}
 		if err := f.FS.Rename(f.FS.PathJoin(f.Dir, name), f.FS.PathJoin(aside, name)); ignoreMissing(err) != nil { // it may just have been dropped
 			return err
 		}
-		h.Log.Warn("set aside a segment that its shard's history does not name", "segment", number, "aside", aside)
+		h.Log.Warn("set aside a segment that its shard's history does not name", "segment", g.Number, "aside", aside)
 	}
 	if err := f.syncFolder(); err != nil {
 		return err

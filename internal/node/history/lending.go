@@ -76,8 +76,13 @@ type Sources struct {
 // Sources returns those of the present rows.
 func (h *History) Sources() *Sources { return &Sources{h, h.state} }
 
-// Here lends only this replica's own files.
-func (s *Sources) Here() Lender { return s.history.Files.Read }
+// Here lends only this replica's own files. It opens each by its name, since one that is open already may have been removed or replaced.
+func (s *Sources) Here() Lender {
+	return func(g *shard.Segment, read func(*segment.Segment) error) error {
+		s.history.Files.forget(g.Hash)
+		return s.history.Files.Read(g, read)
+	}
+}
 
 // Places returns those that have a copy of a segment, among those that the cluster file names. If it names none of them, it returns them all.
 func (s *Sources) Places(number uint64) (places []string, _ error) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,15 +18,13 @@ import (
 
 // What Files does for copies. A copy has a name of its own until it has been verified.
 
-const partialEnding = ".partial"
-
 func partialName(g shard.Seal) string { return Name(g.Number, g.Hash) + partialEnding }
 
 // removePartials must not run during a copy. What it fails to remove only takes room.
 func (f *Files) removePartials() {
 	names, _ := f.FS.List(f.Dir)
 	for _, name := range names {
-		if strings.HasSuffix(name, partialEnding) {
+		if _, ours := parseName(name, partialEnding); ours {
 			_ = f.FS.Remove(f.FS.PathJoin(f.Dir, name))
 		}
 	}
@@ -92,7 +89,7 @@ func (f *Files) createVerified(g shard.Seal, write func(io.Writer) error) error 
 		return err
 	}
 	// What replicas have sent so far stays, in case this fails.
-	name := Name(g.Number, g.Hash) + ".fetched"
+	name := Name(g.Number, g.Hash) + fetchedEnding
 	file, err := f.FS.Create(f.FS.PathJoin(f.Dir, name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -66,6 +66,8 @@ func ParseLabel(name string) (Label, bool) {
 
 func (s *Segments) Places() []string { return slices.Sorted(maps.Keys(s.ByName)) }
 
+func (s *Segments) IsReplicated(place string) bool { return s.Replicated[place] }
+
 // Readers of a bucket mostly wait. Those of a folder mostly compute, so many of them would take the processors from payments.
 func (s *Segments) Readers() int {
 	for _, p := range s.ByName {

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
@@ -11,8 +10,13 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
-// A Listing has the size of each object in an archive, by its place's name and its own.
-type Listing map[[2]string]int64
+// A Listing has each object in an archive, by its place's name and its own.
+type Listing map[[2]string]listed
+
+type listed struct {
+	size       int64
+	replicated bool // as the cluster file says of its place now
+}
 
 // ListArchive leaves out a place that lies in a cluster's own folder, since that may be deleted once the cluster is replaced.
 func ListArchive(ctx context.Context, a clusterfile.Archive) (Listing, error) {
@@ -34,7 +38,7 @@ func (l Listing) add(ctx context.Context, p clusterfile.Place) error {
 		if err != nil {
 			return err
 		}
-		l[[2]string{p.Name, o.Name}] = o.Size
+		l[[2]string{p.Name, o.Name}] = listed{o.Size, p.Replicated}
 	}
 	return nil
 }
@@ -44,8 +48,14 @@ func (l Listing) add(ctx context.Context, p clusterfile.Place) error {
 // Invariant (durability): a restore leaves no other segment to the archive. The disaster may have taken one of its places too.
 func (c *Contents) ArchivedIn(l Listing) (through uint64) {
 	for _, a := range c.archivals {
-		a.Copies = slices.DeleteFunc(slices.Clone(a.Copies), func(c shard.Copy) bool { return l[[2]string{c.Place, c.Name}] != c.Size })
-		if !a.Enough() {
+		var left shard.Archival
+		for _, c := range a.Copies {
+			if found := l[[2]string{c.Place, c.Name}]; found.size == c.Size {
+				c.Replicated = c.Replicated && found.replicated
+				left.Copies = append(left.Copies, c)
+			}
+		}
+		if !left.Enough() {
 			break
 		}
 		through = a.Number
