@@ -30,3 +30,28 @@ func (n *Replica) unshipped() (after uint64, kept bool) {
 	after, needed := n.shipper.Needs(n.Shard)
 	return after, needed && !n.shortOfRoom.Load()
 }
+
+// ship follows each round of Raft's work.
+func (n *Replica) ship() {
+	if n.Backups != nil && n.Raft.Led() {
+		n.shipper.NoteLed()
+	}
+	if n.leader == nil {
+		return
+	}
+	n.leader.Ship(n.shipper.Work(n.Shard, n.Raft.Applied().Index))
+	// A successor may have shipped those entries, so they are lost only if this replica still leads.
+	if n.shipper.Contradicted() && n.Raft.CanPropose() && !n.Raft.Confirming() {
+		asker := n.leader
+		n.Raft.ConfirmLeading(func() {
+			if n.leader == asker {
+				n.shipper.NoteLost()
+				n.leader.NoteWentBack()
+			}
+		})
+		n.Wake()
+	}
+}
+
+// mayPropose is for a leader.
+func (n *Replica) mayPropose() bool { return n.Raft.CanPropose() && !n.shipper.Awaits(n.Shard) }

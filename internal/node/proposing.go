@@ -8,7 +8,7 @@ import (
 
 // propose appends the entries that are due, and has calls that need none answered without waiting for a slow one.
 func (n *Replica) propose() {
-	if n.leader == nil || !n.Raft.CanPropose() {
+	if n.leader == nil || !n.mayPropose() {
 		return
 	}
 	for entry := n.leader.Propose(); entry != nil; entry = n.leader.Propose() {

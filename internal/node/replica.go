@@ -215,16 +215,16 @@ func (n *Replica) work() time.Duration {
 		wait = 0
 	}
 	written := n.History.Work(n.Shard, n.Raft.NeedsNoSnapshot())
+	n.ship()
 	if n.leader != nil {
 		n.leader.Seal(written)
-		n.leader.Ship(n.shipper.Work(n.Shard, n.Raft.Applied().Index))
 		if !n.Shard.Catalogue.Dormant() { // its life has no name yet
 			n.leader.Archive(n.History.Upload(n.Shard))
 		}
 	}
 	wait = min(wait, n.reportPostings())
 	n.flush()
-	if n.leader != nil && n.Raft.CanPropose() {
+	if n.leader != nil && n.mayPropose() {
 		wait = min(wait, n.leader.Due())
 		if rest := n.leader.Resting(); rest > 0 {
 			wait = min(wait, rest)

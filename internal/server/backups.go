@@ -3,16 +3,19 @@ package server
 import (
 	"context"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node"
+	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// backups is the place of the backups, as the node uses it.
+// backups is the place of the backups, as the node uses it. It fails while that is a folder that is not mounted.
 type backups struct {
-	*backup.Keeper
+	keeper  *backup.Keeper
+	mount   *backup.Mount
 	replica *hosted
 }
 
@@ -21,7 +24,50 @@ func (h *hosted) openBackups() (node.Backups, error) {
 		return nil, nil
 	}
 	keeper, err := backup.NewKeeper(h.server.config, h.Shard)
-	return backups{keeper, h}, err
+	if err != nil {
+		return nil, err
+	}
+	register, err := backup.OpenRegister(h.server.config.Backups.Address, h.server.config.AuthorityID())
+	return backups{keeper, &backup.Mount{Register: register}, h}, err
+}
+
+// mounted uses the place, and fails unless that was the shared one both before and after.
+func (b backups) mounted(ctx context.Context, use func() error) error {
+	return b.replica.server.whileMounted(ctx, b.mount, use)
+}
+
+func (s *server) whileMounted(ctx context.Context, m *backup.Mount, use func() error) error {
+	if err := m.Check(ctx, s.current(), s.self.ID); err != nil {
+		return err
+	}
+	if err := use(); err != nil {
+		return err
+	}
+	return m.Check(ctx, s.current(), s.self.ID)
+}
+
+func (b backups) EndOfLogs(ctx context.Context, life domain.Generation, since domain.IDTime) (end shard.Point, err error) {
+	err = b.mounted(ctx, func() (err error) {
+		end, err = b.keeper.EndOfLogs(ctx, life, since)
+		return err
+	})
+	return end, err
+}
+
+func (b backups) Survey(ctx context.Context, now shipper.Standing) (found shipper.Holdings, err error) {
+	err = b.mounted(ctx, func() (err error) {
+		found, err = b.keeper.Survey(ctx, now)
+		return err
+	})
+	return found, err
+}
+
+func (b backups) PutLog(ctx context.Context, piece *shipper.Piece) error {
+	return b.mounted(ctx, func() error { return b.keeper.PutLog(ctx, piece) })
+}
+
+func (b backups) Expire(ctx context.Context, now shipper.Standing) error {
+	return b.keeper.Expire(ctx, now)
 }
 
 // PutBase reads the view as slowly as an operator's backup would.
@@ -32,12 +78,13 @@ func (b backups) PutBase(ctx context.Context, view node.CutView) error {
 		request.After = store.EachRow(chunk.GetRows(), func(_, _ []byte) {})
 		return chunk.GetRows(), chunk.GetLast(), err
 	}
-	return b.Keeper.PutBase(ctx, rows, func(g *shard.Segment) ([]byte, error) {
+	segments := func(g *shard.Segment) ([]byte, error) {
 		content, _, err := backup.GatherSegment(g, func(offset uint64) (*pb.SegmentPiece, error) {
 			return readPaced(ctx, h, view, func(v *pacedView) (*pb.SegmentPiece, error) {
 				return v.part().ReadSegment(&pb.ReadSegmentRequest{Segment: g.Number, Offset: offset})
 			})
 		})
 		return content, err
-	})
+	}
+	return b.mounted(ctx, func() error { return b.keeper.PutBase(ctx, rows, segments) })
 }

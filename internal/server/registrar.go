@@ -20,12 +20,10 @@ const (
 	registerWithin = time.Second
 	// checkRegisterEvery is the mean time that a server leaves another to enter a revocation.
 	checkRegisterEvery = 5 * time.Second
-	// rereadRegisterEvery is how soon each server mends a place that was emptied, or was not mounted.
+	// rereadRegisterEvery is how soon each server mends a bucket that was emptied. It looks for its name in a folder far oftener.
 	rereadRegisterEvery = 10 * time.Minute
 	// entriesPerReading limits what is entered twice when all the servers find the same entries missing.
 	entriesPerReading = 64
-	// readRegisterWithin bounds one listing.
-	readRegisterWithin = time.Minute
 )
 
 // A registrar keeps one backup.Register. The server that takes an operator's call enters that revocation at once.
@@ -36,11 +34,14 @@ type registrar struct {
 	// activated is false from a restore to its activation. Until then the server does not enter its name. Otherwise: the place
 	// is lost with the disks; the servers are restored again; the empty register that they begin is taken for whole.
 	activated func() bool
+	// One looks for this server's name there, and one for the others'.
+	own, others *backup.Mount
 
-	mu      sync.Mutex
-	entered backup.Entries // as of the last reading, and since
-	owed    backup.Entries // one for each revoked terminal; nil until the replica knows who is revoked
-	failure error          // of the last attempt to catch up
+	mu        sync.Mutex
+	entered   backup.Entries // as of the last reading, and since
+	confirmed backup.Entries // those that a call has entered while the place was mounted, since the last reading lacked them
+	owed      backup.Entries // one for each revoked terminal; nil until the replica knows who is revoked
+	failure   error          // of the last attempt to catch up
 }
 
 func (s *server) openRegistrars() error {
@@ -53,7 +54,8 @@ func (s *server) openRegistrars() error {
 			slices.ContainsFunc(s.node.Replicas(), (*node.Replica).ActivatedAfterRestore)
 	}
 	for _, r := range registers {
-		s.registrars = append(s.registrars, &registrar{Register: r, activated: activated, due: make(chan struct{}, 1), entered: backup.Entries{}})
+		s.registrars = append(s.registrars, &registrar{Register: r, activated: activated, due: make(chan struct{}, 1),
+			own: &backup.Mount{Register: r}, others: &backup.Mount{Register: r}, entered: backup.Entries{}, confirmed: backup.Entries{}})
 	}
 	return err
 }
@@ -90,30 +92,46 @@ func (r *registrar) lacking() []backup.Entry {
 }
 
 func (r *registrar) read(ctx context.Context) (backup.Entries, error) {
-	ctx, cancel := context.WithTimeout(ctx, readRegisterWithin)
-	defer cancel()
 	found, err := r.Read(ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err == nil {
 		r.entered = maps.Clone(found)
+		maps.DeleteFunc(r.confirmed, func(e backup.Entry, _ bool) bool { return !found[e] })
 	}
 	return found, err
 }
 
 func (r *registrar) enter(ctx context.Context, e backup.Entry) error {
-	r.mu.Lock()
-	entered := r.entered[e]
-	r.mu.Unlock()
-	if entered {
-		return nil
-	}
 	if err := r.Add(ctx, e); err != nil {
 		return err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.entered[e] = true
+	return nil
+}
+
+// confirm does not go by what has been entered, which may lie in a bare mount point.
+func (s *server) confirm(ctx context.Context, r *registrar, e backup.Entry) error {
+	r.mu.Lock()
+	confirmed := r.confirmed[e]
+	r.mu.Unlock()
+	var err error
+	switch {
+	case confirmed:
+		return nil
+	case s.current().Rehearsal(): // whose servers may never enter their names
+		err = r.enter(ctx, e)
+	default:
+		err = s.whileMounted(ctx, r.others, func() error { return r.enter(ctx, e) })
+	}
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.confirmed[e] = true
 	return nil
 }
 
@@ -136,6 +154,9 @@ func (r *registrar) keep(ctx context.Context, own backup.Entry) {
 		case <-reread:
 			_, _ = r.read(ctx) // if it fails, the last reading stands
 		case <-time.After(pause):
+			if lacks, _ := r.own.Lacks(ctx, own); lacks && r.activated() {
+				_, _ = r.read(ctx) // likewise
+			}
 		case <-ctx.Done():
 			return
 		}
@@ -147,11 +168,16 @@ func (r *registrar) keep(ctx context.Context, own backup.Entry) {
 }
 
 func (r *registrar) catchUp(ctx context.Context, own backup.Entry) error {
+	added := backup.Entries{}
 	for len(r.missing(own)) > 0 {
 		if _, err := r.read(ctx); err != nil {
 			return err
 		}
 		for _, e := range r.missing(own) {
+			if added[e] {
+				return fmt.Errorf("its place does not list %s, which it has just stored", e)
+			}
+			added[e] = true
 			if err := r.enter(ctx, e); err != nil {
 				return err
 			}
@@ -199,7 +225,9 @@ func (s *server) askRegistrars(do func(*registrar) error) (err error) {
 
 // RegisterRevoked follows a revocation that every shard has applied.
 func (s *server) RegisterRevoked(ctx context.Context, terminal domain.TerminalID) error {
-	err := s.askRegistrars(func(r *registrar) error { return r.enter(context.WithoutCancel(ctx), backup.RevokedEntry(terminal)) })
+	err := s.askRegistrars(func(r *registrar) error {
+		return s.confirm(context.WithoutCancel(ctx), r, backup.RevokedEntry(terminal))
+	})
 	if err != nil {
 		return domain.Refuse(domain.Unavailable, "%s is revoked in the running cluster, but a restore could forget that until the register has it: %v: "+
 			"the servers keep trying, so repeat this until it succeeds", terminal, err).InDoubt()

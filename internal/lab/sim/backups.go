@@ -89,6 +89,18 @@ func (b backups) PutBase(ctx context.Context, view node.CutView) (err error) {
 	})
 }
 
+func (b backups) EndOfLogs(ctx context.Context, life domain.Generation, since domain.IDTime) (end shard.Point, _ error) {
+	if _, err := b.reach(ctx, backupPlace); err != nil {
+		return end, err
+	}
+	for _, l := range b.world.backupsOf(b.shard).logs {
+		if l.Life == life && l.To.Clock >= since && l.To.Entries > end.Entries {
+			end = l.To
+		}
+	}
+	return end, nil
+}
+
 func (b backups) Survey(ctx context.Context, now shipper.Standing) (found shipper.Holdings, _ error) {
 	if _, err := b.reach(ctx, backupPlace); err != nil {
 		return found, err

@@ -299,7 +299,7 @@ func (l *Leader) answerQuery(from domain.ReplicaID, m *peer.LinkQuery) {
 		asker := l.shard.Topology.ShardOf(from)
 		applied := l.shard.Ends.Applied(asker)
 		if applied < m.Trimmed {
-			l.noteForgotten(asker)
+			l.noteForgotten(fmt.Sprint("its link with shard ", asker))
 		}
 		l.links[asker].openThere = m.Open
 		if m.Stopped {
@@ -322,7 +322,7 @@ func (l *Leader) receiveReport(from domain.ShardID, m *peer.LinkReport) {
 			l.stopLink(from, fmt.Sprintf("it has applied %d messages, but had acknowledged %d", m.Applied, q.trimmed))
 		case m.Applied < l.shard.Ends.Trimmed(from): // later acknowledgements have overtaken the report
 		case l.neverSent(from, m.Applied, m.AppliedSum):
-			l.noteForgotten(from)
+			l.noteForgotten(fmt.Sprint("its link with shard ", from))
 			l.stopLink(from, fmt.Sprintf("it has applied %d messages, and this shard does not know them all", m.Applied))
 		case k.broken != "":
 			l.Log.Info("a stopped link's ends agree again", "shard", from)
@@ -382,11 +382,11 @@ func (l *Leader) checkAllLinks(what string) *domain.Problem {
 	return nil
 }
 
-// noteForgotten is called when another shard proves that this one lacks what it once confirmed, as it does if
+// noteForgotten is called when something proves that this shard lacks what it once confirmed, as it does if
 // all its disks have gone back together. The next entry says so, for later leaders.
-func (l *Leader) noteForgotten(witness domain.ShardID) {
+func (l *Leader) noteForgotten(proof string) {
 	if !l.forgotten() && !l.shard.Catalogue.Lives.Current().FollowsLoss() {
-		l.Log.Error("this shard has lost confirmed data, as its link with another shows", "other", witness)
+		l.Log.Error("this shard has lost confirmed data", "shown_by", proof)
 		l.next.entry.Forgotten = true
 		l.loggingForgotten = true
 		l.urgent = true
@@ -411,11 +411,15 @@ func (l *Leader) checkForgotten(c call.Call) *domain.Problem {
 			return nil
 		}
 	}
+	return l.refuseForgotten()
+}
+
+func (l *Leader) refuseForgotten() *domain.Problem {
 	return domain.Refuse(domain.Unavailable, "%s", l.explainForgotten()).After(time.Second).InDoubt()
 }
 
 func (l *Leader) explainForgotten() string {
-	return fmt.Sprintf("shard %d has lost confirmed data, as a link shows, and answers no member: "+
+	return fmt.Sprintf("shard %d has lost confirmed data, as a link or its shipped log shows, and answers no member: "+
 		"bring its true disks back, or restore the cluster from a backup", l.shard.Self)
 }
 

@@ -87,3 +87,6 @@ func (raftLogger) Fatal(v ...any)                { panic(fmt.Sprint(v...)) }
 func (raftLogger) Fatalf(f string, v ...any)     { panic(fmt.Sprintf(f, v...)) }
 func (raftLogger) Panic(v ...any)                { panic(fmt.Sprint(v...)) }
 func (raftLogger) Panicf(f string, v ...any)     { panic(fmt.Sprintf(f, v...)) }
+
+// Led reports whether the replica knows of a leader, which may be itself.
+func (r *Replica) Led() bool { return r.hasLeader() }

@@ -103,12 +103,16 @@ func (p *Piece) findEnd() error {
 	return err
 }
 
-func (s *Shipper) uploaded(t *term, err error) {
-	l := &t.logs
+func (s *Shipper) noteOutcome(l *logs, err error) {
 	if err != nil && l.failure == nil {
 		s.Log.Warn("could not ship the log", "error", err)
 	}
 	l.failure = err
+}
+
+func (s *Shipper) uploaded(t *term, err error) {
+	l := &t.logs
+	s.noteOutcome(l, err)
 	if err == nil {
 		t.shipped.Index = l.sending.through
 		t.shipped.To = l.sending.To

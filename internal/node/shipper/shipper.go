@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
@@ -14,6 +15,8 @@ import (
 
 // A Place holds one shard's backups. Its methods run on goroutines of their own, and end when ctx does.
 type Place interface {
+	// EndOfLogs returns the furthest end of a life's logs, among the first thousand or so that end at a time or later, or the zero point.
+	EndOfLogs(_ context.Context, life domain.Generation, since domain.IDTime) (shard.Point, error)
 	// PutLog stores a piece under a name that has never been used.
 	PutLog(context.Context, *Piece) error
 	// Survey says what the place has of a shard that stands as given.
@@ -40,6 +43,8 @@ type Config struct {
 type Shipper struct {
 	Config
 	term *term // nil unless the replica leads
+	// awaitUntil is 0 until the replica has seen a leader.
+	awaitUntil time.Duration
 
 	// The jobs outlast a term, so that elections cannot pile them up while the place hangs.
 	uploading, basing job
@@ -52,10 +57,12 @@ type Shipper struct {
 
 // A term is what one leader knows.
 type term struct {
-	shipped shard.Shipment
-	offered shard.Shipment // the last that was given to the leader to log
-	logs    logs
-	bases   bases
+	agreement agreement
+	applied   uint64 // the index, as of this Work
+	shipped   shard.Shipment
+	offered   shard.Shipment // the last that was given to the leader to log
+	logs      logs
+	bases     bases
 }
 
 // New returns a Shipper that has nothing to do until its replica leads.
@@ -81,8 +88,13 @@ func (s *Shipper) Work(state *shard.Shard, applied uint64) *shard.Shipment {
 		s.term = &term{shipped: logged, offered: logged, logs: logs{read: logged.Index}}
 	}
 	t := s.term
+	t.applied = applied
 	s.uploading.collect()
 	s.basing.collect()
+	if t.agreement != agreed {
+		s.compare(t, state)
+		return nil
+	}
 	s.gather(t, state, applied)
 	s.upload(t, state)
 	s.tendBases(t, state)
@@ -115,6 +127,10 @@ func (s *Shipper) Follow() { s.term = nil }
 // Needs returns the index after which any replica should keep its log, in case it comes to lead.
 func (s *Shipper) Needs(state *shard.Shard) (index uint64, needed bool) {
 	index = ownShipment(state).Index
+	if index == 0 && inherited(state).Entries != 0 { // a child has shipped before it can log that
+		first, _ := s.Store.Log.FirstIndex() // which never fails
+		return first - 1, s.ships(state)
+	}
 	return index, s.ships(state) && index != 0
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
 // A Keeper is the place as one shard's leader uses it: a shipper.Place.
@@ -68,6 +69,24 @@ func (k *Keeper) PutLog(ctx context.Context, piece *shipper.Piece) error {
 // PutBase stores the shard's rows, and asks for those of its segments that the place lacks.
 func (k *Keeper) PutBase(ctx context.Context, rows Chunks, segments Segments) error {
 	return k.place.PutBase(ctx, k.like, rows, segments)
+}
+
+// logsCompared is about a page of a listing. A shard that has forgotten nothing is only a few logs behind the place.
+const logsCompared = 900
+
+// EndOfLogs goes by their names.
+func (k *Keeper) EndOfLogs(ctx context.Context, life domain.Generation, since domain.IDTime) (end shard.Point, _ error) {
+	seen := 0
+	for l, err := range k.place.Logs(ctx, k.like.Source, since) {
+		if err != nil || seen == logsCompared {
+			return end, err
+		}
+		if l.Life == life && l.To.Entries > end.Entries {
+			end = l.To
+			seen++
+		}
+	}
+	return end, nil
 }
 
 // Survey goes by the objects' names and sizes. A base is due at once if it has an earlier version, or other keys.

@@ -51,6 +51,10 @@ func Registers(config *clusterfile.Config, bundle string) (registers []Register,
 // An Entry is the name of one of a register's objects, without its random word.
 type Entry string
 
+func entryOf(o archive.Object) Entry {
+	return Entry(strings.TrimSuffix(path.Base(o.Name), path.Ext(o.Name)))
+}
+
 // RevokedEntry says that a terminal is revoked.
 func RevokedEntry(terminal domain.TerminalID) Entry { return Entry(fmt.Sprint("terminal-", terminal)) }
 
@@ -76,7 +80,7 @@ func (r Register) Read(ctx context.Context) (Entries, error) {
 		if err != nil {
 			return nil, err
 		}
-		entries[Entry(strings.TrimSuffix(path.Base(o.Name), path.Ext(o.Name)))] = true
+		entries[entryOf(o)] = true
 	}
 	return entries, nil
 }

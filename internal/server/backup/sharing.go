@@ -1,0 +1,63 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/archive"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+)
+
+// A Mount tells the folder that a cluster's servers share from the bare mount point beneath it. Each server
+// enters its name in the register that it finds, so only the true folder has another's. Any goroutine may use it.
+//
+// Invariant (durability): nothing counts as shipped or registered unless it is in a folder that another server has written to.
+// Otherwise: a server starts before the share is mounted; it leads every shard; all the backups go to its own disk.
+type Mount struct {
+	Register Register
+	// seen is the object that last had such a name. While that is there, no listing is needed.
+	seen atomic.Pointer[archive.Object]
+}
+
+// Check fails if the place may be a server's own disk.
+func (m *Mount) Check(ctx context.Context, config *clusterfile.Config, self domain.MachineID) error {
+	var others []Entry
+	for _, id := range config.Apart(self) {
+		if len(config.ReplicasOn(id)) > 0 {
+			others = append(others, KeeperEntry(config.ID, id))
+		}
+	}
+	if len(others) == 0 {
+		return nil
+	}
+	if lacks, err := m.Lacks(ctx, others...); !lacks {
+		return err
+	}
+	return fmt.Errorf("no other server has written to the folder that server %d finds at %s: it must be shared, and mounted on every server", self, m.Register.place)
+}
+
+// Lacks reports whether the place is a folder that has none of some servers' names. A bucket cannot be unmounted, and is not asked.
+func (m *Mount) Lacks(ctx context.Context, names ...Entry) (bool, error) {
+	place := m.Register.place
+	if place.Folder() == "" {
+		return false, nil
+	}
+	if o := m.seen.Load(); o != nil {
+		if n, err := place.ReaderAt(ctx, *o).ReadAt(make([]byte, 1), 0); n == 1 || !isGone(err) {
+			return false, err
+		}
+	}
+	for o, err := range place.Each(ctx, m.Register.folder, "") {
+		if err != nil {
+			return false, err
+		}
+		if o.Size > 1 && slices.Contains(names, entryOf(o)) {
+			m.seen.Store(&o)
+			return false, nil
+		}
+	}
+	return true, nil
+}
