@@ -119,7 +119,10 @@ func (b backups) Survey(ctx context.Context, now shipper.Standing) (found shippe
 	return found, nil
 }
 
-func (backups) Expire(context.Context, shipper.Standing) error { return nil }
+func (b backups) Expire(context.Context, shipper.Standing) error {
+	b.world.counts["expiries of backups"]++
+	return nil
+}
 
 // awaitBackups checks that, once the faults are over, the place comes to hold all that has been applied.
 func (w *world) awaitBackups() {

@@ -70,8 +70,12 @@ func (s *Shipper) tendBases(t *term, state *shard.Shard) {
 	}
 	b.version = state.Version
 	standing, shipped, holes := standingOf(state), t.shipped.To, b.holes
+	refused := t.logs.failure != nil
 	s.start(&s.basing, func() func() {
 		found, err := s.Place.Survey(s.ctx, standing)
+		if err == nil && refused {
+			s.makeRoom(standing)
+		}
 		return func() {
 			switch {
 			case s.term != t || b.holes != holes:
@@ -114,6 +118,7 @@ func (s *Shipper) takeBase(b *bases, standing Standing) {
 	put := s.BeginBase()
 	s.start(&s.basing, func() func() {
 		if err := put(s.ctx); err != nil {
+			s.makeRoom(standing)
 			return func() {
 				s.Log.Warn("could not take a backup", "error", err)
 				s.retry(b, err)
@@ -126,6 +131,11 @@ func (s *Shipper) takeBase(b *bases, standing Standing) {
 			s.retry(b, nil)
 		}
 	})
+}
+
+// makeRoom follows a failure to write. If the place is full, no base would ever come to expire the old ones.
+func (s *Shipper) makeRoom(standing Standing) {
+	_ = s.Place.Expire(s.ctx, standing) // the first failure is the one to report
 }
 
 // retry waits ever longer for the next survey, until one finds all in order. An attempt that fails may leave useless objects.

@@ -33,8 +33,8 @@ func upgradeCommand() *cobra.Command {
 	return family("upgrade", "Finish an upgrade, once every server runs the new release", connected(&cobra.Command{
 		Use:   "finish",
 		Short: "Raise the cluster to the newest version that its servers have",
-		Long: `A new release goes on applying the old version's rules, so that the old release can come
-back. Finishing switches every shard to the new rules, for good. Every server must be up.
+		Long: `A new release goes on applying the old version's rules, so that the old release can come back,
+unless that is the first. Finishing switches every shard to the new rules, for good. Every server must be up.
 It returns when no server needs the old rules any more, and the next release may be installed.`,
 		Example: "  tollgate upgrade finish",
 		Args:    cobra.NoArgs,

@@ -169,7 +169,7 @@ type copying struct {
 	problem    error
 }
 
-// survey finds the cluster to follow. Of each shard's bases it keeps the one that leads to the newest cut, and all later ones.
+// survey finds the cluster to follow. Of each shard's bases it keeps the last of its own that leads to the newest cut, and all later ones.
 func (c *copying) survey(ctx context.Context) error {
 	listed, err := c.from.ListBases(ctx)
 	if err != nil || listed != nil && slices.Equal(listed, c.listed) {
@@ -191,9 +191,11 @@ func (c *copying) survey(ctx context.Context) error {
 		if b.Set == "" { // one that was taken by hand has keys of its own
 			recipients[b.Shard] = b.Recipients
 		}
-		if b.Shard >= domain.ShardID(len(plan.Shards)) || comparePoints(b.At, plan.Shards[b.Shard].At) >= 0 {
-			c.bases[b.Source] = append(c.bases[b.Source], b)
+		_, takesOwn := recipients[b.Shard]
+		if int(b.Shard) < len(plan.Shards) && comparePoints(b.At, plan.Shards[b.Shard].At) <= 0 && (b.Set == "" || !takesOwn) {
+			c.bases[b.Source] = nil
 		}
+		c.bases[b.Source] = append(c.bases[b.Source], b)
 	}
 	if !s.passedOver { // or else only logs need come for there to be another cluster to follow
 		c.listed = listed
@@ -207,7 +209,9 @@ func (c *copying) survey(ctx context.Context) error {
 
 func (c *copying) round(ctx context.Context) {
 	if c.stalled.Swap(false) {
-		clear(c.copiers)
+		for _, copier := range c.copiers {
+			copier.Forget()
+		}
 		c.listed = nil
 	}
 	unsurveyed := c.survey(ctx)

@@ -3,12 +3,16 @@ package backup
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"path"
+	"strings"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/exactname"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/server/archive"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
@@ -25,9 +29,11 @@ func (s Source) folder(kind string) string {
 // baseAt returns the stem of a base whose id clock stands at a time.
 func (s Source) baseAt(t domain.IDTime) string { return fmt.Sprintf("%s/%016x", s.folder("bases"), t) }
 
+const rowsDate = "20060102T150405Z"
+
 // rowsAt returns the stem of rows that are written at a date.
 func (s Source) rowsAt(date time.Time) string {
-	return path.Join(s.folder("rows"), date.UTC().Format("20060102T150405Z"))
+	return path.Join(s.folder("rows"), date.UTC().Format(rowsDate))
 }
 
 // A Base is one shard's backup in a place. Each shard takes its own, and the logs bring them all to one time.
@@ -64,22 +70,49 @@ func (p Place) Bases(ctx context.Context, cluster string) ([]*Base, error) {
 	return p.basesIn(ctx, path.Join("bases", cluster))
 }
 
-func (p Place) basesIn(ctx context.Context, folder string) (bases []*Base, _ error) {
+// Unreadable returns why Bases leaves out each that it does.
+func (p Place) Unreadable(ctx context.Context, cluster string) (damage []error, _ error) {
+	_, damage, err := p.readBases(ctx, path.Join("bases", cluster))
+	return damage, err
+}
+
+func (p Place) basesIn(ctx context.Context, folder string) ([]*Base, error) {
+	bases, _, err := p.readBases(ctx, folder)
+	return bases, err
+}
+
+func (p Place) readBases(ctx context.Context, folder string) (bases []*Base, damage []error, _ error) {
 	for o, err := range p.objects(ctx, folder, "") {
 		if err != nil {
-			return nil, err
+			return nil, nil, err
+		}
+		if _, _, ours := parseBase(o); !ours {
+			continue
 		}
 		text, err := p.get(ctx, o)
-		if isGone(err) {
+		switch {
+		case errors.Is(err, archive.ErrMissing): // it has just expired
 			continue
-		} else if err != nil {
-			return nil, err
+		case errors.Is(err, archive.ErrCorrupt):
+			damage = append(damage, err)
+			continue
+		case err != nil:
+			return nil, nil, err
 		}
 		b := &Base{Object: o}
 		if err := json.Unmarshal(text, b); err != nil {
-			return nil, fmt.Errorf("%s in %s: %w", o.Name, p, err)
+			return nil, nil, fmt.Errorf("%s in %s: %w", o.Name, p, err)
 		}
-		bases = append(bases, b)
+		if path.Dir(o.Name) == b.folder("bases") { // or it is somebody's copy
+			bases = append(bases, b)
+		}
 	}
-	return bases, nil
+	return bases, damage, nil
+}
+
+// parseBase reports false unless an object is named exactly as a base is.
+func parseBase(o Object) (id domain.ShardID, clock domain.IDTime, ours bool) {
+	parts := strings.SplitN(o.stem(), "/", 3)
+	ours = len(parts) == 3 && exactname.Scan(parts[2], "shard-%d/%016x", &id, &clock)
+	return id, clock, ours
 }

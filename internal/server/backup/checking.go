@@ -45,12 +45,14 @@ func (p Plan) objects() (all []Object) {
 	return all
 }
 
-// Check reads every object that each cluster's newest cut needs, against its checksum. It needs no key.
+// Check reads every base, and every object that each cluster's newest cut needs, against its checksum. It needs no key.
 func (p Place) Check(ctx context.Context) (sound []Summary, failures error) {
-	bases, err := p.Bases(ctx, "")
+	bases, damage, err := p.readBases(ctx, "bases")
 	if err != nil {
 		return nil, err
-	} else if len(bases) == 0 {
+	}
+	failures = errors.Join(damage...)
+	if len(bases) == 0 && failures == nil {
 		return nil, fmt.Errorf("%s holds no backup", p)
 	}
 	for _, b := range slices.CompactFunc(bases, func(a, b *Base) bool { return a.Cluster == b.Cluster }) {
@@ -65,6 +67,11 @@ func (p Place) Check(ctx context.Context) (sound []Summary, failures error) {
 		}
 	}
 	return sound, failures
+}
+
+// CheckHistory reads a base's segments after one. It returns a DamagedBase if any will never be read.
+func (p Place) CheckHistory(ctx context.Context, b *Base, after uint64) error {
+	return b.blame(p.checkAll(ctx, b.History[min(after, uint64(len(b.History))):]))
 }
 
 func (p Place) checkAll(ctx context.Context, objects []Object) error {

@@ -82,6 +82,9 @@ func ParseRecipients(keys []string) (Recipients, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: give public keys as age-keygen prints them", err)
 	}
+	if _, err := Recipients(recipients).seal(nil); err != nil {
+		return nil, fmt.Errorf("the keys cannot be used together: %w", err)
+	}
 	return recipients, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"path"
 	"slices"
 	"time"
 
@@ -25,31 +26,77 @@ func (k *Keeper) Expire(ctx context.Context, now shipper.Standing) error {
 	if err != nil {
 		return err
 	}
-	horizon := k.horizon(bases, now)
-	plan, err := k.place.planBelow(ctx, bases, slices.DeleteFunc(setsOf(bases), func(set Plan) bool { return set.clock() > horizon }), horizon)
-	if errors.Is(err, ErrNoPlan) || err == nil && int(k.like.Shard) >= len(plan.Shards) { // or it was born since
-		return nil
-	} else if err != nil {
-		return err
+	own := slices.DeleteFunc(slices.Clone(bases), func(b *Base) bool { return b.Shard != k.like.Shard })
+	kept, damaged, err := k.oldestNeeded(ctx, bases, own, k.horizon(bases, now))
+	if kept != nil {
+		err = k.place.expireBefore(ctx, k.like.Source, own, kept.At, dateOf(kept.At).Add(-longestBase))
 	}
-	oldest := plan.Shards[k.like.Shard].At
-	own := slices.DeleteFunc(bases, func(b *Base) bool { return b.Shard != k.like.Shard })
-	return k.place.expireBefore(ctx, k.like.Source, own, oldest, dateOf(oldest).Add(-longestBase))
+	if err == nil && damaged { // a segment that every later base has would keep the earlier ones for ever
+		return k.place.CheckHistory(ctx, own[len(own)-1], uint64(len(own[0].History)))
+	}
+	return err
 }
 
-// expireBefore is Trim, given the shard's bases.
+// oldestNeeded returns the shard's base in the newest cut below a time, or nil. It also says whether it has passed over a damaged one.
+//
+// Invariant (durability): no base is removed unless a later one has just been read, as far as it takes that one's place.
+func (k *Keeper) oldestNeeded(ctx context.Context, bases, own []*Base, horizon domain.IDTime) (_ *Base, damaged bool, _ error) {
+	// The cluster's keys may not open a backup that was taken by hand.
+	bases = slices.DeleteFunc(bases, func(b *Base) bool {
+		return b.Set != "" && b.Sealed() && keysName(b.Recipients) != keysName(k.like.Recipients)
+	})
+	for {
+		plan, err := k.place.planBelow(ctx, bases, slices.DeleteFunc(setsOf(bases), func(set Plan) bool { return set.clock() > horizon }), horizon)
+		if errors.Is(err, ErrNoPlan) || err == nil && int(k.like.Shard) >= len(plan.Shards) { // or it was born since
+			return nil, damaged, nil
+		} else if err != nil {
+			return nil, damaged, err
+		}
+		kept := plan.Shards[k.like.Shard].Base
+		if kept == own[0] {
+			return kept, damaged, nil
+		}
+		err = k.place.CheckHistory(ctx, kept, uint64(len(own[0].History)))
+		if err == nil {
+			err = kept.blame(k.place.checkAll(ctx, kept.Rows))
+		}
+		if err == nil {
+			return kept, damaged, nil
+		} else if _, lasting := errors.AsType[DamagedBase](err); !lasting {
+			return nil, damaged, err
+		}
+		damaged = true
+		bases = slices.DeleteFunc(bases, func(b *Base) bool { return b == kept })
+	}
+}
+
+// expireBefore is Trim, given the shard's bases. It goes by the names of bases, so that a damaged one expires too.
 func (p Place) expireBefore(ctx context.Context, of Source, bases []*Base, oldest shard.Point, strays time.Time) error {
-	needed := map[Object]bool{}
+	needed := map[string]bool{}
 	for _, b := range bases {
 		for _, o := range append([]Object{b.Object}, b.Rows...) {
 			if b.At.Clock >= oldest.Clock {
-				needed[o] = true
+				needed[o.Name] = true
 			} else if err := p.Remove(ctx, o.Name); err != nil {
 				return err
 			}
 		}
 	}
-	return errors.Join(p.removeBefore(ctx, of.folder("logs"), of.logsFrom(oldest.Clock), nil), p.removeBefore(ctx, of.folder("rows"), of.rowsAt(strays), needed))
+	isBase := func(o Object) bool {
+		_, _, ours := parseBase(o)
+		return ours
+	}
+	isLog := func(o Object) bool {
+		_, ours := of.parseLog(o)
+		return ours
+	}
+	isStray := func(o Object) bool {
+		date, err := time.Parse(rowsDate, path.Base(o.stem()))
+		return err == nil && o.stem() == of.rowsAt(date) && !needed[o.Name]
+	}
+	return errors.Join(p.removeBefore(ctx, of.folder("bases"), of.baseAt(oldest.Clock), isBase),
+		p.removeBefore(ctx, of.folder("logs"), of.logsFrom(oldest.Clock), isLog),
+		p.removeBefore(ctx, of.folder("rows"), of.rowsAt(strays), isStray))
 }
 
 // horizon returns a time that the id clock had reached at the start of the retention, or 0.
@@ -66,7 +113,7 @@ func (k *Keeper) horizon(bases []*Base, now shipper.Standing) (t domain.IDTime) 
 // callsAtOnce lets hours of logs be removed, or checked, within minutes.
 const callsAtOnce = 8
 
-func (p Place) removeBefore(ctx context.Context, folder, limit string, spared map[Object]bool) error {
+func (p Place) removeBefore(ctx context.Context, folder, limit string, such func(Object) bool) error {
 	group, removing := errgroup.WithContext(ctx)
 	group.SetLimit(callsAtOnce)
 	for o, err := range p.objects(removing, folder, "") {
@@ -76,7 +123,7 @@ func (p Place) removeBefore(ctx context.Context, folder, limit string, spared ma
 		if o.Name >= limit {
 			break
 		}
-		if !spared[o] {
+		if such(o) {
 			group.Go(func() error { return p.Remove(removing, o.Name) })
 		}
 	}

@@ -119,9 +119,7 @@ func (k *Keeper) othersBegin(ctx context.Context, shards int) (all domain.IDTime
 		if err != nil {
 			return 0, nil, err
 		}
-		var id domain.ShardID
-		var clock domain.IDTime
-		if _, err := fmt.Sscanf(o.stem(), folder+"/shard-%d/%x", &id, &clock); err == nil && !seen[id] && int(id) < shards {
+		if id, clock, ours := parseBase(o); ours && !seen[id] && int(id) < shards {
 			seen[id] = true
 			all = max(all, clock)
 		}

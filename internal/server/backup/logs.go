@@ -41,19 +41,20 @@ func (s Source) logStem(span shipper.Span, sealed bool) string {
 	return stem
 }
 
-func parseLog(o Object) (l Log, ok bool) {
+// parseLog reports false unless an object is named exactly as one of the shard's logs is.
+func (s Source) parseLog(o Object) (l Log, ok bool) {
 	name, sealed := strings.CutSuffix(path.Base(o.stem()), ".age")
 	l = Log{Object: o, Sealed: sealed}
 	from, to := &l.From, &l.To
 	_, err := fmt.Sscanf(name, spanFormat, &to.Clock, &to.Entries, &to.Wall, &from.Clock, &from.Entries, &from.Wall, &l.Life, &l.Shards)
-	return l, err == nil
+	return l, err == nil && o.stem() == s.logStem(l.Span, sealed)
 }
 
 // Logs yields a shard's logs that end at a time or later, in the order of their ends. They may be of several lives.
 func (p Place) Logs(ctx context.Context, of Source, from domain.IDTime) iter.Seq2[Log, error] {
 	return func(yield func(Log, error) bool) {
 		for o, err := range p.objects(ctx, of.folder("logs"), of.logsFrom(from)) {
-			if l, ok := parseLog(o); (ok || err != nil) && !yield(l, err) {
+			if l, ok := of.parseLog(o); (ok || err != nil) && !yield(l, err) {
 				return
 			}
 		}

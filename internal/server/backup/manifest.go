@@ -33,7 +33,7 @@ const (
 	manifestFile = "manifest.json"
 )
 
-// A Manifest says what a backup holds.
+// A Manifest says what a backup holds. A release calls one damaged if it has a field that it does not know, so a new field needs a new version.
 type Manifest struct {
 	Layout int `json:"layout"`
 	// Version is the highest that any shard had reached.
@@ -63,7 +63,7 @@ type Manifest struct {
 	Gaps   []domain.Gaps   `json:"gaps"`
 	// Ends has each shard's life and the number of its last posting, as a cursor.
 	Ends []uint64 `json:"ends,omitempty"`
-	// EndHashes tell those postings from others with their numbers. The first release wrote none.
+	// EndHashes tell those postings from others with their numbers. A backup of version 1 has none.
 	EndHashes []string `json:"end_hashes,omitempty"`
 	// Salvage is nil unless the backup was made from logs or disks.
 	Salvage *Salvage `json:"salvage,omitempty"`
@@ -143,6 +143,9 @@ func (m *Manifest) SetID() { m.ID = m.checksum() }
 
 // write sets the ID and makes the backup durable. The shards' files must be synced already.
 func (m *Manifest) write(dir string) error {
+	if m.Version <= version.First {
+		m.EndHashes = nil
+	}
 	m.SetID()
 	text, _ := json.MarshalIndent(m, "", "  ")
 	if err := atomicfile.Write(filepath.Join(dir, manifestFile), append(text, '\n'), 0o600); err != nil {
@@ -172,6 +175,7 @@ func ReadManifest(dir string) (*Manifest, error) {
 	switch err := json.Unmarshal(text, m); {
 	case err == nil && m.Layout != Layout:
 		return nil, fmt.Errorf("%s has backup layout %d, and this release reads layout %d: run the release that wrote it", dir, m.Layout, Layout)
+	case err == nil && m.Version > version.This.Newest: // whose id may cover fields that this release lacks
 	case err != nil || m.ID != m.checksum():
 		return nil, fmt.Errorf("%s is damaged: copy it again, or use another backup", path)
 	}

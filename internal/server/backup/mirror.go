@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
@@ -17,6 +16,9 @@ import (
 
 // farBehind is how far a copy may lag before it takes a later base, and not the logs that lead there.
 const farBehind = 10 * time.Minute
+
+// logAwaitedFor is how long after a base the log that leads to it may come.
+const logAwaitedFor = 5 * time.Second
 
 // Mirrors reports whether the place is a mirror of a cluster's.
 func (p Place) Mirrors(ctx context.Context, cluster string) (bool, error) {
@@ -82,37 +84,66 @@ type Copier struct {
 	Source
 
 	// How far the mirror's newest run goes, or the zero point if that is not known.
-	life domain.Generation
-	end  shard.Point
+	end   shard.Point
+	start *Base // of that run
+
+	// awaiting is since when no log has come, though there is a later base.
+	awaiting time.Time
 }
 
+// Forget has the next CatchUp look again at what the mirror has.
+func (c *Copier) Forget() { c.end = shard.Point{} }
+
 // CatchUp copies the logs that the mirror lacks. Of some bases, oldest first, it copies those to which no logs lead.
+// The first is the one that the newest cut needs.
 func (c *Copier) CatchUp(ctx context.Context, bases []*Base) error {
 	if err := c.findEnd(ctx); err != nil {
 		return err
 	}
-	for _, b := range bases {
-		if !c.isBefore(b) {
-			continue
-		}
-		// The log that leads to a base may be shipped just after it. Only one that follows it shows that none is on its way.
-		if run, err := c.From.runOf(ctx, b, b.At.Clock+1); err != nil {
-			return err
-		} else if len(run.Logs) == 0 && b.Set == "" {
-			continue
-		}
-		if b.At.Clock < c.end.Clock.Add(farBehind) {
-			if err := c.copyLogs(ctx); err != nil && !isGone(err) {
+	for i, b := range bases {
+		if c.isBefore(b) {
+			due, err := c.isDue(ctx, b)
+			if err == nil && (i > 0 || b.At.Clock < c.end.Clock.Add(farBehind)) {
+				err = c.copyLogs(ctx)
+			}
+			if err != nil && !isGone(err) {
 				return err
+			} else if !due {
+				continue
 			}
 		}
-		if c.isBefore(b) {
+		if c.isBefore(b) || c.bringsKeys(b) {
 			if err := c.copyBase(ctx, b); err != nil {
 				return err
 			}
 		}
 	}
-	return c.copyLogs(ctx)
+	if err := c.copyLogs(ctx); err != nil || !c.hasAwaited() || c.start == nil || c.start.Set != "" {
+		return err
+	}
+	return fmt.Errorf("shard %d's backups reach %s, but its logs do not: see tollgate status", c.Shard, c.From)
+}
+
+// isDue reports whether no more is to be expected of the logs before a base. The one that
+// leads to it may be shipped just after it, unless one that follows it has come, or none for long.
+func (c *Copier) isDue(ctx context.Context, b *Base) (bool, error) {
+	run, err := c.From.runOf(ctx, b, b.At.Clock+1)
+	if err != nil || len(run.Logs) > 0 || b.Set != "" && (c.start == nil || c.start.Set != "") {
+		return err == nil, err
+	}
+	if c.awaiting.IsZero() {
+		c.awaiting = time.Now()
+	}
+	return c.hasAwaited(), nil
+}
+
+func (c *Copier) hasAwaited() bool {
+	return !c.awaiting.IsZero() && time.Since(c.awaiting) >= logAwaitedFor
+}
+
+// bringsKeys reports whether the mirror rests on a backup that was taken by hand, and the shard has since taken one with other keys.
+func (c *Copier) bringsKeys(b *Base) bool {
+	return c.start != nil && c.start.Set != "" && b.Set == "" && b.At.Clock > c.start.At.Clock && keysName(b.Recipients) != keysName(c.start.Recipients)
 }
 
 func (c *Copier) isBefore(b *Base) bool {
@@ -123,13 +154,14 @@ func (c *Copier) findEnd(ctx context.Context) error {
 	if c.end != (shard.Point{}) {
 		return nil
 	}
+	c.start = nil
 	bases, err := c.To.basesIn(ctx, c.folder("bases"))
 	if len(bases) == 0 {
 		return err
 	}
 	run, err := c.To.RunOf(ctx, bases[len(bases)-1])
 	if err == nil {
-		c.life, c.end = run.Life, run.End()
+		c.start, c.end = run.Base, run.End()
 	}
 	return err
 }
@@ -138,7 +170,7 @@ func (c *Copier) copyLogs(ctx context.Context) error {
 	if c.end == (shard.Point{}) {
 		return nil
 	}
-	run, err := c.From.RunOf(ctx, &Base{Source: c.Source, Life: c.life, At: c.end})
+	run, err := c.From.RunOf(ctx, &Base{Source: c.Source, Life: c.start.Life, At: c.end})
 	if err != nil {
 		return err
 	}
@@ -157,6 +189,7 @@ func (c *Copier) copyLogs(ctx context.Context) error {
 				return err
 			}
 			c.end = l.To
+			c.awaiting = time.Time{}
 		}
 	}
 	return nil
@@ -172,7 +205,10 @@ func (c *Copier) copyBase(ctx context.Context, from *Base) error {
 	if err := c.To.publish(ctx, b); err != nil {
 		return err
 	}
-	c.life, c.end = b.Life, b.At
+	c.start = b
+	if c.isBefore(b) {
+		c.end = b.At
+	}
 	return nil
 }
 
@@ -180,7 +216,10 @@ func (c *Copier) copyBase(ctx context.Context, from *Base) error {
 func (c *Copier) copyContent(ctx context.Context, from, to *Base) error {
 	segments := shelf{Place: c.To}
 	for _, g := range from.History {
-		o, err := segments.ensure(ctx, g.stem(), func() ([]byte, error) { return c.From.get(ctx, g) })
+		o, err := segments.ensure(ctx, g.stem(), func() ([]byte, error) {
+			content, err := c.From.get(ctx, g)
+			return content, from.blame(err)
+		})
 		if err != nil {
 			return err
 		}
@@ -188,13 +227,10 @@ func (c *Copier) copyContent(ctx context.Context, from, to *Base) error {
 	}
 	for _, part := range from.Rows {
 		content, err := c.From.get(ctx, part)
-		if isGone(err) {
-			return DamagedBase{err, from}
-		}
-		if err == nil {
-			err = (&partWriter{ctx, c.To, to, content}).flush()
-		}
 		if err != nil {
+			return from.blame(err)
+		}
+		if err := (&partWriter{ctx, c.To, to, content}).flush(); err != nil {
 			return err
 		}
 	}

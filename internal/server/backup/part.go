@@ -99,8 +99,13 @@ func (p basePart) Rows(visit func(key, value []byte)) error {
 	if err == nil {
 		err = scan(in, visit)
 	}
+	return p.base.blame(err)
+}
+
+// blame is given the error of reading one of a base's objects.
+func (b *Base) blame(err error) error {
 	if isGone(err) {
-		return DamagedBase{err, p.base}
+		return DamagedBase{err, b}
 	}
 	return err
 }
@@ -110,7 +115,7 @@ func isGone(err error) bool {
 	return errors.Is(err, archive.ErrCorrupt) || errors.Is(err, archive.ErrMissing)
 }
 
-// A DamagedBase is the error of one whose rows will never be read. An earlier one and its logs may lead to the same point.
+// A DamagedBase is the error of one whose rows or segments will never be read. An earlier one and its logs may lead to the same point.
 type DamagedBase struct {
 	error
 	Base *Base
@@ -122,9 +127,10 @@ func (p basePart) Segment(g *shard.Segment) ([]byte, error) {
 	}
 	in, err := p.read(p.base.History[g.Number-1])
 	if err != nil {
-		return nil, err
+		return nil, p.base.blame(err)
 	}
-	return io.ReadAll(in)
+	content, err := io.ReadAll(in)
+	return content, p.base.blame(err)
 }
 
 // RunOf returns a base with every log that follows it.
