@@ -26,7 +26,7 @@ The price is that nothing compares the shards' links when a base is taken. A res
 | **Log it** | Every replica knows, even after a restart. That entry is in the next piece, so an idle shard stays fresh with no timer of its own. |
 
 The log says what was sent, but only a listing says what is there. So a leader surveys the place, and has one rule: if that cannot restore what was shipped, or the base is due, take a base.
-That covers a new cluster, a restore, a hole, a changed address and an emptied bucket.
+That covers a new cluster, a restore, a hole, a changed address and an emptied bucket. But a base must not hide a place that has more than the shard, so each leader first [compares the two](bugs/all-disks-go-back.md).
 
 ## What it costs
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"path"
@@ -123,8 +124,11 @@ func TestAManifestIsNeverCalledDamagedForItsVersion(t *testing.T) {
 		text, _ := os.ReadFile(filepath.Join(dir, manifestFile))
 		return string(text)
 	}
-	if text := write(version.First); strings.Contains(text, "end_hashes") {
-		t.Errorf("the first release would compute another id for %s", text)
+	var asFirstReads Manifest
+	text := write(version.First)
+	err := json.Unmarshal([]byte(strings.ReplaceAll(text, "end_hashes", "unknown")), &asFirstReads)
+	if err != nil || asFirstReads.ID != asFirstReads.checksum() {
+		t.Errorf("the first release would compute another id for %s: %v", text, err)
 	}
 	later := strings.Replace(write(version.This.Newest+1), "end_hashes", "a_new_field", 1)
 	if err := os.WriteFile(filepath.Join(dir, manifestFile), []byte(later), 0o600); err != nil {

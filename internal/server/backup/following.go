@@ -84,7 +84,7 @@ func (m *Manifest) checkFollows(shards []Contents) error {
 		switch end := shards[id].end(); {
 		case !domain.SameLife(end, earlier):
 			return fmt.Errorf("shard %d has been restored, or has accepted a loss", id)
-		case end < earlier, id < len(m.EndHashes) && !shards[id].hasSeam(m.EndHashes[id]):
+		case end < earlier, id < len(m.endHashes()) && !shards[id].hasSeam(m.endHashes()[id]):
 			return fmt.Errorf("shard %d has lost confirmed postings", id)
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -33,7 +34,7 @@ const (
 	manifestFile = "manifest.json"
 )
 
-// A Manifest says what a backup holds. A release calls one damaged if it has a field that it does not know, so a new field needs a new version.
+// A Manifest says what a backup holds. A release calls one damaged if its id covers a field that the release does not know.
 type Manifest struct {
 	Layout int `json:"layout"`
 	// Version is the highest that any shard had reached.
@@ -63,8 +64,10 @@ type Manifest struct {
 	Gaps   []domain.Gaps   `json:"gaps"`
 	// Ends has each shard's life and the number of its last posting, as a cursor.
 	Ends []uint64 `json:"ends,omitempty"`
-	// EndHashes tell those postings from others with their numbers. A backup of version 1 has none.
+	// EndHashes tell those postings from others with their numbers.
 	EndHashes []string `json:"end_hashes,omitempty"`
+	// FirstEndHashes take their place at version 1. The id leaves them out, since the first release computes it without.
+	FirstEndHashes []string `json:"first_end_hashes,omitempty"`
 	// Salvage is nil unless the backup was made from logs or disks.
 	Salvage *Salvage `json:"salvage,omitempty"`
 
@@ -102,6 +105,8 @@ func (m *Manifest) Sharding() domain.Sharding {
 	return domain.Sharding{Founded: cmp.Or(m.Founded, len(m.Shards)), Count: len(m.Shards)}
 }
 
+func (m *Manifest) endHashes() []string { return slices.Concat(m.EndHashes, m.FirstEndHashes) }
+
 // Bytes returns the size of the shards' files together.
 func (m *Manifest) Bytes() (n int64) {
 	for shard, f := range m.Shards {
@@ -134,6 +139,7 @@ func (m *Manifest) suffix() string {
 
 func (m Manifest) checksum() string {
 	m.ID = ""
+	m.FirstEndHashes = nil
 	text, _ := json.Marshal(m)
 	return fmt.Sprintf("%.16x", sha256.Sum256(text))
 }
@@ -144,6 +150,7 @@ func (m *Manifest) SetID() { m.ID = m.checksum() }
 // write sets the ID and makes the backup durable. The shards' files must be synced already.
 func (m *Manifest) write(dir string) error {
 	if m.Version <= version.First {
+		m.FirstEndHashes = m.EndHashes
 		m.EndHashes = nil
 	}
 	m.SetID()

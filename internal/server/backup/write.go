@@ -118,7 +118,7 @@ func (w *Writer) readEarlier() error {
 // WriteRows takes a shard's live rows from next, a chunk at a time. It returns the segments that they name.
 func (w *Writer) WriteRows(id domain.ShardID, next Chunks) ([]shard.Segment, error) {
 	contents := &w.contents[id]
-	if w.earlier != nil && int(id) < len(w.earlier.EndHashes) && w.earlier.EndHashes[id] != "" {
+	if w.earlier != nil && int(id) < len(w.earlier.endHashes()) && w.earlier.endHashes()[id] != "" {
 		_, contents.seam.number = domain.SplitCursor(w.earlier.Ends[id])
 	}
 	file, err := w.create(w.manifest.rowsPath(w.dir, id), func(to io.Writer) error { return contents.copyRows(to, next) })

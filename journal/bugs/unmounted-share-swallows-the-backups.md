@@ -1,0 +1,16 @@
+# Backups went into a bare mount point
+
+**Kind:** lost data. **State:** fixed. **Found by:** a tester of the backups.
+
+**How it showed.** The server that led every shard restarted before the share was mounted. It took new backups into the mount point, and `status` called them two seconds old. A restore from the share had none of 20 later payments. By reading, a revocation could be confirmed there too.
+
+**Cause.** An empty folder was taken for a place that had been emptied.
+
+**Fix.** Every server already entered its name in the register of the revoked, which lies in that place. A folder now counts only if it has the name of another server, on another host if the shard has several. That is checked before and after each log, backup, survey and revocation. Otherwise the place counts as down, so `status` says so, and the replicas keep their logs for it.
+Each server looks for its own name every few seconds, so a folder that really was emptied comes back into use by itself.
+
+**Test.** `TestABareMountPointIsNotTakenForThePlaceOfTheBackups`, on real servers.
+
+**Tried and dropped.** On paper: having another replica open the first backup, as the archive does. It needs a new message, and after a second restart the leader would believe its private backup.
+
+**Cost.** Two reads of one byte for each write to a folder. A folder at a new address takes nothing until a second server has been restarted with it. A cluster of one server cannot tell, and nor can one whose servers all have the same bare mount point.
