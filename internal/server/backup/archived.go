@@ -1,11 +1,7 @@
 package backup
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"slices"
-	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
@@ -14,8 +10,13 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
-// A Listing has the size of each object in an archive, by its place's name and its own.
-type Listing map[[2]string]int64
+// A Listing has each object in an archive, by its place's name and its own.
+type Listing map[[2]string]listed
+
+type listed struct {
+	size       int64
+	replicated bool // as the cluster file says of its place now
+}
 
 // ListArchive leaves out a place that lies in a cluster's own folder, since that may be deleted once the cluster is replaced.
 func ListArchive(ctx context.Context, a clusterfile.Archive) (Listing, error) {
@@ -28,22 +29,16 @@ func ListArchive(ctx context.Context, a clusterfile.Archive) (Listing, error) {
 	return listing, nil
 }
 
-// add gives up on a place that falls silent, as one does that is lost with its region.
 func (l Listing) add(ctx context.Context, p clusterfile.Place) error {
 	place, err := archive.Open(p.Address)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	silence := time.AfterFunc(place.Timeout(), func() { cancel(fmt.Errorf("archive %s: no answer for %v", place, place.Timeout())) })
-	defer silence.Stop()
 	for o, err := range place.Each(ctx, ".", "") {
 		if err != nil {
-			return cmp.Or(context.Cause(ctx), err)
+			return err
 		}
-		l[[2]string{p.Name, o.Name}] = o.Size
-		silence.Reset(place.Timeout())
+		l[[2]string{p.Name, o.Name}] = listed{o.Size, p.Replicated}
 	}
 	return nil
 }
@@ -53,8 +48,14 @@ func (l Listing) add(ctx context.Context, p clusterfile.Place) error {
 // Invariant (durability): a restore leaves no other segment to the archive. The disaster may have taken one of its places too.
 func (c *Contents) ArchivedIn(l Listing) (through uint64) {
 	for _, a := range c.archivals {
-		a.Copies = slices.DeleteFunc(slices.Clone(a.Copies), func(c shard.Copy) bool { return l[[2]string{c.Place, c.Name}] != c.Size })
-		if !a.Enough() {
+		var left shard.Archival
+		for _, c := range a.Copies {
+			if found := l[[2]string{c.Place, c.Name}]; found.size == c.Size {
+				c.Replicated = c.Replicated && found.replicated
+				left.Copies = append(left.Copies, c)
+			}
+		}
+		if !left.Enough() {
 			break
 		}
 		through = a.Number
