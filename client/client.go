@@ -133,7 +133,10 @@ func (c *Client) step(event func(now clientcore.Time)) {
 
 func (c *Client) tick() {
 	runtime.Gosched() // in a busy process, an answer that has come should be read before its server is judged
-	c.step(c.core.Tick)
+	c.step(func(now clientcore.Time) {
+		c.noteArrivals(now)
+		c.core.Tick(now)
+	})
 }
 
 // ended says why a call with this context must stop, or is nil.

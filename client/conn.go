@@ -26,6 +26,8 @@ type Conn struct {
 	tcp    atomic.Pointer[net.TCPConn] // under the stream; nil if Config.Dial made it
 	done   chan struct{}
 
+	arrivals arrivals
+
 	// These are set once, when it opens.
 	stream  stream
 	welcome *pb.Welcome
@@ -73,6 +75,7 @@ func (c *Conn) greet(ctx context.Context) (stream, *serverBatch, *Error) {
 	if cfg.Dial == nil {
 		cfg.Dial = c.dial
 	}
+	cfg.Dial = c.arrivals.watch(cfg.Dial)
 	c.edition = cfg.keyring.current()
 	hello := c.state.Hello(cfg.listens())
 	hello.ForMember = cfg.ForMember

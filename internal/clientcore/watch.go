@@ -51,6 +51,15 @@ func (s *Stream) expect(now Time) {
 // Suspicious reports whether a ping is unanswered. If so, the driver should let its readers run before the next Tick.
 func (c *Client) Suspicious() bool { return c.first != nil && c.first.looks > 0 }
 
+// Arriving says that part of a batch has come. Its server is not silent, though the answer to a ping must wait behind that batch.
+// Otherwise: a page takes over a second on a slow line; the client asks another server for it, without end.
+func (c *Client) Arriving(now Time, s *Stream) {
+	if s.looks > 0 {
+		s.looks = 1
+		s.pingedAt, s.lookedAt = now, now
+	}
+}
+
 // nextLook returns when a stream next needs watching. A server that is behind gets more time.
 // Otherwise: thousands of clients ping it, and then leave it; the other servers fall behind with their handshakes.
 func (c *Client) nextLook(s *Stream) Time {
