@@ -23,6 +23,8 @@ const (
 	smallDebt = 32
 	// mostCharged keeps one window of the largest calls, if a leader refuses them, from stopping a polite caller for seconds.
 	mostCharged = 8
+	// mostOwed is what one caller can add to its member's debt until it has waited its turn. No one batch costs as much.
+	mostOwed = 2 * mostCredit
 )
 
 // CreditCost returns what a request is charged.
@@ -49,13 +51,21 @@ type Account struct {
 type Debtor struct {
 	Account *Account
 	owes    int64 // since it last had to wait
-	turn    int64 // it waits until its account has paid so much, so a member's callers go on one at a time
+	// Invariant (termination): queued is at most mostOwed. Otherwise: one caller is charged for something
+	// huge; its member's other callers wait behind all of it.
+	queued int   // what it has been charged while it had to wait, and the charge that began that
+	turn   int64 // it waits until its account has paid so much, so a member's callers go on one at a time
 }
 
 // Charge is for requests that have been read, and reports whether the caller must now Wait.
 func (c *Credit) Charge(d *Debtor, cost int, now time.Duration) (waits bool) {
 	c.refill(now)
 	a := d.Account
+	if d.turn <= a.paid {
+		d.queued = 0
+	}
+	cost = min(cost, mostOwed-d.queued)
+	d.queued += cost
 	c.charge(a, cost)
 	d.owes += int64(cost)
 	if a.charged-firstCredit > a.paid && d.owes > smallDebt {

@@ -66,7 +66,16 @@ const (
 
 // NewWindow returns a window that is as open as it may be without being used.
 func NewWindow[T any](limit, unproven int) Window[T] {
-	return Window[T]{limit: limit, unproven: unproven, size: float64(min(limit, unproven))}
+	var w Window[T]
+	w.Reopen(limit, unproven)
+	return w
+}
+
+// Reopen makes a window as open as a new one, with another limit. It keeps its calls, even if they are more than that.
+func (w *Window[T]) Reopen(limit, unproven int) {
+	w.limit = limit
+	w.unproven = unproven
+	w.size = float64(min(limit, unproven))
 }
 
 // Start says that the caller has a new stream. If its member has its share already, the window starts narrow.

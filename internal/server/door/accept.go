@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"sync/atomic"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
-	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 	"github.com/tollgate-clearing/tollgate/proto/frame"
 )
 
@@ -78,8 +76,7 @@ func (d *Door) greet(stranger *accept.Stranger) {
 	}
 	d.makeRoom()
 	if !revoked { // which is only to be told so
-		s.debt = d.chargeHandshake(c.caller(), d.now())
-		s.repay()
+		s.awaitWelcome()
 	}
 	if s.closed.Load() {
 		return
@@ -123,82 +120,6 @@ func (c *conn) mustWait() *domain.Problem {
 // But after the handshake only ConnectionState reads them, and conn hides that method.
 func forgetCertificates(state tls.ConnectionState) { clear(state.PeerCertificates) }
 
-// A metered connection lies under TLS, and paces what is read.
-type metered struct {
-	net.Conn
-	door   *Door
-	from   net.Addr       // the caller's, and not its proxy's
-	caller *caller        // set before the first read
-	queue  *netpoll.Queue // takes the writes, if the connection carries frames
-	debt   time.Duration  // for the last read
-	halted bool           // reads return ErrWouldBlock until repay is called
-	closed atomic.Bool
-	alive  context.Context // its conn's
-	// pausedUntil is when the door last went back to reading. Till then the caller's silence was not its own doing.
-	pausedUntil atomic.Int64
-}
-
-func (s *metered) Read(b []byte) (int, error) {
-	if s.queue == nil {
-		s.repay()
-	} else if s.debt > 0 || s.caller.inDebt.Load() && !s.closed.Load() || s.queue.Backlog() > maxBacklog { // TLS answers some records by itself, which no outbox bounds
-		s.halted = true
-		return 0, netpoll.ErrWouldBlock
-	}
-	n, err := s.Conn.Read(b)
-	if n > 0 { // This slows every kind of flood, also those that never amount to a request.
-		s.debt = s.door.spendBytes(s.caller, n, s.door.now())
-	}
-	return n, err
-}
-
-// repay waits until the connection may be read again, or is closed. A caller's debt
-// can grow with each new connection, and their memory must not be kept for so long.
-func (s *metered) repay() {
-	if s.debt > 0 || s.caller.inDebt.Load() {
-		s.pausedUntil.Store(math.MaxInt64)
-		defer func() { s.pausedUntil.Store(int64(s.door.now())) }()
-	}
-	if s.debt > 0 {
-		s.nap(s.debt)
-	}
-	// Refunds may end the wait for credit at any time, so it is looked at again, ever less often.
-	for nap := time.Millisecond; !s.closed.Load(); nap = min(2*nap, time.Second) {
-		wait := s.door.creditWait(s.caller)
-		if wait == 0 {
-			break
-		}
-		s.nap(min(wait+time.Millisecond, nap))
-	}
-	if s.queue != nil {
-		s.queue.Wait()
-	}
-	s.debt = 0
-	s.halted = false
-}
-
-// keptWaiting reports whether the connection has been in repay within the last second.
-func (s *metered) keptWaiting(now time.Duration) bool {
-	until := time.Duration(s.pausedUntil.Load())
-	return until != 0 && until > now-time.Second
-}
-
-func (s *metered) nap(d time.Duration) { sleep(s.alive, d) }
-
-func (s *metered) RemoteAddr() net.Addr { return s.from }
-
-func (s *metered) Close() error {
-	s.closed.Store(true)
-	return s.Conn.Close()
-}
-
-func (s *metered) Write(b []byte) (int, error) {
-	if s.queue != nil {
-		return s.queue.Write(b)
-	}
-	return s.Conn.Write(b)
-}
-
 // A conn is an authenticated connection.
 type conn struct {
 	net.Conn
@@ -226,6 +147,8 @@ type conn struct {
 }
 
 func (c *conn) caller() *caller { return c.under.caller }
+
+func (c *conn) gateway() bool { return c.role == identity.RoleGateway }
 
 // expired takes the door's clock. The caller's lock is held.
 func (c *conn) expired(now time.Duration) bool {

@@ -45,29 +45,31 @@ type member struct {
 type caller struct {
 	id        domain.TerminalID
 	member    *member
-	gateway   bool
-	limits    domain.CallerLimits
+	limits    atomic.Pointer[domain.CallerLimits] // changes under the lock
 	receiving chan struct{}
 	window    atomic.Int32 // of new calls, for its streams to be told
 
 	// resumptions is the backend's count when it was made. Once that changes, it is only hung up on, until it is forgotten.
 	resumptions uint32
 
-	debtor admission.Debtor
-	inDebt atomic.Bool // it may have to wait for credit
+	debtor  admission.Debtor
+	inDebt  atomic.Bool // it may have to wait for credit
+	revoked atomic.Bool
+	// lag includes the time that it is left unread for its own debts, which its member's leaves out.
+	lag admission.Lag
 
-	mu        sync.Mutex
-	revoked   bool       // as far as its connections have found
-	conns     []*conn    // oldest first; beyond the limit, the oldest is closed
-	sessions  []*session // oldest first
-	listeners []*session // those that listen, oldest first
-	streams   int
-	calls     int                          // plain calls that are open
-	watches   quota.Tally[domain.MemberID] // outcomes that it waits for, by proposer; beyond a share, it must ask again for them
-	budget    ratelimit.Bucket
-	allowance ratelimit.Bucket
-	invited   invited
-	previewed invited
+	mu         sync.Mutex
+	conns      []*conn    // oldest first; beyond the limit, the oldest is closed
+	sessions   []*session // oldest first
+	listeners  []*session // those that listen, oldest first
+	streams    int
+	calls      int                          // plain calls that are open
+	watches    quota.Tally[domain.MemberID] // outcomes that it waits for, by proposer; beyond a share, it must ask again for them
+	budget     ratelimit.Bucket
+	allowance  ratelimit.Bucket
+	handshakes ratelimit.Bucket
+	invited    invited
+	previewed  invited
 
 	impoliteUntil time.Duration // when it will have paid for last ignoring its window
 
@@ -79,29 +81,13 @@ type caller struct {
 	due, timing bool // they are in the parking's list; a timer will put them there
 }
 
-// asGoodAsNoLimit caps a caller's limits, so that their multiples do not overflow.
-const asGoodAsNoLimit = 1 << 27
-
 func (d *Door) newCaller(who identity.Identity) *caller {
-	c := &caller{id: who.Terminal, gateway: who.Role == identity.RoleGateway, limits: d.Limits.Gateway, receiving: make(chan struct{}, maxReceiving)}
+	c := &caller{id: who.Terminal, receiving: make(chan struct{}, maxReceiving)}
 	c.resumptions = d.Backend.Resumptions()
 	shared, _ := d.members.LoadOrStore(c.id.Member(), &member{signing: make(chan struct{}, 1)})
 	c.member = shared.(*member)
 	c.debtor.Account = &c.member.account
-	if who.Role == identity.RoleTerminal {
-		c.limits = d.Limits.Terminal
-	}
-	for _, limit := range []*int{&c.limits.RequestsPerSecond, &c.limits.InFlight, &c.limits.Connections} {
-		*limit = min(*limit, asGoodAsNoLimit)
-	}
-	c.newWork = admission.NewWindow[*request](c.limits.InFlight, admission.Unproven)
-	c.finishing = admission.NewWindow[*request](c.backlog(), admission.UnprovenFinishing)
-	c.awaits = admission.NewWindow[*request](c.backlog(), c.backlog()) // a gateway's waiters all come back at once
-	c.stranded = admission.NewWindow[*request](c.limits.InFlight/2, c.limits.InFlight/2)
-	c.stranded.Roomy = true
-	c.finishing.Roomy = true
-	c.awaits.Roomy = true
-	c.noteWindow()
+	c.setLimits(d.limitsOf(who.Role))
 	return c
 }
 
@@ -115,7 +101,7 @@ func (c *caller) start(now time.Duration) {
 
 // backlog bounds what others can make a caller have: its finishing calls, its watches of one member's payments,
 // and each list of its unsent invitations and outcomes.
-func (c *caller) backlog() int { return max(4096, 4*c.limits.InFlight) }
+func (c *caller) backlog() int { return max(4096, 4*c.limits.Load().InFlight) }
 
 // addWatch shares out twice the backlog, so that one member's open payments leave room for the others'.
 func (c *caller) addWatch(proposer domain.MemberID) bool {
@@ -143,14 +129,14 @@ func (c *caller) charge(cost, now time.Duration) time.Duration {
 }
 
 func (c *caller) chargeRequests(n int, now time.Duration) time.Duration {
-	return c.charge(ratelimit.Cost(n, c.limits.RequestsPerSecond), now)
+	return c.charge(ratelimit.Cost(n, c.limits.Load().RequestsPerSecond), now)
 }
 
 // chargeRefusal is for a request that ignored the window.
 func (c *caller) chargeRefusal(now time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.budget.Charge(now, ratelimit.Cost(refusalCost, c.limits.RequestsPerSecond))
+	c.budget.Charge(now, ratelimit.Cost(refusalCost, c.limits.Load().RequestsPerSecond))
 	c.impoliteUntil = now + c.budget.Used(now)
 }
 
@@ -164,7 +150,7 @@ func (c *caller) hasty(now time.Duration) bool {
 func (c *caller) restrict(conn *conn, expires time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.revoked = true
+	c.revoked.Store(true)
 	conn.expires = expires
 }
 
@@ -180,6 +166,7 @@ func (d *Door) connect(who identity.Identity, newest *conn) (others int) {
 	c.mu.Lock()
 	others = len(c.conns)
 	c.conns = append(c.conns, newest)
+	d.fitLimits(c)
 	surplus := c.surplus(d.now(), d.Limits.Shard.ClaimsPerTerminal)
 	c.mu.Unlock()
 	d.mu.Unlock()
@@ -214,7 +201,7 @@ func (c *caller) surplus(now time.Duration, spared int) []*conn {
 		}
 		return keptWaiting
 	})
-	return counted[:max(len(counted)-c.limits.Connections, 0)]
+	return counted[:max(len(counted)-c.limits.Load().Connections, 0)]
 }
 
 // noteClaim is told of each request that comes on a connection.
@@ -229,7 +216,9 @@ func (c *conn) noteClaim(r call.Request) {
 func (c *caller) disconnect(gone *conn) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return remove(&c.conns, gone)
+	filed := remove(&c.conns, gone)
+	gone.under.door.fitLimits(c)
+	return filed
 }
 
 func remove[T comparable](from *[]T, item T) bool {
@@ -253,10 +242,10 @@ func (c *caller) hangUp() {
 func (c *caller) open(stream bool) (func(), *domain.Problem) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	count, most, what := &c.calls, min(c.limits.InFlight, maxOpenCalls), "plain calls"
+	count, most, what := &c.calls, min(c.limits.Load().InFlight, maxOpenCalls), "plain calls"
 	if stream {
 		count = &c.streams
-		most = c.limits.Connections + max(c.limits.Connections, len(c.conns)) // with one for each connection that is spared
+		most = c.limits.Load().Connections + max(c.limits.Load().Connections, len(c.conns)) // with one for each connection that is spared
 		what = "streams"
 	}
 	if *count >= most {
@@ -308,7 +297,7 @@ func (d *Door) forgetIfIdle(c *caller, now time.Duration) {
 func (c *caller) idle(now time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.conns)+c.streams+c.calls+c.watches.Total()+c.newWork.Held()+c.finishing.Held()+c.awaits.Held()+c.stranded.Held() == 0 && c.budget.Used(now)+c.allowance.Used(now) == 0
+	return len(c.conns)+c.streams+c.calls+c.watches.Total()+c.newWork.Held()+c.finishing.Held()+c.awaits.Held()+c.stranded.Held() == 0 && c.budget.Used(now)+c.allowance.Used(now)+c.handshakes.Used(now) == 0
 }
 
 func (d *Door) caller(id domain.TerminalID) *caller {

@@ -27,12 +27,16 @@ const (
 )
 
 const (
-	// Its member pays only for what is beyond a caller's allowance, which covers a few reconnections and a waiting
-	// terminal's pings. Otherwise: a member's terminals all come back after a blackout; its gateways wait while that is paid off.
+	// Its member pays only for what is beyond a caller's allowance, which covers a waiting terminal's pings.
+	// Otherwise: a member's terminals all come back after a blackout; its gateways wait while that is paid off.
 	allowancePerSecond = 64
 	allowanceSaved     = 16 * time.Second
-	// longestWelcome is the most that a connection waits for its caller to save up its handshake.
+	// A caller saves up a handshake for each connection that it may have, and at least leastHandshakes, in handshakesSaved.
+	leastHandshakes, handshakesSaved = 8, 24 * time.Second
+	// longestWelcome is the most that a connection waits for its handshake to be paid for.
 	longestWelcome = 10 * time.Second
+	// longestDebt is the most that a new connection waits for its caller's own debts.
+	longestDebt = time.Minute
 
 	// However low its limit on requests, a caller may spend leastRate, which is a full batch a second.
 	leastRate = maxMessage / bytesPerRequest
@@ -62,8 +66,8 @@ func (d *Door) chargeMember(c *caller, cost int, now time.Duration) {
 
 // spendOwn is called with the lock held.
 func (c *caller) spendOwn(cost int, now time.Duration) time.Duration {
-	rate := max(c.limits.RequestsPerSecond, leastRate)
-	if c.revoked {
+	rate := max(c.limits.Load().RequestsPerSecond, leastRate)
+	if c.revoked.Load() {
 		rate = revokedRate
 	}
 	c.budget.Charge(now, ratelimit.Cost(cost, rate))
@@ -72,9 +76,6 @@ func (c *caller) spendOwn(cost int, now time.Duration) time.Duration {
 
 // drawAllowance returns the part of a cost that is left to the caller's member. The lock is held.
 func (c *caller) drawAllowance(cost int, now time.Duration) (beyond int) {
-	if c.revoked { // its member has done what it can
-		return 0
-	}
 	left := max(allowanceSaved-c.allowance.Used(now), 0)
 	covered := min(cost, int(left*allowancePerSecond/time.Second))
 	c.allowance.Charge(now, ratelimit.Cost(covered, allowancePerSecond))
@@ -93,22 +94,31 @@ func (d *Door) spendDecoding(c *caller, bytes, requests int, began time.Duration
 	}
 }
 
-// chargeHandshake returns how long a new connection must wait to be served. So connecting again escapes no debt.
+// chargeHandshake returns how long a new connection must wait for its caller's own debts. So connecting again escapes none.
+// One that hangs up waits for nothing, so this is where a debt could grow without end.
+func (c *caller) chargeHandshake(now time.Duration) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.budget.Forgive(now, longestDebt)
+	return c.spendOwn(handshakeCost, now)
+}
+
+// payForHandshake takes one from a caller's savings, or else from its member's credit. If neither has
+// enough, it returns how long the caller needs to save this one up.
 //
 // Its member pays only out of credit that it has to spare. Otherwise: a stolen terminal hangs up after each handshake, and
 // so waits for nothing; its member's debt grows faster than it is paid; the member's gateways starve.
-func (d *Door) chargeHandshake(c *caller, now time.Duration) time.Duration {
-	const saveUp = handshakeCost * time.Second / allowancePerSecond
+func (d *Door) payForHandshake(c *caller, now time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	wait := c.spendOwn(handshakeCost, now)
-	if c.allowance.Try(now, saveUp, allowanceSaved) == 0 || d.chargeSpareCredit(c, handshakeCost, now) {
-		return wait
+	each := handshakesSaved / time.Duration(max(c.limits.Load().Connections, leastHandshakes))
+	if c.handshakes.Try(now, each, handshakesSaved) == 0 || d.chargeSpareCredit(c, handshakeCost, now) {
+		return 0
 	}
 	d.counts.outOfCredit.Add(1)
-	c.allowance.Charge(now, saveUp)
-	c.allowance.Forgive(now, allowanceSaved+longestWelcome)
-	return max(wait, c.allowance.Wait(now, allowanceSaved))
+	c.handshakes.Charge(now, each)
+	c.handshakes.Forgive(now, handshakesSaved+longestWelcome)
+	return c.handshakes.Wait(now, handshakesSaved)
 }
 
 // chargeArrival is for beginning to listen, which every leader must be told. They charge its member for what that makes them do.

@@ -19,9 +19,9 @@ type credit struct {
 	admission.Credit
 }
 
-// chargeCredit is for what has been read. Operators are never made to wait.
+// chargeCredit is for what has been read. Operators are never made to wait, and no member pays for a terminal that has been revoked.
 func (d *Door) chargeCredit(c *caller, cost int, now time.Duration) {
-	if c.id.Operator() {
+	if c.id.Operator() || c.revoked.Load() {
 		return
 	}
 	d.credit.mu.Lock()

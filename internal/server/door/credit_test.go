@@ -9,10 +9,21 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	"github.com/tollgate-clearing/tollgate/proto/frame"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
+
+// runUpDebt gives a member a debt of hours, which takes very many callers.
+func (r *rig) runUpDebt(member domain.MemberID) {
+	account := r.door.newCaller(identity.Terminal(domain.Terminal(member, 2))).debtor.Account
+	r.door.credit.mu.Lock()
+	defer r.door.credit.mu.Unlock()
+	for range 1 << 16 {
+		r.door.credit.Charge(&admission.Debtor{Account: account}, 1<<15, r.door.now())
+	}
+}
 
 // The member starts with a debt of hours, so that no clock is needed.
 func TestAMemberThatIsOutOfCreditHasOnlyItsQuietCallersRead(t *testing.T) {
@@ -25,10 +36,8 @@ func TestAMemberThatIsOutOfCreditHasOnlyItsQuietCallersRead(t *testing.T) {
 					}
 					return commitAll(c)
 				})
-				spender, flooder := identity.Terminal(domain.Terminal(1, 2)), identity.Terminal(domain.Terminal(1, 3))
-				r.connect(spender, false)
-				r.door.chargeCredit(r.door.caller(spender.Terminal), 1<<31-1, r.door.now())
-				r.door.caller(spender.Terminal).hangUp() // its reader may have met the debt, and would be taken for the flooder's
+				flooder := identity.Terminal(domain.Terminal(1, 3))
+				r.runUpDebt(1)
 				r.eventually("no connection rests", func() bool { return sleepers() == 0 })
 
 				s := r.connect(flooder, false)
@@ -61,10 +70,8 @@ func TestAnOutageCostsNoCreditButRunningOutOfTimeDoes(t *testing.T) {
 	for took, charged := range map[time.Duration]bool{-time.Hour: false, 2 * timedOut: true} {
 		r := newRig(t)
 		r.backend.answerWith(func(call.Call) call.Answer { return domain.Refuse(domain.Unavailable, "ask again") })
-		spender := identity.Terminal(domain.Terminal(1, 2))
-		r.connect(spender, false)
 		r.connect(alice, false)
-		r.door.chargeCredit(r.door.caller(spender.Terminal), 1<<31-1, r.door.now())
+		r.runUpDebt(1)
 		c := r.door.caller(alice.Terminal)
 		for n := range 100 {
 			reply := make(chan call.Answer, 1)
@@ -82,10 +89,8 @@ func TestAnOutageCostsNoCreditButRunningOutOfTimeDoes(t *testing.T) {
 func TestACallThatIsGivenUpForHavingLainUnreadCostsCredit(t *testing.T) {
 	r := newRig(t)
 	r.backend.answerWith(func(call.Call) call.Answer { return domain.Refuse(domain.Overloaded, "too busy").InDoubt() })
-	spender := identity.Terminal(domain.Terminal(1, 2))
-	r.connect(spender, false)
 	r.connect(alice, false)
-	r.door.chargeCredit(r.door.caller(spender.Terminal), 1<<31-1, r.door.now())
+	r.runUpDebt(1)
 	c, n := r.door.caller(alice.Terminal), 0
 	waitsAfter := func(calls int) bool {
 		for range calls {
@@ -126,8 +131,7 @@ func TestWhatIsNoRequestIsChargedToItsMember(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			r.frames = true
-			spender := identity.Terminal(domain.Terminal(1, 2))
-			r.door.chargeCredit(r.door.newCaller(spender), 1<<31-1, r.door.now())
+			r.runUpDebt(1)
 			r.connect(alice, true) // within its allowance
 			waste(r)
 			r.eventually("it has to wait for hours", func() bool { return r.door.creditWait(r.door.caller(alice.Terminal)) > time.Hour })
@@ -148,7 +152,7 @@ func TestAMemberThatReconnectsWithoutEndDelaysOnlyThoseTerminalsNewConnections(t
 	gateway, welcomed := d.newCaller(identity.Gateway(alice.Terminal)), 0
 	for now := time.Duration(0); now < seconds*time.Second; now += 100 * time.Millisecond {
 		for _, c := range flooders {
-			if d.chargeHandshake(c, now) == 0 {
+			if d.payForHandshake(c, now) == 0 {
 				welcomed++
 			}
 		}
@@ -158,10 +162,10 @@ func TestAMemberThatReconnectsWithoutEndDelaysOnlyThoseTerminalsNewConnections(t
 		}
 		d.credit.Refund(&gateway.debtor, 1000)
 	}
-	if most := terminals*5 + seconds*10*10; welcomed > most { // their savings, and what the member can spare
+	if most := terminals*leastHandshakes + seconds*10*10; welcomed > most { // their savings, and what the member can spare
 		t.Errorf("%d connections were served at once, want at most %d", welcomed, most)
 	}
-	if wait := d.chargeHandshake(d.newCaller(identity.Terminal(domain.Terminal(1, 99))), seconds*time.Second); wait > 0 {
+	if wait := d.payForHandshake(d.newCaller(identity.Terminal(domain.Terminal(1, 99))), seconds*time.Second); wait > 0 {
 		t.Errorf("the member's quiet terminal waits %v to be welcomed", wait)
 	}
 }
@@ -169,13 +173,13 @@ func TestAMemberThatReconnectsWithoutEndDelaysOnlyThoseTerminalsNewConnections(t
 func TestAConnectionIsNotServedUntilItsHandshakeIsPaidFor(t *testing.T) {
 	r := newRig(t)
 	r.frames = true
-	r.door.chargeCredit(r.door.newCaller(identity.Terminal(domain.Terminal(1, 2))), 1<<31-1, r.door.now())
+	r.runUpDebt(1)
 	began := time.Now()
-	for range 6 {
+	for range leastHandshakes + 1 {
 		r.connect(alice, false)
 	}
 	if took := time.Since(began); took < 2*time.Second {
-		t.Errorf("while its member had no credit, it was welcomed six times in %v", took)
+		t.Errorf("while its member had no credit, it was welcomed more often than it had saved up for in %v", took)
 	}
 }
 

@@ -273,6 +273,7 @@ func (d *Door) Notify(to domain.TerminalID, payment *domain.Payment) {
 // Evict closes a revoked terminal's connections. It learns why when it comes back.
 func (d *Door) Evict(id domain.TerminalID) {
 	if c := d.caller(id); c != nil {
+		c.revoked.Store(true)
 		go c.hangUp()
 	}
 }

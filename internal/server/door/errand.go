@@ -11,19 +11,22 @@ import (
 
 // An errand makes the calls that one request needs. They need no admission of their own, and share its deadline.
 type errand struct {
-	door   *Door
-	caller *caller
-	came   time.Duration // when the request did, on the door's clock
-	marked atomic.Bool   // any answer was
+	door    *Door
+	caller  *caller
+	gateway bool          // as in a request
+	came    time.Duration // when the request did, on the door's clock
+	marked  atomic.Bool   // any answer was
 }
 
 // errand is for a request that is answered by several calls.
 func (r *request) errand() *errand {
-	return &errand{door: r.door, caller: r.caller, came: r.arrived - r.unread}
+	return &errand{door: r.door, caller: r.caller, gateway: r.gateway, came: r.arrived - r.unread}
 }
 
 // errandFor is for calls that begin now.
-func (d *Door) errandFor(c *caller) *errand { return &errand{door: d, caller: c, came: d.now()} }
+func (d *Door) errandFor(from *conn) *errand {
+	return &errand{door: d, caller: from.caller(), gateway: from.gateway(), came: d.now()}
+}
 
 func (e *errand) waited() time.Duration { return e.door.now() - e.came }
 
@@ -47,7 +50,7 @@ func (r *request) run(do func(*errand) call.Answer) {
 func (e *errand) ask(r call.Request) <-chan call.Answer {
 	d, reply := e.door, make(chan call.Answer, 1)
 	d.counts.inFlight.Add(1)
-	d.Backend.Submit(router.Submission{Call: e.caller.makes(r), Waited: e.waited(), Done: func(a call.Answer, marked bool) {
+	d.Backend.Submit(router.Submission{Call: e.caller.makes(r, e.gateway), Waited: e.waited(), Done: func(a call.Answer, marked bool) {
 		if marked {
 			e.marked.Store(true)
 		}

@@ -49,7 +49,8 @@ func TestOnlyAwaitsMayAllComeAtOnce(t *testing.T) {
 }
 
 func TestMembersThatInviteOneAfterAnotherLeaveRoomForTheNext(t *testing.T) {
-	c := &caller{limits: domain.DefaultLimits().Terminal}
+	c := new(caller)
+	c.setLimits(domain.DefaultLimits().Terminal)
 	passed := func(by domain.MemberID, invitations int) (n int) {
 		for range invitations {
 			if c.mayInvite(&c.invited, by, 0) {
@@ -66,7 +67,7 @@ func TestMembersThatInviteOneAfterAnotherLeaveRoomForTheNext(t *testing.T) {
 			t.Errorf("after ten members' floods, the next got %d invitations through", n)
 		}
 	}
-	if total > c.limits.RequestsPerSecond {
+	if total > c.limits.Load().RequestsPerSecond {
 		t.Errorf("in one second the terminal got %d invitations, more than it may answer", total)
 	}
 }

@@ -33,6 +33,8 @@ type frames struct {
 	inMu sync.Mutex // held during a read, which ends when the socket is closed
 	in   frame.Reader
 
+	restedAt time.Duration // when it last ended a wait for its caller's debts, or for room in its outbox
+
 	// What in last returned, for the session's next step.
 	kind    frame.Kind
 	message []byte
@@ -98,7 +100,7 @@ func (f *frames) read(task *netpoll.Task) (finished bool) {
 		return true
 	}
 	if under := f.conn.under; rest == nil && under.halted {
-		rest = under.repay
+		rest = f.repay
 	}
 	if rest != nil {
 		f.resting.Store(true)
@@ -113,6 +115,15 @@ func (f *frames) rest(do func(), task *netpoll.Task) {
 	task.Wake()
 }
 
+// repay waits for all that is the caller's own doing.
+func (f *frames) repay() {
+	f.conn.under.repay()
+	if f.session != nil {
+		f.session.out.awaitRoom()
+	}
+	f.restedAt = f.conn.under.door.now()
+}
+
 // takeBatches goes on until a read would block, or must rest.
 func (f *frames) takeBatches(task *netpoll.Task) (rest func()) {
 	for rest == nil {
@@ -121,6 +132,7 @@ func (f *frames) takeBatches(task *netpoll.Task) (rest func()) {
 			return nil
 		}
 		f.session.unread = task.Unread()
+		f.session.rested = max(f.session.unread-(f.conn.under.door.now()-f.restedAt), 0)
 		if len(f.message) > maxInline {
 			return f.stepAside
 		}
@@ -157,8 +169,7 @@ func (f *frames) step() (rest func()) {
 	case pause > 0 || f.conn.caller().inDebt.Load() || f.session.out.full():
 		return func() {
 			f.conn.under.debt = pause
-			f.conn.under.repay()
-			f.session.out.awaitRoom()
+			f.repay()
 		}
 	}
 	return nil

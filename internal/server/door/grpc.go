@@ -241,7 +241,9 @@ func (d *Door) servePlain(m method) grpc.StreamHandler {
 }
 
 func (d *Door) serveStream(_ any, stream grpc.ServerStream) error {
-	s := d.newSession(connOf(stream.Context()), &grpcCarrier{ServerStream: stream})
+	carrier := &grpcCarrier{ServerStream: stream}
+	s := d.newSession(connOf(stream.Context()), carrier)
+	carrier.session = s
 	defer s.end()
 	for {
 		pause, err := s.step()
@@ -258,12 +260,16 @@ func (d *Door) serveStream(_ any, stream grpc.ServerStream) error {
 // A grpcCarrier's batches wait for room in the stream's window, so any may block.
 type grpcCarrier struct {
 	grpc.ServerStream
-	in parcel
+	session *session
+	in      parcel
 }
 
 func (g *grpcCarrier) receive(decode func([]byte) *domain.Problem) error {
 	g.in.decode = decode
-	return g.in.receive(g.ServerStream)
+	err := g.in.receive(g.ServerStream)
+	g.session.unread = g.session.conn.under.unread()
+	g.session.rested = g.session.unread
+	return err
 }
 
 func (g *grpcCarrier) send(e *encoder) error { return g.SendMsg(raw(slices.Clone(e.Bytes()))) }

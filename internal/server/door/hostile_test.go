@@ -36,7 +36,7 @@ func TestADebtOutlivesTheConnection(t *testing.T) {
 	r.door.sweepSome(r.door.allCallers())
 	r.dialFrames(alice)
 	r.eventually("it connects again", func() bool { return r.door.Connections() == 1 })
-	if c := r.door.caller(alice.Terminal); c == nil || c.charge(0, r.door.now()) < time.Hour/2 {
+	if c := r.door.caller(alice.Terminal); c == nil || c.charge(0, r.door.now()) < longestDebt/2 {
 		t.Error("the debt was forgotten")
 	}
 	r.wantServed(bob)

@@ -21,6 +21,8 @@ const (
 	freeCalls = 2
 	// pieceBytes is what gRPC keeps with each frame of a message.
 	pieceBytes = 64
+	// gRPC reads nothing of a frame that is longer than maxFrame, and ends the connection.
+	maxFrame = 16 << 10
 	// prefixBytes come before each gRPC message.
 	prefixBytes = 5
 
@@ -94,7 +96,7 @@ func (h *http2Conn) arrives(f header) {
 	d, c := h.under.door, h.caller()
 	now := d.now()
 	cost := 0
-	if f.kind == http2.FrameSettings && h.configured {
+	if f.kind == http2.FrameSettings && h.configured && f.length <= maxFrame {
 		cost = f.length // since each setting may be applied to every stream
 	}
 	h.configured = true
@@ -106,7 +108,7 @@ func (h *http2Conn) arrives(f header) {
 		h.newest = f.stream
 	case f.kind == http2.FrameData && s != nil && f.data > 0:
 		h.heard = now
-		p := piece{uint16(f.data), uint16(f.length + pieceBytes)} // gRPC ends the connection if it is over 16 KiB
+		p := piece{uint16(f.data), uint16(f.length + pieceBytes)} // which holds up to maxFrame
 		s.pieces = append(s.pieces, p)
 		s.received += int(p.cost)
 		s.recount()

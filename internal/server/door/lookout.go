@@ -161,7 +161,7 @@ func (l *Lookout) tellReach(reach *pb.Reach) {
 		d.setReach(reach)
 		if pointsElsewhere(reach) || pointsElsewhere(before) {
 			listeners := func(gateways bool) []*session {
-				return d.sessions(func(s *session) bool { return s.listens.Load() && s.conn.caller().gateway == gateways })
+				return d.sessions(func(s *session) bool { return s.listens.Load() && s.conn.gateway() == gateways })
 			}
 			l.untold = append(listeners(true), listeners(false)...)
 		}

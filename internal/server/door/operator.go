@@ -14,9 +14,9 @@ import (
 )
 
 // operate serves the Operator service, to a caller that is known to be one.
-func (d *Door) operate(ctx context.Context, c *caller, in proto.Message) (proto.Message, *domain.Problem) {
+func (d *Door) operate(ctx context.Context, from *conn, in proto.Message) (proto.Message, *domain.Problem) {
 	service := operator.Service{Topology: d.Topology, Limits: &d.Limits, Warranted: d.Warranted, Backend: d.Backend, Log: d.Log}
-	return service.Serve(ctx, operatorCaller{d, c}, in)
+	return service.Serve(ctx, operatorCaller{d, from}, in)
 }
 
 // permit refuses a call that is outside the role in a connection's certificate.
@@ -36,18 +36,18 @@ func (d *Door) permit(from *conn, method string, request proto.Message) *domain.
 
 // An operatorCaller is an operator.Caller whose calls go through the door.
 type operatorCaller struct {
-	door   *Door
-	caller *caller
+	door *Door
+	from *conn
 }
 
-func (o operatorCaller) ID() domain.TerminalID { return o.caller.id }
+func (o operatorCaller) ID() domain.TerminalID { return o.from.caller().id }
 
 func (o operatorCaller) Forward(ctx context.Context, in proto.Message) (proto.Message, *domain.Problem) {
-	return o.door.forward(ctx, o.caller, in)
+	return o.door.forward(ctx, o.from, in)
 }
 
 func (o operatorCaller) AskAll(request func(call.OnShard) call.Request) ([]call.Answer, *domain.Problem) {
-	answers := o.door.errandFor(o.caller).askAll(request)
+	answers := o.door.errandFor(o.from).askAll(request)
 	return answers, firstProblem(answers)
 }
 

@@ -270,8 +270,10 @@ func (o *outbox) take(m *mail) bool {
 	if since := o.unreadSince.Load(); since != 0 {
 		m.behind = max(m.behind, now-time.Duration(since))
 	}
+	earned := o.earnedWindow(int(c.window.Load()), m.behind, now)
+	m.behind = max(m.behind, c.lag.Behind(now))
 	m.reach = o.session.reachToTell(now)
-	if window := int32(admission.Narrow(o.earnedWindow(int(c.window.Load()), m.behind, now), c.limits.InFlight, m.behind)); window != o.told {
+	if window := int32(admission.Narrow(earned, c.limits.Load().InFlight, m.behind)); window != o.told {
 		m.window, o.told = window, window
 	}
 	m.time, m.guess = o.session.door.idTime()

@@ -103,12 +103,12 @@ func (d *Door) plain(ctx context.Context, from *conn, m method, in proto.Message
 		return d.poll(ctx, from, request)
 	}
 	if m.Parent() != operatorService {
-		return d.forward(ctx, c, in)
+		return d.forward(ctx, from, in)
 	}
 	if !c.id.Operator() {
 		return nil, domain.Refuse(domain.NotPermitted, "%s is not an operator: use an operator's credentials", c.id)
 	}
-	out, p := d.operate(ctx, c, in)
+	out, p := d.operate(ctx, from, in)
 	if state, ok := out.(*pb.ServerState); ok && p == nil && from.mustWait() != nil {
 		operator.RemoveNames(state)
 	}
@@ -126,13 +126,15 @@ func (d *Door) newID(c *caller, anchor domain.AccountID) (proto.Message, *domain
 }
 
 // forward serves a plain call that shards answer.
-func (d *Door) forward(ctx context.Context, c *caller, in proto.Message) (proto.Message, *domain.Problem) {
+func (d *Door) forward(ctx context.Context, from *conn, in proto.Message) (proto.Message, *domain.Problem) {
+	c := from.caller()
 	k, p := wire.RequestIn(d.Topology, c.id, in)
 	if p != nil {
 		return nil, p
 	}
 	reply := make(chan call.Answer, 1)
-	r := &request{door: d, caller: c, call: k, reply: reply}
+	r := &request{door: d, caller: c, gateway: from.gateway(), call: k, unread: from.under.unread(), reply: reply}
+	came := d.now() - r.unread
 	v := ctx.Value(visitKey{}).(*visit)
 	v.submitted = true
 	v.conn.noteClaim(k)
@@ -140,7 +142,7 @@ func (d *Door) forward(ctx context.Context, c *caller, in proto.Message) (proto.
 	d.Backend.Flush()
 	answer := <-reply
 	if w, ok := in.(interface{ GetWait() bool }); ok && w.GetWait() {
-		answer = d.keepWaiting(ctx, c, k, answer)
+		answer = d.keepWaiting(ctx, from, k, came, answer)
 	}
 	if p, ok := answer.(*domain.Problem); ok {
 		return nil, p
@@ -150,10 +152,10 @@ func (d *Door) forward(ctx context.Context, c *caller, in proto.Message) (proto.
 
 // keepWaiting asks again while only voters are awaited. The call has been admitted, and asks about twice a second, so
 // it is not admitted again. An Await is never repeated: a leader takes each as a sign that the waiter is alive.
-func (d *Door) keepWaiting(ctx context.Context, c *caller, first call.Request, answer call.Answer) call.Answer {
+func (d *Door) keepWaiting(ctx context.Context, from *conn, first call.Request, came time.Duration, answer call.Answer) call.Answer {
 	if payment, ok := answer.(*domain.Payment); ok {
 		status, _ := first.(*call.Status)
-		answer = d.awaitOutcome(ctx, c, payment, status != nil && status.Detail)
+		answer = d.awaitOutcome(ctx, from, came, payment, status != nil && status.Detail)
 		if status != nil {
 			return answer // it names only the id
 		}
@@ -175,17 +177,17 @@ func otherTerms(first call.Request, id domain.PaymentID) *domain.Problem {
 	return domain.Refuse(domain.IDReused, "payment %s was lost, and its id now has other terms: ask the operator whether the first committed", id)
 }
 
-func (d *Door) awaitOutcome(ctx context.Context, c *caller, payment *domain.Payment, detail bool) call.Answer {
+func (d *Door) awaitOutcome(ctx context.Context, from *conn, came time.Duration, payment *domain.Payment, detail bool) call.Answer {
 	// Only a voter may keep a call past 2 s, and none is known to be awaited yet.
-	noVoter := time.After(lastWait)
+	noVoter := time.After(min(lastWait, call.TimeLeft(d.now()-came)))
 	for payment.State == domain.Pending && d.stopping.Err() == nil && ctx.Err() == nil {
 		asked := d.now()
 		// The detail is asked for beside the wait, so that a shard which has
 		// just failed costs the call one timeout and not two.
-		held := d.ask(c, &call.Status{ID: payment.ID, Wait: true, Detail: detail})
+		held := d.ask(from, &call.Status{ID: payment.ID, Wait: true, Detail: detail})
 		var answer call.Answer
 		select {
-		case answer = <-d.ask(c, &call.Status{ID: payment.ID, Detail: true}):
+		case answer = <-d.ask(from, &call.Status{ID: payment.ID, Detail: true}):
 		case <-noVoter:
 			return payment
 		}
@@ -197,6 +199,8 @@ func (d *Door) awaitOutcome(ctx context.Context, c *caller, payment *domain.Paym
 			select {
 			case answer = <-held:
 				return answer
+			case <-noVoter:
+				return payment
 			case <-time.After(lastWait - (d.now() - asked)):
 				return payment
 			}
@@ -222,4 +226,4 @@ func awaitsVoter(d *domain.PaymentDetail) bool {
 }
 
 // ask submits a request that needs no admission, with a deadline of its own.
-func (d *Door) ask(c *caller, r call.Request) <-chan call.Answer { return d.errandFor(c).ask(r) }
+func (d *Door) ask(from *conn, r call.Request) <-chan call.Answer { return d.errandFor(from).ask(r) }

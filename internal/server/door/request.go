@@ -20,6 +20,7 @@ import (
 type request struct {
 	door    *Door
 	caller  *caller
+	gateway bool // its connection's certificate is a gateway's
 	call    call.Request
 	arrived time.Duration // when it was read
 	// Invariant (termination): the time in which it must be answered includes how long it lay unread before that.
@@ -46,21 +47,22 @@ var requests = sync.Pool{New: func() any { return new(request) }}
 func (s *session) fill(r *request, a *wire.Ask) {
 	r.door = s.door
 	r.caller = s.conn.caller()
+	r.gateway = s.conn.gateway()
 	r.call = a.Call
 	r.session = s
 	r.tag = a.Tag
 	r.unread = s.unread
 }
 
-func (c *caller) makes(r call.Request) call.Call {
-	return call.Call{Caller: c.id, Gateway: c.gateway, Request: r, Resumptions: c.resumptions}
+func (c *caller) makes(r call.Request, gateway bool) call.Call {
+	return call.Call{Caller: c.id, Gateway: gateway, Request: r, Resumptions: c.resumptions}
 }
 
-func (c *caller) windowFor(r call.Request) *admission.Window[*request] {
-	if c.makes(r).Class() != call.Finishing {
+func (c *caller) windowFor(r *request) *admission.Window[*request] {
+	if c.makes(r.call, r.gateway).Class() != call.Finishing {
 		return &c.newWork
 	}
-	if _, await := r.(*call.Await); await {
+	if _, await := r.call.(*call.Await); await {
 		return &c.awaits
 	}
 	return &c.finishing
@@ -144,7 +146,7 @@ func (d *Door) offer(c *caller, batch []*request, now time.Duration) (steps [tak
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i, r := range batch {
-		r.window = c.windowFor(r.call)
+		r.window = c.windowFor(r)
 		if r.window == &c.newWork && d.needsTroubledShard(r.call) && c.stranded.Held() < c.stranded.Size() {
 			r.window = &c.stranded
 		}
@@ -204,7 +206,7 @@ func (r *request) start(sent []router.Submission, now time.Duration) []router.Su
 		if r.mayBePayee() {
 			done = r.coordinatorAnswered
 		}
-		sent = append(sent, router.Submission{Call: r.caller.makes(r.call), Waited: r.unread + now - r.arrived, Done: done, Warm: r.warm})
+		sent = append(sent, router.Submission{Call: r.caller.makes(r.call, r.gateway), Waited: r.unread + now - r.arrived, Done: done, Warm: r.warm})
 	}
 	return sent
 }

@@ -35,7 +35,8 @@ type session struct {
 	carrier    carrier
 	decode     func([]byte) *domain.Problem // into batch
 	batch      wire.Batch                   // the one being taken
-	unread     time.Duration                // how long it lay in its socket, if the carrier can tell
+	unread     time.Duration                // how long it lay in its socket
+	rested     time.Duration                // how much of that the door chose, as for a debt, and so says nothing of other callers' waits
 	out        outbox
 	seat       seat
 	begun      bool
@@ -77,7 +78,9 @@ func (s *session) step() (pause time.Duration, _ error) {
 	s.invitedAt.Store(0)
 	s.out.unreadSince.Store(0)
 	if s.begun { // a first batch has waited for its handshake, which the poller does not see
-		s.conn.caller().member.lag.Note(s.unread, s.door.now())
+		c, now := s.conn.caller(), s.door.now()
+		c.lag.Note(s.unread, now)
+		c.member.lag.Note(s.unread-s.rested, now)
 	}
 	if !s.begun || s.batch.Hello != nil {
 		if p := s.greet(s.batch.Hello); p != nil {
@@ -95,8 +98,8 @@ func (s *session) greet(hello *pb.Hello) *domain.Problem {
 	if !s.begun {
 		s.listening = domain.Listening{ForMember: hello.ForMember, Previews: hello.Previews}
 	}
-	if c := s.conn.caller(); s.listening.ForMember && !c.gateway {
-		return call.OnlyGatewaysStandForMembers(c.id)
+	if s.listening.ForMember && !s.conn.gateway() {
+		return call.OnlyGatewaysStandForMembers(s.conn.caller().id)
 	}
 	if (hello.Listen || hello.StandbyFor != 0) && s.conn.mustWait() != nil {
 		s.deafened.Store(true)

@@ -96,7 +96,7 @@ func TestAConnectionFromBeforeItsMachineWasResumedIsNotBelieved(t *testing.T) {
 	s := r.connect(alice, false)
 	before := r.door.caller(alice.Terminal)
 	r.backend.resumptions.Add(1)
-	if got := before.makes(&call.Status{}).Resumptions; got != 0 {
+	if got := before.makes(&call.Status{}, false).Resumptions; got != 0 {
 		t.Errorf("a call on the old connection is counted as after resumption %d", got)
 	}
 	s.end()

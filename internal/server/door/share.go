@@ -55,7 +55,7 @@ func (c *caller) mayInvite(tally *invited, by domain.MemberID, now time.Duration
 	if second := int32(now / time.Second); second != tally.second {
 		*tally = invited{second: second}
 	}
-	room := tally.shares.admit(by, int(tally.count), c.limits.RequestsPerSecond/2)
+	room := tally.shares.admit(by, int(tally.count), c.limits.Load().RequestsPerSecond/2)
 	if room {
 		tally.count++
 	}

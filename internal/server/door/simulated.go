@@ -45,7 +45,7 @@ func (d *Door) Attach(who identity.Identity, write func(batch []byte), hangUp fu
 	d.connect(who, c)
 	a := &Attached{write: write, broken: c.alive}
 	a.session = d.newSession(c, a)
-	return a, d.chargeHandshake(c.caller(), d.now())
+	return a, max(c.caller().chargeHandshake(d.now()), d.payForHandshake(c.caller(), d.now()))
 }
 
 // Take gives the door a batch that has lain unread for a time, and returns the pause before the next.

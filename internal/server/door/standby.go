@@ -185,7 +185,7 @@ func (d *Door) TakeOver(silent domain.MachineID) {
 		slices.SortStableFunc(sessions, byCaller)
 		var terminals []*session
 		for _, s := range sessions {
-			if s.conn.caller().gateway {
+			if s.conn.gateway() {
 				s.sayTakeOver()
 			} else {
 				terminals = append(terminals, s)

@@ -100,6 +100,7 @@ func TestAFollowerAtTheEndOfAPeriodIsKeptWaiting(t *testing.T) {
 func TestOneMembersPaymentsLeaveWatchesForAnothers(t *testing.T) {
 	const stranger, own = 1, 2
 	c, taken := new(caller), 0
+	c.setLimits(domain.CallerLimits{})
 	for c.addWatch(stranger) {
 		taken++
 	}
@@ -111,7 +112,7 @@ func TestOneMembersPaymentsLeaveWatchesForAnothers(t *testing.T) {
 func TestConnectionsThatTheDoorKeepsWaitingDoNotEvictEachOther(t *testing.T) {
 	const now = time.Minute
 	c := new(caller)
-	c.limits.Connections = 2
+	c.setLimits(domain.CallerLimits{Connections: 2})
 	for _, until := range []time.Duration{now - 2*time.Second, now - time.Millisecond, time.Hour, time.Hour, 0, 0, 0} {
 		one := &conn{under: new(metered)}
 		one.under.pausedUntil.Store(int64(until))
