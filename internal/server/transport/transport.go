@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
@@ -259,6 +260,15 @@ func (t *Transport) greet(c *conn) (domain.MachineID, error) {
 	return id, nil
 }
 
+// endOf returns when to close a connection that began now, since only a new handshake can show a renewed certificate.
+// All servers' may end together, so one that has the time is closed at random in the last hour.
+func endOf(certificate *x509.Certificate, now time.Time) time.Time {
+	if certificate.NotAfter.Sub(now) <= time.Hour {
+		return certificate.NotAfter
+	}
+	return certificate.NotAfter.Add(-rand.N(time.Hour))
+}
+
 // keepReading has the poller read a connection, and returns when that fails or falls silent.
 func (t *Transport) keepReading(from domain.MachineID, c *conn) error {
 	handshake := c.secure.ConnectionState()
@@ -284,11 +294,15 @@ func (t *Transport) keepReading(from domain.MachineID, c *conn) error {
 		}
 	})
 	const every = deadAfter / 3
+	ends := endOf(handshake.PeerCertificates[0], time.Now())
 	for quiet := 0; err == nil; {
 		select {
 		case err = <-failed:
 		case <-time.After(every - time.Duration(time.Now().UnixNano())%every): // all connections together, so that they wake the process once
 			_, err = t.Identify(handshake)
+			if time.Now().After(ends) {
+				err = errors.New("the certificate that it showed has expired, or soon will")
+			}
 			if c.dialled != "" && c.dialled != t.Address(from) { // or else an old machine that still runs would keep the new one out
 				err = errors.New("it has been moved")
 			}
