@@ -52,7 +52,7 @@ func (l *Leader) receiveAsk(door domain.MachineID, m *peer.Ask) {
 	a.arrived = domain.LeaseTime(l.moment + l.offset)
 	a.answerBy = a.arrived.Add(m.Hold)
 	a.Timer = timers.Timer{Due: a.answerBy, Arrival: l.arrivals}
-	if l.splitting.dividedAt != 0 && l.misrouted(a) {
+	if (l.splitting.dividedAt != 0 || l.shard.Topology.DoorOnly(door)) && l.misrouted(a) { // such a door is not trusted to choose the shard
 		return
 	}
 	if problem := l.shard.Barred(a.call); problem != nil {
@@ -69,6 +69,10 @@ func (l *Leader) receiveAsk(door domain.MachineID, m *peer.Ask) {
 	}
 	if l.version < version.Second && l.Network.Version() < version.Second && call.NeedsSecondVersion(a.call.Request) {
 		l.reply(a, call.NotYetUpgraded()) // the log of version 1 must stay one that the first release can apply
+		return
+	}
+	if problem := l.checkStall(a); problem != nil {
+		l.reply(a, problem)
 		return
 	}
 	if l.shard.InHistory(a.call.Request) { // it can change nothing
@@ -175,8 +179,11 @@ func (l *Leader) forgetClaim(a *ask) {
 }
 
 func (l *Leader) reply(a *ask, answer call.Answer) {
-	if _, vote := a.call.Request.(*call.Vote); vote {
+	if vote, ok := a.call.Request.(*call.Vote); ok {
 		l.Tally.Messages++
+		if _, refused := answer.(*domain.Problem); refused {
+			l.voteRefused(a.call.Caller, vote)
+		}
 	}
 	if p, ok := answer.(*domain.Payment); ok {
 		answer = commit.Told(p)

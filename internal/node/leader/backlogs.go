@@ -30,6 +30,9 @@ const (
 	harmlessLag = 3 * time.Second
 	// A lag that has not grown for settleAfter, though nothing was refused, is the voter's new pace.
 	settleAfter = 5 * time.Second
+	// A voter that has cast no vote for silentAfter is behind no longer. Otherwise: it loses its queue; those invitations
+	// stay open; so it is given no others, and never shows that it has caught up.
+	silentAfter = 2 * time.Second
 	// All shards feed a voter's queue, so their lulls must coincide. Each begins when the id clock is a multiple of lullEvery.
 	lullEvery = 10 * time.Second
 	lullFor   = harmlessLag - allowedLag
@@ -290,8 +293,8 @@ func (d *demand) age() {
 func (l *Leader) reviewBacklogs(now domain.LeaseTime) {
 	if now >= l.sweepAt {
 		l.sweepAt = now.Add(allowedLag)
-		maps.DeleteFunc(l.backlogs, func(voter domain.TerminalID, _ *backlog) bool {
-			return l.shard.Coordinator.Invitations(voter) < fewInvitations
+		maps.DeleteFunc(l.backlogs, func(voter domain.TerminalID, b *backlog) bool {
+			return l.shard.Coordinator.Invitations(voter) < fewInvitations || b.behind && now.Sub(b.sample.began) > silentAfter
 		})
 	}
 }

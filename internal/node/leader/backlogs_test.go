@@ -13,10 +13,11 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
 
-// A market is shops that send one voter payments, each with 10 s to vote.
+// A market is shops that send one voter payments.
 type market struct {
 	*rig
-	random *rand.Rand
+	random      *rand.Rand
+	voteTimeout time.Duration
 	// The voter works on one invitation at a time, for so long, and then thinks about it without working.
 	work  time.Duration
 	think func(*domain.Invitation) time.Duration
@@ -33,7 +34,7 @@ const step = 10 * time.Millisecond
 var shopsVoter = domain.Terminal(900, 1)
 
 func newMarket(seed uint64) *market {
-	m := &market{rig: newRig(), random: rand.New(rand.NewPCG(seed, 1)), sendsEvery: step}
+	m := &market{rig: newRig(), random: rand.New(rand.NewPCG(seed, 1)), sendsEvery: step, voteTimeout: 10 * time.Second}
 	m.think = func(*domain.Invitation) time.Duration { return 0 }
 	m.Limits.Budget.KeptBytes = math.MaxInt32
 	m.Limits.Total.KeptBytes = math.MaxInt32
@@ -65,7 +66,7 @@ func (m *market) run(d time.Duration, rates ...float64) trade {
 			for due := rate*step.Seconds() - m.random.Float64(); due > 0; due-- {
 				m.keys++
 				pay := shardtest.Transfer(domain.Terminal(member, 1), m.keys, domain.AccountID(member), 2, 1, shopsVoter)
-				pay.Request.(*call.Pay).Terms.VoteTimeout = 10 * time.Second
+				pay.Request.(*call.Pay).Terms.VoteTimeout = m.voteTimeout
 				asked[m.ask(pay, time.Second)] = member
 			}
 		}
@@ -333,7 +334,7 @@ func TestARepeatGetsItsOutcomeThoughItsVoterIsBehind(t *testing.T) {
 	m.run(time.Second, 10)
 	m.run(3*time.Second, 500)
 	again := shardtest.Transfer(domain.Terminal(10, 1), 1, 10, 2, 1, shopsVoter)
-	again.Request.(*call.Pay).Terms.VoteTimeout = 10 * time.Second
+	again.Request.(*call.Pay).Terms.VoteTimeout = m.voteTimeout
 	repeat, fresh := m.ask(again, time.Second), m.ask(shardtest.Transfer(domain.Terminal(10, 1), 0, 10, 2, 1, shopsVoter), time.Second)
 	m.pass(step)
 	if p, _ := m.answers[repeat].(*domain.Payment); p == nil || p.State != domain.Committed || !refusedAs(domain.VoterBehind)(m.answers[fresh]) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/timers"
 	"github.com/tollgate-clearing/tollgate/internal/node/presence"
@@ -203,6 +204,13 @@ func (l *Leader) gatewayVoted(id domain.TerminalID, p *commit.Payment) {
 	}
 	if a := l.members.askings[seat{p, id.Member().Party()}]; a != nil {
 		l.stopAwaiting(a)
+	}
+}
+
+// voteRefused takes up the search for a member's vote again, since its gateway may no longer be allowed to cast it.
+func (l *Leader) voteRefused(caller domain.TerminalID, vote *call.Vote) {
+	if p := l.shard.Coordinator.FindOpen(vote.ID); p != nil && vote.ForMember {
+		l.inviteMember(seat{p, vote.Party(caller)})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
@@ -16,13 +17,19 @@ import (
 func aDoorMaySend(message Message) bool {
 	switch m := message.(type) {
 	case *Ask:
-		return !m.Call.Caller.Operator()
+		return aTerminalMayMake(&m.Call)
 	case *HistoryAsk:
-		return !m.Call.Caller.Operator()
+		return aTerminalMayMake(&m.Call)
 	case *Presence, *Watch, *ReceiptWanted, *Subscribe, *Check, *AdmissionQuery, *RevocationQuery:
 		return true
 	}
 	return false
+}
+
+// aTerminalMayMake repeats the checks that a sound door has made, on which shards rely. Otherwise: a thief
+// has a door's key; it sends an operator's request in a terminal's name, or legs that do not balance; a shard carries that out.
+func aTerminalMayMake(c *call.Call) bool {
+	return !c.Caller.Operator() && !c.Caller.WholeMember() && c.Check() == nil
 }
 
 func (d *Delivery) dropWhatNoDoorSends() {

@@ -32,14 +32,17 @@ func TestADoorIsBelievedOnlyAboutItsTerminals(t *testing.T) {
 	by := func(member domain.MemberID) call.Call {
 		return call.Call{Caller: domain.Terminal(member, 1), Request: &call.Revoke{Terminal: domain.Terminal(2, 2)}}
 	}
+	till, read := domain.Terminal(1, 1), &call.GetAccount{OnAccount: call.OnAccount{Account: 1}}
+	unbalanced := &call.Pay{ID: domain.PaymentID{Time: 1, Anchor: 1}, Terms: domain.Terms{Legs: []domain.Leg{{Account: 1, Amount: 5}}}}
 	forbidden := []Message{&Rejoin{}, &Piece{}, &Link{}, &LinkQuery{}, &WitnessRequest{}, &WitnessAnswer{}, &WitnessRejoinAnswer{},
-		&Revoked{}, &AdmissionReport{}, &RevocationReport{}, &Ask{Call: by(0)}, &HistoryAsk{Call: by(0)}}
+		&Revoked{}, &AdmissionReport{}, &RevocationReport{}, &Ask{Call: by(0)}, &HistoryAsk{Call: by(0)}, &Ask{Call: by(1)}, &HistoryAsk{Call: by(1)},
+		&Ask{Call: call.Call{Caller: till, Request: unbalanced}}, &Ask{Call: call.Call{Caller: till.Member().Party(), Request: read}}}
 	for _, m := range forbidden {
 		door.Send(2, m)
 		door.SendToReplica(2, m)
 		n.replicas[1].SendToReplica(2, m)
 	}
-	door.SendToReplica(2, &Ask{Tag: 12, Call: by(1)})
+	door.SendToReplica(2, &Ask{Tag: 12, Call: call.Call{Caller: till, Request: read}})
 	var heard []string
 	for ; n.now < time.Second; n.now += 25 * time.Millisecond {
 		door.Tick()

@@ -122,21 +122,33 @@ func (m *Mesh) reportOf(id domain.ReplicaID) *ReplicaReport {
 // ShortOfRoom reports whether a shard should take no new payments: it could not keep a majority without
 // a replica whose disk is nearly full. A replica stops when its disk is full, so it is no worse than one that is down.
 func (m *Mesh) ShortOfRoom(shard domain.ShardID) bool {
+	return m.needsOneThat(shard, func(r *ReplicaReport) bool { return r.ShortOfRoom })
+}
+
+func (m *Mesh) needsOneThat(shard domain.ShardID, reports func(*ReplicaReport) bool) bool {
 	replicas := m.topology.Replicas(shard)
-	short := func(id domain.ReplicaID) bool {
+	ails := func(id domain.ReplicaID) bool {
 		r := m.reportOf(id)
-		return r != nil && r.ShortOfRoom
+		return r != nil && reports(r)
 	}
-	if !slices.ContainsFunc(replicas, short) {
+	if !slices.ContainsFunc(replicas, ails) {
 		return false
 	}
-	roomy := 0
+	sound := 0
 	for _, id := range replicas {
-		if !short(id) && m.ReplicaAlive(id) {
-			roomy++
+		if !ails(id) && m.ReplicaAlive(id) {
+			sound++
 		}
 	}
-	return roomy <= len(replicas)/2
+	return sound <= len(replicas)/2
+}
+
+// stalledWrite is how long a write takes before doors expect calls to wait for it.
+const stalledWrite = 300 * time.Millisecond
+
+// DisksStall reports whether a shard could not keep a majority without a replica whose disk has stalled.
+func (m *Mesh) DisksStall(shard domain.ShardID) bool {
+	return m.needsOneThat(shard, func(r *ReplicaReport) bool { return r.Writing >= stalledWrite })
 }
 
 // findDark has a leader say which of its replicas' machines are dark. It hears from them more often than

@@ -55,6 +55,9 @@ type caller struct {
 	debtor  admission.Debtor
 	inDebt  atomic.Bool // it may have to wait for credit
 	revoked atomic.Bool
+	// missedAt is when an invitation of its was last dropped, or zero once they have been asked for again.
+	missedAt  atomic.Int64
+	recalling atomic.Bool // a timer runs for that
 	// lag includes the time that it is left unread for its own debts, which its member's leaves out.
 	lag admission.Lag
 
@@ -209,6 +212,8 @@ func (c *conn) noteClaim(r call.Request) {
 	switch r.(type) {
 	case *call.Acquire, *call.Await, *call.Renew:
 		c.claimsUntil.Store(int64(c.under.door.now() + claimsFor))
+	case *call.Vote:
+		c.under.door.noteVote(c.caller())
 	}
 }
 

@@ -79,7 +79,7 @@ type Door struct {
 	standbys standbys
 	rush     rush
 	reach    atomic.Pointer[referral]         // nil while it reaches every shard
-	troubled atomic.Pointer[[]domain.ShardID] // those with no leader, or a dark one; nil if there are none
+	troubled atomic.Pointer[[]domain.ShardID] // those with no leader, a dark one, or stalled disks; nil if there are none
 	signing  chan struct{}                    // is full while a receipt is signed, so that receipts take at most one core
 
 	longBatches *netpoll.Turns
@@ -258,6 +258,7 @@ func (d *Door) Invite(to domain.TerminalID, invitation *domain.Invitation) {
 		d.counts.invitations.Add(1)
 		d.noteInvited(s)
 	} else {
+		c.missedAt.Store(int64(d.now()))
 		d.counts.dropped.Add(1)
 	}
 }

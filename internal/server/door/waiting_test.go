@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 

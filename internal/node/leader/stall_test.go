@@ -1,0 +1,33 @@
+package leader
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
+)
+
+func TestRepeatsCostNoDepositWhileTheLogHasStalled(t *testing.T) {
+	r := newRig()
+	r.Limits.Budget = domain.DefaultLimits().Budget
+	for key := range uint64(600) {
+		r.time += 50 * time.Millisecond
+		for repeated := key % 30; repeated <= key; repeated += 30 {
+			r.ask(shardtest.Transfer(honest, repeated, 2, 1, 1), time.Second)
+		}
+		r.Propose()
+		r.Tend()
+	}
+	if overBudget := r.count(refusedAs(domain.Quota)); overBudget+r.marks > 0 {
+		t.Errorf("%d were refused for their deposits, and %d were marked", overBudget, r.marks)
+	}
+	for len(r.inFlight) > 0 {
+		r.Applied(r.shard.Apply(r.Oldest()))
+	}
+	next := r.ask(shardtest.Transfer(honest, 1000, 2, 1, 1), time.Second)
+	r.passInSteps(100 * time.Millisecond)
+	if !r.served(next) {
+		t.Errorf("afterwards a payment got %v", r.answers[next])
+	}
+}
