@@ -26,6 +26,8 @@ type Kind struct {
 	Urgent bool
 	// Reads change nothing. Votes are about payments that anyone may have proposed.
 	Reads, Votes bool
+	// Watches are reads that a server holds until something changes, and that are then made again.
+	Watches bool
 }
 
 // KindOfVote is for a driver that writes votes straight to bytes. A payment without fences has the zero Kind.
@@ -46,9 +48,13 @@ func KindOf(r *pb.Request) Kind {
 		return KindOfVote
 	case *pb.Request_Await, *pb.Request_Renew:
 		return Kind{Finishing: true, Urgent: true}
-	case *pb.Request_Status, *pb.Request_GetAccount, *pb.Request_Statement, *pb.Request_Feed, *pb.Request_Inspect,
+	case *pb.Request_Watch:
+		return Kind{Reads: true, Watches: true}
+	case *pb.Request_Feed:
+		return Kind{Reads: true, Watches: body.Feed.GetWait()}
+	case *pb.Request_Status, *pb.Request_GetAccount, *pb.Request_Statement, *pb.Request_Inspect,
 		*pb.Request_Get, *pb.Request_CheckToken, *pb.Request_GetInviters, *pb.Request_ListAccounts,
-		*pb.Request_GetSettlement, *pb.Request_GetReceipt, *pb.Request_Watch, *pb.Request_GetConfinement,
+		*pb.Request_GetSettlement, *pb.Request_GetReceipt, *pb.Request_GetConfinement,
 		*pb.Request_GetRefunds, *pb.Request_GetRequirement, *pb.Request_ListHolds, *pb.Request_GetOrder:
 		return Kind{Reads: true}
 	}

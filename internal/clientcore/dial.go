@@ -23,6 +23,8 @@ var (
 	whileCutOff = &need{[]Time{0, 0, 0, 1 * sec, 2 * sec, 4 * sec}}
 	forShard    = &need{[]Time{0, 3 * sec, 6 * sec, 12 * sec, 24 * sec}}
 	forWaiter   = &need{[]Time{0, 1500 * ms}}
+	// Behind a balancer, each attempt may come to any door.
+	forShardBlindly = &need{[]Time{0, 0, 0, 250 * ms, 250 * ms, 250 * ms, 500 * ms, 500 * ms, 1 * sec, 1 * sec, 3 * sec, 6 * sec, 12 * sec, 24 * sec}}
 	// A loss may have hit a third of all terminals together, so only the first standby is opened at once.
 	forFirstStandby = &need{[]Time{0}}
 	forStandby      = &need{[]Time{10 * sec}}
@@ -33,7 +35,7 @@ var (
 	whenSent = &need{[]Time{0}}
 )
 
-func (n *need) isForReach() bool { return n == forShard || n == forWaiter }
+func (n *need) isForReach() bool { return n == forShard || n == forShardBlindly || n == forWaiter }
 func (n *need) isForHome() bool  { return n == toGoHome || n == whenSent }
 
 const (
@@ -56,6 +58,9 @@ type dialler struct {
 	pausedAt Time    // when a stream was last lost, found or not found
 	stretch  float64 // of the pause since then
 	savedAt  Time    // when its budget will be full
+	// leftCutOff keeps the count of attempts until a server is found that is not cut off.
+	// Otherwise: all are; each says leave; the client tries three more at once, each time.
+	leftCutOff bool
 
 	address      string // in use, or tried last
 	home         string // where it first settled, or was last sent
@@ -102,6 +107,8 @@ func (c *Client) need(now Time) *need {
 		return forWaiter
 	case c.lacksShard(now) && first.reach.GetCutOff():
 		return whileCutOff
+	case c.lacksShard(now) && c.dialsBlindly():
+		return forShardBlindly
 	case c.lacksShard(now):
 		return forShard
 	case c.sent:
@@ -139,10 +146,18 @@ func (c *Client) lacksShard(now Time) bool {
 		return false
 	case c.first.cutOff():
 		return true
+	case c.second != nil && !c.second.cutOff() && !slices.ContainsFunc(c.first.reach.GetMissing(), c.second.misses):
+		return false
 	}
 	return slices.ContainsFunc(c.first.reach.GetInstead(), func(address string) bool {
-		return c.isInstead(address) && (refused || c.mayUse(address)) // behind a balancer, only a call is worth a blind try
+		return c.isInstead(address) && (refused || c.mayUse(address)) // only a call is worth a try at an address that was not named
 	})
+}
+
+// dialsBlindly reports whether the client can get to the servers that its own has named only by chance.
+func (c *Client) dialsBlindly() bool {
+	instead := c.first.reach.GetInstead()
+	return len(instead) > 0 && !slices.ContainsFunc(instead, func(address string) bool { return address != c.first.Address && c.mayUse(address) })
 }
 
 // isInstead reports whether both streams' servers would send the client to an address.
@@ -299,7 +314,8 @@ func (c *Client) admit(now Time, s *Stream) {
 	c.stopDialling(now)
 	c.asked = false
 	c.refusedBy = nil
-	if !c.first.speaks() || c.first.reach.GetCutOff() {
+	c.leftCutOff = c.leftCutOff && s.cutOff()
+	if !c.leftCutOff && (!c.first.speaks() || c.first.reach.GetCutOff()) {
 		c.attempts = 0
 	}
 	if !slices.Contains(s.welcome.Servers, s.Address) {

@@ -24,9 +24,11 @@ func (c *Client) inUse(s *Stream) bool { return s == c.first || s == c.second }
 
 func (s *Stream) cutOff() bool { return s.reach.GetCutOff() || s.failing }
 
+func (s *Stream) misses(shard uint32) bool { return slices.Contains(s.reach.GetMissing(), shard) }
+
 // reachesBeyond reports whether a stream's server reaches a shard that another's does not.
 func (s *Stream) reachesBeyond(other *Stream) bool {
-	reaches := func(shard uint32) bool { return !slices.Contains(s.reach.GetMissing(), shard) }
+	reaches := func(shard uint32) bool { return !s.misses(shard) }
 	return !s.cutOff() && (other.cutOff() || slices.ContainsFunc(other.reach.GetMissing(), reaches))
 }
 
@@ -112,6 +114,10 @@ func (c *Client) retire(now Time, s *Stream) {
 		c.first.unproven = true // its server may have died unnoticed
 	case s.silent(): // the search has begun
 		c.first = nil
+	case s.reach.GetCutOff(): // likewise
+		c.first = nil
+		c.leftCutOff = true
+		c.tried = append(c.tried, s.Address)
 	default:
 		c.first = nil
 		c.stopDialling(now)

@@ -21,6 +21,7 @@ const (
 	fresh             // it starts work
 	reading           // otherwise: a payment is held; its caller polls; the polls go first; so it is held for ever
 	awaitsVote        // awaitsOwn for a vote: a stranger can make any number of these
+	watching          // the oldest always goes first, since each that is answered comes back as the newest
 	ranks
 )
 
@@ -42,6 +43,8 @@ func (call *Call) rank() int {
 		return awaitsOwn
 	case call.Finishing:
 		return finishing
+	case call.Watches:
+		return watching
 	case call.Reads:
 		return reading
 	case call.Unknown:

@@ -159,7 +159,11 @@ func (c *client) ended(conn *connection) {
 // The rest are the core's effects.
 
 func (c *client) Connect(s stream, limit time.Duration) {
-	server := c.servers[must(strconv.Atoi(s.Address))-1]
+	id := domain.MachineID(must(strconv.Atoi(s.Address)))
+	if c.scene.Balanced {
+		id = c.doors[c.random.IntN(len(c.doors))]
+	}
+	server := c.servers[id-1]
 	conn := &connection{server: server, client: c, stream: s}
 	s.Data = conn
 	if c.scene.lightAgain(server.id, c.now) > c.now+clientcore.DialLimit {

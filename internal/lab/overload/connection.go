@@ -146,7 +146,11 @@ func (c *connection) read() bool {
 		since = min(since, batch.since)
 		got += len(batch.bytes)
 		s.spend(time.Duration(batch.requests) * requestCost)
-		if pause := must(c.attached.Take(batch.bytes, s.now-since)); pause > 0 {
+		pause, err := c.attached.Take(batch.bytes, s.now-since)
+		if err != nil && s.world.scene.Balanced { // it has come to the very door that it would stand by for
+			return false
+		}
+		if must(pause, err) > 0 {
 			c.rest(pause)
 			return true
 		}

@@ -34,6 +34,8 @@ const (
 	Starved
 	// Crowded servers find that other programs keep nine tenths of their processors busy. They too are no slower.
 	Crowded
+	// The first of the servers that are Unrouted exchanges nothing with the others.
+	Unrouted
 )
 
 const (
@@ -50,6 +52,9 @@ func (s *Scene) parted(a, b domain.MachineID, at time.Duration) bool {
 	return slices.ContainsFunc(s.Faults, func(f Fault) bool {
 		if f.Kind == CutOff {
 			return f.hits(a, at) != f.hits(b, at)
+		}
+		if f.Kind == Unrouted {
+			return f.hits(a, at) && f.hits(b, at) && (a == f.Servers[0] || b == f.Servers[0])
 		}
 		return (f.Kind == Dark || f.Kind == Isolated) && (f.hits(a, at) || f.hits(b, at))
 	})

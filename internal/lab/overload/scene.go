@@ -24,8 +24,10 @@ type Scene struct {
 	Length time.Duration
 	Shards int // at least one
 	Doors  int // further servers that are only doors, and then take all the terminals
-	Limits domain.Limits
-	Faults []Fault
+	// Balanced doors share one address, which leads to any of them at random.
+	Balanced bool
+	Limits   domain.Limits
+	Faults   []Fault
 	// Outside the spans of its Uplinks, terminals have all the bandwidth that they want.
 	Uplinks []Uplink
 	// Reset, unless zero, is when every terminal loses its connections.
@@ -152,6 +154,9 @@ func (w *world) layOut(l domain.Layout) {
 	for i, id := range l.Machines {
 		if !slices.Contains(w.doors, id) {
 			id = w.doors[i%len(w.doors)]
+		}
+		if w.scene.Balanced {
+			id = 0
 		}
 		w.addresses = append(w.addresses, strconv.Itoa(int(id)))
 	}

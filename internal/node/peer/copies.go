@@ -154,7 +154,7 @@ func (m *Mesh) sendCopies(to domain.MachineID, now time.Duration) {
 }
 
 // nextRelay returns a mate of either end that answers promptly, or 0. Each has its turn. But if the path is broken or slow, and some say that they
-// reach the other side, only they do. If none says so, those that hear this machine have their turns too, though the way back is broken.
+// reach the other side, only they do, even if they are no mates. If none says so, the mates that hear this machine have their turns too, though the way back is broken.
 func (m *Mesh) nextRelay(to, last domain.MachineID, now time.Duration) domain.MachineID {
 	mates := m.matesOf(m.self, to)
 	relay, untold := m.nextRelayOf(mates, to, last, now)
@@ -164,6 +164,9 @@ func (m *Mesh) nextRelay(to, last domain.MachineID, now time.Duration) domain.Ma
 	// Otherwise, where groups overlap: a leader is cut from its group; it keeps one follower
 	// through that one's other mates, and so goes on leading; the third machine's leaders never hear it.
 	relay, _ = m.nextRelayOf(m.matesOf(mates...), to, last, now)
+	if relay == 0 && !m.path(to).prompt(now) { // it may have lost the other's whole group, and a door has no mates
+		relay, _ = m.nextRelayOf(m.topology.Holders(), to, last, now)
+	}
 	return cmp.Or(relay, untold)
 }
 

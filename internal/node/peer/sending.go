@@ -237,7 +237,9 @@ func (m *Mesh) measure(now, elapsed time.Duration) (news bool) {
 	m.own.Admission = admission
 	m.own.ListedShards = m.topology.ListedShards()
 	m.topology.Grow(m.own.Growth.Shards) // the word may have come before the file
+	reached := m.own.Reach
 	m.own.Reach, m.own.AlsoHears = m.measureReach(now)
+	news = news || m.own.Reach != reached && m.topology.DoorOnly(m.self) // before the other doors send it their terminals
 	m.own.Queueing = m.tempo.measure(elapsed)
 	brisk := m.tempo.measureBrisk(m.own.Brisk, elapsed)
 	news = news || brisk != m.own.Brisk

@@ -61,8 +61,9 @@ func (l *Lookout) Tick() {
 		d.TakeOver(silent)
 	}
 	l.findTroubled()
-	l.tellReach(l.findReach(now))
-	l.sendAway(now)
+	reach, blame := l.findReach(now)
+	l.tellReach(reach)
+	l.sendAway(blame, now)
 	l.usher.tick(now)
 }
 
@@ -71,7 +72,7 @@ func (l *Lookout) findTroubled() {
 	var troubled []domain.ShardID
 	for shard := range domain.ShardID(l.door.Topology.Shards()) {
 		leader := l.mesh.Leader(shard).Replica
-		if leader == 0 || !l.mesh.ReplicaAlive(leader) || l.mesh.ReplicaHealth(leader).Lateness >= peer.Dark {
+		if leader == 0 || !l.mesh.ReplicaAlive(leader) || l.mesh.ReplicaHealth(leader).Lateness >= peer.Dark || l.mesh.DisksStall(shard) {
 			troubled = append(troubled, shard)
 		}
 	}
@@ -81,77 +82,6 @@ func (l *Lookout) findTroubled() {
 	} else {
 		l.door.troubled.Store(new(troubled))
 	}
-}
-
-// findReach returns nil if no shard is missing.
-func (l *Lookout) findReach(now time.Duration) *pb.Reach {
-	unreached, before := l.router.Unreached(), l.unreachedAt
-	l.unreachedAt = nil
-	if len(unreached) == 0 {
-		return nil
-	}
-	l.unreachedAt = map[domain.ShardID]time.Duration{}
-	reach, topology := new(pb.Reach), l.door.Topology
-	var instead []domain.MachineID
-	deaf := false
-	for _, shard := range unreached {
-		l.unreachedAt[shard] = cmp.Or(before[shard], now)
-		if now-l.unreachedAt[shard] < missingAfter {
-			continue
-		}
-		reach.Missing = append(reach.Missing, uint32(shard))
-		// Any machine that this one hears would pass its packets on. So if it hears most of the shard's, nobody reaches a leader.
-		machines := topology.MachinesOf(shard)
-		if silent := slices.DeleteFunc(slices.Clone(machines), l.hears); 2*len(silent) > len(machines) {
-			deaf = true
-			if l.mayLead(shard, silent) {
-				instead = append(instead, silent...)
-			}
-		}
-	}
-	switch {
-	case len(reach.Missing) == 0:
-		return nil
-	case deaf && len(reach.Missing) == topology.Shards():
-		reach.CutOff = true
-	case len(instead) > 0:
-		reach.Instead = l.addressesOf(instead)
-	}
-	return reach
-}
-
-// mayLead reports whether a majority of a shard's machines, which this one does not hear, may have a leader among them.
-// A bare majority needs one more replica, or most witnesses. Those that this machine hears have said whom they hear.
-func (l *Lookout) mayLead(shard domain.ShardID, silent []domain.MachineID) bool {
-	helpers := func(machines []domain.MachineID) (n int) {
-		for _, id := range machines {
-			if !l.hears(id) || slices.ContainsFunc(silent, func(other domain.MachineID) bool { return l.mesh.Hears(id, other) }) {
-				n++
-			}
-		}
-		return n
-	}
-	replicas, witnesses := l.door.Topology.MachinesOf(shard), l.door.Topology.Witnesses(shard)
-	return len(witnesses) == 0 || helpers(replicas) >= min(len(replicas)/2+2, len(replicas)) || 2*helpers(witnesses) > len(witnesses)
-}
-
-func (l *Lookout) hears(id domain.MachineID) bool { return id == l.door.Server || l.mesh.Alive(id) }
-
-// addressesOf leaves out a machine whose terminals are sent to a door that this one hears.
-func (l *Lookout) addressesOf(machines []domain.MachineID) (addresses []string) {
-	all := l.door.Addresses(false)
-	var heard []string
-	for _, id := range l.door.Topology.Machines() {
-		if l.hears(id) && int(id) <= len(all) {
-			heard = append(heard, all[id-1])
-		}
-	}
-	for _, id := range machines {
-		if int(id) <= len(all) && !slices.Contains(heard, all[id-1]) && !slices.Contains(addresses, all[id-1]) {
-			addresses = append(addresses, all[id-1])
-		}
-	}
-	return addresses
 }
 
 // tellReach has every batch carry the reach. An idle listener would not know what it misses, so it is sent one, if it can do better elsewhere.
@@ -176,15 +106,15 @@ func (l *Lookout) tellReach(reach *pb.Reach) {
 
 func pointsElsewhere(reach *pb.Reach) bool { return reach.GetCutOff() || len(reach.GetInstead()) > 0 }
 
-// sendAway acts on a door that has lost every leader at once. Its terminals may come back if the others are no better, and are then told again only now and then.
-func (l *Lookout) sendAway(now time.Duration) {
-	d, isolated := l.door, l.router.Isolated()
+// sendAway acts on a door that has lost every leader at once, if it may be to blame. Its terminals may come back if the others are no better, and are then told again only now and then.
+func (l *Lookout) sendAway(blame bool, now time.Duration) {
+	d, isolated := l.door, blame && l.router.Isolated()
 	if isolated && !l.isolated {
 		d.Log.Warn("no leader is within reach; sending terminals elsewhere")
 		d.SendAway(sendAwayGrace, l.router.Isolated)
 	}
 	l.isolated = isolated
-	if !l.router.CutOff() {
+	if !blame || !l.router.CutOff() {
 		l.sendAwayAt = now + sendListenersAwayEvery
 	} else if now > l.sendAwayAt {
 		l.sendAwayAt = now + sendListenersAwayEvery

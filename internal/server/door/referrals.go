@@ -1,6 +1,7 @@
 package door
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 
 // All doors together name other servers to so many terminals a second. Each door may name them to referralBurst at once.
 const referralsPerSecond, referralBurst = 500, 16
+
+// A terminal that is sent back to a balancer counts as blindTries, since it must dial until it is given the right door.
+const blindTries = 4
 
 // A referral rations a Reach's list of servers to try instead. Otherwise: a shard's servers are cut off; every
 // terminal of the cluster shakes hands with those few at once; payments that avoid the shard wait behind that.
@@ -28,7 +32,11 @@ func (d *Door) setReach(reach *pb.Reach) {
 		d.reach.Store(nil)
 		return
 	}
-	d.reach.Store(&referral{full: reach, bare: &pb.Reach{Missing: reach.Missing, CutOff: reach.CutOff}, each: ratelimit.Cost(len(d.Topology.Machines()), referralsPerSecond)})
+	each := ratelimit.Cost(len(d.Topology.Machines()), referralsPerSecond)
+	if all := d.Addresses(false); int(d.Server) <= len(all) && slices.Contains(reach.Instead, all[d.Server-1]) {
+		each *= blindTries
+	}
+	d.reach.Store(&referral{full: reach, bare: &pb.Reach{Missing: reach.Missing, CutOff: reach.CutOff}, each: each})
 }
 
 func (r *referral) whole() *pb.Reach {

@@ -4619,7 +4619,7 @@ type Reach struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In rising order.
 	Missing []uint32 `protobuf:"varint,1,rep,packed,name=missing,proto3" json:"missing,omitempty"`
-	// The addresses of servers that may reach those, and that this one cannot hear. If there are none, stay: no other server would do better, or it is not yet your turn to try.
+	// The addresses of servers that may reach those. Behind a balancer, one may be this server's own. If there are none, stay: no other server would do better, or it is not yet your turn to try.
 	Instead []string `protobuf:"bytes,2,rep,name=instead,proto3" json:"instead,omitempty"`
 	// It reaches no shard, and the fault may be its own: any other server may do better.
 	CutOff        bool `protobuf:"varint,3,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`

@@ -30,6 +30,8 @@ export enum Rank {
   Reading,
   /** AwaitsOwn for a vote: a stranger can make any number of these. */
   AwaitsVote,
+  /** The oldest always goes first, since each that is answered comes back as the newest. */
+  Watching,
 }
 
 const reads = new Set([
@@ -47,6 +49,8 @@ export class Call {
   readonly urgent: boolean;
   /** It changes nothing. */
   readonly reads: boolean;
+  /** It is a read that a server holds until something changes, and that is then made again. */
+  readonly watches: boolean;
   /** It is about a payment that anyone may have proposed. */
   readonly votes: boolean;
   /** It goes on after "pending", until the payment's outcome. */
@@ -86,12 +90,14 @@ export class Call {
     this.numbered = (body?.case === "acquire" || (body?.case === "release" && !!body.value.ticket)) && !body.value.serial;
     this.urgent = body?.case === "await" || body?.case === "renew";
     this.reads = reads.has(body?.case ?? "");
+    this.watches = body?.case === "watch" || (body?.case === "feed" && !!body.value.wait);
     this.votes = body?.case === "vote";
   }
 
   get rank(): Rank {
     if (this.pending) return this.votes ? Rank.AwaitsVote : Rank.AwaitsOwn; // asking for a status is new work, whatever came before
     if (this.finishing) return Rank.Finishing;
+    if (this.watches) return Rank.Watching;
     if (this.reads) return Rank.Reading;
     return this.unknown ? Rank.InDoubt : Rank.Fresh;
   }

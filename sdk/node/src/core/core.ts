@@ -131,6 +131,8 @@ export class Core {
   readonly #addresses: Addresses;
   #wants?: needs.Need;
   #attempts = 0;
+  /** Keeps that count until a server is found that is not cut off. Otherwise: all are; each says leave; the client tries three more at once, each time. */
+  #leftCutOff = false;
   #pausedAt = 0; // when a stream was last lost, found or not found
   #stretch = 0; // of the pause since then
   #savedAt = 0; // when its budget will be full
@@ -143,7 +145,7 @@ export class Core {
   #refusal?: Problem; // the last such
 
   // Invariant: no call is held that the first stream has room for. Callers bound how many there are.
-  readonly #held = Array.from({ length: Rank.AwaitsVote + 1 }, () => new Held("turn")); // by rank
+  readonly #held = Array.from({ length: Rank.Watching + 1 }, () => new Held("turn")); // by rank
   readonly #timers = new Queue("due"); // the calls that have something to do at a set time
   #urgent = 0; // how many such calls have not ended
   #invited = false; // since it was last woken
@@ -652,7 +654,8 @@ export class Core {
     }
     if (this.#lacksShard(now, first)) {
       if (this.#urgent > 0) return needs.forWaiter;
-      return first.reach?.cutOff ? needs.whileCutOff : needs.forShard;
+      if (first.reach?.cutOff) return needs.whileCutOff;
+      return this.#dialsBlindly(first) ? needs.forShardBlindly : needs.forShard;
     }
     if (this.#sent) return needs.whenSent;
     if (first.welcome!.draining) return needs.whileDrained;
@@ -665,8 +668,17 @@ export class Core {
   #lacksShard(now: number, first: Stream): boolean {
     const refused = now < this.#refusedUntil;
     if ((!refused && !this.settings.listens) || this.#second?.looks) return false;
-    // Behind a balancer, only a call is worth a blind try.
-    return first.cutOff || this.#instead.some((address) => refused || this.#addresses.mayUse(address));
+    if (first.cutOff) return true;
+    const second = this.#second;
+    if (second && !second.cutOff && !first.reach?.missing.some((shard) => second.reach?.missing.includes(shard))) return false;
+    // Only a call is worth a try at an address that was not named.
+    return this.#instead.some((address) => refused || this.#addresses.mayUse(address));
+  }
+
+  /** Whether the client can get to the servers that its own has named only by chance. */
+  #dialsBlindly(first: Stream): boolean {
+    const instead = first.reach?.instead ?? [];
+    return instead.length > 0 && !instead.some((address) => address !== first.address && this.#addresses.mayUse(address));
   }
 
   /** The addresses to which both streams' servers would send the client. */
@@ -740,6 +752,11 @@ export class Core {
   }
 
   #beginSearch(now: number, lost: Stream): void {
+    if (lost.reach?.cutOff) {
+      this.#leftCutOff = true; // and the search has begun
+      this.#addresses.tried.push(lost.address);
+      return;
+    }
     this.#stopDialling(now);
     this.#attempts = 0;
     this.#addresses.tried = [lost.address];
@@ -796,7 +813,8 @@ export class Core {
     this.#stopDialling(now);
     this.#asked = false;
     this.#addresses.settle(s);
-    if (!speaks(this.#first) || this.#first!.reach?.cutOff) this.#attempts = 0;
+    this.#leftCutOff &&= s.cutOff;
+    if (!this.#leftCutOff && (!speaks(this.#first) || this.#first!.reach?.cutOff)) this.#attempts = 0;
     if (!this.#first) return this.#putFirst(now, s);
     const old = this.#first;
     // It moves within a site, and keeps its standby.

@@ -2352,7 +2352,7 @@ export type Reach = Message<"tollgate.v1.Reach"> & {
   missing: number[];
 
   /**
-   * The addresses of servers that may reach those, and that this one cannot hear. If there are none, stay: no other server would do better, or it is not yet your turn to try.
+   * The addresses of servers that may reach those. Behind a balancer, one may be this server's own. If there are none, stay: no other server would do better, or it is not yet your turn to try.
    *
    * @generated from field: repeated string instead = 2;
    */

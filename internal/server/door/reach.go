@@ -1,0 +1,107 @@
+package door
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// findReach returns nil if no shard is missing. It also reports whether the fault may be this
+// door's own: it does not hear some shard's servers, and most doors are not known to fare the same.
+//
+// Invariant (termination): a door is left out of Instead only if what it has reported, or what this one hears, shows that it does no better.
+func (l *Lookout) findReach(now time.Duration) (_ *pb.Reach, blame bool) {
+	unreached, before := l.router.Unreached(), l.unreachedAt
+	l.unreachedAt = nil
+	if len(unreached) == 0 {
+		return nil, false
+	}
+	l.unreachedAt = map[domain.ShardID]time.Duration{}
+	reach, others := new(pb.Reach), l.otherDoors()
+	alike := slices.DeleteFunc(slices.Clone(others), func(id domain.MachineID) bool { return !l.mesh.Alive(id) })
+	var instead []domain.MachineID
+	for _, shard := range unreached {
+		better, deaf := l.mayReach(shard, others)
+		blame = blame || deaf
+		alike = slices.DeleteFunc(alike, func(id domain.MachineID) bool { return slices.Contains(better, id) })
+		l.unreachedAt[shard] = cmp.Or(before[shard], now)
+		if now-l.unreachedAt[shard] >= missingAfter {
+			reach.Missing = append(reach.Missing, uint32(shard))
+			instead = append(instead, better...)
+		}
+	}
+	blame = blame && (len(alike) == 0 || 2*len(alike) < len(others))
+	switch {
+	case len(reach.Missing) == 0:
+		return nil, blame
+	case blame && len(reach.Missing) == l.door.Topology.Shards():
+		reach.CutOff = true
+	default:
+		reach.Instead = l.addressesOf(instead)
+	}
+	return reach, blame
+}
+
+// otherDoors returns the other machines that terminals are to use: those that are only doors or, if none of those is heard, the rest.
+func (l *Lookout) otherDoors() []domain.MachineID {
+	t := l.door.Topology
+	doorOnly := slices.ContainsFunc(t.Machines(), func(id domain.MachineID) bool { return t.DoorOnly(id) && l.mesh.Alive(id) })
+	return slices.DeleteFunc(slices.Clone(t.Machines()), func(id domain.MachineID) bool { return id == l.door.Server || t.DoorOnly(id) != doorOnly })
+}
+
+// mayReach returns those of some doors that may reach a shard which this one does not, and whether this one is deaf to most of its machines.
+// Those would pass its packets on. So if it hears most of them, a door of which it knows nothing does no better.
+func (l *Lookout) mayReach(shard domain.ShardID, doors []domain.MachineID) (_ []domain.MachineID, deaf bool) {
+	machines := l.door.Topology.MachinesOf(shard)
+	silent := slices.DeleteFunc(slices.Clone(machines), l.mesh.Alive)
+	deaf = 2*len(silent) > len(machines)
+	if deaf && !l.mayLead(shard, silent) {
+		return nil, deaf
+	}
+	ways := slices.Clone(silent) // and whatever may relay to them
+	for _, id := range l.door.Topology.Holders() {
+		if deaf && !l.mesh.Alive(id) || l.hearsAny(id, silent) {
+			ways = append(ways, id)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(doors), func(id domain.MachineID) bool {
+		if !l.mesh.Alive(id) {
+			return !deaf
+		}
+		return !l.hearsAny(id, ways)
+	}), deaf
+}
+
+// hearsAny goes by a machine's last report.
+func (l *Lookout) hearsAny(id domain.MachineID, others []domain.MachineID) bool {
+	return slices.ContainsFunc(others, func(other domain.MachineID) bool { return l.mesh.Hears(id, other) })
+}
+
+// mayLead reports whether a majority of a shard's machines, which this one does not hear, may have a leader among them.
+// A bare majority needs one more replica, or most witnesses. Those that this machine hears have said whom they hear.
+func (l *Lookout) mayLead(shard domain.ShardID, silent []domain.MachineID) bool {
+	helpers := func(machines []domain.MachineID) (n int) {
+		for _, id := range machines {
+			if !l.mesh.Alive(id) || l.hearsAny(id, silent) {
+				n++
+			}
+		}
+		return n
+	}
+	replicas, witnesses := l.door.Topology.MachinesOf(shard), l.door.Topology.Witnesses(shard)
+	return len(witnesses) == 0 || helpers(replicas) >= min(len(replicas)/2+2, len(replicas)) || 2*helpers(witnesses) > len(witnesses)
+}
+
+// addressesOf returns each once. Behind a balancer, one may be this door's own.
+func (l *Lookout) addressesOf(machines []domain.MachineID) (addresses []string) {
+	all := l.door.Addresses(false)
+	for _, id := range machines {
+		if int(id) <= len(all) && !slices.Contains(addresses, all[id-1]) {
+			addresses = append(addresses, all[id-1])
+		}
+	}
+	return addresses
+}
