@@ -6,8 +6,10 @@
 
 **Cause.** Only a vote had a voter judged again. Its open invitations counted as queued work, so it was sent nothing to vote on.
 
-**Fix.** A leader forgets that a voter is behind once it has cast no vote for 2 s.
+**Fix.** A voter that is behind and silent is given one payment every 1.5 s. If it votes on that at its usual pace, and on nothing before it, it has no queue, and is judged afresh.
 
 **Test.** `TestAVoterThatHasLostItsQueueIsBehindNoLonger`.
 
-**Cost.** A voter that pauses for so long while it is behind is judged afresh, from the lag that it then has.
+**Tried and dropped.** Forgetting that a voter is behind after 2 s of silence. One that several shards share is often silent for so long on each, and its queue then grew to 48 s.
+
+**Cost.** In the test of eight shards that give one voter 1.7 times what it can do, its longest queue rose from 6.1 to 7.5 s. None timed out.

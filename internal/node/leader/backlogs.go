@@ -2,6 +2,7 @@ package leader
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -30,9 +31,9 @@ const (
 	harmlessLag = 3 * time.Second
 	// A lag that has not grown for settleAfter, though nothing was refused, is the voter's new pace.
 	settleAfter = 5 * time.Second
-	// A voter that has cast no vote for silentAfter is behind no longer. Otherwise: it loses its queue; those invitations
-	// stay open; so it is given no others, and never shows that it has caught up.
-	silentAfter = 2 * time.Second
+	// A voter that is behind and silent is given one payment in each probeEvery. Otherwise: it loses its queue; those
+	// invitations stay open; so it is given no others, and never shows that it has caught up.
+	probeEvery = 1500 * time.Millisecond
 	// All shards feed a voter's queue, so their lulls must coincide. Each begins when the id clock is a multiple of lullEvery.
 	lullEvery = 10 * time.Second
 	lullFor   = harmlessLag - allowedLag
@@ -49,6 +50,9 @@ type backlog struct {
 	spread  time.Duration // from a sample's quickest to its mean, smoothed
 	rate    float64       // votes a second, smoothed
 	best    float64       // the highest rate, of which it forgets half in about 8 s
+
+	votedAt, probedAt domain.LeaseTime
+	probes            []domain.PaymentID // the last few
 
 	// These are kept only while it lags.
 	heaviest [2]domain.MemberID // that have most of its invitations
@@ -131,7 +135,12 @@ func (l *Leader) timeVote(p *commit.Payment, voter domain.TerminalID) {
 		return
 	}
 	now, b := domain.LeaseTime(l.moment+l.offset), l.backlogs[voter]
-	if b == nil {
+	took := p.Terms.VoteTimeout + l.shard.Coordinator.Overdue(p, now)
+	probe := b != nil && slices.Contains(b.probes, p.ID)
+	if probe && (b.votedAt > now.Add(-took) || took-b.base >= behindAt+2*b.spread) { // so lone a vote would spoil the samples
+		return
+	}
+	if b == nil || probe { // which has found no queue
 		b = &backlog{sample: sample{began: now, open: open}}
 		l.backlogs[voter] = b
 	}
@@ -148,7 +157,7 @@ func (l *Leader) timeVote(p *commit.Payment, voter domain.TerminalID) {
 			b.demand = demand{}
 		}
 	}
-	took := p.Terms.VoteTimeout + l.shard.Coordinator.Overdue(p, now)
+	b.votedAt = now
 	b.sample.add(1, took)
 	if b.lull.foundNoQueue(now.Add(-took), took) && b.behind {
 		b.former = b.habit
@@ -211,6 +220,11 @@ func (l *Leader) checkVoters(request call.Request) *domain.Problem {
 		}
 		if l.shard.InHistory(pay) || l.shard.Coordinator.Find(pay.ID) != nil { // a repeat gets its outcome as ever
 			return nil
+		}
+		if now := l.now(); now.Sub(max(b.votedAt, b.probedAt)) >= probeEvery {
+			b.probedAt = now
+			b.probes = append(b.probes[max(len(b.probes)-fewInvitations, 0):], pay.ID)
+			continue
 		}
 		l.noteRefusal(b, pay.ID.Member())
 		l.Tally.VoterBehind++
@@ -293,8 +307,8 @@ func (d *demand) age() {
 func (l *Leader) reviewBacklogs(now domain.LeaseTime) {
 	if now >= l.sweepAt {
 		l.sweepAt = now.Add(allowedLag)
-		maps.DeleteFunc(l.backlogs, func(voter domain.TerminalID, b *backlog) bool {
-			return l.shard.Coordinator.Invitations(voter) < fewInvitations || b.behind && now.Sub(b.sample.began) > silentAfter
+		maps.DeleteFunc(l.backlogs, func(voter domain.TerminalID, _ *backlog) bool {
+			return l.shard.Coordinator.Invitations(voter) < fewInvitations
 		})
 	}
 }

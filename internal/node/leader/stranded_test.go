@@ -14,7 +14,7 @@ func TestAVoterThatHasLostItsQueueIsBehindNoLonger(t *testing.T) {
 		m := newMarket(seed)
 		m.voteTimeout = time.Minute
 		m.work = 10 * time.Millisecond
-		if storm := m.run(20*time.Second, 200); len(storm.refused) == 0 {
+		if storm := m.run(6*time.Second, 800); len(storm.refused) == 0 {
 			t.Fatalf("it never fell behind: %+v", storm)
 		}
 		m.votes = nil
