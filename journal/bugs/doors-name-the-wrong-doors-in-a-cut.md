@@ -6,8 +6,10 @@
 
 **Cause.** `Reach.instead` had the addresses that a welcome lists for the shard's own servers. Those are arbitrary doors', and were dropped if this door heard them.
 
-**Fix.** `Lookout.mayReach` goes through the doors that terminals use. It names each that it does not hear, and each whose report shows a way to the shard's servers.
+**Fix.** `Lookout.mayReach` goes through the doors that terminals use. It names each whose report shows a way to the shard's servers. Of those that it does not hear, it names the shard's own if they are doors, and otherwise all.
 
 **Test.** `TestATillIsServedInACutWhileAnyDoorReachesItsShard`, and `TestATillIsServedWhateverPathsAreCut`, which cuts random paths with and without a balancer.
 
-**Cost.** While a shard's servers are dead, terminals also try any other server that is silent.
+**Tried and dropped.** Always naming every silent door. In the simulation, tills then tried doors that were cut off too, and waited up to 11 s.
+
+**Cost.** While a shard's servers are dead, terminals also try any door that is dead.

@@ -12,7 +12,7 @@ import (
 // findReach returns nil if no shard is missing. It also reports whether the fault may be this
 // door's own: it does not hear some shard's servers, and most doors are not known to fare the same.
 //
-// Invariant (termination): a door is left out of Instead only if what it has reported, or what this one hears, shows that it does no better.
+// Invariant (termination): a reach points nowhere only if what the other doors report, or what this one hears, shows that none does better.
 func (l *Lookout) findReach(now time.Duration) (_ *pb.Reach, blame bool) {
 	unreached, before := l.router.Unreached(), l.unreachedAt
 	l.unreachedAt = nil
@@ -67,9 +67,11 @@ func (l *Lookout) mayReach(shard domain.ShardID, doors []domain.MachineID) (_ []
 			ways = append(ways, id)
 		}
 	}
+	// A try at the wrong door costs a terminal seconds, so it is spared guesses if the shard's own machines are doors.
+	guess := deaf && !slices.Contains(doors, silent[0])
 	return slices.DeleteFunc(slices.Clone(doors), func(id domain.MachineID) bool {
 		if !l.mesh.Alive(id) {
-			return !deaf
+			return !deaf || !guess && !slices.Contains(silent, id)
 		}
 		return !l.hearsAny(id, ways)
 	}), deaf
