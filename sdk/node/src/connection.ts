@@ -72,13 +72,14 @@ export class Connection {
   #outbox: Uint8Array[] = [];
   #outboxBytes = 0;
 
-  /** Neither callback is called before the constructor returns, or after close. */
+  /** No callback is called before the constructor returns, or after close. */
   constructor(
     private readonly address: string,
     public credentials: Credentials,
     met: Met,
     private readonly received: (batch: ServerBatch) => void,
     private readonly ended: (why: Problem) => void,
+    private readonly arriving = () => {},
   ) {
     const { host, port } = splitAddress(address);
     let { generation } = met; // the server's, if it resumes
@@ -156,7 +157,7 @@ export class Connection {
     this.#unread = Buffer.concat([this.#unread, bytes]);
     while (!this.#closed && this.#unread.length >= headerBytes) {
       const end = headerBytes + this.#unread.readUIntBE(1, 3);
-      if (this.#unread.length < end) return;
+      if (this.#unread.length < end) return this.arriving();
       const frame = this.#unread.subarray(0, end);
       this.#unread = this.#unread.subarray(end);
       const message = this.#decode(frame[0], frame.subarray(headerBytes));

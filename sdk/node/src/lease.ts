@@ -137,6 +137,7 @@ export class Lease {
 }
 
 export async function acquire(session: Session, resource: ResourceInit, options: LeaseOptions): Promise<Lease> {
+  resource = structuredClone(resource); // or a caller that reused it would renew and release another lock
   const { ttlMs, signal } = options;
   const ticket = randomBytes(8).readBigUInt64BE() | 1n;
   let serial = 0n; // the ticket's highest, once an attempt has succeeded

@@ -268,7 +268,7 @@ export class Session {
   #connect(s: Stream, limit: number): void {
     const received = (batch: ServerBatch) => this.#receive(s, batch);
     const ended = (why: Problem) => (s.welcome ? this.#core.broken(performance.now(), s) : this.#failed(s, why));
-    const connection = new Connection(s.address, this.#currentCredentials(), this.#met, received, ended);
+    const connection = new Connection(s.address, this.#currentCredentials(), this.#met, received, ended, () => s.arriving(performance.now()));
     connection.hello({ ...s.hello(!!this.invited), forMember: this.forMember, previews: !!this.previewed, knownWithdrawals: withdrawalsIn(connection.credentials) });
     this.#connections.set(s, connection);
     this.#openingLimits.set(s, setTimeout(() => this.#failed(s, unavailable(`${s.address} did not answer in time`)), limit));

@@ -377,3 +377,14 @@ test("payAll sends the terms as they were at the call", { timeout: 60_000 }, asy
   }
   await paying;
 });
+
+test("a waiter keeps to the lock that it asked for", { timeout: 30_000 }, async (t) => {
+  const { client, say, next } = await play(t);
+  const resource = { account: 7n };
+  client.acquire(resource, { ttlMs: 60_000, signal: t.signal }).catch(() => {});
+  const { tag } = await next();
+  resource.account = 8n;
+  await say({ responses: [{ tag, body: { case: "standing", value: { position: 1 } } }] });
+  const { body } = await next();
+  assert.equal(body.case === "await" && body.value.resource?.account, 7n);
+});

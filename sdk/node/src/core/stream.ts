@@ -62,6 +62,13 @@ export class Stream {
     readonly dialledAt = 0,
   ) {}
 
+  /** Part of a batch has come. Its server is not silent, though the answer to a ping must wait behind that batch. */
+  arriving(now: number): void {
+    if (this.looks === 0) return;
+    this.looks = 1;
+    this.pingedAt = this.lookedAt = now;
+  }
+
   get silent(): boolean {
     return this.looks > stepsToSilence;
   }
