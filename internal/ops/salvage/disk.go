@@ -29,7 +29,10 @@ type disk struct {
 	rows   *store.View
 	memory rejoin.Memory
 	life   domain.Generation // as its rows name it
-	moved  bool              // its replica has gone on elsewhere, so it proves nothing
+	serial uint64            // of its last sync
+	owner  clusterfile.Claim
+	// A disk proves nothing if its replica may have gone on elsewhere, or if it is an old copy. It may still have the best log.
+	moved, old bool
 
 	rowsAt, end shard.Point
 	// indexes has Raft's index of each of the shard's entries in the log. The last leads to end.
@@ -45,20 +48,7 @@ func (s *salvage) openDisks() error {
 			return err
 		}
 	}
-	var current []domain.ShardID
-	for _, d := range s.disks {
-		if !d.moved {
-			current = append(current, d.store.Label.Shard)
-		}
-	}
-	// What a move has left behind is old, but better than nothing.
-	s.disks = slices.DeleteFunc(s.disks, func(d *disk) bool {
-		superseded := d.moved && slices.Contains(current, d.store.Label.Shard)
-		if superseded {
-			s.note("%s is left out: its replica has been moved to another server.", d.dir)
-		}
-		return superseded
-	})
+	s.findOldCopies()
 	return nil
 }
 
@@ -125,6 +115,7 @@ func (s *salvage) openReplica(dir string, owner clusterfile.Claim) error {
 	case err != nil:
 		return fmt.Errorf("read %s: %w. If that disk is failing, leave it out", dir, err)
 	default:
+		d.owner = owner
 		d.moved = moved
 		s.disks = append(s.disks, d)
 	}
@@ -173,7 +164,10 @@ func (s *salvage) openDisk(dir string, label store.Label) (_ *disk, err error) {
 		return nil, err
 	}
 	d := &disk{dir: dir}
-	d.store, err = store.Open(options, func(s *store.Store) { d.memory = rejoin.Recall(s.Log.Rejoin, len(label.Replicas)) })
+	d.store, err = store.Open(options, func(s *store.Store) {
+		d.memory = rejoin.Recall(s.Log.Rejoin, len(label.Replicas))
+		d.serial = s.Log.Serial
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -279,10 +273,7 @@ func (d *disk) growthAfter(p shard.Point) (g backup.Growth) {
 
 // dropUnconfirmed ends the log at the last entry that it or its leader is known to have applied.
 func (d *disk) dropUnconfirmed() {
-	if d.end == d.rowsAt {
-		return
-	}
-	end := d.pointAfter(max(d.rowsAt.Entries, d.entry(d.end.Entries).Leader.Entries))
+	end := d.confirmed()
 	d.indexes = d.indexes[:end.Entries-d.before()]
 	d.end = end
 }

@@ -2,7 +2,6 @@ package salvage
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -34,9 +33,11 @@ type later struct {
 
 // The tables of a later.
 const (
-	lines  rows.Table = iota // in order. A key ends in its line's kind
-	lineOf                   // for a payment that may be met again, the key of its line
-	traces                   // by sender, receiver and the number of the message
+	lines    rows.Table = iota // in order
+	subjects                   // that have a line
+	known                      // each subject and state that has a line, or needs none since the cut has it
+	traces                     // by sender, receiver and the number of the message
+	noTable
 )
 
 func openLater(scratch replay.Scratch, shards []*remains) (*later, error) {
@@ -61,46 +62,60 @@ func (l *later) scan(from, to []byte, visit func(key, value []byte)) {
 	must(0, it.Close())
 }
 
-func (l *later) add(clock domain.IDTime, what line) (key []byte) {
-	key = append(lines.Key(uint64(clock), uint64(what.At.UnixNano()), l.serial.Add(1)), what.Kind...)
-	l.set(key, must(json.Marshal(what)))
-	return key
-}
+// A position orders lines. It is the point to which their entry led, with a date that never falls while the id clock stands still.
+type position shard.Point
 
-// addAgain gives a payment one line, with the last that is known of it.
-func (l *later) addAgain(clock domain.IDTime, id domain.PaymentID, what line) {
-	index := id.AppendKey(lineOf.Key())
-	l.scan(index, append(slices.Clip(index), 0), func(_, earlier []byte) { must(0, l.db.Delete(earlier, pebble.NoSync)) })
-	l.set(index, l.add(clock, what))
-}
-
-func (l *later) addPayment(clock domain.IDTime, of domain.ShardID, r *commit.Record) {
-	if r.Terms.Authorisation() {
-		l.addAgain(clock, r.ID, paymentLine(of, r))
-	} else {
-		l.add(clock, paymentLine(of, r))
+func (p position) after(next shard.Point) position {
+	if next.Clock == p.Clock {
+		next.Wall = max(next.Wall, p.Wall)
 	}
+	return position(next)
 }
 
-// addAct leaves out the cuts of audits and backups, which change nothing.
-func (l *later) addAct(clock domain.IDTime, of domain.ShardID, act call.Act) {
-	if _, isCut := act.Request.(*call.Cut); !isCut {
-		l.add(clock, actLine(of, act))
+func knownKey(what line) []byte { return append(known.Key(), what.subject()+what.State...) }
+
+func (l *later) noteKnown(what line) { l.set(knownKey(what), nil) }
+
+// add passes over what is known already. A parent and its unborn child may add one line at once, and then give it the same key.
+func (l *later) add(at position, nth uint64, what line) {
+	_, closer, err := l.db.Get(knownKey(what))
+	if !errors.Is(err, pebble.ErrNotFound) {
+		must(0, must(closer, err).Close())
+		return
 	}
+	l.noteKnown(what)
+	l.set(append(subjects.Key(), what.subject()...), nil)
+	l.set(append(lines.Key(uint64(at.Clock), uint64(at.Wall), at.Entries, nth), what.subject()...), must(json.Marshal(what)))
+}
+
+// addUnlogged is add for a line whose entry is not at hand.
+func (l *later) addUnlogged(clock domain.IDTime, what line) {
+	l.add(position{Clock: clock, Wall: domain.WallTime(what.At.UnixNano())}, l.serial.Add(1), what)
+}
+
+// isCut reports whether an act is the cut of an audit or a backup, which changes nothing.
+func isCut(act call.Act) bool {
+	_, is := act.Request.(*call.Cut)
+	return is
 }
 
 // apply applies an entry that follows the cut, and notes what it did.
-func (l *later) apply(s *shard.Shard, e *shard.Entry) {
+func (l *later) apply(s *shard.Shard, e *shard.Entry, at position) {
 	acts := s.CountActs()
 	s.Apply(e)
-	if s.Unborn() && s.Progress.Entries <= l.shards[s.Self].end().Entries { // its parent has this entry too
-		return
+	var done []line
+	for _, act := range slices.DeleteFunc(s.ActsSince(acts), isCut) {
+		done = append(done, actLine(s.Self, act))
 	}
-	for _, act := range s.ActsSince(acts) {
-		l.addAct(e.IDClock, s.Self, act)
+	for p, state := range s.Coordinator.Changes() {
+		if state == domain.Authorised {
+			done = append(done, holdLine(s.Self, s.Now.Wall, &p.Record))
+		} else {
+			done = append(done, outcomeLine(s.Self, &p.Record))
+		}
 	}
-	for _, p := range slices.Concat(s.Coordinator.Authorised, s.Coordinator.Decided) {
-		l.addPayment(e.IDClock, s.Self, &p.Record)
+	for nth, what := range done {
+		l.add(at, uint64(nth), what)
 	}
 	for _, batch := range e.Batches {
 		if int(batch.From) >= len(l.shards) || e.IDClock < l.shards[batch.From].end().Clock {
@@ -108,7 +123,8 @@ func (l *later) apply(s *shard.Shard, e *shard.Entry) {
 		}
 		for i, body := range batch.Messages {
 			if d, ok := s.Decode(body).(*commit.Decision); ok && d.Commit {
-				l.set(traces.Key(uint64(batch.From), uint64(s.Self), batch.First+uint64(i)), must(json.Marshal(trace{e.IDClock, d.ID, traceLine(batch.From, e.Wall, d)})))
+				key := d.ID.AppendKey(traces.Key(uint64(batch.From), uint64(s.Self), batch.First+uint64(i)))
+				l.set(key, must(json.Marshal(trace{e.IDClock, traceLine(batch.From, e.Wall, d)})))
 			}
 		}
 	}
@@ -117,7 +133,6 @@ func (l *later) apply(s *shard.Shard, e *shard.Entry) {
 // A trace is a commit as another shard received it.
 type trace struct {
 	Clock domain.IDTime
-	ID    domain.PaymentID
 	Line  line
 }
 
@@ -130,20 +145,16 @@ func (l *later) addTraces(ends cut) {
 			l.scan(traces.Key(uint64(from), to, sent+1), traces.Key(uint64(from), to+1), func(_, value []byte) {
 				var t trace
 				must(0, json.Unmarshal(value, &t))
-				l.addAgain(t.Clock, t.ID, t.Line)
+				l.addUnlogged(t.Clock, t.Line)
 			})
 		}
 	}
 }
 
-func (l *later) clear() { must(0, l.db.DeleteRange(lines.Key(), lineOf.Key(), pebble.NoSync)) }
+func (l *later) clear() { must(0, l.db.DeleteRange(lines.Key(), noTable.Key(), pebble.NoSync)) }
 
 func (l *later) count(kind string) (n int) {
-	l.scan(lines.Key(), lineOf.Key(), func(key, _ []byte) {
-		if bytes.HasSuffix(key, []byte(kind)) {
-			n++
-		}
-	})
+	l.scan(append(subjects.Key(), kind...), append(subjects.Key(), kind+"\xff"...), func(_, _ []byte) { n++ })
 	return n
 }
 
@@ -153,6 +164,6 @@ func (l *later) write(path string) error {
 		return err
 	}
 	out := bufio.NewWriter(file)
-	l.scan(lines.Key(), lineOf.Key(), func(_, value []byte) { fmt.Fprintf(out, "%s\n", value) })
+	l.scan(lines.Key(), subjects.Key(), func(_, value []byte) { fmt.Fprintf(out, "%s\n", value) })
 	return errors.Join(out.Flush(), file.Sync(), file.Close(), atomicfile.SyncFolder(filepath.Dir(path)))
 }

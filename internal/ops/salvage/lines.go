@@ -1,7 +1,9 @@
 package salvage
 
 import (
+	"cmp"
 	"encoding/json"
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -28,6 +30,17 @@ type line struct {
 	Caller  string            `json:"caller,omitempty"`
 	Act     string            `json:"act,omitempty"`
 	Details map[string]string `json:"details,omitempty"`
+
+	// number is an act's place in its list.
+	number uint64
+}
+
+// subject is the same wherever a payment or an act is met: in a log or in rows, on a parent or its child, on either side of a fork.
+func (l *line) subject() string {
+	if l.Kind == anAct {
+		return fmt.Sprintln(l.Kind, l.At.UnixNano(), l.number, l.Caller)
+	}
+	return fmt.Sprintln(l.Kind, l.ID)
 }
 
 // The kinds of line.
@@ -36,21 +49,31 @@ const (
 	anAct    = "act"
 )
 
-// changedAt returns when a payment was decided or authorised, or 0 if it is pending.
-func changedAt(r *commit.Record) domain.WallTime {
-	if r.State == domain.Authorised {
-		return r.Deadline - domain.WallTime(r.Terms.CaptureWithin)
+// authorisedAt returns about when a payment was authorised, or 0 if it never was. Only its deadline shows that.
+func authorisedAt(r *commit.Record) domain.WallTime {
+	stillVoting := r.Deadline == r.Proposed+domain.WallTime(r.Terms.VoteTimeout) && r.Terms.VoteTimeout != r.Terms.CaptureWithin
+	if !r.Terms.Authorisation() || r.State == domain.Pending || r.State == domain.Aborted && stillVoting {
+		return 0
 	}
-	return r.Decided
+	at := max(r.Proposed, r.Deadline-domain.WallTime(r.Terms.CaptureWithin))
+	return min(at, cmp.Or(r.Decided, at))
 }
 
-func paymentLine(of domain.ShardID, r *commit.Record) line {
-	l := line{Kind: aPayment, Shard: of, At: date(changedAt(r)), ID: r.ID.String(), State: r.Word(), Captured: r.Captured}
+// holdLine is an authorisation's first. Its end has another.
+func holdLine(of domain.ShardID, at domain.WallTime, r *commit.Record) line {
+	return line{Kind: aPayment, Shard: of, At: date(at), ID: r.ID.String(), State: domain.Authorised.String(), Terms: termsOf(r)}
+}
+
+func outcomeLine(of domain.ShardID, r *commit.Record) line {
+	l := line{Kind: aPayment, Shard: of, At: date(r.Decided), ID: r.ID.String(), State: r.Word(), Captured: r.Captured, Terms: termsOf(r)}
 	if r.Reason != domain.OK {
 		l.Reason = r.Reason.String()
 	}
-	l.Terms = must(protojson.MarshalOptions{UseProtoNames: true}.Marshal(wire.TermsOut(&r.Terms)))
 	return l
+}
+
+func termsOf(r *commit.Record) json.RawMessage {
+	return must(protojson.MarshalOptions{UseProtoNames: true}.Marshal(wire.TermsOut(&r.Terms)))
 }
 
 func traceLine(coordinator domain.ShardID, at domain.WallTime, d *commit.Decision) line {
@@ -59,5 +82,5 @@ func traceLine(coordinator domain.ShardID, at domain.WallTime, d *commit.Decisio
 
 func actLine(of domain.ShardID, a call.Act) line {
 	kind, details := call.Describe(a.Request)
-	return line{Kind: anAct, Shard: of, At: date(a.At), Caller: a.Caller.String(), Act: kind, Details: details}
+	return line{Kind: anAct, Shard: of, At: date(a.At), Caller: a.Caller.String(), Act: kind, Details: details, number: a.Number}
 }

@@ -27,15 +27,49 @@ type floor struct {
 func (s *salvage) witnessesOf(r *remains) (floors []floor) {
 	for owner, dir := range s.servers {
 		topology := s.topologyFor(owner)
-		if clusterfile.Marked(dir, clusterfile.WitnessLeftFile(r.id)) || topology != nil && int(r.id) < topology.ListedShards() && !slices.Contains(topology.Witnesses(r.id), owner.Server) {
-			continue
-		}
+		left := clusterfile.Marked(dir, clusterfile.WitnessLeftFile(r.id)) || topology != nil && int(r.id) < topology.ListedShards() && !slices.Contains(topology.Witnesses(r.id), owner.Server)
+		old := slices.ContainsFunc(s.disks, func(d *disk) bool { return d.old && d.owner == owner })
 		t, err := witness.Read(vfs.Default, dir, r.id)
 		if err == nil && !t.Life.Differs(r.disks[0].memory.Life) {
-			floors = append(floors, floor{t.Floor, t.Standing != peer.Blank && !store.WasSetAside(dir)})
+			floors = append(floors, floor{t.Floor, t.Standing != peer.Blank && !store.WasSetAside(dir) && !left && !old})
 		}
 	}
 	return floors
+}
+
+// findOldCopies marks each disk that is shown to be one, and all the others of its server.
+func (s *salvage) findOldCopies() {
+	for _, d := range s.disks {
+		if d.moved || d.old || !s.showUp(d) {
+			continue
+		}
+		s.note("%s is an old copy, since others have heard from its server later. So it proves nothing.", d.dir)
+		for _, other := range s.disks {
+			other.old = other.old || other == d || d.owner.Server != 0 && other.owner == d.owner
+		}
+	}
+}
+
+// showUp reports whether another disk or a witness knows of a later incarnation of a disk's replica, or of more syncs than it has.
+func (s *salvage) showUp(d *disk) bool {
+	label := d.store.Label
+	rank := slices.Index(label.Replicas, label.Server)
+	own := d.memory.Known[rank]
+	for _, other := range s.disks {
+		if other == d || other.store.Label.Shard != label.Shard || other.memory.Life != d.memory.Life {
+			continue
+		}
+		if known := other.memory.Known[rank]; known.Number > own.Number || known == own && other.memory.Heard[rank] > d.serial {
+			return true
+		}
+	}
+	for _, dir := range s.servers {
+		t, err := witness.Read(vfs.Default, dir, label.Shard)
+		if err == nil && t.Life == d.memory.Life && rank < len(t.Known) && t.Known[rank].Number > own.Number {
+			return true
+		}
+	}
+	return false
 }
 
 // overruledBy reports whether a leader came after the log's last, and so may have replaced its tail.
@@ -54,7 +88,7 @@ func doubt(disks []*disk, floors []floor) string {
 		if best.End().Behind(d.memory.RecoveryPoint) {
 			return fmt.Sprintf("%s had yet to catch up", d.dir)
 		}
-		if !d.moved && d.memory.Life != 0 && !d.memory.Lost && !d.store.Log.Decayed() && !store.WasSetAside(d.dir) {
+		if !d.moved && !d.old && d.memory.Life != 0 && !d.memory.Lost && !d.store.Log.Decayed() && !store.WasSetAside(d.dir) {
 			sound++
 		}
 	}

@@ -2,7 +2,6 @@ package salvage
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -18,8 +17,12 @@ type remains struct {
 	courses []*course
 	// planned leads to the cut that the backup has by itself. It is nil if there is none.
 	planned *course
-	// newest is nil unless a place has a base of it.
-	newest *backup.Base
+	// rivals are the sides of forks that the shard gave up, or that fewer disks are on.
+	rivals []*course
+	holes  []hole
+	// own is its newest base that was not taken by hand, or else its newest. It and trail are nil unless a place has a base of it.
+	own   *backup.Base
+	trail *replay.Trail
 	// encrypts says that the last of its logs there is encrypted.
 	encrypts bool
 	// disks are those of its newest life, with the best log first.
@@ -36,12 +39,17 @@ type course struct {
 	entries    replay.Entries
 	start, end shard.Point
 	growth     backup.Growth // which begins with the count in its rows
+	base       *backup.Base  // if the rows are in a place
+	// resumed, unless it is 0, is the id clock by which it had taken a rival's place. An earlier time is the rival's.
+	resumed domain.IDTime
 }
 
-// comparePoints puts a later life after an earlier one, since the id clock begins with the generation.
-func comparePoints(a, b shard.Point) int {
-	return cmp.Or(cmp.Compare(a.Clock, b.Clock), cmp.Compare(a.Entries, b.Entries))
+// reaches reports whether the course has all the entries below an id clock, and starts with no others.
+func (c *course) reaches(t domain.IDTime) bool {
+	return c.start.Clock < t && c.resumed <= t && t <= c.end.Clock
 }
+
+var comparePoints = replay.ComparePoints
 
 // furthest returns the course that ends last, and of several the shortest.
 func (r *remains) furthest() *course { return r.courses[0] }
@@ -54,10 +62,10 @@ func (r *remains) end() shard.Point {
 	return r.furthest().end
 }
 
-// through returns the furthest course that has all the entries below an id clock, and starts with no others. It may be nil.
+// through returns the furthest course that reaches an id clock, or nil.
 func (r *remains) through(t domain.IDTime) *course {
 	for _, c := range r.courses {
-		if c.start.Clock < t && t <= c.end.Clock {
+		if c.reaches(t) {
 			return c
 		}
 	}
@@ -147,87 +155,6 @@ func (s *salvage) addFolder() error {
 	return nil
 }
 
-func (s *salvage) addPlace() error {
-	place, err := backup.OpenPlace(s.From)
-	if err != nil {
-		return err
-	}
-	bases, plan, err := s.findPlan(place)
-	if err != nil {
-		return err
-	}
-	add := func(run backup.Run) *course {
-		c := &course{s.From, run.Life, place.Part(s.ctx, run.Base, s.Keys), replay.Shipped(s.ctx, place, run, s.Keys), run.At, run.End(), run.Growth()}
-		s.shards[run.Shard].courses = append(s.shards[run.Shard].courses, c)
-		if len(run.Logs) > 0 {
-			s.shards[run.Shard].encrypts = run.Logs[len(run.Logs)-1].Sealed
-		}
-		return c
-	}
-	newest := map[domain.ShardID]*backup.Base{}
-	for _, b := range bases {
-		if err := s.adopt(s.From, b.Cluster, max(b.Shards, int(b.Shard)+1)); err != nil {
-			return err
-		}
-		s.manifest.Origin, s.manifest.Recipients = b.Origin, b.Recipients
-		newest[b.Shard] = b
-		s.shards[b.Shard].newest = b
-	}
-	s.planned = plan.Below
-	for _, run := range plan.Shards {
-		s.shards[run.Shard].planned = add(run)
-		if run.Base == newest[run.Shard] && plan.Below != 0 && s.Until.IsZero() {
-			delete(newest, run.Shard)
-		}
-	}
-	for _, b := range newest {
-		run, err := place.RunOf(s.ctx, b)
-		if err != nil {
-			return err
-		}
-		add(run)
-	}
-	return nil
-}
-
-// findPlan chooses the cluster, and returns its bases. Only with disks may there be no plan, since they may have the shards that the place lacks.
-func (s *salvage) findPlan(place backup.Place) ([]*backup.Base, backup.Plan, error) {
-	all, err := place.Bases(s.ctx, s.Cluster)
-	if err != nil {
-		return nil, backup.Plan{}, err
-	}
-	for _, d := range s.damaged {
-		s.note("A backup of shard %d is left out: %v.", d.Base.Shard, d)
-		all = slices.DeleteFunc(all, func(b *backup.Base) bool { return b.Object == d.Base.Object })
-	}
-	if s.Cluster == "" {
-		all = slices.DeleteFunc(all, func(b *backup.Base) bool { return b.Rehearsal || b.Origin != cmp.Or(s.Last.Origin, b.Origin) })
-	}
-	if i := slices.IndexFunc(all, func(b *backup.Base) bool { return b.Origin != all[0].Origin }); i >= 0 {
-		return nil, backup.Plan{}, fmt.Errorf("%s has backups of unrelated clusters, such as %s and %s: name one with --cluster-id", place, all[0].Cluster, all[i].Cluster)
-	}
-	// A cluster that was lost just after its restore has no point of its own yet, and the one before it is then the newest.
-	for len(all) > 0 {
-		last := slices.MaxFunc(all, func(a, b *backup.Base) int { return comparePoints(a.At, b.At) })
-		its := slices.DeleteFunc(slices.Clone(all), func(b *backup.Base) bool { return b.Cluster != last.Cluster })
-		plan, err := place.PlanFrom(s.ctx, its, s.Until)
-		if !errors.Is(err, backup.ErrNoPlan) {
-			return its, plan, err
-		}
-		if len(s.disks) > 0 && s.Until.IsZero() {
-			return its, backup.Plan{}, nil
-		}
-		s.passedOver = true
-		s.note("Cluster %s has no point that can be restored, so an earlier cluster's is used.", last.Cluster)
-		all = slices.DeleteFunc(all, func(b *backup.Base) bool { return b.Cluster == last.Cluster })
-	}
-	advice := "check the address, or use only the data folders"
-	if !s.Until.IsZero() {
-		advice = "name a later time with --until"
-	}
-	return nil, backup.Plan{}, fmt.Errorf("in %s %w: %s", place, backup.ErrNoPlan, advice)
-}
-
 // addDisks lengthens the backup's courses by the best log that survives, and adds a course from each disk's own rows.
 func (s *salvage) addDisks(r *remains) {
 	r.disks = s.disksOf(r.id)
@@ -235,11 +162,21 @@ func (s *salvage) addDisks(r *remains) {
 		r.doubt = "none of its disks was given"
 		return
 	}
-	best, witnesses := r.disks[0], s.witnessesOf(r)
-	if best.overruledBy(witnesses) {
+	witnesses := s.witnessesOf(r)
+	sides := sidesOf(r.disks, witnesses)
+	best := sides[0]
+	if len(sides) == 1 && best.overruledBy(witnesses) {
 		best.dropUnconfirmed()
 	}
-	if len(r.courses) > 0 && !best.follows(r.courses[len(r.courses)-1]) {
+	if len(r.courses) > 0 {
+		best = s.joinBackup(r, sides)
+	}
+	for _, side := range sides {
+		if side != best && len(sides) > 1 {
+			r.rivals = append(r.rivals, s.courseFrom(r, side, side))
+		}
+	}
+	if best == nil {
 		r.doubt = "its disks lack entries that the backup has"
 		return
 	}
@@ -253,10 +190,33 @@ func (s *salvage) addDisks(r *remains) {
 	}
 	for _, d := range r.disks {
 		if best.leadsOnFrom(d.rowsAt) {
-			growth := append(backup.Growth{{Shards: cmp.Or(shard.LineageOf(d.rows).Count, d.store.Label.Shards)}}, best.growthAfter(d.rowsAt)...)
-			r.courses = append(r.courses, &course{d.dir, d.life, replay.Snapshot{View: d.rows, Older: s.segmentsOf(r)}, best.entriesAfter(d.rowsAt), d.rowsAt, best.end, growth})
+			r.courses = append(r.courses, s.courseFrom(r, d, best))
 		}
 	}
+}
+
+// joinBackup returns the side whose log goes on from the backup's last course, or went on in its stead. It may be nil.
+func (s *salvage) joinBackup(r *remains, sides []*disk) *disk {
+	last := r.courses[len(r.courses)-1]
+	if i := slices.IndexFunc(sides, func(d *disk) bool { return d.follows(last) }); i >= 0 {
+		return sides[i]
+	}
+	switch d := sides[0]; {
+	case !d.forksFromShipped(last, r.trail):
+	case comparePoints(d.end, last.end) > 0:
+		r.rivals = append(r.rivals, last)
+		return d
+	case len(sides) == 1:
+		r.rivals = append(r.rivals, s.courseFrom(r, d, d))
+	}
+	return nil
+}
+
+// courseFrom leads from one disk's rows along another's log, or its own.
+func (s *salvage) courseFrom(r *remains, d, log *disk) *course {
+	growth := append(backup.Growth{{Shards: cmp.Or(shard.LineageOf(d.rows).Count, d.store.Label.Shards)}}, log.growthAfter(d.rowsAt)...)
+	return &course{source: d.dir, life: d.life, part: replay.Snapshot{View: d.rows, Older: s.segmentsOf(r)}, entries: log.entriesAfter(d.rowsAt),
+		start: d.rowsAt, end: log.end, growth: growth}
 }
 
 func joined(parts ...replay.Entries) replay.Entries {

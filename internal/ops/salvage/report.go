@@ -34,6 +34,8 @@ type Report struct {
 	starts map[domain.ShardID]shard.Point
 	// unstored is why the cut is not InPlace, though it should be.
 	unstored error
+	// unread says that the place has something after the cut that could not be exported.
+	unread bool
 }
 
 // A Shard is one shard's share of a Report.
@@ -68,6 +70,7 @@ func (s *salvage) report(chosen, ends cut, disagreement error) *Report {
 	// Then some disks went back, and nothing says whose, or when.
 	refuted := s.forked || disagreement != nil && !slices.ContainsFunc(s.shards[:len(ends.born())], func(r *remains) bool { return r.doubt != "" })
 	r.LaterPayments, r.LaterActs = s.later.count(aPayment), s.later.count(anAct)
+	r.unread = s.noteUnread()
 	for id, end := range ends {
 		if id >= len(ends.born()) && (disagreement == nil || !end.isBorn(domain.ShardID(id))) {
 			continue
@@ -82,6 +85,10 @@ func (s *salvage) report(chosen, ends cut, disagreement error) *Report {
 		} else if end.Generation() < s.Last.Restored {
 			why = fmt.Sprintf("it lacks the activation of generation %d", s.Last.Restored)
 		}
+		for _, rival := range s.shards[id].rivals {
+			why = "its history forked, and only one side is kept"
+			from = date(min(domain.WallTime(from.UnixNano()), rival.end.Wall))
+		}
 		if why != "" {
 			one.MayBeLost = &Interval{from, time.Now().UTC(), why}
 		}
@@ -94,6 +101,9 @@ func (s *salvage) report(chosen, ends cut, disagreement error) *Report {
 	}
 	return r
 }
+
+// NothingLost begins the line of a report that says so.
+const NothingLost = "Nothing is lost"
 
 const dateFormat = "2006-01-02T15:04:05.000Z07:00"
 
@@ -114,7 +124,7 @@ func (r *Report) String() string {
 		}
 	}
 	if r.NothingLost {
-		fmt.Fprintln(&b, "Nothing is lost: the disks prove that this is all that the cluster confirmed.")
+		fmt.Fprintln(&b, NothingLost+": the disks prove that this is all that the cluster confirmed, if none of them is an older copy.")
 	} else {
 		fmt.Fprintf(&b, "%s has, in order, what is known and not kept: %d payments and %d acts.\n", LaterFile, r.LaterPayments, r.LaterActs)
 	}

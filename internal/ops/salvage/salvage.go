@@ -104,9 +104,12 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	for {
 		report, err := attempt(ctx, o, learnt)
 		base, damaged := errors.AsType[backup.DamagedBase](err)
+		log, unneeded := errors.AsType[unneededLog](err)
 		switch {
 		case damaged:
 			learnt.damaged = append(learnt.damaged, base)
+		case unneeded:
+			learnt.holes = append(learnt.holes, log.DamagedLog)
 		case errors.Is(err, errForked):
 			learnt.forked = true
 		case err != nil && len(learnt.damaged) > 0:
@@ -120,9 +123,13 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 // lessons are what earlier attempts have found.
 type lessons struct {
 	damaged []backup.DamagedBase
+	holes   []replay.DamagedLog
 	// forked says that a shard went on after it had lost data. Then no time since is a cut, and only the backup's own will do.
 	forked bool
 }
+
+// An unneededLog is damaged, and follows the time that was asked for.
+type unneededLog struct{ replay.DamagedLog }
 
 var errForked = errors.New("the logs do not agree at any late time")
 
@@ -131,6 +138,9 @@ func attempt(ctx context.Context, o Options, learnt lessons) (report *Report, _ 
 		s := &salvage{Options: o, ctx: ctx, scratch: scratch, lessons: learnt, servers: map[clusterfile.Claim]string{}, replicas: map[domain.ReplicaID]string{}}
 		defer func() { err = errors.Join(err, s.close()) }()
 		report, err = s.run()
+		if log, damaged := errors.AsType[replay.DamagedLog](err); damaged && !o.Until.IsZero() && log.Log.From.Clock >= s.planned {
+			return unneededLog{log}
+		}
 		return err
 	})
 	return report, err
@@ -152,6 +162,10 @@ type salvage struct {
 	planned domain.IDTime
 	later   *later
 	notes   []string
+	// locked are the bases that were taken by hand, with keys that are not given.
+	locked []*backup.Base
+	// revoked are those whom a rival revoked.
+	revoked []domain.TerminalID
 	// passedOver says that the cluster which ran last has no point yet.
 	passedOver bool
 
@@ -190,8 +204,8 @@ func (s *salvage) run() (_ *Report, err error) {
 	err = eachShard(s.shards, func(r *remains) (err error) {
 		switch {
 		case len(r.courses) == 0:
-		case courses != nil && courses[r.id] == nil:
-			atEnd[r.id], err = s.replayUnborn(r)
+		case courses == nil:
+			_, atEnd[r.id], err = s.follow(r, r.furthest(), never, shard.Point{})
 		default:
 			atClock[r.id], atEnd[r.id], err = s.replay(r, courses[r.id], below)
 		}
@@ -210,17 +224,25 @@ func (s *salvage) run() (_ *Report, err error) {
 	case whole:
 		s.later.clear()
 		s.later.addPartActs(chosen)
+	case courses == nil && disagreement == nil:
+		err = fmt.Errorf("the logs in %s fork, and neither side reaches that time: name another with --until", s.From)
 	case courses == nil:
 		err = fmt.Errorf("%w, and nothing goes back far enough to undo that: name a backup, or more data folders", disagreement)
 	default:
-		s.later.addTraces(atEnd)
 		chosen, err = s.settleAtClock(atClock, below)
+	}
+	if err == nil {
+		err = s.exportRivals(chosen)
+	}
+	if err == nil && !whole {
+		err = s.exportHoles(chosen)
 	}
 	if err != nil {
 		return nil, err
 	}
+	s.later.addTraces(atEnd)
 	report := s.report(chosen, atEnd, disagreement)
-	report.NothingLost = whole && !slices.ContainsFunc(report.Shards, Shard.inDoubt)
+	report.NothingLost = whole && !report.unread && !slices.ContainsFunc(report.Shards, Shard.inDoubt)
 	s.describe(report, atEnd, len(chosen))
 	if err := s.write(chosen, report); err != nil {
 		return nil, err
@@ -239,7 +261,7 @@ func (s *salvage) settleAtClock(c cut, below domain.IDTime) (cut, error) {
 	switch settled, disagreement, err := s.settle(c); {
 	case disagreement == nil:
 		return settled, err
-	case below != s.planned:
+	case below > s.planned && !s.forked:
 		return nil, errForked
 	default:
 		return nil, fmt.Errorf("at the backup's newest point, %w: name an earlier one with --until", disagreement)
@@ -261,21 +283,29 @@ func eachShard(shards []*remains, do func(*remains) error) error {
 // commonClock returns the newest id clock below which every shard can be given exactly its entries,
 // and the course by which each gets there. There are no courses if there is no such time.
 func (s *salvage) commonClock() (below domain.IDTime, courses map[domain.ShardID]*course) {
-	var ends []domain.IDTime
+	planned := s.choose(max(s.planned, 1), func(r *remains) *course { return r.planned })
+	times := []domain.IDTime{s.planned}
 	for _, r := range s.shards {
 		for _, c := range r.courses {
-			if c.end.Clock > s.planned && s.Until.IsZero() && !s.forked {
-				ends = append(ends, c.end.Clock)
+			times = append(times, c.end.Clock)
+			for _, split := range c.growth {
+				times = append(times, split.After)
 			}
 		}
 	}
-	slices.Sort(ends)
-	for _, t := range slices.Backward(ends) {
-		if courses := s.choose(t, func(r *remains) *course { return r.through(t) }); courses != nil {
+	slices.Sort(times)
+	for _, t := range slices.Backward(times) {
+		if planned != nil && t <= max(s.planned, planned[0].start.Clock) {
+			break
+		}
+		if t > s.planned && (s.forked || !s.Until.IsZero()) {
+			continue
+		}
+		if courses := s.choose(t, func(r *remains) *course { return r.through(t) }); len(courses) > 0 {
 			return t, courses
 		}
 	}
-	return s.planned, s.choose(max(s.planned, 1), func(r *remains) *course { return r.planned })
+	return s.planned, planned
 }
 
 // choose returns nil unless every shard that is born below an id clock has a course.
@@ -292,54 +322,6 @@ func (s *salvage) choose(below domain.IDTime, of func(*remains) *course) map[dom
 		growth = append(growth, courses[r.id].growth...)
 	}
 	return courses
-}
-
-// replay takes a shard along a course to an id clock, and from there as far as it can go. Without a course it does only the second.
-func (s *salvage) replay(r *remains, c *course, below domain.IDTime) (atClock, atEnd state, err error) {
-	if c != nil {
-		atClock, atEnd, err = s.follow(r, c, below, shard.Point{})
-		if err != nil || c.end == r.furthest().end {
-			return atClock, atEnd, err
-		}
-		// The log has a hole, and a backup or a disk has the rows from beyond it.
-		if err := s.later.addBetween(r.id, atEnd.logged.Wall, r.furthest()); err != nil {
-			return atClock, atEnd, err
-		}
-	} else {
-		below = ^domain.IDTime(0)
-	}
-	_, atEnd, err = s.follow(r, r.furthest(), below, atEnd.logged)
-	return atClock, atEnd, err
-}
-
-// follow applies a whole course, and notes as later what the entries from an id clock on have done, unless another course has led that far.
-func (s *salvage) follow(r *remains, c *course, below domain.IDTime, noted shard.Point) (atClock, atEnd state, err error) {
-	m, err := s.scratch.Load(r.id, c.growth[0].Shards, c.part)
-	if err == nil {
-		s.closeLater(m)
-		err = m.Follow(s.ctx, c.entries, func(e *shard.Entry) bool {
-			if atClock.part == nil && e.IDClock >= below {
-				atClock.part = m.Snapshot()
-			}
-			if atClock.part == nil || comparePoints(m.Point(), noted) < 0 {
-				m.Apply(e)
-			} else {
-				s.later.apply(m.Shard, e)
-			}
-			return true
-		})
-	}
-	if err != nil {
-		return atClock, atEnd, fmt.Errorf("replay shard %d from %s: %w", r.id, c.source, err)
-	}
-	atEnd.part = m.Snapshot()
-	m.Shard = nil // or every shard's accounts would be in memory at once
-	err = atEnd.read(c)
-	if err != nil || atClock.part == nil {
-		return atEnd, atEnd, err
-	}
-	err = atClock.read(c)
-	return atClock, atEnd, err
 }
 
 // A state is one shard's part of a cut.

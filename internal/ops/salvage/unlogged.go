@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -19,42 +20,71 @@ import (
 
 // addBetween notes what a shard did between a date and the start of a later course, when no log has that.
 func (l *later) addBetween(id domain.ShardID, since domain.WallTime, next *course) error {
-	clockAt := func(at domain.WallTime) domain.IDTime {
-		return next.start.Clock.Add(time.Duration(at - next.start.Wall))
-	}
+	return eachLine(id, next.part, since, func(what line) {
+		l.addUnlogged(next.start.Clock.Add(what.At.Sub(date(next.start.Wall))), what)
+	})
+}
+
+// eachLine visits what a part's rows and segments show to have happened after a date.
+func eachLine(id domain.ShardID, part backup.Part, since domain.WallTime, visit func(line)) error {
 	note := func(isAct bool, key, value []byte) {
-		var act call.Act
-		var record commit.Record
 		if isAct {
+			var act call.Act
 			rows.Decode(key, value, &act)
-		} else {
-			record.Fields(rows.Reader(value)) // an open payment's row begins with its record
+			if act.At > since && !isCut(act) {
+				visit(actLine(id, act))
+			}
+			return
 		}
-		if act.At > since {
-			l.addAct(clockAt(act.At), id, act)
-		} else if at := changedAt(&record); at > since && len(record.Terms.Legs) > 0 {
-			l.addPayment(clockAt(at), id, &record)
+		var record commit.Record
+		record.Fields(rows.Reader(value)) // an open payment's row begins with its record
+		if at := authorisedAt(&record); at > since {
+			visit(holdLine(id, at, &record))
+		}
+		if record.Decided > since && len(record.Terms.Legs) > 0 {
+			visit(outcomeLine(id, &record))
 		}
 	}
-	var sealed []shard.Segment
-	err := next.part.Rows(func(key, value []byte) {
+	sealed, err := sealedIn(part, func(key, value []byte) {
 		switch table := rows.Table(key[0]); table {
 		case rows.Acts, rows.Open, rows.Late, rows.Settled:
 			note(table == rows.Acts, key, value)
-		case rows.Segments:
-			var g shard.Segment
-			rows.Decode(key, value, &g)
-			if g.Begun > since {
-				sealed = append(sealed, g)
-			}
 		}
 	})
 	for _, g := range sealed {
-		if err == nil {
-			err = eachSealed(next.part, &g, func(p segment.Payment) { note(shard.IsSealedAct(p.Key), p.Key, p.Row) })
+		if err == nil && g.Begun > since {
+			err = eachSealed(part, &g, func(p segment.Payment) {
+				if !bytes.Equal(p.Key, shard.LineageKey) {
+					note(shard.IsSealedAct(p.Key), p.Key, p.Row)
+				}
+			})
 		}
 	}
 	return err
+}
+
+// sealedIn returns a part's segments, and visits its other rows.
+func sealedIn(part backup.Part, visit func(key, value []byte)) (sealed []shard.Segment, err error) {
+	err = part.Rows(func(key, value []byte) {
+		if rows.Table(key[0]) != rows.Segments {
+			visit(key, value)
+			return
+		}
+		var g shard.Segment
+		rows.Decode(key, value, &g)
+		sealed = append(sealed, g)
+	})
+	return sealed, err
+}
+
+// lastSharedSeal returns a date at which two histories had yet to part, or 0.
+func lastSharedSeal(a, b backup.Part) (at domain.WallTime, _ error) {
+	ours, ourErr := sealedIn(a, func(_, _ []byte) {})
+	theirs, theirErr := sealedIn(b, func(_, _ []byte) {})
+	for i := 0; i < min(len(ours), len(theirs)) && ours[i].Hash == theirs[i].Hash && ours[i].Begun == theirs[i].Begun; i++ {
+		at = ours[i].Begun - 1
+	}
+	return at, errors.Join(ourErr, theirErr)
 }
 
 func eachSealed(part backup.Part, g *shard.Segment, visit func(segment.Payment)) error {
@@ -101,7 +131,7 @@ func (l *later) addPartActs(ends cut) {
 			return r.doubt != "" && !has[r.id][words] && what.At.After(date(ends[r.id].Point().Wall-spreadWithin))
 		}
 		if slices.ContainsFunc(l.shards[:len(ends)], mayHaveLost) {
-			l.add(0, what)
+			l.addUnlogged(0, what)
 		}
 	}
 }

@@ -23,7 +23,10 @@ const chunkSize = 1 << 20
 
 // describe fills in what the cut's rows cannot tell the manifest.
 func (s *salvage) describe(report *Report, ends cut, shards int) {
-	found := &backup.Salvage{LaterActs: report.LaterActs}
+	found := &backup.Salvage{LaterActs: report.LaterActs, Revoked: s.revoked}
+	if report.unread {
+		found.LaterActs++ // for a suspension that may be there
+	}
 	for _, end := range ends {
 		found.Revoked = append(found.Revoked, end.Revoked...)
 		found.AllRevoked = found.AllRevoked || report.NothingLost && end.part != nil && !end.Catalogue().KeepsOut
@@ -67,7 +70,7 @@ func (s *salvage) recipientsOf(r *remains) []string {
 	if recipients, known := s.recipients[r.id]; known {
 		return recipients
 	}
-	return r.newest.Recipients
+	return r.own.Recipients
 }
 
 // store adds to the place the bases that each shard would have taken at the cut.
@@ -81,10 +84,13 @@ func (s *salvage) store(c cut) error {
 	}
 	return eachShard(s.shards[:len(c)], func(r *remains) error {
 		at := &c[r.id]
-		if slices.ContainsFunc(r.courses, func(c *course) bool { return c.start == at.logged }) {
+		isThere := func(c *course) bool {
+			return c.start == at.logged && c.base != nil && (!c.base.Sealed() || slices.Equal(c.base.Recipients, s.recipientsOf(r)))
+		}
+		if slices.ContainsFunc(r.courses, isThere) {
 			return nil
 		}
-		like := *r.newest
+		like := *r.own
 		like.Shards = at.founded
 		like.Recipients = s.recipientsOf(r)
 		rows, stop := pullChunks(at.loggedPart)

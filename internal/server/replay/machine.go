@@ -106,6 +106,9 @@ func (m *Machine) Follow(ctx context.Context, entries Entries, step func(*shard.
 		if err != nil {
 			return err
 		}
+		if e.Lease < m.Now.Lease || e.Version < m.Version {
+			return fmt.Errorf("after %d entries, shard %d's log goes on with an entry of another history", m.Progress.Entries, m.Self)
+		}
 		more := step(e)
 		if m.Diverged != 0 {
 			return fmt.Errorf("after %d entries, shard %d's checksum is not the one that its leader logged", m.Diverged, m.Self)

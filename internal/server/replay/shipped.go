@@ -22,10 +22,16 @@ import (
 // readAhead is how many of a shard's logs are fetched at once. A bucket takes longer to give one than a shard does to apply it.
 const readAhead = 16
 
-// Shipped returns the entries that take a run from its base to its end.
+// A DamagedLog is the error of one that will never be read.
+type DamagedLog struct {
+	error
+	Log backup.Log
+}
+
+// Shipped returns the entries that take one of a Trail's runs from its base to its end.
 func Shipped(ctx context.Context, place backup.Place, run backup.Run, keys []age.Identity) Entries {
 	return func(yield func([]byte, error) bool) {
-		at := run.At.Entries
+		at, rest := run.At.Entries, run.Logs
 		for logs := range slices.Chunk(run.Logs, readAhead) {
 			pieces, errs := make([]*shipper.Piece, len(logs)), make([]error, len(logs))
 			var fetches sync.WaitGroup
@@ -34,16 +40,25 @@ func Shipped(ctx context.Context, place backup.Place, run backup.Run, keys []age
 			}
 			fetches.Wait()
 			for i, l := range logs {
-				if errs[i] != nil {
-					yield(nil, fmt.Errorf("%w: try again or, if that object is damaged, remove it to restore what comes before", errs[i]))
+				if err := errs[i]; err != nil {
+					err = fmt.Errorf("%w: try again or, if that object is damaged, remove it to restore what comes before", err)
+					if isGone(err) {
+						err = DamagedLog{err, l}
+					}
+					yield(nil, err)
 					return
 				}
-				for _, data := range pieces[i].Entries[at-l.From.Entries:] {
+				through := l.To.Entries
+				rest = rest[1:]
+				if len(rest) > 0 { // what this one has beyond the next one's start may be of another history
+					through = rest[0].From.Entries
+				}
+				for _, data := range pieces[i].Entries[at-l.From.Entries : through-l.From.Entries] {
 					if !yield(data, nil) {
 						return
 					}
 				}
-				at = l.To.Entries
+				at = through
 			}
 		}
 	}
@@ -106,20 +121,26 @@ func (s Scratch) loadBefore(ctx context.Context, place backup.Place, keys []age.
 	if err != nil {
 		return nil, backup.Run{}, err
 	}
+	bases = slices.DeleteFunc(bases, func(b *backup.Base) bool { return b.Source != of || b.Life != stop.Life || b.At.Clock > stop.Clock })
+	end := Moment{stop.Life, shard.Point{Entries: stop.Entries, Clock: stop.Clock, Wall: stop.Wall}}
 	for _, b := range slices.Backward(bases) {
-		if b.Source != of || b.Life != stop.Life || b.At.Entries > stop.Entries {
+		if HasOtherKeys(ctx, place, b, keys) {
 			continue
 		}
-		run, err := place.RunOf(ctx, b)
+		trail, err := ReadTrail(ctx, place, of, b.At.Clock, keys)
 		if err != nil {
-			return nil, run, err
+			return nil, backup.Run{}, err
 		}
-		run.Logs = slices.DeleteFunc(run.Logs, func(l backup.Log) bool { return max(l.From.Entries, b.At.Entries) >= stop.Entries })
+		runs := trail.RunsTo(end, []*backup.Base{b})
+		if len(runs) == 0 {
+			continue
+		}
+		run := runs[0]
 		m, err := s.Load(of.Shard, b.Shards, place.Part(ctx, b, keys))
 		if _, damaged := errors.AsType[backup.DamagedBase](err); !damaged {
 			return m, run, err
 		}
 	}
-	return nil, backup.Run{}, fmt.Errorf("%s has no sound backup that leads shard %d of cluster %s to the point in the cluster file: give every server the place that tollgate init was given",
+	return nil, backup.Run{}, fmt.Errorf("%s has no sound backup that leads shard %d of cluster %s to the point in the cluster file: give every server the place and the --key that tollgate init was given",
 		place, of.Shard, of.Cluster)
 }

@@ -1,0 +1,130 @@
+package salvage
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
+)
+
+// never is an id clock that no entry reaches.
+const never = ^domain.IDTime(0)
+
+// A hole is a stretch of a shard's log that nothing has. It ends where a course starts.
+type hole struct {
+	// after is the zero point if the shard has no course through the cut.
+	after shard.Point
+	next  *course
+}
+
+// replay takes a shard along a course to an id clock, and from there along every log to its end. One that is born after the cut has no such course.
+func (s *salvage) replay(r *remains, c *course, below domain.IDTime) (atClock, atEnd state, err error) {
+	var reached shard.Point
+	if c != nil {
+		atClock, atEnd, err = s.follow(r, c, below, reached)
+		reached = c.end
+	}
+	for err == nil && (c == nil || comparePoints(reached, r.end()) < 0) {
+		c = r.after(reached)
+		if comparePoints(c.start, reached) > 0 {
+			r.holes = append(r.holes, hole{reached, c})
+		}
+		_, atEnd, err = s.follow(r, c, below, reached)
+		reached = c.end
+	}
+	return atClock, atEnd, err
+}
+
+// after returns the furthest course that goes on from a point or, if the log has a hole there, the first that starts beyond it.
+func (r *remains) after(p shard.Point) *course {
+	onward := slices.DeleteFunc(slices.Clone(r.courses), func(c *course) bool { return c != r.furthest() && comparePoints(c.end, p) <= 0 })
+	if i := slices.IndexFunc(onward, func(c *course) bool { return comparePoints(c.start, p) <= 0 }); i >= 0 {
+		return onward[i]
+	}
+	return slices.MinFunc(onward, func(a, b *course) int { return comparePoints(a.start, b.start) })
+}
+
+// follow applies a whole course, and notes as later what the entries from an id clock on have done, unless another course has led that far.
+func (s *salvage) follow(r *remains, c *course, below domain.IDTime, noted shard.Point) (atClock, atEnd state, err error) {
+	m, err := s.scratch.Load(r.id, c.growth[0].Shards, c.part)
+	if err == nil {
+		s.closeLater(m)
+		var last position
+		err = m.Follow(s.ctx, c.entries, func(e *shard.Entry) bool {
+			if atClock.part == nil && e.IDClock >= below {
+				atClock.part = m.Snapshot()
+			}
+			last = last.after(m.Point().After(e))
+			if atClock.part == nil || comparePoints(m.Point().After(e), noted) <= 0 {
+				m.Apply(e)
+			} else {
+				s.later.apply(m.Shard, e, last)
+			}
+			return true
+		})
+	}
+	if err != nil {
+		return atClock, atEnd, fmt.Errorf("replay shard %d from %s: %w", r.id, c.source, err)
+	}
+	atEnd.part = m.Snapshot()
+	m.Shard = nil // or every shard's accounts would be in memory at once
+	err = atEnd.read(c)
+	if err != nil || atClock.part == nil {
+		return atEnd, atEnd, err
+	}
+	err = atClock.read(c)
+	return atClock, atEnd, err
+}
+
+// exportHoles reads from later rows what no log has.
+func (s *salvage) exportHoles(chosen cut) error {
+	for _, r := range s.shards { // in turn, so that what a child inherited is listed as its parent's
+		for _, h := range r.holes {
+			since := h.after.Wall
+			if h.after == (shard.Point{}) {
+				since = chosen[chosen[0].sharding().Forebear(r.id)].logged.Wall
+			}
+			if err := s.later.addBetween(r.id, since, h.next); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// exportRivals notes as later all that the other sides of forks have, and the cut lacks.
+func (s *salvage) exportRivals(chosen cut) error {
+	for _, r := range s.shards {
+		for _, rival := range r.rivals {
+			since, err := lastSharedSeal(rival.part, chosen[chosen[0].sharding().Forebear(r.id)].part)
+			if err != nil {
+				return err
+			}
+			since = min(since, rival.start.Wall)
+			for id, kept := range chosen {
+				if !related(r.id, domain.ShardID(id), chosen[0].sharding()) {
+					continue
+				}
+				if err := eachLine(r.id, kept.part, since, s.later.noteKnown); err != nil {
+					return err
+				}
+			}
+			_, end, err := s.follow(r, rival, 0, shard.Point{})
+			if err != nil {
+				return err
+			}
+			s.revoked = append(s.revoked, end.Revoked...)
+			if err := s.later.addBetween(r.id, since, rival); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// related reports whether two shards come from one founder.
+func related(a, b domain.ShardID, sharding domain.Sharding) bool {
+	sharding.Count = sharding.Founded
+	return sharding.Forebear(a) == sharding.Forebear(b)
+}

@@ -1,0 +1,15 @@
+# Given an old copy of a disk, a salvage said that nothing was lost
+
+**Kind:** wrong answer, about lost data. **State:** fixed wherever anything shows the copy to be old. **Found by:** a tester of the restores, on real processes.
+
+**How it showed.** One true disk and a snapshot of another were taken for a majority, and 20 confirmed payments were gone.
+
+**Cause.** Each folder counted on its own word.
+
+**Fix.** A server's folder proves nothing, as replica or as witness, if another disk or a witness knows of a later incarnation of it, or of more syncs.
+
+**What is left.** A copy that was made after all the other folders last heard from it is, byte for byte, what its server would have left had it stopped then. Nothing can show that up, so the report names this condition.
+
+**Test.** `TestAnOldCopyOfADiskProvesNothing`.
+
+**Cost.** None.
