@@ -78,7 +78,7 @@ step 5 of 5
 $ tollgate recover --dir "$NEXT" --admit 2>&1 | grep -o 'step . of 5'
 step 5 of 5
 $ ls "$NEXT/generations" | grep -vc everywhere
-2
+1
 $ tollgate pay --cluster "$NEXT" --as 1.1 --from 8 --to 7 --amount 2.50 --currency EUR >/dev/null 2>&1; echo $?
 0
 $ tollgate close-gap --cluster "$NEXT" >/dev/null

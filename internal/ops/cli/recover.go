@@ -7,15 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -41,7 +40,7 @@ type recovery struct {
 	hosts, doorHosts []string
 	layout           clusterfile.Layout
 	revoked          []string
-	admit            bool
+	admit, stopped   bool
 }
 
 // RecoverCommand returns tollgate recover.
@@ -80,6 +79,9 @@ The exit code is 0 once all is done, and 4 while it waits for you.`,
 	f.StringSliceVar(&r.doorHosts, "door-hosts", nil, "other machines than before for those")
 	f.IntVar(&r.layout.Port, "port", clusterfile.DefaultPort, "with other hosts, machines or doors: the first port on each host")
 	f.StringVar(&r.layout.Data, "data", "", "a `folder` under which each server keeps its data (default: where it did before)")
+	// This lets a recovery go on when a proxy takes the connections of servers that have stopped; there is nothing to measure.
+	// It is off because a paused server looks the same. See journal/bugs/recover-takes-expired-servers-for-stopped.md.
+	f.BoolVar(&r.stopped, "stopped", false, "your word that whatever takes connections at the old doors, and shows no certificate, is no server")
 	f.StringVar(&r.as, "as", "0.1", "an `operator` enrolled in the new folder")
 	f.BoolVar(&r.admit, "admit", false, "at step 4: let the terminals in")
 	f.StringArrayVar(&r.revoked, "revoked", nil, "with --admit: a `file` that lists who else had been revoked, one to a line; may be repeated")
@@ -112,16 +114,42 @@ func (r *recovery) run() error {
 	if len(r.revoked) > 0 && !r.admit {
 		return errors.New("--revoked goes with --admit")
 	}
+	r.restore.Asked = r.asked()
+	if err := provision.ClearCutShort(r.cmd.Context(), r.dir); err != nil {
+		return err
+	}
 	if !provision.Exists(r.dir) {
 		if err := r.makeCluster(); err != nil {
 			return err
 		}
-	} else if len(r.disks) > 0 || !r.restore.Until.IsZero() || r.restore.Backup != "" {
-		r.say("%s has its point already, so --from, --disk and --until change nothing. For another, recover with --replaces %[1]s and a new --dir.", r.dir)
 	}
 	return provision.Change(r.cmd.Context(), r.dir, func(f *provision.Folder) error {
 		return r.carryOn(f, domain.Terminal(domain.MemberID(operator.Member), operator.Number))
 	})
+}
+
+// asked returns the flags that only step 1 can apply, one to a line. A folder is named in full, so that a repeat may come from elsewhere.
+func (r *recovery) asked() (lines string) {
+	r.cmd.Flags().Visit(func(flag *pflag.Flag) {
+		values := []string{flag.Value.String()}
+		switch flag.Name {
+		case "dir", "as", "admit", "revoked", "key", "stopped":
+			return
+		case "until":
+			values[0] = r.restore.Until.UTC().Format(time.RFC3339Nano)
+		case "copy-history":
+			values[0] = fmt.Sprint(r.restore.History == provision.Copy)
+		case "disk":
+			values = r.disks
+		}
+		for _, value := range values {
+			if full, err := clusterfile.Absolute(value); err == nil && value != noBackup && slices.Contains([]string{"disk", "from", "replaces"}, flag.Name) {
+				value = full
+			}
+			lines += fmt.Sprintf("--%s=%s\n", flag.Name, value)
+		}
+	})
+	return lines
 }
 
 func (r *recovery) makeCluster() error {
@@ -132,12 +160,11 @@ func (r *recovery) makeCluster() error {
 	if err != nil {
 		return fmt.Errorf("--replaces: %w", err)
 	}
-	running, _, err := r.callRoll(old, old.OperatorDir())
-	if err != nil {
-		return err
+	if r.cmd.Flags().Changed("port") && len(r.hosts)+len(r.doorHosts)+r.layout.Machines+r.layout.Doors == 0 {
+		return errors.New("--port goes with --hosts, --machines, --doors or --door-hosts")
 	}
-	if len(running) > 0 {
-		return fmt.Errorf("%d of the old servers still run, such as server %d at %s: stop them all, for good, and run this again", len(running), running[0].ID, running[0].Door)
+	if err := r.checkStopped(old); err != nil {
+		return err
 	}
 	r.layout.Hosts = clusterfile.ParseHosts(r.hosts)
 	r.layout.DoorHosts = clusterfile.ParseHosts(r.doorHosts)
@@ -190,38 +217,33 @@ func (r *recovery) salvage(old *provision.Folder) error {
 	return os.Rename(draft, from.Backup)
 }
 
-// callRoll divides a cluster's servers into those that show its certificate at their doors, and the rest.
-func (r *recovery) callRoll(f *provision.Folder, credentials string) (up, down []clusterfile.Server, _ error) {
-	config, err := client.LoadCredentials(credentials)
+// checkStopped fails if any old server may still run.
+func (r *recovery) checkStopped(old *provision.Folder) error {
+	found, err := callRoll(r.cmd.Context(), old.Config, old.OperatorDir())
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	servers := f.Config.Present()
-	answers := make([]bool, len(servers))
-	var calls sync.WaitGroup
-	for i, s := range servers {
-		calls.Go(func() {
-			dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: 5 * time.Second}, Config: config}
-			if conn, err := dialer.DialContext(r.cmd.Context(), "tcp", s.Door); err == nil {
-				answers[i] = true
-				conn.Close()
-			}
-		})
+	if running := slices.Concat(found[serving], found[distrusted]); len(running) > 0 {
+		return fmt.Errorf("%d of the old servers still run, such as server %d at %s: stop them all, for good, and run this again", len(running), running[0].ID, running[0].Door)
 	}
-	calls.Wait()
-	for i, s := range servers {
-		if answers[i] {
-			up = append(up, s)
-		} else {
-			down = append(down, s)
-		}
+	if paused := found[mute]; len(paused) > 0 && !r.stopped {
+		return fmt.Errorf("%d of the old servers may only be paused, since their doors take connections, such as server %d at %s: "+
+			"stop them all, for good, or give --stopped if something else listens there", len(paused), paused[0].ID, paused[0].Door)
 	}
-	return up, down, r.cmd.Context().Err()
+	return nil
 }
 
 func (r *recovery) carryOn(f *provision.Folder, operator domain.TerminalID) error {
 	if f.Config.Restore == nil {
 		return fmt.Errorf("the cluster in %s was not restored: give it to --replaces, and name a new folder with --dir", r.dir)
+	}
+	if known, err := f.CheckAsked(r.restore.Asked); err != nil {
+		return err
+	} else if !known && r.restore.Asked != "" {
+		r.say("%s is made already, so the flags of step 1 change nothing. To apply them, recover with --replaces %[1]s and a new --dir.", r.dir)
+	}
+	if err := f.NoteLists(r.revoked...); err != nil { // before any activation, since the first may let the terminals in
+		return err
 	}
 	r.say("1. Done: cluster %s is made, in %s.\n%s", f.Config.ID, r.dir, f.DescribeRestore())
 
@@ -253,10 +275,11 @@ func (r *recovery) awaitServers(f *provision.Folder, operator domain.TerminalID)
 	if begun, err := f.ActivationBegun(); begun || err != nil {
 		return err
 	}
-	_, down, err := r.callRoll(f, f.TerminalDir(operator))
+	found, err := callRoll(r.cmd.Context(), f.Config, f.TerminalDir(operator))
 	if err != nil {
 		return err
 	}
+	down := slices.DeleteFunc(slices.Concat(found[absent], found[mute], found[distrusted]), func(s clusterfile.Server) bool { return s.Removed })
 	if len(down) > 0 {
 		r.say("2. Copy each of these bundles to its host:")
 		for _, s := range down {
@@ -296,7 +319,7 @@ func (r *recovery) stage(f *provision.Folder, credentials *tls.Config) (shard.St
 func (r *recovery) activate(f *provision.Folder, operator domain.TerminalID) error {
 	ctx, cancel := context.WithTimeout(r.cmd.Context(), recoveryStep)
 	defer cancel()
-	_, err := f.Activate(ctx, operator)
+	_, err := f.Admit(ctx, operator)
 	return err
 }
 
@@ -320,7 +343,7 @@ func (r *recovery) reopen(f *provision.Folder, operator domain.TerminalID, crede
 	if err != nil {
 		return err
 	}
-	if stage >= shard.TerminalsKeptOut {
+	if stage >= shard.TerminalsKeptOut || len(r.revoked) > 0 {
 		unknown := !f.KnowsRevoked() && len(r.revoked) == 0
 		if !r.admit || unknown {
 			r.say(`4. The terminals are kept out. Repeat the lost acts that opened an account or allowed a payment, and every suspension.
@@ -341,7 +364,7 @@ func (r *recovery) reopen(f *provision.Folder, operator domain.TerminalID, crede
 	}
 	r.say("4. Done: the terminals are let in.")
 	if stage >= shard.GapIsOpen {
-		r.say(`5. Have the members repeat their lost captures and voids, and then send their lost payments again, with the same ids and in order.
+		r.say(`5. Have the members send their lost payments, captures and voids again, with the same ids, and all in their first order.
    Then repeat the lost acts that forbade something, and run:
      tollgate close-gap --cluster %s`, quoted(r.dir))
 		return r.waitFor(5, "")

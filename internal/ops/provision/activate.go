@@ -21,7 +21,7 @@ import (
 // generationsDir, in a cluster's folder, has a file for each generation that was taken for the cluster.
 //
 // Invariant (exclusion): a generation's file is durable before any server hears of it, and no generation
-// is sent by two activations. Otherwise: the cluster runs, is restored again, and issues the same tokens.
+// ends two restores. Otherwise: the cluster runs, is restored again, and issues the same tokens.
 const generationsDir = "generations"
 
 // endsGap is in the file of a generation that was taken for a cluster which had just been restored.
@@ -35,6 +35,20 @@ func everywhere(generation domain.Generation) string {
 // Activate gives the cluster a new generation, in the name of an operator who is enrolled in the folder.
 // A restored cluster serves nothing until then. If it fails it may be run again, and takes another.
 func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (domain.Generation, error) {
+	return f.activate(ctx, operator, f.takeGeneration)
+}
+
+// Admit is Activate, but a cluster that serves already stays in its generation. So a copy of the folder from after its activation stays good.
+func (f *Folder) Admit(ctx context.Context, operator domain.TerminalID) (domain.Generation, error) {
+	return f.activate(ctx, operator, func(note string) (domain.Generation, error) {
+		if last, err := f.lastTaken(""); err != nil || last != 0 && note != endsGap {
+			return last, err
+		}
+		return f.takeGeneration(note)
+	})
+}
+
+func (f *Folder) activate(ctx context.Context, operator domain.TerminalID, take func(note string) (domain.Generation, error)) (domain.Generation, error) {
 	if _, err := f.revokedBesides(operator); err != nil {
 		return 0, err
 	}
@@ -60,11 +74,11 @@ func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (doma
 	if restored {
 		note = endsGap
 	}
-	generation, err := f.takeGeneration(note)
+	generation, err := take(note)
 	if err != nil {
 		return 0, err
 	}
-	if !restored {
+	if !restored && !f.has(everywhere(generation)) {
 		if err := createOnce(filepath.Join(f.Dir, everywhere(generation)), ""); err != nil {
 			return 0, err
 		}

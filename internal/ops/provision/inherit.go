@@ -56,9 +56,18 @@ func (f *Folder) CheckListed() error {
 }
 
 // inherit takes over from a backup, and from a folder, which is nil if it is lost.
-func (f *Folder) inherit(ctx context.Context, old *Folder, m *backup.Manifest) error {
-	if m.Salvage != nil { // its logs and disks may know of revocations after its cut
-		if err := f.noteRevoked(m.Salvage.Revoked); err != nil {
+func (f *Folder) inherit(ctx context.Context, old *Folder, s source) (err error) {
+	var last Life
+	if old != nil {
+		last, err = old.LastLife()
+	} else if f.Config.FirstGeneration() == s.Generation+1 {
+		last.Cluster = s.Cluster
+	}
+	if err := errors.Join(err, f.noteLosses(s, last), f.writeNote(askedFile, s.asked)); err != nil {
+		return err
+	}
+	if s.Salvage != nil { // its logs and disks may know of revocations after its cut
+		if err := f.noteRevoked(s.Salvage.Revoked); err != nil {
 			return err
 		}
 	}
@@ -71,7 +80,7 @@ func (f *Folder) inherit(ctx context.Context, old *Folder, m *backup.Manifest) e
 		_, err := f.copyRegisters(ctx, f)
 		return err
 	}
-	if err := f.inheritRevoked(ctx, old, m); err != nil || !f.keptAuthority() {
+	if err := f.inheritRevoked(ctx, old, s, last); err != nil || !f.keptAuthority() {
 		return err
 	}
 	if err := f.Authority.CopyRequest(old.AuthorityDir(), f.AuthorityDir()); err != nil {
@@ -115,9 +124,9 @@ func copyFiles(from, to string) error {
 
 // inheritRevoked joins the old folder's list with its registers, and with the lists of the old servers whose data folders are on this machine.
 // Only a register can show that the result is whole, since a disk that has gone back looks as it did before a revocation.
-// Even then the first activation lets terminals in only after a salvage that lost nothing, or if all of some shard's lists are here.
+// Even then the first activation lets terminals in only after a salvage that lost nothing, or, by hand, if all of some shard's lists are here.
 // Otherwise the operator has lost acts to repeat first.
-func (f *Folder) inheritRevoked(ctx context.Context, old *Folder, m *backup.Manifest) error {
+func (f *Folder) inheritRevoked(ctx context.Context, old *Folder, s source, last Life) error {
 	revoked, err := old.revoked()
 	if err != nil {
 		return err
@@ -133,7 +142,7 @@ func (f *Folder) inheritRevoked(ctx context.Context, old *Folder, m *backup.Mani
 			return err
 		}
 	}
-	admits := taken == 0 && old.has(admitsFile)
+	admits := false
 	lists := map[domain.ShardID]int{}
 	for _, r := range old.Config.Replicas {
 		list, err := old.revokedAt(r)
@@ -144,14 +153,10 @@ func (f *Folder) inheritRevoked(ctx context.Context, old *Folder, m *backup.Mani
 		if list.Complete {
 			lists[r.Shard]++
 		}
-		admits = admits || lists[r.Shard] == len(old.Config.MachinesOf(r.Shard))
+		admits = admits || s.asked == "" && lists[r.Shard] == len(old.Config.MachinesOf(r.Shard))
 	}
-	if found := m.Salvage; found != nil {
-		restored, err := old.lastTaken(endsGap)
-		if err != nil {
-			return err
-		}
-		proven := found.AllRevoked && m.Cluster == old.Config.ID && m.Generation >= restored
+	if found := s.Salvage; found != nil {
+		proven := found.AllRevoked && last.has(s.Manifest)
 		admits = (admits || proven) && found.LaterActs == 0 // one of those may be a suspension
 	}
 	if err := f.noteRevoked(revoked); err != nil || doubt != nil || !old.KnowsRevoked() {
@@ -189,6 +194,14 @@ func (f *Folder) revokedAt(r clusterfile.Replica) (backup.RevokedList, error) {
 
 // AddRevoked adds some files' lists to the folder's. It takes the operator's word that no revocation is now missing.
 func (f *Folder) AddRevoked(paths ...string) error {
+	if err := f.NoteLists(paths...); err != nil {
+		return err
+	}
+	return f.mark(admitsFile)
+}
+
+// NoteLists is AddRevoked, but leaves the terminals kept out.
+func (f *Folder) NoteLists(paths ...string) error {
 	for _, path := range paths {
 		list, err := backup.ReadRevoked(path)
 		if err != nil {
@@ -206,7 +219,7 @@ func (f *Folder) AddRevoked(paths ...string) error {
 		}
 	}
 	f.revokedByWord = f.revokedByWord || len(paths) > 0
-	return f.mark(admitsFile)
+	return nil
 }
 
 func (f *Folder) noteRevoked(terminals []domain.TerminalID) error {

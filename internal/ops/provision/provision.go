@@ -9,6 +9,7 @@
 //	generations/N    present once generation N has been taken, to activate the cluster; N.everywhere, once no shard awaits that
 //	revoked.txt      who is known to have been revoked, for the next restore
 //	losses.txt       what its restore from logs or disks may have lost, and later.jsonl what that did not keep
+//	FOLLOWS, ASKED   the life that served last before that restore, and the flags that `tollgate recover` was given
 //	ADMITS           present while that list is up to date, and no activation has used it
 //	UNLISTED         present while terminals/ lacks those of a lost folder
 //	FIRST-RUN        present until `tollgate up` has filled and activated the servers
@@ -117,7 +118,10 @@ func ClearForFirstRun(dir string) error {
 	data, _ := fs.Glob(folder, "servers/*/data") // only a bad pattern fails
 	if _, err := fs.Stat(folder, FirstRunFile); err == nil && len(data) == 0 {
 		left = append(left, "authority", "operator", "servers", clusterfile.LocalArchive, salvage.LaterFile, salvage.ReportFile, backup.RevokedFile,
-			pendingFile, unlistedFile, "."+unlistedFile+"-*", "."+clusterfile.FileName+"-*")
+			pendingFile, unlistedFile, followsFile, askedFile)
+		for _, name := range madeByRestore {
+			left = append(left, "."+name+"-*")
+		}
 	}
 	for _, pattern := range left {
 		names, _ := fs.Glob(folder, pattern) // as above

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
@@ -52,12 +53,18 @@ type Restore struct {
 	// Authority is a copy of that, for use with Generation. NewAuthority makes one instead, as after a theft.
 	Authority    string
 	NewAuthority bool
+
+	// Asked has the flags that tollgate recover was given, one to a line. Such a restore lets nobody in unasked, unless it lost nothing.
+	Asked string
 }
 
 // InitFromBackup is Init for a cluster that starts from a backup.
 func InitFromBackup(ctx context.Context, dir string, config *clusterfile.Config, r Restore) (*Folder, error) {
 	if r.Backup == "" {
 		return nil, errors.New("--replaces, --generation and the flags for the authority are for a restore: name the backup with --restore")
+	}
+	if err := ClearCutShort(ctx, dir); err != nil {
+		return nil, err
 	}
 	if err := checkEmpty(dir); err != nil {
 		return nil, err
@@ -68,6 +75,7 @@ func InitFromBackup(ctx context.Context, dir string, config *clusterfile.Config,
 	if err != nil {
 		return nil, err
 	}
+	source.asked = r.Asked
 	m := source.Manifest
 	if r.History == KeepOrCopy && m.Salvage == nil {
 		r.History = Copy
@@ -119,14 +127,11 @@ func InitFromBackup(ctx context.Context, dir string, config *clusterfile.Config,
 	if !r.Rehearsal {
 		config.Restore.LongestLease, config.Restore.Replaced = predecessors(m, old, config)
 	}
-	if err := claim(dir); err != nil {
-		return nil, err
-	}
-	if err := source.copyNotes(dir); err != nil {
-		return nil, err
-	}
 	if old == nil {
-		if err := folderOf(dir, config, authority).inherit(ctx, nil, m); err != nil {
+		if err := claim(dir); err != nil {
+			return nil, err
+		}
+		if err := folderOf(dir, config, authority).inherit(ctx, nil, source); err != nil {
 			return nil, err
 		}
 		if r.Authority != "" {
@@ -143,7 +148,7 @@ func InitFromBackup(ctx context.Context, dir string, config *clusterfile.Config,
 	if mirror != nil {
 		_ = mirror.EndMirror(ctx, m.Cluster) // a place that can only be read must not hold up a takeover
 	}
-	return replace(ctx, old, dir, config, authority, m)
+	return replace(ctx, old, dir, config, authority, source)
 }
 
 // checkNotGivenUp refuses an earlier cluster's point that the operator did not choose, unless the last cluster began there too.
@@ -153,7 +158,7 @@ func (r Restore) checkNotGivenUp(old *Folder, point *clusterfile.Replay) error {
 	if chosen || point == nil || point.Cluster == old.Config.ID || began == nil || reflect.DeepEqual(point, began.Replay) {
 		return nil
 	}
-	if served, err := old.ActivationBegun(); !served || err != nil {
+	if last, err := old.LastLife(); err != nil || cmp.Or(last.Cluster, point.Cluster) == point.Cluster {
 		return err
 	}
 	return fmt.Errorf("%s has no point of cluster %s, which ran last, and that cluster did not begin at the newest point that is there. "+
@@ -179,23 +184,30 @@ func predecessors(m *backup.Manifest, old *Folder, config *clusterfile.Config) (
 }
 
 // replace fills a new folder, and only then marks the old one. That mark is the one step at which the new takes over.
-func replace(ctx context.Context, old *Folder, dir string, config *clusterfile.Config, authority *identity.Authority, m *backup.Manifest) (*Folder, error) {
+func replace(ctx context.Context, old *Folder, dir string, config *clusterfile.Config, authority *identity.Authority, s source) (*Folder, error) {
 	oldDir, err := filepath.Abs(old.Dir)
 	if err != nil {
+		return nil, err
+	}
+	// The folder was found empty long ago. Whatever is in one that is pending may be removed.
+	if err := errors.Join(checkEmpty(dir), atomicfile.MakeFolder(dir)); err != nil {
 		return nil, err
 	}
 	if err := createOnce(filepath.Join(dir, pendingFile), oldDir); err != nil {
 		return nil, err
 	}
+	if err := claim(dir); err != nil {
+		return nil, errors.Join(err, os.Remove(filepath.Join(dir, pendingFile)))
+	}
 	f, err := fill(dir, config, authority)
 	if err == nil {
-		err = f.inherit(ctx, old, m)
+		err = f.inherit(ctx, old, s)
 	}
 	if err == nil {
 		err = syncFolders(dir)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: %s is as it was, so delete %s and try again", err, old.Dir, dir)
+		return nil, fmt.Errorf("%w: %s is as it was, so try again", err, old.Dir)
 	}
 	if err := markReplaced(oldDir, dir, config); err != nil {
 		return nil, err

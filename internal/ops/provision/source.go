@@ -3,16 +3,12 @@ package provision
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
 
 	"filippo.io/age"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/ops/salvage"
@@ -43,6 +39,7 @@ type source struct {
 	contents []backup.Contents
 	// notes is a folder that may have a salvage's report, and what it exported.
 	notes string
+	asked string // as in Restore
 }
 
 // Inform tells a salvage what a cluster's folder knows, if one is named.
@@ -79,7 +76,7 @@ func (r Restore) read(ctx context.Context, work string) (s source, _ error) {
 	if err != nil {
 		return s, err
 	}
-	return source{report.Manifest, report.Replay, report.Contents, work}, nil
+	return source{Manifest: report.Manifest, replay: report.Replay, contents: report.Contents, notes: work}, nil
 }
 
 func (r Restore) readFolder(keys []age.Identity) (s source, err error) {
@@ -110,9 +107,14 @@ func (r Restore) inheritSettings(config *clusterfile.Config, old *Folder) (err e
 	if reflect.DeepEqual(config.Limits, domain.DefaultLimits()) {
 		config.Limits = was.Limits
 	}
-	if address := was.Backups.Address; address != "" && cmp.Or(config.Backups.Address, address) == address {
-		config.Backups = was.Backups
-		config.Backups.Address, err = clusterfile.Absolute(old.BackupsAddress())
+	backups := &config.Backups
+	if address := was.Backups.Address; address != "" && cmp.Or(backups.Address, address) == address {
+		backups.Address, err = clusterfile.Absolute(old.BackupsAddress())
+	}
+	backups.Every = cmp.Or(backups.Every, was.Backups.Every)
+	backups.KeepFor = cmp.Or(backups.KeepFor, was.Backups.KeepFor)
+	if len(backups.Recipients) == 0 {
+		backups.Recipients = was.Backups.Recipients
 	}
 	if len(config.Archive.Lasting()) == 0 && len(was.Archive.Places) > 0 && len(was.Archive.Lasting()) == len(was.Archive.Places) && r.History != Copy {
 		config.Archive = was.Archive
@@ -186,24 +188,4 @@ func (r Restore) leaveHistory(ctx context.Context, config *clusterfile.Config, s
 		config.Restore.Archived = archived
 	}
 	return nil
-}
-
-// copyNotes gives a new folder what a salvage or a replay found beside the backup.
-func (s source) copyNotes(dir string) (err error) {
-	for _, name := range []string{salvage.LaterFile, salvage.ReportFile} {
-		if copied := vfs.Copy(vfs.Default, filepath.Join(s.notes, name), filepath.Join(dir, name)); !errors.Is(copied, fs.ErrNotExist) {
-			err = errors.Join(err, copied, os.Chmod(filepath.Join(dir, name), 0o600))
-		}
-	}
-	return err
-}
-
-// DescribeRestore says what a restored cluster may have lost, and where its history is.
-func (f *Folder) DescribeRestore() string {
-	losses, _ := os.ReadFile(filepath.Join(f.Dir, salvage.ReportFile)) // a plain backup has no such file
-	history := "Each server gets all of its shard's history.\n"
-	if f.Config.Restore.Archived != nil {
-		history = "Archived history stays where it is: never delete the old cluster's objects from the archive.\n"
-	}
-	return cmp.Or(string(losses), "Everything after the backup is lost.\n") + history
 }

@@ -132,6 +132,7 @@ func (c *Config) Successor(layout Layout) (*Config, error) {
 		next.Replicas = fresh.Replicas
 		next.Witnesses = fresh.Witnesses
 		next.WitnessMoves = nil
+		next.LeaderSites = where(c.LeaderSites, func(site string) bool { return slices.Contains(fresh.sites(), site) })
 	}
 	for i := range next.Servers {
 		s := &next.Servers[i]

@@ -1,0 +1,117 @@
+package provision
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/ops/salvage"
+	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+)
+
+// followsFile has the life that served last before a restored cluster.
+const followsFile = "FOLLOWS"
+
+// A Life is a cluster, from its founding or one of its restores on. It is zero if it is not known.
+//
+// Invariant (durability): what a restore says it has lost, and whom it lets in, comes from comparing its own point with the last
+// life that served. No earlier restore's conclusion is taken over, since that was about another point or another life.
+type Life struct {
+	Cluster string `json:"cluster"`
+	// Restored is the generation that followed the restore, or 0.
+	Restored domain.Generation `json:"restored"`
+}
+
+func (l Life) has(m *backup.Manifest) bool {
+	return m.Cluster == l.Cluster && m.Generation >= l.Restored
+}
+
+// LastLife returns the last that may have served: the folder's own or, if that was never activated, the one before.
+func (f *Folder) LastLife() (life Life, _ error) {
+	if begun, err := f.ActivationBegun(); err != nil {
+		return life, err
+	} else if begun || f.Config.Restore == nil {
+		restored, err := f.lastTaken(endsGap)
+		return Life{f.Config.ID, restored}, err
+	}
+	err := f.readNote(followsFile, &life)
+	return life, err
+}
+
+// readNote leaves the value as it is if there is no such file.
+func (f *Folder) readNote(name string, value any) error {
+	path := filepath.Join(f.Dir, name)
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, value)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}
+
+func (f *Folder) writeNote(name string, value any) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(filepath.Join(f.Dir, name), append(text, '\n'), 0o600)
+}
+
+// noteLosses gives a new folder what a salvage or a replay exported, and as much of its report as still holds.
+func (f *Folder) noteLosses(s source, last Life) error {
+	later := filepath.Join(f.Dir, salvage.LaterFile)
+	err := vfs.Copy(vfs.Default, filepath.Join(s.notes, salvage.LaterFile), later)
+	if err == nil {
+		err = os.Chmod(later, 0o600)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	report, err := os.ReadFile(filepath.Join(s.notes, salvage.ReportFile))
+	if errors.Is(err, fs.ErrNotExist) || s.Salvage == nil {
+		report = []byte(allIsLost)
+	} else if err != nil {
+		return err
+	}
+	var text strings.Builder
+	for line := range strings.Lines(string(report)) {
+		if last.has(s.Manifest) || !strings.HasPrefix(line, salvage.NothingLost) {
+			text.WriteString(line)
+		}
+	}
+	switch {
+	case last.Cluster == "":
+		fmt.Fprintln(&text, "If any cluster ran after that, all that it confirmed is lost.")
+	case !last.has(s.Manifest):
+		fmt.Fprintf(&text, "Cluster %s ran after that, from generation %d on, and all that it confirmed is lost.\n", last.Cluster, last.Restored)
+	case s.Salvage != nil && s.Salvage.AllRevoked:
+		fmt.Fprintf(&text, "That was found at %s, and holds only if no server has run since.\n", s.Taken.Format(time.RFC3339))
+	}
+	return errors.Join(atomicfile.Write(filepath.Join(f.Dir, salvage.ReportFile), []byte(text.String()), 0o600), f.writeNote(followsFile, last))
+}
+
+const allIsLost = "Everything after the backup is lost.\n"
+
+// DescribeRestore says what a restored cluster may have lost, and where its history is.
+func (f *Folder) DescribeRestore() string {
+	losses, err := os.ReadFile(filepath.Join(f.Dir, salvage.ReportFile))
+	if err != nil {
+		losses = []byte(allIsLost)
+	}
+	history := "Each server gets all of its shard's history.\n"
+	if f.Config.Restore.Archived != nil {
+		history = "Archived history stays where it is: never delete the old cluster's objects from the archive.\n"
+	}
+	return string(losses) + history
+}
