@@ -69,15 +69,6 @@ func (s *salvage) settle(c cut) (_ cut, disagreement, _ error) {
 	return c, c.check(), nil
 }
 
-// replayUnborn notes as later all that a shard has done, when the cut is from before its birth.
-func (s *salvage) replayUnborn(r *remains) (state, error) {
-	_, end, err := s.follow(r, r.furthest(), 0, shard.Point{})
-	if birth := end.Lineage().Birth().At; err == nil && end.isBorn(r.id) && birth.Entries < r.furthest().start.Entries {
-		err = s.later.addBetween(r.id, birth.Wall, r.furthest())
-	}
-	return end, err
-}
-
 // takeSeed gives a child's rows any seed that is only in its log, and returns the index after which that has the shard's entries.
 func (d *disk) takeSeed() (last uint64) {
 	log, state := d.store.Log, d.store.State
