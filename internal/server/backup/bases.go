@@ -60,6 +60,8 @@ type Base struct {
 
 	// Object is where it was read from.
 	Object Object `json:"-"`
+	// While it is written, the segments through relied are not read back from the place: an earlier base has them, or the archive does.
+	relied uint64
 }
 
 // Sealed reports whether it is encrypted.

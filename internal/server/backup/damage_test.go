@@ -138,3 +138,15 @@ func TestAManifestIsNeverCalledDamagedForItsVersion(t *testing.T) {
 		t.Errorf("a later release's backup gives %v", err)
 	}
 }
+
+func TestARestoredClusterDoesNotAdoptADamagedSegment(t *testing.T) {
+	r := newRig(t, t.TempDir())
+	take := func(relied uint64) *Base {
+		b := &Base{relied: relied}
+		r.check(r.fillHistory(t.Context(), b, nil, shard.Lineage{}, []shard.Segment{{Number: 1}}, func(*shard.Segment) ([]byte, error) { return []byte("postings"), nil }))
+		return b
+	}
+	r.damage(take(0).History[0])
+	r.check(r.CheckHistory(t.Context(), take(0), 0))
+	r.check(r.CheckHistory(t.Context(), take(1), 0))
+}

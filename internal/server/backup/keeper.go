@@ -68,7 +68,15 @@ func (k *Keeper) PutLog(ctx context.Context, piece *shipper.Piece) error {
 
 // PutBase stores the shard's rows, and asks for those of its segments that the place lacks.
 func (k *Keeper) PutBase(ctx context.Context, rows Chunks, segments Segments) error {
-	return k.place.PutBase(ctx, k.like, rows, segments)
+	earlier, err := k.place.basesIn(ctx, k.like.folder("bases"))
+	if err != nil {
+		return err
+	}
+	like := k.like
+	if len(earlier) > 0 {
+		like.History = earlier[len(earlier)-1].History
+	}
+	return k.place.PutBase(ctx, like, rows, segments)
 }
 
 // logsCompared is about a page of a listing. A shard that has forgotten nothing is only a few logs behind the place.

@@ -216,7 +216,7 @@ func (c *Copier) copyBase(ctx context.Context, from *Base) error {
 func (c *Copier) copyContent(ctx context.Context, from, to *Base) error {
 	segments := shelf{Place: c.To}
 	for _, g := range from.History {
-		o, err := segments.ensure(ctx, g.stem(), func() ([]byte, error) {
+		o, err := segments.ensure(ctx, g.stem(), true, func() ([]byte, error) {
 			content, err := c.From.get(ctx, g)
 			return content, from.blame(err)
 		})

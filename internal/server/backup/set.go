@@ -78,8 +78,9 @@ func (w *SetWriter) Abandon(ctx context.Context) {
 }
 
 // PutBase stores one shard's, which is of no set. It takes the source, origin, recipients and number of founders from another.
+// It relies on the segments which that one has, without reading them again.
 func (p Place) PutBase(ctx context.Context, like Base, rows Chunks, segments Segments) error {
-	b := &Base{Source: like.Source, Origin: like.Origin, Recipients: like.Recipients, Shards: like.Shards}
+	b := &Base{Source: like.Source, Origin: like.Origin, Recipients: like.Recipients, Shards: like.Shards, relied: uint64(len(like.History))}
 	if err := p.fill(ctx, b, new(Contents), rows, segments); err != nil {
 		p.abandon(ctx, b)
 		return err
@@ -116,6 +117,7 @@ func (p Place) fill(ctx context.Context, b *Base, contents *Contents, rows Chunk
 	k := shard.CatalogueOf(contents.kept)
 	b.Life = k.Lives.Current()
 	b.Rehearsal = k.Rehearsal
+	b.relied = max(b.relied, k.Archived)
 	b.At = shard.PointOf(contents.kept)
 	b.Lease = shard.StampOf(contents.kept).Lease
 	b.Version = shard.VersionOf(contents.kept)
@@ -129,7 +131,7 @@ func (p Place) fillHistory(ctx context.Context, b *Base, recipients Recipients, 
 	stored := shelf{Place: p}
 	for _, g := range sealed {
 		stem := fmt.Sprintf("history/shard-%d/%s/%s", lineage.Sealer(b.Shard, g.Number), keysName(b.Recipients), history.Name(g.Number, g.Hash))
-		o, err := stored.ensure(ctx, stem, func() ([]byte, error) {
+		o, err := stored.ensure(ctx, stem, g.Number <= b.relied, func() ([]byte, error) {
 			content, err := segments(&g)
 			if err != nil {
 				return nil, err
@@ -148,22 +150,29 @@ func (p Place) fillHistory(ctx context.Context, b *Base, recipients Recipients, 
 type shelf struct {
 	Place
 	folder  string
-	present map[string]Object // in that folder, by stem
+	present map[string][]Object // in that folder, by stem
 }
 
-// ensure returns a segment's object, and asks for its content only if the place lacks it.
-func (s *shelf) ensure(ctx context.Context, stem string, content func() ([]byte, error)) (Object, error) {
+// ensure returns a segment's object, and asks for its content only if the place has no sound one.
+// It reads what it finds, unless it may rely on that. Of two with one stem, one has probably replaced the other.
+func (s *shelf) ensure(ctx context.Context, stem string, rely bool, content func() ([]byte, error)) (Object, error) {
 	if folder := path.Dir(stem); folder != s.folder {
-		s.folder, s.present = folder, map[string]Object{}
+		s.folder, s.present = folder, map[string][]Object{}
 		for o, err := range s.objects(ctx, folder, "") {
 			if err != nil {
 				return Object{}, err
 			}
-			s.present[o.stem()] = o
+			s.present[o.stem()] = append(s.present[o.stem()], o)
 		}
 	}
-	if o, found := s.present[stem]; found {
-		return o, nil
+	found := s.present[stem]
+	if rely && len(found) == 1 {
+		return found[0], nil
+	}
+	for _, o := range found {
+		if _, err := s.get(ctx, o); !isGone(err) {
+			return o, err
+		}
 	}
 	stored, err := content()
 	if err != nil {
