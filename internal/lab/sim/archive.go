@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
@@ -128,6 +130,20 @@ func (a archive) ReaderAt(ctx context.Context, c shard.Copy) io.ReaderAt {
 		a.world.counts["reads of the archive"]++
 		return bytes.NewReader(p.objects[c.Name]).ReadAt(into, at)
 	})
+}
+
+func (a archive) Twins(ctx context.Context, c shard.Copy) (twins []shard.Copy, _ error) {
+	p, err := a.reach(ctx, c.Place)
+	if err != nil {
+		return nil, err
+	}
+	segment, _, _ := strings.Cut(c.Name, ".")
+	for _, name := range slices.Sorted(maps.Keys(p.objects)) {
+		if name != c.Name && strings.HasPrefix(name, segment+".") {
+			twins = append(twins, shard.Copy{Place: c.Place, Name: name, Size: int64(len(p.objects[name]))})
+		}
+	}
+	return twins, nil
 }
 
 type readAtFunc func([]byte, int64) (int, error)

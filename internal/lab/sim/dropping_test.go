@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -73,4 +74,23 @@ func TestAnAuditDoesNotReadAFileThatHasBeenRemoved(t *testing.T) {
 		_, err := leader.disk.Stat(file)
 		return err == nil
 	})
+}
+
+// So it is after a restore from before a bad copy was replaced.
+func TestASoundCopyThatTheLogDoesNotNameMendsThoseThatItDoes(t *testing.T) {
+	t.Parallel()
+	s := newArchivedSaga(t, 0, placeFaults{})
+	feed := s.wholeFeed(s.servers[0])
+	s.awaitDropping()
+	for _, place := range (archive{}).Places() {
+		c, _ := s.loggedCopy(1, place)
+		objects := s.place(place).objects
+		objects[c.Name+"-again"] = bytes.Clone(objects[c.Name])
+		objects[c.Name][10] ^= 1
+	}
+	if !s.poll(10*time.Minute, s.archiveIsSound) {
+		t.Fatal("the archive was not mended")
+	}
+	s.runFor(time.Second)
+	s.mustAnswerAsBefore(feed)
 }

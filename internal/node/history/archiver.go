@@ -29,6 +29,8 @@ const (
 	longestScrubRest = 10 * time.Minute
 	// reportFor is how long a failed read of the archive stays a health problem.
 	reportFor = time.Minute
+	// twinReadSize is how much one request reads of an object whose checksum is not known.
+	twinReadSize = 8 << 20
 )
 
 // An Archive keeps segments in one or more places. Each call ends within a time limit of its own, or sooner if ctx does.
@@ -44,6 +46,8 @@ type Archive interface {
 	// Fetch reads all of a copy, and ReaderAt reads parts of one, which it cannot check.
 	Fetch(ctx context.Context, c shard.Copy, to io.Writer) error
 	ReaderAt(ctx context.Context, c shard.Copy) io.ReaderAt
+	// Twins returns the names and sizes of the other objects in a copy's place that are named for the same segment.
+	Twins(ctx context.Context, c shard.Copy) ([]shard.Copy, error)
 	// Within returns a context that ends after a time by the archive's clock.
 	Within(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc)
 }
@@ -389,8 +393,29 @@ func (h *History) fetch(s *state, g shard.Seal) error {
 	if err != nil {
 		return err
 	}
-	return h.withCopy(logged, func(c shard.Copy) error {
+	err = h.withCopy(logged, func(c shard.Copy) error {
 		return h.Files.createVerified(g, func(w io.Writer) error { return h.Archive.Fetch(h.archiver.ctx, c, w) })
+	})
+	if err != nil && h.Archive != nil && slices.ContainsFunc(logged.Copies, func(c shard.Copy) bool { return h.fetchTwin(g, c) }) {
+		return nil
+	}
+	return err
+}
+
+// fetchTwin reports whether it has made the file out of an object that the log does not name.
+// A restore takes the log back to its backup, and so perhaps to a bad copy that had been replaced since.
+func (h *History) fetchTwin(g shard.Seal, bad shard.Copy) bool {
+	twins, err := h.Archive.Twins(h.archiver.ctx, bad)
+	if err != nil {
+		h.Log.Warn("could not look for another copy of a segment", "segment", g.Number, "error", err)
+	}
+	return slices.ContainsFunc(twins, func(c shard.Copy) bool {
+		err := h.Files.createVerified(g, func(w io.Writer) error {
+			content := io.NewSectionReader(h.Archive.ReaderAt(h.archiver.ctx, c), 0, c.Size)
+			_, err := io.CopyBuffer(w, content, make([]byte, min(c.Size+1, twinReadSize)))
+			return err
+		})
+		return err == nil
 	})
 }
 

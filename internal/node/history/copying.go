@@ -134,10 +134,15 @@ func (h *History) beginCopyAfter(g shard.Seal) {
 }
 
 // copyFromArchive helps only with a segment that has been archived, and perhaps dropped, since the copy began.
+// It first looks at the replica's own file again, in case the error of reading that has passed.
 func (h *History) copyFromArchive(c *copying) {
 	s := h.state
 	var err error
 	h.runJob(func() {
+		if h.Files.check(Name(c.Number, c.Hash), c.Seal, true) == nil {
+			err = h.Files.syncFolder()
+			return
+		}
 		err = h.fetch(s, c.Seal)
 		if err != nil {
 			err = fmt.Errorf("no other replica gave a sound copy, and %w", err)

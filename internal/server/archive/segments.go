@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"path"
 	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -46,7 +48,12 @@ func (l Label) stem() string {
 	if l.Life != 0 {
 		life = fmt.Sprint("-g", l.Life)
 	}
-	return fmt.Sprintf("%s/shard-%d/%08d-%s-%s-%s%s.seg", l.Cluster, l.Shard, l.Number, l.Hash, l.Link, l.Previous, life)
+	return fmt.Sprintf("%s-%s-%s%s.seg", l.segment(), l.Link, l.Previous, life)
+}
+
+// segment returns how the names of all of a cluster's uploads of one begin.
+func (l Label) segment() string {
+	return fmt.Sprintf("%s/shard-%d/%08d-%s", l.Cluster, l.Shard, l.Number, l.Hash)
 }
 
 var labelPattern = regexp.MustCompile(`^([^/]+)/shard-(\d{1,4})/(\d{1,18})-([0-9a-f]{64})-([0-9a-f]{16})-([0-9a-f]{16})(?:-g(\d{1,5}))?\.seg\.\w+$`)
@@ -111,6 +118,24 @@ func (s *Segments) ReaderAt(ctx context.Context, c shard.Copy) io.ReaderAt {
 		return unknownPlace(c.Place)
 	}
 	return p.ReaderAt(ctx, objectOf(c))
+}
+
+func (s *Segments) Twins(ctx context.Context, c shard.Copy) (twins []shard.Copy, _ error) {
+	p := s.ByName[c.Place]
+	if p == nil {
+		return nil, unknownPlace(c.Place)
+	}
+	own, _ := ParseLabel(c.Name)
+	segment := own.segment()
+	for o, err := range p.Each(ctx, path.Dir(segment), segment) {
+		if err != nil || !strings.HasPrefix(o.Name, segment) {
+			return twins, err
+		}
+		if _, whole := ParseLabel(o.Name); whole && o.Name != c.Name {
+			twins = append(twins, shard.Copy{Place: c.Place, Name: o.Name, Size: o.Size})
+		}
+	}
+	return twins, nil
 }
 
 func (*Segments) Within(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
