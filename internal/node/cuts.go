@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
@@ -57,6 +58,8 @@ type cuts struct {
 	kept []*cut // oldest first
 	// released has the numbers of the last few releases, since one can reach a follower before its cut does.
 	released []uint64
+	// As of the last round of work, the shard had applied so many entries, and had come to this cut.
+	entries, reached atomic.Uint64
 }
 
 func (cs *cuts) drop(unwanted func(*cut) bool) {
@@ -97,6 +100,8 @@ func (n *Replica) keepCut(number uint64) {
 }
 
 func (n *Replica) expireCuts() {
+	n.cuts.entries.Store(n.Shard.Progress.Entries)
+	n.cuts.reached.Store(n.Shard.Cut)
 	n.cuts.drop(func(c *cut) bool {
 		if reads := c.view.Reads.Load(); reads != c.reads {
 			c.reads = reads
@@ -133,4 +138,12 @@ func (n *Replica) Cut(number uint64) (CutView, error) {
 		}
 	}
 	return CutView{}, ErrNoCut
+}
+
+// ProgressTowards returns a number that rises while the replica is catching up to a cut, or 0 once it has passed it. Any goroutine may call it.
+func (n *Replica) ProgressTowards(number uint64) uint64 {
+	if n.cuts.reached.Load() >= number {
+		return 0
+	}
+	return n.cuts.entries.Load()
 }

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// cutWithin is how far behind its leader a replica may be and still be read.
-	cutWithin = 5 * time.Second
+	// A reader waits for a replica to reach a cut until it has applied nothing for cutWithin, and at most for longestLag.
+	cutWithin, longestLag = 5 * time.Second, time.Minute
 	// Readers of cuts take turns to work for readSlice, and after each turn all
 	// rest for as long again. So together they use at most half of one core for each replica.
 	readSlice = 2 * time.Millisecond
@@ -80,7 +80,7 @@ func readCut[T any](ctx context.Context, s *server, number uint64, part *uint32,
 	if problem != nil {
 		return nil, problem
 	}
-	for deadline := time.Now().Add(cutWithin); ; time.Sleep(10 * time.Millisecond) {
+	for waiting := beginLagWatch(); ; time.Sleep(10 * time.Millisecond) {
 		r := h.running.Load()
 		if r == nil {
 			return nil, h.notRunning()
@@ -88,10 +88,26 @@ func readCut[T any](ctx context.Context, s *server, number uint64, part *uint32,
 		if view, err := r.Cut(number); err == nil {
 			return readPaced(ctx, h, view, read)
 		}
-		if time.Now().After(deadline) || ctx.Err() != nil {
+		if !waiting.goesOn(r.ProgressTowards(number)) || ctx.Err() != nil {
 			return nil, domain.Refuse(domain.NotFound, "server %d does not hold cut %d: it lags, has restarted or has let it go, so take a new one", s.self.ID, number)
 		}
 	}
+}
+
+// A lagWatch follows a replica that has yet to reach a cut.
+type lagWatch struct {
+	began, movedAt time.Time
+	progress       uint64
+}
+
+func beginLagWatch() *lagWatch { return &lagWatch{began: time.Now(), movedAt: time.Now()} }
+
+func (w *lagWatch) goesOn(progress uint64) bool {
+	if progress > w.progress {
+		w.progress = progress
+		w.movedAt = time.Now()
+	}
+	return time.Since(w.movedAt) < cutWithin && time.Since(w.began) < longestLag
 }
 
 func readPaced[T any](ctx context.Context, h *hosted, view node.CutView, read func(*pacedView) (*T, error)) (_ *T, err error) {
