@@ -1,6 +1,7 @@
 package shipper
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -22,10 +23,12 @@ type Standing struct {
 	At      shard.Point
 	Lease   domain.LeaseTime
 	Shards  int
+	// Restorable is as it was last logged.
+	Restorable domain.IDTime
 }
 
 func standingOf(s *shard.Shard) Standing {
-	return Standing{s.Catalogue.Lives.Current(), s.Version, s.Point(), s.Now.Lease, s.Topology.Shards()}
+	return Standing{s.Catalogue.Lives.Current(), s.Version, s.Point(), s.Now.Lease, s.Topology.Shards(), ownShipment(s).Restorable}
 }
 
 // Holdings are what a place has of a shard's life.
@@ -37,6 +40,8 @@ type Holdings struct {
 	BaseDueIn time.Duration
 	// Lacking are the other shards that have no base there.
 	Lacking []domain.ShardID
+	// Alone says that the base follows a hole, and that some other shard cannot be restored that far. The cluster's newest cut is then before the hole.
+	Alone bool
 }
 
 // bases is what a leader knows of the place. It believes only a survey, since anyone may have emptied the place, or changed its address.
@@ -96,6 +101,7 @@ func (s *Shipper) surveyed(t *term, state *shard.Shard, found Holdings, shipped 
 	switch {
 	case len(found.Lacking) > 0:
 		t.shipped.Restorable = 0
+	case whole && found.Alone:
 	case whole:
 		b.from = found.From
 	default:
@@ -106,6 +112,8 @@ func (s *Shipper) surveyed(t *term, state *shard.Shard, found Holdings, shipped 
 		s.takeBase(b, standingOf(state))
 	case len(found.Lacking) > 0:
 		s.retry(b, fmt.Errorf("this server finds no backup of shard %d there: see that shard's leader, and that all servers share the place", found.Lacking[0]))
+	case found.Alone:
+		s.retry(b, errors.New("it has a newer one, which another shard's backup has yet to reach"))
 	default:
 		b.surveyAt = s.Clock.Now() + min(max(restPerSurvey*took, shortestRest), longestRest, found.BaseDueIn)
 		b.pause = 0

@@ -150,3 +150,19 @@ func TestARestoredClusterDoesNotAdoptADamagedSegment(t *testing.T) {
 	r.check(r.CheckHistory(t.Context(), take(0), 0))
 	r.check(r.CheckHistory(t.Context(), take(1), 0))
 }
+
+func TestABaseAfterAHoleCountsOnlyOnceEveryShardReachesIt(t *testing.T) {
+	r := newRig(t, t.TempDir())
+	r.both(1, 10)
+	r.ship(1, 10, 20)
+	r.base(0, 30)
+	r.ship(0, 30, 40)
+	now := r.standing(40, version.Second)
+	now.Restorable = r.at(10).Clock
+	for _, want := range []bool{true, false} {
+		if found, err := r.keepers[0].Survey(t.Context(), now); err != nil || found.Alone != want {
+			t.Errorf("the survey finds %+v: %v", found, err)
+		}
+		r.ship(1, 20, 40)
+	}
+}

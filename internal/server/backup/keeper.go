@@ -2,9 +2,11 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -117,7 +119,18 @@ func (k *Keeper) Survey(ctx context.Context, now shipper.Standing) (found shippe
 	if b.Version >= now.Version && keysName(b.Recipients) == keysName(k.like.Recipients) {
 		found.BaseDueIn = k.settings.Interval() - now.Lease.Sub(b.Lease)
 	}
-	return found, nil
+	if now.Restorable != 0 && now.Restorable.Add(closeBy) < b.At.Clock { // only then, since a plan lists every shard's logs
+		found.Alone, err = k.isInNoCut(ctx, b)
+	}
+	return found, err
+}
+
+func (k *Keeper) isInNoCut(ctx context.Context, b *Base) (bool, error) {
+	plan, err := k.place.Plan(ctx, b.Cluster, time.Time{})
+	if errors.Is(err, ErrNoPlan) {
+		return true, nil
+	}
+	return plan.clock() <= b.At.Clock, err
 }
 
 // othersBegin returns the time by which each other shard has a base, and the shards that have none.
