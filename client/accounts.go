@@ -103,8 +103,7 @@ func (c *Client) Accounts(ctx context.Context, member uint32) iter.Seq2[Account,
 // SetDelegates replaces the members that may use an account besides its owner.
 // Once it has succeeded, no attempt of an earlier call can take effect.
 func (c *Client) SetDelegates(ctx context.Context, account uint64, delegates ...uint32) (Account, error) {
-	read := func() (Account, error) { return c.Account(ctx, account) }
-	return replace(read, func(present Account) (Account, error) {
+	return c.changeAccount(ctx, account, func(present Account) (Account, error) {
 		return c.account(ctx, &pb.Request{Body: &pb.Request_SetDelegates{
 			SetDelegates: &pb.SetDelegatesRequest{Account: account, Delegates: delegates, Replaces: present.DelegatesVersion}}})
 	})
@@ -123,8 +122,7 @@ func (c *Client) Unguard(ctx context.Context, account uint64) (Account, error) {
 }
 
 func (c *Client) setGuard(ctx context.Context, account uint64, guarded bool) (Account, error) {
-	read := func() (Account, error) { return c.Account(ctx, account) }
-	return replace(read, func(present Account) (Account, error) {
+	return c.changeAccount(ctx, account, func(present Account) (Account, error) {
 		return c.account(ctx, &pb.Request{Body: &pb.Request_SetGuard{
 			SetGuard: &pb.SetGuardRequest{Account: account, Guarded: guarded, Replaces: present.GuardVersion}}})
 	})

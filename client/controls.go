@@ -39,11 +39,16 @@ func (c *Client) Reopen(ctx context.Context, account uint64) (Account, error) {
 	return c.changeControls(ctx, account, func(r *pb.SetControlsRequest) { r.Closing = false })
 }
 
-func (c *Client) changeControls(ctx context.Context, account uint64, change func(*pb.SetControlsRequest)) (Account, error) {
+// changeAccount replaces one of an account's settings. Its read does not wait for a closing, which any shard can hold up.
+func (c *Client) changeAccount(ctx context.Context, account uint64, write func(present Account) (Account, error)) (Account, error) {
 	read := func() (Account, error) {
 		return c.account(ctx, &pb.Request{Body: &pb.Request_GetAccount{GetAccount: &pb.GetAccountRequest{Account: account, ToChange: true}}})
 	}
-	return replace(read, func(present Account) (Account, error) {
+	return replace(read, write)
+}
+
+func (c *Client) changeControls(ctx context.Context, account uint64, change func(*pb.SetControlsRequest)) (Account, error) {
+	return c.changeAccount(ctx, account, func(present Account) (Account, error) {
 		r := &pb.SetControlsRequest{Account: account, Frozen: present.Frozen, Closing: present.Closing, Floor: present.Floor, Replaces: present.ControlsVersion}
 		change(r)
 		return c.account(ctx, &pb.Request{Body: &pb.Request_SetControls{SetControls: r}})

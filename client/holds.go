@@ -32,25 +32,31 @@ func (c *Client) CaptureMore(ctx context.Context, id, hold PaymentID, amount int
 	if len(terms.Legs) <= 2 {
 		return c.payAmount(ctx, id, terms, amount)
 	}
-	capture := func(first bool) (Payment, error) {
+	return c.draw(ctx, id, terms, amount, untouched)
+}
+
+// draw pays a further capture or a raise, with the hold's other credits unless a capture has paid them.
+func (c *Client) draw(ctx context.Context, id PaymentID, terms Terms, amount int64, untouched bool) (Payment, error) {
+	pay := func(first bool) (Payment, error) {
 		terms := terms
 		if !first {
-			terms.Legs = terms.Legs[:2]
+			terms.Legs = terms.Legs[:min(len(terms.Legs), 2)]
 		}
 		return c.payAmount(ctx, id, terms, amount)
 	}
 	// A repeat needs the terms that it had before. The hold was read first, so it shows no capture that this read misses.
 	p, err := c.Explain(ctx, id)
 	if err == nil {
-		return capture(len(p.Detail.Terms.Legs) > 2)
+		terms.VoteTimeout = p.Detail.Terms.VoteTimeout
+		return pay(len(p.Detail.Terms.Legs) > 2)
 	}
 	if !errors.Is(err, NotFound) {
 		return Payment{ID: id}, err
 	}
 	// What the hold lacks may be only a pending raise's, and another capture may become the first at any moment.
 	for _, first := range []bool{untouched, !untouched, false} {
-		p, err = capture(first)
-		if !errors.Is(err, ErrRefused) || !errors.Is(err, BadAmount) && !errors.Is(err, IDReused) {
+		p, err = pay(first)
+		if len(terms.Legs) <= 2 || !errors.Is(err, ErrRefused) || !errors.Is(err, BadAmount) && !errors.Is(err, IDReused) {
 			break
 		}
 	}
@@ -60,16 +66,25 @@ func (c *Client) CaptureMore(ctx context.Context, id, hold PaymentID, amount int
 // Raise asks the payer and the voters of a hold to agree to a new total, in place of what it has left. If they do, the
 // payment with this id is Authorised, and is the hold from then on. The old one ends as Drawn. If they do not, the old one stands.
 //
-// The id is as for CaptureMore. The difference goes to the payee's credit. To change anything else, call Pay with [Terms.DrawsOn] and [Terms.CaptureWithin].
+// The id is as for CaptureMore. The difference goes to the payee's credit. The other credits stay as they are, or are left out if a capture has paid them.
+// The hold's order, if it is to be paid once, passes to the raise. To change anything but the payee, call Pay with [Terms.DrawsOn] and [Terms.CaptureWithin].
 func (c *Client) Raise(ctx context.Context, id, hold PaymentID, total int64) (Payment, error) {
-	terms, _, err := c.drawOn(ctx, id, hold)
+	terms, untouched, err := c.drawOn(ctx, id, hold)
 	if err != nil {
 		return Payment{ID: id}, err
 	}
 	if terms.Legs[0].Signer == terms.Proposer {
 		terms.Legs[0].Signer = Terminal{}
 	}
-	return c.payAmount(ctx, id, terms, total)
+	if err := checkAmount(terms, total); err != nil && untouched {
+		return Payment{ID: id}, err
+	}
+	p, err := c.draw(ctx, id, terms, total, untouched)
+	if errors.Is(err, ErrRefused) && errors.Is(err, TooLarge) { // max_vote_timeout has been lowered
+		terms.VoteTimeout = 0
+		return c.draw(ctx, id, terms, total, untouched)
+	}
+	return p, err
 }
 
 // drawOn returns a hold's terms as those of a draw on it, with the debit first, and whether all of it is left.
@@ -99,18 +114,28 @@ func (c *Client) drawOn(ctx context.Context, id, hold PaymentID) (_ Terms, untou
 
 // payAmount changes the debit, and the payee's credit by as much, and pays.
 func (c *Client) payAmount(ctx context.Context, id PaymentID, terms Terms, amount int64) (Payment, error) {
-	var fixed int64
-	if len(terms.Legs) > 1 {
-		for _, leg := range terms.Legs[2:] {
-			fixed += leg.Amount
-		}
-		terms.Legs[1].Amount = amount - fixed
+	if err := checkAmount(terms, amount); err != nil {
+		return Payment{ID: id}, err
 	}
-	if amount <= fixed {
-		return Payment{ID: id}, refusal(BadAmount, "an amount of %d leaves nothing for the payee: give more than %d", amount, fixed)
+	if len(terms.Legs) > 1 {
+		terms.Legs[1].Amount = amount - otherCredits(terms)
 	}
 	terms.Legs[0].Amount = -amount
 	return c.Pay(ctx, id, terms)
+}
+
+func otherCredits(terms Terms) (sum int64) {
+	for _, leg := range terms.Legs[min(len(terms.Legs), 2):] {
+		sum += leg.Amount
+	}
+	return sum
+}
+
+func checkAmount(terms Terms, amount int64) error {
+	if fixed := otherCredits(terms); amount <= fixed {
+		return refusal(BadAmount, "an amount of %d leaves nothing for the payee: give more than %d", amount, fixed)
+	}
+	return nil
 }
 
 // Holds yields the Authorised payments to which a member is a party, with their Detail, in no useful order.

@@ -38,8 +38,7 @@ func (c *Client) Refunds(ctx context.Context, sale PaymentID) ([]RefundTotal, er
 // each have their own, and the lower holds. A debit beyond it aborts as OverLimit. Debits count only while there is a limit.
 // Once it has succeeded, no attempt of an earlier call can take effect.
 func (c *Client) SetDailyLimit(ctx context.Context, account uint64, limit int64) (Account, error) {
-	read := func() (Account, error) { return c.Account(ctx, account) }
-	return replace(read, func(present Account) (Account, error) {
+	return c.changeAccount(ctx, account, func(present Account) (Account, error) {
 		r := &pb.SetDailyLimitRequest{Account: account, Limit: limit, Replaces: present.DailyLimitVersion}
 		if c.Self().Member == 0 {
 			r.Replaces = present.OperatorDailyLimitVersion

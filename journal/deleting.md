@@ -18,9 +18,10 @@ each renewal is judged by the present declaration, and an owner's change of mind
 | Tombstones that expire | Safety would rest on a clock, and a frozen server's stands still |
 | A serial in each call, as `Acquire` has | It orders one terminal's calls, while any of a member's terminals may delete |
 | One version for all the shard's undeclared names | One member's deletions could keep another's declarations in conflict |
-| **One version for each member's undeclared names** | Chosen |
+| One version for each member's undeclared names | Its own deletions [starved its distant terminals](bugs/deletions-starve-a-declaration.md) |
+| **One for each of 256 groups of a member's names** | Chosen |
 
-That number is kept above the version of everything that the member has deleted, in the row that already counted its pools. The cost is that a new name's version must be read first,
+That number is kept above the version of everything that the member has deleted in the group. The cost is that a new name's version must be read first,
 which the clients did anyway, and that a declaration takes another round if its member deletes something on that shard meanwhile.
 A pool that is leased cannot be deleted. Ending its leases would break what their holders were promised, and a pool that is half deleted would be one more state to get right.
 

@@ -7,7 +7,7 @@
 | Question | Chosen | Over | Why |
 |---|---|---|---|
 | When does a debit count? | When it is held | At its commit | A prepared debit cannot be refused, so racing ones would all pass |
-| Which day? | The id clock's | The last 24 hours; the wall clock | A rolling day needs a list of debits. A wall clock that flaps at an election would give a new day each time |
+| Which day? | The date's, once the shard has counted the last day's length | The last 24 hours; the wall clock; the id clock | A rolling day needs a list of debits. A wall clock that flaps at an election would give a new day each time. The id clock [never comes back from a wrong one](bugs/wrong-clock-moves-the-day.md) |
 | A terminal's limit | On each of its named accounts | Over all accounts | No shard sees all its payments. Without the list, a thief would get the limit once for every account of its member |
 | Whose limit? | The owner's and the operators', apart | One | The owner could lift the operators' |
 | Where? | A bit on the account, and rows | In the account | Twenty million accounts would grow. A limited debit pays up to three reads of rows |

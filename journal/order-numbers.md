@@ -4,7 +4,7 @@ A till that lost its id could pay twice, and finding an order meant reading ever
 
 **The first credit's shard keeps what is paid once.** An id derived from the reference would expire within the hour, and its anchor changes if the customer uses another account. The payee does not change.
 The row is claimed when that leg is prepared, so such a payment never [skips its prepare](skipping-prepares.md). It is keyed by the proposer's member, or a stranger could use up a shop's numbers for a cent each.
-Its deposit is not earned back, and later claims delete the rows whose time is over.
+Later claims delete the rows whose time is over.
 
 **A look-up is a feed that is narrowed,** so it has the feed's cursors, privacy and splits. A row for each reference would have cost a random write. Now each costs 8 bytes in its block's row, again in its span's, and then an entry in its segment.
 Its time grows with the number of segments, at one page of an index each. Dates bound that. I left out an index over segments.

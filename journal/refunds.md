@@ -21,7 +21,7 @@ Both went with one rule: a refund's credits, and the look at its sale, come afte
 **Usually only payers have a total.** A cap on every payee at what it got would stop a shop from giving back a sale whose fee it had paid.
 
 **Forgetting.** Totals join a queue of rows, and each new one removes up to two whose 400 days are over. So no entry scans, and a shard with no refunds does nothing. The shard remembers the latest time that it has forgotten, and refuses up to there whatever its clock says.
-A refund's deposit is 128 bytes more than its commit earns back, so the budget for kept bytes bounds how fast a member can add totals.
+A refund's deposit is 128 bytes more, for that row. Its commit [earns all of it back](bugs/paying-once-runs-out-of-deposits.md).
 
 **A refund must not be a way round a fee.** At first a member that got a cent of a sale could give back all of it, and a refund could be refunded. Now a refund is no sale, and a payee that must pay fees has a total too, of at most its share and the fee.
 Its own shard keeps that, since a total beside each payer's would allow the share once for each. A sole payee needs none, so the usual refund still writes one total. Refunds from before the requirement count only towards the payer's.

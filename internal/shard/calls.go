@@ -209,6 +209,7 @@ func (s *Shard) setDelegates(caller domain.TerminalID, r *call.SetDelegates) (*d
 		return old, problem
 	}
 	s.Ledger.SetDelegates(r.Account, r.Delegates)
+	s.Leases.Reconsider(domain.Resource{Account: r.Account}, false)
 	return s.Ledger.Account(r.Account), nil
 }
 

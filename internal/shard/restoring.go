@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -135,13 +136,15 @@ func (s *Shard) lostBefore() domain.IDTime {
 // Otherwise: a debit is on its way in the backup, and counts on a day in 1970; an order's commit is, and its time ends in 1970.
 func (s *Shard) dateLedger() {
 	s.Ledger.Clock = max(s.IDClock, domain.IDTimeAt(s.IDClock.Generation(), s.Now.Wall))
+	s.Ledger.Now = s.Now
 }
 
-// MaxLeaseOf returns the longest lease that the shard on a disk grants.
-func MaxLeaseOf(disk rows.Disk) time.Duration {
+// MaxLeaseOf returns the longest that a lease of the shard on a disk can last: one that it grants, one from
+// before its limit was lowered, or one of an earlier life that it still waits for. It reads only the globals.
+func MaxLeaseOf(disk rows.Disk, promised *lease.Promises) time.Duration {
 	var s Shard
 	rows.NewDirtySet(disk).Get(shardKey, &s)
-	return s.Limits.MaxLease
+	return max(s.Limits.MaxLease, promised.Longest(disk, s.Now.Lease), CatalogueOf(disk).LeasesFrom.Sub(s.Now.Lease))
 }
 
 // Withholds refuses nearly every call to a dormant shard. Its leader asks, before a call is queued.

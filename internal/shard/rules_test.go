@@ -16,7 +16,7 @@ import (
 
 // The stories of the scheme's rules come to the same outcomes and accounts if every shard splits in the middle.
 func TestTheRulesSurviveSplits(t *testing.T) {
-	for _, name := range []string{"refunds", "daily-limits", "requirements", "draws", "paying-once", "dodging-fees"} {
+	for _, name := range []string{"refunds", "daily-limits", "requirements", "draws", "paying-once", "dodging-fees", "raises", "tills-limits", "midnights"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			want, lines := playWithSplits(t, name, -1)

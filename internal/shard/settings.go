@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
@@ -86,6 +87,9 @@ func (s *Shard) setRequirement(r *call.SetRequirement) (*domain.Requirement, *do
 	}
 	if problem := s.checkCeiling(r.Replaces); problem != nil {
 		return nil, problem
+	}
+	if s.Version >= version.Third {
+		next.Follow(present, s.Coordinator.LatestID(), s.Ledger.PastRefunding)
 	}
 	s.Requirements[r.Member] = next
 	s.dirty.Put(rows.Requirements.Key(uint64(r.Member)), next)

@@ -65,6 +65,8 @@ type Entry struct {
 	Unheard []lease.Key
 	// AfterPause says that the shard has stood still since the entry before, so that time is not counted against leases or waiters.
 	AfterPause bool
+	// Stalled, from version 3, is for how much of the time since the entry before its leader's log was stuck. That does not count either.
+	Stalled time.Duration
 	// CutOff says that the leader cannot hear half of the servers.
 	CutOff bool
 	Split  *Split
@@ -102,6 +104,9 @@ func (e *Entry) Fields(c *codec.Coder) {
 		c.Bool(&e.AfterPause)
 		codec.Optional(c, &e.Shipped)
 		codec.Optional(c, &e.Split)
+	}
+	if c.Version >= version.Third {
+		codec.Int(c, &e.Stalled)
 	}
 }
 
@@ -238,9 +243,11 @@ func (s *Shard) Apply(e *Entry) []Result {
 	}
 
 	s.Coordinator.Advance(e.Stamp, e.NewLeader, e.Suspended, e.Doubt)
+	var pause time.Duration
 	if e.AfterPause && e.Version >= version.Second {
-		s.Leases.NotePause(e.Lease.Sub(s.Now.Lease))
+		pause = e.Lease.Sub(s.Now.Lease)
 	}
+	s.Leases.NotePause(pause, e.Stalled)
 	s.Now = e.Stamp
 	s.Leases.CutOff = e.CutOff
 	s.Cut = max(s.Cut, e.Cut)
@@ -250,6 +257,9 @@ func (s *Shard) Apply(e *Entry) []Result {
 	s.noteLosses(e)
 	s.advanceHistory(e)
 	s.dateLedger()
+	if e.Version >= version.Third {
+		s.Ledger.KeepCalendar(s.Coordinator.Clock())
+	}
 	if s.Catalogue.AwaitsActivation {
 		s.Ledger.NoteRestore()
 	}

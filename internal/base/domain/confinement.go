@@ -55,6 +55,14 @@ func (all Confinements) Suspended(terminal TerminalID) bool {
 	return own != nil && own.Suspended || members != nil && members.Suspended
 }
 
+// DailyLimit returns a terminal's, or zero.
+func (all Confinements) DailyLimit(terminal TerminalID) int64 {
+	if c := all[terminal]; c != nil {
+		return c.DailyLimit
+	}
+	return 0
+}
+
 // MayLease reports whether a terminal may hold a lease on a resource, if its member may.
 func (all Confinements) MayLease(terminal TerminalID, r Resource) bool {
 	c := all[terminal]

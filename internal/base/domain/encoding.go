@@ -68,6 +68,11 @@ func (p *Payment) Fields(c *codec.Coder) {
 	p.Outcome.Fields(c)
 	c.Fixed(p.Digest[:])
 	codec.Optional(c, &p.Detail)
+	if c.Reading() && c.Version < version.Second && p.State == Authorised && p.Detail != nil { // it cannot have been drawn on
+		for _, leg := range p.Detail.Terms.Legs {
+			p.Detail.Undrawn = max(p.Detail.Undrawn, -leg.Amount)
+		}
+	}
 }
 
 func (d *PaymentDetail) Fields(c *codec.Coder) {

@@ -1,9 +1,11 @@
 package domain
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 const (
@@ -35,6 +37,13 @@ type Requirement struct {
 	Member MemberID
 	Demands
 	Version Revision
+	Former  []FormerFee
+}
+
+// A FormerFee is an account to which sales may have had to pay a fee, if their ids' times are no later than Until.
+type FormerFee struct {
+	Account AccountID
+	Until   IDTime
 }
 
 // Requirements are all that a shard has.
@@ -76,17 +85,39 @@ func (d *Demands) Unmet(t *Terms) (why Outcome, unmet bool) {
 
 // Share returns the most that one of a sale's payees may give back with no fee: what it got, and what the fee's account did.
 // Otherwise one that got a cent of a sale could pay the rest for nothing. No limit is needed if nobody else was paid.
-func (d *Demands) Share(payee Leg, sale *Sale) (share int64, limited bool) {
+// It takes the time of the sale's id, and the version of the rules.
+func (r *Requirement) Share(payee Leg, sale *Sale, sold IDTime, rules version.Number) (share int64, limited bool) {
 	for _, leg := range sale.Posted {
 		switch {
 		case leg.Debit() || leg.Currency != payee.Currency:
-		case leg.Account == payee.Account || d.collects(leg.Account):
-			share += leg.Amount
+		case leg.Account != payee.Account && !r.collected(leg.Account, sold):
+			limited = len(r.Fees) > 0 && !r.collected(payee.Account, sold)
+		case rules >= version.Third && leg.Amount > math.MaxInt64-share:
+			share = math.MaxInt64
 		default:
-			limited = len(d.Fees) > 0 && !d.collects(payee.Account)
+			share += leg.Amount
 		}
 	}
 	return share, limited
+}
+
+// collected reports whether an account is a fee's, or has been since a sale.
+func (r *Requirement) collected(account AccountID, sold IDTime) bool {
+	return r.collects(account) || slices.ContainsFunc(r.Former, func(f FormerFee) bool { return f.Account == account && sold <= f.Until })
+}
+
+// Follow has a requirement remember the fees' accounts of the one that it replaces, for as long as their sales can be refunded.
+func (r *Requirement) Follow(old *Requirement, latestSale IDTime, pastRefunding func(IDTime) bool) {
+	for _, f := range old.Former {
+		if !r.collects(f.Account) && !pastRefunding(f.Until) {
+			r.Former = append(r.Former, f)
+		}
+	}
+	for _, f := range old.Fees {
+		if !r.collects(f.Account) {
+			r.Former = append(r.Former, FormerFee{f.Account, latestSale})
+		}
+	}
 }
 
 func (d *Demands) collects(account AccountID) bool {
@@ -130,4 +161,12 @@ func (r *Requirement) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.Member)
 	r.Demands.Fields(c)
 	codec.Uint(c, &r.Version)
+	if c.Version >= version.Third {
+		codec.Slice(c, &r.Former)
+	}
+}
+
+func (f *FormerFee) Fields(c *codec.Coder) {
+	codec.Uint(c, &f.Account)
+	codec.Uint(c, &f.Until)
 }

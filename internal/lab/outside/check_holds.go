@@ -118,6 +118,10 @@ func (c *checker) checkHold(h *payment) {
 	if len(h.draws) > 0 {
 		c.expect(138, h.undrawn() >= 0 && raises <= 1, "%v has %d left, and was replaced %d times, by %v", h, h.undrawn(), raises, h.draws)
 		c.expect(138, captures == 0 || len(h.terms.Legs) == 2 || fees == 1, "the fee of %v was paid %d times, by %v", h, fees, h.draws)
+		c.expect(138, raises == 0 || !h.abortedAs(pb.Code_CODE_CANCELLED, pb.Code_CODE_DECLINED, pb.Code_CODE_TIMED_OUT), "%v is %v, and was raised by %v", h, h.outcome, h.draws)
+		c.expect(138, !slices.ContainsFunc(h.draws, func(d *payment) bool {
+			return d.isRaise() && d.bound() != never && len(h.terms.Legs) > 2 && (len(d.terms.Legs) > 2) != (captures == 0)
+		}), "%v had %d captures, and its raise repeats or drops its fee: %v", h, captures, h.draws)
 		c.expect(65, !h.committed() || captures+raises == 0, "%v was captured, and also drawn on by %v", h, h.draws)
 	}
 	for _, e := range h.events {

@@ -191,14 +191,21 @@ func (c *checker) checkRequirement(p *payment) {
 	}
 }
 
-// mayBeDuplicate reports whether another payment can have had a payment's reference. After its end, the other shard has 5 s to hear of that.
+// mayBeDuplicate reports whether another payment can have had a payment's reference. An abort has freed it by when that is told.
+// A commit's time begins once the other shard has heard of it, and stands still while that has no leader.
 func (c *checker) mayBeDuplicate(p *payment) bool {
 	return slices.ContainsFunc(c.orders[p.order()], func(q *payment) bool {
 		free := q.told
 		if q.committed() {
 			free += millis(q.terms.OnceWithinMs)
+			for _, f := range c.Faults {
+				if overlap(Span{q.told, free}, Span{f.Start, f.Whole}) {
+					free += f.Whole - max(f.Start, q.told)
+				}
+			}
+			free = c.promised(free)
 		}
-		return q != p && !q.abortedAs(pb.Code_CODE_DUPLICATE_REFERENCE) && q.sent < p.told && p.sent < c.promised(free)
+		return q != p && !q.abortedAs(pb.Code_CODE_DUPLICATE_REFERENCE) && q.sent < p.told && p.sent < free
 	})
 }
 

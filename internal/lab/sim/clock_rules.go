@@ -39,6 +39,12 @@ type clockTruth struct {
 	doubt    time.Duration    // in the last entry
 	// excused is how much time the shard may have failed to count so far, because leaders could not tell whether it had passed.
 	excused time.Duration
+	// misled says that an entry may have counted time by the wall clocks, though most of them have been wrong.
+	misled bool
+	// progress is what the last entry's leader had applied. It had not come so far at progressAfter.
+	progress      shard.Progress
+	progressAfter domain.LeaseTime
+	lease         domain.LeaseTime // of the last entry
 	// idClocks has the id clock in each entry that is less than a window old, and windowAgo that in the one before.
 	idClocks  []loggedIDClock
 	windowAgo domain.IDTime
@@ -94,10 +100,25 @@ func (o *oracle) checkClocks(t *truth, entry *shard.Entry) {
 		c.excused += lateWithin + min(c.doubt, now.at-c.at) // after one gap that is in doubt, the next may not be told from it
 	}
 	c.stamping = now
+	c.misled = c.misled || !o.mostClocksAreRight(t) && (entry.NewLeader || c.doubt > 0)
+	o.checkStall(t, entry)
 	c.doubt = entry.Doubt.Most
 	o.checkStamp(t, entry)
 	o.checkDeadlines(t)
 	o.checkFloor(t)
+}
+
+// checkStall fails an entry that stops the leases' clock for time within half a second of its leader's last progress.
+func (o *oracle) checkStall(t *truth, entry *shard.Entry) {
+	c := &t.clocks
+	if entry.Leader != c.progress {
+		c.progress = entry.Leader
+		c.progressAfter = c.lease
+	}
+	c.lease = entry.Lease
+	if stuck := entry.Lease.Sub(c.progressAfter); entry.Stalled > max(stuck-500*time.Millisecond, 0) {
+		o.world.fail("fairness", "shard %d's leases were stopped for %v, and its log was stuck for at most %v", t.Self, entry.Stalled, stuck)
+	}
 }
 
 func (o *oracle) mostClocksAreRight(t *truth) bool { return t.clocks.wrong <= o.world.replicas/2 }

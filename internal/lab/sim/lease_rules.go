@@ -146,8 +146,8 @@ func (r *leaseRules) applied(t *truth, entry *shard.Entry, results []shard.Resul
 	}
 	for _, res := range r.all {
 		if r.ofResource(res.name) == t {
-			if entry.AfterPause && entry.Version >= version.Second {
-				r.paused(res, t.Now.Lease.Sub(res.appliedAt))
+			if entry.AfterPause && entry.Version >= version.Second || entry.Stalled > 0 {
+				r.paused(res, entry)
 			}
 			res.queue = slices.DeleteFunc(res.queue, func(w waiter) bool { return w.until <= t.Now.Lease })
 		}
@@ -178,16 +178,21 @@ func (r *leaseRules) applied(t *truth, entry *shard.Entry, results []shard.Resul
 	}
 }
 
-// paused moves a resource's times on by all but half a second of a gap between two entries.
-func (r *leaseRules) paused(res *resource, gap time.Duration) {
+// paused moves a resource's times on by all but half a second of a gap between two entries, or by the part of it for which the log was stuck.
+func (r *leaseRules) paused(res *resource, entry *shard.Entry) {
 	if len(res.current)+len(res.queue) == 0 {
 		return
 	}
-	if gap <= 1500*time.Millisecond {
+	gap := entry.Lease.Sub(res.appliedAt)
+	if entry.AfterPause && gap <= 1500*time.Millisecond || entry.Stalled > gap {
 		r.world.fail("fairness", "leases on %v were stopped for a gap of only %v", res.name, gap)
 	}
 	r.world.counts["leases stopped by a pause"]++
-	gap -= 500 * time.Millisecond
+	if entry.AfterPause {
+		gap = max(gap-500*time.Millisecond, entry.Stalled)
+	} else {
+		gap = entry.Stalled
+	}
 	for i := range res.queue {
 		res.queue[i].until = res.queue[i].until.Add(gap)
 	}

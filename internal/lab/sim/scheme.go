@@ -169,8 +169,12 @@ func (r *schemeRules) checkAgreed(p *payment) {
 	case purpose.DrawsOn != nil:
 		r.checkDraws(r.payments.payment(*purpose.DrawsOn))
 		r.world.counts["draws on holds"]++
-	case purpose.OnceWithin == domain.MaxOnceWithin && p.outcome.State == domain.Committed:
+	}
+	if p.outcome.State == domain.Committed {
 		r.checkOnce(p)
+	}
+	if p.terms.Authorisation() && paysFee(p) {
+		r.checkFeeOnce(p)
 	}
 	if p.outcome.Captured != 0 && p.terms.Payee() == schemeShop {
 		r.checkDraws(p)
@@ -180,13 +184,37 @@ func (r *schemeRules) checkAgreed(p *payment) {
 	}
 }
 
-// checkOnce applies until the clocks' faults have taken the shop's shard on by weeks.
+// checkOnce judges a commit. No run lasts for the longest time of an order, whatever the clocks say.
 func (r *schemeRules) checkOnce(p *payment) {
+	order := r.payments.firstHold(p)
+	if order.terms.Remittance.Purpose().OnceWithin != domain.MaxOnceWithin {
+		return
+	}
 	r.world.counts["orders paid once"]++
 	for _, other := range r.payments.all {
-		same := other != p && other.terms.Remittance == p.terms.Remittance && other.id.Member() == p.id.Member()
-		if same && other.outcome.State == domain.Committed && r.ofAccount(schemeShop).IDClock < other.id.Time.Add(domain.MaxOnceWithin/2) {
-			r.world.fail("paying once", "%v and %v have both paid %+v", other.id, p.id, p.terms.Remittance.Purpose())
+		if other.outcome.State != domain.Committed {
+			continue
+		}
+		if rival := r.payments.firstHold(other); rival != order && rival.terms.Remittance == order.terms.Remittance && rival.id.Member() == order.id.Member() {
+			r.world.fail("paying once", "%v and %v have both paid %+v", other.id, p.id, order.terms.Remittance.Purpose())
+		}
+	}
+}
+
+// firstHold follows a draw back through every raise. For any other payment it returns the same.
+func (r *paymentRules) firstHold(p *payment) *payment {
+	for p.terms.Remittance.Draw() {
+		p = r.payment(*p.terms.Remittance.Purpose().DrawsOn)
+	}
+	return p
+}
+
+// checkFeeOnce judges an authorisation that has the fee.
+func (r *schemeRules) checkFeeOnce(p *payment) {
+	for hold := p; hold.terms.Remittance.Draw(); {
+		hold = r.payments.payment(*hold.terms.Remittance.Purpose().DrawsOn)
+		if !hold.terms.Reservation() && slices.ContainsFunc(r.payments.naming(hold), func(draw *payment) bool { return !draw.authorised }) {
+			r.world.fail("holds", "%v pays a fee, though part of %v was captured before its raise", p.id, hold.id)
 		}
 	}
 }
@@ -264,12 +292,13 @@ func (r *schemeRules) checkDraws(hold *payment) {
 		r.world.fail("holds", "%v was drawn on, and was never authorised", hold.id)
 		return
 	}
-	left, fees, captures := -hold.terms.Payer().Amount, 0, 0
+	left, fees, captures, raises := -hold.terms.Payer().Amount, 0, 0, 0
 	for _, draw := range r.payments.naming(hold) {
 		if hold.outcome.State == domain.Committed {
 			r.world.fail("holds", "%v has committed, though %v drew on it", hold.id, draw.id)
 		}
 		if draw.authorised {
+			raises++
 			continue
 		}
 		left += draw.legs[0].Amount
@@ -277,6 +306,9 @@ func (r *schemeRules) checkDraws(hold *payment) {
 		if paysFee(draw) {
 			fees++
 		}
+	}
+	if ended := hold.outcome.Reason; raises > 1 || raises == 1 && ended != domain.Drawn && ended != domain.Lost {
+		r.world.fail("holds", "%v has been replaced %d times, and is %+v", hold.id, raises, hold.outcome)
 	}
 	if left < 0 || captures > 0 && paysFee(hold) && fees != 1 {
 		r.world.fail("holds", "the draws on %v have left %d of it, and paid its fee %d times", hold.id, left, fees)
@@ -290,7 +322,10 @@ func (r *schemeRules) checkSpending(t *truth, a *domain.Account) {
 			r.debited = r.debited.Plus(before).Minus(after)
 		}
 	}
-	r.days[t.IDClock.Day()] = true
+	r.days[t.Ledger.Today()] = true
+	if midnights := int((epoch+r.world.now)/(24*time.Hour) - epoch/(24*time.Hour)); len(r.days) > 1+midnights && !t.clocks.misled {
+		r.world.fail("daily limits", "account %d has had %d days, with %d midnights", a.ID, len(r.days), midnights)
+	}
 	spent := r.debited.Plus(a.Held)
 	if len(r.days) == 1 && spent != domain.SumOf(a.SpentToday) || domain.SumOf(dailyLimit*int64(len(r.days))).Less(spent) {
 		r.world.fail("daily limits", "account %d has paid and holds %v in %d days, and counts %d of its %d", a.ID, spent, len(r.days), a.SpentToday, dailyLimit)

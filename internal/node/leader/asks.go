@@ -200,7 +200,9 @@ func (l *Leader) takeResult(a *ask, result shard.Result) {
 	}
 	switch r := a.call.Request.(type) {
 	case *call.Acquire:
-		l.heardFrom(keyOf(a, r.Resource, r.Ticket), a.door)
+		if _, stands := result.Answer.(*domain.Standing); stands { // one that is refused accepts no lease, so it must not keep one
+			l.heardFrom(keyOf(a, r.Resource, r.Ticket), a.door)
+		}
 	case *call.Await:
 		l.heardFrom(keyOf(a, r.Resource, r.Ticket), a.door)
 		if standing, ok := result.Answer.(*domain.Standing); ok && standing.Lease != nil && !a.read {

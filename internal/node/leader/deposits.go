@@ -41,7 +41,7 @@ func (d *Deposits) Follow(entry *shard.Entry, results []shard.Result, now time.D
 	}
 	for _, p := range d.shard.Coordinator.Decided {
 		if p.State == domain.Committed {
-			d.ledger.Reward(p.Terms.Proposer, paymentBytes(&p.Terms))
+			d.ledger.Reward(p.Terms.Proposer, paymentDeposit(&p.Terms))
 		}
 	}
 }
@@ -53,10 +53,7 @@ func depositFor(c call.Call) int {
 	}
 	switch r := c.Request.(type) {
 	case *call.Pay:
-		if r.Terms.Remittance.Refund() || r.Terms.Remittance.Once() { // a row is kept for weeks or more, so a commit does not earn that back
-			return paymentBytes(&r.Terms) + 2*rowBytes
-		}
-		return paymentBytes(&r.Terms)
+		return paymentDeposit(&r.Terms)
 	case *call.Cancel, *call.DeletePool, *call.SetGuard, *call.SetDailyLimit:
 		return rowBytes
 	case *call.Put:
@@ -71,6 +68,14 @@ func depositFor(c call.Call) int {
 		return 2 * (rowBytes + 8*len(r.Accounts))
 	}
 	return 0
+}
+
+// paymentDeposit includes the rows that a refund or an order keeps.
+func paymentDeposit(t *domain.Terms) int {
+	if t.Remittance.Refund() || t.Remittance.Once() {
+		return paymentBytes(t) + 2*rowBytes
+	}
+	return paymentBytes(t)
 }
 
 // settle gives back the deposit of a call that has been applied, if it is due now, and returns how many

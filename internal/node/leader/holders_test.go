@@ -66,13 +66,12 @@ func TestOnlyPoolsThatAreKeptUseUpTheBudget(t *testing.T) {
 	for _, kept := range []bool{false, true} {
 		r := newRig()
 		r.Limits = domain.DefaultLimits()
-		var version domain.Revision
 		for name := range 2000 {
 			pool := call.OnResource{Resource: domain.Resource{Owner: honest.Member(), Name: fmt.Sprint(name)}}
+			version := r.shard.Leases.Summary(pool.Resource).Version
 			r.do(&call.DeclarePool{OnResource: pool, Slots: 1, Replaces: version})
 			if !kept || name == 0 {
 				r.do(&call.DeletePool{OnResource: pool, Replaces: version + 1})
-				version += 2
 			}
 		}
 		refused, conflicts := r.count(refusedAs(domain.Quota)), r.count(refusedAs(domain.VersionConflict))

@@ -218,7 +218,7 @@ func New(cfg Config, s *shard.Shard, term uint64) *Leader {
 		l.queue.Ledger = cfg.Deposits.ledger
 	}
 	l.meter = admission.NewMeter(cfg.Clock.Now())
-	l.calendar = calendar{at: s.Now, idClock: s.Catalogue.IDClock}
+	l.calendar = newCalendar(s)
 	l.next.entry = shard.Entry{NewLeader: true, Term: term, Cut: s.Cut}
 	if s.Limits != cfg.Limits.Shard {
 		l.next.entry.Limits = &l.Limits.Shard
@@ -386,7 +386,7 @@ func (l *Leader) Propose() *shard.Entry {
 	if now < l.stamped { // such an entry would stop every replica
 		panic(fmt.Sprintf("leader: lease time ran back from %d to %d", l.stamped, now))
 	}
-	l.notePause(&r.entry, now.Sub(l.stamped))
+	l.notePause(&r.entry, now)
 	l.stamped = now
 	l.pace.turn.Take(l.pace.beat, l.Clock.Now())
 	r.appliedBefore = l.pace.applying

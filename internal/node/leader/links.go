@@ -148,6 +148,9 @@ func (l *Leader) acknowledge(from domain.ShardID, through uint64) {
 		l.following.warm(payments)
 		for _, p := range payments {
 			l.Tally.Messages++
+			if p.Bars(from) && p.MadeWay(l.acknowledged) {
+				l.announce(p)
+			}
 			if p.Delivered(l.acknowledged) {
 				l.delivered(p)
 			}

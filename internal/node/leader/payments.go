@@ -81,11 +81,11 @@ func (l *Leader) rereadVote(a *ask, r *call.Vote) {
 }
 
 // tellable is the rule for when an outcome may be told, by reply, notice or
-// status read. An abort may be at once, and so may "authorised", since each shard logged its hold before it
-// answered. A commit may be only when every involved
+// status read. "Authorised" may be at once, since each shard logged its hold before it answered. So may an abort, unless
+// its order or its refund has yet to be freed, which would abort the next try. A commit may be only when every involved
 // shard has applied it, which their acknowledgements prove without being logged.
 func (l *Leader) tellable(p *commit.Payment) bool {
-	return p.State == domain.Aborted || p.State == domain.Authorised || p.Delivered(l.acknowledged)
+	return p.MadeWay(l.acknowledged) || p.State == domain.Authorised || p.Delivered(l.acknowledged)
 }
 
 // view returns a payment as terminals are shown it. Every outcome that is told comes through here.
@@ -164,6 +164,8 @@ func (l *Leader) decided(p *commit.Payment) {
 	if p.State == domain.Aborted {
 		l.Tally.Aborted++
 		l.meter.Add(p.Terms.Proposer, admission.KeptBytes, paymentBytes(&p.Terms))
+	}
+	if p.MadeWay(l.acknowledged) {
 		l.announce(p)
 	}
 	if p.Delivered(l.acknowledged) {
@@ -176,7 +178,7 @@ func (l *Leader) delivered(p *commit.Payment) {
 	l.traceDelivery(p)
 	if p.State == domain.Committed {
 		l.Tally.Committed++
-		l.queue.Reward(p.Terms.Proposer, paymentBytes(&p.Terms))
+		l.queue.Reward(p.Terms.Proposer, paymentDeposit(&p.Terms))
 		l.announce(p)
 		// A lease may be waiting to hear that this is settled.
 		l.urgent = l.urgent || len(p.Terms.Fences) > 0 && p.Settled == 0

@@ -256,9 +256,14 @@ func (l *Leader) excuseWaiters() {
 	l.urgent = l.urgent || len(l.next.entry.Unheard) > 0
 }
 
-// notePause marks the first entry after an outage.
-func (l *Leader) notePause(e *shard.Entry, gap time.Duration) {
-	e.AfterPause = gap > outageGap
+// notePause marks the first entry after an outage, and each that is stamped while no entry gets applied. Heartbeats need
+// no sync, so a leader goes on stamping while disks hang, and those entries could grant a lease and end it before anyone is told.
+func (l *Leader) notePause(e *shard.Entry, now domain.LeaseTime) {
+	if len(l.inFlight) > 0 && l.version >= version.Third {
+		stuckFrom := max(l.silence.appliedAt, l.Oldest().Lease).Add(mostPerEntry)
+		e.Stalled = max(now.Sub(max(stuckFrom, l.stamped)), 0)
+	}
+	e.AfterPause = now.Sub(l.stamped) > outageGap
 	if e.AfterPause {
 		l.prolongTurns(e, maps.Keys(l.waiters))
 	}

@@ -21,11 +21,18 @@ type calendar struct {
 	// As of the last entry: the best estimate of the time, how long the machine had been suspended, and how much later it may have been.
 	at               domain.Stamp
 	suspended, doubt time.Duration
-	idClock          domain.IDTime
+	// The id clock had reached idClock by the date idClockBy. A stamp that is in doubt cannot tell that. Otherwise: it lags by
+	// an outage that other servers have counted; the lag is taken for the id clock's lead; and the outage is counted again.
+	idClock   domain.IDTime
+	idClockBy domain.WallTime
 	// causes is the highest id clock of other shards' entries on which the next may depend.
 	causes domain.IDTime
 
 	least, most [5]domain.WallTime // scratch space
+}
+
+func newCalendar(s *shard.Shard) calendar {
+	return calendar{at: s.Now, idClock: s.Catalogue.IDClock, idClockBy: s.Now.Wall + domain.WallTime(s.Coordinator.Doubt())}
 }
 
 // date gives an entry, which has its lease time, the rest of its times.
@@ -53,14 +60,20 @@ func (l *Leader) date(e *shard.Entry) {
 		// An earlier leader's stamps may have been behind by closeEnough, and this one may be ahead.
 		e.Doubt.Skew = closeEnough + max(time.Duration(e.Wall-estimate), 0)
 	}
-	idTime := domain.IDTimeAt(l.shard.Leases.Generation(), e.Wall)
+	idTime := domain.IDTimeAt(max(l.shard.Leases.Generation(), l.shard.IDClock.Generation()), e.Wall) // a restore raises the second, and its activation the first
 	if e.NewLeader || e.Suspended > 0 || c.doubt > 0 {
 		// No server may have counted this time. If a jump has left the id clock ahead of the date, nothing else would make it up.
-		idTime = max(idTime, c.idClock.Add(min(max(time.Duration(estimate-c.at.Wall), 0), domain.LongestGap)))
+		madeUp := c.idClock.Add(min(max(time.Duration(estimate-c.idClockBy), 0), domain.LongestGap))
+		if madeUp > l.Network.IDTime().Add(2*closeEnough) { // less may be only the difference between two leaders' clocks
+			idTime = max(idTime, madeUp)
+		}
 	}
-	l.Network.RaiseIDTime(max(idTime, c.causes))
+	l.Network.RaiseIDTime(max(idTime, c.idClock, c.causes))
 	e.IDClock = l.Network.IDTime()
-	c.idClock = e.IDClock
+	if e.Doubt.Most == 0 {
+		c.idClock = e.IDClock
+		c.idClockBy = e.Wall
+	}
 	c.at = domain.Stamp{Lease: e.Lease, Wall: estimate}
 	c.suspended = suspended
 	c.doubt = e.Doubt.Most

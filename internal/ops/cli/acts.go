@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +20,7 @@ import (
 // An act is one call, and where it is recorded.
 type act struct {
 	client.Act
-	// Shards have a record of it. The number and the time are those of the first.
+	// Shards have a record of it. The number and the time are those of the earliest.
 	Shards []int `json:"shards"`
 }
 
@@ -112,22 +113,30 @@ func (r *run) latestActs(shard int, list client.ActList, most uint64) (acts []cl
 	return acts, nil
 }
 
+// oneCallWithin is how far apart two shards' records may be, and still be listed as one call and not as a call and its repeat.
+const oneCallWithin = time.Minute
+
 // mergeActs makes one act of a call that went to several shards. Like calls on one shard stay apart.
 func mergeActs(records [][]client.Act) (acts []*act) {
-	alike := map[string][]*act{}
+	var all []*act
 	for shard, record := range records {
-		seen := map[string]int{}
 		for _, a := range record {
-			words := describeAct(a)
-			nth := seen[words]
-			seen[words]++
-			if nth == len(alike[words]) {
-				alike[words] = append(alike[words], &act{Act: a})
-				acts = append(acts, alike[words][nth])
-			}
-			alike[words][nth].Shards = append(alike[words][nth].Shards, shard)
+			all = append(all, &act{Act: a, Shards: []int{shard}})
 		}
 	}
-	slices.SortStableFunc(acts, func(a, b *act) int { return a.At.Compare(b.At) })
+	slices.SortStableFunc(all, func(a, b *act) int { return a.At.Compare(b.At) })
+	alike := map[string][]*act{} // the recent ones, newest first
+	for _, a := range all {
+		words, shard := describeAct(a.Act), a.Shards[0]
+		recent := slices.DeleteFunc(alike[words], func(earlier *act) bool { return a.At.Sub(earlier.At) > oneCallWithin })
+		if i := slices.IndexFunc(recent, func(earlier *act) bool { return !slices.Contains(earlier.Shards, shard) }); i >= 0 {
+			recent[i].Shards = append(recent[i].Shards, shard)
+			slices.Sort(recent[i].Shards)
+		} else {
+			recent = slices.Insert(recent, 0, a)
+			acts = append(acts, a)
+		}
+		alike[words] = recent
+	}
 	return acts
 }

@@ -15,21 +15,25 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/amount"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 func money(number int64, currency string) string {
 	return amount.Format(number, currency) + " " + currency
 }
 
-// accountAndAmount reads the account that is the command's argument, and an amount in its currency.
+// accountAndAmount returns the number and currency of the account that is the command's argument, and an amount in that currency. It waits for no closing.
 func (r *run) accountAndAmount(text string, unit amount.Unit) (account client.Account, number int64, err error) {
 	id, err := parseAccount(r.args[0])
-	if err == nil {
-		account, err = r.Account(r.ctx, id)
+	if err != nil {
+		return account, 0, err
 	}
-	if err == nil {
-		number, err = amount.Parse(text, account.Currency, unit)
+	response, err := r.Do(r.ctx, &pb.Request{Body: &pb.Request_GetAccount{GetAccount: &pb.GetAccountRequest{Account: id, ToChange: true}}})
+	if err != nil {
+		return account, 0, err
 	}
+	account = client.Account{ID: id, Currency: response.GetAccount().GetCurrency()}
+	number, err = amount.Parse(text, account.Currency, unit)
 	return account, number, err
 }
 

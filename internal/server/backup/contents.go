@@ -25,6 +25,7 @@ type Contents struct {
 	// archivals are in order, and lack their digests.
 	archivals []shard.Archival
 	seam      seam
+	leases    lease.Promises
 	// Revoked lists whom the shard has revoked.
 	Revoked []domain.TerminalID
 }
@@ -71,6 +72,8 @@ func (c *Contents) Note(key, value []byte) {
 		if rows.Reader(value).All(&terminal) == nil {
 			c.Revoked = append(c.Revoked, terminal)
 		}
+	case rows.Claims:
+		c.leases.Note(value)
 	case rows.Postings:
 		c.notePage(key, value)
 	case rows.Globals, rows.Outboxes, rows.Segments:
@@ -161,7 +164,7 @@ func (m *Manifest) Describe(shards []Contents) {
 	for _, c := range shards {
 		m.Generation = max(m.Generation, c.Generation())
 		m.Founded = c.Lineage().Founded
-		m.MaxLease = max(m.MaxLease, shard.MaxLeaseOf(c.kept))
+		m.MaxLease = max(m.MaxLease, shard.MaxLeaseOf(c.kept, &c.leases))
 		k := shard.CatalogueOf(c.kept)
 		m.Rehearsal = m.Rehearsal || k.Rehearsal
 		m.Floors = append(m.Floors, k.Floor)

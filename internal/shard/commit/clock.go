@@ -106,6 +106,12 @@ func (c *Coordinator) Advance(to domain.Stamp, newLeader bool, suspended time.Du
 	g.doubt = doubt
 }
 
+// Clock returns the deadline clock.
+func (c *Coordinator) Clock() domain.LeaseTime { return c.clock }
+
+// Doubt returns how much later than the last stamp it may have been.
+func (c *Coordinator) Doubt() time.Duration { return c.gaps.doubt.Most }
+
 // steady takes how far the stamps have moved against lease time, and returns how much of that is a leap ahead.
 func (g *gaps) steady(moved time.Duration) time.Duration {
 	if moved < -maxWobble {

@@ -1,7 +1,11 @@
 package commit
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 // agree goes on from a terminal's proposal or yes. Both come through here, so a confined terminal
@@ -22,10 +26,48 @@ func (c *Coordinator) checkStandIn(p *Payment, voter domain.TerminalID, yes bool
 	if !yes {
 		return c.CheckEnding(p, voter)
 	}
-	if code, _ := c.Confinements.CheckYes(voter, p.Terms.Proposer, p.Terms.Legs); code != domain.OK {
+	code, _ := c.Confinements.CheckYes(voter, p.Terms.Proposer, p.Terms.Legs)
+	if code == domain.OK && c.Version >= version.Third && c.oversteps(p, voter) {
+		code = domain.Confined
+	}
+	if code != domain.OK {
 		return domain.Refuse(code, "%s is %s, and may not say yes to payment %s: see tollgate confinement show", voter, code, p.ID)
 	}
 	return nil
+}
+
+// oversteps reports whether a yes for the proposer would release debits that have not counted towards the
+// voter's present daily limit, or that pass its limit for one payment together with those that it signs itself.
+func (c *Coordinator) oversteps(p *Payment, voter domain.TerminalID) bool {
+	if c.Confinements[voter] == nil || !p.debitsItsProposer() {
+		return false
+	}
+	if limit := c.Confinements.DailyLimit(voter); limit != 0 && (p.kin == nil || p.kin.allowance.Terminal != voter || p.kin.allowance.Limit > limit) {
+		return true
+	}
+	legs := slices.Clone(p.Terms.Legs)
+	for i := range legs {
+		if legs[i].Signer == p.Terms.Proposer {
+			legs[i].Signer = voter
+		}
+	}
+	code, _ := c.Confinements.CheckYes(voter, voter, legs)
+	return code != domain.OK
+}
+
+func (p *Payment) debitsItsProposer() bool {
+	return slices.ContainsFunc(p.Terms.Legs, func(l domain.Leg) bool { return l.Signer == p.Terms.Proposer })
+}
+
+// noteAllowance comes before a new payment asks for anything to be prepared.
+func (c *Coordinator) noteAllowance(p *Payment) {
+	if !p.Terms.VoteLater || c.Version < version.Third {
+		return
+	}
+	if limit := c.Confinements.DailyLimit(p.Terms.Proposer); limit != 0 && p.debitsItsProposer() {
+		p.kin = cmp.Or(p.kin, new(kin))
+		p.kin.allowance = Allowance{p.Terms.Proposer, limit}
+	}
 }
 
 // CheckEnding refuses a cancel, or a no for the proposer, from a suspended terminal, unless the payment is its own and binds nobody yet.
@@ -44,10 +86,22 @@ func (s *Participant) checkSigner(p *part, leg domain.Leg) domain.Code {
 	if len(s.Confinements) == 0 || !leg.Debit() {
 		return domain.OK
 	}
-	code, _ := s.Confinements.CheckYes(leg.Signer, leg.Signer, p.Legs)
+	code := domain.OK
+	if !p.judged {
+		code, _ = s.Confinements.CheckYes(leg.Signer, leg.Signer, p.Legs)
+	}
 	// A suspended member's money stays put, whichever delegate signs. Only a delegate may learn that.
 	if code == domain.OK && s.ledger.Permits(leg.Account, leg.Signer.Member()) && s.Confinements.Suspended(domain.Terminal(s.ledger.Owner(leg.Account), 0)) {
 		return domain.Suspended
+	}
+	return code
+}
+
+// checkWaiting says whether a debit may wait for a lease to end. From version 3 its signer is judged now, since a yes stands whatever confinement follows.
+func (s *Participant) checkWaiting(p *part, leg domain.Leg) domain.Code {
+	code := s.ledger.Check(leg)
+	if code == domain.OK && s.Version >= version.Third {
+		code, _ = s.Confinements.CheckYes(leg.Signer, leg.Signer, p.Legs)
 	}
 	return code
 }

@@ -89,6 +89,7 @@ func LoadCoordinator(env *Env, dirty *rows.DirtySet) *Coordinator {
 	rows.Load(dirty.Disk(), rows.Open, func(p *Payment) { c.track(p.derive(c.Topology)) })
 	c.sortOwed()
 	c.sortListed()
+	c.listDraws()
 	return c
 }
 
@@ -181,7 +182,10 @@ func reused(id domain.PaymentID) *domain.Problem {
 }
 
 // Ahead reports whether an id's time has yet to come, so that nothing can be recorded under it.
-func (c *Coordinator) Ahead(id domain.PaymentID) bool { return id.Time > c.IDClock.Add(maxAhead) }
+func (c *Coordinator) Ahead(id domain.PaymentID) bool { return id.Time > c.LatestID() }
+
+// LatestID returns the latest time that a payment's id can have so far.
+func (c *Coordinator) LatestID() domain.IDTime { return c.IDClock.Add(maxAhead) }
 
 // checkTime refuses a new id whose time has yet to come. Otherwise it could stay in the live state for ever.
 func (c *Coordinator) checkTime(id domain.PaymentID) *domain.Problem {
@@ -235,7 +239,7 @@ func (c *Coordinator) Propose(id domain.PaymentID, terms *domain.Terms, certain 
 }
 
 func (c *Coordinator) admit(p *Payment, sale *domain.Sale) *domain.Problem {
-	if p.Terms.VoteTimeout > c.Limits.MaxVoteTimeout {
+	if p.Terms.VoteTimeout > c.Limits.MaxVoteTimeout && !c.waitsForNobody(&p.Terms) {
 		return domain.Refuse(domain.TooLarge, "a vote timeout of %s: give at most %s, which is this cluster's max_vote_timeout",
 			p.Terms.VoteTimeout, c.Limits.MaxVoteTimeout)
 	}
@@ -290,7 +294,7 @@ func (c *Coordinator) Weigh(voter domain.TerminalID, v *call.Vote) (p *Payment, 
 	if !v.Yes {
 		same, opposite = opposite, same
 	}
-	news = same&bit == 0 && (!p.Final() || opposite&bit&^p.sharedSeat() != 0)
+	news = same&bit == 0 && (!p.Final() || opposite&bit&^p.sharedSeat()&^c.lentVotes(p) != 0)
 	if news && bit == p.sharedSeat() {
 		if problem := c.checkStandIn(p, voter, v.Yes); problem != nil {
 			return nil, false, problem
@@ -431,6 +435,8 @@ func (c *Coordinator) advance(p *Payment) {
 		c.abort(p, domain.Outcome{Reason: domain.Revoked, Culprit: p.standIn})
 	} else if c.Version == version.Trial && p.Terms.Memo == TrialMemo {
 		c.abort(p, domain.Outcome{Reason: domain.NotPermitted})
+	} else if c.strayDraw(p) {
+		c.abortAsNotHeld(p)
 	} else if p.Terms.Authorisation() {
 		c.authorise(p)
 	} else {

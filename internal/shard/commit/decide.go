@@ -25,6 +25,7 @@ func (c *Coordinator) decide(p *Payment, outcome domain.Outcome) {
 	if outcome.State == domain.Committed && !p.mayCommit() {
 		panic(fmt.Sprintf("commit: payment %s would commit with %s", p.ID, p.progress()))
 	}
+	c.abortDraws(p)
 	p.Outcome = outcome
 	p.Decided = c.Now.Wall
 	c.deadlines.Stop(p)
@@ -57,10 +58,14 @@ func (c *Coordinator) decision(p *Payment, shard domain.ShardID, part items) *De
 	m.Credits = p.legs(part&p.certain, c.out.legs[:0])
 	m.Remittance = ""
 	m.Left = p.left()
+	m.Heir = nil
+	m.PaidBefore = false
 	if m.Commit {
 		m.Remittance = p.Terms.Remittance
 	} else if p.kin != nil {
 		m.Left = p.kin.taken + p.kin.claimed
+		m.Heir = p.kin.heir
+		m.PaidBefore = p.kin.paidBefore
 	}
 	return m
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 // A hold is a payment that is authorised. A draw is a payment of the same member whose debit comes out of a hold.
@@ -42,6 +43,19 @@ func (c *Coordinator) Captures(t *domain.Terms) bool {
 	return hold != nil && !hold.Terms.Reservation()
 }
 
+// waitsForNobody reports whether a payment with these terms is a draw that will be decided as it is proposed, so that its vote timeout means nothing.
+func (c *Coordinator) waitsForNobody(t *domain.Terms) bool {
+	return c.Version >= version.Third && t.Remittance.Draw() && (c.holdOf(t) == nil || c.Captures(t))
+}
+
+// lentVotes returns the yeses that a further capture has from its hold, and that nobody cast on it. No other draw that has voters commits as it is proposed.
+func (c *Coordinator) lentVotes(p *Payment) uint32 {
+	if c.Version >= version.Third && p.State == domain.Committed && p.Decided == p.Proposed && p.Terms.Remittance.Draw() {
+		return p.Yes &^ proposerBit
+	}
+	return 0
+}
+
 func (c *Coordinator) admitDraw(p *Payment) *domain.Problem {
 	hold := c.holdOf(&p.Terms)
 	if hold == nil {
@@ -54,6 +68,8 @@ func (c *Coordinator) admitDraw(p *Payment) *domain.Problem {
 	switch {
 	case debit.Account != held.Account || debit.Currency != held.Currency:
 		return domain.Refuse(domain.Malformed, "payment %s holds %s of account %d: debit that", hold.ID, held.Currency, held.Account)
+	case p.Terms.Authorisation() && c.Version >= version.Third:
+		return hold.checkRaise(&p.Terms)
 	case !c.Captures(&p.Terms):
 		return nil
 	case debit.Signer != held.Signer || !slices.Equal(p.Terms.Voters, hold.Terms.Voters) || p.Terms.VoteLater:
@@ -77,13 +93,17 @@ func (p *Payment) creditedBy(credits []domain.Leg) bool {
 // draw claims a new payment's share of its hold, or aborts it. A further capture commits.
 func (c *Coordinator) draw(p *Payment) {
 	hold, debit := c.holdOf(&p.Terms), p.Terms.Payer()
-	if hold == nil || hold.undrawn() == 0 || hold.undrawn() < -debit.Amount && !p.Terms.Authorisation() {
-		c.abort(p, domain.Outcome{Reason: domain.NotHeld, Account: debit.Account})
+	if hold == nil || hold.undrawn() == 0 || hold.undrawn() < -debit.Amount && !p.Terms.Authorisation() || p.Terms.Authorisation() && c.beingRaised(hold) {
+		c.abortAsNotHeld(p)
 		return
 	}
 	p.kin = &kin{covered: min(-debit.Amount, hold.undrawn())}
+	if p.Terms.Authorisation() && c.Version >= version.Third {
+		p.kin.once = hold.once()
+	}
 	hold.kin = cmp.Or(hold.kin, new(kin))
 	hold.kin.claimed += p.kin.covered
+	hold.kin.draws.add(p)
 	c.dirty.Touch(hold)
 	if c.Captures(&p.Terms) {
 		// Invariant (atomicity): every leg is certain, since the hold has one prepared on each of these accounts, and its end follows this decision down each link.
@@ -96,15 +116,19 @@ func (c *Coordinator) draw(p *Payment) {
 
 // endDraw tells a payment's hold, if it has one, that the payment has been decided or authorised.
 func (c *Coordinator) endDraw(p *Payment) {
-	if p.kin == nil || p.kin.covered == 0 {
+	if !p.drawing() {
 		return
 	}
 	covered := p.kin.covered
 	p.kin.covered = 0
-	hold := c.open.get(*p.Terms.Remittance.Purpose().DrawsOn)
-	if hold == nil || hold.Final() {
+	hold := c.drawnOn(p)
+	if hold == nil {
 		return
 	}
+	if p.State == domain.Authorised && c.Version >= version.Third {
+		p.succeed(hold)
+	}
+	hold.kin.draws.remove(p)
 	hold.kin.claimed -= covered
 	if p.State != domain.Aborted {
 		hold.kin.taken += covered

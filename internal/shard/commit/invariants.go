@@ -81,6 +81,8 @@ func (p *Payment) checkProgress() error {
 		wrong = "a member's vote that no gateway cast"
 	case p.kin != nil && (p.kin.claimed < 0 || p.undrawn() < 0):
 		wrong = "been drawn on for more than it holds"
+	case p.kin != nil && !p.Final() && p.kin.claimed != p.kin.draws.covered():
+		wrong = "lost track of its draws"
 	case p.prepared&^p.asked != 0:
 		wrong = "prepared what was not asked for"
 	case p.State == domain.Committed && !p.mayCommit():
@@ -95,6 +97,13 @@ func (p *Payment) checkProgress() error {
 		return nil
 	}
 	return fmt.Errorf("payment %s has %s: %s", p.ID, wrong, p.progress())
+}
+
+func (d *undecidedDraws) covered() (sum int64) {
+	for p := range d.all {
+		sum += p.kin.covered
+	}
+	return sum
 }
 
 func (p *Payment) castByNobody(party domain.TerminalID) bool {

@@ -4,7 +4,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
-	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 )
 
 // kin is what a coordinator keeps of a payment's relations to others.
@@ -16,6 +15,15 @@ type kin struct {
 	// A hold has the sums of its draws: those that have committed, and those that are undecided.
 	// Invariant (holds): together they are at most its debit.
 	taken, claimed int64
+	draws          undecidedDraws
+	// heir is the raise that has replaced a hold. The hold ends in the same entry, so it is not saved.
+	heir *domain.PaymentID
+
+	// A raise has its hold's order, if any, and knows whether money had moved out of that hold or an earlier one.
+	once       *Once
+	paidBefore bool
+
+	allowance Allowance
 }
 
 func (k *kin) Fields(c *codec.Coder) {
@@ -23,14 +31,20 @@ func (k *kin) Fields(c *codec.Coder) {
 	codec.Int(c, &k.covered)
 	codec.Int(c, &k.taken)
 	codec.Int(c, &k.claimed)
+	if c.Version >= version.Third {
+		codec.Optional(c, &k.once)
+		c.Bool(&k.paidBefore)
+		k.allowance.Fields(c)
+	}
 }
 
-// An Origin is what a participant is told of the sale that a payment refunds, the hold that it draws on, or the order that it pays once.
+// An Origin is what a participant is told of the sale that a payment refunds, the hold that it draws on, the order that it pays once, and its proposer's limit.
 type Origin struct {
-	ID      domain.PaymentID
-	Sale    *domain.Sale // of a refund
-	Covered int64        // of a draw
-	Once    *Once
+	ID        domain.PaymentID
+	Sale      *domain.Sale // of a refund
+	Covered   int64        // of a draw
+	Once      *Once
+	Allowance Allowance
 }
 
 func (o *Origin) Fields(c *codec.Coder) {
@@ -38,18 +52,27 @@ func (o *Origin) Fields(c *codec.Coder) {
 	codec.Optional(c, &o.Sale)
 	codec.Int(c, &o.Covered)
 	codec.Optional(c, &o.Once)
+	if c.Version >= version.Third {
+		o.Allowance.Fields(c)
+	}
 }
 
 func (p *Payment) origin() *Origin {
+	var o Origin
 	switch purpose := p.Terms.Remittance.Purpose(); {
 	case purpose.OnceWithin != 0:
-		return &Origin{Once: &Once{ledger.Order{Account: p.Terms.Credits()[0].Account, Member: p.ID.Member(), Reference: purpose.Reference}, purpose.OnceWithin}}
+		o = Origin{Once: p.once()}
 	case p.kin.sale != nil:
-		return &Origin{ID: *purpose.Refunds, Sale: p.kin.sale}
+		o = Origin{ID: *purpose.Refunds, Sale: p.kin.sale}
 	case p.kin.covered != 0:
-		return &Origin{ID: *purpose.DrawsOn, Covered: p.kin.covered}
+		o = Origin{ID: *purpose.DrawsOn, Covered: p.kin.covered, Once: p.once()}
+	case p.kin.allowance.Limit == 0:
+		return nil
 	}
-	return nil
+	if p.kin != nil {
+		o.Allowance = p.kin.allowance
+	}
+	return &o
 }
 
 // admitKin refuses a refund or a draw that is not worth an outcome.
@@ -71,6 +94,7 @@ func (c *Coordinator) begin(p *Payment) {
 	if p.Terms.Remittance.Draw() {
 		c.draw(p)
 	}
+	c.noteAllowance(p)
 	if !p.Final() && c.meetsRequirements(p, p.ID.Member()) {
 		c.agree(p, p.Terms.Proposer)
 	}

@@ -2,7 +2,6 @@ package commit
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -19,24 +18,10 @@ type tab struct {
 	shares []domain.AccountID // whose debits count towards their shares of a sale
 }
 
-// A count is how much of a debit has counted towards a limit, and on which day.
-type count struct {
-	ledger.Spender
-	ledger.Spent
-	inherited int64 // how much of it was counted for the hold that the debit draws on
-}
-
 func (t *tab) Fields(c *codec.Coder) {
 	codec.Int(c, &t.lent)
 	codec.Slice(c, &t.counts)
 	codec.Uints(c, &t.shares)
-}
-
-func (k *count) Fields(c *codec.Coder) {
-	codec.Uint(c, &k.Account)
-	k.Terminal.Fields(c)
-	k.Spent.Fields(c)
-	codec.Int(c, &k.inherited)
 }
 
 func (p *part) openTab() *tab {
@@ -44,17 +29,6 @@ func (p *part) openTab() *tab {
 		p.tab = new(tab)
 	}
 	return p.tab
-}
-
-// countOf returns what a part, which may be nil, has counted for a spender on a day, or nil.
-func (p *part) countOf(spender ledger.Spender, day domain.Day) *count {
-	if p == nil || p.tab == nil {
-		return nil
-	}
-	if i := slices.IndexFunc(p.tab.counts, func(k count) bool { return k.Spender == spender && k.Day == day }); i >= 0 {
-		return &p.tab.counts[i]
-	}
-	return nil
 }
 
 // inLedger returns a leg as the ledger holds it.
@@ -111,7 +85,7 @@ func (s *Participant) prepareLeg(p *part, leg domain.Leg) (ledger.Ref, domain.Co
 			code = s.reserveDebit(p, account, leg, hold)
 		} else if p.refunds() {
 			code = s.ledger.ReserveRefund(p.purchase(leg), leg.Amount, p.Origin.Sale.Charged(leg.Account))
-		} else if once := p.onceOn(leg); once != nil {
+		} else if once := p.onceOn(leg); once != nil && !p.raises() {
 			code = s.ledger.ClaimOrder(once.Order, p.ID)
 		}
 		if code != domain.OK {
@@ -122,47 +96,6 @@ func (s *Participant) prepareLeg(p *part, leg domain.Leg) (ledger.Ref, domain.Co
 		s.lend(hold, leg.Account, -p.covered(leg))
 	}
 	return account, code
-}
-
-// countDebit counts a debit towards its account's limit and its signer's, or towards neither.
-func (s *Participant) countDebit(p *part, account ledger.Ref, leg domain.Leg, hold *part) domain.Code {
-	limits := [2]int64{s.ledger.DailyLimit(account)}
-	if c := s.Confinements[leg.Signer]; c != nil {
-		limits[1] = c.DailyLimit
-	}
-	if limits == [2]int64{} {
-		return domain.OK
-	}
-	// What a hold covers has counted already, but not for a terminal that draws on another's reservation.
-	fresh := [2]int64{-leg.Amount - p.covered(leg), -leg.Amount}
-	if hold != nil && hold.Legs[hold.leg(leg.Account)].Signer == leg.Signer {
-		fresh[1] = fresh[0]
-	}
-	spenders := [2]ledger.Spender{{Account: leg.Account}, {Account: leg.Account, Terminal: leg.Signer}}
-	var spent [2]int64
-	for i, spender := range spenders {
-		if limits[i] == 0 {
-			continue
-		}
-		spent[i] = s.ledger.SpentToday(spender)
-		if fresh[i] > max(limits[i]-spent[i], 0) {
-			return domain.OverLimit
-		}
-	}
-	for i, spender := range spenders {
-		if limits[i] == 0 {
-			continue
-		}
-		s.ledger.SetSpentToday(spender, spent[i]+fresh[i])
-		own := count{Spender: spender, Spent: ledger.Spent{Day: s.ledger.Clock.Day(), Amount: fresh[i]}}
-		if holds := hold.countOf(spender, own.Day); holds != nil {
-			own.inherited = min(holds.Amount, p.covered(leg))
-			own.Amount += own.inherited
-			holds.Amount -= own.inherited
-		}
-		p.openTab().counts = append(p.openTab().counts, own)
-	}
-	return domain.OK
 }
 
 // closeTab follows the end of a prepared leg, of which an amount was posted. It gives the rest back to the hold and the limits that it came from.
@@ -185,17 +118,7 @@ func (s *Participant) closeTab(p *part, i int, posted int64) {
 		return
 	}
 	s.endShare(p, leg, posted != 0)
-	for _, own := range p.tab.counts {
-		freed := min(own.Amount, posted-p.inLedger(i).Amount)
-		if own.Account != leg.Account || own.Day != s.ledger.Clock.Day() || freed == 0 {
-			continue
-		}
-		if holds := hold.countOf(own.Spender, own.Day); holds != nil {
-			holds.Amount += own.inherited
-			freed -= own.inherited
-		}
-		s.ledger.SetSpentToday(own.Spender, max(s.ledger.SpentToday(own.Spender)-freed, 0))
-	}
+	s.giveBack(p, leg.Account, posted-p.inLedger(i).Amount, hold)
 }
 
 // postCertain posts a leg that was not prepared. A debit is a further capture's, and comes out of its hold.

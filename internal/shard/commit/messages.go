@@ -71,7 +71,7 @@ type (
 		Fences []domain.Fence
 		// Payee is an authorisation's, on whichever shard that is. For any other payment it is zero.
 		Payee domain.AccountID
-		// Origin is nil unless the payment is a refund or a draw, or is to be paid once.
+		// Origin is nil unless the payment is a refund or a draw, is to be paid once, or has an Allowance.
 		Origin *Origin
 	}
 	// Decision ends every part of a payment.
@@ -86,6 +86,9 @@ type (
 		// Left is how much of the held amount the capture of an authorisation did not take.
 		// In an abort, it is how much the payment's draws have taken or claimed.
 		Left int64
+		// In the abort of a hold, Heir is the raise that has replaced it, and PaidBefore says that money moved out of one that it replaced.
+		Heir       *domain.PaymentID
+		PaidBefore bool
 	}
 	// Settled says that every involved shard has applied the commit.
 	Settled struct{ ID domain.PaymentID }
@@ -167,6 +170,10 @@ func (m *Decision) Fields(c *codec.Coder) {
 	codec.Slice(c, &m.Credits)
 	m.Remittance.Fields(c)
 	codec.Int(c, &m.Left)
+	if c.Version >= version.Third && !m.Commit {
+		codec.Optional(c, &m.Heir)
+		c.Bool(&m.PaidBefore)
+	}
 }
 
 func (m *Settled) Fields(c *codec.Coder) { m.ID.Fields(c) }

@@ -20,6 +20,17 @@ func (o *Once) Fields(c *codec.Coder) {
 	codec.Int(c, &o.Within)
 }
 
+// once returns the order that a payment asks for or has inherited, or nil.
+func (p *Payment) once() *Once {
+	switch purpose := p.Terms.Remittance.Purpose(); {
+	case purpose.OnceWithin != 0:
+		return &Once{ledger.Order{Account: p.Terms.Credits()[0].Account, Member: p.ID.Member(), Reference: purpose.Reference}, purpose.OnceWithin}
+	case p.kin != nil:
+		return p.kin.once
+	}
+	return nil
+}
+
 // onceOn returns the order that a leg pays, or nil.
 func (p *part) onceOn(leg domain.Leg) *Once {
 	if p.Origin == nil || p.Origin.Once == nil || p.Origin.Once.Account != leg.Account {
@@ -28,13 +39,54 @@ func (p *part) onceOn(leg domain.Leg) *Once {
 	return p.Origin.Once
 }
 
+// raises reports whether a part that has an order is a raise's. That claims nothing: its hold has the order, and passes it on if it is replaced.
+func (p *part) raises() bool { return p.Origin.Covered != 0 }
+
 // endOrder follows the end of a prepared leg. A hold that was drawn on aborts, and yet has paid its order.
-func (s *Participant) endOrder(p *part, leg domain.Leg, paid bool) {
-	switch once := p.onceOn(leg); {
-	case once == nil:
-	case paid:
+func (s *Participant) endOrder(p *part, leg domain.Leg, m *Decision) {
+	once := p.onceOn(leg)
+	if once == nil {
+		return
+	}
+	if p.raises() {
+		if holder, found := s.ledger.PaymentOf(once.Order); !found || holder != p.ID {
+			return
+		}
+	}
+	switch {
+	case m.Heir != nil:
+		s.ledger.PassOrder(once.Order, *m.Heir)
+	case m.Commit || m.Left != 0 || m.PaidBefore:
 		s.ledger.KeepOrder(once.Order, p.ID, once.Within)
 	default:
 		s.ledger.FreeOrder(once.Order)
 	}
+}
+
+// Bars reports whether an aborted payment may have an order or part of a sale's refunds on a shard, until that applies the abort.
+func (p *Payment) Bars(shard domain.ShardID) bool {
+	var barring items
+	switch {
+	case p.State != domain.Aborted || p.Reason == domain.DuplicateReference:
+	case p.sale() != nil:
+		barring = p.asked
+	case p.Terms.Remittance.Once() || p.kin != nil && p.kin.once != nil:
+		barring = p.asked & p.credits() & -p.credits()
+	}
+	for on := range p.byShard(barring) {
+		if on == shard {
+			return true
+		}
+	}
+	return false
+}
+
+// MadeWay reports whether a payment has aborted, and cannot make another abort as a duplicate or an excess refund.
+func (p *Payment) MadeWay(acknowledged func(domain.ShardID) uint64) bool {
+	for _, d := range p.owed {
+		if p.Bars(d.to) && acknowledged(d.to) < d.number {
+			return false
+		}
+	}
+	return p.State == domain.Aborted
 }

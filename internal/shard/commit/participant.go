@@ -16,6 +16,7 @@ import (
 // Leases is what a participant needs from its shard's leases.
 type Leases interface {
 	Verify(domain.Fence) *domain.Problem
+	Use(domain.Token)
 	Leased(domain.AccountID) bool
 	Unpinned(domain.Token)
 }
@@ -52,6 +53,7 @@ type part struct {
 	held    items // of Legs: prepared in the ledger
 	waiting items // of Legs: debits that wait for a lease to end
 	pinned  items // of Fences
+	judged  bool  // its waiting debits' signers were held to their confinements when it arrived
 	tab     *tab  // nil for most
 	rows.Mark
 	next *part // of the same payment
@@ -71,6 +73,9 @@ func (p *part) Fields(c *codec.Coder) {
 	codec.Uint(c, &p.pinned)
 	if c.Version >= version.Second {
 		codec.Optional(c, &p.tab)
+	}
+	if c.Version >= version.Third {
+		c.Bool(&p.judged)
 	}
 }
 
@@ -184,6 +189,7 @@ func (s *Participant) prepare(p *part) {
 		if !s.mayTie(p) {
 			return
 		}
+		s.Leases.Use(fence.Token)
 		p.pinned |= 1 << i
 		tie(s, s.pins, fence.Token, p)
 	}
@@ -191,7 +197,7 @@ func (s *Participant) prepare(p *part) {
 		// A lease is the exclusive right to take money out. Credits are never
 		// blocked: a locked merchant is still paid.
 		if leg.Debit() && s.Leases.Leased(leg.Account) && !p.fencesAccount(leg.Account) {
-			if code := s.ledger.Check(leg); code != domain.OK {
+			if code := s.checkWaiting(p, leg); code != domain.OK {
 				s.reject(p, code, leg.Account)
 				return
 			}
@@ -204,6 +210,7 @@ func (s *Participant) prepare(p *part) {
 			return
 		}
 	}
+	p.judged = p.waiting != 0 && s.Version >= version.Third
 	s.answerIfPrepared(p)
 }
 
@@ -253,13 +260,13 @@ func (s *Participant) finish(m *Decision, first *part, period domain.Period) (ke
 				posted := leg.Less(m.Left, p.Payee).Amount
 				s.ledger.Commit(p.accounts[i], leg, posted, &cause)
 				s.closeTab(p, i, posted)
-				s.endOrder(p, leg, true)
+				s.endOrder(p, leg, m)
 			case m.Commit:
 				panic(fmt.Sprintf("commit: payment %s committed though %+v was not prepared", m.ID, leg))
 			case p.held.has(i):
 				s.ledger.Abort(p.accounts[i], p.inLedger(i))
 				s.closeTab(p, i, 0)
-				s.endOrder(p, leg, m.Left != 0)
+				s.endOrder(p, leg, m)
 			case p.waiting.has(i):
 				untie(s, s.blocked, leg.Account, p)
 			}

@@ -78,7 +78,7 @@ func (s *Participant) share(p *part, debit domain.Leg) (least int64, limited boo
 	}
 	for _, member := range [...]domain.MemberID{p.ID.Member(), debit.Signer.Member(), s.ledger.Owner(debit.Account)} {
 		if r := s.Requirements[member]; r != nil {
-			if share, binds := r.Share(debit, p.Origin.Sale); binds && (!limited || share < least) {
+			if share, binds := r.Share(debit, p.Origin.Sale, p.Origin.ID.Time, s.Version); binds && (!limited || share < least) {
 				least, limited = share, true
 			}
 		}

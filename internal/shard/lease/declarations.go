@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -57,7 +58,8 @@ func (t *Table) version(p *pool) domain.Revision {
 	if p.declared {
 		return p.version
 	}
-	return t.memberRow(t.owner(p.resource)).undeclared
+	_, row := t.undeclaredRow(p.resource)
+	return row.undeclared
 }
 
 func versionConflict(r domain.Resource, present, named domain.Revision) *domain.Problem {
@@ -79,7 +81,9 @@ func (t *Table) Declare(r domain.Resource, replaces domain.Revision, s Settings)
 		return problem
 	}
 	t.declarations.put(r, &d, !p.declared)
+	holdLowered := cmp.Or(d.MaxHold, t.limits.MaxHold) < cmp.Or(p.MaxHold, t.limits.MaxHold)
 	p.declaration = d
+	t.Reconsider(r, holdLowered)
 	t.promote(p, t.clock().Add(firmFor))
 	return nil
 }
@@ -97,11 +101,11 @@ func (t *Table) Delete(r domain.Resource, replaces domain.Revision) *domain.Prob
 		return domain.Refuse(domain.Busy, "%s is leased: stop those who use it, or share it with nobody, and let their leases end", r)
 	}
 
-	owner := t.memberRow(t.owner(r))
+	key, owner := t.undeclaredRow(r)
 	if next := replaces + 1; int32(next-owner.undeclared) > 0 { // which stays right when versions wrap around
 		owner.undeclared = next
 	}
-	t.dirty.Put(memberKey(t.owner(r)), &owner)
+	t.dirty.Put(key, &owner)
 	if p.declared {
 		t.declarations.remove(r)
 		t.count(footprint{t.owner(r), p.size(r)}, -1)

@@ -62,3 +62,28 @@ func GenerationOf(disk rows.Disk) domain.Generation {
 	rows.NewDirtySet(disk).Get(countersKey, &t)
 	return t.Generation()
 }
+
+// Promises gathers, from the rows of a table's claims, how long their leases can last. Lowering max_lease shortens none that is out.
+type Promises struct {
+	ttl time.Duration    // the longest whose time has yet to begin
+	due domain.LeaseTime // the last of the others
+}
+
+// Note is given the value of each row.
+func (p *Promises) Note(row []byte) {
+	var c claim
+	switch err := rows.Reader(row).All(&c); {
+	case err != nil, c.draining:
+	case c.token == 0, c.unaccepted:
+		p.ttl = max(p.ttl, c.ttl)
+	default:
+		p.due = max(p.due, c.Due)
+	}
+}
+
+// Longest takes the disk that has the table's counters, and its shard's lease time.
+func (p *Promises) Longest(disk rows.Disk, now domain.LeaseTime) time.Duration {
+	var t Table
+	rows.NewDirtySet(disk).Get(countersKey, &t)
+	return max(p.ttl, p.due.Add(t.stopped).Sub(now))
+}

@@ -213,6 +213,7 @@ func (t *Table) promote(p *pool, firmUntil domain.LeaseTime) {
 		t.leaveQueue(c)
 		if c.Due > t.clock() && t.permit(p, c.terminal) == nil && t.confined.MayLease(c.terminal, p.resource) {
 			c.firmUntil = firmUntil
+			c.ttl = t.length(c)
 			c.unaccepted = c.ttl > briefLease && (t.CutOff || t.clock().Add(c.ttl) > firmUntil)
 			t.grant(c)
 			if t.untimed(c) {

@@ -1,8 +1,11 @@
 package lease
 
 import (
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
@@ -10,7 +13,7 @@ import (
 // owner. An account's values count against the member that wrote them instead: a bank that is a delegate of a million
 // accounts would otherwise have a million owners' room, and could use each owner's up.
 
-// An OwnerRow is all that a member's deleted resources leave behind, however many they were.
+// An OwnerRow is a member's, or that of a group of its names. Those are all that its deleted resources leave behind, however many they were.
 type OwnerRow struct {
 	rows int // the declarations and values that count against it
 	// undeclared is the version of each of its resources that has no declaration.
@@ -29,6 +32,22 @@ func memberKey(member domain.MemberID) []byte { return rows.StoredFor.Key(uint64
 func (t *Table) memberRow(member domain.MemberID) (o OwnerRow) {
 	t.dirty.Get(memberKey(member), &o)
 	return o
+}
+
+// undeclaredRow returns the row that has a resource's version while it has no declaration. From version 3 that is one
+// of nameGroups, each of which begins as the member's own. Otherwise: a member deletes a lock for each job, and a
+// distant terminal never declares another, since the version changes between its read and its write.
+func (t *Table) undeclaredRow(r domain.Resource) (key []byte, row OwnerRow) {
+	const nameGroups = 256
+	owner := t.owner(r)
+	if t.dirty.Version < version.Third {
+		return memberKey(owner), t.memberRow(owner)
+	}
+	key = rows.StoredFor.Key(uint64(owner), xxhash.Sum64(r.AppendKey(memberKey(owner)))%nameGroups)
+	if !t.dirty.Get(key, &row) {
+		row.undeclared = t.memberRow(owner).undeclared
+	}
+	return key, row
 }
 
 func (t *Table) owner(r domain.Resource) domain.MemberID {

@@ -26,8 +26,8 @@ const (
 // clock returns the time by which claims are granted and fall due.
 func (t *Table) clock() domain.LeaseTime { return t.now.Lease.Add(-t.stopped) }
 
-// NotePause says that the shard stood still for so long before this entry.
-func (t *Table) NotePause(gap time.Duration) { t.stopped += max(gap-pauseCounts, 0) }
+// NotePause says for how long the shard stood still before this entry, and for how long its log was stuck. The two overlap.
+func (t *Table) NotePause(gap, stalled time.Duration) { t.stopped += max(gap-pauseCounts, stalled, 0) }
 
 // untimed reports whether a lease's time has yet to begin. In version 1 it began at the grant, and Prolong restarted it.
 func (t *Table) untimed(c *claim) bool { return c.unaccepted && t.dirty.Version >= version.Second }
@@ -53,11 +53,45 @@ func (t *Table) Accept(k Key) (*domain.Standing, *domain.Problem) {
 
 // accept begins a lease's time, though its maximum hold still counts from the grant.
 func (t *Table) accept(c *claim) {
-	c.unaccepted = false
 	if c.Due > max(c.granted.Add(c.ttl), t.clock()) {
-		t.timers.Set(c, t.clock().Add(c.ttl))
+		due := t.clock().Add(t.length(c))
+		if t.dirty.Version >= version.Third {
+			due = max(due, t.promised(c))
+		}
+		t.timers.Set(c, due)
 	}
+	c.unaccepted = false
 	t.dirty.Touch(c)
+}
+
+// length returns how long a lease lasts if its time begins now. The limit may have been lowered since it was asked for.
+func (t *Table) length(c *claim) time.Duration {
+	if t.dirty.Version < version.Third {
+		return c.ttl
+	}
+	return min(c.ttl, t.limits.MaxLease)
+}
+
+// Use follows a write under a current token, which accepts its lease. Otherwise a holder could work first, and have its whole time afterwards.
+func (t *Table) Use(token domain.Token) {
+	if c := t.leases[token]; c != nil && c.unaccepted && t.dirty.Version >= version.Third {
+		t.accept(c)
+	}
+}
+
+// Reconsider follows a change of who may lease a resource, or of its hold. A lease that the owner wants back, and that
+// has yet to be accepted, runs from its grant. So the owner waits for no longer than one max_lease.
+func (t *Table) Reconsider(r domain.Resource, holdLowered bool) {
+	p := t.active[r]
+	if p == nil || t.dirty.Version < version.Third {
+		return
+	}
+	for _, c := range p.leases {
+		if c.unaccepted && !c.draining && (holdLowered || t.permit(p, c.terminal) != nil) {
+			t.timers.Set(c, min(c.Due, c.granted.Add(c.ttl)))
+			t.dirty.Touch(c)
+		}
+	}
 }
 
 // Unaccepted reports whether a waiter has been granted a lease, and has yet to accept it.

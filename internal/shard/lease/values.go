@@ -81,6 +81,7 @@ func (t *Table) Put(r domain.Resource, cell domain.Cell, writer domain.TerminalI
 		return problem
 	}
 	t.dirty.Put(valueKey(r, cell), row)
+	t.Use(c.token)
 	if v.Deleted {
 		c.sweeps = true
 		t.dirty.Touch(c)

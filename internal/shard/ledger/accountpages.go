@@ -100,6 +100,7 @@ func Load(dirty *rows.DirtySet) *Ledger {
 	dirty.Get(periodsKey, &l.periods)
 	dirty.Get(sweepKey, &l.sweep)
 	dirty.Get(expiringKey, &l.expiring)
+	dirty.Get(calendarKey, &l.calendar)
 	var older, newer []change
 	first, end := (l.postings.count-l.postings.behind(l.stalestPages(pagesOn(dirty.Disk()))))/pageSize, l.postings.count/pageSize
 	middle := (first + end) / 2

@@ -23,9 +23,11 @@ type Ledger struct {
 	periods      periods
 	sweep        sweep
 	expiring     expiring
+	calendar     calendar
 
-	// Clock is the id clock, or the date if that is later. The shard keeps it up to date.
+	// Clock is the id clock, or the date if that is later. The shard keeps both up to date.
 	Clock domain.IDTime
+	Now   domain.Stamp
 }
 
 // Opened returns how many accounts have been opened since the last checkpoint.

@@ -30,7 +30,7 @@ func (o *Order) key() []byte {
 // An OrderRow says which payment has an order.
 type OrderRow struct {
 	Payment domain.PaymentID
-	// Until is in the id clock's milliseconds, which a restore does not take ahead. It is zero while the payment is open.
+	// Until is an orderTime. It is zero while the payment is open.
 	Until int64
 }
 
@@ -42,7 +42,7 @@ func (r *OrderRow) Fields(c *codec.Coder) {
 // PaymentOf returns the payment that has an order: one that is open, or whose time since it was paid is not over.
 func (l *Ledger) PaymentOf(o Order) (_ domain.PaymentID, found bool) {
 	var row OrderRow
-	found = l.dirty.Get(o.key(), &row) && (row.Until == 0 || l.Clock.Millis() < row.Until)
+	found = l.dirty.Get(o.key(), &row) && (row.Until == 0 || l.orderTime() < row.Until)
 	return row.Payment, found
 }
 
@@ -51,8 +51,13 @@ func (l *Ledger) ClaimOrder(o Order, payment domain.PaymentID) domain.Code {
 	if _, taken := l.PaymentOf(o); taken {
 		return domain.DuplicateReference
 	}
-	l.dirty.Put(o.key(), &OrderRow{Payment: payment})
+	l.PassOrder(o, payment)
 	return domain.OK
+}
+
+// PassOrder gives an order to an open payment, whichever had it.
+func (l *Ledger) PassOrder(o Order, payment domain.PaymentID) {
+	l.dirty.Put(o.key(), &OrderRow{Payment: payment})
 }
 
 // FreeOrder follows the abort of the payment that claimed it.
@@ -60,7 +65,7 @@ func (l *Ledger) FreeOrder(o Order) { l.dirty.Delete(o.key()) }
 
 // KeepOrder starts the time for which an order that has been paid cannot be paid again.
 func (l *Ledger) KeepOrder(o Order, payment domain.PaymentID, within time.Duration) {
-	until := l.Clock.Add(within).Millis() + 1
+	until := l.orderTime() + within.Milliseconds() + 1
 	l.dirty.Put(o.key(), &OrderRow{payment, until})
 	enqueue(l, orderQueue, &PaidOrder{o, until}, l.forgetOrder)
 }
@@ -77,7 +82,7 @@ func (p *PaidOrder) Fields(c *codec.Coder) {
 }
 
 func (l *Ledger) forgetOrder(p *PaidOrder) bool {
-	if l.Clock.Millis() < p.Until {
+	if l.orderTime() < p.Until {
 		return false
 	}
 	if _, taken := l.PaymentOf(p.Order); !taken {

@@ -30,7 +30,7 @@ func (l *Ledger) Refunded(p Purchase) *domain.Refunded {
 }
 
 func (l *Ledger) tooOldToRefund(sale domain.PaymentID) bool {
-	return sale.Time <= l.expiring.forgotten || l.Clock.Millis()-sale.Time.Millis() > domain.RefundWithin.Milliseconds()
+	return sale.Time <= l.expiring.forgotten || l.PastRefunding(sale.Time)
 }
 
 // ReserveRefund sets an amount aside of what a purchase was charged. Any code but OK means that nothing changed.

@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"math"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
@@ -17,7 +20,7 @@ type Spender struct {
 
 func (s Spender) key() []byte { return rows.Spending.Key(uint64(s.Account), uint64(s.Terminal)) }
 
-// Spent is the row of a spender that has, or has had, a limit. A later day replaces it.
+// Spent is what has counted on one day.
 type Spent struct {
 	Day    domain.Day
 	Amount int64
@@ -28,18 +31,37 @@ func (s *Spent) Fields(c *codec.Coder) {
 	codec.Int(c, &s.Amount)
 }
 
-// SpentToday returns what has counted towards a spender's limit.
-func (l *Ledger) SpentToday(s Spender) int64 {
-	var spent Spent
-	if !l.dirty.Get(s.key(), &spent) || spent.Day != l.Clock.Day() {
-		return 0
+// A SpendingRow is that of a spender that has, or has had, a limit. It has the last two days on which anything counted.
+type SpendingRow struct{ Latest, Before Spent }
+
+func (r *SpendingRow) Fields(c *codec.Coder) {
+	r.Latest.Fields(c)
+	if c.Version >= version.Third {
+		r.Before.Fields(c)
 	}
-	return spent.Amount
 }
 
-// SetSpentToday replaces that.
-func (l *Ledger) SetSpentToday(s Spender, amount int64) {
-	l.dirty.Put(s.key(), &Spent{l.Clock.Day(), amount})
+// SpentToday returns what has counted towards a spender's limit.
+func (l *Ledger) SpentToday(s Spender) (amount int64) {
+	var row SpendingRow
+	l.dirty.Get(s.key(), &row)
+	for _, spent := range [...]Spent{row.Latest, row.Before} {
+		if l.counts(spent.Day) {
+			amount += min(spent.Amount, math.MaxInt64-amount)
+		}
+	}
+	return amount
+}
+
+// Spend counts an amount today, or gives a negative one back.
+func (l *Ledger) Spend(s Spender, amount int64) {
+	var row SpendingRow
+	l.dirty.Get(s.key(), &row)
+	if row.Latest.Day != l.Today() {
+		row = SpendingRow{Latest: Spent{Day: l.Today()}, Before: row.Latest}
+	}
+	row.Latest.Amount = max(row.Latest.Amount+amount, 0)
+	l.dirty.Put(s.key(), &row)
 }
 
 func (l *Ledger) spentToday(a *account) int64 {

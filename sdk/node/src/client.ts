@@ -284,14 +284,21 @@ export class Client {
    */
   async captureMore(id: PaymentId, hold: PaymentId, amount: bigint, signal?: AbortSignal): Promise<Payment> {
     const held = await this.#drawnOn(id, hold, signal);
-    const capture = async (first: boolean) => this.pay(id, { ...drawOn(held.terms, amount, first), captureWithinMs: 0, voteLater: false }, signal);
-    if (held.terms.legs.length <= 2) return capture(false);
+    const terms = { ...held.terms, captureWithinMs: 0, voteLater: false };
+    if (terms.legs.length <= 2) return this.pay(id, drawOn(terms, amount, false), signal);
+    return this.#draw(id, terms, amount, held.untouched, signal);
+  }
+
+  /** Pays a further capture or a raise, with the hold's other credits unless a capture has paid them. */
+  async #draw(id: PaymentId, terms: Terms, amount: bigint, untouched: boolean, signal?: AbortSignal): Promise<Payment> {
+    const pay = async (first: boolean, voteTimeoutMs = terms.voteTimeoutMs) => this.pay(id, { ...drawOn(terms, amount, first), voteTimeoutMs }, signal);
     // A repeat needs the terms that it had before. The hold was read first, so it shows no capture that this read misses.
     const earlier = await this.status(id, signal).catch(unless(Code.NOT_FOUND));
-    if (earlier) return capture((earlier.detail!.terms?.legs.length ?? 0) > 2);
+    if (earlier) return pay((earlier.detail!.terms?.legs.length ?? 0) > 2, earlier.detail!.terms?.voteTimeoutMs);
+    if (terms.legs.length <= 2) return pay(false);
     // What the hold lacks may be only a pending raise's, and another capture may become the first at any moment.
-    const guess = (first: boolean) => capture(first).catch(unless(Code.BAD_AMOUNT)).catch(unless(Code.ID_REUSED));
-    return (await guess(held.untouched)) ?? (await guess(!held.untouched)) ?? capture(false);
+    const guess = (first: boolean) => pay(first).catch(unless(Code.BAD_AMOUNT)).catch(unless(Code.ID_REUSED));
+    return (await guess(untouched)) ?? (await guess(!untouched)) ?? pay(false);
   }
 
   /** A hold's terms as those of a draw on it, and whether all of it is left. */
@@ -311,12 +318,15 @@ export class Client {
   /**
    * Asks the payer and the voters of a hold to agree to a new total, in place of what it has left. If they do, the payment with this id
    * is AUTHORISED, and is the hold from then on. If they do not, the old one stands. The id is as for captureMore.
+   * The credits other than the payee's stay as they are, or are left out if a capture has paid them.
    */
   async raise(id: PaymentId, hold: PaymentId, total: bigint, signal?: AbortSignal): Promise<Payment> {
-    const terms = drawOn((await this.#drawnOn(id, hold, signal)).terms, total, true);
-    const [debit] = terms.legs;
+    const held = await this.#drawnOn(id, hold, signal);
+    const terms = held.untouched ? drawOn(held.terms, total, true) : held.terms;
+    const debit = terms.legs.find((leg) => leg.amount < 0n)!;
     if (debit.signer?.member === terms.proposer?.member && debit.signer?.number === terms.proposer?.number) debit.signer = undefined;
-    return this.pay(id, terms, signal);
+    const raise = (voteTimeoutMs: number) => this.#draw(id, { ...terms, voteTimeoutMs }, total, held.untouched, signal);
+    return (await raise(terms.voteTimeoutMs).catch(unless(Code.TOO_LARGE))) ?? raise(0); // max_vote_timeout may have been lowered
   }
 
   /** Yields the AUTHORISED payments to which a member is a party, with their detail. Zero means the caller's member or, for an operator, every hold. */

@@ -454,6 +454,25 @@ test("a first capture pays the fee while a raise is pending, and is repeated onc
   assert.equal((await shop.captureMore(box, hold, 10n)).state, State.COMMITTED);
 });
 
+test("a raise has the fee only until a capture has paid it", async (t) => {
+  await connect(t, "1.1", { vote: () => true, consent: () => ({ ...upTo(50n), captureWithinMs: 60_000 }) });
+  const shop = await connect(t, "2.1");
+  const [debit, credit] = charge(30n).legs;
+  const terms = { legs: [debit, { ...credit, amount: 28n }, { account: 3n, amount: 2n, currency: "EUR" }], captureWithinMs: 60_000 };
+  let hold = (await shop.pay(shop.newId(terms), terms)).id!;
+  const raise = async (total: bigint) => {
+    const id = shop.newId({ drawsOn: hold });
+    for (const _ of ["once", "again"]) assert.equal((await shop.raise(id, hold, total)).state, State.AUTHORISED);
+    hold = id;
+    return (await shop.status(id)).detail!.terms!.legs.map(({ amount }) => amount);
+  };
+  await assert.rejects(raise(2n), { code: Code.BAD_AMOUNT });
+  assert.deepEqual(await raise(40n), [-40n, 38n, 2n]);
+  await shop.captureMore(shop.newId({ drawsOn: hold }), hold, 10n);
+  assert.deepEqual(await raise(50n), [-50n, 50n]);
+  await shop.cancel(hold);
+});
+
 test("an order is paid once, found by its number, and is in its period's report", async (t) => {
   const [till, other, shop] = [await connect(t, "1.1"), await connect(t, "1.2"), await connect(t, "2.1")];
   const settle = () => JSON.parse(execFileSync(cluster.binary, ["settle", "--json", "--cluster", cluster.dir], { encoding: "utf8", stdio: "pipe" })).period;

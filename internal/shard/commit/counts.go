@@ -1,0 +1,180 @@
+package commit
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
+)
+
+// This is how a debit counts towards daily limits. Counts go with the money: a draw takes its share of each of its hold's, and brings that back if it aborts.
+
+// A count is how much of a debit has counted towards a limit, and on which day.
+type count struct {
+	ledger.Spender
+	ledger.Spent
+	inherited int64 // how much of it was counted for the hold that the debit draws on
+	limit     int64 // that it was counted under; zero before version 3
+}
+
+func (k *count) Fields(c *codec.Coder) {
+	codec.Uint(c, &k.Account)
+	k.Terminal.Fields(c)
+	k.Spent.Fields(c)
+	codec.Int(c, &k.inherited)
+	if c.Version >= version.Third {
+		codec.Int(c, &k.limit)
+	}
+}
+
+// An Allowance is the daily limit that a proposer which votes later had when it proposed. Its debits count
+// under that even on a shard that has yet to hear of it, so the coordinator can tell whether its yes is within a limit.
+type Allowance struct {
+	Terminal domain.TerminalID
+	Limit    int64
+}
+
+func (a *Allowance) Fields(c *codec.Coder) {
+	a.Terminal.Fields(c)
+	codec.Int(c, &a.Limit)
+}
+
+// countOf returns what a part, which may be nil, has counted for a spender on a day, or nil.
+func (p *part) countOf(spender ledger.Spender, day domain.Day) *count {
+	if p == nil || p.tab == nil {
+		return nil
+	}
+	if i := slices.IndexFunc(p.tab.counts, func(k count) bool { return k.Spender == spender && k.Day == day }); i >= 0 {
+		return &p.tab.counts[i]
+	}
+	return nil
+}
+
+// countsFor returns the counts that go with so much of a hold, which may be nil. Each spender's oldest go first.
+func (p *part) countsFor(covered int64) (counts []count) {
+	if p == nil || p.tab == nil {
+		return nil
+	}
+	taken := map[ledger.Spender]int64{}
+	for _, k := range p.tab.counts {
+		k.Amount = min(k.Amount, covered-taken[k.Spender])
+		k.inherited = k.Amount
+		if k.Amount > 0 {
+			taken[k.Spender] += k.Amount
+			counts = append(counts, k)
+		}
+	}
+	return counts
+}
+
+func (s *Participant) signersLimit(p *part, signer domain.TerminalID) int64 {
+	limit := s.Confinements.DailyLimit(signer)
+	if p.Origin != nil && p.Origin.Allowance.Terminal == signer {
+		return min(cmp.Or(limit, p.Origin.Allowance.Limit), p.Origin.Allowance.Limit)
+	}
+	return limit
+}
+
+// countDebit counts a debit towards its account's limit and its signer's, or towards neither.
+func (s *Participant) countDebit(p *part, account ledger.Ref, leg domain.Leg, hold *part) domain.Code {
+	if s.Version < version.Third {
+		return s.countDebitInVersion2(p, account, leg, hold)
+	}
+	accounts, signers := s.ledger.DailyLimit(account), s.signersLimit(p, leg.Signer)
+	if accounts == 0 && signers == 0 && hold == nil {
+		return domain.OK
+	}
+	today, inherited := s.ledger.Today(), hold.countsFor(p.covered(leg))
+	// What a hold covers was held already, so it is nothing new to the account.
+	whole := count{Spender: ledger.Spender{Account: leg.Account}, Spent: ledger.Spent{Day: today, Amount: -leg.Amount - p.covered(leg)}, limit: accounts}
+	if accounts != 0 && whole.Amount > max(accounts-s.ledger.SpentToday(whole.Spender), 0) {
+		return domain.OverLimit
+	}
+	// But the signer's yes is new. It is spared only what has counted for it today, or earlier under a limit that was no looser.
+	own := count{Spender: ledger.Spender{Account: leg.Account, Terminal: leg.Signer}, Spent: ledger.Spent{Day: today, Amount: -leg.Amount}, limit: signers}
+	for _, k := range inherited {
+		if k.Spender == own.Spender && (k.Day == today || k.limit <= signers) {
+			own.Amount -= k.Amount
+		}
+	}
+	if signers != 0 && own.Amount > signers-s.ledger.SpentToday(own.Spender) {
+		return domain.OverLimit
+	}
+
+	for _, k := range inherited {
+		hold.countOf(k.Spender, k.Day).Amount -= k.Amount
+		p.openTab().counts = append(p.openTab().counts, k)
+	}
+	s.addCount(p, whole)
+	s.addCount(p, own)
+	return domain.OK
+}
+
+func (s *Participant) addCount(p *part, fresh count) {
+	if fresh.limit == 0 || fresh.Amount == 0 {
+		return
+	}
+	s.ledger.Spend(fresh.Spender, fresh.Amount)
+	if k := p.countOf(fresh.Spender, fresh.Day); k != nil {
+		k.Amount += fresh.Amount
+		k.limit = fresh.limit
+	} else {
+		p.openTab().counts = append(p.openTab().counts, fresh)
+	}
+}
+
+// countDebitInVersion2 gives a draw only today's counts, of the spenders that have limits now.
+func (s *Participant) countDebitInVersion2(p *part, account ledger.Ref, leg domain.Leg, hold *part) domain.Code {
+	limits := [2]int64{s.ledger.DailyLimit(account), s.Confinements.DailyLimit(leg.Signer)}
+	if limits == [2]int64{} {
+		return domain.OK
+	}
+	// What a hold covers has counted already, but not for a terminal that draws on another's reservation.
+	fresh := [2]int64{-leg.Amount - p.covered(leg), -leg.Amount}
+	if hold != nil && hold.Legs[hold.leg(leg.Account)].Signer == leg.Signer {
+		fresh[1] = fresh[0]
+	}
+	spenders := [2]ledger.Spender{{Account: leg.Account}, {Account: leg.Account, Terminal: leg.Signer}}
+	for i, spender := range spenders {
+		if limits[i] == 0 {
+			continue
+		}
+		if fresh[i] > max(limits[i]-s.ledger.SpentToday(spender), 0) {
+			return domain.OverLimit
+		}
+	}
+	for i, spender := range spenders {
+		if limits[i] == 0 {
+			continue
+		}
+		s.ledger.Spend(spender, fresh[i])
+		own := count{Spender: spender, Spent: ledger.Spent{Day: s.ledger.Today(), Amount: fresh[i]}}
+		if holds := hold.countOf(spender, own.Day); holds != nil {
+			own.inherited = min(holds.Amount, p.covered(leg))
+			own.Amount += own.inherited
+			holds.Amount -= own.inherited
+		}
+		p.openTab().counts = append(p.openTab().counts, own)
+	}
+	return domain.OK
+}
+
+// giveBack follows the end of a debit, of which so much was not posted. If it is a draw that has aborted, it comes with its hold.
+func (s *Participant) giveBack(p *part, account domain.AccountID, unposted int64, hold *part) {
+	for _, own := range p.tab.counts {
+		freed, today := min(own.Amount, unposted), own.Day == s.ledger.Today()
+		if own.Account != account || freed == 0 || !today && s.Version < version.Third {
+			continue
+		}
+		if holds := hold.countOf(own.Spender, own.Day); holds != nil {
+			holds.Amount += own.inherited
+			freed -= own.inherited
+		}
+		if today {
+			s.ledger.Spend(own.Spender, -freed)
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+)
+
+// Wall clocks that jump ahead take the id clock along for good. So what must not end early goes by time that a leader has counted.
+// Before version 3 a ledger has no calendar, and all of it goes by the id clock.
+
+const (
+	dayLength = 24 * time.Hour
+	// shortestDay lets midnight follow clocks that are corrected by up to an hour. A larger correction makes one day longer instead.
+	shortestDay = dayLength - time.Hour
+	// drift is how far counted time may fall behind the wall clocks in a day, and midnight still be on time.
+	drift = 5 * time.Second
+	// leastLeap is how far the id clock must have gained on lease time to be worth another reading.
+	leastLeap = time.Minute
+	// Between a restore and its activation, earlier releases gave out ids whose times are within this of 1970. Their age counts from the upgrade.
+	undatedWithin = 30 * 365 * dayLength
+)
+
+type calendar struct {
+	day  domain.Day // a number, which rises by one for each day that begins
+	date domain.Day // on which it began
+	// Invariant (daily limits): the day lasts until the deadline clock shows this, whatever the date does meanwhile.
+	ends domain.LeaseTime
+
+	// Invariant (paying once): an order's time counts on from the calendar's first reading, by lease time alone.
+	origin reading
+	// Invariant (refunds): the first is the origin, or is older than domain.RefundWithin. They are at least a day apart.
+	readings []reading
+}
+
+// A reading is the ledger's Clock at a lease time.
+type reading struct {
+	at    domain.LeaseTime
+	clock domain.IDTime
+}
+
+func (r reading) millisAt(at domain.LeaseTime) int64 {
+	return r.clock.Millis() + at.Sub(r.at).Milliseconds()
+}
+
+var calendarKey = rows.Globals.Key('d')
+
+func (k *calendar) Fields(c *codec.Coder) {
+	codec.Uint(c, &k.day)
+	codec.Uint(c, &k.date)
+	codec.Int(c, &k.ends)
+	k.origin.Fields(c)
+	codec.Slice(c, &k.readings)
+}
+
+func (r *reading) Fields(c *codec.Coder) {
+	codec.Int(c, &r.at)
+	codec.Uint(c, &r.clock)
+}
+
+func (k *calendar) begun() bool { return len(k.readings) > 0 }
+
+// KeepCalendar follows each change of Now and Clock, from version 3. It takes the coordinator's deadline clock,
+// which counts the time between leaders too, and no step of the wall clocks under one leader.
+func (l *Ledger) KeepCalendar(counted domain.LeaseTime) {
+	k, now := &l.calendar, reading{l.Now.Lease, l.Clock}
+	if !k.begun() {
+		*k = calendar{day: l.Clock.Day(), date: l.date(), ends: l.nextMidnight(counted), origin: now, readings: []reading{now}}
+		l.dirty.Put(calendarKey, k)
+	}
+	if l.date() != k.date && counted.Add(drift) >= k.ends {
+		l.beginDay(counted)
+	}
+	if last := k.readings[len(k.readings)-1]; now.at.Sub(last.at) >= dayLength && now.clock > last.clock.Add(now.at.Sub(last.at)+leastLeap) {
+		k.readings = append(k.readings, now)
+		l.dirty.Put(calendarKey, k)
+	}
+	for len(k.readings) > 1 && now.at.Sub(k.readings[1].at) >= domain.RefundWithin {
+		k.readings = k.readings[1:]
+		l.dirty.Put(calendarKey, k)
+	}
+}
+
+func (l *Ledger) beginDay(counted domain.LeaseTime) {
+	k, ends := &l.calendar, l.nextMidnight(counted)
+	if ends.Sub(k.ends) < shortestDay {
+		ends = ends.Add(dayLength)
+	}
+	k.day++
+	k.date = l.date()
+	k.ends = ends
+	l.dirty.Put(calendarKey, k)
+}
+
+func (l *Ledger) date() domain.Day { return domain.IDTimeAt(0, l.Now.Wall).Day() }
+
+func (l *Ledger) nextMidnight(counted domain.LeaseTime) domain.LeaseTime {
+	return counted.Add(dayLength - time.Duration(l.Now.Wall)%dayLength)
+}
+
+// Today returns the day on which a debit counts now.
+func (l *Ledger) Today() domain.Day {
+	if !l.calendar.begun() {
+		return l.Clock.Day()
+	}
+	return l.calendar.day
+}
+
+// counts reports whether what was spent on a day counts now. Yesterday's does again if the date shows that today began too soon:
+// clocks that are wrong at an election cannot be told from an outage, until they are put right.
+func (l *Ledger) counts(day domain.Day) bool {
+	return day == l.Today() || day == l.Today()-1 && l.date() < l.calendar.date
+}
+
+// orderTime returns the time by which orders end, in milliseconds.
+func (l *Ledger) orderTime() int64 {
+	if !l.calendar.begun() {
+		return l.Clock.Millis()
+	}
+	return l.calendar.origin.millisAt(l.Now.Lease)
+}
+
+// PastRefunding reports whether the id clock had passed a sale's time domain.RefundWithin ago.
+func (l *Ledger) PastRefunding(sale domain.IDTime) bool {
+	if !l.calendar.begun() {
+		return l.Clock.Millis()-sale.Millis() > domain.RefundWithin.Milliseconds()
+	}
+	then, sold := l.calendar.readings[0], sale.Millis()
+	if sale.Generation() != 0 && sold < undatedWithin.Milliseconds() {
+		sold = max(sold, l.calendar.origin.clock.Millis())
+	}
+	return sale.Generation() <= then.clock.Generation() && sold < then.millisAt(l.Now.Lease.Add(-domain.RefundWithin))
+}

@@ -1,0 +1,13 @@
+# The void of a raised hold gave a till none of its limit back
+
+**Kind:** wrong answer. **State:** fixed. **Found by:** a tester of the scheme's rules.
+
+**How it showed.** A till reserved its whole daily limit. Its office raised the hold and voided it, and the till could spend nothing.
+
+**Cause.** A raise took over only the counts of its own signer and account, and only if they had limits then.
+
+**Fix.** From version 3 counts go with the money: a draw takes its share of every count of its hold, of any spender and any day.
+
+**Test.** The story `tills-limits`.
+
+**Cost.** A hold keeps a count for each day on which it was raised.
