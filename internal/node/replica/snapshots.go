@@ -141,7 +141,7 @@ func (r *Replica) needs(id domain.ReplicaID) (index uint64, known bool) {
 	if s := r.snapshots.sending[id]; s != nil {
 		index, known = s.view.Applied.Index, true
 	}
-	if o := r.others[id]; o != nil && r.Clock.Now() < o.copiesUntil {
+	if o := r.others[id]; o != nil && r.Clock.Now() < o.copiesUntil && (!known || o.copies < index) { // it may give that copy up for ours
 		index, known = o.copies, true
 	}
 	if r.leading != 0 && r.answers(id) {
