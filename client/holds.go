@@ -23,7 +23,7 @@ func Reservation(account uint64, amount int64, currency string, within time.Dura
 // Each capture is a payment with an id of its own, from FreshID(ctx, Terms{DrawsOn: hold}). After ErrUnknown, call again with
 // the same id and amount. It aborts as NotHeld if the hold has ended, or has too little left.
 func (c *Client) CaptureMore(ctx context.Context, id, hold PaymentID, amount int64) (Payment, error) {
-	terms, untouched, err := c.drawOn(ctx, id, hold)
+	terms, found, err := c.drawOn(ctx, id, hold)
 	if err != nil {
 		return Payment{ID: id}, err
 	}
@@ -32,17 +32,20 @@ func (c *Client) CaptureMore(ctx context.Context, id, hold PaymentID, amount int
 	if len(terms.Legs) <= 2 {
 		return c.payAmount(ctx, id, terms, amount)
 	}
-	return c.draw(ctx, id, terms, amount, untouched)
+	return c.draw(ctx, id, terms, amount, found)
 }
 
 // draw pays a further capture or a raise, with the hold's other credits unless a capture has paid them.
-func (c *Client) draw(ctx context.Context, id PaymentID, terms Terms, amount int64, untouched bool) (Payment, error) {
+func (c *Client) draw(ctx context.Context, id PaymentID, terms Terms, amount int64, found holdState) (Payment, error) {
 	pay := func(first bool) (Payment, error) {
 		terms := terms
 		if !first {
 			terms.Legs = terms.Legs[:min(len(terms.Legs), 2)]
 		}
 		return c.payAmount(ctx, id, terms, amount)
+	}
+	if found == lostSinceDrawn {
+		return pay(true)
 	}
 	// A repeat needs the terms that it had before. The hold was read first, so it shows no capture that this read misses.
 	p, err := c.Explain(ctx, id)
@@ -54,7 +57,7 @@ func (c *Client) draw(ctx context.Context, id PaymentID, terms Terms, amount int
 		return Payment{ID: id}, err
 	}
 	// What the hold lacks may be only a pending raise's, and another capture may become the first at any moment.
-	for _, first := range []bool{untouched, !untouched, false} {
+	for _, first := range []bool{found == untouched, found != untouched, false} {
 		p, err = pay(first)
 		if len(terms.Legs) <= 2 || !errors.Is(err, ErrRefused) || !errors.Is(err, BadAmount) && !errors.Is(err, IDReused) {
 			break
@@ -69,47 +72,59 @@ func (c *Client) draw(ctx context.Context, id PaymentID, terms Terms, amount int
 // The id is as for CaptureMore. The difference goes to the payee's credit. The other credits stay as they are, or are left out if a capture has paid them.
 // The hold's order, if it is to be paid once, passes to the raise. To change anything but the payee, call Pay with [Terms.DrawsOn] and [Terms.CaptureWithin].
 func (c *Client) Raise(ctx context.Context, id, hold PaymentID, total int64) (Payment, error) {
-	terms, untouched, err := c.drawOn(ctx, id, hold)
+	terms, found, err := c.drawOn(ctx, id, hold)
 	if err != nil {
 		return Payment{ID: id}, err
 	}
 	if terms.Legs[0].Signer == terms.Proposer {
 		terms.Legs[0].Signer = Terminal{}
 	}
-	if err := checkAmount(terms, total); err != nil && untouched {
+	if err := checkAmount(terms, total); err != nil && found == untouched {
 		return Payment{ID: id}, err
 	}
-	p, err := c.draw(ctx, id, terms, total, untouched)
+	p, err := c.draw(ctx, id, terms, total, found)
 	if errors.Is(err, ErrRefused) && errors.Is(err, TooLarge) { // max_vote_timeout has been lowered
 		terms.VoteTimeout = 0
-		return c.draw(ctx, id, terms, total, untouched)
+		return c.draw(ctx, id, terms, total, found)
 	}
 	return p, err
 }
 
-// drawOn returns a hold's terms as those of a draw on it, with the debit first, and whether all of it is left.
-func (c *Client) drawOn(ctx context.Context, id, hold PaymentID) (_ Terms, untouched bool, _ error) {
+// A holdState is what a draw has found of its hold.
+type holdState int
+
+const (
+	touched        holdState = iota
+	untouched                // all of it is left
+	lostSinceDrawn           // so the terms are those of the draw's earlier attempt
+)
+
+// drawOn returns a hold's terms as those of a draw on it, with the debit first.
+func (c *Client) drawOn(ctx context.Context, id, hold PaymentID) (_ Terms, _ holdState, _ error) {
 	p, err := c.Explain(ctx, hold)
 	if errors.Is(err, Lost) { // as a hold from before a restore is once it has ended, perhaps by this very draw
 		earlier, err := c.Explain(ctx, id)
 		if err == nil && earlier.Detail.Terms.DrawsOn.Same(hold) {
-			return earlier.Detail.Terms, false, nil
+			return earlier.Detail.Terms, lostSinceDrawn, nil
 		}
 		if err != nil && !errors.Is(err, NotFound) {
-			return Terms{}, false, err
+			return Terms{}, 0, err
 		}
 	}
 	if err != nil {
-		return Terms{}, false, err
+		return Terms{}, 0, err
 	}
 	terms := p.Detail.Terms
 	if terms.CaptureWithin == 0 {
-		return Terms{}, false, refusal(Malformed, "payment %s is no authorisation: give the id of a hold", hold)
+		return Terms{}, 0, refusal(Malformed, "payment %s is no authorisation: give the id of a hold", hold)
 	}
 	slices.SortStableFunc(terms.Legs, func(a, b Leg) int { return cmp.Compare(min(a.Amount, 0), min(b.Amount, 0)) })
 	terms.DrawsOn = p.ID
 	terms.OnceWithin = 0
-	return terms, p.Detail.Undrawn == -terms.Legs[0].Amount, nil
+	if p.Detail.Undrawn == -terms.Legs[0].Amount {
+		return terms, untouched, nil
+	}
+	return terms, touched, nil
 }
 
 // payAmount changes the debit, and the payee's credit by as much, and pays.
