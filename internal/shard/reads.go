@@ -31,7 +31,7 @@ func (s *Shard) Read(c call.Call) Result {
 		}
 		return Result{Answer: s.listAccounts(r)}
 	case *call.Statement:
-		if problem := s.mayRead(c.Caller, r.Account); problem != nil {
+		if problem := s.mayRead(c.Caller, r.Account); problem != nil && (r.RefundsOf == nil || s.Ledger.Account(r.Account) == nil) {
 			return Result{Answer: problem}
 		}
 		return answer(&call.InHistory{Through: s.Ledger.LastPosting(r.Account), Life: s.Catalogue.Lives.Current()}, s.checkCursor(r.Cursor))

@@ -235,7 +235,7 @@ func (s *story) require() string {
 func (s *story) everywhere(request func(call.OnShard) call.Request) string {
 	var answers []string
 	for id := range domain.ShardID(s.Topology.Shards()) {
-		if !s.line.HasArg("on") || id == shardNamed(s.value("on")) {
+		if !s.line.HasArg("on") || id%3 == shardNamed(s.value("on")) {
 			answers = append(answers, s.show(s.Call(call.Call{Caller: s.terminal(s.word(0)), Request: request(call.OnShard{To: id})})))
 		}
 	}

@@ -67,6 +67,9 @@ type (
 		From, Until domain.WallTime
 		// Reference, unless it is empty, leaves out the postings that have another. They still count towards Limit.
 		Reference string
+		// RefundsOf, if set, leaves only the credits that refund a sale, and ends at that sale's posting.
+		// It needs no right to the account, so only a router sets it, and never gives the answer to its caller.
+		RefundsOf *domain.PaymentID
 	}
 	// ListAccounts is answered with *domain.Accounts from one shard, in the order in which they were opened.
 	ListAccounts struct {
@@ -151,6 +154,9 @@ func (r *Statement) Fields(c *codec.Coder) {
 	codec.Int(c, &r.From)
 	codec.Int(c, &r.Until)
 	c.String(&r.Reference)
+	if c.Version >= version.Third {
+		codec.Optional(c, &r.RefundsOf)
+	}
 }
 
 func (r *ListAccounts) Fields(c *codec.Coder) {

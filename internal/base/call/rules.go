@@ -13,6 +13,8 @@ type (
 	GetRefunded struct {
 		OnAccount
 		Sale domain.PaymentID
+		// Recount has the router add up the postings too, for a sale from version 1. No shard sees it.
+		Recount bool
 	}
 
 	// FindOrder is answered with the *domain.PaymentID that has a reference which the caller's member is to pay once to an account.

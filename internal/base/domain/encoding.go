@@ -87,6 +87,9 @@ func (d *PaymentDetail) Fields(c *codec.Coder) {
 	if c.Version >= version.Second {
 		codec.Int(c, &d.Undrawn)
 	}
+	if c.Version >= version.Third {
+		c.Bool(&d.FromVersion1)
+	}
 }
 
 func (t *PaymentTimes) Fields(c *codec.Coder) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 const (
@@ -18,9 +19,35 @@ const (
 type Sale struct {
 	// Posted is its credits, and its debits of the refund's accounts. It is empty if there is nothing that this refund may give back.
 	Posted []Leg
+	// Recounts are for the payers of a sale from version 1.
+	Recounts []Recount
 }
 
-func (s *Sale) Fields(c *codec.Coder) { codec.Slice(c, &s.Posted) }
+// A Recount is what a payer's postings show that it has been given back.
+type Recount struct {
+	Account AccountID
+	Total   Refunded
+}
+
+func (s *Sale) Fields(c *codec.Coder) {
+	codec.Slice(c, &s.Posted)
+	if c.Version >= version.Third {
+		codec.Slice(c, &s.Recounts)
+	}
+}
+
+func (r *Recount) Fields(c *codec.Coder) {
+	codec.Uint(c, &r.Account)
+	r.Total.Fields(c)
+}
+
+// Recounted returns a payer's recount, or nil.
+func (s *Sale) Recounted(account AccountID) *Refunded {
+	if i := slices.IndexFunc(s.Recounts, func(r Recount) bool { return r.Account == account }); i >= 0 {
+		return &s.Recounts[i].Total
+	}
+	return nil
+}
 
 // ReversedBy reports whether each of a refund's debits is of an account that the sale paid, and each credit is to one that it charged.
 func (s *Sale) ReversedBy(refund []Leg) bool {
@@ -49,6 +76,14 @@ type Refunded struct {
 	Latest []Refund // oldest first
 }
 
+// Include takes a recount, which may be nil, in place of what has committed, if it has found more.
+// An old recount is as good as a new one: every refund since has included it first.
+func (r *Refunded) Include(recount *Refunded) {
+	if recount != nil && recount.Committed > r.Committed {
+		*r = Refunded{Committed: recount.Committed, Reserved: r.Reserved, Count: recount.Count, Latest: recount.Latest}
+	}
+}
+
 // A Refund is one credit to a sale's payer.
 type Refund struct {
 	ID     PaymentID
@@ -65,4 +100,9 @@ func (r *Refunded) Fields(c *codec.Coder) {
 func (r *Refund) Fields(c *codec.Coder) {
 	r.ID.Fields(c)
 	codec.Int(c, &r.Amount)
+}
+
+// Repays reports whether a posting is a credit of one of a sale's refunds.
+func (p *Posting) Repays(sale PaymentID) bool {
+	return p.Amount > 0 && p.Remittance.Refund() && p.Remittance.Purpose().Refunds.Same(sale)
 }

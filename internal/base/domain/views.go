@@ -60,6 +60,8 @@ type PaymentDetail struct {
 	PaymentTimes
 	// Undrawn is how much an authorisation has left for draws, while it is authorised.
 	Undrawn int64
+	// FromVersion1 says that it was settled when nothing counted its refunds.
+	FromVersion1 bool
 }
 
 // PaymentTimes are for people; the zero time has not come.

@@ -1,11 +1,10 @@
 package router
 
 import (
-	"time"
-
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 )
 
 // beforeRefund returns a call that looks a refund's sale up, and then submits the refund with what it has found.
@@ -13,23 +12,38 @@ import (
 //
 // The caller may be no party to the sale, so the question is asked by way of the account that it would debit.
 // The caller is never given the answer, and the coordinator uses it only once that account's signer has said yes.
-func (r *Router) beforeRefund(c call.Call, refund call.Pay, waited time.Duration, done Done) Submission {
-	question, began := c, r.clock.Now()
+func (c *chain) beforeRefund(refund call.Pay) Submission {
+	question := c.Call
 	question.Request = &call.Status{ID: *refund.Terms.Remittance.Purpose().Refunds, Detail: true, Via: refund.Terms.Payer().Account}
-	return Submission{Call: question, Waited: waited, Done: func(answer call.Answer, marked bool) {
+	return Submission{Call: question, Waited: c.Waited, Done: func(answer call.Answer, marked bool) {
+		var uncounted []ledger.Purchase
 		switch a := answer.(type) {
 		case *domain.Payment:
 			refund.Sale = commit.SaleOf(a, refund.Terms.Legs)
+			if a.Detail.FromVersion1 && refund.Sale.ReversedBy(refund.Terms.Legs) {
+				for _, credit := range refund.Terms.Credits() {
+					uncounted = append(uncounted, ledger.Purchase{Account: credit.Account, Sale: a.ID})
+				}
+			}
 		case *domain.Problem:
 			if a.Reason != domain.NotFound && a.Reason != domain.Lost {
-				done(a, marked)
+				c.Done(a, marked)
 				return
 			}
 			refund.Sale = new(domain.Sale)
 		}
-		c.Request = &refund
-		// The two share one deadline, which a slow look-up must not renew.
-		r.SubmitAll(Submission{Call: c, Waited: max(waited, min(waited+r.clock.Now()-began, call.AnswerWithin-call.LeastTry)), Done: done})
-		r.mesh.Flush()
+		c.refund(&refund, uncounted)
 	}}
+}
+
+// refund submits one, once the totals of some purchases have been added up.
+func (c *chain) refund(refund *call.Pay, uncounted []ledger.Purchase) {
+	if len(uncounted) == 0 {
+		c.ask(refund, c.Done)
+		return
+	}
+	c.recount(uncounted[0], func(found domain.Refunded) {
+		refund.Sale.Recounts = append(refund.Sale.Recounts, domain.Recount{Account: uncounted[0].Account, Total: found})
+		c.refund(refund, uncounted[1:])
+	})
 }

@@ -49,6 +49,7 @@ type Router struct {
 
 	resumptions atomic.Uint32 // changes under mu
 	unreached   atomic.Pointer[[]domain.ShardID]
+	recounts    recounts
 
 	mu sync.Mutex
 	// The calls of the last outageAfter, in order; answered ones are nil. The
@@ -173,7 +174,10 @@ func (r *Router) check(s Submission) (Submission, *domain.Problem) {
 		return s, problem
 	}
 	if pay, ok := s.Call.Request.(*call.Pay); ok && pay.Sale == nil && pay.Terms.Remittance.Refund() {
-		return r.beforeRefund(s.Call, *pay, s.Waited, s.Done), nil
+		return (&chain{r, s, r.clock.Now()}).beforeRefund(*pay), nil
+	}
+	if read, ok := s.Call.Request.(*call.GetRefunded); ok && read.Recount {
+		return (&chain{r, s, r.clock.Now()}).withRecount(read), nil
 	}
 	if call.NeedsSecondVersion(s.Call.Request) && r.mesh.Version() < version.Second {
 		if r.mesh.Version() == 0 {

@@ -84,7 +84,7 @@ func (s *Participant) prepareLeg(p *part, leg domain.Leg) (ledger.Ref, domain.Co
 		if leg.Debit() {
 			code = s.reserveDebit(p, account, leg, hold)
 		} else if p.refunds() {
-			code = s.ledger.ReserveRefund(p.purchase(leg), leg.Amount, p.Origin.Sale.Charged(leg.Account))
+			code = s.ledger.ReserveRefund(p.purchase(leg), leg.Amount, p.Origin.Sale.Charged(leg.Account), p.Origin.Sale.Recounted(leg.Account))
 		} else if once := p.onceOn(leg); once != nil && !p.raises() {
 			code = s.ledger.ClaimOrder(once.Order, p.ID)
 		}

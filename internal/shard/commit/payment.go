@@ -23,7 +23,8 @@ type Record struct {
 	// Who has said yes and who no: a bit for each of the terms' parties.
 	Yes, No uint32
 	domain.PaymentTimes
-	castBy *[]domain.TerminalID // see CastBy; few have any, and a slice would make every Payment 64 bytes larger
+	fromVersion1 bool                 // it was read from a row that was settled then
+	castBy       *[]domain.TerminalID // see CastBy; few have any, and a slice would make every Payment 64 bytes larger
 }
 
 func (r *Record) Fields(c *codec.Coder) {
@@ -33,6 +34,9 @@ func (r *Record) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.Yes)
 	codec.Uint(c, &r.No)
 	r.PaymentTimes.Fields(c)
+	if c.Reading() {
+		r.fromVersion1 = c.Version == version.First && r.Settled != 0
+	}
 	if r.Terms.NamesMembers() { // which none did in version 1
 		gateways := r.CastBy()
 		codec.Slice(c, &gateways)
@@ -364,7 +368,7 @@ func (p *Payment) ViewIn(v *domain.Payment) *domain.Payment {
 
 // Detail says what the payment is and what it waits for.
 func (p *Payment) Detail(acknowledged func(domain.ShardID) uint64) *domain.PaymentDetail {
-	d := &domain.PaymentDetail{Terms: p.Terms, Digest: p.Digest(), CastBy: p.CastBy(), PaymentTimes: p.PaymentTimes}
+	d := &domain.PaymentDetail{Terms: p.Terms, Digest: p.Digest(), CastBy: p.CastBy(), PaymentTimes: p.PaymentTimes, FromVersion1: p.fromVersion1}
 	d.Terms.Legs = slices.Clone(p.Terms.Legs)
 	d.Terms.Voters = slices.Clone(p.Terms.Voters)
 	if p.State == domain.Authorised {

@@ -20,7 +20,7 @@ func admitRefund(p *Payment, sale *domain.Sale) *domain.Problem {
 	case sale == nil: // its door had yet to hear of the upgrade
 		return domain.Refuse(domain.Unavailable, "the sale that payment %s refunds was not looked up: ask again with the same id", p.ID).After(retryAfter)
 	}
-	p.kin = &kin{sale: &domain.Sale{Posted: slices.Clone(sale.Posted)}}
+	p.kin = &kin{sale: &domain.Sale{Posted: slices.Clone(sale.Posted), Recounts: sale.Recounts}}
 	p.certain = 0
 	return nil
 }
@@ -90,7 +90,7 @@ func (s *Participant) share(p *part, debit domain.Leg) (least int64, limited boo
 func (s *Participant) reserveDebit(p *part, account ledger.Ref, debit domain.Leg, hold *part) domain.Code {
 	share, limited := s.share(p, debit)
 	if limited {
-		if code := s.ledger.ReserveRefund(p.purchase(debit), -debit.Amount, share); code != domain.OK {
+		if code := s.ledger.ReserveRefund(p.purchase(debit), -debit.Amount, share, nil); code != domain.OK {
 			return code
 		}
 		p.openTab().shares = append(p.openTab().shares, debit.Account)

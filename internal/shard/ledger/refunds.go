@@ -34,12 +34,13 @@ func (l *Ledger) tooOldToRefund(sale domain.PaymentID) bool {
 }
 
 // ReserveRefund sets an amount aside of what a purchase was charged. Any code but OK means that nothing changed.
-func (l *Ledger) ReserveRefund(p Purchase, amount, charged int64) domain.Code {
+func (l *Ledger) ReserveRefund(p Purchase, amount, charged int64, recount *domain.Refunded) domain.Code {
 	if l.tooOldToRefund(p.Sale) {
 		return domain.NotRefundable
 	}
 	var total domain.Refunded
 	known := l.dirty.Get(p.key(), &total)
+	total.Include(recount)
 	if amount > charged-total.Committed-total.Reserved {
 		return domain.ExcessRefund
 	}

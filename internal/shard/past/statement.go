@@ -26,6 +26,7 @@ type statement struct {
 	domain.Postings
 	account     domain.AccountID
 	from, until domain.WallTime
+	refundsOf   *domain.PaymentID
 
 	missed   int    // how many postings in a row were not wanted
 	segments int    // how many have been searched
@@ -40,6 +41,7 @@ func (s *statement) mayWant(earliest, latest domain.WallTime) bool {
 func (r *Reader) statement(request *call.Statement, last uint64, life domain.Generation) (call.Answer, error) {
 	s := &statement{account: request.Account, from: cmp.Or(request.From, math.MinInt64), until: cmp.Or(request.Until, math.MaxInt64)}
 	s.Shard = r.Shard
+	s.refundsOf = request.RefundsOf
 	_, from := domain.SplitCursor(request.Cursor)
 	s.Cursor = cmp.Or(from, last)
 	if s.Cursor > last {
@@ -47,7 +49,7 @@ func (r *Reader) statement(request *call.Statement, last uint64, life domain.Gen
 	}
 	for steps := 0; s.Cursor != 0 && len(s.Postings.Postings) < request.Limit; steps++ {
 		searchedEnough := steps >= maxSeekSteps || r.rowsRead >= maxSeekRows || s.segments >= maxSegments
-		if s.missed > 0 && searchedEnough || steps > 0 && r.hurried() {
+		if (s.missed > 0 || s.refundsOf != nil) && searchedEnough || steps > 0 && r.hurried() {
 			break
 		}
 		skipped, err := r.skip(s)
@@ -96,6 +98,10 @@ func (s *statement) pass(p domain.Posting) {
 	case p.Account != s.account: // the last page ended during a search, so there is no chain to follow
 		s.missed = walkFirst
 		s.Cursor--
+	case s.refundsOf != nil && p.Payment.Same(*s.refundsOf):
+		s.Cursor = 0
+	case s.refundsOf != nil && !p.Repays(*s.refundsOf):
+		s.Cursor = p.Previous
 	case s.mayWant(p.At, p.At):
 		s.missed = 0
 		s.Cursor = p.Previous
