@@ -89,6 +89,18 @@ func (b backups) PutBase(ctx context.Context, view node.CutView) (err error) {
 	})
 }
 
+func (b backups) EndOfLogs(ctx context.Context, life domain.Generation, since domain.IDTime) (end shard.Point, _ error) {
+	if _, err := b.reach(ctx, backupPlace); err != nil {
+		return end, err
+	}
+	for _, l := range b.world.backupsOf(b.shard).logs {
+		if l.Life == life && l.To.Clock >= since && l.To.Entries > end.Entries {
+			end = l.To
+		}
+	}
+	return end, nil
+}
+
 func (b backups) Survey(ctx context.Context, now shipper.Standing) (found shipper.Holdings, _ error) {
 	if _, err := b.reach(ctx, backupPlace); err != nil {
 		return found, err
@@ -107,7 +119,10 @@ func (b backups) Survey(ctx context.Context, now shipper.Standing) (found shippe
 	return found, nil
 }
 
-func (backups) Expire(context.Context, shipper.Standing) error { return nil }
+func (b backups) Expire(context.Context, shipper.Standing) error {
+	b.world.counts["expiries of backups"]++
+	return nil
+}
 
 // awaitBackups checks that, once the faults are over, the place comes to hold all that has been applied.
 func (w *world) awaitBackups() {
