@@ -30,16 +30,17 @@ func (l *Ledger) Refunded(p Purchase) *domain.Refunded {
 }
 
 func (l *Ledger) tooOldToRefund(sale domain.PaymentID) bool {
-	return sale.Time <= l.expiring.forgotten || l.Clock.Millis()-sale.Time.Millis() > domain.RefundWithin.Milliseconds()
+	return sale.Time <= l.expiring.forgotten || l.PastRefunding(sale.Time)
 }
 
 // ReserveRefund sets an amount aside of what a purchase was charged. Any code but OK means that nothing changed.
-func (l *Ledger) ReserveRefund(p Purchase, amount, charged int64) domain.Code {
+func (l *Ledger) ReserveRefund(p Purchase, amount, charged int64, recount *domain.Refunded) domain.Code {
 	if l.tooOldToRefund(p.Sale) {
 		return domain.NotRefundable
 	}
 	var total domain.Refunded
 	known := l.dirty.Get(p.key(), &total)
+	total.Include(recount)
 	if amount > charged-total.Committed-total.Reserved {
 		return domain.ExcessRefund
 	}
