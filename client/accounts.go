@@ -71,6 +71,8 @@ type Page struct {
 	Cursor string `json:"cursor"`
 	// More says that there is more to read now, even if this page is empty.
 	More bool `json:"more"`
+
+	slow bool // it is long, and took over slowPage to come
 }
 
 // Account reads an account.
@@ -177,11 +179,17 @@ func dateBound(t time.Time) int64 {
 	return max(t.UnixMicro(), 1)
 }
 
-// NextLimit returns a limit for the feed's next page: twice what this one has. So a reader
-// that is behind soon gets long pages, and one that is not is never charged for them.
-func (p Page) NextLimit() uint32 { return uint32(max(2*len(p.Postings), usualPage)) }
+// NextLimit returns a limit for the feed's next page: twice what this one has, or half if it was slow to come. So a reader
+// that is behind soon gets pages as long as its line allows, and one that is not is never charged for them.
+func (p Page) NextLimit() uint32 {
+	if p.slow {
+		return uint32(max(len(p.Postings)/2, usualPage))
+	}
+	return uint32(max(2*len(p.Postings), usualPage))
+}
 
-const usualPage = 200
+// slowPage is well within the time after which a door hangs up on a stream that takes nothing more.
+const usualPage, slowPage = 200, time.Second
 
 // Feed reads a page of the postings of all the member's accounts, oldest first
 // on each shard. A cursor is good for ever: store it with what was read.
@@ -246,9 +254,11 @@ func accountFrom(a *pb.Account) Account {
 }
 
 func (c *Client) page(ctx context.Context, request *pb.Request) (Page, error) {
+	began := time.Now()
 	response, err := c.doPage(ctx, request)
 	page := response.GetPostings()
-	return Page{Postings: each(page.GetPostings(), postingFrom), Cursor: page.GetCursor(), More: page.GetMore()}, err
+	slow := len(page.GetPostings()) >= usualPage && time.Since(began) > slowPage
+	return Page{Postings: each(page.GetPostings(), postingFrom), Cursor: page.GetCursor(), More: page.GetMore(), slow: slow}, err
 }
 
 func postingFrom(p *pb.Posting) Posting {

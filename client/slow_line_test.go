@@ -42,8 +42,8 @@ func TestAPageThatTakesSecondsToArriveIsNotTakenForSilence(t *testing.T) {
 			narrow.Store(true)
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 			defer cancel()
-			if page, err := shop.Feed(ctx, "", postings); err != nil || len(page.Postings) < postings/2 {
-				t.Errorf("got %d postings, and %v", len(page.Postings), err)
+			if page, err := shop.Feed(ctx, "", postings); err != nil || len(page.Postings) < postings/2 || int(page.NextLimit()) >= len(page.Postings) {
+				t.Errorf("got %d postings, and %v. The next page would have %d", len(page.Postings), err, page.NextLimit())
 			}
 		})
 	}

@@ -17,7 +17,7 @@ import (
 var mayBeEmpty = []string{"memo", "reference", "cursor", "id", "key"}
 
 // seemsAList are the flags that people repeat to mean "this too", as they do a payer's --from. Any other may be repeated to override a script's default.
-var seemsAList = []string{"file", "to", "amount", "revoked"}
+var seemsAList = []string{"file", "to", "amount", "voter", "revoked"}
 
 var (
 	errEmpty    = errors.New("empty value")

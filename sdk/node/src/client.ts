@@ -293,7 +293,7 @@ export class Client {
   async #draw(id: PaymentId, terms: Terms, amount: bigint, untouched: boolean, signal?: AbortSignal): Promise<Payment> {
     const pay = async (first: boolean, voteTimeoutMs = terms.voteTimeoutMs) => this.pay(id, { ...drawOn(terms, amount, first), voteTimeoutMs }, signal);
     // A repeat needs the terms that it had before. The hold was read first, so it shows no capture that this read misses.
-    const earlier = await this.status(id, signal).catch(unless(Code.NOT_FOUND));
+    const earlier = await this.status(id, signal).catch(unlessNotFound);
     if (earlier) return pay((earlier.detail!.terms?.legs.length ?? 0) > 2, earlier.detail!.terms?.voteTimeoutMs);
     if (terms.legs.length <= 2) return pay(false);
     // What the hold lacks may be only a pending raise's, and another capture may become the first at any moment.
@@ -309,7 +309,7 @@ export class Client {
     } catch (error) {
       // A hold from before a restore is LOST once it has ended, perhaps by this very draw.
       if (!(error instanceof TollgateError) || error.code !== Code.LOST) throw error;
-      const terms = (await this.status(id, signal).catch(unless(Code.NOT_FOUND)))?.detail?.terms;
+      const terms = (await this.status(id, signal).catch(unlessNotFound))?.detail?.terms;
       if (!terms?.drawsOn || !sameId(terms.drawsOn, hold)) throw error;
       return { untouched: false, terms };
     }
@@ -393,9 +393,10 @@ export class Client {
 
   async *#feed(cursor: string, signal?: AbortSignal, narrowed = {}): AsyncGenerator<Posting> {
     for (let more = true, limit = 0; more; ) {
+      const began = performance.now();
       const page: PostingPage = await this.call({ case: "feed", value: { cursor, limit, ...narrowed } }, signal);
       ({ cursor, more } = page);
-      limit = limitAfter(page);
+      limit = limitAfter(page, performance.now() - began);
       yield* page.postings;
     }
   }
@@ -416,9 +417,10 @@ export class Client {
    */
   async *follow(cursor = "", signal?: AbortSignal): AsyncGenerator<PostingPage, never> {
     for (let limit = 0; ; ) {
+      const began = performance.now();
       const page: PostingPage = await this.call({ case: "feed", value: { cursor, limit, wait: true } }, signal);
       cursor = page.cursor;
-      limit = limitAfter(page);
+      limit = limitAfter(page, performance.now() - began);
       if (page.postings.length > 0) yield page;
     }
   }
@@ -806,7 +808,12 @@ function unless(code: Code): (error: unknown) => undefined {
   };
 }
 
-/** A reader of the feed that is behind soon gets long pages, and one that is not is never charged for them. */
-function limitAfter(page: PostingPage): number {
-  return Math.max(2 * page.postings.length, 200);
+/** Is for a read, whose answer stands even if an earlier attempt was lost. */
+function unlessNotFound(error: unknown): undefined {
+  if (!(error instanceof TollgateError) || error.code !== Code.NOT_FOUND) throw error;
+}
+
+/** A reader of the feed that is behind soon gets pages as long as its line allows, and one that is not is never charged for them. */
+function limitAfter(page: PostingPage, tookMs: number): number {
+  return Math.max(Math.floor(page.postings.length * (tookMs > 1000 ? 0.5 : 2)), 200);
 }

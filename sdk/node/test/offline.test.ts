@@ -388,3 +388,15 @@ test("a waiter keeps to the lock that it asked for", { timeout: 30_000 }, async 
   const { body } = await next();
   assert.equal(body.case === "await" && body.value.resource?.account, 7n);
 });
+
+test("a further capture goes on after an attempt of its read was lost", { timeout: 30_000 }, async (t) => {
+  const { client, say, next } = await play(t);
+  const answer = async (body: object) => say({ responses: [{ tag: (await next()).tag, body: body as never }] });
+  const legs = [-10n, 9n, 1n].map((amount, i) => ({ account: BigInt(7 + i), amount, currency: "EUR" }));
+  const terms = { proposer: self, legs, captureWithinMs: 60_000 };
+  const capturing = client.captureMore(client.newId(terms), client.newId(terms), 5n, t.signal);
+  await answer({ case: "payment", value: { state: State.AUTHORISED, detail: { terms, undrawn: 10n } } });
+  await answer({ case: "problem", value: { code: Code.UNAVAILABLE, fate: Fate.UNKNOWN, fromShard: true } });
+  await answer({ case: "problem", value: { code: Code.NOT_FOUND, fate: Fate.REFUSED } });
+  await Promise.all([capturing, answer({ case: "payment", value: { state: State.ABORTED } })]);
+});
