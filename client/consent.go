@@ -76,8 +76,17 @@ func (r Resource) withOwner(self Terminal) Resource {
 	return r
 }
 
-// namesLessThan reports whether c names a debit's account, but not all that the debit takes.
-func (c Consent) namesLessThan(leg Leg) bool {
-	names := func(d Debit) bool { return d.Account == leg.Account }
-	return leg.Amount < 0 && slices.ContainsFunc(c.Debits, names) && !c.coversDebit(leg)
+// namesLessThan reports whether c names debits, and covers none of these, or less than is taken from an account that it names.
+func (c Consent) namesLessThan(legs []Leg) bool {
+	covered := false
+	for _, leg := range legs {
+		switch named := slices.ContainsFunc(c.Debits, func(d Debit) bool { return d.Account == leg.Account }); {
+		case leg.Amount >= 0 || !named:
+		case !c.coversDebit(leg):
+			return true
+		default:
+			covered = true
+		}
+	}
+	return len(c.Debits) > 0 && !covered
 }

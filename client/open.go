@@ -86,7 +86,9 @@ func (c *Client) sendOpenings(ctx context.Context, runs []AccountRun, checkOnly 
 	var mu sync.Mutex
 	var opened Opened
 	for request, accounts := range openRequests(slices.Values(runs)) {
-		request.CheckOnly = checkOnly
+		if checkOnly { // a server that does not know this field then has nothing to open
+			request = &pb.OpenAccountsRequest{RunsToCheck: request.Runs}
+		}
 		group.Go(func() error {
 			response, err := operate(ctx, c, pb.OperatorClient.OpenAccounts, request)
 			if err != nil {

@@ -152,7 +152,7 @@ func (c *Client) checkYes(ctx context.Context, self Terminal, id PaymentID, dige
 		return p, nil
 	case !bytes.Equal(detail.Digest, digest):
 		return none, refusal(WrongDigest, "the vote is for other terms than payment %s has: use the digest in the invitation", id)
-	case detail.Terms.Proposer == self && !p.Decided() && slices.ContainsFunc(detail.Terms.Legs, consent.namesLessThan):
+	case detail.Terms.Proposer == self && !p.Decided() && consent.namesLessThan(detail.Terms.Legs):
 		return none, refusal(NotPermitted, "a proposer's yes takes all that payment %s asks for, which is more than the debit that was named", id)
 	case detail.Terms.Proposer == self || self.Number != 0 && !slices.Contains(detail.AwaitedVoters, self):
 		return none, nil // a yes would give nothing more; but a member's that is in was perhaps another gateway's, and a restore may lose it

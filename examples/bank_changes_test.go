@@ -5,10 +5,13 @@ package examples
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
@@ -59,6 +62,28 @@ func TestABanksRecordsAgreeWithARestoredCluster(t *testing.T) {
 			if p, _ := b.shop.Capture(ctx, droppedID); p.Committed() {
 				t.Error("the bank signed a payment that it has recorded as aborted")
 			}
+		})
+	}
+}
+
+func TestABankBooksACommitThatItHadInDoubtUnderAnotherDigest(t *testing.T) {
+	for language := range bankGateways {
+		t.Run(language, func(t *testing.T) {
+			t.Parallel()
+			b := newBank(t)
+			kill := b.start(language, "1.1")
+			id := b.pay(b.approve("taken")).ID
+			b.awaitOutcome("taken", "committed")
+			kill()
+			// So the second release's gateway leaves a payment that a restore loses, and another till sends again.
+			b.check(os.RemoveAll(filepath.Join(b.records, "doubts")))
+			b.check(os.Mkdir(filepath.Join(b.records, "doubts"), 0o700))
+			b.check(os.Remove(filepath.Join(b.records, "outcomes", "taken")))
+			b.check(os.WriteFile(filepath.Join(b.records, "claims", "taken"), []byte("0123"), 0o600))
+			doubt := fmt.Appendf(nil, `{"id":%s,"reference":"taken"}`, must(protojson.Marshal(id.Proto())))
+			b.check(os.WriteFile(filepath.Join(b.records, "doubts", "0123"), doubt, 0o600))
+			b.start(language, "1.2")
+			b.awaitOutcome("taken", "committed")
 		})
 	}
 }

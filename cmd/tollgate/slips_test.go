@@ -38,6 +38,9 @@ authorised ...
 $ tollgate vote $id yes --debit 7:5.00:EUR --as 1.1
 tollgate: refused (not_permitted): a proposer's yes takes all that payment ...
 [exit 1]
+$ tollgate vote $id yes --debit 77:5.00:EUR --as 1.1
+tollgate: refused (not_permitted): a proposer's yes takes all that payment ...
+[exit 1]
 $ tollgate account show 8 --json | grep -o '"balance": *[0-9]*' | tr -d ' '
 "balance":100
 `)
@@ -112,5 +115,20 @@ pending ...
 $ tollgate revoke 2.1 >/dev/null 2>&1
 $ tollgate vote $id yes --debit 7:1.00:EUR --as 1.1 2>&1 | grep ^aborted
 aborted ... (revoked): terminal 2.1 has been revoked
+`)
+}
+
+func TestAPayrollOfTheSecondReleaseIsNeitherJoinedNorRefused(t *testing.T) {
+	playWithTwoMembers(t, `
+$ printf '8,1.00,a\n8,1.00,b\n2,2.00,c\n' >p.csv
+$ tollgate pay --as 1.1 --from 7 --file p.csv
+tollgate: p.csv: line 3 looks like the total ...
+[exit 1]
+$ printf '{"order":"%s"}' $(printf '1 7 EUR [] 0 "" ""\n8 100 "a"\n8 100 "b"\n2 200 "c"\n' | sha256sum | cut -c-64) >p.csv.run
+$ (flock 9 && tollgate pay --as 1.1 --from 7 --file p.csv) 9<p.csv
+tollgate: p.csv cannot be locked, ...
+[exit 1]
+$ tollgate pay --as 1.1 --from 7 --file p.csv 2>&1 | grep 'are paid'
+2 of 3 lines are paid, with 2.00 EUR
 `)
 }

@@ -154,7 +154,7 @@ public final class Gateway {
                 Thread.sleep(1000);
                 for (var doubt : bank.inDoubt().entrySet()) {
                     try {
-                        bank.finish(doubt.getKey(), door.get().call("Status", "{\"id\":%s}".formatted(doubt.getValue()), nowMs()));
+                        bank.finish(doubt.getKey(), door.get().call("Status", "{\"id\":%s,\"detail\":true}".formatted(doubt.getValue()), nowMs()));
                     } catch (IOException error) {
                         LOG.warning(doubt.getValue() + " is still in doubt: " + error);
                     }
@@ -188,13 +188,13 @@ public final class Gateway {
             }
             var digest = invitation.get("digest").hex();
             writeOnce("doubts", digest, "{\"id\":%s,\"reference\":\"%s\"}".formatted(invitation.get("id"), reference));
-            return claim(reference, invitation.get("id"));
+            return claim(reference, invitation.get("id"), digest);
         }
 
         /** Goes by the id. After a restore another of the shop's terminals may send it again, and the digest then differs. */
-        boolean claim(String reference, Json id) throws IOException {
+        boolean claim(String reference, Json id, String digest) throws IOException {
             var name = String.join(" ", id.get("proposer").get("member").text(), id.get("anchor").text(), id.get("time").text(), id.get("key").text());
-            return writeOnce("claims", reference, name).equals(name);
+            return List.of(name, digest).contains(writeOnce("claims", reference, name)); // older records have the digest
         }
 
         /** A yes signs every debit that names the bank, and anyone may write such terms. So this reads them all. */
@@ -232,7 +232,7 @@ public final class Gateway {
             }
             var outcome = committed ? "committed" : "aborted";
             // Its gateway may have yet to claim the order.
-            if (claim(reference, Json.parse(doubt).get("id")) && !writeOnce("outcomes", reference, outcome).equals(outcome)) {
+            if (claim(reference, Json.parse(doubt).get("id"), digest) && !writeOnce("outcomes", reference, outcome).equals(outcome)) {
                 LOG.severe(reference + " has " + outcome + ", but another outcome was recorded before a restore: correct the record");
                 return;
             }

@@ -121,12 +121,12 @@ class Bank:
             return False
         digest = base64.b64decode(invitation["digest"]).hex()
         self.write_once("doubts", digest, json.dumps({"id": invitation["id"], "reference": reference}))
-        return self.claim(reference, invitation["id"])
+        return self.claim(reference, invitation["id"], digest)
 
-    def claim(self, reference: str, payment_id: Json) -> bool:
+    def claim(self, reference: str, payment_id: Json, digest: str) -> bool:
         """Goes by the id. After a restore another of the shop's terminals may send it again, and the digest then differs."""
         name = f"{payment_id['proposer']['member']} {payment_id['anchor']} {payment_id.get('time', '')} {payment_id['key']}"
-        return self.write_once("claims", reference, name) == name
+        return self.write_once("claims", reference, name) in (name, digest)  # older records have the digest
 
     def approved(self, reference: str, terms: Json) -> bool:
         """A yes signs every debit that names the bank, and anyone may write such terms. So this reads them all."""
@@ -153,7 +153,7 @@ class Bank:
             committed = terms.get("reference") == reference and self.approved(reference, terms)
         outcome = "committed" if committed else "aborted"
         # Its gateway may have yet to claim the order.
-        if self.claim(reference, payment_id) and self.write_once("outcomes", reference, outcome) != outcome:
+        if self.claim(reference, payment_id, digest) and self.write_once("outcomes", reference, outcome) != outcome:
             logging.error("%s has %s, but another outcome was recorded before a restore: correct the record", reference, outcome)
             return
         (self.records / "doubts" / digest).unlink(missing_ok=True)
@@ -226,7 +226,7 @@ class Gateway:
             time.sleep(1)
             for digest, payment_id in self.bank.in_doubt().items():
                 try:
-                    self.bank.finish(digest, self.door.call("Status", {"id": payment_id}, time.monotonic()))
+                    self.bank.finish(digest, self.door.call("Status", {"id": payment_id, "detail": True}, time.monotonic()))
                 except (Problem, OSError) as error:
                     logging.warning("%s is still in doubt: %s", payment_id, error)
 

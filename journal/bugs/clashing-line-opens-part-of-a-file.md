@@ -6,8 +6,8 @@
 
 **Cause.** A long list is several calls, and the servers checked each alone.
 
-**Fix.** `OpenAccounts` takes `check_only`. The Go client has every call of a long list checked before it makes any.
+**Fix.** `OpenAccounts` takes `runs_to_check`. The Go client has every call of a long list checked before it makes any.
 
 **Test.** `TestALineThatClashesOpensNothingOfALongFile` in `cmd/tollgate`.
 
-**Cost.** A long list is checked twice, which was not timed. Another operator's opening between the check and the calls can still stop it part way, and so can a server of the second release.
+**Cost.** A long list is checked twice, which was not timed. Another operator's opening between the check and the calls can still stop it part way.

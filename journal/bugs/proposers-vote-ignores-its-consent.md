@@ -6,7 +6,7 @@
 
 **Cause.** `Sign` skipped the consent for the terminal that wrote the terms.
 
-**Fix.** A proposer need name nothing, but is refused if it names an account and the terms take more from that.
+**Fix.** A proposer need name nothing, but is refused if it names an account and the terms take more from that, or names only accounts that they do not debit.
 
 **Test.** `TestASlipOnTheCommandLineMovesNoMoney` in `cmd/tollgate`.
 

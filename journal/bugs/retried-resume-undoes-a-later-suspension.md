@@ -13,3 +13,5 @@
 **Tried and dropped.** On paper: going on at every tie. A change that succeeded after a read that missed a shard is written once more, and a later change can tie with that.
 
 **Cost.** Two callers that tie twice may both be told unknown, and leave the setting `partial` until one repeats it.
+
+**Tried afterwards.** A tester raced suspensions and resumptions, and none was undone. It agreed that the old test was wrong. With four callers at a time, 3 of 400 identical changes ended as unknown, and 4 to 9% of different ones.

@@ -9,8 +9,9 @@ import (
 
 var (
 	figure = regexp.MustCompile(`^\PL*\d`)
-	// remark is how a person begins a comment, or strikes a row out. No formula that has failed begins so.
-	remark = regexp.MustCompile(`^#(\d|#*\s|$)`)
+	// No formula that has failed begins as a remark does, or as a row that is struck out.
+	remark    = regexp.MustCompile(`^#(#*\s|$)`)
+	struckOut = regexp.MustCompile(`^#\d`)
 )
 
 // checkLines accounts for every line of the text, given the rows that are used, headings included.
@@ -37,7 +38,7 @@ func (l *layout) checkLines(text string, rows []row) error {
 		case alone.count(isFilled) == 0:
 		case number <= current.last && complete && l.hasFigures(alone):
 			return lineError{number, fmt.Errorf("this looks like a row, but a quote on line %d makes it part of a cell: remove the quotes, or put that cell on one line", current.line)}
-		case number > current.last && l.mayBeRow(alone, amongRows):
+		case number > current.last && (l.mayBeRow(alone, amongRows) || l.mayBeRow(l.withQuotes(line, alone), amongRows)):
 			return lineError{number, fmt.Errorf("%q could begin a comment or an account: remove the # or a stray quote, mend a formula that failed, or remove the line", alone.cells[0])}
 		default:
 			complete = complete || l.hasFigures(alone)
@@ -45,6 +46,15 @@ func (l *layout) checkLines(text string, rows []row) error {
 		}
 	}
 	return nil
+}
+
+// withQuotes reads a line as a spreadsheet would have meant it, if it can.
+func (l *layout) withQuotes(line string, without row) row {
+	cells, err := cellReader(line, l.separator).Read()
+	if err != nil {
+		return without
+	}
+	return newRow(without.line, cells)
 }
 
 // joinsCells is true of what lies between two ditto marks.
@@ -59,17 +69,22 @@ func (l *layout) hasFigures(r row) bool {
 
 // mayBeRow judges a title or a comment. Among the rows, one number or failed formula in its place is enough, since the rest may be mistakes.
 func (l *layout) mayBeRow(r row, amongRows bool) bool {
-	if f := l.column(0).field; (f == first || f == payee) && remark.MatchString(r.cells[0]) {
+	switch start, f := r.cells[0], l.column(0).field; {
+	case !strings.HasPrefix(start, "#"):
+		return l.isItem(r) && l.hasFigures(r)
+	case (f == first || f == payee) && (remark.MatchString(start) || struckOut.MatchString(start)):
 		return false
+	case !amongRows || remark.MatchString(start):
+		return l.hasFigures(r)
 	}
-	return l.hasFigures(r) || amongRows && strings.HasPrefix(r.cells[0], "#") && slices.ContainsFunc(l.required, func(f field) bool {
+	return slices.ContainsFunc(l.required, func(f field) bool {
 		cell := l.cell(r, f)
 		return l.index(f) > 0 && (figure.MatchString(cell) || strings.HasPrefix(cell, "#"))
 	})
 }
 
 func (l *layout) cell(r row, f field) string {
-	if i := l.index(f); i < len(r.cells) {
+	if i := l.index(f); i >= 0 && i < len(r.cells) {
 		return r.cells[i]
 	}
 	return ""

@@ -1,6 +1,7 @@
 package accountfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -26,6 +27,8 @@ type Payroll struct {
 	Ignored []string
 	// Skipped are the lines that are titles, comments or the rest of a cell.
 	Skipped []int
+	// Doubt is why the payroll must not be begun. One that the second release began goes on, since its lines can no longer change.
+	Doubt error
 }
 
 // ReadPayroll reads a file that has at least one payment, and none twice. All are in one currency.
@@ -63,6 +66,9 @@ func parsePayroll(data []byte, code string, notation amount.Notation) (Payroll, 
 		if err != nil {
 			return Payroll{}, lineError{row.line, err}
 		}
+		if problem := domain.CheckReference(line.Reference); problem != nil && file.Doubt == nil { // as written, it may be longer
+			file.Doubt = fmt.Errorf("line %d: %s", row.line, problem.Message)
+		}
 		seen[key] = row.line
 		line.Number = row.line
 		file.Lines = append(file.Lines, line)
@@ -70,7 +76,8 @@ func parsePayroll(data []byte, code string, notation amount.Notation) (Payroll, 
 	if len(file.Lines) == 0 {
 		return Payroll{}, errors.New("it has no payments: " + payrollHelp)
 	}
-	return file, checkNoTotal(file.Lines)
+	file.Doubt = cmp.Or(file.Doubt, checkNoTotal(file.Lines))
+	return file, nil
 }
 
 // checkNoTotal refuses a row of totals, whose sum or count of the accounts would pass for an account.
@@ -84,7 +91,7 @@ func checkNoTotal(lines []payroll.Line) error {
 	others := uint64(len(lines) - 1)
 	for _, line := range lines {
 		if others > 1 && line.Amount == amounts-line.Amount && (line.Account == accounts-line.Account || line.Account == others) {
-			return lineError{line.Number, errors.New("this looks like the total of the other lines: remove it, or pay it by itself")}
+			return fmt.Errorf("line %d looks like the total of the other lines: remove it, or pay it by itself", line.Number)
 		}
 	}
 	return nil
@@ -107,10 +114,10 @@ func (l *layout) payment(r row, code string) (line payroll.Line, err error) {
 		case f == reference && !l.headed && digitsAndMarks(cell):
 			err = fmt.Errorf("%s could be a reference or an amount: begin the file with the headings ACCOUNT,AMOUNT,REFERENCE", cell)
 		case f == reference:
-			line.Reference = r.written[i]
+			line.Reference = strings.TrimSpace(r.written[i])
 		}
 	}
-	switch problem := domain.CheckReference(line.Reference); {
+	switch problem := domain.CheckReference(l.cell(r, reference)); {
 	case err != nil:
 		return line, err
 	case problem != nil:

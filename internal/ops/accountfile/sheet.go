@@ -64,11 +64,8 @@ func (f *form) readSheet(data []byte) (sheet, error) {
 // split returns the rows before a mistake too.
 func (f *form) split(text string, separator rune) (sheet, error) {
 	s := sheet{separator: separator, text: text}
-	lines := csv.NewReader(strings.NewReader(text))
-	lines.Comma = separator
+	lines := cellReader(text, separator)
 	lines.Comment = '#'
-	lines.FieldsPerRecord = -1
-	lines.TrimLeadingSpace = separator != '\t' // or it would drop empty cells
 	for {
 		cells, err := lines.Read()
 		if err == io.EOF {
@@ -84,12 +81,19 @@ func (f *form) split(text string, separator rune) (sheet, error) {
 	}
 }
 
+func cellReader(text string, separator rune) *csv.Reader {
+	lines := csv.NewReader(strings.NewReader(text))
+	lines.Comma = separator
+	lines.FieldsPerRecord = -1
+	lines.TrimLeadingSpace = separator != '\t' // or it would drop empty cells
+	return lines
+}
+
 func newRow(line int, cells []string) row {
 	r := row{line: line, last: line, cells: make([]string, len(cells)), written: cells}
 	for i, cell := range cells {
 		r.last += strings.Count(cell, "\n")
-		r.written[i] = strings.TrimSpace(cell)
-		r.cells[i] = width.Fold.String(r.written[i])
+		r.cells[i] = strings.TrimSpace(width.Fold.String(cell))
 	}
 	return r
 }

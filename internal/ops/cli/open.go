@@ -46,7 +46,7 @@ only if it is the one account named. Numbers go from 1 to 2^64-2.
 A file is CSV, as a spreadsheet saves it, with a row for each run of consecutive accounts with the
 same settings: FIRST,COUNT,OWNER,CURRENCY,BALANCE[,FLOOR[,DELEGATE...]]. Under a row with those
 headings the columns may come in any order, and "BALANCE (major)" names a column's unit.
-Lines that start with # are skipped.`,
+Lines that start with # are named and skipped, or refused if they look like accounts.`,
 		Example: `  tollgate account open 7 --owner 1 --currency EUR --balance 10.00
   tollgate account open 1000 --count 20000000 --owner 2 --currency EUR
   tollgate account open --file accounts.csv --unit major --dry-run`,

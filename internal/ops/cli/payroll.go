@@ -24,13 +24,22 @@ func (r *run) payFile(t *termFlags) error {
 	if err != nil {
 		return err
 	}
-	record, err := lockRecord(t.file)
-	if err != nil {
-		return err
+	if target, err := os.Readlink(t.file); err == nil && !begun(t.file) {
+		return fmt.Errorf("%s is a link to %s, which may have been paid under its own name: give that name", t.file, target)
 	}
-	defer record.Close()
+	// Saving the file again replaces it, so its record is locked too. The second release locks only the file.
+	for _, path := range []string{t.file, recordOf(t.file)} {
+		file, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o600)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+			return fmt.Errorf("%s cannot be locked, so another run may be paying it: %w", t.file, err)
+		}
+	}
 	var draw func(uint64)
-	payer := payroll.Payer{Client: r.Client, Order: order, RecordPath: record.Name(), Patience: r.timeout}
+	payer := payroll.Payer{Client: r.Client, Order: order, RecordPath: recordOf(t.file), Patience: r.timeout}
 	payer.Reserved = func(hold client.PaymentID, total, fees int64, lines int) {
 		r.note("reserved %s for %d lines, as %s", money(total, order.Currency), lines, hold)
 		if fees != 0 {
@@ -49,21 +58,11 @@ func (r *run) payFile(t *termFlags) error {
 	return r.reportPayroll(&order, results, err)
 }
 
-// lockRecord opens a payroll's record, and keeps other runs away until that is closed.
-func lockRecord(path string) (*os.File, error) {
-	if target, err := os.Readlink(path); err == nil {
-		if _, err := os.Stat(path + ".run"); err != nil {
-			return nil, fmt.Errorf("%s is a link to %s, which may have been paid under its own name: give that name", path, target)
-		}
-	}
-	record, err := os.OpenFile(path+".run", os.O_RDONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(record.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s cannot be locked, so another run may be paying it: %w", path, err), record.Close())
-	}
-	return record, nil
+func recordOf(path string) string { return path + ".run" }
+
+func begun(path string) bool {
+	record, err := os.Stat(recordOf(path))
+	return err == nil && record.Size() > 0
 }
 
 func (r *run) readOrder(t *termFlags) (payroll.Order, error) {
@@ -79,6 +78,9 @@ func (r *run) readOrder(t *termFlags) (payroll.Order, error) {
 	file, err := accountfile.ReadPayroll(t.file, account.Currency, amount.Notation{Unit: t.unit, Mark: t.mark})
 	if err != nil {
 		return order, err
+	}
+	if file.Doubt != nil && !begun(t.file) {
+		return order, fmt.Errorf("%s: %w", t.file, file.Doubt)
 	}
 	if len(file.Ignored) > 0 {
 		r.note("these columns are ignored: %q", file.Ignored)

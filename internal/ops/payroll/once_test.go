@@ -159,9 +159,9 @@ func TestTheSecondReleasesRecordGoesOn(t *testing.T) {
 		Rounds []map[string]any `json:"rounds"`
 	}
 	var old record
-	text, err := os.ReadFile(o.record)
+	whole, err := os.ReadFile(o.record)
 	o.check(err)
-	for line := range strings.Lines(string(text)) {
+	for line := range strings.Lines(string(whole)) {
 		var e record
 		o.check(json.Unmarshal([]byte(line), &e))
 		if e.Rounds[0]["reserved"] == true {
@@ -169,7 +169,7 @@ func TestTheSecondReleasesRecordGoesOn(t *testing.T) {
 			old = record{e.Order, append(old.Rounds, e.Rounds[0])}
 		}
 	}
-	text, err = json.MarshalIndent(old, "", "  ")
+	text, err := json.MarshalIndent(old, "", "  ")
 	o.check(err)
 	o.order.Lines[0].Reference = "給与１月分"
 	o.check(os.WriteFile(o.record, text[:len(text)/2], 0o600))
@@ -185,4 +185,10 @@ func TestTheSecondReleasesRecordGoesOn(t *testing.T) {
 	if results, err := o.run(); !errors.Is(err, client.Lost) || results[0].Committed() || results[1].Committed() {
 		t.Errorf("after a restore it gave %+v and %v", results, err)
 	}
+	legacy := o.record
+	o.record += ".new" // with which it sends just the confirmed ones again
+	o.check(os.WriteFile(o.record, whole, 0o600))
+	o.pay()
+	o.record = legacy
+	o.expectPaidOnce(paid, o.pay())
 }

@@ -101,7 +101,11 @@ func (p *Payer) Run(ctx context.Context) (_ []Result, err error) {
 	return p.results, err
 }
 
-var errNotAsked = &client.Error{Code: client.Unavailable, Message: "the run ended before it had asked", Unknown: true}
+var (
+	errNotAsked        = &client.Error{Code: client.Unavailable, Message: "the run ended before it had asked", Unknown: true}
+	errLostInSomeRound = &client.Error{Code: client.Lost, Unknown: true,
+		Message: "a restore lost this payroll, and its record does not say which run paid which line: send the payments that were confirmed again, by hand"}
+)
 
 // lost reports whether the line may have been paid in a time that a restore lost. No run pays it under a new id.
 func (r *Result) lost() bool { return errors.Is(r.Err, client.Lost) }
@@ -125,6 +129,10 @@ func (p *Payer) playAll(ctx context.Context) error {
 	}
 	for n := 0; len(unpaid) > 0 && (n <= stored || n < len(p.record.rounds)); n++ {
 		if n == len(p.record.rounds) {
+			unpaid = slices.DeleteFunc(unpaid, func(i int) bool { return p.results[i].lost() })
+			if len(unpaid) == 0 {
+				break
+			}
 			if err := p.addRound(ctx, unpaid); err != nil {
 				return err
 			}
@@ -132,7 +140,7 @@ func (p *Payer) playAll(ctx context.Context) error {
 		if err := p.play(ctx, n, unpaid, n < stored); err != nil {
 			return err
 		}
-		unpaid = slices.DeleteFunc(unpaid, func(i int) bool { return p.results[i].Committed() || p.results[i].lost() })
+		unpaid = slices.DeleteFunc(unpaid, func(i int) bool { return p.results[i].Committed() })
 	}
 	return nil
 }
@@ -178,15 +186,18 @@ func (p *Payer) play(ctx context.Context, n int, unpaid []int, earlier bool) err
 	for _, i := range unpaid {
 		switch {
 		case !r.has(i):
-		case slices.ContainsFunc(later, func(l round) bool { return l.has(i) }):
+		case p.results[i].lost(), slices.ContainsFunc(later, func(l round) bool { return l.has(i) }):
 			passedOn = append(passedOn, i)
 		default:
 			own = append(own, i)
 		}
 	}
 	if r.Reserved && len(passedOn) > 0 {
-		if err := p.retire(ctx, &r, passedOn, later[0].Lines != nil); err != nil {
+		if err := p.retire(ctx, &r, passedOn, len(later) > 0 && later[0].Lines != nil); err != nil {
 			return err
+		}
+		if len(own) == 0 && slices.ContainsFunc(passedOn, func(i int) bool { return p.results[i].lost() }) {
+			return nil // those may yet be sent again by hand, and would need the reservation
 		}
 	}
 	if len(own) > 0 {
@@ -241,9 +252,11 @@ func (p *Payer) retire(ctx context.Context, r *round, lines []int, hadAborted bo
 				return err
 			}
 			p.idle.Reset(p.Patience)
-			if err == nil || !hadAborted {
-				outcome.ID = r.id(i)
-				p.results[i] = Result{client.Result{Payment: outcome, Err: err}, true}
+			switch result := &p.results[i]; {
+			case err != nil && !hadAborted:
+				*result = Result{Result: client.Result{Err: errLostInSomeRound}}
+			case err == nil && (outcome.Committed() || !result.lost()):
+				*result = Result{client.Result{Payment: outcome}, true}
 			}
 			return nil
 		})

@@ -59,7 +59,10 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 	done := new(pb.Done)
 	switch in := in.(type) {
 	case *pb.OpenAccountsRequest:
-		return openAccounts(c, wire.RunsIn(in.Runs), in.CheckOnly)
+		if len(in.Runs) > 0 && len(in.RunsToCheck) > 0 {
+			return nil, domain.Refuse(domain.Malformed, "give either runs or runs_to_check")
+		}
+		return openAccounts(c, wire.RunsIn(append(in.Runs, in.RunsToCheck...)), len(in.Runs) == 0)
 	case *pb.RevokeRequest:
 		target := wire.TerminalIn(in.Terminal)
 		o.Log.Info("revoking", "operator", c.ID(), "terminal", target)

@@ -154,9 +154,9 @@ func (x *AccountRun) GetOpeningBalance() int64 {
 type OpenAccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Runs  []*AccountRun          `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
-	// Refuse as an opening would, but open nothing. With it, all the calls of a long list can be checked
-	// before any is made. Servers whose newest version is below 3 do not know this field.
-	CheckOnly     bool `protobuf:"varint,2,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
+	// In place of runs: refuse these as their opening would be refused, but open nothing.
+	// So all the calls of a long list can be checked before any is made.
+	RunsToCheck   []*AccountRun `protobuf:"bytes,2,rep,name=runs_to_check,json=runsToCheck,proto3" json:"runs_to_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,11 +198,11 @@ func (x *OpenAccountsRequest) GetRuns() []*AccountRun {
 	return nil
 }
 
-func (x *OpenAccountsRequest) GetCheckOnly() bool {
+func (x *OpenAccountsRequest) GetRunsToCheck() []*AccountRun {
 	if x != nil {
-		return x.CheckOnly
+		return x.RunsToCheck
 	}
-	return false
+	return nil
 }
 
 type OpenAccountsResponse struct {
@@ -2445,11 +2445,10 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\tdelegates\x18\x04 \x03(\rR\tdelegates\x12\x1a\n" +
 	"\bcurrency\x18\x05 \x01(\tR\bcurrency\x12\x14\n" +
 	"\x05floor\x18\x06 \x01(\x12R\x05floor\x12'\n" +
-	"\x0fopening_balance\x18\a \x01(\x12R\x0eopeningBalance\"a\n" +
+	"\x0fopening_balance\x18\a \x01(\x12R\x0eopeningBalance\"\x7f\n" +
 	"\x13OpenAccountsRequest\x12+\n" +
-	"\x04runs\x18\x01 \x03(\v2\x17.tollgate.v1.AccountRunR\x04runs\x12\x1d\n" +
-	"\n" +
-	"check_only\x18\x02 \x01(\bR\tcheckOnly\"U\n" +
+	"\x04runs\x18\x01 \x03(\v2\x17.tollgate.v1.AccountRunR\x04runs\x12;\n" +
+	"\rruns_to_check\x18\x02 \x03(\v2\x17.tollgate.v1.AccountRunR\vrunsToCheck\"U\n" +
 	"\x14OpenAccountsResponse\x12\x16\n" +
 	"\x06closed\x18\x01 \x01(\x04R\x06closed\x12%\n" +
 	"\x0ehighest_closed\x18\x02 \x01(\x04R\rhighestClosed\"\x11\n" +
@@ -2743,91 +2742,92 @@ var file_tollgate_v1_operator_proto_goTypes = []any{
 }
 var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.OpenAccountsRequest.runs:type_name -> tollgate.v1.AccountRun
-	41, // 1: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
-	42, // 2: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
-	41, // 3: tollgate.v1.SurveyRequest.authorised_by:type_name -> tollgate.v1.Terminal
-	43, // 4: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
-	44, // 5: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
-	10, // 6: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
-	41, // 7: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
-	45, // 8: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
-	13, // 9: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
-	41, // 10: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
-	36, // 11: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
-	18, // 12: tollgate.v1.Budgets.budgets:type_name -> tollgate.v1.ScopedBudget
-	15, // 13: tollgate.v1.ScopedBudget.set:type_name -> tollgate.v1.Budget
-	15, // 14: tollgate.v1.ScopedBudget.in_effect:type_name -> tollgate.v1.Budget
-	15, // 15: tollgate.v1.SetBudgetRequest.budget:type_name -> tollgate.v1.Budget
-	22, // 16: tollgate.v1.Costs.members:type_name -> tollgate.v1.Cost
-	22, // 17: tollgate.v1.Costs.terminals:type_name -> tollgate.v1.Cost
-	37, // 18: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
-	25, // 19: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
-	38, // 20: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
-	29, // 21: tollgate.v1.ServerState.slow_payments:type_name -> tollgate.v1.SlowPayment
-	28, // 22: tollgate.v1.ServerState.keys:type_name -> tollgate.v1.Keys
-	27, // 23: tollgate.v1.ServerState.replicas:type_name -> tollgate.v1.ReplicaState
-	39, // 24: tollgate.v1.ReplicaState.metrics:type_name -> tollgate.v1.ReplicaState.MetricsEntry
-	41, // 25: tollgate.v1.Keys.behind:type_name -> tollgate.v1.Terminal
-	45, // 26: tollgate.v1.SlowPayment.id:type_name -> tollgate.v1.PaymentId
-	40, // 27: tollgate.v1.SlowPayment.stages_us:type_name -> tollgate.v1.SlowPayment.StagesUsEntry
-	41, // 28: tollgate.v1.SlowPayment.last_voter:type_name -> tollgate.v1.Terminal
-	31, // 29: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
-	30, // 30: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
-	2,  // 31: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
-	6,  // 32: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
-	7,  // 33: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
-	8,  // 34: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
-	11, // 35: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
-	46, // 36: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
-	14, // 37: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
-	33, // 38: tollgate.v1.Operator.Split:input_type -> tollgate.v1.SplitRequest
-	23, // 39: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
-	4,  // 40: tollgate.v1.Operator.CloseGap:input_type -> tollgate.v1.CloseGapRequest
-	5,  // 41: tollgate.v1.Operator.ClosePeriod:input_type -> tollgate.v1.ClosePeriodRequest
-	16, // 42: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
-	19, // 43: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
-	24, // 44: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
-	20, // 45: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
-	32, // 46: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
-	34, // 47: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
-	35, // 48: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
-	47, // 49: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
-	48, // 50: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
-	49, // 51: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
-	50, // 52: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
-	51, // 53: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
-	52, // 54: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
-	53, // 55: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
-	3,  // 56: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.OpenAccountsResponse
-	0,  // 57: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
-	54, // 58: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
-	9,  // 59: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
-	12, // 60: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
-	55, // 61: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
-	0,  // 62: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
-	0,  // 63: tollgate.v1.Operator.Split:output_type -> tollgate.v1.Done
-	0,  // 64: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
-	0,  // 65: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
-	0,  // 66: tollgate.v1.Operator.ClosePeriod:output_type -> tollgate.v1.Done
-	17, // 67: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
-	0,  // 68: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
-	26, // 69: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
-	21, // 70: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
-	0,  // 71: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
-	0,  // 72: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
-	0,  // 73: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
-	56, // 74: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
-	57, // 75: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
-	58, // 76: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
-	59, // 77: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
-	60, // 78: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
-	61, // 79: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
-	0,  // 80: tollgate.v1.Operator.ReleaseCut:output_type -> tollgate.v1.Done
-	56, // [56:81] is the sub-list for method output_type
-	31, // [31:56] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	1,  // 1: tollgate.v1.OpenAccountsRequest.runs_to_check:type_name -> tollgate.v1.AccountRun
+	41, // 2: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
+	42, // 3: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
+	41, // 4: tollgate.v1.SurveyRequest.authorised_by:type_name -> tollgate.v1.Terminal
+	43, // 5: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
+	44, // 6: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
+	10, // 7: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
+	41, // 8: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
+	45, // 9: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
+	13, // 10: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
+	41, // 11: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
+	36, // 12: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
+	18, // 13: tollgate.v1.Budgets.budgets:type_name -> tollgate.v1.ScopedBudget
+	15, // 14: tollgate.v1.ScopedBudget.set:type_name -> tollgate.v1.Budget
+	15, // 15: tollgate.v1.ScopedBudget.in_effect:type_name -> tollgate.v1.Budget
+	15, // 16: tollgate.v1.SetBudgetRequest.budget:type_name -> tollgate.v1.Budget
+	22, // 17: tollgate.v1.Costs.members:type_name -> tollgate.v1.Cost
+	22, // 18: tollgate.v1.Costs.terminals:type_name -> tollgate.v1.Cost
+	37, // 19: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
+	25, // 20: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
+	38, // 21: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
+	29, // 22: tollgate.v1.ServerState.slow_payments:type_name -> tollgate.v1.SlowPayment
+	28, // 23: tollgate.v1.ServerState.keys:type_name -> tollgate.v1.Keys
+	27, // 24: tollgate.v1.ServerState.replicas:type_name -> tollgate.v1.ReplicaState
+	39, // 25: tollgate.v1.ReplicaState.metrics:type_name -> tollgate.v1.ReplicaState.MetricsEntry
+	41, // 26: tollgate.v1.Keys.behind:type_name -> tollgate.v1.Terminal
+	45, // 27: tollgate.v1.SlowPayment.id:type_name -> tollgate.v1.PaymentId
+	40, // 28: tollgate.v1.SlowPayment.stages_us:type_name -> tollgate.v1.SlowPayment.StagesUsEntry
+	41, // 29: tollgate.v1.SlowPayment.last_voter:type_name -> tollgate.v1.Terminal
+	31, // 30: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
+	30, // 31: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
+	2,  // 32: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
+	6,  // 33: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
+	7,  // 34: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
+	8,  // 35: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
+	11, // 36: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
+	46, // 37: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
+	14, // 38: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
+	33, // 39: tollgate.v1.Operator.Split:input_type -> tollgate.v1.SplitRequest
+	23, // 40: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
+	4,  // 41: tollgate.v1.Operator.CloseGap:input_type -> tollgate.v1.CloseGapRequest
+	5,  // 42: tollgate.v1.Operator.ClosePeriod:input_type -> tollgate.v1.ClosePeriodRequest
+	16, // 43: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
+	19, // 44: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
+	24, // 45: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
+	20, // 46: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
+	32, // 47: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
+	34, // 48: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
+	35, // 49: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
+	47, // 50: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
+	48, // 51: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
+	49, // 52: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
+	50, // 53: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
+	51, // 54: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
+	52, // 55: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
+	53, // 56: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
+	3,  // 57: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.OpenAccountsResponse
+	0,  // 58: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
+	54, // 59: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
+	9,  // 60: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
+	12, // 61: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
+	55, // 62: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
+	0,  // 63: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
+	0,  // 64: tollgate.v1.Operator.Split:output_type -> tollgate.v1.Done
+	0,  // 65: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
+	0,  // 66: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
+	0,  // 67: tollgate.v1.Operator.ClosePeriod:output_type -> tollgate.v1.Done
+	17, // 68: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
+	0,  // 69: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
+	26, // 70: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
+	21, // 71: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
+	0,  // 72: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
+	0,  // 73: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
+	0,  // 74: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
+	56, // 75: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
+	57, // 76: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
+	58, // 77: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
+	59, // 78: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
+	60, // 79: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
+	61, // 80: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
+	0,  // 81: tollgate.v1.Operator.ReleaseCut:output_type -> tollgate.v1.Done
+	57, // [57:82] is the sub-list for method output_type
+	32, // [32:57] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_operator_proto_init() }

@@ -25,7 +25,7 @@ import { acquire, type Lease, type LeaseOptions } from "./lease.js";
 import { type Preview, Previews } from "./previews.js";
 import { Report, type Turnover } from "./report.js";
 import { Session } from "./session.js";
-import { strayName } from "./shape.js";
+import { snapshot, strayName } from "./shape.js";
 
 /** What an operator can change about an account. Whatever is left out stays as it is. */
 export interface Controls {
@@ -514,7 +514,7 @@ export class Client {
    */
   async confine(terminal: Pick<Terminal, "member" | "number">, restrictions: RestrictionsInit, signal?: AbortSignal): Promise<Confinement> {
     checkRestrictions(restrictions);
-    [terminal, restrictions] = structuredClone([terminal, restrictions]); // the caller may reuse them while the setting is read
+    [terminal, restrictions] = snapshot([terminal, restrictions] as const); // the caller may reuse them while the setting is read
     return replaceEverywhere(
       () => this.confinement(terminal, signal),
       ({ version }) => this.call({ case: "setConfinement", value: { terminal, restrictions, replaces: version } }, signal),
@@ -530,7 +530,7 @@ export class Client {
   /** Replaces what is required of a member's payments. With `{}`, it lifts that. It is for operators, and succeeds once every shard has the change. */
   async require(member: number, demands: Demands, signal?: AbortSignal): Promise<Requirement> {
     if (typeof demands !== "object" || demands === null) throw new TollgateError(Code.MALFORMED, false, "the demands are missing: give {} to require nothing");
-    demands = structuredClone(demands);
+    demands = snapshot(demands);
     return replaceEverywhere(
       () => this.requirement(member, signal),
       ({ version }) => this.call({ case: "setRequirement", value: { ...demands, member, replaces: version } }, signal),

@@ -61,3 +61,11 @@ function fits(type: ScalarType | undefined, item: unknown): boolean {
       return typeof item === "string" ? item.trim() !== "" : typeof item === "number" || typeof item === "bigint";
   }
 }
+
+/** Copies an argument that is used after an await, since its caller may reuse it. structuredClone would refuse a proxy. */
+export function snapshot<T>(value: T): T {
+  if (Array.isArray(value)) return value.map(snapshot) as T;
+  if (Object.prototype.toString.call(value) !== "[object Object]") return value;
+  const fields = Object.entries(value as Fields).map(([name, field]) => [name, snapshot(field)]);
+  return Object.assign(Object.create(Object.getPrototypeOf(value)), Object.fromEntries(fields));
+}
