@@ -3,8 +3,10 @@ package main
 import (
 	"testing"
 
+	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 )
 
 // publishing gives a transcript a folder that no server reads, and a command that takes its file to some of them.
@@ -23,11 +25,13 @@ $ tollgate grow --dir draft --shards 5 --copy 'sh publish 1 2 3 4 5 6' | grep -c
 `)
 	noError(t, c.Restart(7))
 	sh.play(`
-$ shop=$C/terminals/2.1; feed() { curl -s --cacert $shop/ca.pem --cert $shop/cert.pem --key $shop/key.pem -H content-type:application/json -d '{"wait":true}' https://$DOOR7/tollgate.v1.Clearing/Feed; }
+$ shop=$C/terminals/2.1; feed() { curl -s --cacert $shop/ca.pem --cert $shop/cert.pem --key $shop/key.pem -H content-type:application/json -d "{\"wait\":true,\"cursor\":\"$1\"}" https://$DOOR7/tollgate.v1.Clearing/Feed; }
 $ eventually 'curl -s $MONITOR7/readyz | grep "lacks a shard"'; curl -s $MONITOR7/doorz | head -1
 its cluster file lacks a shard
 $ eventually 'feed | grep "cursor\|cluster file lacks"'; for _ in 1 2 3; do sleep 0.3; feed | grep -c 'cluster file lacks'; done | xargs
 1 1 1
+$ feed "$(DOOR7=$DOOR1 feed | jq -r .cursor)" | jq -r .code
+CODE_UNAVAILABLE
 $ sh publish 7; eventually 'curl -sf $MONITOR7/readyz'; eventually 'feed | jq -e .cursor'
 `)
 }
@@ -94,4 +98,23 @@ $ timeout 90 tollgate grow --dir $C --shards 3 | grep -c 'is serving'
 `)
 		})
 	}
+}
+
+func TestACursorFromAfterASplitThatWasUndoneIsLost(t *testing.T) {
+	t.Parallel()
+	old := localtest.Start(t, localcluster.Options{})
+	localtest.Open(t, old, client.AccountRun{First: 1, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: 100})
+	sh := newShell(t, "C="+old.Dir)
+	sh.play(`
+$ tollgate backup monday --cluster $C >/dev/null && tollgate grow --dir $C --shards 2 >/dev/null
+$ cursor=$(tollgate account feed --cluster $C --json | tail -1 | jq -r .cursor)
+`)
+	old.Kill(old.Servers()...)
+	restored := localtest.Start(t, localcluster.Options{Restore: provision.Restore{Backup: sh.dir + "/monday", Replaces: old.Dir}})
+	other := localtest.Start(t, localcluster.Options{Replicas: 1})
+	sh.play(`
+$ for dir in ` + restored.Dir + " " + other.Dir + `; do tollgate account feed --cluster $dir --cursor $cursor 2>&1 | grep -o 'refused ([a-z]*)'; done
+refused (lost)
+refused (malformed)
+`)
 }

@@ -30,6 +30,8 @@ type Feed struct {
 	ends   []uint64
 	// Idle says that the caller asked to wait, and has read the whole period.
 	Idle bool
+	// tooWide says that the cursor has more shards than this server knows. Only the shards can tell whether it has missed a split, or a restore has undone one.
+	tooWide bool
 
 	sharding domain.Sharding
 }
@@ -58,7 +60,7 @@ func feedIn(in *pb.FeedRequest, t *domain.Topology) (call.Request, *domain.Probl
 	}
 	b, err := base64.RawURLEncoding.DecodeString(in.Cursor)
 	var numbers []uint64
-	for err == nil && len(b) > 0 && len(numbers) < 2*t.ListedShards()+3 {
+	for err == nil && len(b) > 0 && len(numbers) < 2*domain.Buckets+3 {
 		number, size := binary.Uvarint(b)
 		if size <= 0 {
 			break
@@ -72,19 +74,19 @@ func feedIn(in *pb.FeedRequest, t *domain.Topology) (call.Request, *domain.Probl
 	if ofPeriod {
 		had /= 2
 	}
-	switch {
-	case len(b) > 0 || had < f.sharding.Founded || !ofPeriod && numbers[0] != feedCursor || numbers[1] >= uint64(had):
+	if len(b) > 0 || had < f.sharding.Founded || !ofPeriod && numbers[0] != feedCursor || numbers[1] >= uint64(had) {
 		return nil, badCursor()
-	case had > t.ListedShards():
-		return nil, domain.Refuse(domain.Malformed, "this cursor is of a cluster with more shards, such as the one that this was restored from: begin again with none")
-	case had > shards:
-		return nil, unheardSplit()
 	}
-	f.first = int(numbers[1])
-	for shard, number := range numbers[2 : had+2] {
+	for shard, number := range numbers[2 : min(had, shards)+2] {
 		f.Cursors[shard] = number / 2
 		f.behind[shard] = number%2 == 1
 	}
+	if had > shards {
+		f.tooWide = true
+		f.Wait = false
+		return f, nil
+	}
+	f.first = int(numbers[1])
 	if ofPeriod {
 		f.period = domain.Period(numbers[had+2])
 		f.ends = append(numbers[had+3:], make([]uint64, shards-had)...)
@@ -170,7 +172,27 @@ func (f *Feed) Lost(answers []call.Answer) *domain.Problem {
 			return domain.Refuse(domain.Lost, "this cursor is of period %d as it was before a restore: ask for its settlement again", f.period)
 		}
 	}
+	if f.tooWide {
+		return refuseTooWide(answers)
+	}
 	return nil
+}
+
+// refuseTooWide takes every shard's answer. One that had split would have refused.
+func refuseTooWide(answers []call.Answer) *domain.Problem {
+	restored := false
+	for _, answer := range answers {
+		part, ok := answer.(*domain.Postings)
+		if !ok {
+			return answer.(*domain.Problem)
+		}
+		restored = restored || !domain.SameLife(part.Cursor, 0)
+	}
+	if !restored {
+		return badCursor()
+	}
+	return domain.Refuse(domain.Lost, "this cursor is from after a split that a restore gave up, and its postings' numbers have been given to others: "+
+		"go back to a cursor from before that time, or to none, and discard what you have read since")
 }
 
 // Merge makes one page of the shards' answers to their parts, and reports whether
