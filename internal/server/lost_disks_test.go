@@ -8,10 +8,14 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/node/rejoin"
+	"github.com/tollgate-clearing/tollgate/internal/node/witness"
 )
 
 // refusesToRun waits for a server's advice, and fails if its shard elects a leader meanwhile.
@@ -59,4 +63,25 @@ func TestWithNoWitnessesAnOldDiskAndALostOneStopTheShard(t *testing.T) {
 	check(t, c.WaitReady(t.Context()))
 	_, err := localtest.Operator(t, c).Account(t.Context(), 2)
 	check(t, err)
+}
+
+// Servers 1 and 4 stand for one host, 2 and 5 for a second, and 3 and 6 for the third.
+func TestWitnessesThatGoBackWithTheirHostsSpeakForNoDisk(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 2})
+	localtest.Eventually(t, func(context.Context) error {
+		for _, id := range c.Servers() {
+			if said, err := witness.Read(vfs.Default, c.DataDir(id), c.Topology.Witnessed(id)[0]); err != nil || said.Standing != rejoin.Proven {
+				return fmt.Errorf("the witness on server %d is not proven: %v", id, err)
+			}
+		}
+		return nil
+	})
+	c.Kill(2, 3, 5, 6)
+	check(t, errors.Join(c.CopyDisk(2), c.CopyDisk(5), c.Restart(2, 5)))
+	localtest.Open(t, c, client.AccountRun{First: 1, Count: 20, Owner: 1, Currency: "EUR"})
+	c.Kill(1, 2, 4, 5)
+	check(t, errors.Join(c.RollBackDisk(2), c.RollBackDisk(5), c.DropSyncMarker(2), c.DropSyncMarker(5), c.WipeDisk(1), c.WipeDisk(4), c.Restart(c.Servers()...)))
+	refusesToRun(t, c, 1, "this shard has lost a disk")
+	refusesToRun(t, c, 4, "this shard has lost a disk")
 }

@@ -21,6 +21,8 @@ type reading struct {
 	config  *clusterfile.Config // the last that could be used
 	problem string              // for an operator to see to, or empty
 
+	sharingHosts []domain.ShardID
+
 	// These follow from the file, and are needed for each welcome.
 	doors, standbys            []domain.MachineID
 	forTerminals, forOperators []string
@@ -31,7 +33,7 @@ type reading struct {
 func newReading(config *clusterfile.Config, self domain.MachineID) *reading {
 	terminals := config.Serving(false)
 	r := &reading{config: config, standbys: config.Standbys(self), forTerminals: config.Listed(terminals, false), forOperators: config.Listed(config.Serving(true), true),
-		withoutDoors: config.Listed(config.Holders(), false), proxies: config.ProxyList()}
+		withoutDoors: config.Listed(config.Holders(), false), proxies: config.ProxyList(), sharingHosts: config.SharingHosts()}
 	for _, s := range terminals {
 		if s.DoorOnly {
 			r.doors = append(r.doors, s.ID)

@@ -243,6 +243,7 @@ func (h *hosted) work(r *run) (wait time.Duration, err error) {
 			return 0, err
 		}
 	}
+	r.Raft.SharesHosts = slices.Contains(h.server.read.Load().sharingHosts, h.Shard)
 	wait, err = r.Work()
 	r.busySince.Store(0)
 	notePause(h.log, "replica", clock.Now()-began)

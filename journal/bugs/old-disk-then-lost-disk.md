@@ -6,12 +6,10 @@
 
 **Cause.** That looked like a blackout which had killed one disk. Only the lost disk had known that the other was old.
 
-**Fix.** Once a shard with no witnesses has lost a disk, its unproven disks count against it too. If those and the lost ones are a majority, each unproven one waits for `tollgate vouch`, and `status` says so.
+**Fix.** Once a shard with no witnesses has lost a disk, its unproven disks count against it too. If those and the lost ones are a majority, each unproven one waits for `tollgate vouch`, and `status` says so. The same holds if its witnesses share its replicas' hosts, one of them is blank or silent, and most are not proven.
 
-**Test.** `TestWithNoWitnessesAnOldDiskAndALostOneStopTheShard`, and the scripts of `rejoin`. Seven stories and the simulator's operator now vouch where they are advised to.
-
-**What is left.** A shard whose witnesses are on its replicas' own hosts goes by those witnesses, whose disks go back with the replicas'. `init` warns of that layout.
+**Test.** `TestWithNoWitnessesAnOldDiskAndALostOneStopTheShard`, `TestWitnessesThatGoBackWithTheirHostsSpeakForNoDisk`, and the scripts of `rejoin`. Seven stories and the simulator's operator now vouch where they are advised to.
 
 **Tried and dropped.** On paper: marking such a disk as lost. Nobody can vouch for a lost disk, so a true one could never be used again.
 
-**Cost.** With no witnesses, a reboot of one replica while another's disk is lost needs an operator, even if the disk is the true one. The reproduction's control is such a case, and now refuses.
+**Cost.** On three machines, a reboot of one replica while another's disk is lost needs an operator, even if the disk is the true one. The reproduction's control is such a case, and now refuses.

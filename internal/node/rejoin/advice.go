@@ -62,7 +62,7 @@ func (v *Verdict) Advice(m *Memory) string {
 		return fmt.Sprintf("it waits for a leader that has %s, or to hear from %s: %s", entryAt(m.RecoveryPoint), v.awaited(), startThem)
 	case v.awaited() == "" && v.inDoubt() != nil:
 		unproven := v.Machines(v.inDoubt()...)
-		return fmt.Sprintf("this shard has lost a disk, and has no witnesses to show that those of servers %v are current. "+
+		return fmt.Sprintf("this shard has lost a disk, and has no witnesses that can show that those of servers %v are current. "+
 			"Bring their true disks back or, for each that has certainly not been restored, copied or replaced since it last took part, run: tollgate vouch %d", unproven, unproven[0])
 	case v.Finding == GoOn, v.awaited() == "": // it is about to go on
 		return ""

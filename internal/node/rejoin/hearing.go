@@ -101,6 +101,8 @@ type Shard struct {
 	Self      int // the replica's place in Replicas
 	Replicas  []domain.ReplicaID
 	Witnesses []domain.MachineID
+	// SharesHosts means that some witness is on the host of a replica, and so may go back or be lost with it.
+	SharesHosts bool
 	// MachineOf is for advice, since operators know only machines. If it is nil, each has its replica's number.
 	MachineOf func(domain.ReplicaID) domain.MachineID
 }

@@ -162,10 +162,12 @@ func (v *Verdict) heardEnough() bool {
 	}
 }
 
-// inDoubt lists the unproven disks of a shard with no witnesses, if they and those that are lost make a majority. Each then needs a vouch.
+// inDoubt lists the unproven disks that no witnesses can speak for, if they and those that are lost make a majority. Each then needs a vouch.
 // Otherwise: two replicas confirm an entry; one boots from an old copy; the other, which alone could tell, has lost its disk.
 func (v *Verdict) inDoubt() (unproven []domain.ReplicaID) {
-	if len(v.Witnesses) > 0 || v.lost == 0 || v.best.Index <= 1 { // a shard that is being founded has only its origin
+	proven := count(v.witnessed, func(t Testimony) bool { return t.Standing == Proven })
+	sharedTheirFate := v.SharesHosts && v.notBlank() < len(v.Witnesses) && !v.mostWitnesses(proven)
+	if len(v.Witnesses) > 0 && !sharedTheirFate || v.lost == 0 || v.best.Index <= 1 { // a shard that is being founded has only its origin
 		return nil
 	}
 	for rank, report := range v.present {

@@ -73,10 +73,12 @@ type Network interface {
 
 // Config is what a replica needs.
 type Config struct {
-	Self       domain.ReplicaID
-	Replicas   []domain.ReplicaID // with Self
-	Witnesses  []domain.MachineID // as the shard was founded, until MoveWitnesses; may be none
-	Neighbours int                // how many replicas its machine holds, with it
+	Self      domain.ReplicaID
+	Replicas  []domain.ReplicaID // with Self
+	Witnesses []domain.MachineID // as the shard was founded, until MoveWitnesses; may be none
+	// SharesHosts is as in rejoin.Shard. It may be changed between calls of Work.
+	SharesHosts bool
+	Neighbours  int // how many replicas its machine holds, with it
 	// MachineOf is as in rejoin.Shard.
 	MachineOf  func(domain.ReplicaID) domain.MachineID
 	Store      *store.Store

@@ -1,6 +1,7 @@
 package clusterfile
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,6 +17,21 @@ type WitnessMove struct {
 	Shard domain.ShardID   `yaml:"shard"`
 	From  domain.MachineID `yaml:"from"`
 	To    domain.MachineID `yaml:"to"`
+}
+
+// OriginOf returns the move that brought a duty, how many WitnessMoves there are through that one, and the duty that it took over.
+func (c *Config) OriginOf(duty domain.Duty) (move WitnessMove, through uint32, predecessor domain.Duty) {
+	broughtBy, count := map[domain.MachineID]uint32{}, uint32(0)
+	for i, m := range c.WitnessMoves {
+		if m.Shard == duty.Shard && count < duty.Move {
+			count++
+			move = m
+			through = uint32(i + 1)
+			predecessor = domain.Duty{Shard: m.Shard, Move: broughtBy[m.From]}
+			broughtBy[m.To] = count
+		}
+	}
+	return move, through, predecessor
 }
 
 // witness gives a shard its first witnesses, unless it has one replica.
@@ -34,6 +50,9 @@ func (c *Config) checkWitnesses() error {
 		if replicas, n := len(c.MachinesOf(shard)), len(c.Witnesses[shard]); replicas <= 1 || !validReplicas(n) {
 			return fmt.Errorf("witnesses gives %d servers to shard %d, which has %d replicas: give it as many as that, or none if it has one", n, shard, replicas)
 		}
+	}
+	if slices.ContainsFunc(c.WitnessMoves, func(m WitnessMove) bool { return len(c.MachinesOf(m.Shard)) == 1 }) {
+		return errors.New("witness_moves names a shard of one replica, which can have no witnesses")
 	}
 	topology, err := domain.TopologyOf(c.Layout())
 	if err != nil {
@@ -60,6 +79,17 @@ func (c *Config) shareAHost(some, others []domain.MachineID) bool {
 	return slices.ContainsFunc(some, func(one domain.MachineID) bool {
 		return slices.ContainsFunc(others, func(other domain.MachineID) bool { return host(c.Server(one).Peer) == host(c.Server(other).Peer) })
 	})
+}
+
+// SharingHosts returns the shards that have a witness on the same host as a replica.
+func (c *Config) SharingHosts() (shards []domain.ShardID) {
+	t := c.Topology()
+	for shard := range domain.ShardID(c.Shards()) {
+		if c.shareAHost(t.MachinesOf(shard), t.Witnesses(shard)) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
 }
 
 // NoFourthParty says why the witnesses of some replicated shard do not guard it against the fault of a whole machine. It is empty if all do.
