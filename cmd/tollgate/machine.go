@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 	"github.com/tollgate-clearing/tollgate/internal/ops/rearrange"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
@@ -58,7 +59,8 @@ func spreadCommand() *cobra.Command {
 		Use:   "spread",
 		Short: "Share the shards evenly among the servers, after adding some",
 		Long: `Move replicas and witnesses until every group of servers has as many shards, while payments go on. A group has
-a server for each of a shard's replicas, in different sites, so add three at a time.
+a server for each of a shard's replicas, in different sites, so add three at a time. Once there are two groups, shards
+that have no witnesses get them.
 
 It prints its plan, and works in rounds. Each changes cluster.yaml, which must then reach every server's bundle,
 and waits until every shard is whole again. If it is cut short, run it again.`,
@@ -93,8 +95,9 @@ func spreadFlags(cmd *cobra.Command) (open func() (s *rearrange.Spread, connect 
 		}
 		s := &rearrange.Spread{Dir: *dir, Out: cmd.OutOrStdout(), Copy: copyBy(cmd, *copier)}
 		s.Config = folder.Config
-		return s, func() (err error) {
-			s.Servers, err = serversOf(folder, *as)
+		return s, func() error {
+			servers, err := serversOf(folder, *as)
+			s.Operator = servers.Operator
 			return err
 		}, nil
 	}, onlyPlan
@@ -108,25 +111,19 @@ func spreading(cmd *cobra.Command) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		for _, arg := range args {
-			id, err := parseServerID(arg)
-			if err == nil {
-				err = s.Config.Known(id)
-			}
-			if err != nil {
-				return err
-			}
-			if !slices.Contains(s.Leaving, id) {
-				s.Leaving = append(s.Leaving, id)
-			}
+		named, err := parseLeaving(s.Config, args)
+		if err != nil {
+			return err
 		}
-		if len(args) == 0 || slices.ContainsFunc(s.Leaving, s.Config.Holds) {
+		s.Leaving = slices.DeleteFunc(slices.Clone(named), func(id domain.MachineID) bool { return s.Config.Server(id).Removed })
+		// A server that holds nothing by the folder's file may still have what no other has copied yet.
+		if len(args) == 0 || slices.ContainsFunc(s.Leaving, func(id domain.MachineID) bool { return !s.Config.Server(id).DoorOnly }) {
 			if err := connect(); err != nil {
 				return err
 			}
-			rounds, err := s.Plan(cmd.Context())
+			target, err := s.Plan(cmd.Context())
 			if err == nil && !*onlyPlan {
-				err = s.Run(cmd.Context(), rounds)
+				err = s.Run(cmd.Context(), target)
 			}
 			if err != nil {
 				return err
@@ -138,9 +135,26 @@ func spreading(cmd *cobra.Command) *cobra.Command {
 		if len(args) == 0 || *onlyPlan {
 			return nil
 		}
-		return removeLeaving(cmd.Context(), s)
+		return removeLeaving(cmd, s, connect, named)
 	}
 	return cmd
+}
+
+// parseLeaving takes a server that the folder has removed already, since that file may not have been copied.
+func parseLeaving(config *clusterfile.Config, args []string) (named []domain.MachineID, _ error) {
+	for _, arg := range args {
+		id, err := parseServerID(arg)
+		if err != nil {
+			return nil, err
+		}
+		if id == 0 || int(id) > len(config.Servers) {
+			return nil, config.Known(id)
+		}
+		if !slices.Contains(named, id) {
+			named = append(named, id)
+		}
+	}
+	return named, nil
 }
 
 func copyBy(cmd *cobra.Command, line string) func(context.Context) error {
@@ -157,11 +171,19 @@ func copyBy(cmd *cobra.Command, line string) func(context.Context) error {
 	}
 }
 
-func removeLeaving(ctx context.Context, s *rearrange.Spread) error {
-	if err := s.Change(ctx, func(folder *provision.Folder) error { return folder.Remove(s.Leaving...) }); err != nil {
+func removeLeaving(cmd *cobra.Command, s *rearrange.Spread, connect func() error, named []domain.MachineID) error {
+	if err := s.Change(cmd.Context(), func(folder *provision.Folder) error { return folder.Remove(s.Leaving...) }); err != nil {
 		return err
 	}
-	for _, id := range s.Leaving {
+	if cmd.Flags().Changed("copy") {
+		if err := connect(); err != nil {
+			return err
+		}
+		if err := s.AwaitFile(cmd.Context()); err != nil {
+			return err
+		}
+	}
+	for _, id := range named {
 		fmt.Fprintf(s.Out, "Server %d is removed. ", id)
 	}
 	fmt.Fprintf(s.Out, `Next:

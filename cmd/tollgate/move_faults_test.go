@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
 // addServer starts one that holds nothing.
@@ -50,4 +51,106 @@ $ eventually 'tollgate audit --cluster draft'
 `)
 		})
 	}
+}
+
+func TestALostSiteIsReplacedAndNoMoveStopsAShardMeanwhile(t *testing.T) {
+	t.Parallel()
+	c, sh := sharedCluster(t, 0)
+	tr := startTraffic(t, localtest.Dial(t, c, "1.1", client.Config{}))
+	tr.goesOn()
+	c.Kill(1, 4)
+	addServer(t, c, sh, 7)
+	addServer(t, c, sh, 8)
+	sh.play(publishing + `
+$ eventually 'tollgate move 5 --shard 0 --to 8 --dir draft 2>&1 | grep "nothing was moved: shard 0 would have too few"'
+$ timeout 120 tollgate machine remove 1 4 --dir $C 2>&1 | grep -c 'Server 4 is removed'
+1
+`)
+	tr.check()
+}
+
+func TestARemovalThatWasCutShortEndsOnlyWhenTheServersShowIt(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 2, Spread: localcluster.Spread{Machines: 6}})
+	sh := newShell(t, "C="+c.Dir)
+	c.Kill(2) // since it is to stop by itself
+	leaving := runServer(t, c, c.Bundle(2))
+	addServer(t, c, sh, 7)
+	sh.play(publishing + `
+$ remove() { timeout 120 tollgate machine remove 2 --dir draft --copy "! grep -q '$1' draft/cluster.yaml && sh publish 1 2 3 4 5 6 7" 2>&1 | grep -o 'copy failed\|is removed'; }
+$ remove witness_moves; ls draft/plan.json
+copy failed
+draft/plan.json
+$ remove 'removed: true'; ls $C/servers/7/data/shard-0/label.json
+copy failed
+.../label.json
+$ remove 'no such line'; tollgate status --cluster draft | grep -c 'yet to follow'; test ! -e draft/plan.json
+is removed
+0
+`)
+	if !t.Failed() {
+		noError(t, leaving.Wait())
+	}
+}
+
+func TestAMovedWitnessThatLosesItsDiskBeginsAgainWhileAReplicaIsDown(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 2, Spread: localcluster.Spread{Machines: 9}})
+	sh := newShell(t, "C="+c.Dir, "TOLLGATE_CLUSTER="+c.Dir)
+	const witnesses = `eventually 'tollgate status --json | jq -e ".servers[6].witnessed | index(0)"'` + "\n"
+	c.Kill(4)
+	sh.play(`
+$ eventually 'tollgate move 4 --shard 0 --to 7 --dir $C'; eventually 'ls $C/servers/2/data/witness-of-shard-0-by-move-1'
+$ ` + witnesses)
+	c.Kill(1)
+	noError(t, errors.Join(c.WipeDisk(7), c.Restart(7)))
+	sh.play("\n$ " + witnesses + "$ ! tollgate status | grep 'does not witness'\n")
+}
+
+func TestASpreadGivesWitnessesThoughAReplicaDiesMeanwhile(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{})
+	localtest.Open(t, c, client.AccountRun{First: 1, Count: sharedAccounts, Owner: 1, Currency: "EUR", OpeningBalance: 1e6})
+	tr := startTraffic(t, localtest.Dial(t, c, "1.1", client.Config{}))
+	sh := newShell(t, "C="+c.Dir, "TOLLGATE_CLUSTER="+c.Dir)
+	for id := 4; id <= 6; id++ {
+		addServer(t, c, sh, id)
+	}
+	sh.play(publishing + `
+$ tollgate machine spread --dir draft --copy '! grep -q witness_moves draft/cluster.yaml' 2>/dev/null | grep -c 'Shard 0 gets a witness'
+3
+`)
+	c.Kill(3)
+	sh.play(`
+$ sh publish 1 2 3 4 5 6; eventually 'tollgate status --json | jq -e "[.servers[3:][].witnessed] == [[0], [0], [0]]"'
+`)
+	tr.goesOn()
+
+	// Only the witnesses can show that both other disks are old.
+	c.Kill(1, 2)
+	noError(t, errors.Join(c.CopyDisk(1), c.CopyDisk(2), c.Restart(1, 2)))
+	tr.check()
+	noError(t, errors.Join(c.RollBackDisk(1), c.RollBackDisk(2), c.DropSyncMarker(1), c.DropSyncMarker(2), c.Restart(1, 2, 3)))
+	sh.play(`
+$ eventually 'tollgate status 2>&1 | grep "none of this shard.s disks has"'
+`)
+}
+
+func TestAReplicaAndAWitnessSwapPlacesUnderLoad(t *testing.T) {
+	t.Parallel()
+	config, err := clusterfile.New(clusterfile.Layout{Shards: 2, Replicas: 3, Machines: 6, Port: clusterfile.DefaultPort, Hosts: []clusterfile.Host{{Name: "127.0.0.1"}}})
+	noError(t, err)
+	for i := range 3 {
+		config.Replicas[3+i].Machine = config.Replicas[i].Machine
+	}
+	config.Witnesses[1] = config.Witnesses[0]
+	c := localtest.Start(t, localcluster.Options{Config: config})
+	localtest.Open(t, c, client.AccountRun{First: 1, Count: sharedAccounts, Owner: 1, Currency: "EUR", OpeningBalance: 1e6})
+	tr := startTraffic(t, localtest.Dial(t, c, "1.1", client.Config{}))
+	newShell(t, "C="+c.Dir).play(`
+$ timeout 120 tollgate machine spread --dir $C 2>&1 | grep -c '^Round . of 3 took'
+3
+`)
+	c.Kill(1, 4)
+	tr.check()
 }

@@ -37,8 +37,10 @@ func (s *server) Measure(ctx context.Context) (*pb.ServerState, metrics.View, er
 		return nil, metrics.View{}, err
 	}
 	state := &pb.ServerState{Server: uint32(s.self.ID), DoorOnly: s.self.DoorOnly, Shards: uint32(s.topology.Shards()), StateVersion: s.stateVersion(nil), Versions: s.versions()}
-	for _, shard := range s.topology.Witnessed(s.self.ID) {
-		state.Witnessed = append(state.Witnessed, uint32(shard))
+	for _, duty := range s.topology.Duties(s.self.ID) {
+		if !s.withheld(duty) && s.witnessFailure.Load() == nil {
+			state.Witnessed = append(state.Witnessed, uint32(duty.Shard))
+		}
 	}
 	rejoining := false
 	for _, d := range replicas {

@@ -162,7 +162,7 @@ func assemble(b *bundle) (s *server, err error) {
 		Self: s.self.ID, Log: s.Log, Poller: s.poller, Prompt: s.isMate, Address: s.peerAddress,
 		AcceptTLS: s.keeper.PeerTLS(), DialTLS: s.keeper.DialTLS, Gate: s.gate,
 		Asides: map[string]transport.Aside{trustProtocol: s.compareTrust, secondProtocol: s.notForDoors(s.second),
-			drainProtocol: s.notForDoors(s.beDrained), movesProtocol: s.tellWitnessMoves, leftoverProtocol: s.notForDoors(s.sendLeftover)},
+			drainProtocol: s.notForDoors(s.beDrained), movesProtocol: s.tellWitnessMoves, dutyProtocol: s.tellOfDuty, leftoverProtocol: s.notForDoors(s.sendLeftover)},
 		Identify: func(state tls.ConnectionState) (domain.MachineID, error) {
 			<-s.informed
 			return s.identify(state)

@@ -39,7 +39,7 @@ type Place struct {
 	Machine MachineID
 }
 
-// A WitnessMove has one machine take over from another as a shard's witness.
+// A WitnessMove has one machine take over from another as a shard's witness. A shard that was founded with none gets them all at once, From 0.
 type WitnessMove struct {
 	Shard    ShardID
 	From, To MachineID
@@ -207,6 +207,9 @@ func (p *places) placeWitnesses(l Layout) error {
 	}
 	moves, broughtBy := make([]uint32, shards), map[Place]uint32{}
 	for _, move := range l.WitnessMoves {
+		if int(move.Shard) < shards && p.witnesses[move.Shard] == nil { // any place that stays empty is refused below
+			p.witnesses[move.Shard] = make([]MachineID, len(p.machinesOf[move.Shard]))
+		}
 		if int(move.Shard) >= shards || !slices.Contains(p.witnesses[move.Shard], move.From) {
 			return fmt.Errorf("machine %d is no witness of shard %d, so none can move from it", move.From, move.Shard)
 		}

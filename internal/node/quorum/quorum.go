@@ -102,6 +102,12 @@ func New(cfg Config) *Gate {
 	return &Gate{Config: cfg, replicas: make([]replica, cfg.Replicas), witnesses: make([]witness, cfg.Witnesses), round: cfg.FirstRound}
 }
 
+// AddWitnesses is for a shard that has had none. Each quorum from then on is also one of before, so the replicas need not change together.
+func (g *Gate) AddWitnesses(count int) {
+	g.Witnesses = count
+	g.witnesses = make([]witness, count)
+}
+
 // Is reports whether the Gate has a role, in a term. A trial's term is the one that it asks for.
 func (g *Gate) Is(role Role, term uint64) bool { return g.role == role && g.term == term }
 

@@ -15,9 +15,12 @@ import (
 // witnessMissedAfter is how long a leader goes without a proven answer, beyond its election timeout, before it reports that.
 const witnessMissedAfter = time.Second
 
+// addedLater stands for the founder of witnesses that a shard was founded without.
+const addedLater = ^domain.MachineID(0)
+
 // witnessing is what a replica tells operators about its witnesses.
 type witnessing struct {
-	// founder is the first of the founding witnesses, or 0. It names them in Raft's envelope.
+	// founder is the first of the founding witnesses, or addedLater, or 0. It names them in Raft's envelope.
 	founder  domain.MachineID
 	provenAt map[domain.MachineID]time.Duration // when each last answered as proven
 	foreign  map[domain.MachineID]bool          // those whose last answer was of another life
@@ -123,11 +126,25 @@ func (r *Replica) describeWitnesses(s *Status) {
 }
 
 // MoveWitnesses says which machines now witness the shard. To the quorums, one that has moved is one that has come back on an empty disk.
-func (r *Replica) MoveWitnesses(to []domain.MachineID) { r.Witnesses = to }
+func (r *Replica) MoveWitnesses(to []domain.MachineID) {
+	if len(r.Witnesses) < len(to) {
+		r.gate.AddWitnesses(len(to))
+		r.witnessing.founder = addedLater
+	}
+	r.Witnesses = to
+}
 
 // sharesWitnesses reports whether another replica counts on the same ones. If not, their quorums need not share two members.
 func (r *Replica) sharesWitnesses(from domain.ReplicaID, envelope *peer.Raft) bool {
 	w := &r.witnessing
+	switch kind := envelope.Message.GetType(); {
+	case w.founder == 0 && envelope.Witness == addedLater:
+		return true
+	// One that has yet to hear of them gets no vote. Otherwise: it starts from an old cluster file, and leads;
+	// it confirms an entry on a bare majority; a rejoiner takes the witnesses' word that there is none such.
+	case w.founder == addedLater && envelope.Witness == 0:
+		return kind != raftpb.MsgPreVote && kind != raftpb.MsgVote
+	}
 	same := envelope.Witness == w.founder
 	if !same {
 		w.disagrees = from

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
@@ -100,6 +101,41 @@ func (v survey) leaderWithout(shard domain.ShardID, gone domain.MachineID) (lead
 	return leader, nil
 }
 
+// keepsQuorum fails if a move takes something out of service that its shard needs. Only witnesses that have begun count.
+func (v survey) keepsQuorum(m clusterfile.Move) error {
+	var out clusterfile.Machines
+	var missed int
+	for _, r := range v.config.Replicas {
+		if r.Shard != m.Shard {
+			continue
+		}
+		state, err := v.inService(r)
+		if err != nil {
+			out = append(out, r.Machine)
+		}
+		missed = max(missed, int(state.Metrics["witnesses_missing"]))
+	}
+	placing := clusterfile.PlacingIn(v.config.Topology(), m.Shard)
+	var answering clusterfile.Machines
+	for _, id := range placing.Witnesses {
+		if !slices.Contains(v.answers[id].Witnessed, uint32(m.Shard)) {
+			out = append(out, id)
+			missed--
+		} else if id != m.From && id != m.To {
+			answering = append(answering, id)
+		}
+	}
+	if slices.Contains(out, m.From) || v.unfounded(m.Shard) {
+		return nil
+	}
+	// The leader says only how many witnesses it misses, so any beyond those may be among the ones that stay.
+	unsure := answering[:min(max(missed, 0), len(answering))]
+	if !placing.Outlasts(slices.Concat(out, unsure, clusterfile.Machines{m.From, m.To})) { // in a swap, both have a part
+		return fmt.Errorf("shard %d would have too few replicas and witnesses in service meanwhile: first start those that tollgate status lacks, or move them, replicas first", m.Shard)
+	}
+	return nil
+}
+
 // Prepare fails unless each shard can do without what moves, and the servers that are to have it are up. A replica that is to move stops leading.
 // Otherwise: a second replica is moved before the first has caught up; the shard has one copy, and stops.
 func (s Servers) Prepare(ctx context.Context, moves ...clusterfile.Move) error {
@@ -109,7 +145,10 @@ func (s Servers) Prepare(ctx context.Context, moves ...clusterfile.Move) error {
 			return fmt.Errorf("start the server that is to have it: server %d: %w", m.To, err)
 		}
 		leader, err := v.leaderWithout(m.Shard, m.From)
-		if leader == m.From {
+		if err == nil {
+			err = v.keepsQuorum(m)
+		}
+		if err == nil && leader == m.From && leader != 0 {
 			err = s.ask(ctx, leader, func(ctx context.Context, asked *client.Server) error {
 				return asked.Shard(uint32(m.Shard)).HandOver(ctx, 0)
 			})
@@ -121,15 +160,12 @@ func (s Servers) Prepare(ctx context.Context, moves ...clusterfile.Move) error {
 	return nil
 }
 
-// settled says what keeps the cluster from being whole, and as its file has it. Doors, and servers that are leaving, may be down.
-func (v survey) settled(leaving []domain.MachineID) error {
-	var excused, behind []domain.MachineID
+// followed fails unless every server that answers has followed the file.
+func (v survey) followed() error {
+	var behind []domain.MachineID
 	for _, server := range v.config.Present() {
 		switch a := v.answers[server.ID]; {
-		case a.err != nil && (server.DoorOnly || slices.Contains(leaving, server.ID)):
-			excused = append(excused, server.ID)
 		case a.err != nil:
-			return fmt.Errorf("server %d does not answer: start it, or remove it", server.ID)
 		case a.Metrics["layout_edition"] < v.config.Edition():
 			behind = append(behind, server.ID)
 		case a.Metrics["layout_edition"] > v.config.Edition():
@@ -139,24 +175,53 @@ func (v survey) settled(leaving []domain.MachineID) error {
 	if behind != nil {
 		return fmt.Errorf("servers %v have yet to follow %s: copy it to their bundles", behind, clusterfile.FileName)
 	}
-	topology := v.config.Topology()
+	return nil
+}
+
+// settled says what keeps the cluster from being whole, and as its file has it. Doors, and servers that are leaving, may be down.
+func (v survey) settled(leaving []domain.MachineID) error {
+	for _, server := range v.config.Holders() {
+		if v.answers[server.ID].err != nil && !slices.Contains(leaving, server.ID) {
+			return fmt.Errorf("server %d does not answer: start it, or remove it", server.ID)
+		}
+	}
+	if err := v.followed(); err != nil {
+		return err
+	}
+	down := v.down(leaving)
 	for _, r := range v.config.Replicas {
 		state, err := v.inService(r)
 		if err != nil && !slices.Contains(leaving, r.Machine) {
 			return err
 		}
-		down := slices.DeleteFunc(slices.Clone(topology.Witnesses(r.Shard)), func(id domain.MachineID) bool { return !slices.Contains(excused, id) })
-		if state.Metrics["witnesses_missing"] > int64(len(down)) {
+		// A witness that has been moved may be waiting for a replica that is down, which only the next move mends.
+		short := slices.ContainsFunc(v.config.MachinesOf(r.Shard), func(id domain.MachineID) bool { return slices.Contains(down[r.Shard], id) })
+		if !short && state.Metrics["witnesses_missing"] > int64(len(down[r.Shard])) {
 			return fmt.Errorf("a witness of shard %d is not in service", r.Shard)
 		}
 	}
 	return nil
 }
 
-// sound reports whether a server answers, with all its replicas in service.
-func (v survey) sound(id domain.MachineID) bool {
-	return v.answers[id].err == nil && !slices.ContainsFunc(v.config.ReplicasOn(id), func(r clusterfile.Replica) bool {
-		_, err := v.inService(r)
-		return err != nil
-	})
+// down returns what some servers have that is out of service.
+func (v survey) down(servers []domain.MachineID) clusterfile.Down {
+	down, topology := clusterfile.Down{}, v.config.Topology()
+	for _, id := range servers {
+		for _, r := range v.config.ReplicasOn(id) {
+			if _, err := v.inService(r); err != nil {
+				down[r.Shard] = append(down[r.Shard], id)
+			}
+		}
+		for _, shard := range topology.Witnessed(id) {
+			if !slices.Contains(v.answers[id].Witnessed, uint32(shard)) {
+				down[shard] = append(down[shard], id)
+			}
+		}
+	}
+	return down
+}
+
+// hasReached reports whether an upgrade to a version has been finished. One server's word will do, since that needs them all.
+func (v survey) hasReached(number version.Number) bool {
+	return slices.ContainsFunc(v.answers, func(a answer) bool { return a.Versions.Current >= uint32(number) })
 }

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -14,8 +14,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
-// A Spread shares the shards evenly among the servers that are not Leaving. It keeps
-// no state but the cluster file, so one that was cut short goes on when it is begun again.
+// A Spread shares the shards evenly among the servers that are not Leaving. One that was cut short goes on when it is begun again.
 type Spread struct {
 	Servers
 	Dir     string // the cluster's folder
@@ -33,68 +32,66 @@ const (
 	steadyFor = 2 * time.Second
 )
 
-// Plan returns the rounds of moves, and prints them.
-func (s *Spread) Plan(ctx context.Context) ([][]clusterfile.Move, error) {
-	v := s.survey(ctx)
-	failed := slices.DeleteFunc(slices.Clone(s.Leaving), v.sound)
-	rounds, err := s.Config.Spread(append(failed, s.Leaving...))
-	if err != nil {
-		return nil, err
+// Run has the file copied, looks at the servers, and makes the next moves that are safe, until the servers show the target and every shard is whole.
+func (s *Spread) Run(ctx context.Context, target *clusterfile.Target) error {
+	err := s.Change(ctx, func(folder *provision.Folder) error { return errors.Join(s.savePlan(target), folder.Publish()) })
+	if err == nil {
+		err = s.awaitSettled(ctx)
 	}
-	after, err := s.Config.After(slices.Concat(rounds...)...)
-	if err != nil {
-		return nil, err
-	}
-	for i, round := range rounds {
-		fmt.Fprintf(s.Out, "Round %d:\n", i+1)
-		for _, m := range round {
-			fmt.Fprintf(s.Out, "  %s.\n", m)
+	for done := 0; err == nil; done++ {
+		var rounds [][]clusterfile.Move
+		err = s.await(ctx, 0, func() (err error) {
+			rounds, err = s.prepareNext(ctx, target)
+			return err
+		})
+		if err != nil {
+			return err
 		}
-	}
-	if len(rounds) == 0 {
-		fmt.Fprintln(s.Out, "Nothing needs to move.")
-	}
-	var spare []domain.MachineID
-	for _, server := range after.Holders() {
-		if !after.Holds(server.ID) && !slices.Contains(s.Leaving, server.ID) {
-			spare = append(spare, server.ID)
+		if len(rounds) == 0 {
+			return os.RemoveAll(filepath.Join(s.Dir, planFile))
 		}
+		err = s.makeRound(ctx, rounds[0], fmt.Sprintf("Round %d of %d", done+1, done+len(rounds)))
 	}
-	if spare != nil {
-		fmt.Fprintf(s.Out, "Servers %v will be spare: each shard sits on one group of %d servers, in different sites.\n", spare, len(after.MachinesOf(0)))
-	}
-	return rounds, nil
+	return err
 }
 
-// Run begins each round once the cluster is whole, and returns when it is whole after the last.
-func (s *Spread) Run(ctx context.Context, rounds [][]clusterfile.Move) error {
-	if err := s.publish(ctx); err != nil { // an earlier run may have stopped before every server had the file
+// prepareNext returns the rounds that are left, as the servers are now, and fails unless the first may begin.
+func (s *Spread) prepareNext(ctx context.Context, target *clusterfile.Target) ([][]clusterfile.Move, error) {
+	v := s.survey(ctx)
+	if err := v.settled(s.Leaving); err != nil {
+		return nil, err
+	}
+	rounds, err := s.Config.Route(target, v.down(s.Leaving))
+	if len(rounds) == 0 {
+		return nil, err
+	}
+	return rounds, s.Prepare(ctx, rounds[0]...)
+}
+
+func (s *Spread) makeRound(ctx context.Context, moves []clusterfile.Move, name string) error {
+	began, before := time.Now(), s.Config
+	if err := s.Change(ctx, func(folder *provision.Folder) error { return folder.Make(moves...) }); err != nil {
 		return err
 	}
-	for i, round := range rounds {
-		began, before := time.Now(), s.Config
-		if err := s.await(ctx, 0, func() error { return s.Prepare(ctx, round...) }); err != nil {
-			return err
-		}
-		if err := s.publish(ctx, round...); err != nil {
-			return err
-		}
-		fmt.Fprintf(s.Out, "Round %d of %d took %s.\n", i+1, len(rounds), time.Since(began).Round(time.Second))
-		for _, m := range round {
-			if !m.Witness {
-				fmt.Fprintf(s.Out, "  On server %d, %s.\n", m.From, Leftover(before, m))
-			}
+	if err := s.awaitSettled(ctx); err != nil {
+		return err
+	}
+	fmt.Fprintf(s.Out, "%s took %s.\n", name, time.Since(began).Round(time.Second))
+	for _, m := range moves {
+		if !m.Witness {
+			fmt.Fprintf(s.Out, "  On server %d, %s.\n", m.From, Leftover(before, m))
 		}
 	}
 	return nil
 }
 
-// publish makes some moves in the file, and waits until the servers have carried them out.
-func (s *Spread) publish(ctx context.Context, moves ...clusterfile.Move) error {
-	if err := s.Change(ctx, func(folder *provision.Folder) error { return folder.Make(moves...) }); err != nil {
-		return err
-	}
+func (s *Spread) awaitSettled(ctx context.Context) error {
 	return s.await(ctx, steadyFor, func() error { return s.survey(ctx).settled(s.Leaving) })
+}
+
+// AwaitFile returns once every server that answers has followed the folder's file.
+func (s *Spread) AwaitFile(ctx context.Context) error {
+	return s.await(ctx, 0, func() error { return s.survey(ctx).followed() })
 }
 
 // Change takes the folder's turn only for one change, so that certificates can be issued and revoked meanwhile. It then has the file copied.

@@ -69,13 +69,17 @@ func (c *Config) movesOf(shard domain.ShardID) (moves uint32) {
 	return moves
 }
 
-// moveWitness has another server witness a shard, in place of one that does.
+// moveWitness has another server witness a shard, in place of one that does, or of none.
 func (c *Config) moveWitness(shard domain.ShardID, from, to domain.MachineID) error {
 	if int(shard) >= c.Shards() {
 		return fmt.Errorf("there is no shard %d: the last is %d", shard, c.Shards()-1)
 	}
-	switch witnesses := c.Topology().Witnesses(shard); {
-	case !slices.Contains(witnesses, from):
+	witnesses := c.Witnesses[shard] // the file has no Topology between the moves of one step
+	for _, m := range where(c.WitnessMoves, func(m WitnessMove) bool { return m.Shard == shard }) {
+		witnesses = append(witnesses.without(Machines{m.From}), m.To)
+	}
+	switch {
+	case from != 0 && !slices.Contains(witnesses, from):
 		return fmt.Errorf("server %d is no witness of shard %d, whose witnesses are %v", from, shard, witnesses)
 	case to == from:
 		return fmt.Errorf("the witness is on server %d already", to)

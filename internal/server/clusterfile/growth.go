@@ -35,13 +35,10 @@ func (c *Config) Grown(shards int) (*Config, error) {
 		return c, nil
 	}
 	t, size, least := c.Topology(), len(c.MachinesOf(0)), 1
-	if len(c.Witnesses) > 0 {
+	if len(c.Witnesses)+len(c.WitnessMoves) > 0 {
 		least = 2
 	}
-	var holders Machines
-	for _, s := range c.Holders() {
-		holders = append(holders, s.ID)
-	}
+	holders := c.staying(nil)
 	for count := min(len(holders)/size, shards); count >= least; count-- {
 		groups := c.groups(t, holders, count, size)
 		next := c.with(shards, func(next *Config, _ domain.ShardID) (replicas, witnesses Machines) { return next.emptiest(groups) })

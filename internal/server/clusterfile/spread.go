@@ -9,7 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// A Move takes a shard's replica, or one of its witnesses, from one server to another.
+// A Move takes a shard's replica, or one of its witnesses, from one server to another. The first witnesses of a shard that had none come From 0.
 type Move struct {
 	Shard    domain.ShardID
 	From, To domain.MachineID
@@ -17,6 +17,9 @@ type Move struct {
 }
 
 func (m Move) String() string {
+	if m.From == 0 {
+		return fmt.Sprintf("Shard %d gets a witness on server %d", m.Shard, m.To)
+	}
 	what := "replica"
 	if m.Witness {
 		what = "witness"
@@ -44,14 +47,11 @@ func (c *Config) After(moves ...Move) (*Config, error) {
 	return next, next.Check()
 }
 
-// copiesAtOnce is how many replicas one server receives in a round. Each shard is a replica short until its copy is whole.
-const copiesAtOnce = 2
-
-// Spread plans the moves that share the shards evenly among groups of servers, as New does, and leave nothing on those that are leaving.
-// Those are emptied in the order given, so put any that are down first. A round has at most one move of each shard.
+// Spread chooses a target that shares the shards evenly among groups of servers, as New does, and leaves nothing on those that are leaving.
+// With witnessAll, shards that have no witnesses get some, if there is a second group.
 //
-// It uses fewer groups if more would let one host or site stop a shard, or put a witness on its replica's host.
-func (c *Config) Spread(leaving []domain.MachineID) (rounds [][]Move, err error) {
+// It uses fewer groups if there is no Route to more. If there is none to any, only what must leave moves.
+func (c *Config) Spread(leaving Machines, down Down, witnessAll bool) (_ *Target, err error) {
 	t, size := c.Topology(), len(c.MachinesOf(0))
 	least := 1
 	for shard := range domain.ShardID(c.Shards()) {
@@ -61,35 +61,29 @@ func (c *Config) Spread(leaving []domain.MachineID) (rounds [][]Move, err error)
 			least = 2
 		}
 	}
-	var staying Machines
-	for _, s := range c.Holders() {
-		if !slices.Contains(leaving, s.ID) {
-			staying = append(staying, s.ID)
+	staying, enough := c.staying(leaving), max(c.Shards(), least)
+	if len(staying) < least*size {
+		return nil, fmt.Errorf("a shard needs %d servers for its replicas and witnesses, and only %d would be left: first run tollgate machine add", least*size, len(staying))
+	}
+	witnessAll = witnessAll && size > 1
+	if witnessAll {
+		enough = max(enough, 2)
+	}
+	for count := min(len(staying)/size, enough); count >= least; count-- {
+		target := &Target{leaving, c.placingsOn(t, c.groups(t, staying, count, size), witnessAll)}
+		if err = c.checkTarget(target, down); err == nil {
+			return target, nil
 		}
 	}
-	err = fmt.Errorf("a shard needs %d servers for its replicas and witnesses, and only %d would be left: first run tollgate machine add", least*size, len(staying))
-	for count := min(len(staying)/size, max(c.Shards(), least)); count >= least; count-- {
-		rounds := c.movesTo(t, c.groups(t, staying, count, size), staying, leaving)
-		next, refused := c.After(slices.Concat(rounds...)...)
-		if refused != nil {
-			return nil, refused
-		}
-		weakness := next.weakerThan(c)
-		if weakness == "" {
-			return rounds, nil
-		}
-		err = fmt.Errorf("afterwards %s: first add a server on another host or site", weakness)
+	target := &Target{Leaving: leaving}
+	for shard := range domain.ShardID(c.Shards()) {
+		at := PlacingIn(t, shard)
+		target.Shards = append(target.Shards, Placing{at.Replicas.without(leaving), at.Witnesses.without(leaving)})
 	}
-	return nil, err
-}
-
-func (c *Config) weakerThan(was *Config) string {
-	for _, weakness := range []func(*Config) string{(*Config).WeakSpot, (*Config).NoFourthParty} {
-		if now := weakness(c); now != "" && weakness(was) == "" {
-			return now
-		}
+	if len(leaving) == 0 || c.checkTarget(target, down) != nil {
+		return nil, err
 	}
-	return ""
+	return target, nil
 }
 
 func (some Machines) among(others []domain.MachineID) Machines {
@@ -164,74 +158,17 @@ func deal(t *domain.Topology, shards int, groups []Machines) map[domain.ShardID]
 	return groupOf
 }
 
-func (c *Config) movesTo(t *domain.Topology, groups []Machines, staying, leaving Machines) (rounds [][]Move) {
+func (c *Config) placingsOn(t *domain.Topology, groups []Machines, witnessAll bool) (placings []Placing) {
 	groupOf := deal(t, c.Shards(), groups)
 	for shard := range domain.ShardID(c.Shards()) {
 		own, witnesses := groupOf[shard], Machines(t.Witnesses(shard))
-		var newWitnesses Machines
-		if len(witnesses) > 0 { // they cost little, so they stay where they can
+		placing := Placing{Replicas: groups[own]}
+		if len(witnesses) > 0 || witnessAll { // they cost little, so they stay where they can
 			others := slices.Concat(groups[own+1:], groups[:own])
 			slices.SortStableFunc(others, func(a, b Machines) int { return len(b.among(witnesses)) - len(a.among(witnesses)) })
-			newWitnesses = c.firstApart(others, groups[own])
+			placing.Witnesses = c.firstApart(others, groups[own])
 		}
-		moves := append(c.pair(Move{Shard: shard}, t.MachinesOf(shard), groups[own]), c.pair(Move{Shard: shard, Witness: true}, witnesses, newWitnesses)...)
-		free := staying.without(slices.Concat(t.MachinesOf(shard), witnesses, groups[own], newWitnesses))
-		round := 0
-		for _, m := range c.inOrder(moves, leaving, free) {
-			for round < len(rounds) && !m.Witness && len(where(rounds[round], func(o Move) bool { return !o.Witness && o.To == m.To })) == copiesAtOnce {
-				round++
-			}
-			if round == len(rounds) {
-				rounds = append(rounds, nil)
-			}
-			rounds[round] = append(rounds[round], m)
-			round++
-		}
+		placings = append(placings, placing)
 	}
-	return rounds
-}
-
-// pair returns the moves from some servers to others, each within a site if it can be.
-func (c *Config) pair(like Move, at, wanted Machines) (moves []Move) {
-	from, to := at.without(wanted), wanted.without(at)
-	for _, anywhere := range []bool{false, true} {
-		for _, id := range from {
-			if i := slices.IndexFunc(to, func(other domain.MachineID) bool { return anywhere || c.Server(other).site() == c.Server(id).site() }); i >= 0 {
-				moves = append(moves, Move{like.Shard, id, to[i], like.Witness})
-				from, to = from.without(Machines{id}), slices.Delete(to, i, i+1)
-			}
-		}
-	}
-	return moves
-}
-
-// inOrder puts a shard's moves from those that are leaving first, and each after the one that clears its way.
-// If a replica and a witness must swap places, the witness goes by way of a free server. With none, both stay.
-func (c *Config) inOrder(moves []Move, leaving, free Machines) (ordered []Move) {
-	begun := map[Move]bool{}
-	var empty func(domain.MachineID) bool
-	empty = func(id domain.MachineID) bool {
-		i := slices.IndexFunc(moves, func(m Move) bool { return m.From == id })
-		if i >= 0 && !begun[moves[i]] {
-			begun[moves[i]] = true
-			if empty(moves[i].To) {
-				ordered = append(ordered, moves[i])
-			}
-		}
-		return i < 0 || slices.Contains(ordered, moves[i])
-	}
-	for _, id := range leaving {
-		empty(id)
-	}
-	for _, m := range moves {
-		empty(m.From)
-	}
-	stuck := where(moves, func(m Move) bool { return !slices.Contains(ordered, m) })
-	if len(stuck) == 0 || len(free) == 0 {
-		return ordered
-	}
-	witness := &stuck[slices.IndexFunc(stuck, func(m Move) bool { return m.Witness })]
-	aside := c.pair(*witness, Machines{witness.From}, free)
-	witness.From = aside[0].To
-	return slices.Concat(ordered, aside, c.inOrder(stuck, nil, free.without(Machines{witness.From})))
+	return placings
 }

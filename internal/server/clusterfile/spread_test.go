@@ -38,7 +38,7 @@ func TestASpreadMovesNoMoreThanItMust(t *testing.T) {
 		"more than need": {config: addIn(shared(2, 6), 0, 1, 2)},
 		"replaced":       {config: addIn(shared(16, 6), 0), leaving: Machines{1}, replicas: 8, witnesses: 8},
 	} {
-		moves := slices.Concat(must(test.config.Spread(test.leaving))...)
+		moves := slices.Concat(must(spread(test.config, test.leaving))...)
 		if witnesses := len(where(moves, func(m Move) bool { return m.Witness })); witnesses != test.witnesses || len(moves)-witnesses != test.replicas {
 			t.Errorf("%s: the moves are %v", name, moves)
 		}
@@ -52,7 +52,7 @@ func TestASpreadThatWouldWeakenTheClusterIsRefused(t *testing.T) {
 	for want, c := range map[string]*Config{
 		"only 5 would be left": shared(4, 6), "site s1 has 2 of": addIn(shared(4, 6), 1), "no other replica to copy from": single, "witness on the same host": beside,
 	} {
-		if _, err := c.Spread(Machines{1}); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := spread(c, Machines{1}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
@@ -60,7 +60,7 @@ func TestASpreadThatWouldWeakenTheClusterIsRefused(t *testing.T) {
 
 func TestAServerThatIsDownIsEmptiedFirst(t *testing.T) {
 	c, moved := shared(6, 9), map[Move]bool{}
-	for _, m := range slices.Concat(must(c.Spread(Machines{8, 7, 9}))...) {
+	for _, m := range slices.Concat(must(spread(c, Machines{8, 7, 9}, 8))...) {
 		kind := Move{Shard: m.Shard, Witness: m.Witness}
 		if (m.From == 7 || m.From == 9) && !moved[kind] {
 			t.Errorf("%v, while server 8 still has one", m)
@@ -84,7 +84,7 @@ func TestSpreadsEndEvenAndAreSafeAfterEveryRound(t *testing.T) {
 				}
 			}
 			for tries := 0; ; tries++ {
-				rounds, err := c.Spread(leaving)
+				rounds, err := spread(c, leaving)
 				if err != nil || tries > 30 {
 					t.Fatalf("seed %d: after %d tries the plan is %v, with error %v", seed, tries, rounds, err)
 				}
@@ -94,6 +94,7 @@ func TestSpreadsEndEvenAndAreSafeAfterEveryRound(t *testing.T) {
 				for _, round := range rounds[:1+random.IntN(len(rounds))] {
 					c = must(c.After(round...))
 					shards := map[domain.ShardID]bool{}
+					round = where(round, func(m Move) bool { return !m.Witness || !slices.Contains(round, Move{m.Shard, m.To, m.From, false}) }) // a swap is one step
 					for _, m := range round {
 						shards[m.Shard] = true
 					}
@@ -112,8 +113,7 @@ func TestSpreadsEndEvenAndAreSafeAfterEveryRound(t *testing.T) {
 				inSite[s.Site[1]-'0']++
 				most = max(most, len(c.ReplicasOn(s.ID)))
 			}
-			// Six servers leave none by way of which a replica and a witness could swap places.
-			if groups := slices.Min(inSite); len(c.Holders()) > 6 && most > (c.Shards()+groups-1)/groups {
+			if groups := slices.Min(inSite); most > (c.Shards()+groups-1)/groups {
 				t.Fatalf("seed %d: with %d groups, a server has %d of %d shards: %v", seed, groups, most, c.Shards(), c.Replicas)
 			}
 		}
