@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
 // A Keeper is the place as one shard's leader uses it: a shipper.Place.
@@ -55,12 +56,12 @@ func open(settings clusterfile.Backups) (Place, Recipients, error) {
 	return place, recipients, err
 }
 
-// PutLog is for one goroutine at a time.
+// PutLog is for one goroutine at a time. It leaves repeats to the shipper, which reports each failure.
 func (k *Keeper) PutLog(ctx context.Context, piece *shipper.Piece) error {
 	k.encoded = codec.Append(k.encoded[:0], piece)
 	content, err := k.recipients.seal(k.compressor.EncodeAll(k.encoded, nil))
 	if err == nil {
-		_, err = k.place.put(ctx, k.like.logStem(piece.Span, k.like.Sealed()), content)
+		_, err = k.place.putOnce(ctx, k.like.logStem(piece.Span, k.like.Sealed()), content)
 	}
 	return err
 }
@@ -68,6 +69,24 @@ func (k *Keeper) PutLog(ctx context.Context, piece *shipper.Piece) error {
 // PutBase stores the shard's rows, and asks for those of its segments that the place lacks.
 func (k *Keeper) PutBase(ctx context.Context, rows Chunks, segments Segments) error {
 	return k.place.PutBase(ctx, k.like, rows, segments)
+}
+
+// logsCompared is about a page of a listing. A shard that has forgotten nothing is only a few logs behind the place.
+const logsCompared = 900
+
+// EndOfLogs goes by their names.
+func (k *Keeper) EndOfLogs(ctx context.Context, life domain.Generation, since domain.IDTime) (end shard.Point, _ error) {
+	seen := 0
+	for l, err := range k.place.Logs(ctx, k.like.Source, since) {
+		if err != nil || seen == logsCompared {
+			return end, err
+		}
+		if l.Life == life && l.To.Entries > end.Entries {
+			end = l.To
+			seen++
+		}
+	}
+	return end, nil
 }
 
 // Survey goes by the objects' names and sizes. A base is due at once if it has an earlier version, or other keys.
@@ -100,9 +119,7 @@ func (k *Keeper) othersBegin(ctx context.Context, shards int) (all domain.IDTime
 		if err != nil {
 			return 0, nil, err
 		}
-		var id domain.ShardID
-		var clock domain.IDTime
-		if _, err := fmt.Sscanf(o.stem(), folder+"/shard-%d/%x", &id, &clock); err == nil && !seen[id] && int(id) < shards {
+		if id, clock, ours := parseBase(o); ours && !seen[id] && int(id) < shards {
 			seen[id] = true
 			all = max(all, clock)
 		}
