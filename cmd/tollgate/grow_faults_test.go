@@ -107,7 +107,7 @@ func TestACursorFromAfterASplitThatWasUndoneIsLost(t *testing.T) {
 	sh := newShell(t, "C="+old.Dir)
 	sh.play(`
 $ tollgate backup monday --cluster $C >/dev/null && tollgate grow --dir $C --shards 2 >/dev/null
-$ cursor=$(tollgate account feed --cluster $C --json | tail -1 | jq -r .cursor)
+$ cursor=$(tollgate account feed --cluster $C --json 2>/dev/null | tail -1 | jq -r .cursor)
 `)
 	old.Kill(old.Servers()...)
 	restored := localtest.Start(t, localcluster.Options{Restore: provision.Restore{Backup: sh.dir + "/monday", Replaces: old.Dir}})

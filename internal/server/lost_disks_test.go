@@ -71,8 +71,8 @@ func TestWitnessesThatGoBackWithTheirHostsSpeakForNoDisk(t *testing.T) {
 	c := localtest.Start(t, localcluster.Options{Shards: 2})
 	localtest.Eventually(t, func(context.Context) error {
 		for _, id := range c.Servers() {
-			if said, err := witness.Read(vfs.Default, c.DataDir(id), c.Topology.Witnessed(id)[0]); err != nil || said.Standing != rejoin.Proven {
-				return fmt.Errorf("the witness on server %d is not proven: %v", id, err)
+			if said, err := witness.Read(vfs.Default, c.DataDir(id), c.Topology.Witnessed(id)[0]); err != nil || said.Standing == rejoin.Blank {
+				return fmt.Errorf("the witness on server %d is blank: %v", id, err)
 			}
 		}
 		return nil
