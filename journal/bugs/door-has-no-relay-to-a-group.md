@@ -6,8 +6,10 @@
 
 **Cause.** Relays were sought only among the mates of the two ends, and a door has none.
 
-**Fix.** When no mate will do, any server with replicas relays, if its report says that it reaches the other end.
+**Fix.** When no mate will do, and the two ends share no shard, any server with replicas relays, if its report says that it reaches the other end.
 
 **Test.** `TestATillIsServedInACutWhileAnyDoorReachesItsShard`, and `TestATillIsServedWhateverPathsAreCut`, which cuts random paths with and without a balancer.
+
+**Tried and dropped.** Letting such a relay join a shard's own replicas too. A shard whose replicas were all cut apart then went on through other servers, where `drill no-majority` requires a refusal.
 
 **Cost.** None.

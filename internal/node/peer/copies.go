@@ -164,7 +164,8 @@ func (m *Mesh) nextRelay(to, last domain.MachineID, now time.Duration) domain.Ma
 	// Otherwise, where groups overlap: a leader is cut from its group; it keeps one follower
 	// through that one's other mates, and so goes on leading; the third machine's leaders never hear it.
 	relay, _ = m.nextRelayOf(m.matesOf(mates...), to, last, now)
-	if relay == 0 && !m.path(to).prompt(now) { // it may have lost the other's whole group, and a door has no mates
+	// It may have lost another's whole group, and a door has no mates. A group's own log takes no such way.
+	if relay == 0 && !m.path(to).prompt(now) && !slices.Contains(m.topology.Mates(m.self), to) {
 		relay, _ = m.nextRelayOf(m.topology.Holders(), to, last, now)
 	}
 	return cmp.Or(relay, untold)
