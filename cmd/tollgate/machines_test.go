@@ -348,13 +348,12 @@ $ eventually well; eventually 'tollgate audit'
 `)
 	tr.check()
 
-	// What the moves have left behind proves nothing.
+	// What the moves have left behind does not mislead a salvage.
 	c.Kill(c.Servers()...)
 	added.Kill()
 	sh.play(`
-$ tollgate salvage $C/servers/*/data --to salvaged | grep -o 'servers/1/data/shard-0 is left out\|Nothing is lost' | sort
+$ tollgate salvage $C/servers/*/data --to salvaged | grep -o 'Nothing is lost'
 Nothing is lost
-servers/1/data/shard-0 is left out
 `)
 }
 

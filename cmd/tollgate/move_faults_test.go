@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
@@ -21,9 +23,17 @@ func addServer(t *testing.T, c *localcluster.Cluster, sh *shell, id int) *localc
 
 func TestAShardOutlivesADiskThatIsLostDuringAMove(t *testing.T) {
 	t.Parallel()
-	for name, shards := range map[string]int{"with no witnesses": 1, "with witnesses": 2} {
+	for name, test := range map[string]struct {
+		shards int
+		fault  func(*localcluster.Cluster, domain.MachineID) error
+	}{
+		"with no witnesses": {1, (*localcluster.Cluster).WipeDisk},
+		"with witnesses":    {2, (*localcluster.Cluster).WipeDisk},
+		"or only unproven":  {1, (*localcluster.Cluster).DropSyncMarker},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			shards := test.shards
 			c := localtest.Start(t, localcluster.Options{Shards: shards})
 			sh := newShell(t, "C="+c.Dir, fmt.Sprint("NEW=", 3*shards+1))
 			addServer(t, c, sh, 3*shards+1)
@@ -35,7 +45,7 @@ $ eventually 'tollgate move --dir draft 2 --shard 0 --to $NEW'
 			sh.play(`
 $ sh publish $(seq $((NEW - 1))); eventually 'test -e $C/servers/2/data/MOVED'
 `)
-			noError(t, errors.Join(c.WipeDisk(1), c.Restart(1, 3)))
+			noError(t, errors.Join(test.fault(c, 1), c.Restart(1, 3)))
 			sh.play(`
 $ sh publish $NEW
 `)
@@ -153,4 +163,43 @@ $ timeout 120 tollgate machine spread --dir $C 2>&1 | grep -c '^Round . of 3 too
 `)
 	c.Kill(1, 4)
 	tr.check()
+}
+
+func TestTheLeftoverOfAMoveThatHasEndedHidesNoLoss(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		options    localcluster.Options
+		down, lost []domain.MachineID
+	}{
+		"with no witnesses": {localcluster.Options{}, []domain.MachineID{3}, []domain.MachineID{1}},
+		"with witnesses":    {localcluster.Options{Shards: 2}, []domain.MachineID{3, 6}, []domain.MachineID{1, 4, 5}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := localtest.Start(t, test.options)
+			id := len(c.Servers()) + 1
+			sh := newShell(t, "C="+c.Dir, "TOLLGATE_CLUSTER="+c.Dir, fmt.Sprint("NEW=", id))
+			added := addServer(t, c, sh, id)
+			sh.play(publishing + "$ eventually 'tollgate move --dir draft 2 --shard 0 --to $NEW'\n")
+			if len(test.down) > 1 { // so that none of those who hear of the new replica will remember it
+				c.Kill(test.down...)
+			}
+			sh.play(`
+$ sh publish $(seq $NEW); eventually 'tollgate status --json | jq -e ".servers[] | select(.server == $NEW).role | . == \"follower\" or . == \"leader\""'
+`)
+			c.Kill(test.down...)
+			localtest.Open(t, c, client.AccountRun{First: 1, Count: 20, Owner: 1, Currency: "EUR"})
+			added.Kill()
+			c.Kill(test.lost...)
+			for _, lost := range append(test.lost, domain.MachineID(id)) {
+				noError(t, os.RemoveAll(c.Bundle(lost)+"/data"))
+			}
+			noError(t, c.Restart(append(test.down, test.lost...)...))
+			runServer(t, c, c.Bundle(domain.MachineID(id)))
+			sh.play(`
+$ refuses() { tollgate status 2>&1 | grep "^server $NEW.*most of this shard's disks are empty or old"; }
+$ eventually refuses; sleep 6; eventually refuses
+`)
+		})
+	}
 }

@@ -6,10 +6,10 @@
 
 **Cause.** A moved replica begins on an empty folder, which counts as a lost disk. Nothing used the folder that it had left.
 
-**Fix.** A moved replica whose shard refuses to run fetches that folder, its *leftover*, from the old server, and keeps the later of the two logs. `rejoin.Unite` says what it may then believe. It is proven only if the old server's sync marker agrees with the leftover, and no incarnation came between the two. Otherwise it is an unproven disk, which the witnesses' floors or a vouch must answer for. Only the new server ever runs the replica, so the two copies never both vote.
+**Fix.** A moved replica whose shard refuses to run fetches that folder, its *leftover*, from the old server, and keeps the later of the two logs. `rejoin.Unite` says what it may then believe. With witnesses it stays lost, and the entries let the shard reach their floors. With none, it counts as the true disk only if a sound replica shows that no incarnation came between the two folders, and the old server's sync marker agrees with the leftover. Only the new server ever runs the replica, so the two copies never both vote.
 
 **Test.** `TestAShardOutlivesADiskThatIsLostDuringAMove`, `TestWhatALeftoverShows`.
 
 **Tried and dropped.** On paper: keeping the old replica until the new server has the file, which only narrows the window. And copying first, as a learner: every path between servers knows a replica by one machine, and the file reaches them in any order.
 
-**Cost.** The shard waits 2 s, and then for the copy of the whole folder. With no witnesses, it also needs a vouch if the old server has rebooted or the new one has restarted meanwhile. A move without faults is as it was.
+**Cost.** The shard waits 2 s, and then for the copy of the whole folder. With no witnesses, a second fault needs an operator: a vouch if the old server has rebooted, and a salvage if the new one has restarted before it rejoined, or no other replica is sound. A move without faults is as it was.

@@ -9,7 +9,8 @@ import (
 
 // An Impasse is a replica's account of itself while it finds that its shard must refuse to run.
 type Impasse struct {
-	shard rejoin.Shard
+	shard    rejoin.Shard
+	allKnown bool
 	// Lacking means that its own disk is lost, and that all the others have answered. It may then Inherit.
 	Lacking bool
 	// Fresh means that its disk has been formatted, and has had no life since.
@@ -18,12 +19,11 @@ type Impasse struct {
 
 // Impasse returns nil unless the replica is at one.
 func (r *Replica) Impasse() *Impasse {
-	finding := r.verdict().Finding
-	if r.hasLeader() || finding <= rejoin.GoOn {
+	v := r.verdict()
+	if r.hasLeader() || v.Finding <= rejoin.GoOn && !v.Stuck() {
 		return nil
 	}
-	allHeard := finding == rejoin.MostLost || finding == rejoin.BelowFloor
-	return &Impasse{r.shard(), r.memory.Lost && allHeard, !r.memory.Lost && r.report().Unborn != 0}
+	return &Impasse{v.Shard, v.KnowsEveryIncarnation(), r.memory.Lost && v.Stuck(), !r.memory.Lost && r.report().Unborn != 0}
 }
 
 // A Leftover is a copy of a folder that a move of the replica left behind, on the same disk as its own.
@@ -53,7 +53,10 @@ func (at *Impasse) Inherit(folder store.Options, marker SyncMarker, leftovers []
 		return nil
 	}
 
-	united := rejoin.Unite(at.shard, own, left, best.Seen)
+	united := rejoin.Unite(at.shard.Self, own, left, best.Seen, at.allKnown)
+	if united.Lost && (len(at.shard.Witnesses) == 0 || united.Log.End == own.Log.End) { // a lost disk helps only by reaching the witnesses' floors
+		return nil
+	}
 	if united.Log.End == own.Log.End {
 		return at.save(folder, united, marker)
 	}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/tollgate-clearing/tollgate/internal/base/exactname"
 )
 
 // Copy copies the label, the log and the rows of a stopped replica into an empty folder. Its segments of history stay behind.
@@ -22,7 +23,7 @@ func Copy(from, to string) error {
 // WasSetAside reports whether a folder holds what its server gave up, or was about to.
 func WasSetAside(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, damagedFile))
-	return err == nil || filepath.Base(dir) == damagedDir
+	return err == nil || filepath.Base(dir) == damagedDir || exactname.Scan(filepath.Base(dir), olderDamagedDir, new(uint))
 }
 
 // Parts are the names in a data folder that make up its store. The label is last, since it makes the rest count.

@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -40,6 +41,8 @@ const (
 	arrivingDir = "state.arriving" // a snapshot that is not complete
 	arrivedDir  = "state.arrived"  // one that is, on its way to replacing stateDir
 	damagedDir  = "damaged"        // what was last set aside
+	// olderDamagedDir numbers what was set aside before that, from 1.
+	olderDamagedDir = "damaged-%d"
 	// WitnessDir has the records of the shards that this server witnesses. It stays when the rest is set aside.
 	WitnessDir = "witness"
 )
@@ -221,21 +224,23 @@ func (s *Store) Close() error {
 	return errors.Join(s.closeDatabases(), s.lock.Close())
 }
 
-// setAside empties the folder. It keeps the old contents, once, for people to look at.
+// setAside empties the folder. Only people delete the old contents, which may be the last copy of something.
 func (s *Store) setAside() {
 	if s.exists(draftLabel) && !s.exists(labelFile) { // a format never finished, and keeping that would only take room
 		s.check("remove half a format", errors.Join(s.FS.RemoveAll(s.path(logDir)), s.FS.RemoveAll(s.path(stateDir))))
 	}
-	if s.exists(logDir) {
-		s.check("remove older damage", s.FS.RemoveAll(s.path(damagedDir)))
-	}
-	for _, name := range []string{logDir, stateDir, arrivedDir, labelFile, damagedFile} {
-		if s.exists(name) {
-			aside := s.FS.PathJoin(s.Dir, damagedDir, name)
-			s.check("set aside", s.FS.MkdirAll(s.path(damagedDir), 0o700))
-			s.check("set aside", s.FS.RemoveAll(aside))
-			s.check("set aside", s.FS.Rename(s.path(name), aside))
+	names := slices.DeleteFunc([]string{logDir, stateDir, arrivedDir, labelFile, damagedFile}, func(name string) bool { return !s.exists(name) })
+	if slices.ContainsFunc(names, func(name string) bool { return s.exists(s.FS.PathJoin(damagedDir, name)) }) {
+		n := 1
+		for s.exists(fmt.Sprintf(olderDamagedDir, n)) {
+			n++
 		}
+		s.check("keep older damage", s.FS.Rename(s.path(damagedDir), s.path(fmt.Sprintf(olderDamagedDir, n))))
+		s.syncDir(s.Dir)
+	}
+	for _, name := range names {
+		s.check("set aside", s.FS.MkdirAll(s.path(damagedDir), 0o700))
+		s.check("set aside", s.FS.Rename(s.path(name), s.FS.PathJoin(s.Dir, damagedDir, name)))
 	}
 	s.syncDir(s.Dir)
 }

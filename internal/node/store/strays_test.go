@@ -65,3 +65,16 @@ func TestALogThatLacksItsLastRecordKeepsItsOldSerial(t *testing.T) {
 		t.Errorf("it has lost an entry, and its serial is %d of %d", serial, marked)
 	}
 }
+
+func TestWhatWasSetAsideOutlastsTheNext(t *testing.T) {
+	want := someRows("only")
+	fs := formatted(t, want)
+	for range 3 {
+		check(t, store.Empty(on(fs)))
+		_, _, _, err := reopen(on(fs))
+		check(t, err)
+	}
+	if found, _, _, err := reopen(on(fs).In("/data/damaged-1")); err != nil || !same(found, want) || !store.WasSetAside("/data/damaged-1") {
+		t.Errorf("the first has %d rows, with error %v", len(found), err)
+	}
+}
