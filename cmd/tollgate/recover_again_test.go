@@ -1,13 +1,18 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"filippo.io/age"
 
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
@@ -114,4 +119,27 @@ $ tollgate init --dir "$NEXT-again" --shards 2 --restore "$NEXT-backup" --replac
 	if !slices.Equal(config.Backups.Recipients, []string{key.Recipient().String()}) {
 		t.Errorf("the new cluster encrypts to %q", config.Backups.Recipients)
 	}
+}
+
+func TestRecoverFromDisksCopiesArchivedHistoryOnRequest(t *testing.T) {
+	t.Parallel()
+	limits := domain.DefaultLimits()
+	limits.Shard.Window = 2 * time.Second
+	limits.Shard.SegmentRows = 4
+	old := localtest.Start(t, localcluster.Options{Limits: &limits, Archive: &clusterfile.Archive{Places: []clusterfile.Place{{Name: "far", Address: t.TempDir(), Replicated: true}}}})
+	localtest.Open(t, old, client.AccountRun{First: 1, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: 1_000_000})
+	payer, terms := localtest.Dial(t, old, "1.1", client.Config{}), client.Transfer(1, 2, 1, "EUR")
+	localtest.Eventually(t, func(ctx context.Context) error {
+		_, _ = payer.Pay(ctx, payer.NewID(terms), terms)
+		if old.Sum(ctx, "segments_archived") == 0 {
+			return errors.New("nothing is archived yet")
+		}
+		return nil
+	})
+	old.Kill(old.Servers()...)
+	newShell(t, "OLD="+old.Dir, "NEXT="+filepath.Join(t.TempDir(), "next")).play(`
+$ tollgate recover --replaces "$OLD" --dir "$NEXT" $(printf -- '--disk %s ' "$OLD"/servers/*/data) --copy-history 2>&1 | grep -o 'gets all\|step . of 5'
+gets all
+step 2 of 5
+`)
 }

@@ -121,6 +121,7 @@ func Run(ctx context.Context, o Options) error {
 	go s.takeUpDuties(running)
 	go s.reportProcessors(running)
 	go s.shareTrust(running)
+	go s.stopOnceReplaced(running)
 	for _, r := range s.registrars {
 		go r.keep(running, backup.KeeperEntry(s.current().ID, s.self.ID))
 	}

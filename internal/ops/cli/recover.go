@@ -21,6 +21,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/ops/cut"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 	"github.com/tollgate-clearing/tollgate/internal/ops/salvage"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
@@ -193,17 +194,18 @@ func (r *recovery) makeCluster() error {
 // salvage puts a backup that has the disks' logs in the place of the one that was named.
 func (r *recovery) salvage(old *provision.Folder) error {
 	// Otherwise a folder that the last recovery moved aside would choose its own cluster's backups, and lose all that followed.
-	if served, err := old.ActivationBegun(); err != nil {
+	last, err := old.LastLife()
+	if err != nil {
 		return err
-	} else if served {
-		r.restore.Cluster = cmp.Or(r.restore.Cluster, old.Config.ID)
 	}
+	r.restore.Cluster = cmp.Or(r.restore.Cluster, last.Cluster)
 	r.say("Salvaging %d data folders.", len(r.disks))
 	from, draft := &r.restore, filepath.Clean(r.dir)+".salvage-draft"
 	if err := os.RemoveAll(draft); err != nil {
 		return err
 	}
-	report, err := runSalvage(r.cmd, salvage.Options{From: from.Backup, Disks: r.disks, Until: from.Until, Cluster: from.Cluster, To: draft}, from.Replaces, from.Key)
+	o := salvage.Options{From: from.Backup, Disks: r.disks, Until: from.Until, Cluster: from.Cluster, To: draft, CopyHistory: from.History == provision.Copy}
+	report, err := runSalvage(r.cmd, o, from.Replaces, from.Key)
 	if _, unread := errors.AsType[salvage.UnreadBackup](err); unread {
 		return fmt.Errorf("%w. If it is lost, give --from %s, to use only the data folders", err, noBackup)
 	}
@@ -214,6 +216,9 @@ func (r *recovery) salvage(old *provision.Folder) error {
 	from.Backup = fmt.Sprintf("%s-salvaged-%.8s", filepath.Clean(r.dir), report.Manifest.ID)
 	from.Until = time.Time{}
 	from.Cluster = ""
+	if earlier, err := backup.Verify(from.Backup); err == nil && earlier.ID == report.Manifest.ID {
+		return os.RemoveAll(draft)
+	}
 	return os.Rename(draft, from.Backup)
 }
 
@@ -230,7 +235,7 @@ func (r *recovery) checkStopped(old *provision.Folder) error {
 		return fmt.Errorf("%d of the old servers may only be paused, since their doors take connections, such as server %d at %s: "+
 			"stop them all, for good, or give --stopped if something else listens there", len(paused), paused[0].ID, paused[0].Door)
 	}
-	return nil
+	return old.CheckNotShipping(r.cmd.Context())
 }
 
 func (r *recovery) carryOn(f *provision.Folder, operator domain.TerminalID) error {

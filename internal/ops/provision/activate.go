@@ -35,20 +35,20 @@ func everywhere(generation domain.Generation) string {
 // Activate gives the cluster a new generation, in the name of an operator who is enrolled in the folder.
 // A restored cluster serves nothing until then. If it fails it may be run again, and takes another.
 func (f *Folder) Activate(ctx context.Context, operator domain.TerminalID) (domain.Generation, error) {
-	return f.activate(ctx, operator, f.takeGeneration)
+	return f.activate(ctx, operator, f.takeRecorded)
 }
 
 // Admit is Activate, but a cluster that serves already stays in its generation. So a copy of the folder from after its activation stays good.
 func (f *Folder) Admit(ctx context.Context, operator domain.TerminalID) (domain.Generation, error) {
-	return f.activate(ctx, operator, func(note string) (domain.Generation, error) {
+	return f.activate(ctx, operator, func(ctx context.Context, note string) (domain.Generation, error) {
 		if last, err := f.lastTaken(""); err != nil || last != 0 && note != endsGap {
 			return last, err
 		}
-		return f.takeGeneration(note)
+		return f.takeRecorded(ctx, note)
 	})
 }
 
-func (f *Folder) activate(ctx context.Context, operator domain.TerminalID, take func(note string) (domain.Generation, error)) (domain.Generation, error) {
+func (f *Folder) activate(ctx context.Context, operator domain.TerminalID, take func(_ context.Context, note string) (domain.Generation, error)) (domain.Generation, error) {
 	if _, err := f.revokedBesides(operator); err != nil {
 		return 0, err
 	}
@@ -74,7 +74,10 @@ func (f *Folder) activate(ctx context.Context, operator domain.TerminalID, take 
 	if restored {
 		note = endsGap
 	}
-	generation, err := take(note)
+	if err := f.deliverFences(ctx); err != nil {
+		return 0, err
+	}
+	generation, err := take(ctx, note)
 	if err != nil {
 		return 0, err
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
@@ -86,12 +87,27 @@ func (f *Folder) inherit(ctx context.Context, old *Folder, s source) (err error)
 	if err := f.Authority.CopyRequest(old.AuthorityDir(), f.AuthorityDir()); err != nil {
 		return err
 	}
+	if err := f.keepOperatorsKey(old); err != nil {
+		return err
+	}
 	dirs, err := old.enrolled()
 	if err != nil {
 		return err
 	}
 	dirs = slices.DeleteFunc(dirs, func(dir string) bool { return dir == old.OperatorDir() })
 	return each(dirs, func(dir string) error { return copyFiles(dir, filepath.Join(f.Dir, "terminals", filepath.Base(dir))) })
+}
+
+// keepOperatorsKey certifies the first operator's old key for this cluster. Otherwise a renewal would not fit the copies of it that are in use.
+func (f *Folder) keepOperatorsKey(old *Folder) error {
+	holder, err := old.Authority.HolderOf(old.OperatorDir())
+	if _, unusable := client.LoadCredentials(old.OperatorDir()); err != nil || unusable != nil {
+		return nil // so it needs the new one
+	}
+	if err := copyFiles(old.OperatorDir(), f.OperatorDir()); err != nil {
+		return err
+	}
+	return certify(f.Authority, identity.Operator(1), holder.Key, f.OperatorDir())
 }
 
 func copyFiles(from, to string) error {

@@ -98,6 +98,7 @@ func (f *Folder) noteLosses(s source, last Life) error {
 	case s.Salvage != nil && s.Salvage.AllRevoked:
 		fmt.Fprintf(&text, "That was found at %s, and holds only if no server has run since.\n", s.Taken.Format(time.RFC3339))
 	}
+	text.WriteString(s.warnings)
 	return errors.Join(atomicfile.Write(filepath.Join(f.Dir, salvage.ReportFile), []byte(text.String()), 0o600), f.writeNote(followsFile, last))
 }
 
@@ -112,6 +113,9 @@ func (f *Folder) DescribeRestore() string {
 	history := "Each server gets all of its shard's history.\n"
 	if f.Config.Restore.Archived != nil {
 		history = "Archived history stays where it is: never delete the old cluster's objects from the archive.\n"
+	}
+	if f.has(fenceFile) {
+		history += "The old cluster's place could not be marked, so nothing would stop an old server that still runs.\n"
 	}
 	return string(losses) + history
 }

@@ -10,6 +10,7 @@
 //	revoked.txt      who is known to have been revoked, for the next restore
 //	losses.txt       what its restore from logs or disks may have lost, and later.jsonl what that did not keep
 //	FOLLOWS, ASKED   the life that served last before that restore, and the flags that `tollgate recover` was given
+//	FENCE            present until the place of the cluster before it has the mark that stops that one's servers
 //	ADMITS           present while that list is up to date, and no activation has used it
 //	UNLISTED         present while terminals/ lacks those of a lost folder
 //	FIRST-RUN        present until `tollgate up` has filled and activated the servers
@@ -214,10 +215,11 @@ func (f *Folder) checkEnrolment(id identity.Identity) error {
 	if id.Role == identity.RoleServer {
 		return errors.New("servers are not enrolled: `tollgate renew` issues their certificates")
 	}
-	if !id.Terminal.Operator() {
-		return nil
-	}
-	if old, err := f.Authority.HolderOf(f.TerminalDir(id.Terminal)); err == nil && old.Role != id.Role {
+	switch old, err := f.Authority.HolderOf(f.TerminalDir(id.Terminal)); {
+	case err != nil || old.Role == id.Role:
+	case old.Role == identity.RoleGateway:
+		return fmt.Errorf("%s is enrolled as a gateway, and that certificate would stay good: give --gateway, or revoke it and enrol a new number", id.Terminal)
+	case id.Terminal.Operator():
 		return fmt.Errorf("%s is enrolled as %s, and that certificate would stay good: give the same --role, or revoke it and enrol a new number", id.Terminal, old.Role)
 	}
 	return nil

@@ -44,11 +44,7 @@ func (f *Folder) copyRegisters(ctx context.Context, of *Folder) (doubt, _ error)
 }
 
 func (f *Folder) copyRegister(ctx context.Context, r backup.Register, of *Folder) (doubt, _ error) {
-	limit := readRegisterWithin
-	if deadline, ok := ctx.Deadline(); ok {
-		limit = min(limit, time.Until(deadline)/3)
-	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
+	ctx, cancel := askPlace(ctx, readRegisterWithin)
 	defer cancel()
 	entries, unread := r.Read(ctx)
 	if unread != nil {

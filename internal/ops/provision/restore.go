@@ -104,9 +104,9 @@ func InitFromBackup(ctx context.Context, dir string, config *clusterfile.Config,
 	}
 	if old != nil {
 		config.Restore.Origin = old.Config.Origin()
-		err = errors.Join(r.checkNotGivenUp(old, source.replay), r.inheritSettings(config, old))
+		err = errors.Join(r.checkNotGivenUp(old, source), r.inheritSettings(config, old))
 	}
-	if mirror != nil {
+	if mirror != nil && old != nil {
 		err = errors.Join(err, r.leaveLostPlace(config, old))
 	}
 	if err := errors.Join(err, m.Fits(config), config.Check()); err != nil {
@@ -127,6 +127,19 @@ func InitFromBackup(ctx context.Context, dir string, config *clusterfile.Config,
 	if !r.Rehearsal {
 		config.Restore.LongestLease, config.Restore.Replaced = predecessors(m, old, config)
 	}
+	if !r.Rehearsal {
+		unread, err := r.checkUnused(ctx, config, old)
+		if err != nil {
+			return nil, err
+		} else if unread != nil {
+			source.warnings += fmt.Sprintf("No place confirms that generation %d is unused: %v.\n", generation, unread)
+		}
+	}
+	if mirror != nil {
+		if err := mirror.EndMirror(ctx, m.Cluster); err != nil { // a place that can only be read must not hold up a takeover
+			source.warnings += fmt.Sprintf("Keep the mirror stopped, or it may remove this point. It could not be marked as ended: %v.\n", err)
+		}
+	}
 	if old == nil {
 		if err := claim(dir); err != nil {
 			return nil, err
@@ -145,25 +158,23 @@ func InitFromBackup(ctx context.Context, dir string, config *clusterfile.Config,
 		}
 		return f, f.noteRevoked(nil) // which gives the bundles their copies
 	}
-	if mirror != nil {
-		_ = mirror.EndMirror(ctx, m.Cluster) // a place that can only be read must not hold up a takeover
-	}
 	return replace(ctx, old, dir, config, authority, source)
 }
 
-// checkNotGivenUp refuses an earlier cluster's point that the operator did not choose, unless the last cluster began there too.
+// checkNotGivenUp refuses an earlier life's point that the operator did not choose, unless the last life began there too.
 // Otherwise: a restore undoes a mistake; its cluster is lost before its first backup; the next restore brings the mistake back.
-func (r Restore) checkNotGivenUp(old *Folder, point *clusterfile.Replay) error {
-	began, chosen := old.Config.Restore, r.Cluster != "" || !r.Until.IsZero()
-	if chosen || point == nil || point.Cluster == old.Config.ID || began == nil || reflect.DeepEqual(point, began.Replay) {
+func (r Restore) checkNotGivenUp(old *Folder, s source) error {
+	point, began, chosen := s.replay, old.Config.Restore, r.Cluster != "" || !r.Until.IsZero()
+	if chosen || point == nil || began == nil || reflect.DeepEqual(point, began.Replay) {
 		return nil
 	}
-	if last, err := old.LastLife(); err != nil || cmp.Or(last.Cluster, point.Cluster) == point.Cluster {
+	last, err := old.LastLife()
+	if err != nil || last.Cluster == "" || last.has(s.Manifest) {
 		return err
 	}
-	return fmt.Errorf("%s has no point of cluster %s, which ran last, and that cluster did not begin at the newest point that is there. "+
+	return fmt.Errorf("%s has no point from after the last restore of cluster %s, which ran last, and that did not begin at the newest point that is there. "+
 		"To begin where it did, restore %s again, with the same --until if it had one. To take the newest point all the same, give --cluster-id %s",
-		r.Backup, old.Config.ID, cmp.Or(began.From, "backup "+began.Backup), point.Cluster)
+		r.Backup, last.Cluster, cmp.Or(began.From, "backup "+began.Backup), point.Cluster)
 }
 
 // predecessors returns the longest lease that the clusters before a new one can have granted, and their ids.
@@ -204,6 +215,9 @@ func replace(ctx context.Context, old *Folder, dir string, config *clusterfile.C
 		err = f.inherit(ctx, old, s)
 	}
 	if err == nil {
+		err = f.prepareFence(old)
+	}
+	if err == nil {
 		err = syncFolders(dir)
 	}
 	if err != nil {
@@ -212,7 +226,10 @@ func replace(ctx context.Context, old *Folder, dir string, config *clusterfile.C
 	if err := markReplaced(oldDir, dir, config); err != nil {
 		return nil, err
 	}
-	return f, takeOver(dir, config)
+	if err := takeOver(dir, config); err != nil {
+		return nil, err
+	}
+	return f, f.deliverFences(ctx)
 }
 
 // syncFolders makes a folder and all those in it durable. Their files are already.

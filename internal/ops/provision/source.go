@@ -40,6 +40,8 @@ type source struct {
 	// notes is a folder that may have a salvage's report, and what it exported.
 	notes string
 	asked string // as in Restore
+	// warnings are lines for the end of that report.
+	warnings string
 }
 
 // Inform tells a salvage what a cluster's folder knows, if one is named.
@@ -127,7 +129,7 @@ func (r Restore) place() string { return cmp.Or(r.SalvagedFrom, r.Backup) }
 
 // mirror returns nil unless the restore takes over from a cluster's.
 func (r Restore) mirror(ctx context.Context, cluster string) (*backup.Place, error) {
-	if r.Replaces == "" || !backup.IsPlace(r.place()) {
+	if r.Rehearsal || !backup.IsPlace(r.place()) {
 		return nil, nil
 	}
 	place, err := backup.OpenPlace(r.place())

@@ -50,6 +50,8 @@ type Lag struct {
 	Problem string `json:"problem,omitempty"`
 
 	recipients map[domain.ShardID][]string // as in Options
+	// replaced says that the first place has the mark of a restore, which may have begun at any of the mirror's points.
+	replaced bool
 }
 
 // Run returns nil once the context ends. It fails if it cannot start, or cannot apply what it has. It outlasts any failure to copy.
@@ -138,7 +140,7 @@ func (m Mirror) apply(ctx context.Context, to backup.Place, lag Lag, began time.
 	if err != nil {
 		return err
 	}
-	if report.unstored != nil {
+	if report.unstored != nil || lag.replaced {
 		return report.unstored
 	}
 	for id, start := range report.starts {
@@ -166,6 +168,7 @@ type copying struct {
 	mu         sync.Mutex
 	recipients map[domain.ShardID][]string
 	cluster    string
+	replaced   string // the last cluster that was seen to be
 	problem    error
 }
 
@@ -207,6 +210,16 @@ func (c *copying) survey(ctx context.Context) error {
 	return nil
 }
 
+func (c *copying) lookForRestore(ctx context.Context) error {
+	marks, err := c.from.ReplacedMarks(ctx, c.cluster)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(marks) > 0 {
+		c.replaced = c.cluster
+	}
+	return err
+}
+
 func (c *copying) round(ctx context.Context) {
 	if c.stalled.Swap(false) {
 		for _, copier := range c.copiers {
@@ -215,6 +228,9 @@ func (c *copying) round(ctx context.Context) {
 		c.listed = nil
 	}
 	unsurveyed := c.survey(ctx)
+	if unsurveyed == nil {
+		unsurveyed = c.lookForRestore(ctx)
+	}
 	errs := make(chan error, len(c.bases))
 	for of, bases := range c.bases {
 		if c.copiers[of] == nil {
@@ -242,10 +258,14 @@ func (c *copying) lag(ctx context.Context) (lag Lag, _ error) {
 	c.mu.Lock()
 	lag.Cluster = c.cluster
 	lag.recipients = c.recipients
+	lag.replaced = c.replaced == c.cluster
 	if c.problem != nil {
 		lag.Problem = c.problem.Error()
 	}
 	c.mu.Unlock()
+	if err := c.to.BeginMirror(ctx, lag.Cluster); err != nil { // which fails after a takeover
+		return lag, err
+	}
 	plan, err := c.to.Plan(ctx, lag.Cluster, time.Time{})
 	if errors.Is(err, backup.ErrNoPlan) {
 		return lag, nil

@@ -56,6 +56,8 @@ type Options struct {
 	// To is a new folder for LaterFile and ReportFile. It may be empty, unless the cut goes there.
 	To  string
 	Cut Destination
+	// CopyHistory has a folder take even the segments that the archive has.
+	CopyHistory bool
 
 	// recipients, for a mirror, are each shard's in the first place. Otherwise a stored cut has those of the base before it.
 	recipients map[domain.ShardID][]string

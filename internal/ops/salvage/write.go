@@ -100,7 +100,11 @@ func (s *salvage) store(c cut) error {
 }
 
 func (s *salvage) writeFolder(c cut) error {
-	archived, err := backup.ListArchive(s.ctx, s.Last.Archive)
+	reliedOn := s.Last.Archive
+	if s.CopyHistory {
+		reliedOn.Places = nil
+	}
+	archived, err := backup.ListArchive(s.ctx, reliedOn)
 	if err != nil {
 		s.note("All of history is copied, since the archive cannot be listed: %v.", err)
 	}

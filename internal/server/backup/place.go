@@ -23,6 +23,7 @@ import (
 //	history/shard-N/KEYS/SEGMENT       a segment, for every base that names its hash and has those keys
 //	mirrors/CLUSTER/begun              in a mirror only
 //	mirrors/CLUSTER/ended/note         once a cluster has taken over from it
+//	replaced/CLUSTER/warrant           once a restore has replaced that cluster, whose servers then stop
 //	revoked/AUTHORITY/ENTRY            the Register, whose names have no checksum
 //
 // Each name ends in the object's SHA-256 and a random word. So a listing is enough to check an object.

@@ -78,6 +78,8 @@ func Filler(ctx context.Context, from string, config *clusterfile.Config, id dom
 	switch {
 	case from == "":
 		return nil, errors.New("the cluster file names no backup: make the cluster with tollgate init --restore, or give --from")
+	case r != nil && len(r.Gaps) > 0 && len(r.Gaps) < config.Topology().Shards():
+		return nil, fmt.Errorf("cluster %s has grown since it was restored, so only a new cluster can go back to that point: run tollgate recover, with its folder in --replaces", config.ID)
 	case (r == nil || r.Replay == nil) && !backup.IsPlace(from):
 		return backup.Filler(from, config, id, keys...)
 	case r == nil || r.Replay == nil || len(r.Replay.Stops) != config.Topology().Shards():

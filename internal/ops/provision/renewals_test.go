@@ -1,0 +1,29 @@
+package provision
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+)
+
+func TestARestoreKeepsTheFirstOperatorsKey(t *testing.T) {
+	old := newTiny(t)
+	next := must(restoreTiny(t, Restore{Backup: old.backUp(t), Replaces: old.Dir}))
+	was, is := must(old.Authority.HolderOf(old.OperatorDir())), must(next.Authority.HolderOf(next.OperatorDir()))
+	if !is.Key.Equal(was.Key) || is.EnrolledIn != next.Config.FirstGeneration() {
+		t.Errorf("it was %+v, and is %+v", was, is)
+	}
+	must(client.LoadCredentials(next.OperatorDir()))
+}
+
+func TestEnrollingAGatewayAgainDoesNotMakeItATill(t *testing.T) {
+	f, id := newTiny(t), domain.Terminal(1, 101)
+	do(t, f.Enrol(identity.Gateway(id)))
+	if err := f.Enrol(identity.Terminal(id)); err == nil || !strings.Contains(err.Error(), "--gateway") {
+		t.Errorf("it gave error %v", err)
+	}
+	do(t, f.Enrol(identity.Gateway(id)))
+}

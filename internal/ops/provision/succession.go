@@ -1,0 +1,159 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+)
+
+// A folder may be an old copy, and a server may have been only cut off. So what a restore does is recorded in the place too.
+
+// fenceFile has a fence, until that is in its place.
+const fenceFile = "FENCE"
+
+// askWithin is how long each of these questions may hold up a takeover whose first place hangs.
+const askWithin = 10 * time.Second
+
+// A fence stops those of a replaced cluster's servers that can still read the place of its backups.
+type fence struct {
+	Place   string `json:"place"`
+	Cluster string `json:"cluster"`
+	Warrant []byte `json:"warrant"`
+}
+
+// prepareFence signs the old cluster's end, for its successor's folder to deliver.
+func (f *Folder) prepareFence(old *Folder) error {
+	if old.Config.Backups.Address == "" {
+		return nil
+	}
+	place, err := clusterfile.Absolute(old.BackupsAddress())
+	if err != nil {
+		return err
+	}
+	warrant, err := old.Authority.Warrant([]byte(backup.Replaced))
+	if err != nil {
+		return err
+	}
+	var fences []fence
+	if err := old.readNote(fenceFile, &fences); err != nil {
+		return err
+	}
+	return f.writeNote(fenceFile, append(fences, fence{place, old.Config.ID, warrant}))
+}
+
+// deliverFences leaves the file if a place cannot be written, as when it is lost. Each activation tries again.
+func (f *Folder) deliverFences(ctx context.Context) error {
+	var fences []fence
+	if err := f.readNote(fenceFile, &fences); err != nil || fences == nil {
+		return err
+	}
+	ctx, cancel := askPlace(ctx, askWithin)
+	defer cancel()
+	undelivered := each(fences, func(one fence) error {
+		place, err := backup.OpenPlace(one.Place)
+		if err != nil {
+			return err
+		}
+		return place.MarkReplaced(ctx, one.Cluster, one.Warrant)
+	})
+	if undelivered != nil {
+		return nil
+	}
+	return os.Remove(filepath.Join(f.Dir, fenceFile))
+}
+
+// askPlace bounds the wait for a place that may have been lost, and leaves most of a command's time for the rest.
+func askPlace(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	if deadline, ok := ctx.Deadline(); ok {
+		limit = min(limit, time.Until(deadline)/3)
+	}
+	return context.WithTimeout(ctx, limit)
+}
+
+// CheckNotShipping fails if the cluster goes on sending logs to its place. One that cannot be read shows nothing.
+func (f *Folder) CheckNotShipping(ctx context.Context) error {
+	if f.Config.Backups.Address == "" {
+		return nil
+	}
+	place, err := backup.OpenPlace(f.BackupsAddress())
+	if err != nil {
+		return err
+	}
+	watching, cancel := askPlace(ctx, askWithin)
+	defer cancel()
+	if ships, _ := place.Ships(watching, f.Config.ID); ships {
+		return fmt.Errorf("some of the old servers still run, since their logs keep arriving in %s: stop them all, for good, and run this again", place)
+	}
+	return ctx.Err()
+}
+
+// lastRecorded returns the highest generation that those of some registers have which can be read.
+func lastRecorded(ctx context.Context, registers []backup.Register, origin string) (last domain.Generation, unread error) {
+	for _, r := range registers {
+		reading, cancel := askPlace(ctx, askWithin)
+		found, err := r.LastGeneration(reading, origin)
+		cancel()
+		last = max(last, found)
+		unread = errors.Join(unread, err)
+	}
+	return last, unread
+}
+
+// checkUnused fails if any place that a restore knows of shows its generation to have been given already.
+func (r Restore) checkUnused(ctx context.Context, config *clusterfile.Config, old *Folder) (unread, err error) {
+	var registers []backup.Register
+	known := map[string]bool{"": true}
+	if old != nil {
+		registers, err = backup.Registers(old.Config, old.Bundle(1))
+		if err != nil {
+			return nil, err
+		}
+		known[old.Config.Backups.Address] = true
+	}
+	for _, address := range []string{r.place(), config.Backups.Address} {
+		if known[address] || address != config.Backups.Address && !backup.IsPlace(address) {
+			continue
+		}
+		known[address] = true
+		register, err := backup.OpenRegister(address, config.Origin())
+		if err != nil {
+			return nil, err
+		}
+		registers = append(registers, register)
+	}
+	last, unread := lastRecorded(ctx, registers, config.Origin())
+	if last >= config.FirstGeneration() {
+		return nil, fmt.Errorf("generation %d has been used already: give --replaces the folder of the cluster that ran last, and no older copy or, if that is lost, %s", last, backup.GenerationAdvice)
+	}
+	return unread, ctx.Err()
+}
+
+// takeRecorded is takeGeneration, and has the cluster's registers refuse an old copy of its folder. Those that are away cannot.
+func (f *Folder) takeRecorded(ctx context.Context, note string) (domain.Generation, error) {
+	registers, err := backup.Registers(f.Config, f.Bundle(1))
+	if err != nil {
+		return 0, err
+	}
+	taken, err := f.lastTaken("")
+	if err != nil {
+		return 0, err
+	}
+	if last, _ := lastRecorded(ctx, registers, f.Config.Origin()); last > taken && last >= f.Config.FirstGeneration() {
+		return 0, fmt.Errorf("generation %d has been used already, and %s does not know that: activate from the folder of the cluster that ran last, not from an older copy", last, f.Dir)
+	}
+	generation, err := f.takeGeneration(note)
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := askPlace(ctx, askWithin)
+	defer cancel()
+	_ = each(registers, func(r backup.Register) error { return r.AddGeneration(ctx, f.Config.Origin(), generation) }) // the next backups will name it
+	return generation, nil
+}

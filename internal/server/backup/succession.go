@@ -1,0 +1,108 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/exactname"
+)
+
+// This is what a place knows of which cluster has followed which. A copy of a cluster's folder may be too old to know that.
+
+// Replaced is the statement of the warrant that stops a cluster's servers for good.
+const Replaced = "This cluster has been replaced."
+
+// MarkReplaced stores that warrant where the cluster's servers look for it.
+func (p Place) MarkReplaced(ctx context.Context, cluster string, warrant []byte) error {
+	_, err := p.put(ctx, path.Join("replaced", cluster, "warrant"), warrant)
+	return err
+}
+
+// ReplacedMarks returns what MarkReplaced has stored, or anyone else who can write to the place.
+func (p Place) ReplacedMarks(ctx context.Context, cluster string) (warrants [][]byte, _ error) {
+	for o, err := range p.objects(ctx, path.Join("replaced", cluster), "") {
+		if err != nil {
+			return nil, err
+		}
+		warrant, err := p.get(ctx, o)
+		if err == nil {
+			warrants = append(warrants, warrant)
+		} else if !isGone(err) {
+			return nil, err
+		}
+	}
+	return warrants, nil
+}
+
+const generationFormat = "generation-%d"
+
+// ofOrigin returns the register, in the same place, of the first of a line of clusters. It has their generations, whatever their authorities.
+func (r Register) ofOrigin(origin string) Register {
+	r.folder = path.Join(path.Dir(r.folder), origin)
+	return r
+}
+
+// AddGeneration comes before any server hears of it.
+func (r Register) AddGeneration(ctx context.Context, origin string, g domain.Generation) error {
+	return r.ofOrigin(origin).Add(ctx, Entry(fmt.Sprintf(generationFormat, g)))
+}
+
+// LastGeneration returns the highest that has been added, or that a base in the register's place has.
+func (r Register) LastGeneration(ctx context.Context, origin string) (last domain.Generation, _ error) {
+	entries, err := r.ofOrigin(origin).Read(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for e := range entries {
+		var g domain.Generation
+		if exactname.Scan(string(e), generationFormat, &g) {
+			last = max(last, g)
+		}
+	}
+	bases, err := Place{r.place}.Bases(ctx, "")
+	for _, b := range bases {
+		if b.Origin == origin && !b.Rehearsal {
+			last = max(last, b.Generation)
+		}
+	}
+	return last, err
+}
+
+// shipsWithin is twice the time between a shard's logs.
+const shipsWithin = 2 * time.Second
+
+// Ships watches the place, and reports whether any shard of a cluster goes on adding logs. One that was on its way when a server died does not count.
+func (p Place) Ships(ctx context.Context, cluster string) (bool, error) {
+	bases, err := p.Bases(ctx, cluster)
+	if err != nil || len(bases) == 0 {
+		return false, err
+	}
+	next := map[Source]domain.IDTime{}
+	for _, b := range bases { // the id clock is never slower than time, and an hour allows for this machine's date
+		next[b.Source] = b.At.Clock.Add(max(time.Since(dateOf(b.At))-time.Hour, 0))
+	}
+	for _, wait := range []time.Duration{0, shipsWithin, shipsWithin} {
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+		added := false
+		for of, from := range next {
+			for l, err := range p.Logs(ctx, of, from) {
+				if err != nil {
+					return false, err
+				}
+				next[of] = l.To.Clock + 1
+				added = true
+			}
+		}
+		if !added {
+			return false, nil
+		}
+	}
+	return true, nil
+}
