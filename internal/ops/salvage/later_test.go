@@ -144,7 +144,16 @@ func TestHoldsFromBeforeASplitAreExportedFromTheLogsOrTheRows(t *testing.T) {
 		})
 	}
 	s.grow(3)
-	lost = append(lost, s.payUntil("segments_sealed", s.States(t.Context(), 1)[0].GetMetrics()["segments_sealed"]+3)...)
+	sealed := func(ctx context.Context) int64 { return s.States(ctx, 1)[0].GetMetrics()["segments_sealed"] }
+	atSplit := sealed(t.Context())
+	localtest.Eventually(t, func(ctx context.Context) error {
+		s.fillBlocks()
+		lost = append(lost, s.pay(0, 0))
+		if sealed(ctx) < atSplit+2 {
+			return errors.New("no segment that was begun after the split is sealed")
+		}
+		return nil
+	})
 	s.awaitBases(3)
 	s.awaitShipped()
 	expectAll := func() {
