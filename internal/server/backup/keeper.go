@@ -2,9 +2,11 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -68,7 +70,15 @@ func (k *Keeper) PutLog(ctx context.Context, piece *shipper.Piece) error {
 
 // PutBase stores the shard's rows, and asks for those of its segments that the place lacks.
 func (k *Keeper) PutBase(ctx context.Context, rows Chunks, segments Segments) error {
-	return k.place.PutBase(ctx, k.like, rows, segments)
+	earlier, err := k.place.basesIn(ctx, k.like.folder("bases"))
+	if err != nil {
+		return err
+	}
+	like := k.like
+	if len(earlier) > 0 {
+		like.History = earlier[len(earlier)-1].History
+	}
+	return k.place.PutBase(ctx, like, rows, segments)
 }
 
 // logsCompared is about a page of a listing. A shard that has forgotten nothing is only a few logs behind the place.
@@ -109,7 +119,18 @@ func (k *Keeper) Survey(ctx context.Context, now shipper.Standing) (found shippe
 	if b.Version >= now.Version && keysName(b.Recipients) == keysName(k.like.Recipients) {
 		found.BaseDueIn = k.settings.Interval() - now.Lease.Sub(b.Lease)
 	}
-	return found, nil
+	if now.Restorable != 0 && now.Restorable.Add(closeBy) < b.At.Clock { // only then, since a plan lists every shard's logs
+		found.Alone, err = k.isInNoCut(ctx, b)
+	}
+	return found, err
+}
+
+func (k *Keeper) isInNoCut(ctx context.Context, b *Base) (bool, error) {
+	plan, err := k.place.Plan(ctx, b.Cluster, time.Time{})
+	if errors.Is(err, ErrNoPlan) {
+		return true, nil
+	}
+	return plan.clock() <= b.At.Clock, err
 }
 
 // othersBegin returns the time by which each other shard has a base, and the shards that have none.
