@@ -115,6 +115,9 @@ func (s *salvage) openReplica(dir string, owner clusterfile.Claim) error {
 	case err != nil:
 		return fmt.Errorf("read %s: %w. If that disk is failing, leave it out", dir, err)
 	default:
+		if moved {
+			s.note("%s is left out of the proof, since its replica may have gone on at another server.", dir)
+		}
 		d.owner = owner
 		d.moved = moved
 		s.disks = append(s.disks, d)
