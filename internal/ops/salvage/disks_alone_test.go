@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 )
 
 // Shard 0's one disk has missed a payment that crossed shards. Shard 1 runs on until all its replicas have flushed their rows.

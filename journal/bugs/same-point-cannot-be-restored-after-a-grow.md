@@ -1,0 +1,13 @@
+# After a grow, emptied servers could not be restored to the same point
+
+**Kind:** a broken promise. **State:** only the advice is mended. **Found by:** a tester of the restores, on real processes.
+
+**How it showed.** Every `tollgate restore` failed, with advice that could not be followed.
+
+**Cause.** The cluster file has more shards than the point that it names.
+
+**Fix.** The error and the guide say that such a cluster needs `recover --replaces`, which restores that point into a new folder. The shorter way still does not work after a `grow`.
+
+**Test.** `TestARestoredClusterThatHasGrownIsSentToRecover`.
+
+**Cost.** None.
