@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/ops/salvage"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/replay"
 )
 
 // This is what a restored cluster starts from: its backup, and the settings and the archive of the cluster before it.
@@ -160,7 +161,7 @@ func (f *Folder) BackupsAddress() string {
 	return clusterfile.Place{Address: f.Config.Backups.Address}.From(f.Bundle(1))
 }
 
-// leaveHistory decides how much of each shard's history stays in the archive, and checks that a folder's backup has the rest.
+// leaveHistory decides how much of each shard's history stays in the archive, and checks that the backup has the rest.
 func (r Restore) leaveHistory(ctx context.Context, config *clusterfile.Config, s source) error {
 	var listing backup.Listing
 	if r.History != Copy {
@@ -189,5 +190,12 @@ func (r Restore) leaveHistory(ctx context.Context, config *clusterfile.Config, s
 	if slices.Max(archived) > 0 {
 		config.Restore.Archived = archived
 	}
-	return nil
+	if s.replay == nil {
+		return nil
+	}
+	keys, err := backup.ReadKeys(r.Key)
+	if err != nil {
+		return err
+	}
+	return replay.CheckHistory(ctx, r.Backup, keys, config)
 }

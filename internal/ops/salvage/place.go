@@ -115,6 +115,13 @@ func (s *salvage) findPlan(place backup.Place) ([]*backup.Base, backup.Plan, err
 	if err != nil {
 		return nil, backup.Plan{}, err
 	}
+	unreadable, err := place.Unreadable(s.ctx, s.Cluster)
+	if err != nil {
+		return nil, backup.Plan{}, err
+	}
+	for _, why := range unreadable {
+		s.note("A backup is left out: %v.", why)
+	}
 	for _, d := range s.damaged {
 		s.note("A backup of shard %d is left out: %v.", d.Base.Shard, d)
 		all = slices.DeleteFunc(all, func(b *backup.Base) bool { return b.Object == d.Base.Object })

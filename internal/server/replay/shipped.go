@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
@@ -87,19 +88,24 @@ func Filler(ctx context.Context, from string, config *clusterfile.Config, id dom
 	}
 	return func(w rows.Writer, files *history.Files) error {
 		return InScratch(scratch, func(s Scratch) error {
-			return s.lend(ctx, from, keys, r.Replay, id, func(part backup.Part) error { return backup.Fill(config, id, part, w, files) })
+			return s.lend(ctx, from, keys, config, id, func(part backup.Part) error { return backup.Fill(config, id, part, w, files) })
 		})
 	}, nil
 }
 
 // lend brings a shard to the point that a cluster file names, and lends it.
-func (s Scratch) lend(ctx context.Context, address string, keys []age.Identity, to *clusterfile.Replay, id domain.ShardID, use func(backup.Part) error) error {
+func (s Scratch) lend(ctx context.Context, address string, keys []age.Identity, config *clusterfile.Config, id domain.ShardID, use func(backup.Part) error) error {
 	place, err := backup.OpenPlace(address)
 	if err != nil {
 		return err
 	}
+	to := config.Restore.Replay
 	stop := to.Stops[id]
-	m, run, err := s.loadBefore(ctx, place, keys, backup.Source{Cluster: to.Cluster, Shard: id}, stop)
+	var m *Machine
+	run, err := chooseRun(ctx, place, keys, config, id, func(b *backup.Base) (err error) {
+		m, err = s.Load(id, b.Shards, place.Part(ctx, b, keys))
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -117,11 +123,29 @@ func (s Scratch) lend(ctx context.Context, address string, keys []age.Identity, 
 	return errors.Join(err, m.Close())
 }
 
-// loadBefore loads the newest sound base that is not past a stop, and returns it with the logs that are needed from there.
-func (s Scratch) loadBefore(ctx context.Context, place backup.Place, keys []age.Identity, of backup.Source, stop clusterfile.Stop) (*Machine, backup.Run, error) {
+// CheckHistory fails unless a place can give a new cluster's servers the segments that do not stay in the archive.
+func CheckHistory(ctx context.Context, address string, keys []age.Identity, config *clusterfile.Config) (err error) {
+	defer store.Recover(&err)
+	place, err := backup.OpenPlace(address)
+	if err != nil {
+		return err
+	}
+	for id := range domain.ShardID(len(config.Restore.Replay.Stops)) {
+		if _, err := chooseRun(ctx, place, keys, config, id, func(*backup.Base) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// chooseRun loads the newest sound base that leads to a shard's stop, and returns it with the logs that are needed from there.
+// Those logs seal again any segment that is damaged in a later base.
+func chooseRun(ctx context.Context, place backup.Place, keys []age.Identity, config *clusterfile.Config, id domain.ShardID, load func(*backup.Base) error) (backup.Run, error) {
+	of, stop := backup.Source{Cluster: config.Restore.Replay.Cluster, Shard: id}, config.Restore.Replay.Stops[id]
+	why := errors.New("give every server the place and the --key that tollgate init was given")
 	bases, err := place.Bases(ctx, of.Cluster)
 	if err != nil {
-		return nil, backup.Run{}, err
+		return backup.Run{}, err
 	}
 	bases = slices.DeleteFunc(bases, func(b *backup.Base) bool { return b.Source != of || b.Life != stop.Life || b.At.Clock > stop.Clock })
 	end := Moment{stop.Life, shard.Point{Entries: stop.Entries, Clock: stop.Clock, Wall: stop.Wall}}
@@ -131,18 +155,20 @@ func (s Scratch) loadBefore(ctx context.Context, place backup.Place, keys []age.
 		}
 		trail, err := ReadTrail(ctx, place, of, b.At.Clock, keys)
 		if err != nil {
-			return nil, backup.Run{}, err
+			return backup.Run{}, err
 		}
 		runs := trail.RunsTo(end, []*backup.Base{b})
 		if len(runs) == 0 {
 			continue
 		}
-		run := runs[0]
-		m, err := s.Load(of.Shard, b.Shards, place.Part(ctx, b, keys))
-		if _, damaged := errors.AsType[backup.DamagedBase](err); !damaged {
-			return m, run, err
+		err = place.CheckHistory(ctx, b, config.LeftInArchive(id))
+		if err == nil {
+			err = load(b)
 		}
+		if _, damaged := errors.AsType[backup.DamagedBase](err); !damaged {
+			return runs[0], err
+		}
+		why = err
 	}
-	return nil, backup.Run{}, fmt.Errorf("%s has no sound backup that leads shard %d of cluster %s to the point in the cluster file: give every server the place and the --key that tollgate init was given",
-		place, of.Shard, of.Cluster)
+	return backup.Run{}, fmt.Errorf("%s has no sound backup that leads shard %d of cluster %s to the point in the cluster file: %w", place, id, of.Cluster, why)
 }
