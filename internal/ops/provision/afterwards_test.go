@@ -32,7 +32,9 @@ func TestEnrollingAGatewayAgainDoesNotMakeItATill(t *testing.T) {
 func TestARestoredClusterThatHasGrownIsSentToRecover(t *testing.T) {
 	old := newTiny(t)
 	next := must(restoreTiny(t, Restore{Backup: old.backUp(t), Replaces: old.Dir}))
-	if _, err := replay.Filler(t.Context(), "", must(next.Config.Grown(2)), 0, nil, t.TempDir()); err == nil || !strings.Contains(err.Error(), "tollgate recover") {
+	do(t, next.Grow(2))
+	do(t, next.NoteBirths())
+	if _, err := replay.Filler(t.Context(), "", next.Config, 0, nil, t.TempDir()); err == nil || !strings.Contains(err.Error(), "tollgate recover") {
 		t.Errorf("it gave error %v", err)
 	}
 }
