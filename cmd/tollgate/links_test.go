@@ -70,6 +70,10 @@ func TestTheReadmeNamesEachKnownIssueThatHasATest(t *testing.T) {
 	for _, text := range sources(t, "_test.go") {
 		tested = append(tested, names(`(?m)^// Known issue: (\S+)$`, text)...)
 	}
+	scripts, _ := filepath.Glob("../../internal/lab/bugs/testdata/*/run")
+	for _, path := range scripts {
+		tested = append(tested, names(`(?m)^# Known issue: (\S+)$`, read(t, path))...)
+	}
 	_, section, _ := strings.Cut(read(t, "../../README.md"), "\n## Known issues\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	listed := names(`(?m)^\| \[(\S+)\]`, section)

@@ -6,10 +6,11 @@
 
 **Cause.** Both halves seal the postings that were live at the split. They were exported with the parent, which may seal them much later.
 
-**Fix.** They go with the half that has the account, as payments go with their anchor, under the shard and number that they were made with. Each file's metadata names that rule. An export refuses to add to a folder in which the old rule has divided the same split.
+**Fix.** They go with whichever half is exported first, under the shard and number that they were made with. The other half reads the folder's files to see how far that has come.
 
-**Test.** `TestAnAccountsPostingsAreExportedWithTheHalfThatHasIt` and `TestAnExportThatDividedASplitByTheOldRuleIsNotAddedTo` in `internal/ops/export`.
+**Test.** `TestPostingsThatBothHalvesSealAreExportedOnceAndAsSoonAsEitherHas` in `internal/ops/export`.
 
-**Tried and dropped.** On paper: holding a child's segments back until its parent has sealed, which a quiet parent never does.
+**Tried and dropped.** Exporting them with the half that has the account. Each account's run was then whole, but a quiet child left gaps in the parent's numbers, which a tester's checker of growth found. It also could not add to an older folder.
+On paper: holding a child's segments back until its parent has sealed, which a quiet parent never does.
 
-**Cost.** A cluster that had grown must be exported to a new folder once.
+**Cost.** Such segments are exported one at a time. If the halves are exported to two folders, both have those postings.

@@ -80,14 +80,18 @@ type fence struct {
 
 // Postings writes the postings of one of a shard's segments as a Parquet file. After an error, what was written is not one.
 func Postings(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
+	return exported(nil).writeRest(w, shard, s)
+}
+
+// writeRest is Postings for those that are not exported yet.
+func (e exported) writeRest(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
 	lineage, err := lineageOf(s)
 	if err != nil {
 		return err
 	}
-	// Both halves of a split seal the postings that were live then, each in its own time. So those go with their account, whose run is then unbroken.
 	postings := func(yield func(segment.Posting, error) bool) {
 		for p, err := range s.PostingsAfter(0) {
-			if (err != nil || lineage.Counts(p.Account)) && !yield(p, err) {
+			if (err != nil || p.Number > e[lineage.Maker(shard, p.Number)]) && !yield(p, err) {
 				return
 			}
 		}
@@ -170,7 +174,7 @@ func unlessZero[T interface {
 const rowsPerGroup, rowsPerWrite = 128 << 10, 256
 
 func write[From, To any](w io.Writer, source iter.Seq2[From, error], convert func(From) (To, error)) error {
-	file := parquet.NewGenericWriter[To](w, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowsPerGroup), parquet.KeyValueMetadata(byAccount, "true"))
+	file := parquet.NewGenericWriter[To](w, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowsPerGroup))
 	batch := make([]To, 0, rowsPerWrite)
 	for from, err := range source {
 		var row To

@@ -280,9 +280,13 @@ func (p Part) export(ctx context.Context, from *archive.Place, dir string, earli
 			return false, err
 		}
 	}
-	if err := checkSameRule(s, dir); err != nil {
+	present, unlock, err := sharedWith(s, paths["postings"], earlier)
+	if err != nil {
 		return false, err
 	}
+	defer unlock()
+	writers := maps.Clone(tables)
+	writers["postings"] = present.writeRest
 	// A file gets its name only once it is whole, since a later export skips it.
 	drafts := map[string]string{}
 	for table, path := range paths {
@@ -291,7 +295,7 @@ func (p Part) export(ctx context.Context, from *archive.Place, dir string, earli
 			return false, err
 		}
 		defer func() { _ = os.Remove(draft.Name()) }() // it is gone already if all went well
-		if err := errors.Join(tables[table](draft, p.Shard, s), draft.Sync(), draft.Close()); err != nil {
+		if err := errors.Join(writers[table](draft, p.Shard, s), draft.Sync(), draft.Close()); err != nil {
 			return false, err
 		}
 		drafts[draft.Name()] = path
