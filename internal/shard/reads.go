@@ -113,7 +113,7 @@ func (s *Shard) Repeated(c call.Call) *commit.Payment {
 	if !pay || s.Barred(c) != nil || s.checkConfinement(c) != nil {
 		return nil
 	}
-	if p := s.Coordinator.Find(r.ID); p != nil && p.CheckRepeat(&r.Terms) == nil {
+	if p := s.Coordinator.Find(r.ID); p != nil && p.CheckRepeat(&r.Terms, s.Version) == nil {
 		return p
 	}
 	return nil

@@ -1,6 +1,7 @@
 package domain
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -63,6 +64,15 @@ func (r Remittance) Purpose() Purpose {
 		}
 	}
 	return p
+}
+
+// unlabelled leaves out the maker's number of the id that it names.
+func (r Remittance) unlabelled() Remittance {
+	p := r.Purpose()
+	if named := cmp.Or(p.Refunds, p.DrawsOn); named != nil {
+		*named = named.Unlabelled()
+	}
+	return p.Remittance()
 }
 
 // Refund reports whether the remittance names a sale. Like Draw, it decodes nothing, since every payment is asked.

@@ -109,6 +109,9 @@ func (t *Terms) Repeats(first *Terms) bool {
 	rest.Proposer = first.Proposer
 	rest.Legs = first.Legs
 	rest.Fences = first.Fences
+	if t.Remittance != first.Remittance && t.Remittance.unlabelled() == first.Remittance.unlabelled() {
+		rest.Remittance = first.Remittance
+	}
 	return rest.Digest(PaymentID{}) == first.Digest(PaymentID{})
 }
 

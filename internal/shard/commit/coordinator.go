@@ -202,7 +202,7 @@ func (c *Coordinator) checkTime(id domain.PaymentID) *domain.Problem {
 // certain has a bit for each leg that is a credit to an account known to exist in its currency. A refund comes with its sale.
 func (c *Coordinator) Propose(id domain.PaymentID, terms *domain.Terms, certain uint16, sale *domain.Sale) (*Payment, *domain.Problem) {
 	if p := c.Find(id); p != nil {
-		if problem := p.CheckRepeat(terms); problem != nil {
+		if problem := p.CheckRepeat(terms, c.Version); problem != nil {
 			if terms.Proposer == p.Terms.Proposer {
 				c.evidence.note(terms.Proposer, p.ID, c.Now.Wall).DoubleTerms++
 			}
@@ -328,6 +328,9 @@ func (c *Coordinator) Vote(voter domain.TerminalID, v *call.Vote) (*Payment, *do
 		c.save(p)
 	case v.Yes && p.State == domain.Authorised:
 		c.capture(p, v.Amount)
+	case v.Yes && bit == p.sharedSeat() && c.Version >= version.Third: // Weigh has judged it, and it signs none of the voter's own debits
+		p.standIn = voter
+		c.advance(p)
 	case v.Yes:
 		if bit == p.sharedSeat() {
 			p.standIn = voter

@@ -3,6 +3,7 @@ package commit
 import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 // An id in history gets the answers that it always would have had, from its record.
@@ -42,8 +43,9 @@ func (p *Payment) CheckStatus(caller domain.TerminalID, asked domain.PaymentID, 
 }
 
 // CheckRepeat refuses a proposal whose terms are not the payment's.
-func (p *Payment) CheckRepeat(terms *domain.Terms) *domain.Problem {
-	if len(p.Terms.Legs) > 0 && !terms.Repeats(&p.Terms) {
+// Before version 3, the label of a sale's or a hold's id was part of them.
+func (p *Payment) CheckRepeat(terms *domain.Terms, rules version.Number) *domain.Problem {
+	if len(p.Terms.Legs) > 0 && (!terms.Repeats(&p.Terms) || rules < version.Third && terms.Remittance != p.Terms.Remittance) {
 		return reused(p.ID)
 	}
 	return nil

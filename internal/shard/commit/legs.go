@@ -85,8 +85,8 @@ func (s *Participant) prepareLeg(p *part, leg domain.Leg) (ledger.Ref, domain.Co
 			code = s.reserveDebit(p, account, leg, hold)
 		} else if p.refunds() {
 			code = s.ledger.ReserveRefund(p.purchase(leg), leg.Amount, p.Origin.Sale.Charged(leg.Account), p.Origin.Sale.Recounted(leg.Account))
-		} else if once := p.onceOn(leg); once != nil && !p.raises() {
-			code = s.ledger.ClaimOrder(once.Order, p.ID)
+		} else if once := p.onceOn(leg); once != nil {
+			code = s.claimOrder(p, once)
 		}
 		if code != domain.OK {
 			s.ledger.Abort(account, leg)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 )
 
@@ -39,8 +40,15 @@ func (p *part) onceOn(leg domain.Leg) *Once {
 	return p.Origin.Once
 }
 
-// raises reports whether a part that has an order is a raise's. That claims nothing: its hold has the order, and passes it on if it is replaced.
-func (p *part) raises() bool { return p.Origin.Covered != 0 }
+func (s *Participant) claimOrder(p *part, once *Once) domain.Code {
+	switch {
+	case p.Origin.Covered != 0: // a raise's hold has the order, and passes it on if it is replaced
+		return domain.OK
+	case s.Version >= version.Third && s.coordinator.mayHaveBeenLost(p.ID):
+		return s.ledger.ClaimLostOrder(once.Order, p.ID, once.Within)
+	}
+	return s.ledger.ClaimOrder(once.Order, p.ID)
+}
 
 // endOrder follows the end of a prepared leg. A hold that was drawn on aborts, and yet has paid its order.
 func (s *Participant) endOrder(p *part, leg domain.Leg, m *Decision) {
@@ -48,12 +56,8 @@ func (s *Participant) endOrder(p *part, leg domain.Leg, m *Decision) {
 	if once == nil {
 		return
 	}
-	if p.raises() {
-		if holder, found := s.ledger.PaymentOf(once.Order); !found || holder != p.ID {
-			return
-		}
-	}
-	switch {
+	switch holder, _ := s.ledger.PaymentOf(once.Order); {
+	case holder != p.ID:
 	case m.Heir != nil:
 		s.ledger.PassOrder(once.Order, *m.Heir)
 	case m.Commit || m.Left != 0 || m.PaidBefore:

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
@@ -143,7 +144,7 @@ func answerFrom(p *commit.Payment, c call.Call, asked domain.PaymentID) call.Ans
 	answer := p.View()
 	switch request := c.Request.(type) {
 	case *call.Pay:
-		problem = p.CheckRepeat(&request.Terms)
+		problem = p.CheckRepeat(&request.Terms, version.This.Newest)
 	case *call.Vote:
 		if problem == nil {
 			problem = p.CheckVote(c.Caller, request)

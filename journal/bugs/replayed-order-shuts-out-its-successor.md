@@ -1,0 +1,17 @@
+# After a restore, an order that was made again shut out its successor
+
+**Kind:** lost data. **State:** fixed in part. **Found by:** a tester of the restores.
+
+**How it showed.** One reference was paid twice, lawfully, and a restore lost both. The first was sent again and committed. The second was then `lost` for good.
+
+**Cause.** The first one's time began afresh, so the second was a duplicate, and that abort is final.
+
+**Fix.** From version 3, an id from before a restore is no duplicate of a paid order if the two ids are that order's time apart, or if that time is over by the date. The order stays with the later id, so they may come in any order. New ids get no such allowance.
+
+**What is left.** Ids are all that is known of the lost time. So the second is still lost if its id was made within the first one's time and sent after it, or if it is sent again while the first is open. And a duplicate of a hold that stayed open for longer than its order's time can commit, if it is sent again after that hold's capture.
+
+**Test.** `TestLostOrdersAreJudgedAsTheyWereTheFirstTime` and `TestALostOrderWithAnEarlyIDFollowsOneThatTheBackupHas`.
+
+**Tried and dropped.** On paper: counting a lost order's time from its id. One that had never committed before would then be open to a second payment at once.
+
+**Cost.** Two numbers in a paid order's row, and a read of it when its payment ends.
