@@ -283,7 +283,7 @@ func (s *story) payment(proposer domain.TerminalID, name string, anchor domain.A
 	}
 	id := domain.PaymentID{Time: shardtest.IDTime, Maker: proposer, Anchor: anchor}
 	if s.line.HasArg("now") { // for a story that outlasts the id window
-		id.Time = domain.IDTimeAt(s.Generation, s.Now.Wall)
+		id.Time = max(s.Shard(0).IDClock, domain.IDTimeAt(s.Generation, s.Now.Wall))
 	}
 	copy(id.Key[:], name)
 	s.payments[name] = id

@@ -70,6 +70,16 @@ func (p *part) countsFor(covered int64) (counts []count) {
 	return counts
 }
 
+// trimCounts follows a further capture, which leaves a hold so much. Each spender's newest stay.
+func (t *tab) trimCounts(left int64) {
+	kept := map[ledger.Spender]int64{}
+	for i := range slices.Backward(t.counts) {
+		k := &t.counts[i]
+		k.Amount = min(k.Amount, left-kept[k.Spender])
+		kept[k.Spender] += k.Amount
+	}
+}
+
 func (s *Participant) signersLimit(p *part, signer domain.TerminalID) int64 {
 	limit := s.Confinements.DailyLimit(signer)
 	if p.Origin != nil && p.Origin.Allowance.Terminal == signer {
@@ -95,9 +105,13 @@ func (s *Participant) countDebit(p *part, account ledger.Ref, leg domain.Leg, ho
 	}
 	// But the signer's yes is new. It is spared only what has counted for it today, or earlier under a limit that was no looser.
 	own := count{Spender: ledger.Spender{Account: leg.Account, Terminal: leg.Signer}, Spent: ledger.Spent{Day: today, Amount: -leg.Amount}, limit: signers}
-	for _, k := range inherited {
-		if k.Spender == own.Spender && (k.Day == today || k.limit <= signers) {
+	for i, k := range inherited {
+		switch {
+		case k.Spender != own.Spender || signers == 0:
+		case k.Day == today || k.limit <= signers:
 			own.Amount -= k.Amount
+		default: // today's count takes its place, unless this aborts
+			inherited[i].Amount = 0
 		}
 	}
 	if signers != 0 && own.Amount > signers-s.ledger.SpentToday(own.Spender) {
@@ -105,7 +119,7 @@ func (s *Participant) countDebit(p *part, account ledger.Ref, leg domain.Leg, ho
 	}
 
 	for _, k := range inherited {
-		hold.countOf(k.Spender, k.Day).Amount -= k.Amount
+		hold.countOf(k.Spender, k.Day).Amount -= k.inherited
 		p.openTab().counts = append(p.openTab().counts, k)
 	}
 	s.addCount(p, whole)
@@ -166,7 +180,7 @@ func (s *Participant) countDebitInVersion2(p *part, account ledger.Ref, leg doma
 func (s *Participant) giveBack(p *part, account domain.AccountID, unposted int64, hold *part) {
 	for _, own := range p.tab.counts {
 		freed, today := min(own.Amount, unposted), own.Day == s.ledger.Today()
-		if own.Account != account || freed == 0 || !today && s.Version < version.Third {
+		if own.Account != account || s.Version < version.Third && (freed == 0 || !today) {
 			continue
 		}
 		if holds := hold.countOf(own.Spender, own.Day); holds != nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 )
 
@@ -133,5 +134,8 @@ func (s *Participant) postCertain(leg domain.Leg, cause *ledger.Cause) {
 	}
 	s.ledger.Commit(hold.accounts[hold.leg(leg.Account)], leg, leg.Amount, cause)
 	hold.openTab().lent -= leg.Amount
+	if s.Version >= version.Third {
+		hold.tab.trimCounts(-hold.inLedger(hold.leg(leg.Account)).Amount)
+	}
 	s.dirty.Touch(hold)
 }
