@@ -223,6 +223,12 @@ func (g *generator) fill(v reflect.Value) {
 			g.fill(v.Field(i))
 		}
 	case v.Type() == reflect.TypeFor[*domain.Sale](): // the cluster looks it up, as a door does
+	case v.Kind() == reflect.Pointer:
+		v.SetZero()
+		if g.below(2) == 1 {
+			v.Set(reflect.New(v.Type().Elem()))
+			g.fill(v.Elem())
+		}
 	default:
 		panic("no way to make a " + v.Type().String())
 	}
