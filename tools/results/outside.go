@@ -119,6 +119,7 @@ type promise struct {
 // breaks says which promises each known issue breaks. One that the README no longer lists is ignored.
 var breaks = map[string]string{
 	"dead-waiter-keeps-a-lock-for-an-outage": "P14 P16 P92 P96 P117",
+	"disks-alone-cannot-be-salvaged":         "P474 P476",
 	"fork-and-blackout-stop-a-shard":         "P7 P117",
 	"full-shared-line-stays-full":            "P117",
 	"late-answers-after-a-blackout":          "P9",
