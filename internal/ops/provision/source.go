@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/ops/salvage"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/replay"
 )
 
 // This is what a restored cluster starts from: its backup, and the settings and the archive of the cluster before it.
@@ -40,6 +41,8 @@ type source struct {
 	// notes is a folder that may have a salvage's report, and what it exported.
 	notes string
 	asked string // as in Restore
+	// warnings are lines for the end of that report.
+	warnings string
 }
 
 // Inform tells a salvage what a cluster's folder knows, if one is named.
@@ -127,7 +130,7 @@ func (r Restore) place() string { return cmp.Or(r.SalvagedFrom, r.Backup) }
 
 // mirror returns nil unless the restore takes over from a cluster's.
 func (r Restore) mirror(ctx context.Context, cluster string) (*backup.Place, error) {
-	if r.Replaces == "" || !backup.IsPlace(r.place()) {
+	if r.Rehearsal || !backup.IsPlace(r.place()) {
 		return nil, nil
 	}
 	place, err := backup.OpenPlace(r.place())
@@ -158,7 +161,7 @@ func (f *Folder) BackupsAddress() string {
 	return clusterfile.Place{Address: f.Config.Backups.Address}.From(f.Bundle(1))
 }
 
-// leaveHistory decides how much of each shard's history stays in the archive, and checks that a folder's backup has the rest.
+// leaveHistory decides how much of each shard's history stays in the archive, and checks that the backup has the rest.
 func (r Restore) leaveHistory(ctx context.Context, config *clusterfile.Config, s source) error {
 	var listing backup.Listing
 	if r.History != Copy {
@@ -187,5 +190,12 @@ func (r Restore) leaveHistory(ctx context.Context, config *clusterfile.Config, s
 	if slices.Max(archived) > 0 {
 		config.Restore.Archived = archived
 	}
-	return nil
+	if s.replay == nil {
+		return nil
+	}
+	keys, err := backup.ReadKeys(r.Key)
+	if err != nil {
+		return err
+	}
+	return replay.CheckHistory(ctx, r.Backup, keys, config)
 }
