@@ -101,7 +101,7 @@ func openLog(s *Store) *Log {
 	return l
 }
 
-// Decayed reports whether the log had a last record that was written whole and is damaged now, and so has been left out.
+// Decayed reports whether the log had a last record that was written whole and is damaged or gone now.
 func (l *Log) Decayed() bool { return l.files.decayed }
 
 func (l *Log) replay(in *segment, offset int64, body []byte) {
@@ -218,6 +218,11 @@ func (l *Log) Append(entries []*raftpb.Entry) {
 // Reset empties the log, which goes on from a snapshot's position. It waits for the disk.
 func (l *Log) Reset(at domain.SummedPosition) {
 	l.Sync()
+	l.stageReset(at)
+	l.Sync()
+}
+
+func (l *Log) stageReset(at domain.SummedPosition) {
 	if l.Head.Term < at.Term {
 		l.Head.Term = at.Term
 		l.Vote = 0
@@ -229,7 +234,7 @@ func (l *Log) Reset(at domain.SummedPosition) {
 	l.recent = nil
 	l.recentSize = 0
 	l.recordedThrough = at.Index
-	l.Append(nil)
+	l.Stage(nil)
 }
 
 // Truncate drops the entries that follow one. It waits for the disk.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -193,6 +194,10 @@ func (a *Arrival) Install() {
 	last.Set(appliedKey, a.position)
 	a.rows.write(&last)
 	s.check("install a snapshot", errors.Join(a.rows.db.Flush(), a.rows.close()))
+	note, err := s.FS.Create(s.path(installingFile), vfs.WriteCategoryUnspecified)
+	s.check("install a snapshot", err)
+	s.check("install a snapshot", note.Close())
+	s.syncDir(s.Dir)
 	s.check("install a snapshot", s.FS.Rename(s.path(arrivingDir), s.path(arrivedDir)))
 	s.syncDir(s.Dir)
 	old := s.State
@@ -200,6 +205,14 @@ func (a *Arrival) Install() {
 	s.check("install a snapshot", old.close())
 	s.finishInstall()
 	s.Log.Reset(openState(s).applied)
+	s.endInstall()
+}
+
+func (s *Store) endInstall() {
+	if s.exists(installingFile) {
+		s.check("install a snapshot", s.FS.Remove(s.path(installingFile)))
+		s.syncDir(s.Dir)
+	}
 }
 
 func (s *Store) finishInstall() {

@@ -41,6 +41,8 @@ const (
 	arrivingDir = "state.arriving" // a snapshot that is not complete
 	arrivedDir  = "state.arrived"  // one that is, on its way to replacing stateDir
 	damagedDir  = "damaged"        // what was last set aside
+	// installingFile is there while a snapshot may have put the rows ahead of the log. Nothing else does.
+	installingFile = "INSTALLING"
 	// olderDamagedDir numbers what was set aside before that, from 1.
 	olderDamagedDir = "damaged-%d"
 	// WitnessDir has the records of the shards that this server witnesses. It stays when the rest is set aside.
@@ -191,10 +193,16 @@ func (s *Store) open(load func(*Store)) (err error) {
 	if applied.Index < s.Log.start.Index {
 		s.check("open", fmt.Errorf("%w: the rows end at %d and the log starts after %d", errDamaged, applied.Index, s.Log.start.Index))
 	}
-	if !s.Log.Has(applied) { // it stopped just after installing a snapshot, or has lost the end of its log
+	switch {
+	case s.Log.Has(applied):
+	case s.exists(installingFile):
 		s.Log.Serial-- // so that this sync cannot pass for one that was lost
 		s.Log.Reset(applied)
+	default: // The log has lost its end. Nothing is written, so every start sees that until the replica has saved the news.
+		s.Log.files.decayed = true
+		s.Log.stageReset(applied)
 	}
+	s.endInstall()
 	s.Options.Log.Info("read the log; loading the rows", "entries_to_apply", s.Log.End().Index-applied.Index)
 	load(s)
 	return nil

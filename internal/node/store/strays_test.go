@@ -9,7 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 func TestAFileBesideEachOfTheStoresChangesNothing(t *testing.T) {
@@ -76,5 +78,41 @@ func TestWhatWasSetAsideOutlastsTheNext(t *testing.T) {
 	}
 	if found, _, _, err := reopen(on(fs).In("/data/damaged-1")); err != nil || !same(found, want) || !store.WasSetAside("/data/damaged-1") {
 		t.Errorf("the first has %d rows, with error %v", len(found), err)
+	}
+}
+
+func TestALogThatIsBehindItsRowsSaysSoAtEveryStart(t *testing.T) {
+	fs := formatted(t, nil)
+	s, err := store.Open(on(fs), func(*store.Store) {})
+	check(t, err)
+	s.Log.Append([]*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(2))}})
+	newLedger(1).save(s, 1)
+	s.State.View().Close()
+	check(t, errors.Join(s.State.FlushNow(), s.Close()))
+	names, err := fs.List("/data/log")
+	check(t, err)
+	check(t, fs.Remove("/data/log/"+slices.Max(names)))
+
+	for start := range 2 {
+		s, err := store.Open(on(fs), func(*store.Store) {})
+		check(t, err)
+		if !s.Log.Decayed() {
+			t.Errorf("start %d sees no loss", start)
+		}
+		check(t, s.Close())
+	}
+}
+
+func TestAPowerCutDuringAnInstallIsNoLoss(t *testing.T) {
+	at := domain.Position{Term: 3, Index: 50}
+	leader := open(t, formatted(t, nil))
+	leader.Log.Reset(domain.SummedPosition{Position: at})
+	leader.State.Save(at, func(rows.Writer) {})
+	cuts := newPowerCuts(formatted(t, nil))
+	s := open(t, cuts)
+	for i, crashed := range cuts.during(func() { install(s, leader.State.View()) }) {
+		if open(t, crashed).Log.Decayed() {
+			t.Errorf("crash %d counts as a loss", i)
+		}
 	}
 }
