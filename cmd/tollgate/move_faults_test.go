@@ -203,3 +203,32 @@ $ eventually refuses; sleep 6; eventually refuses
 		})
 	}
 }
+
+// outlivesALossAndAStart loses a disk during a move, and starts the new server again before it can fetch its leftover.
+func outlivesALossAndAStart(t *testing.T, reboots bool) {
+	c := localtest.Start(t, localcluster.Options{})
+	localtest.Open(t, c, client.AccountRun{First: 1, Count: 1, Owner: 1, Currency: "EUR"})
+	port := sparePort(t)
+	sh := newShell(t, "C="+c.Dir, fmt.Sprint("PORT=", port), fmt.Sprint("REBOOTS=", reboots))
+	sh.play(`
+$ tollgate machine add 127.0.0.1 --port $PORT --dir $C >/dev/null
+$ start() { tollgate server --bundle $C/servers/4 --sync-marker marker 2>>log & }; start` + publishing + `
+$ eventually 'tollgate move --dir draft 2 --shard 0 --to 4'; sh publish 1 2 3; eventually 'test -e $C/servers/2/data/MOVED'
+`)
+	c.Kill(2)
+	noError(t, errors.Join(c.WipeDisk(1), c.Restart(1)))
+	sh.play(`
+$ sh publish 4; eventually 'curl -s 127.0.0.1:$((PORT + 2))/readyz | grep "disks are empty or old"'
+$ kill $!; wait $!; if $REBOOTS; then rm -r marker; fi; start
+`)
+	noError(t, c.Restart(2))
+	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	defer cancel()
+	_, err := localtest.Operator(t, c).Account(ctx, 1)
+	noError(t, err)
+}
+
+func TestAShardOutlivesALostDiskThoughTheNewServerRestarts(t *testing.T) {
+	t.Parallel()
+	outlivesALossAndAStart(t, false)
+}

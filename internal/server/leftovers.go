@@ -112,6 +112,7 @@ func (p patient) Write(b []byte) (int, error) {
 func (h *hosted) fetchLeftovers(ctx context.Context, impasse *replica.Impasse) remedy {
 	s, into := h.server, filepath.Join(h.dir, "leftovers.arriving")
 	var fetched []replica.Leftover
+	var givers []domain.MachineID
 	for _, other := range s.current().Holders() {
 		if other.ID == s.self.ID || !s.node.Mesh.Alive(other.ID) || slices.Contains(h.inheritedFrom, other.ID) {
 			continue
@@ -136,7 +137,7 @@ func (h *hosted) fetchLeftovers(ctx context.Context, impasse *replica.Impasse) r
 				break
 			}
 			fetched = append(fetched, l)
-			h.inheritedFrom = append(h.inheritedFrom, other.ID)
+			givers = append(givers, other.ID)
 		}
 	}
 	if fetched == nil {
@@ -148,7 +149,11 @@ func (h *hosted) fetchLeftovers(ctx context.Context, impasse *replica.Impasse) r
 			return err
 		}
 		defer marker.Close()
-		return errors.Join(impasse.Inherit(disk, replica.SyncMarker{File: marker, Boot: bootID()}, fetched), os.RemoveAll(into))
+		err = impasse.Inherit(disk, replica.SyncMarker{File: marker, Boot: bootID()}, fetched)
+		if err == nil {
+			h.inheritedFrom = append(h.inheritedFrom, givers...)
+		}
+		return errors.Join(err, os.RemoveAll(into))
 	}
 }
 

@@ -39,7 +39,7 @@ type hosted struct {
 	disk   diskGauge
 
 	readingCut sync.Mutex
-	// inheritedFrom are the servers whose leftovers it has fetched. Only awaitRemedy uses it.
+	// inheritedFrom are the servers whose leftovers it has used. It belongs to workAndMend.
 	inheritedFrom []domain.MachineID
 
 	running  atomic.Pointer[run]               // nil unless it does

@@ -31,19 +31,22 @@ func (w *world) allTakePart() bool {
 }
 
 // vouchAfterLoss is the operator of a shard that has lost a disk, and has no witnesses. It vouches only as advised, and only for true disks.
-func (w *world) vouchAfterLoss() (vouched bool) {
+func (w *world) vouchAfterLoss() {
 	advises := func(problem string) bool { return strings.Contains(problem, "has lost a disk, and has no witnesses") }
 	for _, s := range w.servers {
-		if !w.hasWitnesses() && !s.forgot && slices.ContainsFunc(s.status().HealthProblems, advises) {
+		lost := slices.ContainsFunc(w.replicasOf(s.shard), func(other *server) bool { return other.forgot })
+		if lost && !w.hasWitnesses() && !s.forgot && slices.ContainsFunc(s.status().HealthProblems, advises) {
 			s.post(func(n *node.Replica) { _ = n.Raft.Vouch() }) // if it refuses, the shard does not recover
-			vouched = true
 		}
 	}
-	return vouched
 }
 
 func (w *world) awaitRecovery() {
-	if w.poll(recoverWithin, w.allTakePart) || w.vouchAfterLoss() && w.poll(recoverWithin, w.allTakePart) {
+	recovered := func() bool {
+		w.vouchAfterLoss()
+		return w.allTakePart()
+	}
+	if w.poll(recoverWithin, recovered) {
 		return
 	}
 	for _, s := range w.servers {

@@ -65,7 +65,10 @@ func (r *Replica) checkDisk() bool {
 	log.Serial = max(log.Serial, seen.Serial)
 	log.Format = cmp.Or(log.Format, seen.Format) // so that a copy of the folder that an empty one replaced is no new format
 	r.Log.Info("rejoining", "has_sync_marker", marked, "lost", r.memory.Lost)
-	r.beginRejoining(r.incarnation().Number + 1)
+	// An empty disk that has only restarted has nothing to forget, and keeps its number. A moved replica needs that to trust its leftover.
+	if stillAsking := r.memory.Rejoining && log.End().Index == 0 && seen.Nonce == r.incarnation().Nonce && seen.Serial <= r.writing.marked.Serial; !stillAsking {
+		r.beginRejoining(r.incarnation().Number + 1)
+	}
 	return false
 }
 
