@@ -1,6 +1,6 @@
 # A restore with an old copy of the folder gave tokens again
 
-**Kind:** wrong answer. **State:** fixed while the place survives. **Found by:** a tester of the restores, on real processes.
+**Kind:** wrong answer. **State:** partly fixed. **Found by:** a tester of the restores, on real processes.
 
 **How it showed.** `--replaces` named a copy from before the last restore. A lock was granted with a lower token than before.
 

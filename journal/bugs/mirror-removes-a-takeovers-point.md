@@ -1,6 +1,6 @@
 # A restarted mirror removed the point that a takeover had chosen
 
-**Kind:** a takeover that fails halfway. **State:** fixed if either place can be written. **Found by:** a tester of the restores, on real processes.
+**Kind:** a takeover that fails halfway. **State:** partly fixed. **Found by:** a tester of the restores, on real processes.
 
 **How it showed.** After `init --generation`, or a takeover that could only read the mirror, some servers could not be restored.
 

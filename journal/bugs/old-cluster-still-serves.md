@@ -1,6 +1,6 @@
 # A cluster that was only cut off went on beside its successor
 
-**Kind:** wrong answer, and lost data. **State:** fixed if both sides can reach the place. **Found by:** a tester of the restores, on real processes.
+**Kind:** wrong answer, and lost data. **State:** partly fixed. **Found by:** a tester of the restores, on real processes.
 
 **How it showed.** The old doors were out of reach during `recover`. Afterwards one account paid its whole balance in each cluster.
 

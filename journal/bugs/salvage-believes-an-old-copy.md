@@ -1,6 +1,6 @@
 # Given an old copy of a disk, a salvage said that nothing was lost
 
-**Kind:** wrong answer, about lost data. **State:** fixed wherever anything shows the copy to be old. **Found by:** a tester of the restores, on real processes.
+**Kind:** wrong answer, about lost data. **State:** partly fixed. **Found by:** a tester of the restores, on real processes.
 
 **How it showed.** One true disk and a snapshot of another were taken for a majority, and 20 confirmed payments were gone.
 

@@ -1,6 +1,6 @@
 # After a grow, emptied servers could not be restored to the same point
 
-**Kind:** a broken promise. **State:** only the advice is mended. **Found by:** a tester of the restores, on real processes.
+**Kind:** a broken promise. **State:** open. **Found by:** a tester of the restores, on real processes.
 
 **How it showed.** Every `tollgate restore` failed, with advice that could not be followed.
 

@@ -1,0 +1,25 @@
+//go:build knownissue
+
+// Known issue: generation-given-twice
+
+package salvage_test
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
+)
+
+func TestAnOldCopyOfTheFolderIsRefusedThoughThePlaceIsLost(t *testing.T) {
+	t.Parallel()
+	s := start(t, shipping(t))
+	from, copied, place := s.backUp(), t.TempDir(), s.Config.Backups.Address
+	s.Kill(s.Servers()...)
+	check(t, os.CopyFS(copied, os.DirFS(s.Dir)))
+	next := s.replace(provision.Restore{Backup: from})
+	next.Kill(next.Servers()...)
+	check(t, errors.Join(os.RemoveAll(place), os.Mkdir(place, 0o700)))
+	refuses(t, s.prepare(provision.Restore{Backup: from, Replaces: copied}), "used already")
+}
