@@ -6,7 +6,7 @@
 
 **Cause.** That order is from before there were draws.
 
-**Fix.** Both now say to send payments, captures and voids in their first order, which later.jsonl has.
+**Fix.** Both now say to send payments, captures and voids in their first order, which later.jsonl has. Nor does `pay` say any more that a lost id may yet commit.
 
 **Test.** `TestRepeatingTheLaterPaymentsInOrderRestoresEveryBalance`.
 

@@ -134,6 +134,9 @@ func (r *run) paymentID(given string, terms client.Terms) (client.PaymentID, err
 func (r *run) printPaid(id client.PaymentID, p client.Payment, err error) error {
 	if errors.Is(err, client.ErrUnknown) {
 		r.printUnknown(id, err)
+		if errors.Is(err, client.Lost) { // no repeat changes that
+			return exit{exitUnknown, err}
+		}
 		return exit{exitUnknown, fmt.Errorf("%w\nThe payment may yet commit. Repeat the command with --id %s, or cancel that id", err, id)}
 	}
 	if err != nil {
