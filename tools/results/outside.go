@@ -118,14 +118,19 @@ type promise struct {
 
 // breaks says which promises each known issue breaks. One that the README no longer lists is ignored.
 var breaks = map[string]string{
-	"dead-waiter-keeps-a-lock-for-an-outage": "P14 P16 P92 P96 P117",
-	"disks-alone-cannot-be-salvaged":         "P474 P476",
-	"fork-and-blackout-stop-a-shard":         "P7 P117",
-	"full-shared-line-stays-full":            "P117",
-	"late-answers-after-a-blackout":          "P9",
-	"slow-door-reconnect-storm":              "P105",
-	"slow-election-misses-the-deadline":      "P7 P64",
-	"slow-rounds-hold-expiry-up":             "P7 P16 P64",
+	"dead-waiter-keeps-a-lock-for-an-outage":     "P14 P16 P92 P96 P117",
+	"disks-alone-cannot-be-salvaged":             "P474 P476",
+	"fork-and-blackout-stop-a-shard":             "P7 P117",
+	"full-shared-line-stays-full":                "P117",
+	"generation-given-twice":                     "P11 P112 P484",
+	"late-answers-after-a-blackout":              "P9",
+	"mirror-removes-a-takeovers-point":           "P159 P502",
+	"old-cluster-still-serves":                   "P4 P10 P11 P19 P473",
+	"salvage-believes-an-old-copy":               "P152 P475",
+	"same-point-cannot-be-restored-after-a-grow": "P489",
+	"slow-door-reconnect-storm":                  "P105",
+	"slow-election-misses-the-deadline":          "P7 P64",
+	"slow-rounds-hold-expiry-up":                 "P7 P16 P64",
 }
 
 var (
