@@ -23,7 +23,7 @@ If even the clock gives no cut, some shard went on after it had lost data, as th
 
 Links that agree prove nothing about a payment within one shard, and nor do witnesses' floors alone: a shard whose replicas all answer does not wait for a mark. So no loss is claimed without a majority of the replicas, or one fewer together with a majority of the witnesses.
 
-A log's unconfirmed tail is kept, since the last payment before a crash is always in one. It is dropped if shipped entries differ from it, or a witness knows of a later leader.
+A log's unconfirmed tail is kept, since the last payment before a crash is always in one. It is dropped if shipped entries differ from it, or a witness knows of a later leader. Logs that differ in more than that are [the sides of a fork](bugs/salvage-keeps-the-longer-fork.md).
 
 ## Measured
 
