@@ -73,6 +73,7 @@ func watch(command Command, orders <-chan order) (report, error) {
 		return report{}, err
 	}
 	terminated := false
+	var size census
 	for {
 		status, ended := reapChildren(pid)
 		if ended {
@@ -82,9 +83,16 @@ func watch(command Command, orders <-chan order) (report, error) {
 		case current = <-orders: // it came while this process was busy or kept waiting
 		default:
 		}
-		left := current.KillAt - machineClock()
+		now := machineClock()
+		left := size.killAt(current) - now
 		if left <= 0 {
+			size.halt()
 			return report{OutOfTime: true}, nil
+		}
+		untilCensus := size.dueAt(current) - now
+		if untilCensus <= 0 {
+			size = takeCensus()
+			continue
 		}
 		if current.Terminate && !terminated {
 			terminated = true
@@ -94,7 +102,7 @@ func watch(command Command, orders <-chan order) (report, error) {
 		select {
 		case current = <-orders:
 		case <-childEnded:
-		case <-time.After(left):
+		case <-time.After(min(left, untilCensus)):
 		}
 	}
 }
