@@ -1,6 +1,6 @@
 # Backups went into a bare mount point
 
-**Kind:** lost data. **State:** fixed. **Found by:** a tester of the backups.
+**Kind:** lost data. **State:** partly fixed. **Found by:** a tester of the backups.
 
 **How it showed.** The server that led every shard restarted before the share was mounted. It took new backups into the mount point, and `status` called them two seconds old. A restore from the share had none of 20 later payments. By reading, a revocation could be confirmed there too.
 
@@ -11,6 +11,8 @@ Each server looks for its own name every few seconds, so a folder that really wa
 
 **Test.** `TestABareMountPointIsNotTakenForThePlaceOfTheBackups`, on real servers.
 
+**What is left.** A cluster that is all on one host still takes its bare mount point for the place. To its servers that is the same as an emptied folder or a new address, which must come into use.
+
 **Tried and dropped.** On paper: having another replica open the first backup, as the archive does. It needs a new message, and after a second restart the leader would believe its private backup.
 
-**Cost.** Two reads of one byte for each write to a folder. A folder at a new address takes nothing until a second server has been restarted with it. A cluster of one server cannot tell, and nor can one whose servers all have the same bare mount point.
+**Cost.** Two reads of one byte for each write to a folder. A folder at a new address takes nothing until a second server has been restarted with it.
