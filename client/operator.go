@@ -22,6 +22,8 @@ type Survey struct {
 	AwaitsActivation bool `json:"awaits_activation,omitempty"`
 	// ActivationBegun means that it awaits an activation whose first step has reached it.
 	ActivationBegun bool `json:"activation_begun,omitempty"`
+
+	allEvidence bool
 }
 
 // Evidence is kept against a terminal that contradicted itself.
@@ -131,6 +133,7 @@ func (c *Client) survey(ctx context.Context, request *pb.SurveyRequest) (Survey,
 		Shard:            request.Shard,
 		AwaitsActivation: s.GetAwaitsActivation(),
 		ActivationBegun:  s.GetActivationBegun(),
+		allEvidence:      s.GetAllEvidence(),
 		OpenPayments:     each(s.GetOpenPayments(), paymentFrom),
 		Contended:        each(s.GetContended(), resourceStateFrom),
 		Evidence: each(s.GetEvidence(), func(e *pb.Evidence) Evidence {

@@ -16,12 +16,16 @@ func WithPageTimeout(ctx context.Context, timeout time.Duration) context.Context
 	return context.WithValue(ctx, pageTimeoutKey{}, timeout)
 }
 
+func forPage(ctx context.Context) (context.Context, context.CancelFunc) {
+	if timeout, limited := ctx.Value(pageTimeoutKey{}).(time.Duration); limited {
+		return context.WithTimeoutCause(ctx, timeout, fmt.Errorf("gave up after %v", timeout))
+	}
+	return ctx, func() {}
+}
+
 // doPage is Do for a request that reads a page.
 func (c *Client) doPage(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-	if timeout, limited := ctx.Value(pageTimeoutKey{}).(time.Duration); limited {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, timeout, fmt.Errorf("gave up after %v", timeout))
-		defer cancel()
-	}
+	ctx, cancel := forPage(ctx)
+	defer cancel()
 	return c.Do(ctx, request)
 }

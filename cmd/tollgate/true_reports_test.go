@@ -32,7 +32,7 @@ account 8 is open
 `)
 }
 
-func TestAListOfAuthorisationsThatMayBeCutShortFails(t *testing.T) {
+func TestAListOfAuthorisationsIsWhole(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
 	localtest.Open(t, c, client.AccountRun{First: 1, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: 1000})
@@ -50,18 +50,17 @@ func TestAListOfAuthorisationsThatMayBeCutShortFails(t *testing.T) {
 $ tollgate payment pending --authorised-by 1.1 >list && grep -c "to capture" list
 199
 `)
-	authorise(2)
+	authorise(202)
 	sh.play(`
 $ tollgate payment pending --authorised-by 1.1 >list
-tollgate: shard 0: only its newest 200 are listed, and it may have more
-[exit 1]
-$ grep -c "to capture" list
-200
+$ grep -c "to capture" list && grep "to capture" list | cut -d" " -f1 | sort -u | grep -c .
+401
+401
 $ tollgate payment pending >/dev/null && tollgate evidence >/dev/null
 `)
 }
 
-func TestAListOfEvidenceThatMayBeCutShortFails(t *testing.T) {
+func TestAListOfEvidenceIsWhole(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
 	localtest.Open(t, c, client.AccountRun{First: 1, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: 1000})
@@ -77,10 +76,8 @@ func TestAListOfEvidenceThatMayBeCutShortFails(t *testing.T) {
 	}
 	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
 $ tollgate evidence >list
-tollgate: shard 0: only its newest 200 are listed, and it may have more
-[exit 1]
 $ grep -c "^1[.]" list
-200
+201
 `)
 }
 

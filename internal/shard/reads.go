@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -93,9 +94,13 @@ func (s *Shard) Read(c call.Call) Result {
 		survey := &domain.Survey{Contended: s.Leases.Contended(r.Limit), Evidence: s.Coordinator.Evidence(r.Limit)}
 		survey.AwaitsActivation = s.Catalogue.AwaitsActivation
 		survey.ActivationBegun = s.Catalogue.AwaitsActivation && s.Catalogue.ActivationBegun
+		if r.AllEvidence {
+			survey.Evidence = s.Coordinator.Evidence(math.MaxInt)
+			survey.AllEvidence = true
+		}
 		open := s.Coordinator.Urgent(r.Limit)
 		if r.AuthorisedBy != 0 {
-			open = s.Coordinator.AuthorisedBy(r.AuthorisedBy, r.Limit)
+			open = s.Coordinator.AuthorisedBy(r.AuthorisedBy, r.After, r.Limit)
 		}
 		for _, p := range open {
 			view := p.View()

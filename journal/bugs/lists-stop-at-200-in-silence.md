@@ -2,14 +2,12 @@
 
 **Kind:** success that was not earned. **State:** fixed. **Found by:** a tester of the operator's tools.
 
-**How it showed.** `payment pending --authorised-by` and `evidence` exited with 0, though a shard had more than they listed. An operator could so miss what a thief had authorised.
+**How it showed.** `payment pending --authorised-by` and `evidence` showed 200 of each shard. An operator could not find the rest of what a thief had authorised.
 
-**Cause.** A survey gives at most 200 of each list, and does not say whether there are more.
+**Cause.** A survey had a limit, and no way to read on.
 
-**Fix.** If a shard gives 200, both commands print what they have, name the shard, and exit with 1. Plain `payment pending` is only meant to show the most urgent, and is unchanged.
+**Fix.** A terminal's authorisations come in pages, in the order of their ids, so none is skipped when others are captured meanwhile. The evidence comes whole, since a shard keeps at most 1,024 pieces. A cluster before version 3 cannot do either, so the commands then fail if a list may be cut short.
 
-**Test.** `TestAListOfAuthorisationsThatMayBeCutShortFails` and `TestAListOfEvidenceThatMayBeCutShortFails`.
+**Test.** `TestAListOfAuthorisationsIsWhole`, `TestAListOfEvidenceIsWhole` and `TestAListOfAuthorisationsThatMayBeCutShortFails`.
 
-**Tried and dropped.** On paper: pages, which would change the shard and the API.
-
-**Cost.** A whole list of exactly 200 fails too. Evidence is not cleared, so once a shard has that much, `evidence` always exits with 1.
+**Cost.** Three new fields in version 3's messages, and in the API. Each page looks at all of the shard's open payments.

@@ -43,6 +43,10 @@ type (
 		Limit int
 		// AuthorisedBy, unless it is zero, narrows the open payments to the authorisations that it has agreed to.
 		AuthorisedBy domain.TerminalID
+		// After, if set, is the last of those on the page before.
+		After *domain.PaymentID
+		// AllEvidence lifts the limit from that list.
+		AllEvidence bool
 	}
 	// Upgrade raises the cluster's version, if every server has it. It goes to
 	// every shard, and is answered with a *domain.Done.
@@ -193,6 +197,10 @@ func (r *Survey) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.To)
 	codec.Int(c, &r.Limit)
 	r.AuthorisedBy.Fields(c)
+	if c.Version >= version.Third {
+		codec.Optional(c, &r.After)
+		c.Bool(&r.AllEvidence)
+	}
 }
 
 func (r *LastCut) Fields(c *codec.Coder) { codec.Uint(c, &r.To) }

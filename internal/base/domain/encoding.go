@@ -238,6 +238,9 @@ func (s *Survey) Fields(c *codec.Coder) {
 	codec.Slice(c, &s.Evidence)
 	c.Bool(&s.AwaitsActivation)
 	c.Bool(&s.ActivationBegun)
+	if c.Version >= version.Third {
+		c.Bool(&s.AllEvidence)
+	}
 }
 
 func (n *CutNumber) Fields(c *codec.Coder) { codec.Uint(c, &n.Number) }

@@ -247,6 +247,8 @@ type Survey struct {
 	AwaitsActivation bool
 	// ActivationBegun means that it awaits an activation whose first step has reached it.
 	ActivationBegun bool
+	// AllEvidence is as in the request.
+	AllEvidence bool
 }
 
 // A CutNumber is that of the last cut of which a shard has taken its part, or 0.

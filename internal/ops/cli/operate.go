@@ -243,11 +243,14 @@ func evidenceCommand() *cobra.Command {
 	return connected(&cobra.Command{
 		Use:     "evidence",
 		Short:   "List terminals that contradicted themselves",
-		Long:    "List terminals that voted both ways on a payment, or proposed one id with different terms.\nEach shard keeps its own evidence, so a terminal may have several lines.\nIt lists the newest 200 of each shard, and fails if there may be more.",
+		Long:    "List terminals that voted both ways on a payment, or proposed one id with different terms.\nEach shard keeps its own evidence, so a terminal may have several lines.\nA shard keeps the last 1,024 terminals that did so.",
 		Example: "  tollgate evidence",
 		Args:    cobra.NoArgs,
 	}, func(r *run) error {
-		survey, incomplete := r.survey(client.Terminal{}, func(s client.Survey) error { return checkWhole(len(s.Evidence)) })
+		survey, incomplete := r.survey(func(shard uint32) (s client.Survey, err error) {
+			s.Evidence, err = r.AllEvidence(r.surveyPages(), shard)
+			return s, err
+		})
 		slices.SortFunc(survey.Evidence, func(a, b client.Evidence) int { return b.Last.Compare(a.Last) })
 		return cmp.Or(incomplete, printRows(r, survey.Evidence, "TERMINAL\tDOUBLE VOTES\tDOUBLE TERMS\tLAST\tPAYMENT", func(e client.Evidence) string {
 			return fmt.Sprintf("%s\t%d\t%d\t%s\t%s", e.Terminal, e.DoubleVotes, e.DoubleTerms, timestamp(e.Last), e.LastPayment)

@@ -161,11 +161,14 @@ func pendingCommand() *cobra.Command {
 		Example: "  tollgate payment pending\n  tollgate payment pending --authorised-by 7.1",
 		Args:    cobra.NoArgs,
 	}, func(r *run) error {
-		var check func(client.Survey) error
-		if by != (client.Terminal{}) { // the plain list is only meant to show the most urgent
-			check = func(s client.Survey) error { return checkWhole(len(s.OpenPayments)) }
+		read := r.mostUrgent
+		if by != (client.Terminal{}) {
+			read = func(shard uint32) (s client.Survey, err error) {
+				s.OpenPayments, err = r.AuthorisedBy(r.surveyPages(), shard, by)
+				return s, err
+			}
 		}
-		survey, incomplete := r.survey(by, check)
+		survey, incomplete := r.survey(read)
 		payments := survey.OpenPayments
 		slices.SortFunc(payments, func(a, b client.Payment) int { return a.Detail.Proposed.Compare(b.Detail.Proposed) })
 		return cmp.Or(incomplete, r.print(object{"payments": orEmpty(payments)}, func(w io.Writer) {
@@ -175,7 +178,7 @@ func pendingCommand() *cobra.Command {
 			}
 		}))
 	})
-	cmd.Flags().TextVar(&by, "authorised-by", by, "list only what this `terminal` has authorised and can be captured now: the newest 200 on each shard, and fail if there may be more")
+	cmd.Flags().TextVar(&by, "authorised-by", by, "list all that this `terminal` has authorised and can be captured now")
 	cmd.Flags().Lookup("authorised-by").DefValue = ""
 	return cmd
 }

@@ -75,7 +75,7 @@ func (r *run) watchHolders(resource client.Resource) error {
 }
 
 func (r *run) printContended() error {
-	survey, incomplete := r.survey(client.Terminal{}, nil)
+	survey, incomplete := r.survey(r.mostUrgent)
 	slices.SortFunc(survey.Contended, func(a, b client.ResourceState) int { return b.WaiterCount - a.WaiterCount })
 	return cmp.Or(incomplete, printRows(r, survey.Contended, "RESOURCE\tSLOTS\tHOLDERS\tWAITERS", func(s client.ResourceState) string {
 		return fmt.Sprintf("%q\t%d\t%d\t%d", s.Resource, s.Slots, s.HolderCount, s.WaiterCount)

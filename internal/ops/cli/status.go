@@ -403,20 +403,20 @@ func forecast(seconds int64) string {
 	return fmt.Sprint(seconds/day, "d")
 }
 
-// surveyLimit is the most that a shard gives of each list. It does not say whether it has more.
-const surveyLimit = 200
-
-// checkWhole fails if a list of so many entries may have been cut short.
-func checkWhole(entries int) error {
-	if entries < surveyLimit {
-		return nil
-	}
-	return fmt.Errorf("only its newest %d are listed, and it may have more", surveyLimit)
+// mostUrgent reads the first 200 of each of a shard's lists.
+func (r *run) mostUrgent(shard uint32) (client.Survey, error) {
+	ctx, cancel := context.WithTimeout(r.ctx, 2*describeTime)
+	defer cancel()
+	return r.Survey(ctx, shard, 200)
 }
 
-// survey joins the surveys of the shards that answer. It names those that do not, and those whose
-// answers fail check, if there is one. Unless terminal is zero, the payments are only its authorisations.
-func (r *run) survey(terminal client.Terminal, check func(client.Survey) error) (all client.Survey, _ error) {
+// surveyPages is for a whole list. A shard that is down holds it up no longer than it would mostUrgent.
+func (r *run) surveyPages() context.Context {
+	return client.WithPageTimeout(r.cmd.Context(), min(r.timeout, 2*describeTime))
+}
+
+// survey joins what it reads of each shard, and names those whose lists are missing or cut short.
+func (r *run) survey(read func(shard uint32) (client.Survey, error)) (all client.Survey, _ error) {
 	status, err := r.clusterStatus()
 	if err != nil {
 		return all, err
@@ -424,21 +424,17 @@ func (r *run) survey(terminal client.Terminal, check func(client.Survey) error) 
 	if status.Shards == 0 {
 		return all, errNoServer
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, 2*describeTime)
-	defer cancel()
 	surveys, errs := make([]client.Survey, status.Shards), make([]error, status.Shards)
 	var group sync.WaitGroup
 	for shard := range status.Shards {
-		group.Go(func() { surveys[shard], errs[shard] = r.SurveyAuthorisedBy(ctx, uint32(shard), surveyLimit, terminal) })
+		group.Go(func() { surveys[shard], errs[shard] = read(uint32(shard)) })
 	}
 	group.Wait()
 	for shard, s := range surveys {
-		if errs[shard] != nil {
-			errs[shard] = fmt.Errorf("shard %d is left out: %w", shard, errs[shard])
-		} else if check != nil {
-			if err := check(s); err != nil {
-				errs[shard] = fmt.Errorf("shard %d: %w", shard, err)
-			}
+		if err := errs[shard]; err != nil && len(s.OpenPayments)+len(s.Evidence) == 0 {
+			errs[shard] = fmt.Errorf("shard %d is left out: %w", shard, err)
+		} else if err != nil {
+			errs[shard] = fmt.Errorf("shard %d is cut short: %w", shard, err)
 		}
 		all.OpenPayments = append(all.OpenPayments, s.OpenPayments...)
 		all.Contended = append(all.Contended, s.Contended...)

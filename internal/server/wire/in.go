@@ -198,7 +198,12 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 		return splitIn(t, m.Child)
 	case *pb.SurveyRequest:
 		on, p := shardIn(t, m.Shard)
-		return &call.Survey{OnShard: on, Limit: int(m.Limit), AuthorisedBy: TerminalIn(m.AuthorisedBy)}, p
+		r := &call.Survey{OnShard: on, Limit: int(m.Limit), AuthorisedBy: TerminalIn(m.AuthorisedBy), AllEvidence: m.AllEvidence}
+		if p == nil && m.After != nil {
+			r.After = new(domain.PaymentID)
+			*r.After, p = idIn(0, m.After)
+		}
+		return r, p
 	case *pb.ListActsRequest:
 		on, p := shardIn(t, m.Shard)
 		acts := &call.ListActs{OnShard: on, After: m.After}

@@ -113,6 +113,7 @@ func AnswerOut(answer call.Answer) proto.Message {
 			Evidence:         each(a.Evidence, evidenceOut),
 			AwaitsActivation: a.AwaitsActivation,
 			ActivationBegun:  a.ActivationBegun,
+			AllEvidence:      a.AllEvidence,
 		}
 	}
 	panic(fmt.Sprintf("the API has no message for a %T", answer))

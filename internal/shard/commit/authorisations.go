@@ -54,18 +54,22 @@ func (c *Coordinator) count(p *Payment, change int32) {
 	}
 }
 
-// AuthorisedBy returns the newest authorisations that a terminal has agreed to. It leaves out those whose payee's
-// member is suspended, so that a thief cannot hide one accomplice behind another. It looks at every open payment.
-func (c *Coordinator) AuthorisedBy(terminal domain.TerminalID, limit int) []*Payment {
+// AuthorisedBy returns a page of the authorisations that a terminal has agreed to, newest id first. It leaves out those whose
+// payee's member is suspended, so that a thief cannot hide one accomplice behind another. It looks at every open payment.
+func (c *Coordinator) AuthorisedBy(terminal domain.TerminalID, after *domain.PaymentID, limit int) []*Payment {
 	var found []*Payment
 	for p := range c.open.all() {
+		if after != nil && p.ID.Compare(*after) >= 0 {
+			continue
+		}
 		agreed := p.bit(terminal) != 0 || slices.Contains(p.CastBy(), terminal)
 		if p.State == domain.Authorised && agreed && !c.Confinements.Suspended(domain.Terminal(p.ID.Member(), 0)) {
-			found = append(found, p)
+			at, _ := slices.BinarySearchFunc(found, p, func(a, b *Payment) int { return b.ID.Compare(a.ID) })
+			found = slices.Insert(found, at, p)
+			found = found[:min(limit, len(found))]
 		}
 	}
-	slices.SortFunc(found, func(a, b *Payment) int { return cmp.Compare(b.Arrival, a.Arrival) })
-	return found[:min(limit, len(found))]
+	return found
 }
 
 // forbiddenCredit returns an account that an authorisation's proposer may not credit, or 0. Two kinds need the owner or a delegate:

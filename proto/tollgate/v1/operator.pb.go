@@ -441,8 +441,13 @@ type SurveyRequest struct {
 	// How many of each list to return; at most 200.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// If set, open_payments has only the authorisations that this terminal has agreed
-	// to and that can be captured now, newest first. A revocation does not end those.
-	AuthorisedBy  *Terminal `protobuf:"bytes,3,opt,name=authorised_by,json=authorisedBy,proto3" json:"authorised_by,omitempty"`
+	// to and that can be captured now, newest id first. A revocation does not end those.
+	AuthorisedBy *Terminal `protobuf:"bytes,3,opt,name=authorised_by,json=authorisedBy,proto3" json:"authorised_by,omitempty"`
+	// With authorised_by, the last payment of the page before. A page that is not full is the last.
+	// A cluster before version 3 ignores this and the next field.
+	After *PaymentId `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
+	// Return all the evidence that the shard keeps, whatever the limit.
+	AllEvidence   bool `protobuf:"varint,5,opt,name=all_evidence,json=allEvidence,proto3" json:"all_evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +503,20 @@ func (x *SurveyRequest) GetAuthorisedBy() *Terminal {
 	return nil
 }
 
+func (x *SurveyRequest) GetAfter() *PaymentId {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *SurveyRequest) GetAllEvidence() bool {
+	if x != nil {
+		return x.AllEvidence
+	}
+	return false
+}
+
 type ShardSurvey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -511,8 +530,10 @@ type ShardSurvey struct {
 	AwaitsActivation bool `protobuf:"varint,5,opt,name=awaits_activation,json=awaitsActivation,proto3" json:"awaits_activation,omitempty"`
 	// The shard awaits an activation whose first step has reached it.
 	ActivationBegun bool `protobuf:"varint,6,opt,name=activation_begun,json=activationBegun,proto3" json:"activation_begun,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The request's all_evidence was honoured.
+	AllEvidence   bool `protobuf:"varint,7,opt,name=all_evidence,json=allEvidence,proto3" json:"all_evidence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardSurvey) Reset() {
@@ -583,6 +604,13 @@ func (x *ShardSurvey) GetAwaitsActivation() bool {
 func (x *ShardSurvey) GetActivationBegun() bool {
 	if x != nil {
 		return x.ActivationBegun
+	}
+	return false
+}
+
+func (x *ShardSurvey) GetAllEvidence() bool {
+	if x != nil {
+		return x.AllEvidence
 	}
 	return false
 }
@@ -2459,18 +2487,21 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\bterminal\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\bterminal\"Z\n" +
 	"\x0fEndLeaseRequest\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\"w\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\"\xc8\x01\n" +
 	"\rSurveyRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12:\n" +
-	"\rauthorised_by\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\fauthorisedBy\"\xa3\x02\n" +
+	"\rauthorised_by\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\fauthorisedBy\x12,\n" +
+	"\x05after\x18\x04 \x01(\v2\x16.tollgate.v1.PaymentIdR\x05after\x12!\n" +
+	"\fall_evidence\x18\x05 \x01(\bR\vallEvidence\"\xc6\x02\n" +
 	"\vShardSurvey\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
 	"\ropen_payments\x18\x02 \x03(\v2\x14.tollgate.v1.PaymentR\fopenPayments\x128\n" +
 	"\tcontended\x18\x03 \x03(\v2\x1a.tollgate.v1.ResourceStateR\tcontended\x121\n" +
 	"\bevidence\x18\x04 \x03(\v2\x15.tollgate.v1.EvidenceR\bevidence\x12+\n" +
 	"\x11awaits_activation\x18\x05 \x01(\bR\x10awaitsActivation\x12)\n" +
-	"\x10activation_begun\x18\x06 \x01(\bR\x0factivationBegun\"\xdc\x01\n" +
+	"\x10activation_begun\x18\x06 \x01(\bR\x0factivationBegun\x12!\n" +
+	"\fall_evidence\x18\a \x01(\bR\vallEvidence\"\xdc\x01\n" +
 	"\bEvidence\x121\n" +
 	"\bterminal\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\bterminal\x12!\n" +
 	"\fdouble_votes\x18\x02 \x01(\x04R\vdoubleVotes\x12!\n" +
@@ -2720,9 +2751,9 @@ var file_tollgate_v1_operator_proto_goTypes = []any{
 	nil,                          // 40: tollgate.v1.SlowPayment.StagesUsEntry
 	(*Terminal)(nil),             // 41: tollgate.v1.Terminal
 	(*Resource)(nil),             // 42: tollgate.v1.Resource
-	(*Payment)(nil),              // 43: tollgate.v1.Payment
-	(*ResourceState)(nil),        // 44: tollgate.v1.ResourceState
-	(*PaymentId)(nil),            // 45: tollgate.v1.PaymentId
+	(*PaymentId)(nil),            // 43: tollgate.v1.PaymentId
+	(*Payment)(nil),              // 44: tollgate.v1.Payment
+	(*ResourceState)(nil),        // 45: tollgate.v1.ResourceState
 	(*TakeCutRequest)(nil),       // 46: tollgate.v1.TakeCutRequest
 	(*ReadCutRequest)(nil),       // 47: tollgate.v1.ReadCutRequest
 	(*SummariseCutRequest)(nil),  // 48: tollgate.v1.SummariseCutRequest
@@ -2746,88 +2777,89 @@ var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	41, // 2: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
 	42, // 3: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
 	41, // 4: tollgate.v1.SurveyRequest.authorised_by:type_name -> tollgate.v1.Terminal
-	43, // 5: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
-	44, // 6: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
-	10, // 7: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
-	41, // 8: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
-	45, // 9: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
-	13, // 10: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
-	41, // 11: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
-	36, // 12: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
-	18, // 13: tollgate.v1.Budgets.budgets:type_name -> tollgate.v1.ScopedBudget
-	15, // 14: tollgate.v1.ScopedBudget.set:type_name -> tollgate.v1.Budget
-	15, // 15: tollgate.v1.ScopedBudget.in_effect:type_name -> tollgate.v1.Budget
-	15, // 16: tollgate.v1.SetBudgetRequest.budget:type_name -> tollgate.v1.Budget
-	22, // 17: tollgate.v1.Costs.members:type_name -> tollgate.v1.Cost
-	22, // 18: tollgate.v1.Costs.terminals:type_name -> tollgate.v1.Cost
-	37, // 19: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
-	25, // 20: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
-	38, // 21: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
-	29, // 22: tollgate.v1.ServerState.slow_payments:type_name -> tollgate.v1.SlowPayment
-	28, // 23: tollgate.v1.ServerState.keys:type_name -> tollgate.v1.Keys
-	27, // 24: tollgate.v1.ServerState.replicas:type_name -> tollgate.v1.ReplicaState
-	39, // 25: tollgate.v1.ReplicaState.metrics:type_name -> tollgate.v1.ReplicaState.MetricsEntry
-	41, // 26: tollgate.v1.Keys.behind:type_name -> tollgate.v1.Terminal
-	45, // 27: tollgate.v1.SlowPayment.id:type_name -> tollgate.v1.PaymentId
-	40, // 28: tollgate.v1.SlowPayment.stages_us:type_name -> tollgate.v1.SlowPayment.StagesUsEntry
-	41, // 29: tollgate.v1.SlowPayment.last_voter:type_name -> tollgate.v1.Terminal
-	31, // 30: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
-	30, // 31: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
-	2,  // 32: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
-	6,  // 33: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
-	7,  // 34: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
-	8,  // 35: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
-	11, // 36: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
-	46, // 37: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
-	14, // 38: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
-	33, // 39: tollgate.v1.Operator.Split:input_type -> tollgate.v1.SplitRequest
-	23, // 40: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
-	4,  // 41: tollgate.v1.Operator.CloseGap:input_type -> tollgate.v1.CloseGapRequest
-	5,  // 42: tollgate.v1.Operator.ClosePeriod:input_type -> tollgate.v1.ClosePeriodRequest
-	16, // 43: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
-	19, // 44: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
-	24, // 45: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
-	20, // 46: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
-	32, // 47: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
-	34, // 48: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
-	35, // 49: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
-	47, // 50: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
-	48, // 51: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
-	49, // 52: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
-	50, // 53: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
-	51, // 54: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
-	52, // 55: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
-	53, // 56: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
-	3,  // 57: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.OpenAccountsResponse
-	0,  // 58: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
-	54, // 59: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
-	9,  // 60: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
-	12, // 61: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
-	55, // 62: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
-	0,  // 63: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
-	0,  // 64: tollgate.v1.Operator.Split:output_type -> tollgate.v1.Done
-	0,  // 65: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
-	0,  // 66: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
-	0,  // 67: tollgate.v1.Operator.ClosePeriod:output_type -> tollgate.v1.Done
-	17, // 68: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
-	0,  // 69: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
-	26, // 70: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
-	21, // 71: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
-	0,  // 72: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
-	0,  // 73: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
-	0,  // 74: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
-	56, // 75: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
-	57, // 76: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
-	58, // 77: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
-	59, // 78: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
-	60, // 79: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
-	61, // 80: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
-	0,  // 81: tollgate.v1.Operator.ReleaseCut:output_type -> tollgate.v1.Done
-	57, // [57:82] is the sub-list for method output_type
-	32, // [32:57] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	43, // 5: tollgate.v1.SurveyRequest.after:type_name -> tollgate.v1.PaymentId
+	44, // 6: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
+	45, // 7: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
+	10, // 8: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
+	41, // 9: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
+	43, // 10: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
+	13, // 11: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
+	41, // 12: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
+	36, // 13: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
+	18, // 14: tollgate.v1.Budgets.budgets:type_name -> tollgate.v1.ScopedBudget
+	15, // 15: tollgate.v1.ScopedBudget.set:type_name -> tollgate.v1.Budget
+	15, // 16: tollgate.v1.ScopedBudget.in_effect:type_name -> tollgate.v1.Budget
+	15, // 17: tollgate.v1.SetBudgetRequest.budget:type_name -> tollgate.v1.Budget
+	22, // 18: tollgate.v1.Costs.members:type_name -> tollgate.v1.Cost
+	22, // 19: tollgate.v1.Costs.terminals:type_name -> tollgate.v1.Cost
+	37, // 20: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
+	25, // 21: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
+	38, // 22: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
+	29, // 23: tollgate.v1.ServerState.slow_payments:type_name -> tollgate.v1.SlowPayment
+	28, // 24: tollgate.v1.ServerState.keys:type_name -> tollgate.v1.Keys
+	27, // 25: tollgate.v1.ServerState.replicas:type_name -> tollgate.v1.ReplicaState
+	39, // 26: tollgate.v1.ReplicaState.metrics:type_name -> tollgate.v1.ReplicaState.MetricsEntry
+	41, // 27: tollgate.v1.Keys.behind:type_name -> tollgate.v1.Terminal
+	43, // 28: tollgate.v1.SlowPayment.id:type_name -> tollgate.v1.PaymentId
+	40, // 29: tollgate.v1.SlowPayment.stages_us:type_name -> tollgate.v1.SlowPayment.StagesUsEntry
+	41, // 30: tollgate.v1.SlowPayment.last_voter:type_name -> tollgate.v1.Terminal
+	31, // 31: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
+	30, // 32: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
+	2,  // 33: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
+	6,  // 34: tollgate.v1.Operator.Revoke:input_type -> tollgate.v1.RevokeRequest
+	7,  // 35: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
+	8,  // 36: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
+	11, // 37: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
+	46, // 38: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
+	14, // 39: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
+	33, // 40: tollgate.v1.Operator.Split:input_type -> tollgate.v1.SplitRequest
+	23, // 41: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
+	4,  // 42: tollgate.v1.Operator.CloseGap:input_type -> tollgate.v1.CloseGapRequest
+	5,  // 43: tollgate.v1.Operator.ClosePeriod:input_type -> tollgate.v1.ClosePeriodRequest
+	16, // 44: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
+	19, // 45: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
+	24, // 46: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
+	20, // 47: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
+	32, // 48: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
+	34, // 49: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
+	35, // 50: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
+	47, // 51: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
+	48, // 52: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
+	49, // 53: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
+	50, // 54: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
+	51, // 55: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
+	52, // 56: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
+	53, // 57: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
+	3,  // 58: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.OpenAccountsResponse
+	0,  // 59: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
+	54, // 60: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
+	9,  // 61: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
+	12, // 62: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
+	55, // 63: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
+	0,  // 64: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
+	0,  // 65: tollgate.v1.Operator.Split:output_type -> tollgate.v1.Done
+	0,  // 66: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
+	0,  // 67: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
+	0,  // 68: tollgate.v1.Operator.ClosePeriod:output_type -> tollgate.v1.Done
+	17, // 69: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
+	0,  // 70: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
+	26, // 71: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
+	21, // 72: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
+	0,  // 73: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
+	0,  // 74: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
+	0,  // 75: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
+	56, // 76: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
+	57, // 77: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
+	58, // 78: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
+	59, // 79: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
+	60, // 80: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
+	61, // 81: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
+	0,  // 82: tollgate.v1.Operator.ReleaseCut:output_type -> tollgate.v1.Done
+	58, // [58:83] is the sub-list for method output_type
+	33, // [33:58] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_operator_proto_init() }
