@@ -268,7 +268,7 @@ func (m *Mesh) Receive(via domain.MachineID, packet []byte, deliver func(Deliver
 	p.receiving.Lock()
 	defer p.receiving.Unlock()
 	overtaken := p.overtaking.note(&h, now)
-	if via == h.From && !p.overtaking.lags(overtaken, now) {
+	if via == h.From && !p.overtaking.lags(&h, overtaken, now) {
 		m.heardDirectly(p, h.Hears, now)
 	}
 	fresh, lost, reborn := p.admit(h)

@@ -57,6 +57,7 @@ type overtaking struct {
 	boot         uint32
 	older, newer uint64 // the older came at least overtakenBy ago
 	newerAt      time.Duration
+	direct       uint64 // the highest number that has come directly
 	// The direct path has lagged since lagsSince, and counts as lagging until lagsUntil.
 	lagsSince, lagsUntil time.Duration
 }
@@ -80,8 +81,10 @@ func (o *overtaking) note(h *Header, now time.Duration) (overtaken bool) {
 
 // lags takes what note said of a direct packet. A path that has lagged for a while must keep up for as long, within keptFor.
 // Otherwise: a few packets have no copies, or slow ones; so the path seems sound; so its ends offer it to others as a relay.
-func (o *overtaking) lags(overtaken bool, now time.Duration) bool {
-	if overtaken {
+func (o *overtaking) lags(h *Header, overtaken bool, now time.Duration) bool {
+	straggler := h.Number <= o.direct // which the direct path has itself overtaken, and so says nothing of that
+	o.direct = max(o.direct, h.Number)
+	if overtaken && !straggler {
 		if now >= o.lagsUntil+silence {
 			o.lagsSince = now
 		}
