@@ -74,6 +74,7 @@ func newClient(cfg Config, reconnects bool) *Client {
 		Servers: slices.Clone(cfg.Servers), OnlyThese: cfg.OnlyThese, First: cfg.First,
 		Listens: staysConnected, Standby: staysConnected && !cfg.NoStandby, KeepsTime: reconnects, Silence: cfg.Silence,
 		Epoch: uint64(max(c.started.UnixMicro(), 0)), Random: rand.Float64,
+		Wall: func() clientcore.Time { return clientcore.Time(c.stepBegan.UnixNano()) },
 	}, effects{c})
 	return c
 }

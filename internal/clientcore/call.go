@@ -28,6 +28,8 @@ type Kind struct {
 	Reads, Votes bool
 	// Watches are reads that a server holds until something changes, and that are then made again.
 	Watches bool
+	// Explains are reads of a payment's terms, for which a vote may be waiting.
+	Explains bool
 }
 
 // KindOfVote is for a driver that writes votes straight to bytes. A payment without fences has the zero Kind.
@@ -52,7 +54,9 @@ func KindOf(r *pb.Request) Kind {
 		return Kind{Reads: true, Watches: true}
 	case *pb.Request_Feed:
 		return Kind{Reads: true, Watches: body.Feed.GetWait()}
-	case *pb.Request_Status, *pb.Request_GetAccount, *pb.Request_Statement, *pb.Request_Inspect,
+	case *pb.Request_Status:
+		return Kind{Reads: true, Explains: body.Status.GetDetail() && !body.Status.GetWait()}
+	case *pb.Request_GetAccount, *pb.Request_Statement, *pb.Request_Inspect,
 		*pb.Request_Get, *pb.Request_CheckToken, *pb.Request_GetInviters, *pb.Request_ListAccounts,
 		*pb.Request_GetSettlement, *pb.Request_GetReceipt, *pb.Request_GetConfinement,
 		*pb.Request_GetRefunds, *pb.Request_GetRequirement, *pb.Request_ListHolds, *pb.Request_GetOrder:
@@ -192,6 +196,9 @@ type Answer struct {
 
 // Answered takes a response. The driver reports Heard for its batch first.
 func (c *Client) Answered(now Time, s *Stream, tag uint64, a Answer) {
+	if tag == s.answeredTo+1 {
+		s.advancedAt = now
+	}
 	call := s.take(tag)
 	if call == nil {
 		return

@@ -65,6 +65,8 @@ type Config struct {
 	Silence time.Duration
 	// Epoch is the wall clock at Time zero, in microseconds. Serials follow it.
 	Epoch uint64
+	// Wall, if set, reads the wall clock. It serves only to notice that the machine has been suspended.
+	Wall func() Time
 	// Random returns a number that is at least 0 and less than 1.
 	Random func() float64
 }

@@ -222,7 +222,7 @@ func (c *Client) dial(now Time) {
 	if opening := c.opening(); len(opening) > 1 {
 		c.closeStream(now, opening[1])
 	}
-	s := &Stream{Address: c.nextAddress(), need: c.wants, dialledAt: now}
+	s := &Stream{Address: c.nextAddress(), need: c.wants, dialledAt: now, dialledWall: c.instant(now).wall}
 	if c.config.Listens && (c.wants == forFirstStandby || c.wants == forStandby || c.wants.isForReach()) {
 		s.StandbyFor = c.first.welcome.Server // leaders hear of it only if it proves to be of use
 	}

@@ -11,15 +11,55 @@ const FreshFor = time.Second
 //
 // A server that has restarted guesses from its own date, until it hears from a leader. Counting on is better than that.
 type idClock struct {
-	heard uint64 // 0 until a server has sent one
-	at    Time
-	sure  bool // what was heard was no guess
+	idReading      // zero until a server has sent one
+	sure      bool // it was no guess
+	// doubted is the first of some readings that agree with each other, and are behind the clock.
+	doubted idReading
 }
 
-func (c *idClock) hear(now Time, b Batch) {
-	if b.Time != 0 && !(b.TimeIsGuess && c.sure) {
-		*c = idClock{b.Time, now, !b.TimeIsGuess}
+// A reading that is over mostBehind the clock may have lain unread. It is taken only from a stream that
+// has just been dialled, or once another agrees with it, at least as much later.
+//
+// Otherwise: a client stalls with a batch in its socket; it takes that batch's time for the present; its next id has expired.
+const mostBehind = FreshFor / 2
+
+type idReading struct {
+	heard uint64
+	instant
+}
+
+// An instant is on both of a client's clocks, since the monotonic one stands still while its machine is suspended.
+type instant struct{ at, wall Time }
+
+func (i instant) since(earlier instant) time.Duration {
+	return max(i.at-earlier.at, i.wall-earlier.wall)
+}
+
+func (r idReading) behind(earlier idReading) (ms int64) {
+	return r.since(earlier.instant).Milliseconds() - int64(r.heard-earlier.heard)
+}
+
+func (c *Client) instant(now Time) instant {
+	if c.config.Wall == nil {
+		return instant{at: now}
 	}
+	return instant{now, c.config.Wall()}
+}
+
+func (c *idClock) hear(now, dialled instant, b Batch) {
+	r, most := idReading{b.Time, now}, mostBehind.Milliseconds()
+	if b.Time == 0 || b.TimeIsGuess && c.sure {
+		return
+	}
+	if c.sure && r.behind(c.idReading) > most && now.since(dialled) > mostBehind {
+		if apart := r.behind(c.doubted); c.doubted.heard == 0 || max(apart, -apart) > most/2 {
+			c.doubted = r
+		}
+		if now.since(c.doubted.instant) < mostBehind {
+			return
+		}
+	}
+	*c = idClock{idReading: r, sure: !b.TimeIsGuess}
 }
 
 // IDTime returns the time for a new payment's id, or 0 if no server has sent one.

@@ -30,7 +30,24 @@ func TestIDTimeCountsOnFromTheLastThatWasHeard(t *testing.T) {
 	c.Heard(4*time.Second, s, Batch{})
 	want(4*time.Second, 53_000, "after a batch with no time")
 	c.Heard(5*time.Second, s, Batch{Time: 9_000})
-	want(6*time.Second, 10_000, "after a lower time")
+	want(6*time.Second, 55_000, "after a lower time, which may have lain unread")
+	c.Heard(6*time.Second, s, Batch{Time: 10_000})
+	want(6*time.Second, 10_000, "after another that agrees")
+}
+
+func TestATimeThatLayUnreadWhileTheMachineWasSuspendedIsNotFresh(t *testing.T) {
+	var wall Time
+	c, s := New(Config{Wall: func() Time { return wall }, Random: func() float64 { return 0 }}, sleepless{}), new(Stream)
+	c.Opened(0, s, Batch{Welcome: new(pb.Welcome), Time: 50_000})
+	wall = time.Hour
+	c.Heard(10*ms, s, Batch{Time: 50_010})
+	if at := c.IDTimeHeardAt(); at != 0 {
+		t.Errorf("it takes the time for heard at %v", at)
+	}
+	c.Heard(20*ms, s, Batch{Time: 3_650_000})
+	if got := c.IDTime(20 * ms); got != 3_650_000 {
+		t.Errorf("after a ping, the time is %d", got)
+	}
 }
 
 func TestAGuessIsTakenOnlyForWantOfBetter(t *testing.T) {

@@ -170,6 +170,7 @@ var (
 		"vote":           {Body: &pb.Request_Vote{Vote: &pb.VoteRequest{}}},
 		"cancel":         {Body: &pb.Request_Cancel{Cancel: &pb.CancelRequest{}}},
 		"status":         {Body: &pb.Request_Status{Status: &pb.StatusRequest{}}},
+		"explain":        {Body: &pb.Request_Status{Status: &pb.StatusRequest{Detail: true}}},
 		"watch":          {Body: &pb.Request_Watch{Watch: &pb.WatchRequest{}}},
 		"acquire":        {Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{}}},
 		"await":          {Body: &pb.Request_Await{Await: &pb.AwaitRequest{}}},

@@ -16,10 +16,10 @@ type Stream struct {
 	// Data is the driver's own.
 	Data any
 
-	need      *need // that it was opened for
-	dialledAt Time
-	closed    bool
-	calm      int // how many times further apart its keepalives are, or 0 as at first
+	need                   *need // that it was opened for
+	dialledAt, dialledWall Time
+	closed                 bool
+	calm                   int // how many times further apart its keepalives are, or 0 as at first
 
 	// These are what its server has said. The welcome is nil until it is open, and a window of 0 is no limit.
 	welcome *pb.Welcome
@@ -31,6 +31,7 @@ type Stream struct {
 	// Invariant: open[0] is not nil.
 	open       []*Call
 	answeredTo uint64
+	advancedAt Time             // when open[0] was last answered
 	following  map[uint64]*Call // by tag; only streams in use have any
 	// inWindow counts the open attempts that are not finishing. So many of those ask for the outcomes of the terminal's own calls, and of its votes.
 	inWindow, awaitingOwn, awaitingVotes int
@@ -155,7 +156,7 @@ func (c *Client) note(now Time, s *Stream, b Batch) {
 	if b.Window != 0 {
 		s.window = int(b.Window)
 	}
-	c.idClock.hear(now, b)
+	c.idClock.hear(c.instant(now), instant{s.dialledAt, s.dialledWall}, b)
 }
 
 // Leave has the client move on from a stream, as if its server had said so.

@@ -93,8 +93,9 @@ func (c *Client) nextLook(s *Stream) Time {
 
 func (c *Client) watch(now Time, s *Stream) {
 	// An attempt is overdue by what has been read since, and not by the clock, for its answer may be unread.
+	// While those before it are still being answered, it may only be waiting its turn on a slow line.
 	limit := max(AnswerLimit, c.config.Silence) + 2*max(s.behind, s.roundTrip)
-	for len(s.open) > 0 && s.quietSince-s.open[0].since > limit {
+	for len(s.open) > 0 && s.quietSince-max(s.open[0].since, s.advancedAt) > limit {
 		c.lose(now, s, s.take(s.answeredTo+1))
 		if s.window == 0 { // nothing bounds what piles up unread there, and only closing discards it
 			c.closeStream(now, s)

@@ -16,6 +16,7 @@ const usualPatience = time.Second
 // Held calls are sent in order of rank.
 const (
 	finishing  = iota // outside the window, and so held only between servers
+	explaining        // it has a part of the window to itself, since a door may hold every other call for a second
 	inDoubt           // it may be under way, and finishing goes before starting
 	awaitsOwn         // it asks for the outcome of a payment that is pending
 	fresh             // it starts work
@@ -24,6 +25,9 @@ const (
 	watching          // the oldest always goes first, since each that is answered comes back as the newest
 	ranks
 )
+
+// One part in keptFree of a window is for explaining.
+const keptFree = 64
 
 // A rank that has been passed over this often goes next, so none can starve another.
 const maxPassedOver = 8
@@ -43,6 +47,8 @@ func (call *Call) rank() int {
 		return awaitsOwn
 	case call.Finishing:
 		return finishing
+	case call.Explains:
+		return explaining
 	case call.Watches:
 		return watching
 	case call.Reads:
@@ -60,6 +66,8 @@ func (c *Client) hasRoom(s *Stream, rank int) bool {
 		return false
 	case rank == finishing || s.window == 0:
 		return true
+	case rank != explaining && s.inWindow >= s.window-s.window/keptFree:
+		return false
 	case rank == fresh:
 		return s.inWindow < max(s.window>>c.strain, 1)
 	case rank == awaitsOwn && s.awaitingOwn >= max(s.window/2, 1), rank == awaitsVote && s.awaitingVotes >= max(s.window/4, 1):

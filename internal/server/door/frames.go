@@ -35,6 +35,8 @@ type frames struct {
 
 	restedAt time.Duration // when it last ended a wait for its caller's debts, or for room in its outbox
 
+	partial partial
+
 	// What in last returned, for the session's next step.
 	kind    frame.Kind
 	message []byte
@@ -71,7 +73,7 @@ func (d *Door) serveFrames(c *conn) {
 // Read is for f.in. It first accounts for what that holds already.
 func (f *frames) Read(b []byte) (int, error) {
 	f.hold(f.in.Held())
-	if f.held > 0 { // before the read, which waits on systems other than Linux
+	if begun := f.held > 0 || len(b) < frame.HeaderSize; begun { // before the read, which waits on systems other than Linux
 		f.conn.awaitedSince.CompareAndSwap(0, int64(f.conn.under.door.now()))
 	}
 	n, err := f.conn.Conn.Read(b)
@@ -129,8 +131,10 @@ func (f *frames) takeBatches(task *netpoll.Task) (rest func()) {
 	for rest == nil {
 		f.kind, f.message, f.err = f.next()
 		if f.err == netpoll.ErrWouldBlock {
+			f.acknowledge()
 			return nil
 		}
+		f.partial = partial{seenAt: f.conn.under.readAt}
 		f.session.unread = task.Unread()
 		f.session.rested = max(f.session.unread-(f.conn.under.door.now()-f.restedAt), 0)
 		if len(f.message) > maxInline {

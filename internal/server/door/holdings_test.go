@@ -127,6 +127,7 @@ func TestAHalfSentMessageLosesItsConnectionAndAnIdleStreamDoesNot(t *testing.T) 
 	hello := withPrefix(&pb.ClientBatch{Hello: &pb.Hello{Listen: true}})
 	for name, begin := range map[string]func(*rig){
 		"frames":     func(r *rig) { r.dialFrames(alice).Write(documentedHello[:6]) },
+		"a header":   func(r *rig) { r.dialFrames(alice).Write(documentedHello[:2]) },
 		"a stream":   func(r *rig) { r.dialWindowless(alice).begin(pb.Clearing_Connect_FullMethodName, hello[:6], false) },
 		"plain call": func(r *rig) { r.dialWindowless(alice).begin(pb.Clearing_Pay_FullMethodName, nil, false) },
 	} {

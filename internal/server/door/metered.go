@@ -22,6 +22,7 @@ type metered struct {
 	caller *caller        // set before the first read
 	queue  *netpoll.Queue // takes the writes, if the connection carries frames
 	debt   time.Duration  // for the last read
+	readAt time.Duration  // when that was
 	halted bool           // reads return ErrWouldBlock until repay is called
 	closed atomic.Bool
 	alive  context.Context // its conn's
@@ -41,7 +42,8 @@ func (s *metered) Read(b []byte) (int, error) {
 	}
 	n, err := s.timeRead(b)
 	if n > 0 { // This slows every kind of flood, also those that never amount to a request.
-		s.debt = s.door.spendBytes(s.caller, n, s.door.now())
+		s.readAt = s.door.now()
+		s.debt = s.door.spendBytes(s.caller, n, s.readAt)
 	}
 	return n, err
 }

@@ -276,6 +276,8 @@ func (o *outbox) take(m *mail) bool {
 	if window := int32(admission.Narrow(earned, c.limits.Load().InFlight, m.behind)); window != o.told {
 		m.window, o.told = window, window
 	}
+	m.behind = max(m.behind, o.behind.Truncate(100*time.Millisecond)) // a slow line narrows no window
+	o.behind = 0
 	m.time, m.guess = o.session.door.idTime()
 	m.welcome = o.welcome
 	m.leave = o.leave

@@ -161,12 +161,12 @@ func (d *Door) offer(c *caller, batch []*request, now time.Duration) (steps [tak
 	return steps
 }
 
-// checkLong refuses a payment with overlong lists before it can be parked, since two bytes of a message make a leg.
+// checkLong refuses a request with overlong lists before it can be parked, since two bytes of a message make an item.
 func checkLong(c *caller, r call.Request) *domain.Problem {
-	if pay, ok := r.(*call.Pay); ok && termsBytes(&pay.Terms) > maxInline/2 {
-		return pay.Check(c.id)
+	if pay, ok := r.(*call.Pay); ok && termsBytes(&pay.Terms) <= maxInline/2 { // nearly all, which need not be checked twice
+		return nil
 	}
-	return nil
+	return r.Check(c.id)
 }
 
 func (d *Door) stopped() *domain.Problem {

@@ -93,7 +93,7 @@ export class Session {
       close: (s) => this.#disconnect(s),
       wake: (at) => this.#wake(at),
     };
-    this.#core = new Core({ servers, onlyThese, listens: !!invited, standby: !!invited, keepsTime: true, epoch, random: () => Math.random() }, effects);
+    this.#core = new Core({ servers, onlyThese, listens: !!invited, standby: !!invited, keepsTime: true, epoch, wall: () => Date.now(), random: () => Math.random() }, effects);
   }
 
   /** What the server in use, or used last, first said. */

@@ -18,6 +18,7 @@ const requests: Record<string, RequestBody> = {
   vote: { case: "vote", value: {} },
   cancel: { case: "cancel", value: {} },
   status: { case: "status", value: {} },
+  explain: { case: "status", value: { detail: true } },
   watch: { case: "watch", value: {} },
   acquire: { case: "acquire", value: {} },
   await: { case: "await", value: {} },

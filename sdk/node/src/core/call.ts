@@ -20,6 +20,8 @@ export function passing(code?: Code): boolean {
 export enum Rank {
   /** Outside the window, and so held only between servers. */
   Finishing,
+  /** It has a part of the window to itself, since a door may hold every other call for a second. */
+  Explaining,
   /** It may be under way, and finishing goes before starting. */
   InDoubt,
   /** It asks for the outcome of a payment that is pending. */
@@ -51,6 +53,8 @@ export class Call {
   readonly reads: boolean;
   /** It is a read that a server holds until something changes, and that is then made again. */
   readonly watches: boolean;
+  /** It is a read of a payment's terms, for which a vote may be waiting. */
+  readonly explains: boolean;
   /** It is about a payment that anyone may have proposed. */
   readonly votes: boolean;
   /** It goes on after "pending", until the payment's outcome. */
@@ -91,12 +95,14 @@ export class Call {
     this.urgent = body?.case === "await" || body?.case === "renew";
     this.reads = reads.has(body?.case ?? "");
     this.watches = body?.case === "watch" || (body?.case === "feed" && !!body.value.wait);
+    this.explains = body?.case === "status" && !!body.value.detail && !body.value.wait;
     this.votes = body?.case === "vote";
   }
 
   get rank(): Rank {
     if (this.pending) return this.votes ? Rank.AwaitsVote : Rank.AwaitsOwn; // asking for a status is new work, whatever came before
     if (this.finishing) return Rank.Finishing;
+    if (this.explains) return Rank.Explaining;
     if (this.watches) return Rank.Watching;
     if (this.reads) return Rank.Reading;
     return this.unknown ? Rank.InDoubt : Rank.Fresh;

@@ -4,6 +4,7 @@
 import type { Reach, Welcome } from "../gen/tollgate/v1/clearing_pb.js";
 import { Code, Fate, type Problem } from "../gen/tollgate/v1/types_pb.js";
 import { type Call, heldBack, noServer, passing, Queue, Rank, stillPending, unanswered } from "./call.js";
+import { IdClock } from "./idclock.js";
 import * as needs from "./needs.js";
 import { Addresses } from "./addresses.js";
 import { promisedWithin, Stream, stepsToSilence } from "./stream.js";
@@ -47,6 +48,8 @@ export interface Settings {
   keepsTime?: boolean;
   /** The wall clock at time zero, in microseconds. Serials follow it. */
   epoch: bigint;
+  /** Reads the wall clock. It serves only to notice that the machine has been suspended. */
+  wall?: () => number;
   /** Returns a number that is at least 0 and less than 1. */
   random(): number;
 }
@@ -154,7 +157,7 @@ export class Core {
   #lastSerial = 0n;
 
   // The last time that a server sent, and not the highest: otherwise one server's wrong guess would spoil every later id.
-  #idClock?: { time: bigint; at: number; sure: boolean };
+  readonly #idClock = new IdClock();
 
   constructor(
     private readonly settings: Settings,
@@ -170,17 +173,13 @@ export class Core {
 
   /** The time for a new payment's id, or 0 if no server has sent one. */
   idTime(now: number): bigint {
-    return this.#idClock ? this.#idClock.time + BigInt(Math.floor(now - this.#idClock.at)) : 0n;
+    const last = this.#idClock.reading;
+    return last ? last.time + BigInt(Math.floor(now - last.at)) : 0n;
   }
 
   /** When the time that idTime counts on from was heard, or undefined while there is no server to say if it leaps. */
   get idTimeHeardAt(): number | undefined {
-    return this.#first && this.#idClock?.at;
-  }
-
-  /** A server that has restarted guesses from its own date, until it hears from a leader. Counting on is better than that. */
-  #hearTime(now: number, time?: bigint, guess = false): void {
-    if (time && !(guess && this.#idClock?.sure)) this.#idClock = { time, at: now, sure: !guess };
+    return this.#first && this.#idClock.reading?.at;
   }
 
   /** Does whatever is due. */
@@ -261,6 +260,7 @@ export class Core {
 
   /** Takes a response. The driver reports heard for its batch first. */
   answered(now: number, s: Stream, tag: number, { problem, pending, more }: { problem?: Problem; pending?: boolean; more?: boolean }): void {
+    if (s.open.keys().next().value === tag) s.advancedAt = now;
     const call = s.take(tag);
     if (!call) return;
     this.#judge(now, s, call, problem);
@@ -459,7 +459,7 @@ export class Core {
     s.behind = behindMs ?? 0;
     s.reach = reach;
     if (window) s.window = window;
-    this.#hearTime(now, time, timeIsGuess);
+    if (time) this.#idClock.hear({ time, at: now, wall: this.settings.wall?.() ?? 0 }, !!timeIsGuess, { at: s.dialledAt, wall: s.dialledWall });
   }
 
   /** When a stream next needs watching. A server that is behind gets more time, or thousands of clients would ping it, and then leave it. */
@@ -480,8 +480,9 @@ export class Core {
 
   #watch(now: number, s: Stream): void {
     // An attempt is overdue by what has been read since, and not by the clock, for its answer may be unread.
+    // While those before it are still being answered, it may only be waiting its turn on a slow line.
     for (const [tag, call] of s.open) {
-      if (s.quietSince - call.since <= answerLimit + 2 * Math.max(s.behind, s.roundTrip)) break;
+      if (s.quietSince - Math.max(call.since, s.advancedAt) <= answerLimit + 2 * Math.max(s.behind, s.roundTrip)) break;
       this.#lose(now, s, tag);
       if (s.window === 0) this.#closeStream(now, s); // nothing bounds what piles up unread there, and only closing discards it
     }
@@ -742,7 +743,7 @@ export class Core {
     const first = this.#first;
     const instead = needs.isForReach(need) && !first!.cutOff ? this.#instead : [];
     const address = this.#addresses.next(need, this.#attempts, first, instead, this.#streams);
-    const s = new Stream(address, need, now);
+    const s = new Stream(address, need, now, this.settings.wall?.());
     // Leaders hear of it only if it proves to be of use.
     if (this.settings.listens && (needs.isForStandby(need) || needs.isForReach(need))) s.standbyFor = first!.welcome!.server;
     if (needs.isBudgeted(need)) this.#spend(now);

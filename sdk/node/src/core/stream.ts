@@ -2,6 +2,9 @@ import type { Reach, Welcome } from "../gen/tollgate/v1/clearing_pb.js";
 import { type Call, Rank } from "./call.js";
 import type { Need } from "./needs.js";
 
+// One part in so many of a window is for Rank.Explaining.
+const keptFree = 64;
+
 /** How soon a server answers. */
 export const promisedWithin = 2000;
 /** A server is silent once a ping has been looked at so often in vain. */
@@ -34,6 +37,8 @@ export class Stream {
 
   /** When it last spoke, or came to owe an answer if that is later. */
   quietSince = 0;
+  /** When its oldest open attempt was last answered. */
+  advancedAt = 0;
   /** How long it may be silent while it owes nothing. */
   idleAfter = 0;
   /** It must speak, though it has no call to answer. */
@@ -60,6 +65,7 @@ export class Stream {
     /** What it was opened for. */
     public need?: Need,
     readonly dialledAt = 0,
+    readonly dialledWall = 0,
   ) {}
 
   /** Part of a batch has come. Its server is not silent, though the answer to a ping must wait behind that batch. */
@@ -107,6 +113,7 @@ export class Stream {
     if (rank === Rank.Finishing) return true;
     if (this.silent) return false;
     if (this.window === 0) return true;
+    if (rank !== Rank.Explaining && this.#inWindow >= this.window - Math.floor(this.window / keptFree)) return false;
     if (rank === Rank.Fresh) return this.#inWindow < Math.max(this.window >> strain, 1);
     if (rank === Rank.AwaitsOwn && this.#awaitingOwn >= Math.max(this.window >> 1, 1)) return false;
     if (rank === Rank.AwaitsVote && this.#awaitingVotes >= Math.max(this.window >> 2, 1)) return false;
