@@ -196,7 +196,7 @@ type Answer struct {
 
 // Answered takes a response. The driver reports Heard for its batch first.
 func (c *Client) Answered(now Time, s *Stream, tag uint64, a Answer) {
-	if tag == s.answeredTo+1 {
+	if tag == s.answeredTo+1 && s.window != 0 { // without one, the queue may have no end
 		s.advancedAt = now
 	}
 	call := s.take(tag)

@@ -71,8 +71,7 @@ func (l *Leader) receiveAsk(door domain.MachineID, m *peer.Ask) {
 		l.reply(a, call.NotYetUpgraded()) // the log of version 1 must stay one that the first release can apply
 		return
 	}
-	if problem := l.checkStall(a); problem != nil {
-		l.reply(a, problem)
+	if taken := l.takeInStall(a); taken {
 		return
 	}
 	if l.shard.InHistory(a.call.Request) { // it can change nothing

@@ -12,7 +12,7 @@ import (
 // leads by a round of heartbeats, which needs no sync. That serves the calls which change nothing, unless the entry's time might change their answers.
 const earlyAfter = 200 * time.Millisecond
 
-// EarlyAnswers returns a function that answers such calls of the entries that have newly been in flight for so long, or nil if none has.
+// EarlyAnswers returns a function that answers such calls of the entries that have newly been in flight for so long, and those that have no entry. It returns nil if there are none.
 //
 // Invariant (durability): the function is called only once a quorum has stood by this leader since it was returned.
 func (l *Leader) EarlyAnswers() func() {
@@ -24,10 +24,15 @@ func (l *Leader) EarlyAnswers() func() {
 			rounds = append(rounds, r)
 		}
 	}
-	if len(rounds) == 0 {
+	others := l.takeWithoutEntry()
+	if len(rounds)+len(others) == 0 {
 		return nil
 	}
 	return func() {
+		l.moment = l.Clock.Now()
+		for _, a := range others {
+			l.answerWithoutEntry(a, now)
+		}
 		for _, r := range rounds {
 			if slices.Contains(l.inFlight, r) {
 				l.answerEarly(r)

@@ -140,6 +140,8 @@ type Leader struct {
 	inFlight []*round
 	queue    *admission.Queue[*ask]
 	meter    *admission.Meter
+	// withoutEntry has the calls that change nothing, while the log has stalled. It is nil until then.
+	withoutEntry *admission.Queue[*ask]
 	// Invariant (termination): a claim is here only while its call is queued or in flight.
 	// A vote's that was left behind would keep it out of the log for the rest of the term.
 	claims intmap.Map[fingerprint, bool]

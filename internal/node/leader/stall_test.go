@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
@@ -29,5 +30,26 @@ func TestRepeatsCostNoDepositWhileTheLogHasStalled(t *testing.T) {
 	r.passInSteps(100 * time.Millisecond)
 	if !r.served(next) {
 		t.Errorf("afterwards a payment got %v", r.answers[next])
+	}
+}
+
+func TestReadsAreAnsweredHoweverLongTheLogStalls(t *testing.T) {
+	r, paid := newRig(), shardtest.Transfer(honest, 1, 2, 1, 1)
+	r.ask(paid, time.Second)
+	r.passInSteps(10 * time.Millisecond)
+	read := call.Call{Caller: honest, Request: &call.GetAccount{OnAccount: call.OnAccount{Account: 2}}}
+	for range 2 * mostInFlight {
+		tags := []uint64{r.ask(read, time.Second), r.ask(paid, time.Second)}
+		r.time += tickEvery
+		r.Propose()
+		r.time += earlyAfter
+		confirmed := r.EarlyAnswers()
+		if confirmed == nil || r.answers[tags[0]] != nil || r.answers[tags[1]] != nil {
+			t.Fatalf("after %v, no quorum was waited for: the answers are %v and %v", r.time, r.answers[tags[0]], r.answers[tags[1]])
+		}
+		confirmed()
+		if !r.served(tags[0]) || !r.served(tags[1]) {
+			t.Fatalf("after %v, a read got %v, and a repeat %v", r.time, r.answers[tags[0]], r.answers[tags[1]])
+		}
 	}
 }

@@ -131,7 +131,9 @@ func (f *frames) takeBatches(task *netpoll.Task) (rest func()) {
 	for rest == nil {
 		f.kind, f.message, f.err = f.next()
 		if f.err == netpoll.ErrWouldBlock {
-			f.acknowledge()
+			if f.session.begun {
+				f.partial.acknowledge(f.session, f.conn.under.readAt)
+			}
 			return nil
 		}
 		f.partial = partial{seenAt: f.conn.under.readAt}

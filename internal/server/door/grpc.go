@@ -245,6 +245,8 @@ func (d *Door) serveStream(_ any, stream grpc.ServerStream) error {
 	s := d.newSession(connOf(stream.Context()), carrier)
 	carrier.session = s
 	defer s.end()
+	newest := &s.conn.under.grpc.session
+	defer newest.CompareAndSwap(s, nil)
 	for {
 		pause, err := s.step()
 		if err == io.EOF {
@@ -252,6 +254,7 @@ func (d *Door) serveStream(_ any, stream grpc.ServerStream) error {
 		} else if err != nil {
 			return asStatus(err)
 		}
+		newest.Store(s)
 		sleep(stream.Context(), pause)
 		s.out.awaitRoom()
 	}

@@ -23,6 +23,7 @@ type metered struct {
 	queue  *netpoll.Queue // takes the writes, if the connection carries frames
 	debt   time.Duration  // for the last read
 	readAt time.Duration  // when that was
+	grpc   *grpcPartial   // if it carries gRPC
 	halted bool           // reads return ErrWouldBlock until repay is called
 	closed atomic.Bool
 	alive  context.Context // its conn's
@@ -44,6 +45,9 @@ func (s *metered) Read(b []byte) (int, error) {
 	if n > 0 { // This slows every kind of flood, also those that never amount to a request.
 		s.readAt = s.door.now()
 		s.debt = s.door.spendBytes(s.caller, n, s.readAt)
+		if s.grpc != nil {
+			s.grpc.noteRead(n, s.readAt)
+		}
 	}
 	return n, err
 }

@@ -196,7 +196,9 @@ test("an id's time counts on from the last that was heard", () => {
   core.heard(4000, s, {});
   assert.equal(core.idTime(4000), 53_000n, "after a batch with no time");
   core.heard(5000, s, { time: 9000n });
-  assert.equal(core.idTime(6000), 10_000n, "after a lower time");
+  assert.equal(core.idTime(6000), 55_000n, "after a lower time, which may have lain unread");
+  core.heard(6000, s, { time: 10_000n });
+  assert.equal(core.idTime(6000), 10_000n, "after another that agrees");
 });
 
 test("a guess is taken only for want of better", () => {

@@ -260,7 +260,7 @@ export class Core {
 
   /** Takes a response. The driver reports heard for its batch first. */
   answered(now: number, s: Stream, tag: number, { problem, pending, more }: { problem?: Problem; pending?: boolean; more?: boolean }): void {
-    if (s.open.keys().next().value === tag) s.advancedAt = now;
+    if (s.open.keys().next().value === tag && s.window !== 0) s.advancedAt = now; // without one, the queue may have no end
     const call = s.take(tag);
     if (!call) return;
     this.#judge(now, s, call, problem);
