@@ -5,6 +5,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 )
 
@@ -85,8 +86,8 @@ func (s *Participant) prepareLeg(p *part, leg domain.Leg) (ledger.Ref, domain.Co
 			code = s.reserveDebit(p, account, leg, hold)
 		} else if p.refunds() {
 			code = s.ledger.ReserveRefund(p.purchase(leg), leg.Amount, p.Origin.Sale.Charged(leg.Account), p.Origin.Sale.Recounted(leg.Account))
-		} else if once := p.onceOn(leg); once != nil && !p.raises() {
-			code = s.ledger.ClaimOrder(once.Order, p.ID)
+		} else if once := p.onceOn(leg); once != nil {
+			code = s.claimOrder(p, once)
 		}
 		if code != domain.OK {
 			s.ledger.Abort(account, leg)
@@ -133,5 +134,8 @@ func (s *Participant) postCertain(leg domain.Leg, cause *ledger.Cause) {
 	}
 	s.ledger.Commit(hold.accounts[hold.leg(leg.Account)], leg, leg.Amount, cause)
 	hold.openTab().lent -= leg.Amount
+	if s.Version >= version.Third {
+		hold.tab.trimCounts(-hold.inLedger(hold.leg(leg.Account)).Amount)
+	}
 	s.dirty.Touch(hold)
 }
