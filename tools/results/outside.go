@@ -118,6 +118,7 @@ type promise struct {
 
 // breaks says which promises each known issue breaks. One that the README no longer lists is ignored.
 var breaks = map[string]string{
+	"all-disks-go-back":                          "P4 P11 P20 P21",
 	"dead-waiter-keeps-a-lock-for-an-outage":     "P14 P16 P92 P96 P117",
 	"disks-alone-cannot-be-salvaged":             "P474 P476",
 	"fork-and-blackout-stop-a-shard":             "P7 P117",
@@ -131,6 +132,7 @@ var breaks = map[string]string{
 	"slow-door-reconnect-storm":                  "P105",
 	"slow-election-misses-the-deadline":          "P7 P64",
 	"slow-rounds-hold-expiry-up":                 "P7 P16 P64",
+	"unmounted-share-swallows-the-backups":       "P120 P463",
 }
 
 var (
