@@ -36,7 +36,7 @@ type modelHold struct {
 	name, signer, anchor, order string
 	left, fee                   int
 	cents                       map[string][]cent // by spender, oldest first
-	reservation, ended          bool
+	reservation, ended, feePaid bool
 	drawn, paid                 bool // it has been captured in part; it or an earlier hold has
 	raise                       *modelHold
 }
@@ -58,21 +58,34 @@ func (m *model) claim(h *modelHold) {
 	}
 }
 
+// reach reports whether a debit has its funds. If so, its hold forgets what it counted for the signer under a looser limit.
+func (m *model) reach(h, from *modelHold) bool {
+	if h.left-from.left > m.payer-m.held {
+		return false
+	}
+	if limit := m.limits[h.signer]; limit != 0 && from.left != 0 {
+		from.cents[h.signer] = slices.DeleteFunc(from.cents[h.signer], func(c cent) bool {
+			if c.limit > limit {
+				m.spent[spending{h.signer, c.day}]--
+			}
+			return c.limit > limit
+		})
+	}
+	return true
+}
+
 // hold takes a debit out of another hold, as far as that goes, or returns why it aborts.
 func (m *model) hold(h, from *modelHold) (reason string) {
 	covered := min(h.left, from.left)
-	if h.left-covered > m.payer-m.held {
+	if !m.reach(h, from) {
 		return "insufficient_funds"
 	}
 	h.cents = map[string][]cent{}
 	for spender, cents := range from.cents {
 		h.cents[spender] = slices.Clone(cents[:min(covered, len(cents))])
 	}
-	if limit := m.limits[h.signer]; limit != 0 {
-		h.cents[h.signer] = slices.DeleteFunc(h.cents[h.signer], func(c cent) bool { return c.day != m.day() && c.limit > limit })
-	}
 	fresh := map[string]int{wholeAccount: h.left - covered, h.signer: h.left - len(h.cents[h.signer])}
-	maps.DeleteFunc(fresh, func(spender string, n int) bool { return m.limits[spender] == 0 || spender == wholeAccount && n == 0 })
+	maps.DeleteFunc(fresh, func(spender string, n int) bool { return m.limits[spender] == 0 || n == 0 })
 	for spender, n := range fresh {
 		if m.spent[spending{spender, m.day()}]+n > m.limits[spender] {
 			return "over_limit"
@@ -83,7 +96,8 @@ func (m *model) hold(h, from *modelHold) (reason string) {
 	}
 	for spender, n := range fresh {
 		m.spent[spending{spender, m.day()}] += n
-		h.cents[spender] = append(h.cents[spender], slices.Repeat([]cent{{m.day(), m.limits[spender]}}, n)...)
+		all, earlier := len(h.cents[spender])+n, slices.DeleteFunc(h.cents[spender], func(c cent) bool { return c.day == m.day() })
+		h.cents[spender] = append(earlier, slices.Repeat([]cent{{m.day(), m.limits[spender]}}, all-len(earlier))...)
 	}
 	from.left -= covered
 	m.held += h.left - covered
@@ -97,6 +111,7 @@ func (m *model) take(h *modelHold, amount int) {
 	m.shop += amount - h.fee
 	m.fee += h.fee
 	h.left -= amount
+	h.feePaid = h.feePaid || h.fee != 0
 	h.fee = 0
 	h.drawn = true
 	h.paid = true

@@ -184,7 +184,7 @@ func (b *business) raise() {
 			b.replace(h, raise)
 		case b.IntN(5) == 0:
 			raise.fee = 3 - h.fee
-			if h.fee != 0 || h.paid {
+			if h.fee != 0 || h.feePaid {
 				b.propose("bad_amount", proposer, raise, terms)
 			}
 		case h.raise != nil:
@@ -198,6 +198,7 @@ func (b *business) raise() {
 
 func (b *business) replace(h, raise *modelHold) {
 	raise.paid = h.paid
+	raise.feePaid = h.feePaid
 	if b.goesThrough(raise, h, "authorised") {
 		b.expect(h, "drawn")
 		b.end(h)
@@ -217,6 +218,7 @@ func (b *business) answerRaise() {
 		case vote == "no":
 			b.expect(raise, "declined")
 		case raise.fee != h.fee:
+			b.reach(raise, h)
 			b.expect(raise, "aborted")
 		default:
 			b.replace(h, raise)

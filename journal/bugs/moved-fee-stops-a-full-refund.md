@@ -1,6 +1,6 @@
 # After a required fee had moved, a shop could not refund an earlier sale in full
 
-**Kind:** broken promise. **State:** fixed. **Found by:** a tester of the scheme's rules.
+**Kind:** broken promise. **State:** partly fixed. **Found by:** a tester of the scheme's rules.
 
 **How it showed.** A sale paid the shop 98.00 and the fee 2.00. The fee moved to another account, and a refund of 100.00 aborted as `excess_refund`.
 

@@ -6,10 +6,10 @@
 
 **Cause.** A raise was a new hold that knew nothing of the old one, and the clients copied all its legs.
 
-**Fix.** From version 3 a raise inherits whether anything has been paid. It is refused if it has other credits after that, or none of them before, so the clients can learn which it needs. It is judged again when all have agreed, since a capture may have come between. It also keeps its payee, and only one can be pending: two were seen authorised on one hold, one of them to another payee.
+**Fix.** From version 3 a raise inherits which credits have been paid. It is refused if it repeats one, or has none while they are unpaid, so the clients can learn which it needs. It is judged again when all have agreed, since a capture may have come between. It also keeps its payee, and only one can be pending: two were seen authorised on one hold, one of them to another payee.
 
 **Test.** The story `raises`, `TestARaiseHasTheFeeOnlyUntilACaptureHasPaidIt` and its twin in Node, and `TestARaiseThatIsPendingAtTheUpgradeBreaksNoObligation`. The simulator and the outside check follow a fee through raises.
 
 **Tried and dropped.** Stopping captures while a raise is pending. A payer that stays silent could then hold up what it had promised, so the capture goes ahead and the raise aborts.
 
-**Cost.** `Raise` makes one more read. Under a required fee, a hold that is captured in part cannot be raised, and needs a new authorisation. An earlier release's `Raise` is refused where it would have paid twice.
+**Cost.** `Raise` makes one more read. An earlier release's `Raise` is refused where it would have paid twice.

@@ -1,6 +1,6 @@
 # A sale that was refunded before the upgrade could be refunded again
 
-**Kind:** wrong answer. **State:** fixed in part. **Found by:** a tester of upgrades.
+**Kind:** wrong answer. **State:** partly fixed. **Found by:** a tester of upgrades.
 
 **How it showed.** A sale of 30.00 was refunded in full under the first release, and again after `upgrade finish`.
 

@@ -1,6 +1,6 @@
 # After a restore, an order that was made again shut out its successor
 
-**Kind:** lost data. **State:** fixed in part. **Found by:** a tester of the restores.
+**Kind:** lost data. **State:** partly fixed. **Found by:** a tester of the restores.
 
 **How it showed.** One reference was paid twice, lawfully, and a restore lost both. The first was sent again and committed. The second was then `lost` for good.
 

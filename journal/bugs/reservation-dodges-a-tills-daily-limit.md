@@ -6,7 +6,7 @@
 
 **Cause.** Whatever a hold covered was taken to have counted already, if it had the same signer.
 
-**Fix.** From version 3 a draw is spared only what has counted for its signer: today, or earlier under a limit that was no looser.
+**Fix.** From version 3 a draw is spared only what has counted for its signer, under a limit that was no looser.
 
 **Test.** The story `tills-limits`.
 

@@ -1,6 +1,6 @@
 # Two wrong clocks reset every daily limit, and let an order be paid twice
 
-**Kind:** wrong answer. **State:** fixed in part. **Found by:** a tester of clocks.
+**Kind:** wrong answer. **State:** partly fixed. **Found by:** a tester of clocks.
 
 **How it showed.** Two of a shard's three wall clocks were a day ahead for five seconds. Every account could then spend its limit again, and an order was paid twice. After a step of 401 days, no sale could be refunded.
 

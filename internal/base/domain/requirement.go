@@ -62,7 +62,8 @@ func (d *Demands) Equal(other *Demands) bool {
 
 // Unmet returns why a payment with these terms must abort, if it must. That names the voter, or the fee's account.
 // A refund pays no fee, since it can credit only the sale's payers. A reservation moves nothing, and each draw on it is judged.
-func (d *Demands) Unmet(t *Terms) (why Outcome, unmet bool) {
+// A raise may have some of its debit prepaid. It owes no share of that, and no fixed amount.
+func (d *Demands) Unmet(t *Terms, prepaid int64) (why Outcome, unmet bool) {
 	switch {
 	case t.Reservation():
 		return why, false
@@ -76,7 +77,7 @@ func (d *Demands) Unmet(t *Terms) (why Outcome, unmet bool) {
 		if i < 0 {
 			return Outcome{Reason: RequirementUnmet}, true
 		}
-		if leg.Debit() && !d.Fees[i].paidBy(t) {
+		if leg.Debit() && !d.Fees[i].paidBy(t, prepaid) {
 			return Outcome{Reason: RequirementUnmet, Account: d.Fees[i].Account}, true
 		}
 	}
@@ -125,13 +126,16 @@ func (d *Demands) collects(account AccountID) bool {
 }
 
 // paidBy does not count an authorisation's first credit, since a partial capture shrinks that.
-func (f Fee) paidBy(t *Terms) bool {
+func (f Fee) paidBy(t *Terms, prepaid int64) bool {
 	due, paid := SumOf(f.Fixed), int64(0)
+	if prepaid != 0 {
+		due = Sum{}
+	}
 	for _, leg := range t.Legs {
 		switch {
 		case leg.Currency != f.Currency:
 		case leg.Debit():
-			due = due.Plus(SumOf(f.shareOf(-leg.Amount)))
+			due = due.Plus(SumOf(f.shareOf(-leg.Amount - prepaid)))
 		case leg.Account == f.Account && leg.Account != t.Payee():
 			paid = leg.Amount
 		}

@@ -192,14 +192,14 @@ func (c *checker) checkRequirement(p *payment) {
 }
 
 // mayBeDuplicate reports whether another payment can have had a payment's reference. An abort has freed it by when that is told.
-// A commit's time begins once the other shard has heard of it, and stands still while that has no leader.
+// A commit's time begins once the other shard has heard of it, and stands still while that has no majority.
 func (c *checker) mayBeDuplicate(p *payment) bool {
 	return slices.ContainsFunc(c.orders[p.order()], func(q *payment) bool {
 		free := q.told
 		if q.committed() {
 			free += millis(q.terms.OnceWithinMs)
 			for _, f := range c.Faults {
-				if overlap(Span{q.told, free}, Span{f.Start, f.Whole}) {
+				if f.Majority && overlap(Span{q.told, free}, Span{f.Start, f.Whole}) {
 					free += f.Whole - max(f.Start, q.told)
 				}
 			}

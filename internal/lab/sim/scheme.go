@@ -173,13 +173,13 @@ func (r *schemeRules) checkAgreed(p *payment) {
 	if p.outcome.State == domain.Committed {
 		r.checkOnce(p)
 	}
-	if p.terms.Authorisation() && paysFee(p) {
-		r.checkFeeOnce(p)
+	if paysFee(p) && r.feePaidBefore(p) {
+		r.world.fail("holds", "%v has a fee that a capture has paid", p.id)
 	}
 	if p.outcome.Captured != 0 && p.terms.Payee() == schemeShop {
 		r.checkDraws(p)
 	}
-	if p.terms.Payer().Account == boundPayer && !paysFee(p) && !p.terms.Reservation() && r.payments.holdCapturedBy(p) == nil {
+	if p.terms.Payer().Account == boundPayer && !paysFee(p) && !p.terms.Reservation() && r.payments.holdCapturedBy(p) == nil && !r.feePaidBefore(p) {
 		r.world.fail("requirements", "%v debits account %d, and pays no fee", p.id, boundPayer)
 	}
 }
@@ -209,14 +209,15 @@ func (r *paymentRules) firstHold(p *payment) *payment {
 	return p
 }
 
-// checkFeeOnce judges an authorisation that has the fee.
-func (r *schemeRules) checkFeeOnce(p *payment) {
-	for hold := p; hold.terms.Remittance.Draw(); {
+// feePaidBefore reports whether a payment is a raise, and a capture of a hold that it has replaced has paid the fee.
+func (r *schemeRules) feePaidBefore(p *payment) bool {
+	for hold := p; hold.terms.Remittance.Draw() && hold.terms.Authorisation(); {
 		hold = r.payments.payment(*hold.terms.Remittance.Purpose().DrawsOn)
-		if !hold.terms.Reservation() && slices.ContainsFunc(r.payments.naming(hold), func(draw *payment) bool { return !draw.authorised }) {
-			r.world.fail("holds", "%v pays a fee, though part of %v was captured before its raise", p.id, hold.id)
+		if !hold.terms.Reservation() && slices.ContainsFunc(r.payments.naming(hold), func(draw *payment) bool { return !draw.authorised && paysFee(draw) }) {
+			return true
 		}
 	}
+	return false
 }
 
 // moved returns the amount of an account's leg, or 0.

@@ -42,7 +42,9 @@ func (c *Coordinator) oversteps(p *Payment, voter domain.TerminalID) bool {
 	if c.Confinements[voter] == nil || !p.debitsItsProposer() {
 		return false
 	}
-	if limit := c.Confinements.DailyLimit(voter); limit != 0 && (p.kin == nil || p.kin.allowance.Terminal != voter || p.kin.allowance.Limit > limit) {
+	limit := c.Confinements.DailyLimit(voter)
+	counted := p.kin != nil && p.kin.allowance.Terminal == voter && p.kin.allowance.Limit <= limit
+	if limit != 0 && !counted && !p.Terms.Authorisation() { // which no daily limit stops from being captured
 		return true
 	}
 	legs := slices.Clone(p.Terms.Legs)
@@ -61,7 +63,7 @@ func (p *Payment) debitsItsProposer() bool {
 
 // noteAllowance comes before a new payment asks for anything to be prepared.
 func (c *Coordinator) noteAllowance(p *Payment) {
-	if !p.Terms.VoteLater || c.Version < version.Third {
+	if !p.Terms.VoteLater || p.Terms.Authorisation() || c.Version < version.Third {
 		return
 	}
 	if limit := c.Confinements.DailyLimit(p.Terms.Proposer); limit != 0 && p.debitsItsProposer() {

@@ -97,24 +97,22 @@ func (s *Participant) countDebit(p *part, account ledger.Ref, leg domain.Leg, ho
 	if accounts == 0 && signers == 0 && hold == nil {
 		return domain.OK
 	}
+	signer := ledger.Spender{Account: leg.Account, Terminal: leg.Signer}
+	s.uncountLooser(hold, signer, signers)
 	today, inherited := s.ledger.Today(), hold.countsFor(p.covered(leg))
 	// What a hold covers was held already, so it is nothing new to the account.
 	whole := count{Spender: ledger.Spender{Account: leg.Account}, Spent: ledger.Spent{Day: today, Amount: -leg.Amount - p.covered(leg)}, limit: accounts}
 	if accounts != 0 && whole.Amount > max(accounts-s.ledger.SpentToday(whole.Spender), 0) {
 		return domain.OverLimit
 	}
-	// But the signer's yes is new. It is spared only what has counted for it today, or earlier under a limit that was no looser.
-	own := count{Spender: ledger.Spender{Account: leg.Account, Terminal: leg.Signer}, Spent: ledger.Spent{Day: today, Amount: -leg.Amount}, limit: signers}
-	for i, k := range inherited {
-		switch {
-		case k.Spender != own.Spender || signers == 0:
-		case k.Day == today || k.limit <= signers:
+	// But the signer's yes is new. It is spared only what has counted for it.
+	own := count{Spender: signer, Spent: ledger.Spent{Day: today, Amount: -leg.Amount}, limit: signers}
+	for _, k := range inherited {
+		if k.Spender == own.Spender {
 			own.Amount -= k.Amount
-		default: // today's count takes its place, unless this aborts
-			inherited[i].Amount = 0
 		}
 	}
-	if signers != 0 && own.Amount > signers-s.ledger.SpentToday(own.Spender) {
+	if signers != 0 && own.Amount > max(signers-s.ledger.SpentToday(own.Spender), 0) {
 		return domain.OverLimit
 	}
 
@@ -125,6 +123,22 @@ func (s *Participant) countDebit(p *part, account ledger.Ref, leg domain.Leg, ho
 	s.addCount(p, whole)
 	s.addCount(p, own)
 	return domain.OK
+}
+
+// uncountLooser gives back what a hold, which may be nil, has counted for a signer under a looser limit. So its draws count under the new one.
+func (s *Participant) uncountLooser(hold *part, signer ledger.Spender, limit int64) {
+	if hold == nil || limit == 0 {
+		return
+	}
+	for i, k := range hold.tab.counts {
+		if k.Spender != signer || k.limit <= limit || k.Amount == 0 {
+			continue
+		}
+		if k.Day == s.ledger.Today() {
+			s.ledger.Spend(signer, -k.Amount)
+		}
+		hold.tab.counts[i].Amount = 0
+	}
 }
 
 func (s *Participant) addCount(p *part, fresh count) {

@@ -69,7 +69,7 @@ func (c *Coordinator) admitDraw(p *Payment) *domain.Problem {
 	case debit.Account != held.Account || debit.Currency != held.Currency:
 		return domain.Refuse(domain.Malformed, "payment %s holds %s of account %d: debit that", hold.ID, held.Currency, held.Account)
 	case p.Terms.Authorisation() && c.Version >= version.Third:
-		return hold.checkRaise(&p.Terms)
+		return c.checkRaise(hold, p)
 	case !c.Captures(&p.Terms):
 		return nil
 	case debit.Signer != held.Signer || !slices.Equal(p.Terms.Voters, hold.Terms.Voters) || p.Terms.VoteLater:

@@ -22,6 +22,9 @@ type kin struct {
 	// A raise has its hold's order, if any, and knows whether money had moved out of that hold or an earlier one.
 	once       *Once
 	paidBefore bool
+	// It has the other credits that a capture last paid, and how much of its debit those were for.
+	paidCredits []domain.Leg
+	prepaid     int64
 
 	allowance Allowance
 }
@@ -34,6 +37,8 @@ func (k *kin) Fields(c *codec.Coder) {
 	if c.Version >= version.Third {
 		codec.Optional(c, &k.once)
 		c.Bool(&k.paidBefore)
+		codec.Slice(c, &k.paidCredits)
+		codec.Int(c, &k.prepaid)
 		k.allowance.Fields(c)
 	}
 }

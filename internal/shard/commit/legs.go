@@ -70,7 +70,7 @@ func (s *Participant) lend(hold *part, account domain.AccountID, amount int64) {
 	s.dirty.Touch(hold)
 }
 
-// prepareLeg changes nothing unless it returns OK.
+// prepareLeg takes nothing unless it returns OK.
 func (s *Participant) prepareLeg(p *part, leg domain.Leg) (ledger.Ref, domain.Code) {
 	var hold *part
 	if p.covered(leg) != 0 {

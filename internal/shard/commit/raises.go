@@ -79,23 +79,80 @@ func (c *Coordinator) beingRaised(hold *Payment) bool {
 // paid reports whether money has moved out of a hold, or out of one that it has replaced.
 func (p *Payment) paid() bool { return p.kin != nil && (p.kin.taken != 0 || p.kin.paidBefore) }
 
+func (p *Payment) captured() bool { return p.kin != nil && p.kin.taken != 0 && !p.Terms.Reservation() }
+
+// paidCredits returns the other credits that were last paid out of a hold, or out of one that it has replaced.
+func (p *Payment) paidCredits() []domain.Leg {
+	switch {
+	case p.kin == nil:
+		return nil
+	case p.captured() && len(p.Terms.Legs) > 2:
+		return p.Terms.Credits()[1:]
+	}
+	return p.kin.paidCredits
+}
+
+// prepaid returns how much of a raise's debit a hold has, and has paid its other credits for.
+func (p *Payment) prepaid(raise *domain.Terms) int64 {
+	if p.kin == nil {
+		return 0
+	}
+	if p.captured() {
+		return min(-raise.Payer().Amount, -p.Terms.Payer().Amount-p.kin.taken)
+	}
+	return min(-raise.Payer().Amount, p.kin.prepaid)
+}
+
+// prepaidUnder returns that for a payment, if it is a raise whose hold meets a requirement too.
+func (c *Coordinator) prepaidUnder(r *domain.Requirement, p *Payment) int64 {
+	if c.Version < version.Third || !p.Terms.Authorisation() || !p.Terms.Remittance.Draw() {
+		return 0
+	}
+	hold := c.drawnOn(p)
+	if hold == nil || hold.kin == nil {
+		return 0
+	}
+	if _, unmet := r.Unmet(&hold.Terms, hold.kin.prepaid); unmet {
+		return 0
+	}
+	return hold.prepaid(&p.Terms)
+}
+
 // checkRaise refuses terms that would not go on with a hold's obligation. A reservation has none.
-func (p *Payment) checkRaise(raise *domain.Terms) *domain.Problem {
-	switch others := len(raise.Legs) > 2; {
-	case p.Terms.Reservation():
-	case raise.Payee() != p.Terms.Payee():
-		return domain.Refuse(domain.Malformed, "a raise of %s keeps its payee: make account %d the first credit, or void the hold and ask for a new one", p.ID, p.Terms.Payee())
-	case others && p.paid():
-		return domain.Refuse(domain.BadAmount, "part of %s has been captured, and its other credits are paid only once: credit only its payee", p.ID)
-	case !others && !p.paid() && len(p.Terms.Legs) > 2:
-		return domain.Refuse(domain.BadAmount, "the other credits of %s have yet to be paid: give them in its raise too", p.ID)
+func (c *Coordinator) checkRaise(hold, p *Payment) *domain.Problem {
+	repeated := func(credit domain.Leg) bool { return slices.Contains(hold.paidCredits(), credit) && !c.owes(p, credit) }
+	switch {
+	case hold.Terms.Reservation():
+	case p.Terms.Payee() != hold.Terms.Payee():
+		return domain.Refuse(domain.Malformed, "a raise of %s keeps its payee: make account %d the first credit, or void the hold and ask for a new one", hold.ID, hold.Terms.Payee())
+	case slices.ContainsFunc(p.Terms.Credits()[1:], repeated):
+		return domain.Refuse(domain.BadAmount, "a capture has paid the other credits of %s: leave them out, or give only the fee on what this raise adds", hold.ID)
+	case len(p.Terms.Legs) == 2 && len(hold.Terms.Legs) > 2 && !hold.captured():
+		return domain.Refuse(domain.BadAmount, "the other credits of %s have yet to be paid: give them in its raise too", hold.ID)
 	}
 	return nil
+}
+
+// owes reports whether all of a raise's credit is a fee that is required of its proposer or its signer.
+func (c *Coordinator) owes(p *Payment, credit domain.Leg) bool {
+	less := p.Terms
+	less.Legs = slices.Clone(less.Legs)
+	less.Legs[slices.Index(less.Legs, credit)].Amount--
+	return slices.ContainsFunc([]domain.MemberID{p.ID.Member(), less.Payer().Signer.Member()}, func(member domain.MemberID) bool {
+		r := c.Requirements[member]
+		if r == nil {
+			return false
+		}
+		why, _ := r.Unmet(&less, c.prepaidUnder(r, p))
+		return why.Account == credit.Account
+	})
 }
 
 // succeed passes a hold's obligation to the raise that has just been authorised.
 func (p *Payment) succeed(hold *Payment) {
 	p.kin.paidBefore = hold.paid() && !hold.Terms.Reservation()
+	p.kin.paidCredits = hold.paidCredits()
+	p.kin.prepaid = hold.prepaid(&p.Terms)
 	if p.kin.once != nil {
 		hold.kin.heir = new(p.ID)
 	}
@@ -114,5 +171,5 @@ func (c *Coordinator) strayDraw(p *Payment) bool {
 	case !p.Terms.Authorisation() || hold.Terms.Reservation():
 		return false
 	}
-	return hold.checkRaise(&p.Terms) != nil || hold.once() != nil && p.kin.once == nil
+	return c.checkRaise(hold, p) != nil || hold.once() != nil && p.kin.once == nil
 }

@@ -13,7 +13,7 @@ import (
 func (c *Coordinator) meetsRequirements(p *Payment, members ...domain.MemberID) bool {
 	for _, member := range members {
 		if r := c.Requirements[member]; r != nil {
-			if why, unmet := r.Unmet(&p.Terms); unmet {
+			if why, unmet := r.Unmet(&p.Terms, c.prepaidUnder(r, p)); unmet {
 				c.abort(p, why)
 				return false
 			}

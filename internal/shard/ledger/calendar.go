@@ -28,6 +28,9 @@ type calendar struct {
 	date domain.Day // on which it began
 	// Invariant (daily limits): the day lasts until the deadline clock shows this, whatever the date does meanwhile.
 	ends domain.LeaseTime
+	// While the date is earlier than the day's, these are that date and its own end. Otherwise earlierEnds is zero.
+	earlier     domain.Day
+	earlierEnds domain.LeaseTime
 
 	// Invariant (paying once): an order's time counts on from the calendar's first reading, by lease time alone.
 	origin reading
@@ -51,6 +54,8 @@ func (k *calendar) Fields(c *codec.Coder) {
 	codec.Uint(c, &k.day)
 	codec.Uint(c, &k.date)
 	codec.Int(c, &k.ends)
+	codec.Uint(c, &k.earlier)
+	codec.Int(c, &k.earlierEnds)
 	k.origin.Fields(c)
 	codec.Slice(c, &k.readings)
 }
@@ -70,9 +75,7 @@ func (l *Ledger) KeepCalendar(counted domain.LeaseTime) {
 		*k = calendar{day: l.Clock.Day(), date: l.date(), ends: l.nextMidnight(counted), origin: now, readings: []reading{now}}
 		l.dirty.Put(calendarKey, k)
 	}
-	if l.date() != k.date && counted.Add(drift) >= k.ends {
-		l.beginDay(counted)
-	}
+	l.followDate(counted)
 	if last := k.readings[len(k.readings)-1]; now.at.Sub(last.at) >= dayLength && now.clock > last.clock.Add(now.at.Sub(last.at)+leastLeap) {
 		k.readings = append(k.readings, now)
 		l.dirty.Put(calendarKey, k)
@@ -83,14 +86,34 @@ func (l *Ledger) KeepCalendar(counted domain.LeaseTime) {
 	}
 }
 
-func (l *Ledger) beginDay(counted domain.LeaseTime) {
+// followDate begins a day at midnight. If the date has fallen back, either it or the day's was wrong, so both must have ended.
+func (l *Ledger) followDate(counted domain.LeaseTime) {
+	k, date, soon := &l.calendar, l.date(), counted.Add(drift)
+	over, behind := soon >= k.ends && soon < l.nextMidnight(counted), k.earlierEnds != 0
+	switch {
+	case over && behind && date > k.earlier && soon >= k.earlierEnds:
+		l.beginDay(counted, k.earlierEnds)
+	case over && date > k.date:
+		l.beginDay(counted, k.ends)
+	case date < k.date && (!behind || date < k.earlier):
+		k.earlier = date
+		k.earlierEnds = l.nextMidnight(counted)
+		l.dirty.Put(calendarKey, k)
+	case date >= k.date && behind:
+		k.earlierEnds = 0
+		l.dirty.Put(calendarKey, k)
+	}
+}
+
+func (l *Ledger) beginDay(counted, lastEnded domain.LeaseTime) {
 	k, ends := &l.calendar, l.nextMidnight(counted)
-	if ends.Sub(k.ends) < shortestDay {
+	if ends.Sub(lastEnded) < shortestDay {
 		ends = ends.Add(dayLength)
 	}
 	k.day++
 	k.date = l.date()
 	k.ends = ends
+	k.earlierEnds = 0
 	l.dirty.Put(calendarKey, k)
 }
 
