@@ -126,13 +126,20 @@ var breaks = map[string]string{
 	"generation-given-twice":                     "P11 P112 P484",
 	"late-answers-after-a-blackout":              "P9",
 	"mirror-removes-a-takeovers-point":           "P159 P502",
+	"move-leaves-a-replica-short":                "P4 P147",
+	"moved-fee-stops-a-full-refund":              "P338",
 	"old-cluster-still-serves":                   "P4 P10 P11 P19 P473",
+	"order-outlasts-its-time-after-an-outage":    "P141",
+	"raised-order-is-paid-twice":                 "P141",
+	"refunds-before-upgrade-uncounted":           "P134 P330",
+	"replayed-order-shuts-out-its-successor":     "P111 P141",
 	"salvage-believes-an-old-copy":               "P152 P475",
 	"same-point-cannot-be-restored-after-a-grow": "P489",
 	"slow-door-reconnect-storm":                  "P105",
 	"slow-election-misses-the-deadline":          "P7 P64",
 	"slow-rounds-hold-expiry-up":                 "P7 P16 P64",
 	"unmounted-share-swallows-the-backups":       "P120 P463",
+	"wrong-clock-moves-the-day":                  "P118 P136",
 }
 
 var (
