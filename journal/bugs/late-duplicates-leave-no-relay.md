@@ -8,6 +8,6 @@
 
 **Fix.** A packet that the direct path has itself already passed says nothing of its lag.
 
-**Test.** `TestLateDuplicatesDoNotMakeASoundPathLag`. The seed tells another story on today's code.
+**Test.** `TestLateDuplicatesDoNotMakeASoundPathLag`. The old seed was not replayed.
 
 **Cost.** None.

@@ -18,6 +18,7 @@ func TestTheTimeThatACallWaitedAtItsDoorCounts(t *testing.T) {
 		{200 * ms, 1000 * ms, 1500 * ms, domain.Unavailable},
 		{700 * ms, 500 * ms, 1000 * ms, domain.Overloaded},
 		{1500 * ms, 100 * ms, 200 * ms, domain.Overloaded},
+		{1700 * ms, 100 * ms, 200 * ms, domain.Overloaded},
 		{5000 * ms, 100 * ms, 1500 * ms, domain.Unavailable}, // it is late whatever is done, so it may as well be served
 	} {
 		r := newRig(t)

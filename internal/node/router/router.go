@@ -162,7 +162,7 @@ func (r *Router) SubmitAll(calls ...Submission) {
 // One that has waited too long to be both tried and answered in time is given the usual time.
 // Otherwise: a door is far behind; it gives up on each call before its leader can answer; each is made again; so it stays behind.
 func timeLeft(waited time.Duration) time.Duration {
-	if waited > call.AnswerWithin-call.LeastTry {
+	if waited > call.AnswerWithin {
 		return outageAfter
 	}
 	return min(call.TimeLeft(waited), outageAfter)
