@@ -91,7 +91,7 @@ func (e exported) writeRest(w io.Writer, shard domain.ShardID, s *segment.Segmen
 	}
 	postings := func(yield func(segment.Posting, error) bool) {
 		for p, err := range s.PostingsAfter(0) {
-			if (err != nil || p.Number > e[lineage.Maker(shard, p.Number)]) && !yield(p, err) {
+			if (err != nil || !e.has(lineage.Maker(shard, p.Number), p.Number)) && !yield(p, err) {
 				return
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/parquet-go/parquet-go"
@@ -19,8 +20,22 @@ import (
 //
 // Invariant: an export has each shard's postings up to some number, and likewise each account's, with none twice.
 
-// exported has the number of the last posting that an export has, by the shard that made it.
-type exported map[domain.ShardID]uint64
+// exported has the runs of postings that an export's files have, by the shard that made them.
+type exported map[domain.ShardID][]run
+
+type run struct{ first, last uint64 }
+
+func (e exported) has(maker domain.ShardID, number uint64) bool {
+	return slices.ContainsFunc(e[maker], func(r run) bool { return r.first <= number && number <= r.last })
+}
+
+func (e exported) add(maker domain.ShardID, number uint64) {
+	if runs := e[maker]; len(runs) > 0 && runs[len(runs)-1].last+1 == number {
+		runs[len(runs)-1].last = number
+	} else {
+		e[maker] = append(runs, run{number, number})
+	}
+}
 
 // sharedWith looks beside a file that is to be written for the postings that a segment shares with other shards.
 // If it shares any, this first waits for the earlier parts, and keeps other exports from doing the same until unlock is called.
@@ -29,7 +44,7 @@ func sharedWith(s *segment.Segment, path string, earlier func() error) (_ export
 	if err != nil || path == "" || len(lineage.Forks) == 0 {
 		return nil, func() {}, err
 	}
-	shared := exported{}
+	shared := map[domain.ShardID]uint64{}
 	for _, fork := range lineage.Forks {
 		shared[fork.Parent] = fork.Postings
 	}
@@ -66,8 +81,8 @@ func beginsBy(s *segment.Segment, number uint64) bool {
 	return false
 }
 
-// note reads a file for as long as its postings are among the shared ones.
-func (e exported) note(path string, shared exported) error {
+// note reads a file for as long as its postings are among the shared ones, of which it is given each maker's last.
+func (e exported) note(path string, shared map[domain.ShardID]uint64) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -92,7 +107,7 @@ func (e exported) note(path string, shared exported) error {
 			if p.Number > shared[maker] {
 				return nil
 			}
-			e[maker] = max(e[maker], p.Number)
+			e.add(maker, p.Number)
 		}
 		if err == io.EOF {
 			return nil

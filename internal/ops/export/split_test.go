@@ -25,11 +25,12 @@ func sealedAfterSplit(half domain.ShardID, postings []segment.Posting, split uin
 
 func TestPostingsThatBothHalvesSealAreExportedOnceAndAsSoonAsEitherHas(t *testing.T) {
 	shared := segmenttest.Peak(100).Postings
-	for first := range domain.ShardID(2) {
+	for first := range domain.ShardID(4) {
+		part := [][]segment.Posting{shared[:len(shared)/2], shared[len(shared)/2:]}[first/2]
 		to := t.TempDir()
-		for i, sealed := range []int{len(shared) / 2, len(shared)} {
+		for i, sealed := range [][]segment.Posting{part, shared} {
 			half, from := (first+domain.ShardID(i))%2, t.TempDir()
-			file := sealedAfterSplit(half, shared[:sealed], shared[len(shared)-1].Number)
+			file := sealedAfterSplit(half, sealed, shared[len(shared)-1].Number)
 			must(0, os.WriteFile(filepath.Join(from, history.Name(1, open(t, file).Hash)), file, 0o600))
 			place := must(archive.Open(from))
 			must(exportOne(t, must(InFolder(must(place.List(t.Context())), half))[0], place, to))
@@ -40,9 +41,9 @@ func TestPostingsThatBothHalvesSealAreExportedOnceAndAsSoonAsEitherHas(t *testin
 					times[posting{Shard: p.Shard, Number: p.Number}]++
 				}
 			}
-			for _, p := range shared[:sealed] {
-				if n := times[posting{Number: p.Number}]; n != 1 || len(times) != sealed {
-					t.Fatalf("after shard %d's segment, the export has %d of %d postings, and number %d %d times", half, len(times), sealed, p.Number, n)
+			for _, p := range sealed {
+				if n := times[posting{Number: p.Number}]; n != 1 || len(times) != len(sealed) {
+					t.Fatalf("after shard %d's segment, the export has %d of %d postings, and number %d %d times", half, len(times), len(sealed), p.Number, n)
 				}
 			}
 		}
