@@ -1,6 +1,6 @@
 # A machine that is restored with its memory voted with an old disk
 
-**Kind:** lost data. **State:** fixed, for a shard whose witnesses are on other machines. **Found by:** testers, as a lead of the first search for bugs.
+**Kind:** lost data. **State:** partly fixed: for a shard whose witnesses are on other machines. **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Lead L4. A and B commit a payment while C is cut off. B is put back as it was, in the same boot, so its sync marker agrees with its old disk. It carried on as if it had forgotten nothing, even with A beside it.
 
@@ -12,7 +12,7 @@ That does not help if B meets only C, which has not heard from it since. The two
 **The second fix.** It proves only that three servers cannot tell. With [witnesses](../witnesses.md), A and B alone no longer commit: most witnesses must record the entry too. B and C alone no longer elect either, and the witnesses refuse them.
 If B was the leader, [sums](../sums.md) keep its new entries apart from the ones that it forgot.
 
-**What is left.** A shard with no witnesses on other machines, and some pairs of faults. [The protocol](../../docs/protocol.md#what-witnesses-cannot-do) lists them.
+**What is left.** A shard with no witnesses on other machines, and some pairs of faults. [The protocol](../../docs/protocol.md#what-witnesses-cannot-do) lists them. `TestAResumedLeaderWithNoWitnessesForgetsNothing` shows the first, and is expected to fail.
 
 **Test.** `TestAPeerShowsUpAMachineThatWentBackWithItsMemory`, `TestAMachineThatWentBackWithItsMemoryAndMeetsOnlyAnUnawareReplicaForgetsNothing` and `TestAResumedLeaderConfirmsNothingAndItsShardGoesOn`.
 

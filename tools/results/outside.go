@@ -125,6 +125,7 @@ var breaks = map[string]string{
 	"full-shared-line-stays-full":                "P117",
 	"generation-given-twice":                     "P11 P112 P484",
 	"late-answers-after-a-blackout":              "P9",
+	"machine-restored-with-its-memory":           "P4 P21",
 	"mirror-removes-a-takeovers-point":           "P159 P502",
 	"move-leaves-a-replica-short":                "P4 P147",
 	"moved-fee-stops-a-full-refund":              "P338",
@@ -133,12 +134,14 @@ var breaks = map[string]string{
 	"raised-order-is-paid-twice":                 "P141",
 	"refunds-before-upgrade-uncounted":           "P134 P330",
 	"replayed-order-shuts-out-its-successor":     "P111 P141",
+	"resumed-door-repeats-a-refused-call":        "P23",
 	"salvage-believes-an-old-copy":               "P152 P475",
 	"same-point-cannot-be-restored-after-a-grow": "P489",
 	"slow-door-reconnect-storm":                  "P105",
 	"slow-election-misses-the-deadline":          "P7 P64",
 	"slow-rounds-hold-expiry-up":                 "P7 P16 P64",
 	"unmounted-share-swallows-the-backups":       "P120 P463",
+	"witnesses-lag-100-ms":                       "P4 P21",
 	"wrong-clock-moves-the-day":                  "P118 P136",
 }
 
