@@ -37,7 +37,12 @@ func openBucket(name, prefix, endpoint, region, credentialsFile string) (store, 
 	if credentialsFile != "" {
 		keys = credentials.NewFileAWSCredentials(credentialsFile, "default")
 	}
+	transport, err := minio.DefaultTransport(u.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.NewCore(u.Host, &minio.Options{
+		Transport:  watchedTransport{transport},
 		Creds:      keys,
 		Secure:     u.Scheme == "https",
 		Region:     cmp.Or(region, "us-east-1"),

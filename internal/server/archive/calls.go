@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"net/http"
 	"time"
 )
 
@@ -52,6 +53,22 @@ func (u *watchedUpload) Read(b []byte) (int, error) {
 	u.taken += int64(n)
 	u.watch.heard(time.Duration(min(u.taken, bufferedBytes)) * time.Second / drainedPerSecond)
 	return n, err
+}
+
+// A watchedTransport tells the watch in a request's context of the answer's bytes. The S3 client yields nothing of a listing until it has a whole page.
+type watchedTransport struct{ http.RoundTripper }
+
+type watchKey struct{}
+
+func (t watchedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	answer, err := t.RoundTripper.RoundTrip(request)
+	if w, watched := request.Context().Value(watchKey{}).(watch); watched && err == nil {
+		answer.Body = struct {
+			io.Reader
+			io.Closer
+		}{io.TeeReader(answer.Body, w), answer.Body}
+	}
+	return answer, err
 }
 
 func (p *Place) silence() error {
@@ -112,7 +129,9 @@ func (p *Place) list(ctx context.Context, folder, after string, visit func(Objec
 	if err := p.enter(ctx, p.listings); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	silent := time.NewTimer(p.timeout)
+	defer silent.Stop()
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, watchKey{}, watch{p, silent}))
 	defer cancel()
 	objects, ended := make(chan Object), make(chan error, 1)
 	go func() {
@@ -127,8 +146,6 @@ func (p *Place) list(ctx context.Context, folder, after string, visit func(Objec
 		<-p.listings
 		ended <- err
 	}()
-	silent := time.NewTimer(p.timeout)
-	defer silent.Stop()
 	for {
 		select {
 		case o := <-objects:
