@@ -266,10 +266,20 @@ func (c *copying) lag(ctx context.Context) (lag Lag, _ error) {
 	if err := c.to.BeginMirror(ctx, lag.Cluster); err != nil { // which fails after a takeover
 		return lag, err
 	}
-	plan, err := c.to.Plan(ctx, lag.Cluster, time.Time{})
+	bases, err := c.to.Bases(ctx, lag.Cluster)
+	if err != nil {
+		return lag, err
+	}
+	plan, err := c.to.PlanFrom(ctx, slices.DeleteFunc(bases, lag.needsOtherKeys), time.Time{})
 	if errors.Is(err, backup.ErrNoPlan) {
 		return lag, nil
 	}
 	lag.Restorable = plan.Time
 	return lag, err
+}
+
+// needsOtherKeys reports whether a backup was taken by hand, and none of the cluster's keys opens it. A takeover cannot count on that one.
+func (l Lag) needsOtherKeys(b *backup.Base) bool {
+	own, known := l.recipients[b.Shard]
+	return known && b.Set != "" && b.Sealed() && !slices.ContainsFunc(own, func(key string) bool { return slices.Contains(b.Recipients, key) })
 }

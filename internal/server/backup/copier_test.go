@@ -72,3 +72,22 @@ func TestAMirrorSkipsNoLogThatTheNewestCutNeeds(t *testing.T) {
 		t.Errorf("the mirror's logs end at %+v: %v", run.End(), err)
 	}
 }
+
+func TestAMirrorCopiesLogsThatComeLongAfterABackup(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		r := newRig(t, t.TempDir())
+		c, bases := r.copier(), []*Base{r.base(0, 1), r.set(4, "another key")[0]}
+		r.ship(0, 1, 2)
+		for range 4 {
+			_ = c.CatchUp(t.Context(), bases) // which comes to say that logs are missing
+			time.Sleep(time.Minute)
+			c.Forget()
+		}
+		r.ship(0, 2, 3, 5)
+		r.check(c.CatchUp(t.Context(), bases))
+		r.expectCopied(c, 1, 4)
+		if run, err := c.To.RunOf(t.Context(), bases[0]); run.End() != r.at(5) {
+			t.Errorf("the logs that follow the shard's own backup end at %+v: %v", run.End(), err)
+		}
+	})
+}

@@ -83,9 +83,10 @@ type Copier struct {
 	From, To Place
 	Source
 
-	// How far the mirror's newest run goes, or the zero point if that is not known.
+	// How far the mirror's logs go, or the zero point if that is not known.
 	end   shard.Point
 	start *Base // of that run
+	held  []*Base
 
 	// awaiting is since when no log has come, though there is a later base.
 	awaiting time.Time
@@ -101,40 +102,54 @@ func (c *Copier) CatchUp(ctx context.Context, bases []*Base) error {
 		return err
 	}
 	for i, b := range bases {
-		if c.isBefore(b) {
-			due, err := c.isDue(ctx, b)
-			if err == nil && (i > 0 || b.At.Clock < c.end.Clock.Add(farBehind)) {
-				err = c.copyLogs(ctx)
-			}
-			if err != nil && !isGone(err) {
-				return err
-			} else if !due {
-				continue
-			}
-		}
-		if c.isBefore(b) || c.bringsKeys(b) {
-			if err := c.copyBase(ctx, b); err != nil {
-				return err
-			}
+		if err := c.reach(ctx, b, i == 0); err != nil {
+			return err
 		}
 	}
-	if err := c.copyLogs(ctx); err != nil || !c.hasAwaited() || c.start == nil || c.start.Set != "" {
+	if err := c.copyLogs(ctx); err != nil || !c.hasAwaited() {
 		return err
 	}
 	return fmt.Errorf("shard %d's backups reach %s, but its logs do not: see tollgate status", c.Shard, c.From)
 }
 
-// isDue reports whether no more is to be expected of the logs before a base. The one that
-// leads to it may be shipped just after it, unless one that follows it has come, or none for long.
-func (c *Copier) isDue(ctx context.Context, b *Base) (bool, error) {
-	run, err := c.From.runOf(ctx, b, b.At.Clock+1)
-	if err != nil || len(run.Logs) > 0 || b.Set != "" && (c.start == nil || c.start.Set != "") {
-		return err == nil, err
+// reach copies the logs that lead to a base, or else the base.
+//
+// Invariant (durability): it gives those logs up only once one has come that follows the base. They are shipped in order, and may be very late.
+func (c *Copier) reach(ctx context.Context, b *Base, first bool) error {
+	if !c.isBefore(b) {
+		if c.bringsKeys(b) {
+			return c.startFrom(ctx, b)
+		}
+		return nil
 	}
-	if c.awaiting.IsZero() {
+	following, err := c.From.runOf(ctx, b, b.At.Clock+1)
+	if err == nil && (!first || b.At.Clock < c.end.Clock.Add(farBehind)) {
+		err = c.copyLogs(ctx)
+	}
+	switch {
+	case err != nil && !isGone(err):
+		return err
+	case !c.isBefore(b):
+		return c.reach(ctx, b, first)
+	case len(following.Logs) > 0, b.Set != "" && (c.start == nil || c.start.Set != ""):
+		return c.startFrom(ctx, b)
+	case c.awaiting.IsZero():
 		c.awaiting = time.Now()
+	case c.hasAwaited():
+		return c.copyBase(ctx, b)
 	}
-	return c.hasAwaited(), nil
+	return nil
+}
+
+func (c *Copier) startFrom(ctx context.Context, b *Base) error {
+	if err := c.copyBase(ctx, b); err != nil {
+		return err
+	}
+	c.start = b
+	if c.isBefore(b) {
+		c.end = b.At
+	}
+	return nil
 }
 
 func (c *Copier) hasAwaited() bool {
@@ -156,14 +171,24 @@ func (c *Copier) findEnd(ctx context.Context) error {
 	}
 	c.start = nil
 	bases, err := c.To.basesIn(ctx, c.folder("bases"))
-	if len(bases) == 0 {
+	if err != nil {
 		return err
 	}
-	run, err := c.To.RunOf(ctx, bases[len(bases)-1])
-	if err == nil {
+	c.held = bases
+	var run Run
+	for _, b := range slices.Backward(bases) {
+		run, err = c.To.RunOf(ctx, b)
+		if err != nil {
+			return err
+		}
+		if len(run.Logs) > 0 {
+			break
+		}
+	}
+	if run.Base != nil {
 		c.start, c.end = run.Base, run.End()
 	}
-	return err
+	return nil
 }
 
 func (c *Copier) copyLogs(ctx context.Context) error {
@@ -196,6 +221,11 @@ func (c *Copier) copyLogs(ctx context.Context) error {
 }
 
 func (c *Copier) copyBase(ctx context.Context, from *Base) error {
+	if slices.ContainsFunc(c.held, func(b *Base) bool {
+		return b.At == from.At && b.Set == from.Set && slices.Equal(b.Recipients, from.Recipients)
+	}) {
+		return nil
+	}
 	b := new(*from)
 	b.Rows, b.History = nil, nil
 	if err := c.copyContent(ctx, from, b); err != nil {
@@ -205,10 +235,7 @@ func (c *Copier) copyBase(ctx context.Context, from *Base) error {
 	if err := c.To.publish(ctx, b); err != nil {
 		return err
 	}
-	c.start = b
-	if c.isBefore(b) {
-		c.end = b.At
-	}
+	c.held = append(c.held, b)
 	return nil
 }
 
