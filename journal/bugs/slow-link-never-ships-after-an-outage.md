@@ -10,4 +10,4 @@
 
 **Test.** `TestASlowLinkEndsNoCall`.
 
-**Cost.** An upload looks silent while the kernel's buffers drain, so it has a further second for each 32 kB that it has handed over, up to 4 MB. A large upload that stalls is therefore given up after 138 s. A link must drain what its buffers hold at that rate or better.
+**Cost.** An upload looks silent while the kernel's buffers drain, so it has a further second for each 32 kB that it has handed over, up to 4 MB. A large upload that stalls is therefore given up after 138 s. A slower link [needs a second attempt](shared-slow-link-never-ships.md).

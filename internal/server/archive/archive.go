@@ -51,6 +51,7 @@ type Place struct {
 
 	calls, listings chan struct{} // a slot for each that is in progress
 	progress        atomic.Uint64 // rises whenever one of them makes any
+	leastDrain      atomic.Int64  // the time that an upload has beyond the timeout, since one timed out
 }
 
 // A store's methods may block for ever, whatever their context says.
@@ -142,9 +143,12 @@ func (p *Place) Put(ctx context.Context, name string, content io.ReaderAt, size 
 		return Object{}, fmt.Errorf("reading what is to be archived as %s: %w", name, err)
 	}
 	strong.Sum(o.SHA256[:0])
+	upload, began := &watchedUpload{place: p, content: io.NewSectionReader(content, 0, size)}, time.Now()
 	err := p.call(ctx, name, size, io.Discard, func(ctx context.Context, w watch, _ io.Writer) error {
-		return p.store.put(ctx, o, weak.Sum(nil), &watchedUpload{watch: w, content: io.NewSectionReader(content, 0, size)})
+		upload.watch = w
+		return p.store.put(ctx, o, weak.Sum(nil), upload)
 	})
+	upload.ended(err, time.Since(began))
 	if err != nil {
 		return Object{}, p.failed("writing", name, err)
 	}

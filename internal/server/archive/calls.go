@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,6 +20,8 @@ const (
 	maxCalls = 64
 	// An upload looks silent while its bytes leave the kernel's buffers. It has time for this many, at this rate.
 	bufferedBytes, drainedPerSecond = 4 << 20, 32 << 10
+	// The link may be slower, or shared. So after an upload has timed out, the next has so many times as long, up to longestDrain.
+	drainGrowth, longestDrain = 8, 10 * time.Minute
 	// firstPause comes before the first repeat, and doubles for each further one.
 	firstPause = 50 * time.Millisecond
 )
@@ -43,16 +46,33 @@ func (w watch) Write(b []byte) (int, error) {
 
 // A watchedUpload notes that bytes have gone.
 type watchedUpload struct {
+	place   *Place
 	watch   watch
 	content io.Reader
-	taken   int64
+	taken   atomic.Int64
 }
 
 func (u *watchedUpload) Read(b []byte) (int, error) {
 	n, err := u.content.Read(b)
-	u.taken += int64(n)
-	u.watch.heard(time.Duration(min(u.taken, bufferedBytes)) * time.Second / drainedPerSecond)
+	u.taken.Add(int64(n))
+	u.watch.heard(u.drainTime())
 	return n, err
+}
+
+func (u *watchedUpload) drainTime() time.Duration {
+	usual := time.Duration(min(u.taken.Load(), bufferedBytes)) * time.Second / drainedPerSecond
+	return max(usual, time.Duration(u.place.leastDrain.Load()))
+}
+
+// ended sets how long the next upload has.
+func (u *watchedUpload) ended(err error, took time.Duration) {
+	switch p := u.place; {
+	case u.taken.Load() == 0: // so it never reached the place
+	case errors.Is(err, context.DeadlineExceeded):
+		p.leastDrain.Store(int64(min(drainGrowth*u.drainTime(), longestDrain)))
+	case err == nil && took < p.timeout:
+		p.leastDrain.Store(0)
+	}
 }
 
 // A watchedTransport tells the watch in a request's context of the answer's bytes. The S3 client yields nothing of a listing until it has a whole page.

@@ -116,3 +116,29 @@ func TestASlowLinkEndsNoCall(t *testing.T) {
 		reads.Wait()
 	})
 }
+
+// A crowded store takes a whole upload at once, and then has 8 kB a second to send it.
+type crowded struct{ store }
+
+func (crowded) put(ctx context.Context, _ Object, _ []byte, content io.Reader) error {
+	n, _ := io.Copy(io.Discard, content)
+	time.Sleep(time.Duration(n) * time.Second / 8000)
+	return ctx.Err()
+}
+
+func TestAnUploadThatTimedOutHasLongerTheNextTime(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
+		defer time.Sleep(time.Hour) // for any call that was given up on
+		for _, size := range []int{150_000, 4 << 20} {
+			place, _ := Open("/any")
+			place.store = crowded{}
+			put := func() error {
+				_, err := place.Put(t.Context(), "a", bytes.NewReader(make([]byte, size)), int64(size))
+				return err
+			}
+			if put() != nil && put() != nil {
+				t.Errorf("%d bytes timed out twice", size)
+			}
+		}
+	})
+}
