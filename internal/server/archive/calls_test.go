@@ -136,7 +136,8 @@ func TestAnUploadThatTimedOutHasLongerTheNextTime(t *testing.T) {
 				_, err := place.Put(t.Context(), "a", bytes.NewReader(make([]byte, size)), int64(size))
 				return err
 			}
-			if put() != nil && put() != nil {
+			_ = put() // which may time out
+			if put() != nil {
 				t.Errorf("%d bytes timed out twice", size)
 			}
 		}

@@ -74,6 +74,18 @@ func TestNoBaseExpiresForOneThatCannotBeRestored(t *testing.T) {
 		}
 		r.expectObjects(3, 3, 4)
 	})
+	t.Run("a segment is damaged that was encrypted again", func(t *testing.T) {
+		r := newRig(t, t.TempDir())
+		bases := r.threeBases()
+		for _, b := range bases {
+			segment, err := r.put(t.Context(), "history/shard-0/other-keys/1", []byte("postings"))
+			b.History = []Object{segment}
+			r.check(errors.Join(err, r.Remove(t.Context(), b.Object.Name), r.publish(t.Context(), b)))
+		}
+		r.damage(bases[1].History[0])
+		r.expire(180)
+		r.expectObjects(3, 3, 4)
+	})
 	t.Run("it was taken by hand, with another key", func(t *testing.T) {
 		r := newRig(t, t.TempDir())
 		r.both(1, 30, 60, 180)
@@ -164,5 +176,18 @@ func TestABaseAfterAHoleCountsOnlyOnceEveryShardReachesIt(t *testing.T) {
 			t.Errorf("the survey finds %+v: %v", found, err)
 		}
 		r.ship(1, 20, 40)
+	}
+}
+
+func TestANameThatCannotBeReadStillShowsThatAFolderIsShared(t *testing.T) {
+	r, name := newRig(t, t.TempDir()), KeeperEntry("c", 2)
+	register, err := OpenRegister(r.Folder(), "authority")
+	folder := filepath.Join(r.Folder(), register.folder)
+	r.check(errors.Join(err, os.MkdirAll(folder, 0o700), os.Symlink(string(name)+".loop", filepath.Join(folder, string(name)+".loop"))))
+	m := &Mount{Register: register}
+	for range 2 {
+		if lacks, err := m.Lacks(t.Context(), name); lacks || err != nil {
+			t.Errorf("it lacks the name (%v): %v", lacks, err)
+		}
 	}
 }

@@ -32,7 +32,7 @@ func (k *Keeper) Expire(ctx context.Context, now shipper.Standing) error {
 		err = k.place.expireBefore(ctx, k.like.Source, own, kept.At, dateOf(kept.At).Add(-longestBase))
 	}
 	if err == nil && damaged { // a segment that every later base has would keep the earlier ones for ever
-		return k.place.CheckHistory(ctx, own[len(own)-1], uint64(len(own[0].History)))
+		return k.place.CheckHistory(ctx, own[len(own)-1], sharedHistory(own[0], own[len(own)-1]))
 	}
 	return err
 }
@@ -56,7 +56,7 @@ func (k *Keeper) oldestNeeded(ctx context.Context, bases, own []*Base, horizon d
 		if kept == own[0] {
 			return kept, damaged, nil
 		}
-		err = k.place.CheckHistory(ctx, kept, uint64(len(own[0].History)))
+		err = k.place.CheckHistory(ctx, kept, sharedHistory(own[0], kept))
 		if err == nil {
 			err = kept.blame(k.place.checkAll(ctx, kept.Rows))
 		}
@@ -68,6 +68,14 @@ func (k *Keeper) oldestNeeded(ctx context.Context, bases, own []*Base, horizon d
 		damaged = true
 		bases = slices.DeleteFunc(bases, func(b *Base) bool { return b == kept })
 	}
+}
+
+// sharedHistory returns the segment through which two bases name the same objects. With other keys they share none.
+func sharedHistory(a, b *Base) (through uint64) {
+	for through < uint64(min(len(a.History), len(b.History))) && a.History[through] == b.History[through] {
+		through++
+	}
+	return through
 }
 
 // expireBefore is Trim, given the shard's bases. It goes by the names of bases, so that a damaged one expires too.

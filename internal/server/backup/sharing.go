@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -46,7 +47,7 @@ func (m *Mount) Lacks(ctx context.Context, names ...Entry) (bool, error) {
 		return false, nil
 	}
 	if o := m.seen.Load(); o != nil {
-		if n, err := place.ReaderAt(ctx, *o).ReadAt(make([]byte, 1), 0); n == 1 || !isGone(err) {
+		if n, err := place.ReaderAt(ctx, *o).ReadAt(make([]byte, 1), 0); n == 1 || errors.Is(err, context.DeadlineExceeded) {
 			return false, err
 		}
 	}
