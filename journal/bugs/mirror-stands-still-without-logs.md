@@ -8,6 +8,6 @@
 
 **Fix.** Once no log has come for five seconds, it copies the later backups, and reports that logs are missing. It also skips no logs that follow the backup which the newest cut needs. By reading, it did so when another shard had long been dead.
 
-**Test.** `TestAMirrorCopiesBackupsWhileNoLogsCome` and `TestAMirrorSkipsNoLogThatTheNewestCutNeeds`.
+**Test.** `TestAMirrorCopiesBackupsWhileNoLogsCome` and `TestAMirrorSkipsNoLogThatTheNewestCutNeeds`. The script that first showed it restores one cluster twice, which the place now refuses. It passes if it puts the place back in between.
 
 **Cost.** Those backups gather in the mirror until logs come again, as they do in the first place.
