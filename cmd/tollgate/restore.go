@@ -20,7 +20,7 @@ func restoreFlags(cmd *cobra.Command, r *provision.Restore) {
 	cmd.Flags().StringVar(&r.Backup, "restore", "", "a backup's folder, or the `place` of a cluster's backups and logs, to start from")
 	cli.PointFlags(cmd, &r.Key, &r.Until, &r.Cluster)
 	cli.CopyHistoryFlag(cmd, &r.History)
-	cmd.Flags().StringVar(&r.Replaces, "replaces", "", "with --restore: the `folder` of the cluster that ran last, which must have stopped for good")
+	cmd.Flags().StringVar(&r.Replaces, "replaces", "", "with --restore: the `folder` of the cluster that ran last, which must have stopped, and cannot be started again")
 	cmd.Flags().Uint32Var((*uint32)(&r.Generation), "generation", 0, "with --restore, if that folder is lost: a `number` above that of every cluster restored so far")
 	cmd.Flags().StringVar(&r.Authority, "authority", "", "with --generation: a copy of the old cluster's authority `folder`, so that terminals need not be enrolled again")
 	// With this, a thief of the old authority's key cannot enter the restored cluster; there is nothing to measure. It is off because every

@@ -198,19 +198,22 @@ func (r *recovery) salvage(old *provision.Folder) error {
 	if err != nil {
 		return err
 	}
-	r.restore.Cluster = cmp.Or(r.restore.Cluster, last.Cluster)
 	r.say("Salvaging %d data folders.", len(r.disks))
 	from, draft := &r.restore, filepath.Clean(r.dir)+".salvage-draft"
 	if err := os.RemoveAll(draft); err != nil {
 		return err
 	}
-	o := salvage.Options{From: from.Backup, Disks: r.disks, Until: from.Until, Cluster: from.Cluster, To: draft, CopyHistory: from.History == provision.Copy}
+	o := salvage.Options{From: from.Backup, Disks: r.disks, Until: from.Until, Cluster: from.Cluster, Expected: last.Cluster, To: draft, CopyHistory: from.History == provision.Copy}
 	report, err := runSalvage(r.cmd, o, from.Replaces, from.Key)
 	if _, unread := errors.AsType[salvage.UnreadBackup](err); unread {
 		return fmt.Errorf("%w. If it is lost, give --from %s, to use only the data folders", err, noBackup)
 	}
 	if err != nil {
 		return err
+	}
+	if from.Cluster == "" && from.Until.IsZero() && report.Manifest.Generation < last.Restored {
+		return errors.Join(fmt.Errorf("nothing that was named is from after the last restore of cluster %s, which may have undone it: "+
+			"name a later data folder or, to take that point all the same, give --cluster-id %[1]s", last.Cluster), os.RemoveAll(draft))
 	}
 	from.SalvagedFrom = from.Backup
 	from.Backup = fmt.Sprintf("%s-salvaged-%.8s", filepath.Clean(r.dir), report.Manifest.ID)
@@ -224,18 +227,12 @@ func (r *recovery) salvage(old *provision.Folder) error {
 
 // checkStopped fails if any old server may still run.
 func (r *recovery) checkStopped(old *provision.Folder) error {
-	found, err := callRoll(r.cmd.Context(), old.Config, old.OperatorDir())
-	if err != nil {
-		return err
-	}
-	if running := slices.Concat(found[serving], found[distrusted]); len(running) > 0 {
-		return fmt.Errorf("%d of the old servers still run, such as server %d at %s: stop them all, for good, and run this again", len(running), running[0].ID, running[0].Door)
-	}
-	if paused := found[mute]; len(paused) > 0 && !r.stopped {
+	paused, err := old.CheckStopped(r.cmd.Context())
+	if err == nil && len(paused) > 0 && !r.stopped {
 		return fmt.Errorf("%d of the old servers may only be paused, since their doors take connections, such as server %d at %s: "+
 			"stop them all, for good, or give --stopped if something else listens there", len(paused), paused[0].ID, paused[0].Door)
 	}
-	return old.CheckNotShipping(r.cmd.Context())
+	return err
 }
 
 func (r *recovery) carryOn(f *provision.Folder, operator domain.TerminalID) error {
@@ -280,11 +277,10 @@ func (r *recovery) awaitServers(f *provision.Folder, operator domain.TerminalID)
 	if begun, err := f.ActivationBegun(); begun || err != nil {
 		return err
 	}
-	found, err := callRoll(r.cmd.Context(), f.Config, f.TerminalDir(operator))
+	down, err := f.Down(r.cmd.Context(), operator)
 	if err != nil {
 		return err
 	}
-	down := slices.DeleteFunc(slices.Concat(found[absent], found[mute], found[distrusted]), func(s clusterfile.Server) bool { return s.Removed })
 	if len(down) > 0 {
 		r.say("2. Copy each of these bundles to its host:")
 		for _, s := range down {

@@ -92,6 +92,12 @@ func InitFromBackup(ctx context.Context, dir string, config *clusterfile.Config,
 	if err != nil {
 		return nil, err
 	}
+	// Its mark would stop a cluster that runs, though --replaces may name only a copy of its folder. Recover has asked already.
+	if old != nil && old.Config.Backups.Address != "" && r.Asked == "" {
+		if _, err := old.CheckStopped(ctx); err != nil {
+			return nil, err
+		}
+	}
 	config.Refound(m.Founded, len(m.Shards))
 	config.Restore = &clusterfile.Restore{Backup: m.ID, Origin: m.Origin, FirstGeneration: generation, Rehearsal: r.Rehearsal, Replay: source.replay}
 	config.Restore.From, err = clusterfile.Absolute(r.Backup)

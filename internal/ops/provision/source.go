@@ -55,7 +55,8 @@ func Inform(o *salvage.Options, dir string) error {
 		return err
 	}
 	o.Last = salvage.Last{Cluster: f.Config.ID, Topology: f.Config.Topology(), Origin: f.Config.Origin(), Archive: f.Config.Archive, Bundle: f.Bundle(1)}
-	o.Last.Restored, err = f.lastTaken(endsGap)
+	life, err := f.LastLife()
+	o.Last.Restored = life.Restored
 	return err
 }
 

@@ -30,8 +30,16 @@ type fence struct {
 
 // prepareFence signs the old cluster's end, for its successor's folder to deliver.
 func (f *Folder) prepareFence(old *Folder) error {
-	if old.Config.Backups.Address == "" {
-		return nil
+	var fences []fence
+	last, err := old.LastLife()
+	if err := errors.Join(err, old.readNote(fenceFile, &fences)); err != nil {
+		return err
+	}
+	if old.Config.Backups.Address == "" || last.Cluster != old.Config.ID { // one that was never activated serves nothing
+		if fences == nil {
+			return nil
+		}
+		return f.writeNote(fenceFile, fences)
 	}
 	place, err := clusterfile.Absolute(old.BackupsAddress())
 	if err != nil {
@@ -39,10 +47,6 @@ func (f *Folder) prepareFence(old *Folder) error {
 	}
 	warrant, err := old.Authority.Warrant([]byte(backup.Replaced))
 	if err != nil {
-		return err
-	}
-	var fences []fence
-	if err := old.readNote(fenceFile, &fences); err != nil {
 		return err
 	}
 	return f.writeNote(fenceFile, append(fences, fence{place, old.Config.ID, warrant}))
@@ -61,7 +65,10 @@ func (f *Folder) deliverFences(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return place.MarkReplaced(ctx, one.Cluster, one.Warrant)
+		if err := place.MarkReplaced(ctx, one.Cluster, one.Warrant); err != nil {
+			return err
+		}
+		return place.CheckHas(ctx, one.Cluster)
 	})
 	if undelivered != nil {
 		return nil
@@ -117,6 +124,7 @@ func (r Restore) checkUnused(ctx context.Context, config *clusterfile.Config, ol
 		}
 		known[old.Config.Backups.Address] = true
 	}
+	last, unread := lastRecorded(ctx, registers, config.Origin())
 	for _, address := range []string{r.place(), config.Backups.Address} {
 		if known[address] || address != config.Backups.Address && !backup.IsPlace(address) {
 			continue
@@ -126,9 +134,12 @@ func (r Restore) checkUnused(ctx context.Context, config *clusterfile.Config, ol
 		if err != nil {
 			return nil, err
 		}
-		registers = append(registers, register)
+		found, why := lastRecorded(ctx, []backup.Register{register}, config.Origin())
+		last = max(last, found)
+		if !errors.Is(why, backup.ErrBare) { // as a new place is
+			unread = errors.Join(unread, why)
+		}
 	}
-	last, unread := lastRecorded(ctx, registers, config.Origin())
 	if last >= config.FirstGeneration() {
 		return nil, fmt.Errorf("generation %d has been used already: give --replaces the folder of the cluster that ran last, and no older copy or, if that is lost, %s", last, backup.GenerationAdvice)
 	}

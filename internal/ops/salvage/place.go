@@ -138,7 +138,7 @@ func (s *salvage) findPlan(place backup.Place) ([]*backup.Base, backup.Plan, err
 		its := slices.DeleteFunc(slices.Clone(all), func(b *backup.Base) bool { return b.Cluster != last.Cluster })
 		plan, err := place.PlanFrom(s.ctx, its, s.Until)
 		if err == nil {
-			err = s.checkRanUntil(place, its)
+			err = s.checkRanUntil(place, its, plan)
 		}
 		if !errors.Is(err, backup.ErrNoPlan) {
 			return its, plan, err
@@ -161,18 +161,19 @@ func (s *salvage) findPlan(place backup.Place) ([]*backup.Base, backup.Plan, err
 	return nil, backup.Plan{}, fmt.Errorf("in %s %w: %s", place, backup.ErrNoPlan, advice)
 }
 
-// checkRanUntil refuses to take a replaced cluster's very end for a time at which it no longer ran. Its successor may have begun by undoing that end.
-func (s *salvage) checkRanUntil(place backup.Place, bases []*backup.Base) error {
+// checkRanUntil refuses to take an earlier life's very end for a time at which it no longer ran. The next may have begun by undoing that end.
+func (s *salvage) checkRanUntil(place backup.Place, bases []*backup.Base, plan backup.Plan) error {
 	cluster := bases[0].Cluster
-	replaced := s.passedOver || s.Last.Restored > 0 && s.Last.Cluster != cluster
-	if s.Until.IsZero() || s.Cluster != "" || !replaced {
+	its := slices.DeleteFunc(slices.Clone(bases), func(b *backup.Base) bool { return b.Life.LaterLife(plan.Shards[0].Life) && !b.Life.FollowsLoss() })
+	replaced := s.passedOver || len(its) < len(bases) || plan.Summary().Generation < s.Last.Restored
+	if s.Until.IsZero() || s.chosen || !replaced {
 		return nil
 	}
-	newest, err := place.PlanFrom(s.ctx, bases, time.Time{})
+	newest, err := place.PlanFrom(s.ctx, its, time.Time{})
 	if err != nil || !newest.Time.Before(s.Until) {
 		return err
 	}
-	return fmt.Errorf("%s has no point of the cluster that ran at that time: name a later time with --until or, to go back to where cluster %s ended, at %s, give --cluster-id %[2]s",
+	return fmt.Errorf("%s has no point of the cluster that ran at that time: name a later time with --until or, to go back to where an earlier life of cluster %s ended, at %s, give --cluster-id %[2]s",
 		place, cluster, newest.Time.Format(dateFormat))
 }
 

@@ -6,6 +6,7 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,8 @@ type Options struct {
 	Until time.Time
 	// Cluster chooses one of a place's clusters. By default that is the disks', or else the one that ran last.
 	Cluster string
+	// Expected is the cluster to use if none is chosen. Unlike a choice, it does not allow a point that a restore gave up.
+	Expected string
 	// Last is what the folder of the cluster that ran last says, if that is at hand.
 	Last Last
 
@@ -138,6 +141,8 @@ var errForked = errors.New("the logs do not agree at any late time")
 func attempt(ctx context.Context, o Options, learnt lessons) (report *Report, _ error) {
 	err := replay.InScratch(o.Scratch, func(scratch replay.Scratch) (err error) {
 		s := &salvage{Options: o, ctx: ctx, scratch: scratch, lessons: learnt, servers: map[clusterfile.Claim]string{}, replicas: map[domain.ReplicaID]string{}}
+		s.chosen = o.Cluster != ""
+		s.Cluster = cmp.Or(o.Cluster, o.Expected)
 		defer func() { err = errors.Join(err, s.close()) }()
 		report, err = s.run()
 		if log, damaged := errors.AsType[replay.DamagedLog](err); damaged && !o.Until.IsZero() && log.Log.From.Clock >= s.planned {
@@ -168,6 +173,8 @@ type salvage struct {
 	locked []*backup.Base
 	// revoked are those whom a rival revoked.
 	revoked []domain.TerminalID
+	// chosen says that the operator named the cluster.
+	chosen bool
 	// passedOver says that the cluster which ran last has no point yet.
 	passedOver bool
 

@@ -37,6 +37,7 @@ func TestThePlaceShowsAnOldClusterRunningAndThenStopsIt(t *testing.T) {
 		}
 		return nil
 	})
+	refuses(t, s.prepare(provision.Restore{Backup: s.backUp(), Replaces: s.Dir}), "still run")
 	s.pay(0, 1) // since that mark is not signed
 	s.Kill(s.Servers()...)
 	check(t, s.CheckNotShipping(t.Context()))
@@ -106,4 +107,28 @@ func TestALifeThatASecondRestoreGaveUpIsNotTakenUnasked(t *testing.T) {
 	check(t, err)
 	s.Kill(s.Servers()...)
 	refuses(t, s.prepare(provision.Restore{Backup: asItWas, Replaces: s.Dir}), "--cluster-id "+s.Config.ID)
+	for _, survivors := range [][]domain.MachineID{nil, s.Servers()} {
+		_, _, err = s.salvage(salvage.Options{From: asItWas, Until: time.Now()}, survivors...)
+		refuses(t, err, "--cluster-id "+s.Config.ID)
+	}
+}
+
+func TestAMarkOnABareMountPointIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	s := start(t, shipping(t))
+	s.awaitShipped()
+	from, place, share := s.backUp(), s.Config.Backups.Address, filepath.Join(t.TempDir(), "share")
+	s.Kill(s.Servers()...)
+	check(t, errors.Join(os.Rename(place, share), os.Mkdir(place, 0o700)))
+	next := s.replace(provision.Restore{Backup: from})
+	if said := next.DescribeRestore(); !strings.Contains(said, "could not be marked") || !strings.Contains(said, "No place confirms") {
+		t.Errorf("it says:\n%s", said)
+	}
+	next.Kill(next.Servers()...)
+	check(t, errors.Join(os.RemoveAll(place), os.Rename(share, place), next.Restart(next.Servers()...)))
+	_, err := next.Activate(t.Context(), domain.Terminal(0, 1))
+	check(t, err)
+	if marks, err := s.place().ReplacedMarks(t.Context(), s.Config.ID); len(marks) == 0 {
+		t.Errorf("the share has no mark, with error %v", err)
+	}
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"time"
@@ -19,6 +20,17 @@ const Replaced = "This cluster has been replaced."
 func (p Place) MarkReplaced(ctx context.Context, cluster string, warrant []byte) error {
 	_, err := p.put(ctx, path.Join("replaced", cluster, "warrant"), warrant)
 	return err
+}
+
+// ErrBare is the error of a place that should have something of a cluster.
+var ErrBare = errors.New("it has nothing of the cluster, as if it were not mounted")
+
+// CheckHas fails unless the place has a backup of a cluster.
+func (p Place) CheckHas(ctx context.Context, cluster string) error {
+	if has, err := p.hasAnyIn(ctx, path.Join("bases", cluster)); has || err != nil {
+		return err
+	}
+	return fmt.Errorf("%s: %w", p, ErrBare)
 }
 
 // ReplacedMarks returns what MarkReplaced has stored, or anyone else who can write to the place.
@@ -63,6 +75,9 @@ func (r Register) LastGeneration(ctx context.Context, origin string) (last domai
 		}
 	}
 	bases, err := Place{r.place}.Bases(ctx, "")
+	if err == nil && len(entries)+len(bases) == 0 {
+		return 0, fmt.Errorf("%s: %w", r.place, ErrBare)
+	}
 	for _, b := range bases {
 		if b.Origin == origin && !b.Rehearsal {
 			last = max(last, b.Generation)

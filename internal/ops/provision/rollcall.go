@@ -1,9 +1,10 @@
-package cli
+package provision
 
 import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"net/url"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
@@ -32,6 +34,24 @@ const (
 
 // A roll has a cluster's servers by their presence, removed ones too.
 type roll map[presence][]clusterfile.Server
+
+// CheckStopped fails if a door or the place shows that some server runs. It returns those that may only be paused.
+func (f *Folder) CheckStopped(ctx context.Context) (paused []clusterfile.Server, _ error) {
+	found, err := callRoll(ctx, f.Config, f.OperatorDir())
+	if err != nil {
+		return nil, err
+	}
+	if running := slices.Concat(found[serving], found[distrusted]); len(running) > 0 {
+		return nil, fmt.Errorf("%d of the old servers still run, such as server %d at %s: stop them all, for good, and run this again", len(running), running[0].ID, running[0].Door)
+	}
+	return found[mute], f.CheckNotShipping(ctx)
+}
+
+// Down returns the servers whose doors an operator cannot use.
+func (f *Folder) Down(ctx context.Context, operator domain.TerminalID) ([]clusterfile.Server, error) {
+	found, err := callRoll(ctx, f.Config, f.TerminalDir(operator))
+	return slices.DeleteFunc(slices.Concat(found[absent], found[mute], found[distrusted]), func(s clusterfile.Server) bool { return s.Removed }), err
+}
 
 func callRoll(ctx context.Context, cluster *clusterfile.Config, credentials string) (roll, error) {
 	settings, err := client.LoadCredentials(credentials)
