@@ -38,3 +38,22 @@ func TestARestoredClusterThatHasGrownIsSentToRecover(t *testing.T) {
 		t.Errorf("it gave error %v", err)
 	}
 }
+
+func TestAServerThatMissedARotationHonoursItsFence(t *testing.T) {
+	old, next := newTiny(t), newTiny(t)
+	bundle := t.TempDir()
+	do(t, copyFiles(old.Bundle(1), bundle))
+	server := must(identity.Keep(bundle))
+	do(t, old.Rotate(nil))
+	old.Folder = must(Open(old.Dir))
+	old.Config.Backups.Address = t.TempDir()
+	do(t, next.prepareFence(old.Folder))
+	var fences []fence
+	do(t, next.readNote(fenceFile, &fences))
+	for _, f := range fences {
+		if _, signed := server.Warranted(f.Warrant); signed {
+			return
+		}
+	}
+	t.Errorf("it honours none of %d", len(fences))
+}

@@ -45,11 +45,14 @@ func (f *Folder) prepareFence(old *Folder) error {
 	if err != nil {
 		return err
 	}
-	warrant, err := old.Authority.Warrant([]byte(backup.Replaced))
+	warrants, err := old.Authority.Warrants([]byte(backup.Replaced))
 	if err != nil {
 		return err
 	}
-	return f.writeNote(fenceFile, append(fences, fence{place, old.Config.ID, warrant}))
+	for _, warrant := range warrants {
+		fences = append(fences, fence{place, old.Config.ID, warrant})
+	}
+	return f.writeNote(fenceFile, fences)
 }
 
 // deliverFences leaves the file if a place cannot be written, as when it is lost. Each activation tries again.

@@ -21,7 +21,22 @@ func warrantDigest(cluster string, statement []byte) []byte {
 // Warrant signs a statement for the cluster that the authority issues for.
 func (a *Authority) Warrant(statement []byte) ([]byte, error) {
 	a = a.current()
-	signature, err := ecdsa.SignASN1(rand.Reader, a.key, warrantDigest(a.issuedFor.cluster, statement))
+	return a.warrantBy(a.key, statement)
+}
+
+// Warrants is Warrant by each key that the authority has, since during a rotation a server may trust only the earlier.
+func (a *Authority) Warrants(statement []byte) ([][]byte, error) {
+	a = a.current()
+	newest, err := a.warrantBy(a.key, statement)
+	if err != nil || a.earlier == nil {
+		return [][]byte{newest}, err
+	}
+	earlier, err := a.warrantBy(a.earlier, statement)
+	return [][]byte{newest, earlier}, err
+}
+
+func (a *Authority) warrantBy(key *ecdsa.PrivateKey, statement []byte) ([]byte, error) {
+	signature, err := ecdsa.SignASN1(rand.Reader, key, warrantDigest(a.issuedFor.cluster, statement))
 	if err != nil {
 		return nil, fmt.Errorf("sign a warrant: %w", err)
 	}
