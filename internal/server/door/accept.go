@@ -58,7 +58,6 @@ func (d *Door) greet(stranger *accept.Stranger) {
 	c.alive = s.alive
 	if state.NegotiatedProtocol == "h2" {
 		c.http2 = newHTTP2(c)
-		s.grpc = new(grpcPartial)
 	}
 	if others := d.connect(who, c); c.http2 != nil && others >= freeConnections {
 		c.hold(http2Bytes)

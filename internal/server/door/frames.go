@@ -35,8 +35,6 @@ type frames struct {
 
 	restedAt time.Duration // when it last ended a wait for its caller's debts, or for room in its outbox
 
-	partial partial
-
 	// What in last returned, for the session's next step.
 	kind    frame.Kind
 	message []byte
@@ -131,12 +129,9 @@ func (f *frames) takeBatches(task *netpoll.Task) (rest func()) {
 	for rest == nil {
 		f.kind, f.message, f.err = f.next()
 		if f.err == netpoll.ErrWouldBlock {
-			if f.session.begun {
-				f.partial.acknowledge(f.session, f.conn.under.readAt)
-			}
 			return nil
 		}
-		f.partial = partial{seenAt: f.conn.under.readAt}
+		f.conn.under.partial.whole.Store(true)
 		f.session.unread = task.Unread()
 		f.session.rested = max(f.session.unread-(f.conn.under.door.now()-f.restedAt), 0)
 		if len(f.message) > maxInline {

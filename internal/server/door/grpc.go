@@ -245,8 +245,6 @@ func (d *Door) serveStream(_ any, stream grpc.ServerStream) error {
 	s := d.newSession(connOf(stream.Context()), carrier)
 	carrier.session = s
 	defer s.end()
-	newest := &s.conn.under.grpc.session
-	defer newest.CompareAndSwap(s, nil)
 	for {
 		pause, err := s.step()
 		if err == io.EOF {
@@ -254,7 +252,6 @@ func (d *Door) serveStream(_ any, stream grpc.ServerStream) error {
 		} else if err != nil {
 			return asStatus(err)
 		}
-		newest.Store(s)
 		sleep(stream.Context(), pause)
 		s.out.awaitRoom()
 	}

@@ -305,7 +305,7 @@ func (s *http2Stream) endReceiving() {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	s.receiving = 0
-	s.conn.under.grpc.whole.Store(true)
+	s.conn.under.partial.whole.Store(true)
 }
 
 // release is for a message that nothing is kept of.

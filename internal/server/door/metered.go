@@ -17,16 +17,15 @@ const foundEmpty = 50 * time.Millisecond
 // A metered connection lies under TLS, and paces what is read.
 type metered struct {
 	net.Conn
-	door   *Door
-	from   net.Addr       // the caller's, and not its proxy's
-	caller *caller        // set before the first read
-	queue  *netpoll.Queue // takes the writes, if the connection carries frames
-	debt   time.Duration  // for the last read
-	readAt time.Duration  // when that was
-	grpc   *grpcPartial   // if it carries gRPC
-	halted bool           // reads return ErrWouldBlock until repay is called
-	closed atomic.Bool
-	alive  context.Context // its conn's
+	door    *Door
+	from    net.Addr       // the caller's, and not its proxy's
+	caller  *caller        // set before the first read
+	queue   *netpoll.Queue // takes the writes, if the connection carries frames
+	debt    time.Duration  // for the last read
+	partial partial
+	halted  bool // reads return ErrWouldBlock until repay is called
+	closed  atomic.Bool
+	alive   context.Context // its conn's
 	// pausedUntil is when the door last went back to reading. Till then the caller's silence was not its own doing.
 	pausedUntil atomic.Int64
 	// These are for gRPC and JSON, which the poller does not time: how long the door's own pauses
@@ -43,11 +42,9 @@ func (s *metered) Read(b []byte) (int, error) {
 	}
 	n, err := s.timeRead(b)
 	if n > 0 { // This slows every kind of flood, also those that never amount to a request.
-		s.readAt = s.door.now()
-		s.debt = s.door.spendBytes(s.caller, n, s.readAt)
-		if s.grpc != nil {
-			s.grpc.noteRead(n, s.readAt)
-		}
+		now := s.door.now()
+		s.debt = s.door.spendBytes(s.caller, n, now)
+		s.partial.noteRead(n, now)
 	}
 	return n, err
 }

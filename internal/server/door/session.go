@@ -87,6 +87,7 @@ func (s *session) step() (pause time.Duration, _ error) {
 			return 0, p
 		}
 	}
+	s.conn.under.partial.session.Store(s)
 	return s.take(), nil
 }
 
@@ -159,6 +160,7 @@ func (s *session) begin(hello *pb.Hello) {
 // end follows the last step, and waits until what was taken is answered.
 func (s *session) end() {
 	if s.begun {
+		s.conn.under.partial.session.CompareAndSwap(s, nil)
 		s.door.standDown(s)
 		s.door.stopListening(s)
 		s.out.close()
