@@ -213,7 +213,7 @@ func renewCommand() *cobra.Command {
 		Long: `Put a new key and certificate in the named servers' bundles, or in all.
 
 Copy key.pem and cert.pem over those on each host. A running server uses them from its next
-handshake, and keeps its connections.
+handshake, and keeps its connections until the old certificate's last hour.
 
 With --terminals, give every terminal and operator in the folder a new certificate instead, for the
 same key and role. To renew only one, or to give it a new key, enrol it again.`,

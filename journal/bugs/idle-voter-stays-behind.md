@@ -6,7 +6,7 @@
 
 **Cause.** Only a vote had a voter judged again. Its open invitations counted as queued work, so it was sent nothing to vote on.
 
-**Fix.** A voter that is behind and silent is given one payment every 1.5 s. If it votes on that at its usual pace, and on nothing before it, it has no queue, and is judged afresh.
+**Fix.** A voter that is behind and silent is given one payment every 1.5 s. If it votes on that before any other, it has no queue, and is judged afresh.
 
 **Test.** `TestAVoterThatHasLostItsQueueIsBehindNoLonger`.
 

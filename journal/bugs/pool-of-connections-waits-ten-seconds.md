@@ -10,4 +10,4 @@
 
 **Test.** `TestACallerMayOpenAllItsConnectionsAtOnce` and `TestAHandshakeWaitsOnlyUntilItsMemberHasCredit`.
 
-**Cost.** A till can have eight connections welcomed at once at nobody's cost, and a gateway 64, where each had five.
+**Cost.** A till can have eight connections welcomed at once at nobody's cost, and a gateway 64, where each had five. P539 allows a till eight connections, and P9 an answer on each within 2 s, even while its member has no credit. So two older tests now allow eight.

@@ -6,8 +6,8 @@
 
 **Cause.** The leaders sent them in one burst. The door dropped what was over the caller's limit for a second, and nothing sent those again.
 
-**Fix.** A door that has dropped a caller's invitations, for any reason, has it arrive again once it has voted and a second has passed with none dropped.
+**Fix.** A door that has dropped a caller's invitations, for any reason, has it arrive again once a second has passed with none dropped.
 
 **Test.** `TestAVoterWhoseInvitationsWereDroppedArrivesAgain`.
 
-**Cost.** Such a voter is sent further copies of invitations that it is still thinking about.
+**Cost.** Its first form [fed itself](recalled-invitations-crowd-out-new-ones.md).

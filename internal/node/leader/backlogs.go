@@ -137,10 +137,10 @@ func (l *Leader) timeVote(p *commit.Payment, voter domain.TerminalID) {
 	now, b := domain.LeaseTime(l.moment+l.offset), l.backlogs[voter]
 	took := p.Terms.VoteTimeout + l.shard.Coordinator.Overdue(p, now)
 	probe := b != nil && slices.Contains(b.probes, p.ID)
-	if probe && (b.votedAt > now.Add(-took) || took-b.base >= behindAt+2*b.spread) { // so lone a vote would spoil the samples
+	if probe && b.votedAt > now.Add(-took) { // so lone a vote would spoil the samples
 		return
 	}
-	if b == nil || probe { // which has found no queue
+	if b == nil || probe { // which has overtaken all that was open, and so has found no queue
 		b = &backlog{sample: sample{began: now, open: open}}
 		l.backlogs[voter] = b
 	}

@@ -19,6 +19,7 @@ func TestAVoterThatHasLostItsQueueIsBehindNoLonger(t *testing.T) {
 		}
 		m.votes = nil
 		m.busyUntil = m.time
+		m.think = func(*domain.Invitation) time.Duration { return time.Duration(seed) * 1200 * time.Millisecond }
 		m.run(5*time.Second, 50)
 		wantNoRefusal(t, m.run(20*time.Second, 50))
 	}

@@ -55,24 +55,22 @@ type caller struct {
 	debtor  admission.Debtor
 	inDebt  atomic.Bool // it may have to wait for credit
 	revoked atomic.Bool
-	// missedAt is when an invitation of its was last dropped, or zero once they have been asked for again.
-	missedAt  atomic.Int64
-	recalling atomic.Bool // a timer runs for that
 	// lag includes the time that it is left unread for its own debts, which its member's leaves out.
 	lag admission.Lag
 
-	mu         sync.Mutex
-	conns      []*conn    // oldest first; beyond the limit, the oldest is closed
-	sessions   []*session // oldest first
-	listeners  []*session // those that listen, oldest first
-	streams    int
-	calls      int                          // plain calls that are open
-	watches    quota.Tally[domain.MemberID] // outcomes that it waits for, by proposer; beyond a share, it must ask again for them
-	budget     ratelimit.Bucket
-	allowance  ratelimit.Bucket
-	handshakes ratelimit.Bucket
-	invited    invited
-	previewed  invited
+	mu           sync.Mutex
+	conns        []*conn    // oldest first; beyond the limit, the oldest is closed
+	sessions     []*session // oldest first
+	listeners    []*session // those that listen, oldest first
+	streams      int
+	calls        int                          // plain calls that are open
+	watches      quota.Tally[domain.MemberID] // outcomes that it waits for, by proposer; beyond a share, it must ask again for them
+	budget       ratelimit.Bucket
+	allowance    ratelimit.Bucket
+	handshakes   ratelimit.Bucket
+	invited      invited
+	invitedAgain invited
+	previewed    invited
 
 	impoliteUntil time.Duration // when it will have paid for last ignoring its window
 
@@ -212,8 +210,6 @@ func (c *conn) noteClaim(r call.Request) {
 	switch r.(type) {
 	case *call.Acquire, *call.Await, *call.Renew:
 		c.claimsUntil.Store(int64(c.under.door.now() + claimsFor))
-	case *call.Vote:
-		c.under.door.noteVote(c.caller())
 	}
 }
 

@@ -94,8 +94,8 @@ func (d *Door) spendDecoding(c *caller, bytes, requests int, began time.Duration
 	}
 }
 
-// chargeHandshake returns how long a new connection must wait for its caller's own debts. So connecting again escapes none.
-// One that hangs up waits for nothing, so this is where a debt could grow without end.
+// chargeHandshake returns how long a new connection must wait for its caller's own debts. It forgives what is
+// beyond longestDebt, since one that hangs up waits for nothing, and so could run a debt up without end.
 func (c *caller) chargeHandshake(now time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()

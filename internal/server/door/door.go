@@ -254,12 +254,8 @@ func (d *Door) Invite(to domain.TerminalID, invitation *domain.Invitation) {
 	}
 	if invitation.Preview() {
 		s.preview(invitation)
-	} else if c := s.conn.caller(); c.mayInvite(&c.invited, invitation.ID.Member(), d.now()) && s.out.invite(invitation) {
-		d.counts.invitations.Add(1)
-		d.noteInvited(s)
 	} else {
-		c.missedAt.Store(int64(d.now()))
-		d.counts.dropped.Add(1)
+		s.invite(invitation)
 	}
 }
 
@@ -306,6 +302,9 @@ func (d *Door) sweepSome(callers []*caller) {
 			d.Log.Info("closing a connection that makes no progress, or whose credentials no longer hold", "terminal", c.id)
 			d.counts.connectionsDropped.Add(1)
 			conn.drop()
+		}
+		for _, s := range c.allSessions() {
+			s.missed.sweep(now)
 		}
 		d.forgetIfIdle(c, now)
 	}

@@ -1,28 +1,109 @@
 package door
 
-import "time"
+import (
+	"hash/maphash"
+	"sync"
+	"time"
 
-// A caller whose invitations were dropped arrives again, which brings all that are still open. It must have voted since,
-// or the same ones would take its room, and none must have been dropped for recallAfter, or that would only feed a flood.
-const recallAfter = time.Second
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
 
-func (d *Door) noteVote(c *caller) {
-	first := c.missedAt.Load() != 0 && c.recalling.CompareAndSwap(false, true)
-	if first {
-		d.after(0, func() { d.recallInvitations(c) })
+const (
+	// A listener whose invitations were dropped arrives again, once none has been for recallAfter. That brings all that are still open.
+	recallAfter = time.Second
+	// It remembers up to mostRemembered that it was sent, until none has been dropped for rememberFor.
+	mostRemembered, rememberFor = 1 << 17, 5 * time.Second
+)
+
+// missed is what a listener needs to catch up with its invitations.
+//
+// Invariant (termination): a recall passes on only what is not remembered, so each gets further than the last.
+// Otherwise: the copies take all the room; the rest are dropped; that brings the next recall.
+type missed struct {
+	mu        sync.Mutex    // taken before its caller's and its outbox's
+	droppedAt time.Duration // or zero
+	recalling bool          // a timer runs
+	sent      map[uint64]struct{}
+}
+
+var invitationSeed = maphash.MakeSeed()
+
+func fingerprint(i *domain.Invitation) uint64 {
+	type key struct {
+		id        domain.PaymentID
+		digest    domain.Digest
+		forMember bool
+	}
+	return maphash.Comparable(invitationSeed, key{i.ID, i.Digest, i.ForMember})
+}
+
+// admitInvitation gives those that are sent again room of their own, so that they never crowd out new ones.
+func (s *session) admitInvitation(i *domain.Invitation) (room, has bool) {
+	m, c := &s.missed, s.conn.caller()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !sentAgain(i) {
+		return c.mayInvite(&c.invited, i.ID.Member(), s.door.now()), false
+	}
+	if _, sent := m.sent[fingerprint(i)]; sent && m.droppedAt != 0 {
+		return false, true
+	}
+	return c.mayInvite(&c.invitedAgain, i.ID.Member(), s.door.now()), false
+}
+
+func sentAgain(i *domain.Invitation) bool { return i.Remaining < i.Terms.VoteTimeout }
+
+func (s *session) invite(i *domain.Invitation) {
+	d, m := s.door, &s.missed
+	room, has := s.admitInvitation(i)
+	if has {
+		return
+	}
+	sent := room && s.out.invite(i)
+	if sent {
+		d.counts.invitations.Add(1)
+		d.noteInvited(s)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch {
+	case !sent:
+		d.counts.dropped.Add(1)
+		m.droppedAt = d.now()
+		if !m.recalling {
+			m.recalling = true
+			d.after(recallAfter, s.recall)
+		}
+	case m.droppedAt != 0 || sentAgain(i):
+		if m.sent == nil || len(m.sent) >= mostRemembered {
+			m.sent = map[uint64]struct{}{}
+		}
+		m.sent[fingerprint(i)] = struct{}{}
 	}
 }
 
-func (d *Door) recallInvitations(c *caller) {
-	if wait := time.Duration(c.missedAt.Load()) + recallAfter - d.now(); wait > 0 {
-		d.after(wait, func() { d.recallInvitations(c) })
+func (s *session) recall() {
+	d, m := s.door, &s.missed
+	m.mu.Lock()
+	wait := m.droppedAt + recallAfter - d.now()
+	m.recalling = wait > 0
+	m.mu.Unlock()
+	if wait > 0 {
+		d.after(wait, s.recall)
 		return
 	}
-	c.missedAt.Store(0)
-	c.recalling.Store(false)
 	d.presence.Lock()
 	defer d.presence.Unlock()
-	if s := d.listener(c.id); s != nil {
-		d.Backend.Arrive(c.id, s.listening)
+	if id := s.conn.caller().id; d.listener(id) == s { // any other has arrived since
+		d.Backend.Arrive(id, s.listening)
+	}
+}
+
+func (m *missed) sweep(now time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if now-m.droppedAt > rememberFor {
+		m.droppedAt = 0
+		m.sent = nil
 	}
 }

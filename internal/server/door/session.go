@@ -39,6 +39,7 @@ type session struct {
 	rested     time.Duration                // how much of that the door chose, as for a debt, and so says nothing of other callers' waits
 	out        outbox
 	seat       seat
+	missed     missed
 	begun      bool
 	listening  domain.Listening // fixed once it has begun
 	standbyFor domain.MachineID // or zero; only the reader uses it
