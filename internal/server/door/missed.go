@@ -86,6 +86,9 @@ func (s *session) recall() {
 	d, m := s.door, &s.missed
 	m.mu.Lock()
 	wait := m.droppedAt + recallAfter - d.now()
+	if s.out.holdsInvitations() { // it has no room for more
+		wait = recallAfter
+	}
 	m.recalling = wait > 0
 	m.mu.Unlock()
 	if wait > 0 {

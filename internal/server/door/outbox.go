@@ -184,6 +184,12 @@ func (o *outbox) notify(p *domain.Payment) bool {
 	return room
 }
 
+func (o *outbox) holdsInvitations() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.invitations) > 0
+}
+
 func (o *outbox) full() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
