@@ -39,6 +39,7 @@ type session struct {
 	rested     time.Duration                // how much of that the door chose, as for a debt, and so says nothing of other callers' waits
 	out        outbox
 	seat       seat
+	missed     missed
 	begun      bool
 	listening  domain.Listening // fixed once it has begun
 	standbyFor domain.MachineID // or zero; only the reader uses it
@@ -87,6 +88,7 @@ func (s *session) step() (pause time.Duration, _ error) {
 			return 0, p
 		}
 	}
+	s.conn.under.partial.session.Store(s)
 	return s.take(), nil
 }
 
@@ -159,6 +161,7 @@ func (s *session) begin(hello *pb.Hello) {
 // end follows the last step, and waits until what was taken is answered.
 func (s *session) end() {
 	if s.begun {
+		s.conn.under.partial.session.CompareAndSwap(s, nil)
 		s.door.standDown(s)
 		s.door.stopListening(s)
 		s.out.close()
