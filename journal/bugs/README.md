@@ -53,7 +53,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | Bug | State | A test |
 |---|---|---|
 | [abandoned-disk-returns](abandoned-disk-returns.md) | fixed | TestADiskThatComesBackAfterAnAcceptedLossIsSetAside (removed with `--accept-loss`) |
-| [all-disks-old-serves-stale](all-disks-old-serves-stale.md) | fixed | `TestAShardOfOldDisksRefusesUntilTheTrueOnesAreBack` |
+| [all-disks-go-back](all-disks-go-back.md) | partly fixed | `TestAShardThatItsShippedLogShowsToBeOldAnswersNoMember` |
+| [all-disks-old-serves-stale](all-disks-old-serves-stale.md) | fixed, for a shard that has witnesses | `TestAShardOfOldDisksAnswersNothingWhileTheOthersAreDown` |
 | [backup-after-a-loss-that-no-link-shows](backup-after-a-loss-that-no-link-shows.md) | fixed | `TestABackupAfterALossThatNoLinkShowsLeavesTheEarlierOne` |
 | [backup-at-a-held-link-other-currency](backup-at-a-held-link-other-currency.md) | fixed | `TestAuditsAndBackupsSeeALostAccountThatAPaymentCountsOn` |
 | [backup-at-a-held-link-replaces-the-sound-one](backup-at-a-held-link-replaces-the-sound-one.md) | fixed | `TestABackupThatOwesACreditToALostAccountFails` |
@@ -62,61 +63,103 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [backup-of-a-lost-shard-replaces-the-sound-one](backup-of-a-lost-shard-replaces-the-sound-one.md) | fixed | `TestABackupOfShardsThatDisagreeFailsAndLeavesTheEarlierOne` |
 | [backup-saves-the-wrong-shard](backup-saves-the-wrong-shard.md) | fixed | `TestNoServerIsTakenForTheOneThatHadItsAddress` |
 | [backup-sorts-before-an-abandoned-life](backup-sorts-before-an-abandoned-life.md) | fixed | `TestAClusterThatWasEmptiedAndRestoredAgainComesBackInItsLastLife` |
+| [child-log-hole-after-birth](child-log-hole-after-birth.md) | fixed | `TestAChildWhoseLeaderDiesAtItsBirthLeavesNoHoleInItsShippedLog` |
+| [deleted-log-passes-for-a-true-disk](deleted-log-passes-for-a-true-disk.md) | fixed | `TestReplicasWhoseLogsWereDeletedCountAsLost` |
 | [disk-of-a-lost-life-wins](disk-of-a-lost-life-wins.md) | fixed | `TestTwoDisksOfAnEarlierLifeDoNotOutvoteTheThird` |
+| [disks-alone-cannot-be-salvaged](disks-alone-cannot-be-salvaged.md) | open | `TestDisksWhoseLinksDisagreeNeedNoBackup` |
 | [dormant-shards-talk](dormant-shards-talk.md) | fixed | `TestARestoredShardUsesNoLinkUntilItIsActivated` |
 | [drop-last-sound-copy](drop-last-sound-copy.md) | fixed | `TestCopiesThatHaveDecayedAreReplacedBeforeADrop` |
 | [failed-fsync-believed-after-restart](failed-fsync-believed-after-restart.md) | fixed | `TestAnEntryWhoseSyncFailedIsDurableOnceItIsBelieved` |
+| [fence-goes-to-a-bare-mount-point](fence-goes-to-a-bare-mount-point.md) | fixed | `TestAMarkOnABareMountPointIsMadeAgain` |
+| [fence-is-ignored-after-a-rotate](fence-is-ignored-after-a-rotate.md) | fixed | `TestAServerThatMissedARotationHonoursItsFence` |
 | [flipped-length-passes-for-a-tear](flipped-length-passes-for-a-tear.md) | fixed | `TestNoFlippedBitInALastRecordsLengthPassesForATear` |
 | [garbled-frame-passes-for-a-tear](garbled-frame-passes-for-a-tear.md) | fixed | `TestNoGarbageInALastRecordsFramePassesForATear` |
+| [gateways-404-restores-an-older-backup](gateways-404-restores-an-older-backup.md) | fixed | `TestARequestThatFailsOnceIsRepeated` |
+| [grown-cluster-cannot-be-restored](grown-cluster-cannot-be-restored.md) | fixed | `TestHoldsFromBeforeASplitAreExportedFromTheLogsOrTheRows` |
 | [last-generation-ruins-backups](last-generation-ruins-backups.md) | fixed | `TestOneActivationCannotMakeEveryBackupUseless` |
-| [machine-restored-with-its-memory](machine-restored-with-its-memory.md) | fixed | `TestAResumedLeaderConfirmsNothingAndItsShardGoesOn` |
+| [later-lists-a-draw-before-its-hold](later-lists-a-draw-before-its-hold.md) | fixed | `TestRepeatingTheLaterPaymentsInOrderRestoresEveryBalance` |
+| [later-lists-a-hold-before-its-money](later-lists-a-hold-before-its-money.md) | fixed | `TestRepeatingTheLaterPaymentsInOrderRestoresEveryBalance` |
+| [later-omits-holds-across-a-split](later-omits-holds-across-a-split.md) | fixed | `TestHoldsFromBeforeASplitAreExportedFromTheLogsOrTheRows` |
+| [later-out-of-order](later-out-of-order.md) | fixed | `TestRepeatingTheLaterPaymentsInOrderRestoresEveryBalance` |
+| [leftover-deletes-what-was-set-aside](leftover-deletes-what-was-set-aside.md) | fixed | `TestWhatWasSetAsideOutlastsTheNext` |
+| [machine-restored-with-its-memory](machine-restored-with-its-memory.md) | partly fixed: for a shard whose witnesses are on other machines | `TestAPeerShowsUpAMachineThatWentBackWithItsMemory` |
+| [mirror-skips-late-logs-for-a-backup-by-hand](mirror-skips-late-logs-for-a-backup-by-hand.md) | fixed | `TestAMirrorCopiesLogsThatComeLongAfterABackup` |
+| [mirror-stands-still-without-logs](mirror-stands-still-without-logs.md) | fixed | `TestAMirrorCopiesBackupsWhileNoLogsCome` |
 | [moves-empty-most-of-a-shard](moves-empty-most-of-a-shard.md) | fixed | `TestAMoveDoesNotCountOnAReplicaThatAnEarlierMoveWillEmpty` |
+| [newest-log-file-deleted-passes-after-a-reboot](newest-log-file-deleted-passes-after-a-reboot.md) | fixed | `TestALogThatIsBehindItsRowsSaysSoAtEveryStart` |
+| [old-cluster-still-serves](old-cluster-still-serves.md) | partly fixed | `TestThePlaceShowsAnOldClusterRunningAndThenStopsIt` |
 | [old-disk-then-lost-disk](old-disk-then-lost-disk.md) | fixed | `TestAnUnnoticedOldDiskAndThenALostOneForgetNothing` |
+| [old-disks-splice-the-shipped-logs](old-disks-splice-the-shipped-logs.md) | fixed | `TestALogThatHasOutgrownTheLostOneIsNotJoinedToIt` |
 | [power-cut-while-a-compaction-waits](power-cut-while-a-compaction-waits.md) | refuted | `TestAPowerCutLosesNoEntryWhileACompactionIsPutOff` |
+| [recover-takes-expired-servers-for-stopped](recover-takes-expired-servers-for-stopped.md) | fixed | `TestRecoverTakesNoServerThatTakesConnectionsForStopped` |
 | [replaced-before-its-successor-exists](replaced-before-its-successor-exists.md) | fixed | `TestARestoreThatCannotWriteItsFolderLeavesTheOldOneUsable` |
+| [replayed-order-shuts-out-its-successor](replayed-order-shuts-out-its-successor.md) | partly fixed | `TestLostOrdersAreJudgedAsTheyWereTheFirstTime` |
+| [restore-cannot-undo-old-disks](restore-cannot-undo-old-disks.md) | fixed | `TestEitherHistoryInAPlaceCanBeRestoredAndTheOtherIsExported` |
 | [restore-drops-a-requested-key](restore-drops-a-requested-key.md) | fixed | `TestARestoreKeepsTheKeyOfAPendingRequestWithItsAuthority` |
+| [restore-goes-back-to-a-bad-archived-copy](restore-goes-back-to-a-bad-archived-copy.md) | fixed | `TestASoundCopyThatTheLogDoesNotNameMendsThoseThatItDoes` |
 | [restore-step-5-kills-lost-payments](restore-step-5-kills-lost-payments.md) | fixed | `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` |
 | [restore-step-6-pays-before-voids](restore-step-6-pays-before-voids.md) | fixed | `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` |
 | [restored-bit-flip-wins](restored-bit-flip-wins.md) | fixed | `TestPartOfTheRowsNeverPassesForAll` |
 | [resumed-leader-forks-its-term](resumed-leader-forks-its-term.md) | fixed | `TestAResumedLeaderLosesNoEntry` |
+| [salvage-believes-an-old-copy](salvage-believes-an-old-copy.md) | partly fixed | `TestAnOldCopyOfADiskProvesNothing` |
+| [salvage-drops-a-replica-that-never-moved](salvage-drops-a-replica-that-never-moved.md) | fixed | `TestADiskThatIsSaidToHaveMovedMayHaveTheBestLog` |
+| [salvage-keeps-the-longer-fork](salvage-keeps-the-longer-fork.md) | fixed | `TestDisksThatForkedKeepOneSideAndExportTheOther` |
+| [salvage-without-a-child-goes-back-too-far](salvage-without-a-child-goes-back-too-far.md) | fixed | `TestWithoutAChildsDisksAllBeforeItsBirthIsKept` |
+| [second-recovery-says-nothing-is-lost](second-recovery-says-nothing-is-lost.md) | fixed | `TestEachRecoveryJudgesItsOwnPoint` |
 | [second-restore-misses-its-leap](second-restore-misses-its-leap.md) | fixed | `TestASecondRestoreThatMissesADiskWithNoEntriesKeepsItsPayments` |
+| [spread-to-six-machines-gives-no-witnesses](spread-to-six-machines-gives-no-witnesses.md) | fixed | `TestASpreadGivesWitnessesThoughAReplicaDiesMeanwhile` |
+| [stale-leftover-hides-a-lost-disk](stale-leftover-hides-a-lost-disk.md) | fixed | `TestTheLeftoverOfAMoveThatHasEndedHidesNoLoss` |
 | [stopped-link-restarts-at-an-election](stopped-link-restarts-at-an-election.md) | fixed | `TestALinkIsNotFooledByNumbersThatAreGivenAgain` |
+| [stray-file-deletes-live-rows](stray-file-deletes-live-rows.md) | fixed | `TestAFileBesideEachOfTheStoresChangesNothing` |
 | [two-old-disks-outrun-their-proof](two-old-disks-outrun-their-proof.md) | fixed | `TestAWitnessShowsUpTwoOldDisks` |
 | [unmounted-archive-taken-for-the-real-one](unmounted-archive-taken-for-the-real-one.md) | fixed | `TestAnEmptyPlaceIsNotTakenForTheOneThatWasUsed` |
+| [unmounted-share-swallows-the-backups](unmounted-share-swallows-the-backups.md) | partly fixed | `TestABareMountPointIsNotTakenForThePlaceOfTheBackups` |
+| [voids-first-kills-lost-draws](voids-first-kills-lost-draws.md) | fixed | `TestRepeatingTheLaterPaymentsInOrderRestoresEveryBalance` |
 | [vouch-for-a-damaged-last-record](vouch-for-a-damaged-last-record.md) | fixed | `TestADamagedLastRecordLosesNothingWithOrWithoutAVouch` |
 | [vouch-forgets](vouch-forgets.md) | fixed | `TestATrueVouchLosesNothing` |
+| [withdrawn-replicated-still-drops-history](withdrawn-replicated-still-drops-history.md) | fixed | `TestNoFileIsDroppedForAPlaceThatIsNoLongerCalledReplicated` |
+| [witnesses-lag-100-ms](witnesses-lag-100-ms.md) | open | `TestAShardWhoseDisksAllGoBackJustAfterAPaymentRefusesToRun` |
 
 ## Wrong answers
 
 | Bug | State | A test |
 |---|---|---|
-| [resumed-door-reads-a-refused-call](resumed-door-reads-a-refused-call.md) | fixed | `TestAResumedDoorDoesNotReadAgainACallThatItRefused` |
-| [resumed-door-repeats-a-refused-call](resumed-door-repeats-a-refused-call.md) | fixed, but for a limit | `TestAResumedDoorDoesNotRepeatACallThatItRefused` |
-| [resumed-door-mixes-up-answers](resumed-door-mixes-up-answers.md) | fixed | `TestAResumedDoorGivesNobodyTheAnswerToACallThatItHasForgotten` |
-| [restarted-server-seems-resumed](restarted-server-seems-resumed.md) | fixed | `TestALatePacketOfAnEarlierBootIsNoSignOfASnapshot` |
 | [abort-shows-a-closing-early](abort-shows-a-closing-early.md) | fixed | `TestNoCreditCommitsAfterAnAbortHasShownTheAccountAsClosing` |
+| [aborted-order-still-a-duplicate](aborted-order-still-a-duplicate.md) | fixed | `TestAnAbortIsToldOnlyWhenItsOrderOrItsRefundIsFree` |
 | [accepted-loss-forks-feed-and-export](accepted-loss-forks-feed-and-export.md) | fixed | `TestASalvageGivesNoTokenAndNoCursorTwice` |
 | [accepted-loss-prolongs-an-ended-turn](accepted-loss-prolongs-an-ended-turn.md) | fixed | `TestATurnThatAnAcceptedLossEndsIsNotProlonged` |
+| [acts-redates-a-repeated-revocation](acts-redates-a-repeated-revocation.md) | fixed | `TestARepeatedCallKeepsTheTimeOfItsFirstRecord` |
 | [acts-skipped-after-restore](acts-skipped-after-restore.md) | fixed | `TestACursorOfTheRecordOfActsIsRefusedInAnotherLife` |
+| [admit-takes-an-unannounced-generation](admit-takes-an-unannounced-generation.md) | fixed | `TestRecoverTakesAListOfTheRevokedAfterTheTerminalsAreIn` |
 | [audit-passes-a-held-link](audit-passes-a-held-link.md) | fixed | `TestAuditsAndBackupsSeeALostAccountThatAPaymentCountsOn` |
 | [audit-passes-an-empty-place](audit-passes-an-empty-place.md) | fixed | `TestAFullAuditFailsUntilANewPlaceIsFilled` |
 | [backup-keeps-a-rewritten-segment](backup-keeps-a-rewritten-segment.md) | fixed | `TestABackupKeepsNoSegmentThatAnUnfinishedOneWroteAgain` |
 | [backup-layout-not-raised-again](backup-layout-not-raised-again.md) | fixed | `TestABackupFromBeforeTheLinksChangedIsRefused` |
 | [backup-stuck-on-decayed-place](backup-stuck-on-decayed-place.md) | fixed | `TestABackupGetsPastOneDecayedPlace` |
 | [bad-run-opens-other-accounts](bad-run-opens-other-accounts.md) | fixed | `TestABadRunOfAccountsOpensNothing` |
+| [bank-books-a-commit-as-aborted](bank-books-a-commit-as-aborted.md) | fixed | `TestABanksRecordsAgreeWithARestoredCluster` |
+| [bank-declines-a-restored-payment](bank-declines-a-restored-payment.md) | fixed | `TestABanksRecordsAgreeWithARestoredCluster` |
+| [bank-reads-terms-it-never-asked-for](bank-reads-terms-it-never-asked-for.md) | fixed | `TestABankBooksACommitThatItHadInDoubtUnderAnotherDigest` |
 | [capture-of-unproposed-id](capture-of-unproposed-id.md) | fixed | `TestACaptureOfAnAuthorisationThatWasVoidedBeforeItArrivedIsAborted` |
+| [check-only-opens-accounts-on-an-old-server](check-only-opens-accounts-on-an-old-server.md) | fixed | its script |
 | [closed-account-credited-after-a-loss](closed-account-credited-after-a-loss.md) | fixed | TestAClosedAccountGetsNoMoneyAfterALossForgotItsReopening (removed with `--accept-loss`) |
 | [closed-account-said-to-be-open](closed-account-said-to-be-open.md) | fixed | `TestOpeningAClosedAccountDoesNotSayThatItIsOpen` |
 | [closed-pipe-hides-a-missing-shard](closed-pipe-hides-a-missing-shard.md) | fixed | `TestAMissingShardIsReportedThoughTheReaderHasGone` |
 | [closing-answer-hides-a-credit](closing-answer-hides-a-credit.md) | fixed | `TestAnAnswerThatWaitedForAClosingHasEveryCredit` |
 | [committed-then-expired](committed-then-expired.md) | fixed | `TestAPaymentFromBeforeTheFirstActivationIsLostAndNotExpired` |
+| [confinement-show-hides-a-partial-suspension](confinement-show-hides-a-partial-suspension.md) | fixed | `TestASuspensionThatMissedAShardIsNotShownAsWhole` |
 | [copier-keeps-lost-segments](copier-keeps-lost-segments.md) | fixed | TestSegmentsThatWereCopiedForALostSnapshotAreSetAside (removed with `--accept-loss`) |
 | [credit-after-a-read-showed-closing](credit-after-a-read-showed-closing.md) | fixed | `TestAClosingIsConfirmedOnlyWhenEveryShardHasHeard` |
 | [credit-after-closing-was-confirmed](credit-after-closing-was-confirmed.md) | fixed | `TestNoCreditIsProposedAndCommittedAfterAClosingWasConfirmed` |
+| [cursor-from-after-a-grow-is-malformed](cursor-from-after-a-grow-is-malformed.md) | fixed | `TestACursorFromAfterASplitThatWasUndoneIsLost` |
+| [day-begins-after-clocks-are-right](day-begins-after-clocks-are-right.md) | fixed | `TestADayThatWrongClocksBeganEndsAtTheTrueMidnight` |
 | [dead-replicas-clock-kept](dead-replicas-clock-kept.md) | fixed | `TestADeadReplicasClockIsForgotten` |
 | [deadlines-gain-time-at-elections](deadlines-gain-time-at-elections.md) | fixed | `TestLateReadingsOfClocksMoveNoDeadline` |
 | [delegates-version-wraps](delegates-version-wraps.md) | fixed | `TestAnOpeningCanBeRepeatedAfterTheDelegatesVersionHasWrapped` |
 | [delete-of-a-leased-lock-succeeds](delete-of-a-leased-lock-succeeds.md) | fixed | See the entry |
+| [ditto-marks-between-tabs-pay-a-stranger](ditto-marks-between-tabs-pay-a-stranger.md) | fixed | `TestNoRowIsLeftOutInSilence` |
+| [door-that-missed-a-grow-hides-postings](door-that-missed-a-grow-hides-postings.md) | fixed | `TestADoorThatMissedAGrowthRefusesUntilItHasTheFile` |
+| [doubled-slash-hides-the-backups](doubled-slash-hides-the-backups.md) | fixed | `TestADoubledSlashInAPrefixMeansOne` |
 | [earlier-release-backup-whole-but-unreadable](earlier-release-backup-whole-but-unreadable.md) | fixed | `TestABackupFromBeforeTheRowsChangedIsRefused` |
 | [empty-flag-taken-for-default](empty-flag-taken-for-default.md) | fixed | `TestAnEmptyFlagIsNotTakenForItsDefault` |
 | [every-shard-accepts-a-loss](every-shard-accepts-a-loss.md) | fixed | TestAPeriodThatAnAcceptedLossOpensAgainIsMarked (removed with `--accept-loss`) |
@@ -125,18 +168,30 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [export-and-rotate-not-synced](export-and-rotate-not-synced.md) | fixed | `TestExportAndRotateSyncTheirLastStep` |
 | [export-drops-a-shard-after-second-activate](export-drops-a-shard-after-second-activate.md) | fixed | `TestAnExportHasEveryShardAfterAnActivationThatMissedOne` |
 | [export-folder-keeps-lost-history](export-folder-keeps-lost-history.md) | fixed | `TestAnExportRefusesAFolderWithSegmentsThatWereLost` |
+| [export-has-holes-after-a-split](export-has-holes-after-a-split.md) | fixed | `TestPostingsThatBothHalvesSealAreExportedOnceAndAsSoonAsEitherHas` |
+| [export-of-a-child-first-drops-postings](export-of-a-child-first-drops-postings.md) | fixed | `TestPostingsThatBothHalvesSealAreExportedOnceAndAsSoonAsEitherHas` |
 | [export-of-lost-history](export-of-lost-history.md) | fixed | `TestAnExportAfterASecondRestoreHasNothingThatWasLost` |
 | [export-skips-missing-segment](export-skips-missing-segment.md) | fixed | `TestAnExportOfAReplicasFolderRefusesAGap` |
 | [export-takes-a-wrong-shard](export-takes-a-wrong-shard.md) | fixed | `TestAnExportRefusesTheWrongShard` |
+| [export-to-an-older-folder-drops-postings](export-to-an-older-folder-drops-postings.md) | fixed | `TestPostingsThatBothHalvesSealAreExportedOnceAndAsSoonAsEitherHas` |
 | [feed-cursor-after-restore](feed-cursor-after-restore.md) | fixed | `TestACursorHoldsAcrossARestoreOnlyWithinTheBackup` |
 | [file-of-accounts-cut-at-a-comma](file-of-accounts-cut-at-a-comma.md) | fixed | `TestAFileThatMayMeanSomethingElseIsRefused` |
 | [find-believes-strangers-account](find-believes-strangers-account.md) | fixed | `TestFindIsNotFooledByAnUnaskedDelegation` |
 | [first-date-taken-for-none](first-date-taken-for-none.md) | fixed | `TestADateThatIsGivenIsNeverTakenForNone` |
 | [fresh-id-expired-after-outage](fresh-id-expired-after-outage.md) | fixed | `TestAnIdleStreamIsToldWhenTheIDClockLeaps` |
+| [fresh-id-stale-after-a-pause](fresh-id-stale-after-a-pause.md) | fixed | `TestATimeThatLayUnreadWhileTheMachineWasSuspendedIsNotFresh` |
+| [full-audit-passes-deleted-segments](full-audit-passes-deleted-segments.md) | fixed | `TestAnAuditDoesNotReadAFileThatHasBeenRemoved` |
+| [gateway-role-is-that-of-the-first-connection](gateway-role-is-that-of-the-first-connection.md) | fixed | `TestEachConnectionHasTheRoleInItsOwnCertificate` |
 | [gateway-takes-anothers-prepare-for-its-own](gateway-takes-anothers-prepare-for-its-own.md) | fixed | `TestAGatewayDoesNotTakeAnothersPrepareForItsOwn` |
+| [generation-given-twice](generation-given-twice.md) | partly fixed | `TestThePlaceRefusesAGenerationThatWasGiven` |
+| [get-order-gives-a-payment-that-freed-it](get-order-gives-a-payment-that-freed-it.md) | fixed | `TestAnOrdersAbortedPaymentIsGivenOnlyIfItStillHasTheOrder` |
 | [grant-that-ran-out-unheard](grant-that-ran-out-unheard.md) | fixed | `TestAWaiterIsToldThatItsLeaseMayHaveRunOutUnheard` |
+| [hash-row-with-quoted-commas-is-not-paid](hash-row-with-quoted-commas-is-not-paid.md) | fixed | `TestNoRowIsLeftOutInSilence` |
 | [held-answer-below-its-floor](held-answer-below-its-floor.md) | fixed | `TestAnAnswerThatWaitedForAClosingIsNotShownBelowItsFloor` |
+| [holds-show-nothing-left-before-finish](holds-show-nothing-left-before-finish.md) | fixed | `TestAHoldOfVersion1HasAllOfItsDebitLeft` |
 | [idle-till-makes-lost-ids](idle-till-makes-lost-ids.md) | fixed | `TestATillThatIsCutOffAcrossARestoreMakesNoIDFromTheGap` |
+| [interrupted-payroll-lists-a-paid-line-as-aborted](interrupted-payroll-lists-a-paid-line-as-aborted.md) | fixed | `TestARepeatThatIsCutShortCallsNoPaidLineAborted` |
+| [job-of-many-processes-outlives-its-lease](job-of-many-processes-outlives-its-lease.md) | fixed | `TestALargeJobIsKilledEarlierOnceItsLeaseIsOverdue` |
 | [keys-wait-passes-at-once](keys-wait-passes-at-once.md) | fixed | `TestTheWaitsOfARotationWaitForAnOperatorWithItsOwnFolder` |
 | [kill-waits-for-threads](kill-waits-for-threads.md) | fixed | `TestALaterThreadsChildIsKilledBeforeAShortLeaseEnds` |
 | [last-drain-exits-as-refused](last-drain-exits-as-refused.md) | fixed | `TestADrainThatTookEffectIsNoRefusalThoughNobodyTakesOver` |
@@ -146,6 +201,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [leading-zero-pays-another-account](leading-zero-pays-another-account.md) | fixed | `TestEveryIntegerFlagIsDecimal` |
 | [lease-granted-twice-across-a-loss](lease-granted-twice-across-a-loss.md) | fixed | `TestASalvageGivesNoTokenAndNoCursorTwice` |
 | [lease-granted-twice-across-a-restore](lease-granted-twice-across-a-restore.md) | fixed | `TestNoLeaseIsGrantedUntilThoseOfTheLostLifeHaveEnded` |
+| [line-that-begins-with-a-hash-is-not-paid](line-that-begins-with-a-hash-is-not-paid.md) | fixed | `TestNoRowIsLeftOutInSilence` |
 | [list-flag-drops-all-but-its-first-line](list-flag-drops-all-but-its-first-line.md) | fixed | `TestNoListFlagDropsALine` |
 | [lists-stop-at-200-in-silence](lists-stop-at-200-in-silence.md) | fixed | `TestAListOfAuthorisationsThatMayBeCutShortFails` |
 | [lock-exits-0-after-its-lease-was-ended](lock-exits-0-after-its-lease-was-ended.md) | fixed | `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` |
@@ -159,37 +215,78 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [lost-life-wins-one-shard](lost-life-wins-one-shard.md) | fixed | `TestARestoreThatMissesOneDiskWaitsForIt` |
 | [merchant-agrees-despite-a-later-lost-period](merchant-agrees-despite-a-later-lost-period.md) | fixed | `TestMerchantReportsAnOrderOfALaterPeriodThatARestoreLost` |
 | [merchant-agrees-with-a-lost-period](merchant-agrees-with-a-lost-period.md) | fixed | `TestMerchantReconcilesItsOrdersWithASettlement` |
+| [merchant-agrees-with-an-order-it-never-got](merchant-agrees-with-an-order-it-never-got.md) | fixed | `TestMerchantReconcilesItsOrdersWithASettlement` |
 | [missed-shard-after-a-failed-activation](missed-shard-after-a-failed-activation.md) | fixed | `TestARestoreThatMissedAShardIsNotActivatedAfterAnActivationWithNoAnswer` |
 | [node-consent-bypassed-by-strings](node-consent-bypassed-by-strings.md) | fixed | See the entry |
 | [node-drops-a-fence-that-is-no-list](node-drops-a-fence-that-is-no-list.md) | fixed | See the entry |
 | [node-drops-unknown-fields](node-drops-unknown-fields.md) | fixed | See the entry |
 | [node-lease-after-suspension](node-lease-after-suspension.md) | fixed | See the entry |
+| [node-lease-follows-a-reused-object](node-lease-follows-a-reused-object.md) | fixed | see the entry |
+| [null-amount-captures-the-whole-hold](null-amount-captures-the-whole-hold.md) | fixed | see the entry |
 | [old-command-backs-up-an-upgraded-cluster](old-command-backs-up-an-upgraded-cluster.md) | fixed | `TestTheOldReleaseTakesNoBackupOfAnUpgradedCluster` |
+| [old-payroll-calls-a-paid-line-lost](old-payroll-calls-a-paid-line-lost.md) | fixed | `TestTheSecondReleasesRecordGoesOn` |
 | [one-bad-server-refuses-new-clients](one-bad-server-refuses-new-clients.md) | fixed | See the entry |
 | [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | fixed | `TestOneWrongClockMovesNoDeadlineAcrossAnOutage` |
+| [one-vote-is-kept-as-two](one-vote-is-kept-as-two.md) | fixed | see the entry |
 | [open-period-read-too-soon](open-period-read-too-soon.md) | fixed | `TestNoPeriodIsSaidToBeOpenUntilItIsOnEveryShard` |
 | [outage-exits-as-an-answer](outage-exits-as-an-answer.md) | fixed | `TestAnOutageDoesNotExitAsAnAnswer` |
 | [paid-into-a-closed-period](paid-into-a-closed-period.md) | fixed | `TestAPeriodIsSaidToBeClosedOnlyWhenEveryShardHasClosedIt` |
+| [pause-at-an-election-pays-an-order-twice](pause-at-an-election-pays-an-order-twice.md) | fixed | `TestAStampThatLagsTakesTheIDClockNoFurther` |
+| [pay-all-sends-terms-changed-after-the-call](pay-all-sends-terms-changed-after-the-call.md) | fixed | see the entry |
+| [payroll-paid-twice-after-a-restore](payroll-paid-twice-after-a-restore.md) | fixed | `TestAfterARestoreARoundThatLackedFundsPaysNobody` |
+| [payroll-rewrites-references](payroll-rewrites-references.md) | fixed | `TestAReferenceIsPaidAsItIsWritten` |
+| [payroll-saved-again-is-paid-twice](payroll-saved-again-is-paid-twice.md) | fixed | `TestRunsThatOverlapSendTheSameIDs` |
+| [payrolls-of-two-releases-pay-twice](payrolls-of-two-releases-pay-twice.md) | fixed | `TestAPayrollOfTheSecondReleaseIsNeitherJoinedNorRefused` |
 | [pending-call-told-of-other-terms](pending-call-told-of-other-terms.md) | fixed | `TestAPendingPayIsNotToldTheOutcomeOfOtherTerms` |
+| [proposers-vote-ignores-its-consent](proposers-vote-ignores-its-consent.md) | fixed | `TestASlipOnTheCommandLineMovesNoMoney` |
+| [raise-pays-the-fee-twice](raise-pays-the-fee-twice.md) | fixed | `TestARaiseHasTheFeeOnlyUntilACaptureHasPaidIt` |
+| [raised-order-is-paid-twice](raised-order-is-paid-twice.md) | partly fixed | see the entry |
 | [ready-with-an-expired-certificate](ready-with-an-expired-certificate.md) | fixed | `TestAServerWhoseCertificateHasExpiredIsNotReady` |
+| [recover-brings-an-abandoned-life-back](recover-brings-an-abandoned-life-back.md) | fixed | `TestALifeThatASecondRestoreGaveUpIsNotTakenUnasked` |
+| [refunds-before-upgrade-uncounted](refunds-before-upgrade-uncounted.md) | partly fixed | `TestRefundsFromVersion1CountAfterTheUpgrade` |
 | [rehearsal-takes-over-the-context](rehearsal-takes-over-the-context.md) | fixed | `TestARehearsalLeavesTheCurrentContextAlone` |
 | [rehearsals-backup-replaces-the-cluster](rehearsals-backup-replaces-the-cluster.md) | fixed | `TestARehearsalsBackupReplacesNoCluster` |
 | [remembered-yes-after-restore](remembered-yes-after-restore.md) | fixed | `TestAVoteAndItsOutcomeAreForOneDigest` |
 | [reopened-account-aborts-as-closed](reopened-account-aborts-as-closed.md) | fixed | `TestAReopeningIsConfirmedOnlyWhenEveryShardHasHeardOfTheClosing` |
+| [repeated-flag-drops-the-first](repeated-flag-drops-the-first.md) | fixed | `TestASlipOnTheCommandLineMovesNoMoney` |
+| [repeated-refund-is-id-reused](repeated-refund-is-id-reused.md) | fixed | `TestARepeatMayLabelItsSaleOrItsHoldWithAnotherTill` |
+| [repeated-remove-does-not-wait-for-its-moves](repeated-remove-does-not-wait-for-its-moves.md) | fixed | `TestARemovalThatWasCutShortEndsOnlyWhenTheServersShowIt` |
 | [resource-name-reads-as-another](resource-name-reads-as-another.md) | fixed | `TestAResourceSurvivesBeingPrintedAndParsed` |
+| [restarted-server-seems-resumed](restarted-server-seems-resumed.md) | fixed | `TestALatePacketOfAnEarlierBootIsNoSignOfASnapshot` |
 | [restore-misses-a-shard](restore-misses-a-shard.md) | fixed | `TestARestoreThatMissedAShardIsNotActivated` |
 | [restore-times-out-a-captured-authorisation](restore-times-out-a-captured-authorisation.md) | fixed | `TestACaptureThatARestoreLosesIsNotCalledAborted` |
 | [restored-door-guesses-an-old-id](restored-door-guesses-an-old-id.md) | fixed | `TestARestoredDoorThatKnowsNothingGivesNoIDFromTheGap` |
+| [restored-payroll-pays-a-line-twice](restored-payroll-pays-a-line-twice.md) | fixed | `TestAfterARestoreALineIsPaidUnderTheIDThatWasConfirmed` |
+| [resumed-door-mixes-up-answers](resumed-door-mixes-up-answers.md) | fixed | `TestAResumedDoorGivesNobodyTheAnswerToACallThatItHasForgotten` |
+| [resumed-door-reads-a-refused-call](resumed-door-reads-a-refused-call.md) | fixed | `TestAResumedDoorDoesNotReadAgainACallThatItRefused` |
+| [resumed-door-repeats-a-refused-call](resumed-door-repeats-a-refused-call.md) | partly fixed: where another server can tell | `TestAResumedDoorDoesNotRepeatACallThatItRefused` |
+| [retried-resume-undoes-a-later-suspension](retried-resume-undoes-a-later-suspension.md) | fixed | `TestAChangeThatMayHaveHadEffectUndoesNoLaterOne` |
 | [returned-disk-exports-lost-segments](returned-disk-exports-lost-segments.md) | fixed | `TestADiskOfAReplacedClusterExportsOnlyOnRequest` |
 | [revoke-server-wait-never-ends](revoke-server-wait-never-ends.md) | fixed | `TestTheWaitOfARevocationComesAfterTheServersNewStart` |
+| [revoked-payment-is-blamed-on-room](revoked-payment-is-blamed-on-room.md) | fixed | `TestAnAbortForARevocationIsExplainedAsOne` |
+| [sale-begun-before-activation-cannot-be-refunded](sale-begun-before-activation-cannot-be-refunded.md) | fixed | `TestARestoredShardDatesItsIDClockBeforeItsActivation` |
 | [second-restore-brings-a-mistake-back](second-restore-brings-a-mistake-back.md) | fixed | `TestASecondRestoreDoesNotBringBackWhatTheFirstUndid` |
 | [servers-role-told-to-vouch-again](servers-role-told-to-vouch-again.md) | fixed | TestARoleThatCannotRepeatRevocationsIsToldWhoCan (removed with `--accept-loss`) |
 | [settled-twice-after-restore](settled-twice-after-restore.md) | fixed | `TestNoPeriodClosesUntilEveryShardHasLeftTheGap` |
 | [settlement-rule-after-a-newer-backup](settlement-rule-after-a-newer-backup.md) | fixed | `TestARestoredPeriodIsMarkedInItsCSV` |
 | [stale-id-time-at-start](stale-id-time-at-start.md) | fixed | `TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart` |
+| [statement-garbles-references](statement-garbles-references.md) | fixed | `TestTextIsTheSameWhereverItsWritesEnd` |
+| [status-cut-short-calls-every-server-down](status-cut-short-calls-every-server-down.md) | fixed | `TestAShortStatusBlamesOnlyTheServerThatIsSilent` |
+| [status-ignores-another-shards-hole](status-ignores-another-shards-hole.md) | fixed | `TestABaseAfterAHoleCountsOnlyOnceEveryShardReachesIt` |
 | [status-misses-dead-shard](status-misses-dead-shard.md) | fixed | `TestADeadLastShardIsNotLeftOutInSilence` |
+| [stray-quote-swallows-payroll-lines](stray-quote-swallows-payroll-lines.md) | fixed | `TestNoRowIsLeftOutInSilence` |
+| [two-banks-pay-a-stranger](two-banks-pay-a-stranger.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
+| [two-delegates-are-read-as-one](two-delegates-are-read-as-one.md) | fixed | `TestSeveralMembersInOneCellAreNotReadAsAnother` |
+| [two-holders-after-lowered-max-lease-and-restore](two-holders-after-lowered-max-lease-and-restore.md) | fixed | `TestAManifestAllowsForLeasesFromBeforeTheLimitWasLowered` |
 | [two-periods-marked-restored](two-periods-marked-restored.md) | fixed | `TestAPeriodThatWasClosingAtTheBackupIsMarkedOnlyIfItMayHaveLostPayments` |
+| [until-takes-an-abandoned-life](until-takes-an-abandoned-life.md) | fixed | `TestALifeThatASecondRestoreGaveUpIsNotTakenUnasked` |
+| [until-too-early-brings-a-mistake-back](until-too-early-brings-a-mistake-back.md) | fixed | `TestATimeAfterAReplacedClustersEndDoesNotBringItsMistakeBack` |
+| [upgraded-bank-drops-its-open-payments](upgraded-bank-drops-its-open-payments.md) | fixed | `TestABankBooksACommitThatItHadInDoubtUnderAnotherDigest` |
+| [verify-passes-a-damaged-backup](verify-passes-a-damaged-backup.md) | fixed | `TestACheckNamesADamagedBaseUntilThatExpires` |
+| [void-during-a-raise-keeps-the-order](void-during-a-raise-keeps-the-order.md) | fixed | see the entry |
+| [void-of-a-raised-hold-keeps-a-tills-allowance](void-of-a-raised-hold-keeps-a-tills-allowance.md) | fixed | `TestACaptureTakesTheOldestOfWhatHasCounted` |
 | [vote-command-told-of-other-terms](vote-command-told-of-other-terms.md) | fixed | `TestAVoteIsNotToldTheOutcomeOfOtherTerms` |
+| [wrong-clock-moves-the-day](wrong-clock-moves-the-day.md) | partly fixed | `TestOrdersAndDaysGoOnThroughTheUpgrade` |
 | [yes-without-consent-to-a-decided-payment](yes-without-consent-to-a-decided-payment.md) | fixed | `TestNoYesWithoutConsentIsSentForAPaymentThatIsDecided` |
 | [young-cluster-pays-any-old-id](young-cluster-pays-any-old-id.md) | fixed | `TestANewShardTakesNoIDFromBeforeItsFirstWindow` |
 
@@ -204,30 +301,39 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [bank-example-pays-a-stranger](bank-example-pays-a-stranger.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
 | [budget-fixed-for-ever](budget-fixed-for-ever.md) | fixed | `TestTheHighestVersionThatAThiefCanNameHasASuccessor` |
 | [capture-after-revocation](capture-after-revocation.md) | a limit | `TestAnAuthorisationOutlastsItsSignersRevocation` |
+| [changed-point-admits-the-suspended](changed-point-admits-the-suspended.md) | fixed | `TestEachRecoveryJudgesItsOwnPoint` |
 | [confinement-room-never-freed](confinement-room-never-freed.md) | fixed | `TestAConfinementTakesRoomOnlyWhileItCanRestrict` |
 | [debits-while-a-shard-recalls](debits-while-a-shard-recalls.md) | fixed | TestAShardTakesNoLinkMessageWhileItRecalls (removed with `--accept-loss`) |
+| [door-key-has-operators-powers](door-key-has-operators-powers.md) | fixed | `TestADoorIsBelievedOnlyAboutItsTerminals` |
 | [door-misjudges-certificate-expiry](door-misjudges-certificate-expiry.md) | fixed | `TestACertificateExpiresByTheDateAsItIsNow` |
 | [empty-key-backup-in-clear](empty-key-backup-in-clear.md) | fixed | `TestABackupThatWasToBeEncryptedIsNeverInTheClear` |
 | [enrolling-again-admits-an-unlisted-key](enrolling-again-admits-an-unlisted-key.md) | fixed | `TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut` |
 | [enrolling-again-admits-the-kept-out](enrolling-again-admits-the-kept-out.md) | fixed | `TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut` |
+| [expired-server-keeps-its-peers](expired-server-keeps-its-peers.md) | fixed | `TestAConnectionEndsWithItsCertificate` |
 | [forged-archive-copy](forged-archive-copy.md) | fixed | `TestAForgedCopyIsNotBelieved` |
 | [forgotten-shard-confirms-operators-acts](forgotten-shard-confirms-operators-acts.md) | fixed | `TestAShardThatKnowsItIsOldConfirmsNoOperatorsAct` |
 | [half-frames-pass-a-gibibyte](half-frames-pass-a-gibibyte.md) | fixed | `TestADroppedConnectionFreesItsFrameWithoutThePoller` |
 | [half-sent-grpc-exhausts-memory](half-sent-grpc-exhausts-memory.md) | fixed | `TestEveryTransportDrawsOnOneAccount` |
 | [health-watches-hold-gigabytes](health-watches-hold-gigabytes.md) | fixed | `TestOnlyTheWholeServersHealthCanBeWatched` |
 | [health-watches-starve-payments](health-watches-starve-payments.md) | fixed | `TestAFloodOfHealthWatchesFailsNoHonestPayment` |
-| [impatient-drill-times-itself](impatient-drill-times-itself.md) | fixed | `TestOnlyATimedRunFailsForBeingSlow` |
 | [http2-control-frames](http2-control-frames.md) | fixed | `TestWhatAsksNoLeaderIsChargedAsRequests` |
+| [impatient-drill-times-itself](impatient-drill-times-itself.md) | fixed | `TestOnlyATimedRunFailsForBeingSlow` |
 | [kept-out-operator-takes-profiles](kept-out-operator-takes-profiles.md) | fixed | `TestAnOperatorWhoIsKeptOutGetsNoProfile` |
+| [late-yes-passes-a-tills-daily-limit](late-yes-passes-a-tills-daily-limit.md) | fixed | see the entry |
 | [later-payment-in-an-earlier-period](later-payment-in-an-earlier-period.md) | a limit | `TestMoneyIsNeverSpentInAnEarlierPeriodThanItArrivedIn` |
 | [old-disk-brings-back-old-trust](old-disk-brings-back-old-trust.md) | fixed | `TestAServerThatStartsWithAnOldFileLearnsOfARevocation` |
+| [parked-overlong-calls-escape-the-memory-bound](parked-overlong-calls-escape-the-memory-bound.md) | fixed | `TestAnOverlongListIsNotParked` |
 | [plain-calls-unmetered](plain-calls-unmetered.md) | fixed | `TestWhatAsksNoLeaderIsChargedAsRequests` |
 | [pool-deletions-stall-shard](pool-deletions-stall-shard.md) | fixed | `TestADeletionReadsOnlySlotsThatWereFilledAndIsChargedForThem` |
 | [reader-stops-payments](reader-stops-payments.md) | fixed | `TestOperatorsLeaveRoomForMembersAndEachOther` |
 | [receipts-signed-first-come](receipts-signed-first-come.md) | fixed | `TestMembersTakeTurnsAtSigning` |
+| [recover-ignores-a-second-revoked-list](recover-ignores-a-second-revoked-list.md) | fixed | `TestRecoverTakesAListOfTheRevokedAfterTheTerminalsAreIn` |
 | [renewal-admits-the-kept-out](renewal-admits-the-kept-out.md) | fixed | `TestARenewalDoesNotLetInThoseWhoAreKeptOut` |
 | [replaced-server-unrevocable](replaced-server-unrevocable.md) | fixed | `TestAReplacedClustersServerCanBeRevoked` |
+| [reservation-dodges-a-tills-daily-limit](reservation-dodges-a-tills-daily-limit.md) | fixed | see the entry |
 | [restore-forgets-the-enrolled](restore-forgets-the-enrolled.md) | fixed | `TestARotationAfterARestoreKeepsThoseEnrolledBeforeIt` |
+| [restore-ignores-encrypt-to](restore-ignores-encrypt-to.md) | fixed | `TestAnInterruptedRecoveryGoesOnAndNoFlagIsDropped` |
+| [retired-key-stays-in-a-draft](retired-key-stays-in-a-draft.md) | fixed | `TestARetiredKeyIsDestroyedWithItsDrafts` |
 | [revocation-lost-with-its-disks](revocation-lost-with-its-disks.md) | fixed | `TestARevocationOutlastsEveryDiskThatHadIt` |
 | [revocations-at-once-miss-the-bundles](revocations-at-once-miss-the-bundles.md) | fixed | `TestRevocationsAtOnceReachEveryBundle` |
 | [revoke-notes-it-in-the-replaced-folder](revoke-notes-it-in-the-replaced-folder.md) | fixed | `TestNoCommandTakesTheFolderOfAReplacedCluster` |
@@ -236,9 +342,11 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [revoked-operator-reads-top](revoked-operator-reads-top.md) | fixed | `TestAnUnconfirmedOperatorLearnsOfNoMemberOrPayment` |
 | [revoked-served-until-activation](revoked-served-until-activation.md) | fixed | `TestARevocationHoldsWhileTheSameServersAreRestoredAgain` |
 | [revoked-server-resumes-session](revoked-server-resumes-session.md) | fixed | `TestNoTicketIsUsedWhoseKeyARevokedServerMayHave` |
+| [revoked-till-stops-its-members-gateway](revoked-till-stops-its-members-gateway.md) | fixed | `TestAFrameThatIsNeverReadCostsItsMemberNothing` |
 | [revoked-waiter-granted](revoked-waiter-granted.md) | fixed | See the entry |
 | [rooms-taken-in-turn](rooms-taken-in-turn.md) | fixed | `TestHoardersThatComeInTurnEachGetAPart` |
 | [second-restore-admits-the-revoked](second-restore-admits-the-revoked.md) | fixed | `TestASecondRestoreKeepsOutThoseWhomTheFirstDid` |
+| [semicolon-in-a-reference-makes-a-formula](semicolon-in-a-reference-makes-a-formula.md) | fixed | `TestAReferenceStaysOneCellOfText` |
 | [server-revocations-at-once-lose-one](server-revocations-at-once-lose-one.md) | fixed | `TestCommandsThatChangeAFolderWaitForTheirTurn` |
 | [slowly-read-answers](slowly-read-answers.md) | fixed | `TestSlowlyReadAnswersAreCountedByTheirSize` |
 | [stolen-authority-forges-receipts](stolen-authority-forges-receipts.md) | fixed | `TestARetiredAuthorityVouchesOnlyForTheServersThatItHadCertified` |
@@ -254,14 +362,21 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 
 | Bug | State | A test |
 |---|---|---|
+| [backup-by-hand-breaks-the-mirror](backup-by-hand-breaks-the-mirror.md) | fixed | `TestAMirrorDoesNotComeToRestOnABackupWithOtherKeys` |
+| [balanced-client-stays-on-its-side-of-a-cut](balanced-client-stays-on-its-side-of-a-cut.md) | fixed | `TestATillIsServedInACutWhileAnyDoorReachesItsShard` |
 | [blackout-and-one-disk](blackout-and-one-disk.md) | fixed | `TestReplicasThatWaitForALostLeaderGoOn` |
+| [bulk-payments-choke-a-slow-line](bulk-payments-choke-a-slow-line.md) | fixed | `TestACallerIsToldThatItsBatchIsStillComingIn` |
 | [client-stranded-by-moves](client-stranded-by-moves.md) | fixed | `TestADoorTellsItsTerminalsOfAMove` |
 | [closing-stalls-other-shards](closing-stalls-other-shards.md) | fixed | `TestAClosingPreparesItsPaymentsInSlices` |
 | [dead-waiter-keeps-a-lock-for-an-outage](dead-waiter-keeps-a-lock-for-an-outage.md) | **partly fixed** | `TestADeadCrowdSharesOneBoundOnItsTurns` |
 | [delegates-of-a-closing-account-crash-leaders](delegates-of-a-closing-account-crash-leaders.md) | fixed | `TestAChangeOfDelegatesThatWaitsForAClosingEndsInDoubt` |
+| [deletions-starve-a-declaration](deletions-starve-a-declaration.md) | fixed | see the entry |
+| [door-has-no-relay-to-a-group](door-has-no-relay-to-a-group.md) | fixed | `TestATillIsServedInACutWhileAnyDoorReachesItsShard` |
+| [doors-name-the-wrong-doors-in-a-cut](doors-name-the-wrong-doors-in-a-cut.md) | fixed | `TestATillIsServedInACutWhileAnyDoorReachesItsShard` |
 | [drained-doors-stop-everything](drained-doors-stop-everything.md) | fixed | `TestDrainingAnySetOfServersStopsNoPayment` |
 | [dropped-before-the-rows-were-flushed](dropped-before-the-rows-were-flushed.md) | fixed | `TestAPowerCutDoesNotBringBackRowsThatNeedADroppedFile` |
 | [entry-too-large-to-send](entry-too-large-to-send.md) | fixed | `TestFullLinksDoNotMakeAnEntryTooLargeToSend` |
+| [feed-never-ends-on-a-slow-line](feed-never-ends-on-a-slow-line.md) | fixed | `TestAPageThatTakesSecondsToArriveIsNotTakenForSilence` |
 | [five-replicas-reboot](five-replicas-reboot.md) | fixed | `TestFiveReplicasOutliveRebootsWhileOneIsDead` |
 | [flipped-layout-digit](flipped-layout-digit.md) | fixed | `TestDamageIsSetAside` |
 | [forgotten-close-cannot-be-repeated](forgotten-close-cannot-be-repeated.md) | fixed | TestACloseThatAShardHasForgottenIsRepeatedThoughItsLinkIsStopped (removed with `--accept-loss`) |
@@ -269,14 +384,20 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [fourth-listener-deafens-the-first](fourth-listener-deafens-the-first.md) | fixed | `TestTheOnlyListenerLeftIsInvited` |
 | [freeze-waits-for-a-closing](freeze-waits-for-a-closing.md) | fixed | `TestAClosingAccountCanBeFrozenWhileAShardIsCutOff` |
 | [full-disk-leaves-an-idle-server](full-disk-leaves-an-idle-server.md) | fixed | `TestAReplicaThatCannotCloseEndsItsServerOnceNoOtherRuns` |
+| [full-place-never-expires](full-place-never-expires.md) | fixed | `TestOldBackupsExpireWhileThePlaceIsFull` |
 | [full-shared-line-stays-full](full-shared-line-stays-full.md) | **partly fixed** | `TestTillsRecoverOnceTheirSharedUplinkDoes` |
 | [giant-segment-blocks-archive](giant-segment-blocks-archive.md) | fixed | `TestTheSegmentAfterAGapCanBeArchived` |
+| [grow-empties-the-balancer](grow-empties-the-balancer.md) | fixed | `TestShardsThatCannotServeCloseNoDoor` |
 | [handover-after-a-pause-stops-the-shard](handover-after-a-pause-stops-the-shard.md) | fixed | `TestAHandoverThatFailsAfterAPauseDoesNotStopTheShard` |
 | [handover-outlasts-its-successor](handover-outlasts-its-successor.md) | fixed | `TestALeaderThatHasStalledSoonGivesUpAHandoverThatFails` |
+| [handshakes-wait-for-a-sync](handshakes-wait-for-a-sync.md) | fixed | The outside checker's scene `slow-syncs` |
+| [idle-voter-stays-behind](idle-voter-stays-behind.md) | fixed | `TestAVoterThatHasLostItsQueueIsBehindNoLonger` |
 | [idle-voter-stays-on-lost-servers](idle-voter-stays-on-lost-servers.md) | fixed | `TestAnIdleVoterRecoversWhenItsStandbyIsLostToo` |
 | [invitation-misses-the-fourth-door](invitation-misses-the-fourth-door.md) | fixed | `TestAnOpenInvitationGoesToTheOnlyDoorThatComesBack` |
 | [invitations-starve-voter](invitations-starve-voter.md) | fixed | `TestOneMembersPaymentsLeaveWatchesForAnothers` |
+| [java-bank-hangs-on-half-an-answer](java-bank-hangs-on-half-an-answer.md) | fixed | its script |
 | [largest-limit-overflows](largest-limit-overflows.md) | fixed | `TestTheLargestIntegerIsNoLimit` |
+| [late-duplicates-leave-no-relay](late-duplicates-leave-no-relay.md) | fixed | `TestLateDuplicatesDoNotMakeASoundPathLag` |
 | [late-replica-vouched-still-splits](late-replica-vouched-still-splits.md) | fixed | `TestANewDiskIsNotVouchedForWhileTheOthersMayHaveGoneOn` |
 | [late-restore-vouched-alone-splits-the-life](late-restore-vouched-alone-splits-the-life.md) | fixed | `TestANewDiskIsNotVouchedForWhileTheOthersMayHaveGoneOn` |
 | [leader-cut-off-from-other-shard-stays](leader-cut-off-from-other-shard-stays.md) | fixed | `TestLeadersThatAreCutOffAreReachedThroughTheirFollowers` |
@@ -284,34 +405,47 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [listen-outlives-its-pipe](listen-outlives-its-pipe.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
 | [long-open-payment-unreadable](long-open-payment-unreadable.md) | fixed | `TestAnAuthorisationThatWasLongOpenCanBeReadFromTheArchive` |
 | [lost-lifes-disk-ignores-the-leader](lost-lifes-disk-ignores-the-leader.md) | fixed | `TestADiskOfAnEarlierLifeHearsALeaderOfALowerIncarnation` |
+| [move-leaves-a-replica-short](move-leaves-a-replica-short.md) | partly fixed | `TestAShardOutlivesADiskThatIsLostDuringAMove` |
+| [move-of-a-witness-stops-its-shard](move-of-a-witness-stops-its-shard.md) | fixed | `TestALostSiteIsReplacedAndNoMoveStopsAShardMeanwhile` |
 | [moved-replica-meets-a-leftover](moved-replica-meets-a-leftover.md) | fixed | `TestAMovedReplicaNeverGetsAFolderThatWasLeftBehind` |
 | [no-generation-to-admit](no-generation-to-admit.md) | fixed | `TestTerminalsCanBeLetInAmongTheLastGenerations` |
 | [old-machine-returns-after-a-move](old-machine-returns-after-a-move.md) | fixed | `TestAMovedServerCountsThoughItsOldMachineHasReturned` |
 | [old-machine-with-the-new-file](old-machine-with-the-new-file.md) | fixed | `TestAMovedServerCountsThoughItsOldMachineHasTheNewClusterFile` |
+| [one-503-ends-a-recovery](one-503-ends-a-recovery.md) | fixed | `TestARequestThatFailsOnceIsRepeated` |
 | [one-slow-sync-delays-election](one-slow-sync-delays-election.md) | fixed | `TestOneSlowSyncDoesNotHoldUpAnElection` |
 | [ping-merged-with-a-request](ping-merged-with-a-request.md) | fixed | `TestAPingHasABatchToItself` |
 | [plain-wait-hangs-on-an-authorisation](plain-wait-hangs-on-an-authorisation.md) | fixed | `TestPlainPayWaitsOnlyForVoters` |
 | [polling-till-never-recovers](polling-till-never-recovers.md) | fixed | See the entry |
+| [pool-of-connections-waits-ten-seconds](pool-of-connections-waits-ten-seconds.md) | fixed | `TestACallerMayOpenAllItsConnectionsAtOnce` |
+| [reboot-during-a-move-needs-a-vouch](reboot-during-a-move-needs-a-vouch.md) | fixed | `TestAShardOutlivesADiskThatIsLostDuringAMove` |
 | [reboot-while-another-is-down](reboot-while-another-is-down.md) | fixed | `TestAShardGoesOnWhenOneRebootsWhileAnotherIsDown` |
 | [recall-rejects-a-committed-debit](recall-rejects-a-committed-debit.md) | fixed | TestACommitWaitsUntilAForgottenDebitIsPreparedAgain (removed with `--accept-loss`) |
 | [refilled-place-never-recognised](refilled-place-never-recognised.md) | fixed | `TestAPlaceThatIsRefilledFromAnotherIsUsedAgain` |
+| [remove-of-a-lost-site-never-ends](remove-of-a-lost-site-never-ends.md) | fixed | `TestALostSiteIsReplacedAndNoMoveStopsAShardMeanwhile` |
 | [restore-during-a-rotation-shuts-terminals-out](restore-during-a-rotation-shuts-terminals-out.md) | fixed | `TestServersKeepToTheOldAuthorityUntilTheyAreRenewed` |
 | [restored-door-hides-from-its-operators](restored-door-hides-from-its-operators.md) | fixed | `TestAnEarlierOperatorCanHelpARestoredServerThatWaits` |
 | [right-disk-comes-too-late](right-disk-comes-too-late.md) | fixed | `TestARestoreThatMissesOneDiskWaitsForIt` |
 | [search-walks-a-dead-shard](search-walks-a-dead-shard.md) | fixed | See the entry |
+| [server-paused-during-a-grow-exits](server-paused-during-a-grow-exits.md) | fixed | `TestAServerWithOneReplicaOutlivesWordOfAShardThatItDoesNotList` |
+| [shared-slow-link-never-ships](shared-slow-link-never-ships.md) | fixed | `TestAnUploadThatTimedOutHasLongerTheNextTime` |
 | [slow-link-copy-collapses](slow-link-copy-collapses.md) | fixed | `TestACopyUsesMostOfAnyLinkAndSendsNothingTwice` |
+| [slow-link-never-ships-after-an-outage](slow-link-never-ships-after-an-outage.md) | fixed | `TestASlowLinkEndsNoCall` |
+| [slow-listing-is-taken-for-silence](slow-listing-is-taken-for-silence.md) | fixed | `TestAPageThatComesSlowlyIsNotSilence` |
 | [slow-rotation](slow-rotation.md) | refuted | None |
-| [handshakes-wait-for-a-sync](handshakes-wait-for-a-sync.md) | fixed | The outside checker's scene `slow-syncs` |
 | [slow-shard-never-answers-a-repeat](slow-shard-never-answers-a-repeat.md) | fixed | `TestAShardThatSyncsSlowlyAnswersReadsAndRepeats` |
 | [slow-sync-shields-a-hung-leader](slow-sync-shields-a-hung-leader.md) | fixed | `TestOneSlowSyncDoesNotShieldAHungLeader` |
 | [slow-syncs-begin-with-an-election](slow-syncs-begin-with-an-election.md) | fixed | `TestDisksThatTurnSlowOneAfterAnotherDoNotStopAShard` |
 | [slow-syncs-endless-elections](slow-syncs-endless-elections.md) | fixed | `TestAShardWhoseMajoritySyncsSlowlyStillDecides` |
 | [slowest-disk-keeps-the-lead](slowest-disk-keeps-the-lead.md) | fixed | `TestALeaderWhoseDiskIsFarTheSlowestHandsOver` |
 | [stale-marker-stops-shard](stale-marker-stops-shard.md) | fixed | `TestStaleMarker…` |
+| [stalled-listing-ends-backups](stalled-listing-ends-backups.md) | fixed | `TestAListingThatStallsGoesOnFromWhereItWasOrFails` |
 | [stalled-log-stops-door-timers](stalled-log-stops-door-timers.md) | fixed | `TestADoorWhoseLogHasStalledStillAnswersInTime` |
+| [stalled-shard-stops-a-tills-other-payments](stalled-shard-stops-a-tills-other-payments.md) | fixed | `TestRepeatsCostNoDepositWhileTheLogHasStalled` |
 | [thawed-disk-floods-the-leader](thawed-disk-floods-the-leader.md) | fixed | `TestAReplicaThatWakesFromAHangIsNotSentTheLogForEachHeartbeat` |
 | [true-disks-return-at-a-lower-term](true-disks-return-at-a-lower-term.md) | fixed | `TestTrueDisksAreFollowedThoughTheOldCopiesHadMoreElections` |
+| [unborn-child-that-loses-its-disks-blocks-growth](unborn-child-that-loses-its-disks-blocks-growth.md) | fixed | `TestAnUnbornShardThatLosesAllItsDisksBeginsAgain` |
 | [unit-makes-folders-read-only](unit-makes-folders-read-only.md) | fixed | `TestTheUnitLetsAServerWriteWhereThePagesSay` |
+| [unreadable-segment-is-never-read-again](unreadable-segment-is-never-read-again.md) | fixed | `TestASegmentThatNobodyElseHasIsReadAgain` |
 | [up-killed-before-its-cluster-file](up-killed-before-its-cluster-file.md) | fixed | `TestAFirstRunThatWasKilledBeforeItsClusterFileCanBeRunAgain` |
 | [up-stuck-after-failed-first-run](up-stuck-after-failed-first-run.md) | fixed | `TestUpCanBeRunAgainAfterItsRestoreFailed` |
 | [up-stuck-on-a-backup-without-its-operator](up-stuck-on-a-backup-without-its-operator.md) | fixed | `TestABackupIsRestoredLocallyAlthoughItHasTheFirstOperatorRevoked` |
@@ -332,69 +466,112 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [archive-keeps-a-draft](archive-keeps-a-draft.md) | refuted | `TestADraftThatACrashHasLeftHindersNoUploadOrExport` |
 | [audit-fails-at-a-pile-up](audit-fails-at-a-pile-up.md) | fixed | `TestTheSummaryOfAPileUpCanBeRead` |
 | [audit-finds-the-checkers-own-damage](audit-finds-the-checkers-own-damage.md) | fixed | `TestAnAuditMayFindOnlyTheDamageThatAFaultDidAndOnlyOnce` |
+| [audit-gives-up-on-a-lagging-replica](audit-gives-up-on-a-lagging-replica.md) | fixed for a replica that follows the log | `TestACutIsAwaitedForAsLongAsItsReplicaCatchesUp` |
 | [authorisations-end-tracing](authorisations-end-tracing.md) | fixed | `TestOpenAuthorisationsDoNotStopPaymentsBeingTimed` |
 | [backoff-outlasts-grace](backoff-outlasts-grace.md) | fixed | See the entry |
+| [backup-before-finish-destroys-the-way-back](backup-before-finish-destroys-the-way-back.md) | fixed | `TestAManifestIsNeverCalledDamagedForItsVersion` |
+| [backup-by-hand-blocks-recover](backup-by-hand-blocks-recover.md) | fixed | `TestABackupByHandWithAnotherKeyBlocksNoEarlierPoint` |
+| [bank-gateway-holds-up-a-rotation](bank-gateway-holds-up-a-rotation.md) | fixed | `TestABanksGatewayTakesUpItsRenewedCertificate` |
 | [busy-client-stays-at-a-cut-off-door](busy-client-stays-at-a-cut-off-door.md) | fixed | `TestABusyClientLeavesADoorThatIsCutOffFromACallsShard` |
 | [busy-waiter-stays-at-a-cut-off-door](busy-waiter-stays-at-a-cut-off-door.md) | fixed | `TestAWaiterLeavesEveryDoorThatIsCutOffFromItsShard` |
 | [ceiling-holds-a-distant-terminal](ceiling-holds-a-distant-terminal.md) | fixed | See the entry |
 | [ceiling-outlasts-a-short-pause](ceiling-outlasts-a-short-pause.md) | fixed | See the entry |
 | [checker-misses-an-overtaking-withdrawal](checker-misses-an-overtaking-withdrawal.md) | fixed | `TestAWithdrawalExplainsNotWaitingOnlyIfItWasSentBeforeTheAnswer` |
+| [clashing-line-opens-part-of-a-file](clashing-line-opens-part-of-a-file.md) | fixed | `TestALineThatClashesOpensNothingOfALongFile` |
 | [close-gap-not-recorded](close-gap-not-recorded.md) | fixed | `TestEachClosingOfAGapIsAnAct` |
 | [closing-a-period-deposes-its-leader](closing-a-period-deposes-its-leader.md) | fixed | `TestAHeavyEntryDeposesNobodyUnlessItsLeaderIsStuckInIt` |
+| [confined-gateway-strands-its-members-votes](confined-gateway-strands-its-members-votes.md) | fixed | `TestAnotherGatewayIsAskedIfOnesVoteIsRefused` |
+| [confined-stand-in-aborts-the-payment](confined-stand-in-aborts-the-payment.md) | fixed | `TestAYesForTheProposerIsHeldOnlyToTheProposersDebits` |
+| [confinement-aborts-an-earlier-yes](confinement-aborts-an-earlier-yes.md) | fixed | see the entry |
 | [credit-to-a-lost-account-stops-the-shard](credit-to-a-lost-account-stops-the-shard.md) | fixed | TestACreditToALostAccountWaitsUntilItIsOpenedAgain (removed with `--accept-loss`) |
 | [cut-off-shard-drops-waiters](cut-off-shard-drops-waiters.md) | fixed | `TestAWaiterIsNotBlamedForADoorThatIsCutOff` |
+| [damaged-history-is-not-passed-over](damaged-history-is-not-passed-over.md) | fixed | `TestADamagedSegmentIsSealedAgainFromAnEarlierBackupOrRefused` |
 | [dead-crowd-costs-two-periods](dead-crowd-costs-two-periods.md) | fixed | `TestADeadCrowdCostsOneGracePeriodAfterAnElection` |
 | [dead-waiter-costs-a-lease](dead-waiter-costs-a-lease.md) | fixed | `TestAWaiterThatDiedJustBeforeItsTurnCostsOnlyAGracePeriod` |
 | [dead-waiters-never-dropped](dead-waiters-never-dropped.md) | fixed | `TestOneMembersSilentWaitersDoNotKeepAnothers` |
 | [detour-leaves-the-sound-shards](detour-leaves-the-sound-shards.md) | fixed | `TestAWaiterDoesNotKeepItsClientsPaymentsAtACutOffDoor` |
 | [distant-leader-is-handed-the-lead-back](distant-leader-is-handed-the-lead-back.md) | fixed | `TestADrainedLeaderDoesNotHandOverToADistantReplica` |
+| [doors-blame-themselves](doors-blame-themselves.md) | fixed | `TestDoorsThatAllFareTheSameSendNobodyAway` |
 | [draining-slot-shields-holders](draining-slot-shields-holders.md) | fixed | See the entry |
 | [draws-misread-their-hold](draws-misread-their-hold.md) | fixed | `TestARepeatedDrawIsToldItsOwnOutcomeThoughItsHoldIsLost` |
 | [drills-outlast-a-packages-time](drills-outlast-a-packages-time.md) | fixed | See the entry |
 | [endless-wait-ends](endless-wait-ends.md) | fixed | `TestAWaitWithNoLimitOutlastsALongLivedLeader` |
+| [enrol-named-twice-gives-a-wrong-key](enrol-named-twice-gives-a-wrong-key.md) | fixed | `TestATerminalThatIsNamedTwiceIsEnrolledOnce` |
 | [export-lacks-postings-for-ever](export-lacks-postings-for-ever.md) | fixed, in the pages alone | `TestAQuietShardSealsItsPaymentsAndKeepsItsNewestPostings` |
 | [export-of-a-place-that-is-behind](export-of-a-place-that-is-behind.md) | refuted | `TestAnExportDuringAnUploadEndsBeforeItAndTheNextGoesOn` |
 | [export-refused-during-an-upload](export-refused-during-an-upload.md) | fixed | `TestAnExportDuringAnUploadEndsBeforeItAndTheNextGoesOn` |
 | [failed-backup-spoils-its-folder](failed-backup-spoils-its-folder.md) | fixed | `TestABackupThatFailsLeavesItsFolderFitForTheNext` |
 | [far-voter-swaps-for-nothing](far-voter-swaps-for-nothing.md) | refuted | `TestAFarVoterThatThinksKeepsItsStreams` |
+| [fee-bars-a-raise-after-a-capture](fee-bars-a-raise-after-a-capture.md) | fixed | `TestARaiseAfterACaptureOwesARequiredFeeOnlyOnWhatItAdds` |
 | [following-a-period-spins](following-a-period-spins.md) | fixed | `TestAFollowerAtTheEndOfAPeriodIsKeptWaiting` |
 | [four-doors-stall-a-leader](four-doors-stall-a-leader.md) | fixed | `TestADoorsReportSpendsNothingOnTerminalsThatHaveNoInvitation` |
 | [full-disk-start-panics](full-disk-start-panics.md) | fixed | `TestAStartThatFailsLeavesNoCompactionRunning` |
 | [further-standby-never-takes-over](further-standby-never-takes-over.md) | fixed | See the entry |
+| [grant-longer-than-max-lease](grant-longer-than-max-lease.md) | fixed | see the entry |
 | [grant-longer-than-the-hold](grant-longer-than-the-hold.md) | refuted | None |
+| [guard-waits-for-a-closing](guard-waits-for-a-closing.md) | fixed | `TestAClosingAccountsSettingsChangeWhileAShardIsCutOff` |
+| [half-sent-header-never-times-out](half-sent-header-never-times-out.md) | fixed | `TestAHalfSentMessageLosesItsConnectionAndAnIdleStreamDoesNot` |
 | [hung-gateway-keeps-an-invitation](hung-gateway-keeps-an-invitation.md) | fixed | `TestAGatewayThatReconnectsIsAskedInPlaceOfOneThatHangs` |
 | [id-clock-falls-at-restart](id-clock-falls-at-restart.md) | fixed | `TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart` |
 | [idle-terminals-fill-the-account](idle-terminals-fill-the-account.md) | fixed | `TestThousandsOfOneMembersIdleGRPCTerminalsKeepTheirConnections` |
+| [init-on-a-copy-stops-the-live-cluster](init-on-a-copy-stops-the-live-cluster.md) | fixed | `TestThePlaceShowsAnOldClusterRunningAndThenStopsIt` |
+| [interrupted-recover-cannot-go-on](interrupted-recover-cannot-go-on.md) | fixed | `TestAnInterruptedRecoveryGoesOnAndNoFlagIsDropped` |
 | [kept-out-terminal-not-told-why](kept-out-terminal-not-told-why.md) | fixed | `TestATerminalThatIsKeptOutIsToldWhyAndHearsNothingUntilItIsLetIn` |
 | [late-answers-after-a-blackout](late-answers-after-a-blackout.md) | **partly fixed** | `TestACallKeepsItsAgeThroughARest` |
 | [leader-behind-a-narrow-link-stays](leader-behind-a-narrow-link-stays.md) | fixed | `TestALeaderThatHearsEverLaterIsReplaced` |
+| [limited-till-cannot-capture](limited-till-cannot-capture.md) | fixed | `TestATillCapturesItsHoldWhateverItsDailyLimitIsByThen` |
 | [listener-stays-at-a-cut-off-door](listener-stays-at-a-cut-off-door.md) | fixed | `TestAListenerAtADoorThatIsCutOffFromAShardIsStillInvited` |
 | [lock-hangs-up-stopped-bystanders](lock-hangs-up-stopped-bystanders.md) | fixed | `TestTheEndOfALocksCommandHangsUpOnNobody` |
 | [lock-slips-and-negative-times](lock-slips-and-negative-times.md) | fixed | `TestNoTimeInAFlagIsNegative` |
 | [locks-of-one-terminal-evict-each-other](locks-of-one-terminal-evict-each-other.md) | fixed | `TestATerminalsWaitersDoNotEvictEachOther` |
 | [long-backup-loses-its-cut](long-backup-loses-its-cut.md) | fixed | `TestReplicasThatAreNotBeingReadKeepACutThatIsOpen` |
 | [lost-payment-to-a-lost-account](lost-payment-to-a-lost-account.md) | fixed | None |
+| [lowered-limit-stops-counted-draws](lowered-limit-stops-counted-draws.md) | fixed | `TestALoweredLimitLetsATillDrawThatMuchOfItsReservation` |
+| [lowered-vote-timeout-stops-further-captures](lowered-vote-timeout-stops-further-captures.md) | fixed | `TestARaiseFallsBackToTheDefaultTimeout` |
+| [mirror-removes-a-takeovers-point](mirror-removes-a-takeovers-point.md) | partly fixed | `TestARunningMirrorEndsWithATakeoverByHand` |
+| [mirror-runs-on-after-a-takeover](mirror-runs-on-after-a-takeover.md) | fixed | `TestARunningMirrorEndsWithATakeoverByHand` |
+| [mixed-age-keys-stop-all-backups](mixed-age-keys-stop-all-backups.md) | fixed | `TestKeysThatCannotBeUsedTogetherAreAMistake` |
+| [moved-fee-stops-a-full-refund](moved-fee-stops-a-full-refund.md) | partly fixed | see the entry |
 | [newer-cuts-evict-a-backup](newer-cuts-evict-a-backup.md) | fixed | `TestNewerCutsDoNotEvictOneThatIsBeingRead` |
 | [no-receipt-after-clock-jump](no-receipt-after-clock-jump.md) | fixed | `TestADecisionThatIsDatedBeyondTheCertificateIsDatedAtTheSigning` |
+| [node-capture-more-fails-as-not-found](node-capture-more-fails-as-not-found.md) | fixed | see the entry |
 | [node-ignores-a-repeated-invitation](node-ignores-a-repeated-invitation.md) | fixed | See the entry |
 | [node-slip-lifts-a-restriction](node-slip-lifts-a-restriction.md) | fixed | See the entry |
+| [null-time-pays-a-hold-outright](null-time-pays-a-hold-outright.md) | fixed | `TestANullTimeDoesNotPayOutrightOrAgain` |
+| [offered-snapshot-loses-its-log](offered-snapshot-loses-its-log.md) | fixed | `TestACopyStartsAgainIfItsDonorIsLost` |
+| [old-payroll-cannot-go-on](old-payroll-cannot-go-on.md) | fixed | `TestAPayrollOfTheSecondReleaseIsNeitherJoinedNorRefused` |
+| [one-hasty-till-shuts-its-members-windows](one-hasty-till-shuts-its-members-windows.md) | fixed | `TestATillThatIsOverItsRateNarrowsNoOtherWindow` |
+| [open-console-holds-up-a-rotation](open-console-holds-up-a-rotation.md) | fixed | `TestAnOpenConsoleTakesUpItsRenewedCertificate` |
 | [oracle-misplaces-a-waiter-queued-afresh](oracle-misplaces-a-waiter-queued-afresh.md) | fixed | `TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace` |
+| [order-outlasts-its-time-after-an-outage](order-outlasts-its-time-after-an-outage.md) | open | `TestAnOrdersTimeIncludesAnOutage` |
 | [partial-partitions-of-five-drained](partial-partitions-of-five-drained.md) | fixed | `TestALeaderThatMostDoNotHearStepsDown` |
 | [pause-forgets-a-vote](pause-forgets-a-vote.md) | fixed | `TestTheHandlerIsNotAskedAgainHoweverLateARepeatComes` |
 | [paused-leader-drops-waiters](paused-leader-drops-waiters.md) | fixed | `TestAnOutageIsNotAWaitersSilence` |
 | [pay-exits-141-on-closed-pipe](pay-exits-141-on-closed-pipe.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
+| [paying-once-runs-out-of-deposits](paying-once-runs-out-of-deposits.md) | fixed | `TestATillWhoseOrdersAllCommitNeverLacksADeposit` |
 | [plain-await-keeps-dead-waiters](plain-await-keeps-dead-waiters.md) | fixed | `TestAPlainAwaitIsAskedOnce` |
+| [plain-calls-lose-their-wait-for-credit](plain-calls-lose-their-wait-for-credit.md) | fixed | `TestTheTimeThatAPlainCallWasLeftUnreadCountsTowardsItsDeadline` |
 | [printed-id-hides-a-repeated-field](printed-id-hides-a-repeated-field.md) | fixed | `TestAFieldThatIsGivenTwiceIsRefusedBesideAPrintedID` |
 | [pushes-keep-a-ceiling](pushes-keep-a-ceiling.md) | fixed | `TestACeilingGoesThoughOnlyPushesAndPendingAreHeard` |
 | [quiet-shard-floor](quiet-shard-floor.md) | fixed | `TestTheFloorOfAQuietShardRises` |
+| [reads-stop-when-disks-stall](reads-stop-when-disks-stall.md) | fixed | `TestReadsAreAnsweredHoweverLongTheLogStalls` |
+| [recalled-invitations-crowd-out-new-ones](recalled-invitations-crowd-out-new-ones.md) | fixed | `TestAVoterWhoseInvitationsWereDroppedArrivesAgain` |
+| [recover-from-disks-cannot-copy-history](recover-from-disks-cannot-copy-history.md) | fixed | `TestRecoverFromDisksCopiesArchivedHistoryOnRequest` |
 | [recover-stops-at-a-lost-place](recover-stops-at-a-lost-place.md) | fixed | `TestRecoverSaysHowToGoOnWithOnlyTheDisks` |
 | [refused-beside-a-direct-attempt](refused-beside-a-direct-attempt.md) | refuted | `TestAClientThatSaysRefusedAnswersForEachOfItsOwnAttempts` |
 | [relays-skip-far-followers](relays-skip-far-followers.md) | fixed | `TestALeaderCutOffFromOtherShardsIsReachedThroughItsFollowers` |
+| [remove-cannot-be-run-again-at-its-end](remove-cannot-be-run-again-at-its-end.md) | fixed | `TestARemovalThatWasCutShortEndsOnlyWhenTheServersShowIt` |
+| [remove-puts-two-replicas-on-one-host](remove-puts-two-replicas-on-one-host.md) | fixed | `TestOneWeaknessExcusesNoOther` |
+| [remove-refuses-to-finish-its-own-plan](remove-refuses-to-finish-its-own-plan.md) | fixed | `TestEveryRouteIsSafeAtEachStepAndEndsFromAnyOfThem` |
+| [renewing-a-gateway-makes-it-a-till](renewing-a-gateway-makes-it-a-till.md) | fixed | `TestEnrollingAGatewayAgainDoesNotMakeItATill` |
 | [resends-fill-a-stalled-leader](resends-fill-a-stalled-leader.md) | fixed | `TestResendsToAStalledReplicaAreBoundedInBytes` |
 | [restored-ledger-is-in-1970](restored-ledger-is-in-1970.md) | fixed | `TestTheRulesHoldBetweenARestoreAndItsActivation` |
+| [returning-voter-misses-open-invitations](returning-voter-misses-open-invitations.md) | fixed | `TestAVoterWhoseInvitationsWereDroppedArrivesAgain` |
 | [revoked-listener-stays-silent](revoked-listener-stays-silent.md) | fixed | `TestAListenerEndsOnceItsTerminalIsRevoked` |
 | [revoked-stand-in-unexplained](revoked-stand-in-unexplained.md) | fixed | `TestARevocationExplainsAnAbortOnlyOfWhatThatTerminalAgreedTo` |
 | [revoked-stand-ins-yes-stands](revoked-stand-ins-yes-stands.md) | fixed | See the entry |
+| [rotation-after-a-restore-locks-the-operator-out](rotation-after-a-restore-locks-the-operator-out.md) | fixed | `TestARestoreKeepsTheFirstOperatorsKey` |
+| [same-point-cannot-be-restored-after-a-grow](same-point-cannot-be-restored-after-a-grow.md) | open | `TestARestoredClusterThatHasGrownIsSentToRecover` |
 | [saved-up-deadlines](saved-up-deadlines.md) | fixed | `TestMembersTakeTurnsAtExpiring` |
 | [short-lease-crowd-costs-two-leases](short-lease-crowd-costs-two-leases.md) | fixed | `TestADeadCrowdCostsOneGracePeriodWhateverLeasesItAskedFor` |
 | [short-lease-turn-told-not-waiting](short-lease-turn-told-not-waiting.md) | fixed | `TestABriefLeaseNeedsNoAcceptingOnceTheFirmTimeIsSpent` |
@@ -419,18 +596,25 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [storm-waits-under-overload](storm-waits-under-overload.md) | fixed | See the entry |
 | [suspended-hides-id-ahead](suspended-hides-id-ahead.md) | fixed | `TestAnIDThatIsAheadIsRefusedAsSuchWhoeverSendsIt` |
 | [suspended-shard-stretches-deadlines](suspended-shard-stretches-deadlines.md) | fixed | `TestASuspensionCountsTowardsDeadlines` |
+| [takeover-refused-for-leader-sites](takeover-refused-for-leader-sites.md) | fixed | `TestAnInterruptedRecoveryGoesOnAndNoFlagIsDropped` |
 | [terminal-with-a-wrong-date-cannot-connect](terminal-with-a-wrong-date-cannot-connect.md) | a limit | `TestAServerIsTrustedFromAYearBeforeItsCertificateUntilItsEnd` |
 | [tests-that-race-at-the-clients](tests-that-race-at-the-clients.md) | fixed | See the entry |
 | [tests-that-race-at-the-server](tests-that-race-at-the-server.md) | fixed | `TestAFailedSyncIsNotBelievedAfterARestart` |
 | [tests-that-race-in-the-drills](tests-that-race-in-the-drills.md) | fixed | `TestTheReaderDoesNotGiveUpOnAClusterThatKeepsAnswering` |
 | [turn-runs-out-during-a-cut](turn-runs-out-during-a-cut.md) | **partly fixed** | `TestATurnDoesNotRunOutWhileItsWaiterCannotBeHeard` |
 | [turn-runs-out-during-a-pause](turn-runs-out-during-a-pause.md) | fixed | `TestATurnDoesNotRunOutWhileItsShardIsPaused` |
+| [turn-runs-out-while-disks-stall](turn-runs-out-while-disks-stall.md) | fixed | `TestATurnDoesNotRunOutWhileDisksStall` |
+| [unaccepted-lease-outlasts-max-lease](unaccepted-lease-outlasts-max-lease.md) | fixed | `TestRefusedCallsDoNotKeepALeaseThatIsNotAccepted` |
 | [unlabelled-copy-is-trusted](unlabelled-copy-is-trusted.md) | refuted | `TestAWrongNumberForAnUnlabelledCopyStopsTheNextExport` |
+| [unread-call-gets-a-second-deadline](unread-call-gets-a-second-deadline.md) | fixed | `TestTheTimeThatACallWaitedAtItsDoorCounts` |
 | [unread-call-is-not-refunded](unread-call-is-not-refunded.md) | refuted | `TestACallThatIsGivenUpForHavingLainUnreadCostsCredit` |
 | [up-forgets-an-unfinished-restore](up-forgets-an-unfinished-restore.md) | fixed | `TestARestoreThatWasCutShortIsNotTakenForANewCluster` |
+| [void-lets-a-pending-raise-through](void-lets-a-pending-raise-through.md) | fixed | `TestARaiseThatIsPendingAtTheUpgradeBreaksNoObligation` |
 | [vote-advises-asking-by-the-id](vote-advises-asking-by-the-id.md) | fixed | `TestAVoteThatGivesUpDoesNotAdviseAskingByTheIDAlone` |
 | [waiter-dropped-when-its-door-returns-in-a-cut](waiter-dropped-when-its-door-returns-in-a-cut.md) | fixed | `TestAWaiterIsNotBlamedInACutOnceItsDoorHasBeenAway` |
 | [watched-replica-never-catches-up](watched-replica-never-catches-up.md) | fixed | `TestWatchingAReplicaThatIsBehindDoesNotHoldItBack` |
+| [watchers-beyond-the-window-are-never-told](watchers-beyond-the-window-are-never-told.md) | fixed | see the entry |
+| [yes-by-hand-waits-for-the-window](yes-by-hand-waits-for-the-window.md) | fixed | see the entry |
 | [young-backup-loses-its-stand-ins](young-backup-loses-its-stand-ins.md) | fixed | `TestCutsThatWereReleasedGoBeforeOneThatHasYetToBeRead` |
 
 ## The leads
