@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -416,17 +417,43 @@ func (r *run) surveyPages() context.Context {
 }
 
 // survey joins what it reads of each shard, and names those whose lists are missing or cut short.
-func (r *run) survey(read func(shard uint32) (client.Survey, error)) (all client.Survey, _ error) {
-	status, err := r.clusterStatus()
+func (r *run) survey(read func(shard uint32) (client.Survey, error)) (client.Survey, error) {
+	return surveyBetweenSplits(r.countShards, read)
+}
+
+// countShards has a timeout of its own, since it may follow a long list.
+func (r *run) countShards() (int, error) {
+	ctx, cancel := r.step()
+	defer cancel()
+	asking := *r
+	asking.ctx = ctx
+	status, err := asking.clusterStatus()
 	if err != nil {
-		return all, err
+		return 0, err
 	}
 	if status.Shards == 0 {
-		return all, errNoServer
+		return 0, errNoServer
 	}
-	surveys, errs := make([]client.Survey, status.Shards), make([]error, status.Shards)
+	return status.Shards, nil
+}
+
+// surveyBetweenSplits begins again if a shard has split meanwhile. That one may have answered without what it gave to its child.
+func surveyBetweenSplits(count func() (int, error), read func(shard uint32) (client.Survey, error)) (all client.Survey, incomplete error) {
+	surveyed := 0
+	for {
+		shards, err := count()
+		if err != nil || shards <= surveyed {
+			return all, cmp.Or(incomplete, err)
+		}
+		all, incomplete = joinSurveys(shards, read)
+		surveyed = shards
+	}
+}
+
+func joinSurveys(shards int, read func(shard uint32) (client.Survey, error)) (all client.Survey, _ error) {
+	surveys, errs := make([]client.Survey, shards), make([]error, shards)
 	var group sync.WaitGroup
-	for shard := range status.Shards {
+	for shard := range shards {
 		group.Go(func() { surveys[shard], errs[shard] = read(uint32(shard)) })
 	}
 	group.Wait()
