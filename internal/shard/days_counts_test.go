@@ -46,3 +46,9 @@ func TestALongDayEndsNoSoonerThanMidnight(t *testing.T) {
 	storyOfVersion(t, version.This.Newest).play("daily 1.1 a1 limit=100", "jump 6h", "advance 24h", "pay 1.1 all legs=(a1:-100,b1:100) now",
 		"advance 41h59m58s", "account 1.1 a1 => spent-today=100", "advance 2s", "pay 1.1 next legs=(a1:-100,b1:100) now => pending")
 }
+
+func TestAHoldThatCanBeCapturedStaysCountedThoughItsRaiseAborts(t *testing.T) {
+	storyOfVersion(t, version.This.Newest).play("open a2 owner=1", "confine 1.1 1.2 accounts=a1 daily=500", "pay 1.2 room legs=(a1:-450,a2:450) within=1h",
+		"confine 1.1 1.2 accounts=a1 daily=400 replaces=1", "pay 1.2 bar legs=(a1:-460,a2:460) within=1h draws=room => over_limit",
+		"pay 1.2 more legs=(a1:-1,a2:1) => over_limit")
+}

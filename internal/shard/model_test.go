@@ -58,12 +58,12 @@ func (m *model) claim(h *modelHold) {
 	}
 }
 
-// reach reports whether a debit has its funds. If so, its hold forgets what it counted for the signer under a looser limit.
+// reach reports whether a debit has its funds. If so, its reservation forgets what it counted for the signer under a looser limit.
 func (m *model) reach(h, from *modelHold) bool {
 	if h.left-from.left > m.payer-m.held {
 		return false
 	}
-	if limit := m.limits[h.signer]; limit != 0 && from.left != 0 {
+	if limit := m.limits[h.signer]; limit != 0 && from.reservation {
 		from.cents[h.signer] = slices.DeleteFunc(from.cents[h.signer], func(c cent) bool {
 			if c.limit > limit {
 				m.spent[spending{h.signer, c.day}]--

@@ -6,7 +6,7 @@
 
 **Cause.** The undrawn reservation still filled the day's count.
 
-**Fix.** What a hold has counted under a looser limit is given back at the next draw, and its draws count afresh. So the till can draw 200.00, like one that had no limit before.
+**Fix.** What a reservation has counted under a looser limit is given back at the next draw, and its draws count afresh. So the till can draw 200.00, like one that had no limit before.
 
 **Test.** `TestALoweredLimitLetsATillDrawThatMuchOfItsReservation`.
 

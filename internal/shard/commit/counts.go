@@ -126,8 +126,9 @@ func (s *Participant) countDebit(p *part, account ledger.Ref, leg domain.Leg, ho
 }
 
 // uncountLooser gives back what a hold, which may be nil, has counted for a signer under a looser limit. So its draws count under the new one.
+// That is only for a reservation, whose Payee is its own account. Any other hold can be captured without counting.
 func (s *Participant) uncountLooser(hold *part, signer ledger.Spender, limit int64) {
-	if hold == nil || limit == 0 {
+	if hold == nil || limit == 0 || hold.Payee != signer.Account {
 		return
 	}
 	for i, k := range hold.tab.counts {
