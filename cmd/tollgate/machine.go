@@ -55,18 +55,20 @@ such doors. A door is still trusted to say who its callers are: whoever has its 
 }
 
 func spreadCommand() *cobra.Command {
-	return spreading(&cobra.Command{
+	cmd := spreading(&cobra.Command{
 		Use:   "spread",
 		Short: "Share the shards evenly among the servers, after adding some",
 		Long: `Move replicas and witnesses until every group of servers has as many shards, while payments go on. A group has
-a server for each of a shard's replicas, in different sites, so add three at a time. Once there are two groups, shards
-that have no witnesses get them.
+a server for each of a shard's replicas, in different sites, so add three at a time. Once there are two groups,
+--add-witnesses gives witnesses to the shards that have none.
 
 It prints its plan, and works in rounds. Each changes cluster.yaml, which must then reach every server's bundle,
 and waits until every shard is whole again. If it is cut short, run it again.`,
 		Example: "  tollgate machine spread --plan\n  tollgate machine spread --copy ./push-cluster-file",
 		Args:    cobra.NoArgs,
 	})
+	cmd.Flags().Bool("add-witnesses", false, "give witnesses to shards that have none; the cluster then needs twice as many servers as replicas, for good")
+	return cmd
 }
 
 func removeMachineCommand() *cobra.Command {
@@ -111,6 +113,7 @@ func spreading(cmd *cobra.Command) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		s.AddWitnesses, _ = cmd.Flags().GetBool("add-witnesses") // remove has no such flag
 		named, err := parseLeaving(s.Config, args)
 		if err != nil {
 			return err

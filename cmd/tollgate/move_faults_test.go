@@ -127,7 +127,9 @@ func TestASpreadGivesWitnessesThoughAReplicaDiesMeanwhile(t *testing.T) {
 		addServer(t, c, sh, id)
 	}
 	sh.play(publishing + `
-$ tollgate machine spread --dir draft --copy '! grep -q witness_moves draft/cluster.yaml' 2>/dev/null | grep -c 'Shard 0 gets a witness'
+$ tollgate machine spread --dir draft --plan 2>/dev/null | head -1
+Nothing needs to move.
+$ tollgate machine spread --add-witnesses --dir draft --copy '! grep -q witness_moves draft/cluster.yaml' 2>/dev/null | grep -c 'Shard 0 gets a witness'
 3
 `)
 	c.Kill(3)

@@ -128,7 +128,7 @@ func warnOfWeakSpot(cmd *cobra.Command, config *clusterfile.Config) {
 		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s.\nThat will do for a trial. For real money, spread each shard over at least three hosts, in three sites.\n", spot)
 	}
 	if lack := config.NoFourthParty(); lack != "" {
-		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s.\nTo rule that out, use two shards or more, and twice as many hosts as a shard has replicas.\n", lack)
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s.\nTo rule that out, use two shards or more, and twice as many hosts as a shard has replicas. If you add those later, run tollgate machine spread --add-witnesses.\n", lack)
 	}
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** A shard could have witnesses only from its founding.
 
-**Fix.** `spread` gives them to a shard that has none, once there is a second group. They are `witness_moves` from server 0, so no label changes. Every quorum with witnesses is also a majority, so the replicas take them up one by one, as they read the file. One that has done so votes for none that has not, and the witnesses begin, blank, once most have.
+**Fix.** `spread --add-witnesses`, which the warning names, gives them to a shard that has none, once there is a second group. They are `witness_moves` from server 0, so no label changes. Every quorum with witnesses is also a majority, so the replicas take them up one by one, as they read the file. One that has done so votes for none that has not, and the witnesses begin, blank, once most have.
 
 **Test.** `TestASpreadGivesWitnessesThoughAReplicaDiesMeanwhile`, `TestAReplicaThatHasNotHeardOfItsWitnessesIsNotElected`, `TestShardsGetWitnessesOnlyIfEveryServerWouldTakeThem`. No model has this change of quorums.
 

@@ -103,6 +103,8 @@ type Shard struct {
 	Witnesses []domain.MachineID
 	// SharesHosts means that some witness is on the host of a replica, and so may go back or be lost with it.
 	SharesHosts bool
+	// WitnessesCameLater means that the shard was founded without them, so a leader may never have told them anything.
+	WitnessesCameLater bool
 	// MachineOf is for advice, since operators know only machines. If it is nil, each has its replica's number.
 	MachineOf func(domain.ReplicaID) domain.MachineID
 }

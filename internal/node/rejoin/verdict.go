@@ -167,7 +167,8 @@ func (v *Verdict) heardEnough() bool {
 func (v *Verdict) inDoubt() (unproven []domain.ReplicaID) {
 	proven := count(v.witnessed, func(t Testimony) bool { return t.Standing == Proven })
 	sharedTheirFate := v.SharesHosts && v.notBlank() < len(v.Witnesses) && !v.mostWitnesses(proven)
-	if len(v.Witnesses) > 0 && !sharedTheirFate || v.lost == 0 || v.best.Index <= 1 { // a shard that is being founded has only its origin
+	untold := v.WitnessesCameLater && !v.mostWitnesses(v.notBlank())
+	if len(v.Witnesses) > 0 && !sharedTheirFate && !untold || v.lost == 0 || v.best.Index <= 1 { // a shard that is being founded has only its origin
 		return nil
 	}
 	for rank, report := range v.present {

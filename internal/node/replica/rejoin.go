@@ -43,7 +43,7 @@ func (r *Replica) verdict() *rejoin.Verdict {
 }
 
 func (r *Replica) shard() rejoin.Shard {
-	return rejoin.Shard{Self: r.rank(r.Self), Replicas: r.Replicas, Witnesses: r.Witnesses, SharesHosts: r.SharesHosts, MachineOf: r.MachineOf}
+	return rejoin.Shard{Self: r.rank(r.Self), Replicas: r.Replicas, Witnesses: r.Witnesses, SharesHosts: r.SharesHosts, WitnessesCameLater: r.witnessing.founder == addedLater, MachineOf: r.MachineOf}
 }
 
 // server names a replica to an operator.

@@ -26,8 +26,8 @@ type savedPlan struct {
 }
 
 func (s *Spread) purpose() string {
-	return fmt.Sprintf("cluster %s, with %d shards and %d of %d servers, of which %v leave",
-		s.Config.ID, s.Config.Shards(), len(s.Config.Present()), len(s.Config.Servers), slices.Sorted(slices.Values(s.Leaving)))
+	return fmt.Sprintf("cluster %s, with %d shards and %d of %d servers, of which %v leave; add witnesses: %v",
+		s.Config.ID, s.Config.Shards(), len(s.Config.Present()), len(s.Config.Servers), slices.Sorted(slices.Values(s.Leaving)), s.AddWitnesses)
 }
 
 // target returns that of an unfinished run, if that can still be reached, or else a new one.
@@ -46,8 +46,10 @@ func (s *Spread) target(v survey) (*clusterfile.Target, error) {
 			return saved.Target, nil
 		}
 	}
-	// An earlier release refuses a file that gives a shard its first witnesses.
-	return s.Config.Spread(s.Leaving, down, v.hasReached(version.Third))
+	if s.AddWitnesses && !v.hasReached(version.Third) { // an earlier release refuses such a file
+		return nil, errors.New("witnesses can be added only to a running cluster at version 3: start it, or first run tollgate upgrade finish")
+	}
+	return s.Config.Spread(s.Leaving, down, s.AddWitnesses)
 }
 
 func (s *Spread) savePlan(target *clusterfile.Target) error {

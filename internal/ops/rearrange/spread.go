@@ -19,6 +19,8 @@ type Spread struct {
 	Servers
 	Dir     string // the cluster's folder
 	Leaving []domain.MachineID
+	// AddWitnesses gives some to the shards that have none, if there is a second group. It cannot be undone.
+	AddWitnesses bool
 	// Copy takes the folder's cluster file to every server. It may do nothing, and leave that to the operator.
 	Copy func(context.Context) error
 	Out  io.Writer
