@@ -45,7 +45,7 @@ The first run of `43b0987` waited 66 core-seconds for its host. That of `07d7c75
 - A new disk [cannot be vouched for alone](late-replica-vouched-still-splits.md). After an accepted loss, backups [need a new folder](backup-after-a-loss-that-no-link-shows.md).
 - While a shard keeps pausing, [leases last longer](turn-runs-out-during-a-pause.md).
 
-**Formats.** Version 1 is unreleased, and changed: the rules, the rows, the log's records, the packets between servers and the backups. [No data carries over](earlier-release-backup-whole-but-unreadable.md) from `bc22278`, and none from `43b0987`.
+**Formats.** Version 1 was then unreleased, and changed: the rules, the rows, the log's records, the packets between servers and the backups. [No data carries over](earlier-release-backup-whole-but-unreadable.md) from `bc22278`, and none from `43b0987`.
 The public API only gained fields, of which [a payment's digest](pending-call-told-of-other-terms.md) adds 34 bytes to each answer. But a plain `Await` [returns after about a second](plain-await-keeps-dead-waiters.md), and `settle --csv` has one more column. A stream may get [a second welcome](client-stranded-by-moves.md).
 
 ## Lost data
@@ -63,6 +63,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [backup-of-a-lost-shard-replaces-the-sound-one](backup-of-a-lost-shard-replaces-the-sound-one.md) | fixed | `TestABackupOfShardsThatDisagreeFailsAndLeavesTheEarlierOne` |
 | [backup-saves-the-wrong-shard](backup-saves-the-wrong-shard.md) | fixed | `TestNoServerIsTakenForTheOneThatHadItsAddress` |
 | [backup-sorts-before-an-abandoned-life](backup-sorts-before-an-abandoned-life.md) | fixed | `TestAClusterThatWasEmptiedAndRestoredAgainComesBackInItsLastLife` |
+| [blank-first-witnesses-speak-for-an-old-disk](blank-first-witnesses-speak-for-an-old-disk.md) | fixed | `TestFirstWitnessesSpeakForNoDiskUntilTheyHaveBeenMarked` |
 | [child-log-hole-after-birth](child-log-hole-after-birth.md) | fixed | `TestAChildWhoseLeaderDiesAtItsBirthLeavesNoHoleInItsShippedLog` |
 | [deleted-log-passes-for-a-true-disk](deleted-log-passes-for-a-true-disk.md) | fixed | `TestReplicasWhoseLogsWereDeletedCountAsLost` |
 | [disk-of-a-lost-life-wins](disk-of-a-lost-life-wins.md) | fixed | `TestTwoDisksOfAnEarlierLifeDoNotOutvoteTheThird` |
@@ -126,6 +127,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 |---|---|---|
 | [abort-shows-a-closing-early](abort-shows-a-closing-early.md) | fixed | `TestNoCreditCommitsAfterAnAbortHasShownTheAccountAsClosing` |
 | [aborted-order-still-a-duplicate](aborted-order-still-a-duplicate.md) | fixed | `TestAnAbortIsToldOnlyWhenItsOrderOrItsRefundIsFree` |
+| [aborted-raise-frees-a-tills-daily-count](aborted-raise-frees-a-tills-daily-count.md) | fixed | `TestAHoldThatCanBeCapturedStaysCountedThoughItsRaiseAborts` |
 | [accepted-loss-forks-feed-and-export](accepted-loss-forks-feed-and-export.md) | fixed | `TestASalvageGivesNoTokenAndNoCursorTwice` |
 | [accepted-loss-prolongs-an-ended-turn](accepted-loss-prolongs-an-ended-turn.md) | fixed | `TestATurnThatAnAcceptedLossEndsIsNotProlonged` |
 | [acts-redates-a-repeated-revocation](acts-redates-a-repeated-revocation.md) | fixed | `TestARepeatedCallKeepsTheTimeOfItsFirstRecord` |
@@ -520,6 +522,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [late-answers-after-a-blackout](late-answers-after-a-blackout.md) | **partly fixed** | `TestACallKeepsItsAgeThroughARest` |
 | [leader-behind-a-narrow-link-stays](leader-behind-a-narrow-link-stays.md) | fixed | `TestALeaderThatHearsEverLaterIsReplaced` |
 | [limited-till-cannot-capture](limited-till-cannot-capture.md) | fixed | `TestATillCapturesItsHoldWhateverItsDailyLimitIsByThen` |
+| [list-during-a-split-leaves-out-the-child](list-during-a-split-leaves-out-the-child.md) | fixed | `TestAListThatMeetsASplitBeginsAgain` |
 | [listener-stays-at-a-cut-off-door](listener-stays-at-a-cut-off-door.md) | fixed | `TestAListenerAtADoorThatIsCutOffFromAShardIsStillInvited` |
 | [lock-hangs-up-stopped-bystanders](lock-hangs-up-stopped-bystanders.md) | fixed | `TestTheEndOfALocksCommandHangsUpOnNobody` |
 | [lock-slips-and-negative-times](lock-slips-and-negative-times.md) | fixed | `TestNoTimeInAFlagIsNegative` |
@@ -539,11 +542,13 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [node-slip-lifts-a-restriction](node-slip-lifts-a-restriction.md) | fixed | See the entry |
 | [null-time-pays-a-hold-outright](null-time-pays-a-hold-outright.md) | fixed | `TestANullTimeDoesNotPayOutrightOrAgain` |
 | [offered-snapshot-loses-its-log](offered-snapshot-loses-its-log.md) | fixed | `TestACopyStartsAgainIfItsDonorIsLost` |
+| [old-command-line-refuses-first-witnesses](old-command-line-refuses-first-witnesses.md) | fixed | `TestASpreadGivesWitnessesThoughAReplicaDiesMeanwhile` |
 | [old-payroll-cannot-go-on](old-payroll-cannot-go-on.md) | fixed | `TestAPayrollOfTheSecondReleaseIsNeitherJoinedNorRefused` |
 | [one-hasty-till-shuts-its-members-windows](one-hasty-till-shuts-its-members-windows.md) | fixed | `TestATillThatIsOverItsRateNarrowsNoOtherWindow` |
 | [open-console-holds-up-a-rotation](open-console-holds-up-a-rotation.md) | fixed | `TestAnOpenConsoleTakesUpItsRenewedCertificate` |
 | [oracle-misplaces-a-waiter-queued-afresh](oracle-misplaces-a-waiter-queued-afresh.md) | fixed | `TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace` |
 | [order-outlasts-its-time-after-an-outage](order-outlasts-its-time-after-an-outage.md) | open | `TestAnOrdersTimeIncludesAnOutage` |
+| [owners-fee-bars-an-equal-raise](owners-fee-bars-an-equal-raise.md) | open | its script |
 | [partial-partitions-of-five-drained](partial-partitions-of-five-drained.md) | fixed | `TestALeaderThatMostDoNotHearStepsDown` |
 | [pause-forgets-a-vote](pause-forgets-a-vote.md) | fixed | `TestTheHandlerIsNotAskedAgainHoweverLateARepeatComes` |
 | [paused-leader-drops-waiters](paused-leader-drops-waiters.md) | fixed | `TestAnOutageIsNotAWaitersSilence` |
@@ -587,6 +592,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [small-client-slips](small-client-slips.md) | fixed | `TestScriptsGetJSONAndTheDocumentedExitCodes` |
 | [small-doubt-excuses-a-long-outage](small-doubt-excuses-a-long-outage.md) | fixed | `TestAPaymentIsGivenBackNoMoreThanWasInDoubtWhenItBegan` |
 | [small-skew-shortens-a-deadline](small-skew-shortens-a-deadline.md) | fixed | `TestAClockThatIsALittleAheadShortensNoDeadline` |
+| [spread-then-remove-is-refused](spread-then-remove-is-refused.md) | fixed | `TestASpreadGivesWitnessesThoughAReplicaDiesMeanwhile` |
 | [stalls-keep-dead-waiters](stalls-keep-dead-waiters.md) | fixed | `TestALeaderThatKeepsStallingStillDropsTheSilent` |
 | [standby-late-after-slowness](standby-late-after-slowness.md) | fixed | `TestAStandbyTakesOverInTimeAfterBothStreamsWereSlow` |
 | [start-clears-a-gibibyte](start-clears-a-gibibyte.md) | fixed | `TestAskingForHugePagesTouchesNone` |
@@ -626,7 +632,7 @@ The first search also left forty suspicions that had no test.
 | L1 | [failed-fsync-believed-after-restart](failed-fsync-believed-after-restart.md): fixed |
 | L2 | [backup-harms-the-earlier-one](backup-harms-the-earlier-one.md): fixed |
 | L3 | [backup-folder-not-synced](backup-folder-not-synced.md): fixed |
-| L4 | [machine-restored-with-its-memory](machine-restored-with-its-memory.md): fixed |
+| L4 | [machine-restored-with-its-memory](machine-restored-with-its-memory.md): partly fixed |
 | L5 | [replaced-before-its-successor-exists](replaced-before-its-successor-exists.md): fixed |
 | L6 | [lease-granted-twice-across-a-restore](lease-granted-twice-across-a-restore.md): fixed |
 | L7 | [node-lease-after-suspension](node-lease-after-suspension.md): fixed |
@@ -664,6 +670,15 @@ The first search also left forty suspicions that had no test.
 | L39 | [act-unrecorded-after-a-stop](act-unrecorded-after-a-stop.md): fixed |
 | L40 | [statement-between-comment](statement-between-comment.md): fixed |
 
+The second search, of `62de3b6`, left 47 more, which it numbered afresh.
+
+| Leads | Verdict |
+|---|---|
+| L1, L6, L8, L14 to L19, L22, L25, L31, L33, L35 | Fixed |
+| L5, L11, L13, L20, L32, L36, L37 | Partly fixed |
+| L27 | Confirmed, over frames too, and not fixed: a stream that closes its sending side gets no outcome |
+| The others | Not reached |
+
 ## Leads that nobody has followed
 
 Testers and developers suspected these, mostly from reading, and had no time to try them.
@@ -679,7 +694,13 @@ Testers and developers suspected these, mostly from reading, and had no time to 
 - A batch of over 16 KiB is not counted as waiting while it is decoded, which may add to [late answers](late-answers-after-a-blackout.md).
 - `ReadCut` has no deadline, so a disk that hangs on reads may hang a backup. A replica that has lost the cut costs a backup 5 s for each segment.
 - Renewing a server during step 2 of a rotation would issue from the new authority, which terminals that are not yet renewed refuse. Once, `drain` just after a move used the old address.
-- A late duplicate of a packet makes its path count as lagging for up to 3 s more, and such a path is no relay. In seed 8000944420801386 at `bc7ce1b9`, duplicates did that to every path, and two drained leaders that were then cut apart committed nothing for 5 s. TCP delivers no duplicates, but paths that really lag may do the same for 3 s.
+- A payroll's heading `Amount (£)` is accepted for euros. A record of the second release whose reservation failed counts as begun, so a row of totals in its file is paid. Each was seen once.
+- The example banks accept terms with `refunds`, and keep lost payments in doubt. Capturing a reservation that has ended gives a senseless `bad_amount`.
+- A mirror follows a fork in silence. A practice `init --restore MIRROR --generation` ends the live mirror, and one that shares the live place may block the next `activate`.
+- A till's counts from version 2 pass as no looser than any limit, and a recount leaves out the payee's share.
+- A leader compares itself with the shipped logs, and not with newer backups. A read that was queued in a stall may be answered after `NoteWentBack`.
+- With syncs of 1.6 s, a hold was freed 5.8 s late. While the file that adds witnesses has reached only one follower, a dead leader stops the shard.
+- `TestPowerCuts`, which runs only on request, needed a vouch after its blackout with lost disks while its servers shared one host. On six hosts that round has not been drawn.
 - `--ttl 0s` and `--vote-timeout 0s` mean the defaults. The error of `lock --json` follows a job's unfinished line with no break.
 
 These were refuted. The empty lists of a cluster that was wholly wiped let nobody in. A debit without a fence needs no holding back after a restore, which ends every lease.

@@ -131,6 +131,7 @@ var breaks = map[string]string{
 	"moved-fee-stops-a-full-refund":              "P338",
 	"old-cluster-still-serves":                   "P4 P10 P11 P19 P473",
 	"order-outlasts-its-time-after-an-outage":    "P141",
+	"owners-fee-bars-an-equal-raise":             "P137, P340",
 	"raised-order-is-paid-twice":                 "P141",
 	"refunds-before-upgrade-uncounted":           "P134 P330",
 	"replayed-order-shuts-out-its-successor":     "P111 P141",
