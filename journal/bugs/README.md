@@ -33,6 +33,13 @@ The first of the later drills was invalid, since its load ran 523 ms late. The p
 
 The first run of `43b0987` waited 66 core-seconds for its host. That of `07d7c75` waited 1,649, and could not connect its terminals. So the fixes cost about 4% more processor time, and a machine that was just able to carry the peak now queues. Which fix costs most has not been traced.
 
+Version 3's fixes were timed with `small.yaml`, in turn with the release before them, on one 32-core machine. The peak was not run.
+
+| Three runs each | p99, ms | Servers' µs for a commit |
+|---|---|---|
+| `62de3b6` | 14.1; 16.3; 11.1 | 3,952; 4,023; 3,224 |
+| `0a6a449` | 16.6; 14.0; 11.5 | 3,972; 3,957; 3,423 |
+
 **Availability.**
 
 - A restored cluster serves almost nothing [until it is activated](committed-then-expired.md), keeps earlier terminals out [until the revocations are repeated](revoked-keys-return-after-restore.md), and [grants no lease](lease-granted-twice-across-a-restore.md) for `max_lease` after that.
