@@ -708,6 +708,9 @@ Testers and developers suspected these, mostly from reading, and had no time to 
 - A leader compares itself with the shipped logs, and not with newer backups. A read that was queued in a stall may be answered after `NoteWentBack`.
 - With syncs of 1.6 s, a hold was freed 5.8 s late. While the file that adds witnesses has reached only one follower, a dead leader stops the shard.
 - `TestPowerCuts`, which runs only on request, needed a vouch after its blackout with lost disks while its servers shared one host. On six hosts that round has not been drawn.
+- A witness that is down from an unborn shard's new start until its birth may keep the first life for good.
+- Seed 500000192527308 at `0910488` leaves a shard with no leader, after a resumed leader and power cuts. It looks like [the known fork](fork-and-blackout-stop-a-shard.md).
+- Once, on starved cores, `drill hot-account` left 87 waiters unserved for two minutes, and `drill grow`, whose audit took 200 s, found earlier payments aborted. Their holds may only have run out.
 - `--ttl 0s` and `--vote-timeout 0s` mean the defaults. The error of `lock --json` follows a job's unfinished line with no break.
 
 These were refuted. The empty lists of a cluster that was wholly wiped let nobody in. A debit without a fence needs no holding back after a restore, which ends every lease.

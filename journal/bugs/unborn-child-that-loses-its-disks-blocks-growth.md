@@ -6,10 +6,11 @@
 
 **Cause.** Its witnesses kept its first life, and refused another. Damaged folders were never even formatted again.
 
-**Fix.** While the parent's leader is in reach and has given no word of the birth, the child is only a copy. Its replicas then set their folders aside and format them if the shard refuses to run, and a witness gives up its record once every replica has asked with no life.
+**Fix.** While the parent's leader is in reach and has given no word of the birth, the child is only a copy. Its replicas then set their folders aside and format them if the shard refuses to run, and a witness gives up its record once every replica has asked with no life, or one asks in another.
 
-**Test.** `TestAnUnbornShardThatLosesAllItsDisksBeginsAgain`.
+**Test.** `TestAnUnbornShardThatLosesAllItsDisksBeginsAgain`, `TestAWitnessThatMissedAnUnbornShardsNewStartFollowsIt`.
 
-**Tried and dropped.** On paper: going by the cluster file alone. A server that has just restarted may not have heard of a birth, and would give up a true record.
+**Tried and dropped.** Waiting only for every replica to ask with no life. Two witnesses are enough to begin again, so on busy cores the third missed that, and `grow` waited for it for ever.
+On paper: going by the cluster file alone. A server that has just restarted may not have heard of a birth, and would give up a true record.
 
 **Cost.** None.

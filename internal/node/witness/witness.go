@@ -258,18 +258,24 @@ func (w *Witness) followHost(s *witnessed) {
 	}
 }
 
-// letUnbornBeginAgain gives up the record of an unborn shard once none of its disks has that life. It was only a copy of its parent.
+// letUnbornBeginAgain gives up the record of an unborn shard once its life is over. It was only a copy of its parent.
 func (w *Witness) letUnbornBeginAgain(q question) {
 	s := w.find(q.shard)
-	if m, rejoins := q.message.(*peer.WitnessRejoin); !rejoins || m.Life != 0 || s.Record.Life == 0 {
-		clear(s.lifeless)
-		return
-	}
-	s.lifeless[q.from] = true
-	if len(s.lifeless) == len(w.Topology.Replicas(q.shard)) && w.Unborn != nil && w.Unborn(q.shard) {
+	if w.showsLifeOver(s, q) && w.Unborn != nil && w.Unborn(q.shard) {
 		w.Log.Warn("an unborn shard begins again; beginning a blank record", "of_shard", q.shard)
 		w.erase(s)
 	}
+}
+
+// showsLifeOver reports whether every replica has now asked with no life, or the other witnesses have let them begin another.
+func (w *Witness) showsLifeOver(s *witnessed, q question) bool {
+	if m, rejoins := q.message.(*peer.WitnessRejoin); rejoins && m.Life == 0 && s.Record.Life != 0 {
+		s.lifeless[q.from] = true
+		return len(s.lifeless) == len(w.Topology.Replicas(q.shard))
+	}
+	clear(s.lifeless)
+	m, requests := q.message.(*peer.WitnessRequest)
+	return requests && m.Life.Differs(s.Record.Life)
 }
 
 func (w *Witness) answer(q question) peer.Message {

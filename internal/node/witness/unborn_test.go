@@ -1,0 +1,23 @@
+package witness
+
+import (
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+)
+
+func TestAWitnessThatMissedAnUnbornShardsNewStartFollowsIt(t *testing.T) {
+	m := provenMachine(t)
+	unborn := false
+	m.Unborn = func(domain.ShardID) bool { return unborn }
+	next := vote(3, at(2, 10))
+	next.Life++
+	m.refuses(1, next)
+	m.shows(peer.Proven, at(2, 10))
+
+	unborn = true
+	m.ask(1, next)
+	m.shows(peer.Blank, at(0, 0))
+	m.grants(1, m.withNonce(next))
+}
