@@ -710,7 +710,7 @@ Testers and developers suspected these, mostly from reading, and had no time to 
 - `TestPowerCuts`, which runs only on request, needed a vouch after its blackout with lost disks while its servers shared one host. On six hosts that round has not been drawn.
 - A witness that is down from an unborn shard's new start until its birth may keep the first life for good.
 - Seed 500000192527308 at `0910488` leaves a shard with no leader, after a resumed leader and power cuts. It looks like [the known fork](fork-and-blackout-stop-a-shard.md).
-- Once, on starved cores, `drill hot-account` left 87 waiters unserved for two minutes, and `drill grow`, whose audit took 200 s, found earlier payments aborted. Their holds may only have run out.
+- Once, on starved cores, `drill hot-account` left 87 waiters unserved for two minutes, and `drill grow`, whose audit took 200 s, found earlier payments aborted. It does not check their first outcomes, so they may have timed out then.
 - `--ttl 0s` and `--vote-timeout 0s` mean the defaults. The error of `lock --json` follows a job's unfinished line with no break.
 
 These were refuted. The empty lists of a cluster that was wholly wiped let nobody in. A debit without a fence needs no holding back after a restore, which ends every lease.
