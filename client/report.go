@@ -82,7 +82,7 @@ func (t *Turnover) take(p Posting, first bool, s Settlement) {
 	if first {
 		t.Closing.Sub(p.Balance, amount)
 	}
-	if p.Period > s.Period || p.Act != 0 && p.Posted.After(s.Closed) {
+	if s.precedes(p) {
 		return
 	}
 	t.Closing.Add(t.Closing, amount)

@@ -33,6 +33,18 @@ type Settlement struct {
 	Restored bool `json:"restored,omitempty"`
 
 	feedCursor, sinceCursor string
+	lastPostings            []uint64 // by shard
+}
+
+// precedes reports whether the period ended before a posting. An opening balance is in no period, so its number must tell.
+func (s Settlement) precedes(p Posting) bool {
+	switch {
+	case p.Act == 0:
+		return p.Period > s.Period
+	case len(s.lastPostings) == 0: // a door of the second release gives only the date
+		return p.Posted.After(s.Closed)
+	}
+	return int(p.Shard) >= len(s.lastPostings) || p.Number > s.lastPostings[p.Shard]
 }
 
 // Periods says how far settlement has come.
@@ -79,7 +91,7 @@ func (c *Client) Settlement(ctx context.Context, period uint32) (Settlement, err
 			positions = append(positions, Position{p.Member, p.Currency, decimal(p.Net)})
 		}
 		if page.NextMember == 0 {
-			return Settlement{period, timeFrom(page.ClosedAtUs), positions, page.Restored, page.FeedCursor, page.SinceCursor}, nil
+			return Settlement{period, timeFrom(page.ClosedAtUs), positions, page.Restored, page.FeedCursor, page.SinceCursor, page.LastPostings}, nil
 		}
 		from = page.NextMember
 	}

@@ -50,6 +50,10 @@ func MergeSettlements(period domain.Period, answers []call.Answer) call.Answer {
 	page.ClosedAtUs = microsOut(all.Closed)
 	page.Restored = all.Restored
 	page.NextMember = uint32(all.Next)
+	page.LastPostings = each(feed.ends, func(end uint64) uint64 {
+		_, number := domain.SplitCursor(end)
+		return number
+	})
 	page.FeedCursor = feed.cursor()
 	feed.period = 0
 	page.SinceCursor = feed.cursor()

@@ -32,6 +32,13 @@ func TestAPeriodsFeedBeginsAndEndsWithThePeriod(t *testing.T) {
 	}
 }
 
+func TestASettlementGivesTheNumberOfEachShardsLastPostingInAnyLife(t *testing.T) {
+	share := &domain.Settlement{Open: 2, Settled: 1, PeriodSummary: domain.PeriodSummary{Through: domain.CursorAt(3, 9)}}
+	if page := AnswerOut(MergeSettlements(1, []call.Answer{share})).(*pb.Settlement); !slices.Equal(page.LastPostings, []uint64{9}) {
+		t.Errorf("they are %v", page.LastPostings)
+	}
+}
+
 func TestNoPeriodIsSaidToBeOpenUntilItIsOnEveryShard(t *testing.T) {
 	ahead, behind := &domain.Settlement{Open: 3, Settled: 1}, &domain.Settlement{Open: 2, Settled: 1}
 	for period := range domain.Period(3) {

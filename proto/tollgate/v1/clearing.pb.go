@@ -2474,7 +2474,10 @@ type Settlement struct {
 	OpenPeriod  uint32 `protobuf:"varint,7,opt,name=open_period,json=openPeriod,proto3" json:"open_period,omitempty"`
 	LastSettled uint32 `protobuf:"varint,8,opt,name=last_settled,json=lastSettled,proto3" json:"last_settled,omitempty"`
 	// With this cursor, Feed gives every posting of this period and of later ones, and a few of earlier ones.
-	SinceCursor   string `protobuf:"bytes,9,opt,name=since_cursor,json=sinceCursor,proto3" json:"since_cursor,omitempty"`
+	SinceCursor string `protobuf:"bytes,9,opt,name=since_cursor,json=sinceCursor,proto3" json:"since_cursor,omitempty"`
+	// By shard, the number of its last posting when it settled the period. An opening balance
+	// with a higher number is in no closing balance of the period. The second release gives none.
+	LastPostings  []uint64 `protobuf:"varint,10,rep,packed,name=last_postings,json=lastPostings,proto3" json:"last_postings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2570,6 +2573,13 @@ func (x *Settlement) GetSinceCursor() string {
 		return x.SinceCursor
 	}
 	return ""
+}
+
+func (x *Settlement) GetLastPostings() []uint64 {
+	if x != nil {
+		return x.LastPostings
+	}
+	return nil
 }
 
 // A Position is what the accounts that a member owns gained by a period's payments.
@@ -5430,7 +5440,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x06period\x18\x01 \x01(\rR\x06period\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x1f\n" +
 	"\vfrom_member\x18\x03 \x01(\rR\n" +
-	"fromMember\"\xc0\x02\n" +
+	"fromMember\"\xe5\x02\n" +
 	"\n" +
 	"Settlement\x12\x16\n" +
 	"\x06period\x18\x01 \x01(\rR\x06period\x12 \n" +
@@ -5445,7 +5455,9 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\vopen_period\x18\a \x01(\rR\n" +
 	"openPeriod\x12!\n" +
 	"\flast_settled\x18\b \x01(\rR\vlastSettled\x12!\n" +
-	"\fsince_cursor\x18\t \x01(\tR\vsinceCursor\"P\n" +
+	"\fsince_cursor\x18\t \x01(\tR\vsinceCursor\x12#\n" +
+	"\rlast_postings\x18\n" +
+	" \x03(\x04R\flastPostings\"P\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x10\n" +

@@ -17,6 +17,13 @@ export interface Turnover {
 
 const unmoved = { in: 0n, out: 0n, credits: 0, debits: 0 };
 
+/** Whether a period ended before a posting. An opening balance is in no period, so its number must tell. */
+function precedes({ period, lastPostings, closedAtUs }: Settlement, posting: Posting): boolean {
+  if (posting.act === 0n) return posting.period > period;
+  if (lastPostings.length === 0) return posting.postedAtUs > closedAtUs; // a door of the second release gives only the date
+  return posting.number > (lastPostings[posting.shard] ?? 0n);
+}
+
 /** Takes the accounts first, and then the postings since the period began. So a balance that has changed since has a posting. */
 export class Report {
   readonly #accounts = new Map<bigint, Turnover>();
@@ -28,12 +35,13 @@ export class Report {
     this.#accounts.set(id, { member: owner, account: id, currency, ...unmoved, closing: BigInt(balance) });
   }
 
-  take({ account, amount, balance, period, act, postedAtUs }: Posting): void {
+  take(posting: Posting): void {
+    const { account, amount, balance, period } = posting;
     const turnover = this.#accounts.get(account);
     if (!turnover) return;
     if (!this.#seen.has(account)) turnover.closing = BigInt(balance) - amount;
     this.#seen.add(account);
-    if (period > this.settlement.period || (act !== 0n && postedAtUs > this.settlement.closedAtUs)) return;
+    if (precedes(this.settlement, posting)) return;
     turnover.closing += amount;
     if (period !== this.settlement.period) return;
     turnover[amount > 0n ? "in" : "out"] += amount > 0n ? amount : -amount;
