@@ -27,6 +27,9 @@ func (c *Client) CaptureMore(ctx context.Context, id, hold PaymentID, amount int
 	if err != nil {
 		return Payment{ID: id}, err
 	}
+	if len(terms.Legs) == 1 {
+		return Payment{ID: id}, refusal(Malformed, "payment %s is a reservation, and has no payee to capture it: pay with terms that draw on it", hold)
+	}
 	terms.CaptureWithin = 0
 	terms.VoteLater = false
 	if len(terms.Legs) <= 2 {

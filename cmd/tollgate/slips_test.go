@@ -124,7 +124,8 @@ $ printf '8,1.00,a\n8,1.00,b\n2,2.00,c\n' >p.csv
 $ tollgate pay --as 1.1 --from 7 --file p.csv
 tollgate: p.csv: line 3 looks like the total ...
 [exit 1]
-$ printf '{"order":"%s"}' $(printf '1 7 EUR [] 0 "" ""\n8 100 "a"\n8 100 "b"\n2 200 "c"\n' | sha256sum | cut -c-64) >p.csv.run
+$ hold=$(tollgate payment new-id 7 --as 1.1)
+$ printf '{"order":"%s","rounds":[{"hold":"%s","total":400,"reserved":true}]}' $(printf '1 7 EUR [] 0 "" ""\n8 100 "a"\n8 100 "b"\n2 200 "c"\n' | sha256sum | cut -c-64) $hold >p.csv.run
 $ (flock 9 && tollgate pay --as 1.1 --from 7 --file p.csv) 9<p.csv
 tollgate: p.csv cannot be locked, ...
 [exit 1]

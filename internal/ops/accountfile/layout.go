@@ -52,8 +52,9 @@ var accounts = &form{
 }
 
 type column struct {
-	field field
-	unit  amount.Unit
+	field   field
+	unit    amount.Unit
+	heading string
 }
 
 // columnOf reads a heading by its words alone, so "Balance (major)" is "balance_major", and "Delegate 2" is "delegate".
@@ -88,7 +89,7 @@ func (f *form) layoutOf(s sheet, notation amount.Notation) (*layout, []row, erro
 	at := slices.IndexFunc(s.rows, func(r row) bool { return f.isItem(r) || f.isHeading(r) })
 	if at < 0 || !f.isHeading(s.rows[at]) {
 		for _, field := range f.usualOrder {
-			l.columns = append(l.columns, column{field, notation.Unit})
+			l.columns = append(l.columns, column{field: field, unit: notation.Unit})
 		}
 		for len(s.rows) > 0 && s.rows[0].isTitle() {
 			s.rows = s.rows[1:]
@@ -141,6 +142,7 @@ func (l *layout) readHeadings(cells []string, unit amount.Unit) error {
 			return fmt.Errorf("the heading %q contradicts --unit %s", heading, unit)
 		}
 		c.unit = cmp.Or(c.unit, unit)
+		c.heading = heading
 		l.columns = append(l.columns, c)
 	}
 	for _, f := range l.required {
@@ -194,8 +196,10 @@ func (l *layout) run(cells []string) (client.AccountRun, error) {
 			run.Owner, err = l.member(cell)
 		case balance:
 			run.OpeningBalance, err = l.amount(cells, i, run.Currency)
+			err = cmp.Or(l.columns[i].checkSign(run.Currency), err)
 		case floor:
 			run.Floor, err = l.amount(cells, i, run.Currency)
+			err = cmp.Or(l.columns[i].checkSign(run.Currency), err)
 		case delegate:
 			var member uint32
 			member, err = l.member(cell)

@@ -76,7 +76,7 @@ func parsePayroll(data []byte, code string, notation amount.Notation) (Payroll, 
 	if len(file.Lines) == 0 {
 		return Payroll{}, errors.New("it has no payments: " + payrollHelp)
 	}
-	file.Doubt = cmp.Or(file.Doubt, checkNoTotal(file.Lines))
+	file.Doubt = cmp.Or(file.Doubt, l.columns[l.index(pay)].checkSign(code), checkNoTotal(file.Lines))
 	return file, nil
 }
 

@@ -60,10 +60,7 @@ func (r *run) payFile(t *termFlags) error {
 
 func recordOf(path string) string { return path + ".run" }
 
-func begun(path string) bool {
-	record, err := os.Stat(recordOf(path))
-	return err == nil && record.Size() > 0
-}
+func begun(path string) bool { return payroll.Begun(recordOf(path)) }
 
 func (r *run) readOrder(t *termFlags) (payroll.Order, error) {
 	order := payroll.Order{From: t.from, Shared: t.terms}
@@ -92,6 +89,7 @@ func (r *run) readOrder(t *termFlags) (payroll.Order, error) {
 }
 
 // A paidLine is what is printed of a line. Its state is committed, aborted, unknown, or unpaid if it was never sent.
+// The reason of an unpaid one is why the total could not be reserved.
 type paidLine struct {
 	payroll.Line
 	State  string           `json:"state"`
@@ -101,6 +99,7 @@ type paidLine struct {
 
 func (r *run) reportPayroll(order *payroll.Order, results []payroll.Result, failure error) error {
 	lines, count := make([]paidLine, len(results)), map[string]int{}
+	unreserved, short := errors.AsType[payroll.NotReserved](failure)
 	var paid, earlier int64
 	for i, result := range results {
 		line := paidLine{order.Lines[i], cmp.Or(result.State.String(), "unknown"), result.Reason, result.ID}
@@ -108,6 +107,7 @@ func (r *run) reportPayroll(order *payroll.Order, results []payroll.Result, fail
 			line.Reason = problem.Code
 		} else if result.State == 0 {
 			line.State = "unpaid"
+			line.Reason = unreserved.Reason
 		}
 		if result.Committed() {
 			paid += line.Amount
@@ -118,7 +118,6 @@ func (r *run) reportPayroll(order *payroll.Order, results []payroll.Result, fail
 		lines[i] = line
 		count[line.State]++
 	}
-	unreserved, short := errors.AsType[payroll.NotReserved](failure)
 	if short {
 		failure = exit{exitAborted, fmt.Errorf("the total could not be reserved (%s): %s", unreserved.Reason.String(), reason(unreserved.Payment))}
 	} else if count["unpaid"] == len(lines) {

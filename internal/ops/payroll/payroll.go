@@ -154,6 +154,9 @@ func (p *Payer) addRound(ctx context.Context, lines []int) error {
 	if i := slices.IndexFunc(required.Fees, func(f client.Fee) bool { return f.Currency == p.Currency }); i >= 0 {
 		r.Fee = required.Fees[i]
 	}
+	if r.Fee.Account == p.From && (r.Fee.Fixed != 0 || r.Fee.BasisPoints != 0) {
+		return fmt.Errorf("account %d takes the fee that is required of your member, and no payment can both debit and credit it: pay from another", p.From)
+	}
 	total := new(big.Int)
 	for _, i := range lines {
 		total.Add(total, r.debitFor(p.Lines[i].Amount))

@@ -57,6 +57,19 @@ func (o Order) narrowed() Order {
 var errOtherOrder = errors.New("it is the record of a run with other lines or flags, or by another member: " +
 	"repeat that run exactly to see who was paid, and put new payments in a file with another name")
 
+// Begun reports whether a record shows that some payment may have been sent. So it does if it cannot be read, which a run will report.
+func Begun(recordPath string) bool {
+	data, err := os.ReadFile(recordPath)
+	for entries := json.NewDecoder(bytes.NewReader(data)); err == nil; {
+		var e entry
+		err = entries.Decode(&e)
+		if slices.ContainsFunc(e.Rounds, func(r round) bool { return r.Reserved }) {
+			return true
+		}
+	}
+	return err != io.EOF && !errors.Is(err, fs.ErrNotExist)
+}
+
 // load reads the file again.
 func (r *record) load() error {
 	data, err := os.ReadFile(r.path)
