@@ -104,11 +104,15 @@ func TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled(t *testi
 			b.sell("first")
 			b.awaitOutcome("first", "committed")
 
+			gift := client.Transfer(2, 1, 100, "EUR")
+			sale := b.pay(gift).ID
+
 			for what, change := range map[string]func(*client.Terms){
 				"an order that was paid": func(t *client.Terms) { t.Reference = "first" },
 				"no order":               func(t *client.Terms) { t.Reference = "../orders/other" },
 				"a higher price":         func(t *client.Terms) { t.Legs[0].Amount, t.Legs[1].Amount = -101, 101 },
 				"a long hold":            func(t *client.Terms) { t.CaptureWithin = time.Hour },
+				"a refund":               func(t *client.Terms) { t.Refunds = sale },
 				"a second debit": func(t *client.Terms) {
 					t.Legs[1].Amount++
 					t.Legs = append(t.Legs, client.Leg{Account: 3, Amount: -1, Currency: "EUR", Signer: client.Member(1)})

@@ -39,6 +39,7 @@ func TestMerchantReconcilesItsOrdersWithASettlement(t *testing.T) {
 	const sell = "-payer 1 -signer 1.1 -shop 2 -fees 3 "
 	run(sell+"-order a -cents 500", "a is paid")
 	run(sell+"-order a -cents 500", "a is paid")
+	run("-payer 1 -signer 1.1 -shop 2 -fees 2 -order b -cents 900", "this attempt charged nothing")
 	run(sell+"-order b -cents 300", "b is paid")
 	run(sell+"-order declined -cents 2000", "not paid")
 	must(db.Exec(ctx, "UPDATE orders SET paid = false WHERE name = 'b'")) // as if the till had crashed

@@ -200,7 +200,7 @@ public final class Gateway {
         /** A yes signs every debit that names the bank, and anyone may write such terms. So this reads them all. */
         boolean approved(String reference, Json terms) throws IOException {
             var order = read("orders", reference).strip().split("\\s+");
-            if (order.length != 4 || terms.has("capture_within_ms")) {
+            if (order.length != 4 || terms.has("capture_within_ms") || terms.has("refunds") || terms.has("draws_on")) { // an order is a plain sale
                 return false;
             }
             var signed = new ArrayList<List<String>>();

@@ -131,7 +131,7 @@ class Bank:
     def approved(self, reference: str, terms: Json) -> bool:
         """A yes signs every debit that names the bank, and anyone may write such terms. So this reads them all."""
         order = self.read("orders", reference).split()
-        if len(order) != 4 or "capture_within_ms" in terms:
+        if len(order) != 4 or terms.keys() & {"capture_within_ms", "refunds", "draws_on"}:  # an order is a plain sale
             return False
         payer, payee, amount, currency = order
         legs = terms["legs"]

@@ -24,8 +24,8 @@ func (db database) idOf(ctx context.Context, order string, takings int64, fresh 
 	return client.ParsePaymentID(stored)
 }
 
-func (db database) markPaid(ctx context.Context, order string) error {
-	_, err := db.Exec(ctx, "UPDATE orders SET paid = true WHERE name = $1", order)
+func (db database) markPaid(ctx context.Context, order string, takings int64) error {
+	_, err := db.Exec(ctx, "UPDATE orders SET paid = true, takings = $2 WHERE name = $1", order, takings)
 	return err
 }
 

@@ -123,7 +123,7 @@ func main() {
 		log.Fatalf("this attempt charged nothing: %v", err)
 	case p.Committed():
 		fmt.Printf("%s is paid\n", *order)
-		if err := book.markPaid(ctx, *order); err != nil {
+		if err := book.markPaid(ctx, *order, price-fee); err != nil {
 			log.Printf("reconciling will mark it so: %v", err)
 		}
 	case p.State == client.Aborted:

@@ -16,13 +16,14 @@ import (
 type orderBook interface {
 	// idOf returns the id that is stored for an order, after durably storing the fresh one if there is none. Two runs at once get the same id.
 	idOf(ctx context.Context, order string, takings int64, fresh client.PaymentID) (client.PaymentID, error)
-	markPaid(ctx context.Context, order string) error
+	// markPaid stores the takings again, since an earlier attempt, which was refused, may have had another price.
+	markPaid(ctx context.Context, order string, takings int64) error
 }
 
 // A folder is the least that a till needs: a file for each order, with only its id.
 type folder string
 
-func (folder) markPaid(context.Context, string) error { return nil }
+func (folder) markPaid(context.Context, string, int64) error { return nil }
 
 func (f folder) idOf(_ context.Context, order string, _ int64, fresh client.PaymentID) (client.PaymentID, error) {
 	path := filepath.Join(string(f), fmt.Sprintf("%x", sha256.Sum256([]byte(order))))
