@@ -33,6 +33,9 @@ type LeaseOptions struct {
 // reported as NotWaiting: acquire again to join the back of the queue. So is a lease
 // that ran out before word of it came, as one with a TTL of a second can in a fault.
 func (c *Client) Acquire(ctx context.Context, resource Resource, options LeaseOptions) (*Lease, error) {
+	if options.TTL < 0 {
+		return nil, negativeTime("TTL")
+	}
 	ticket := 1 + rand.Uint64N(math.MaxUint64)
 	granted, serial, err := c.queue(ctx, resource, ticket, options)
 	switch {

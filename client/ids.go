@@ -111,6 +111,9 @@ func ParsePaymentID(s string) (PaymentID, error) {
 		anchor, errA := strconv.ParseUint(parts[1], 10, 64)
 		made, errT := strconv.ParseUint(parts[2], 10, 64)
 		key, errK := ParseKey(parts[3])
+		if parts[0] == (Terminal{}).String() && anchor != 0 { // it is the caller's, and not the zero id
+			errP = nil
+		}
 		if errP == nil && errA == nil && errT == nil && errK == nil {
 			return PaymentID{proposer, anchor, made, key}, nil
 		}

@@ -46,6 +46,9 @@ func (c *Client) PayEach(ctx context.Context, proposals []Proposal, done func(i 
 	c.decideAll(ctx, len(proposals), done, func(i int, call *call, w *writer) error {
 		p := &proposals[i]
 		call.id = p.ID
+		if p.Terms.VoteTimeout < 0 {
+			return negativeTime("VoteTimeout")
+		}
 		if !p.Terms.usual() {
 			return call.setMessage(payRequest(p.ID, p.Terms, true))
 		}

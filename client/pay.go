@@ -57,6 +57,9 @@ func (c *Client) Pay(ctx context.Context, id PaymentID, terms Terms) (Payment, e
 // [Terms.VoteLater] it stays open until Capture or Cancel ends it. A
 // debit is held once its signer has said yes, and the proposer's own at once.
 func (c *Client) Propose(ctx context.Context, id PaymentID, terms Terms) (Payment, error) {
+	if terms.VoteTimeout < 0 {
+		return Payment{ID: id}, negativeTime("VoteTimeout")
+	}
 	return c.payment(ctx, payRequest(id, terms, false))
 }
 

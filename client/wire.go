@@ -129,6 +129,10 @@ func millis(d time.Duration) uint32 {
 	return uint32((d + time.Millisecond - 1) / time.Millisecond)
 }
 
+func negativeTime(field string) error {
+	return refusal(Malformed, "%s is negative: give a length of time, or zero for the default", field)
+}
+
 // millisOrTooMany has a negative time refused, since zero would pay at once, or again.
 func millisOrTooMany(d time.Duration) uint32 {
 	if d < 0 {

@@ -13,4 +13,4 @@ From reading: `find` with no reference gave every posting, and `frozen: null` th
 
 **Tried and dropped.** Nothing.
 
-**Cost.** Terms can no longer carry a caller's own fields. Options that are no part of a request, such as a lease's, are not checked.
+**Cost.** Terms can no longer carry a caller's own fields. Of the options that are no part of a request, only a lease's are checked.

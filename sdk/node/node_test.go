@@ -39,6 +39,7 @@ func TestTypeScriptClient(t *testing.T) {
 	build(t)
 	run(t, "node", "--test-reporter=spec", "dist/test/scripts.test.js")
 	run(t, "node", "--test-reporter=spec", "dist/test/offline.test.js")
+	run(t, "node", "--test-reporter=spec", "dist/test/slips.test.js")
 
 	limits := domain.DefaultLimits()
 	limits.Shard.Window = 15 * time.Second // so that an id can expire

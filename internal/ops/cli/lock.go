@@ -59,6 +59,9 @@ A frozen machine can kill nothing, so pass the token with every write that matte
 		if err != nil {
 			return err
 		}
+		if options.TTL == 0 {
+			return errors.New("--ttl must be positive: leave it out for the default")
+		}
 		if r.cmd.Flags().Changed("wait") && wait == 0 {
 			options.Try = true
 		}
@@ -211,6 +214,9 @@ func (r *run) whyLost(ctx context.Context, lease *client.Lease) error {
 
 // leaseLost tells a script that asked for JSON, which could not otherwise tell this from a command that exits with 5.
 func (r *run) leaseLost(err error) error {
+	if r.json && !errors.Is(err, job.ErrNotStarted) {
+		fmt.Fprintln(r.cmd.OutOrStdout()) // the command may have been killed in the middle of a line
+	}
 	r.printError(&client.Error{Code: client.StaleToken, Message: err.Error(), Unknown: true}) // the command may have had its effect
 	return exit{exitLost, err}
 }

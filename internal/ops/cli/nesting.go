@@ -11,12 +11,12 @@ import (
 // enclosingVariable is the environment variable that lists the leases of all the locks that a command runs under.
 const enclosingVariable = "TOLLGATE_ENCLOSING"
 
-// resourcePrefix names a resource however it was spelt. The first server's address tells one cluster from another.
+// resourcePrefix names a resource however it was spelt. The cluster's id, in the caller's certificate, tells one cluster from another.
 func (r *run) resourcePrefix(resource client.Resource) string {
 	if resource.Account == 0 && resource.Owner == 0 {
 		resource.Owner = r.Self().Member
 	}
-	return fmt.Sprintf("(%s %q ", r.Servers()[0], resource)
+	return fmt.Sprintf("(%s %q ", r.config.TLS.Certificates[0].Leaf.URIs[0].Host, resource)
 }
 
 // leaseEntry is a lease's entry in that list.

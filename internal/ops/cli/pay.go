@@ -59,6 +59,8 @@ with "tollgate payment new-id", and store all of it.
 		Args: cobra.NoArgs,
 	}, func(r *run) error {
 		switch given := r.cmd.Flags().Changed; {
+		case given("vote-timeout") && t.terms.VoteTimeout == 0:
+			return errors.New("--vote-timeout must be positive: leave it out for the default")
 		case given("file"):
 			return r.payFile(&t)
 		case given("from") != given("to") || given("from") != given("amount"):
