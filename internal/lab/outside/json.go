@@ -40,7 +40,7 @@ func (w *world) newJSONTerminal(who terminal) *jsonTerminal {
 		dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: time.Second}, Config: &tls.Config{Certificates: keys.Certificates, RootCAs: keys.RootCAs}}
 		return dialer.DialContext(ctx, network, address)
 	}
-	return &jsonTerminal{w, who, &http.Client{Transport: &http.Transport{DialTLSContext: dial, MaxConnsPerHost: 40, MaxIdleConnsPerHost: 4, IdleConnTimeout: 3 * time.Second}}}
+	return &jsonTerminal{w, who, &http.Client{Transport: &http.Transport{DialTLSContext: dial, MaxConnsPerHost: 40, MaxIdleConnsPerHost: 4}}}
 }
 
 // post makes a call, and calls sending before the request leaves. It returns a Problem, or fills in the result, or fails.
@@ -49,7 +49,7 @@ func (j *jsonTerminal) post(ctx context.Context, address, method string, body []
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+"/tollgate.v1.Clearing/"+method, bytes.NewReader(body))
 	must(err)
 	request.Header.Set("Content-Type", "application/json")
-	request.Close = rand.IntN(12) == 0 // this and the idle timeout bring renewed credentials into use
+	request.Close = rand.IntN(12) == 0 // this and hangUp bring renewed credentials into use
 	response, err := j.http.Do(request)
 	if err != nil {
 		return nil, err

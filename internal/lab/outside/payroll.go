@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/client"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -79,4 +80,19 @@ func (c *checker) reservesWages(a *pb.Account, paid map[string]bool) bool {
 		}
 		return p.Funded && unpaid == number(a.Held)
 	})
+}
+
+// payByCommand records the command as one attempt that got no answer, and then its exit code.
+func (s story) payByCommand() {
+	who, t := term(bystander, 1), s.cleanTerms()
+	if s.chance(20) {
+		t = client.Transfer(t.Legs[0].Account, t.Legs[1].Account, 900_000_000, "EUR")
+	}
+	t.VoteTimeout = 3 * time.Second
+	id, start := s.as(who).NewID(t), s.rec.now()
+	s.rec.add(&Event{Head: Head{Who: who, Sent: start, Got: never, Tag: tagDirect}, Request: payRequest(id, t, true)})
+	out, exit := s.command(20*time.Second, "pay", "--cluster", s.dir, "--as", who.String(), "--id", id.String(), "--currency", "EUR", "--unit", "minor",
+		"--from", fmt.Sprint(t.Legs[0].Account), "--to", fmt.Sprint(t.Legs[1].Account), "--amount", fmt.Sprint(t.Legs[1].Amount),
+		"--vote-timeout", "3s", "--timeout", between(s.rng, 30, 3000).String())
+	s.rec.op(Op{Kind: "pay-command", Who: who, ID: id, Exit: exit, Text: out}, start, nil)
 }

@@ -199,7 +199,7 @@ type breach struct {
 	plant   func(*forgery) bool // reports whether the record had a place for it
 }
 
-var breaches = slices.Concat(firstBreaches, schemeBreaches)
+var breaches = slices.Concat(firstBreaches, schemeBreaches, strictBreaches)
 
 var firstBreaches = []breach{
 	{1, "a committed payment is reported as aborted", afterwards(isPlain, statusSays(aborted))},
