@@ -45,3 +45,11 @@ $ kill $! && wait $!
 [exit 143]
 `)
 }
+
+func TestALockWhoseLeaseWasEndedBeforeItsNextRenewalSaysSo(t *testing.T) {
+	playWithTwoMembers(t, `
+$ tollgate lock --as 1.1 job --ttl 1m -- sh -c 'unset TOLLGATE_CREDENTIALS; tollgate end-lease 1/job $TOLLGATE_TOKEN >/dev/null'
+tollgate: job: lease lost: ...; the command ended by itself, but perhaps only after that
+[exit 5]
+`)
+}

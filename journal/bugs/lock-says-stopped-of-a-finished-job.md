@@ -8,9 +8,10 @@
 
 **Fix.** The supervisor reports whether it found the command ended [in the first half of the lease](lock-exits-0-after-its-lease-was-ended.md). If so, and the lease has merely run out since, the command's exit code is passed on.
 If it ended later, or the supervisor was late too, or the lease is found lost ahead of its expiry, the code is still 5, and the message says that the command ended by itself, but perhaps only after that.
+Before it passes a code on, it asks whether an operator has ended the lease since its last renewal.
 
-**Test.** `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` in `cmd/tollgate`.
+**Test.** `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` and `TestALockWhoseLeaseWasEndedBeforeItsNextRenewalSaysSo` in `cmd/tollgate`.
 
 **Tried and dropped.** On paper, passing on the code of any command that was not killed. With the supervisor stopped too, it may have run on under the next holder.
 
-**Cost.** A holder does not hear that an operator ended its lease until it renews, so it passes on the code of a job that ends before that.
+**Cost.** One `CheckToken` after each job, which in an outage delays the exit by up to 2 s. If it is not answered, or the holder sleeps past its expiry, an operator's early end of the lease goes unreported.

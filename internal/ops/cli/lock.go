@@ -164,10 +164,13 @@ func (r *run) runUnder(ctx context.Context, lease *client.Lease, path string) er
 		return err
 	}
 
+	asking, cancel := context.WithTimeout(context.Background(), 2*time.Second) // even after an interrupt
+	defer cancel()
+	if err == nil && r.endedEarly(asking, lease) {
+		return r.leaseLost(fmt.Errorf("%s: %w: it was ended before its time; %w", lease.Resource, client.ErrLeaseLost, job.ErrMayHaveOutlasted))
+	}
 	lost := lease.Err()
 	if errors.Is(err, job.ErrMayHaveOutlasted) {
-		asking, cancel := context.WithTimeout(context.Background(), 2*time.Second) // even after an interrupt
-		defer cancel()
 		lost = r.whyLost(asking, lease)
 		if lost == nil {
 			err = nil
@@ -189,6 +192,14 @@ func (r *run) runUnder(ctx context.Context, lease *client.Lease, path string) er
 		return exit{status.ExitStatus(), fmt.Errorf("%s: exit status %d", r.args[1], status.ExitStatus())}
 	}
 	return nil
+}
+
+// endedEarly asks whether an operator has ended a lease, of which its holder would hear only at the next renewal.
+func (r *run) endedEarly(ctx context.Context, lease *client.Lease) bool {
+	ctx, cancel := context.WithDeadline(ctx, lease.Expiry())
+	defer cancel()
+	_, err := r.CheckToken(ctx, lease.Fence())
+	return errors.Is(err, client.StaleToken) && time.Now().Before(lease.Expiry())
 }
 
 // whyLost returns why a lease is lost, or nil. It asks the cluster, since a holder that has missed a renewal would not know that it was ended.
