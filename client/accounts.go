@@ -192,7 +192,7 @@ func (p Page) NextLimit() uint32 {
 const usualPage, slowPage = 200, time.Second
 
 // Feed reads a page of the postings of all the member's accounts, oldest first
-// on each shard. A cursor is good for ever: store it with what was read.
+// on each shard. A cursor is good for ever, unless a restore loses its postings: store it with what was read.
 // A limit of zero means 200, and the most is 4,000. [Page.NextLimit] chooses one.
 func (c *Client) Feed(ctx context.Context, cursor string, limit uint32) (Page, error) {
 	return c.page(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: &pb.FeedRequest{Cursor: cursor, Limit: limit}}})

@@ -158,7 +158,7 @@ func (c *Client) AcquireAll(ctx context.Context, resources []Resource, options L
 	return all, nil
 }
 
-// Context ends before any of the leases can have ended.
+// Context ends before any of the leases can have expired.
 func (ls *Leases) Context() context.Context { return ls.ctx }
 
 // Fences makes a payment conditional on all the leases.

@@ -24,7 +24,7 @@ func (c *Client) SetFloor(ctx context.Context, account uint64, floor int64) (Acc
 }
 
 // CloseAccount makes an account take no new credit, and makes its floor zero. Credits that are on their way still arrive.
-// It succeeds once every shard has heard of it: while one is down, the outcome is unknown.
+// It succeeds once every shard has heard of it: while one is down, it is refused or its outcome is unknown.
 // It is Closing until its members have paid all of its money out, and then Closed for good.
 // An overdrawn account is refused with InsufficientFunds.
 func (c *Client) CloseAccount(ctx context.Context, account uint64) (Account, error) {
@@ -55,7 +55,7 @@ func (c *Client) changeControls(ctx context.Context, account uint64, change func
 	})
 }
 
-// Restrictions say what a terminal may not do. With any of them, it also cannot change delegates, pools or confinements.
+// Restrictions say what a terminal may not do. With any of them, it also cannot change delegates, guards, limits, pools or confinements.
 type Restrictions struct {
 	// Suspended leaves it only reading, releasing, voting no when invited, and cancelling what it proposed, until that is authorised.
 	Suspended bool `json:"suspended,omitempty"`

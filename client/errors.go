@@ -104,7 +104,7 @@ type Error struct {
 	Message string `json:"message"`
 	// Unknown is set if any of the call's attempts may have had effect.
 	Unknown bool `json:"unknown"`
-	// RetryAfter, unless zero, is the server's hint: asking again sooner is pointless.
+	// RetryAfter, unless zero, is the server's hint: asking it again sooner is pointless.
 	RetryAfter time.Duration `json:"retry_after_ns,omitzero"`
 
 	fromShard bool

@@ -168,7 +168,7 @@ func (c *Client) checkYes(ctx context.Context, self Terminal, id PaymentID, dige
 }
 
 // Cancel aborts a payment of the caller's member unless it is decided, and returns the
-// outcome, which may be committed. An id that was never proposed now never can be.
+// outcome, which may be committed. An id that was never proposed now never can be, unless the error is Lost.
 func (c *Client) Cancel(ctx context.Context, id PaymentID) (Payment, error) {
 	return c.decide(ctx, id, &pb.Request{Body: &pb.Request_Cancel{Cancel: &pb.CancelRequest{Id: id.Proto()}}})
 }

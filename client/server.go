@@ -196,7 +196,7 @@ func (s *Server) HandOver(ctx context.Context, to uint32) error {
 	})
 }
 
-// Drain makes the server give up all leadership and send its terminals elsewhere,
+// Drain makes the server give up all leadership that others can take, and send its terminals elsewhere,
 // or, if drain is false, serve again. For one that is only a door, see DrainDoor.
 func (s *Server) Drain(ctx context.Context, drain bool) error {
 	whole := &Server{address: s.address, channel: s.channel}

@@ -21,7 +21,7 @@ type Position struct {
 	Net *big.Int `json:"net"`
 }
 
-// A Settlement is the figures of a closed period. They never change.
+// A Settlement is the figures of a closed period. Only a restore changes them.
 type Settlement struct {
 	Period uint32    `json:"period"`
 	Closed time.Time `json:"closed"`

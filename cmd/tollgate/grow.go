@@ -14,7 +14,7 @@ func growCommand() *cobra.Command {
 to keep them even. They are placed on the servers that hold least, so run "tollgate machine add" first.
 
 A new shard copies its parent while that works. The parent then pauses for a moment, and calls wait. Clients need
-do nothing. Shards cannot be merged again.
+do nothing, unless they fix the number of shards or are reading a list. Shards cannot be merged again.
 
 It changes cluster.yaml twice, which must then reach every server's bundle. If it is cut short, run it again.`,
 		Example: "  tollgate grow --shards 16 --plan\n  tollgate grow --shards 16 --copy ./push-cluster-file",

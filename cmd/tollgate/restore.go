@@ -61,7 +61,7 @@ once on each server. Of a backup's folder it needs the manifest and that server'
 From a place it takes the point that init wrote in the cluster file, and applies logs only if init could not store that.
 
 Whatever happened after that point is lost, and every lease ends. When
-every shard is up, run tollgate activate: until then the cluster serves nothing.`,
+every shard is up, run tollgate activate: until then the cluster serves only recent outcomes.`,
 		Example: "  tollgate restore --bundle /etc/tollgate --from /backups/monday",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -83,14 +83,15 @@ func activateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "activate --dir DIR",
 		Short: "Let a restored cluster serve, with a new generation of fencing tokens",
-		Long: `A restored cluster serves nothing until it is activated. Activating takes the next generation
+		Long: `A restored cluster serves only recent outcomes until it is activated. Activating takes the next generation
 from the cluster's folder, records that there, and then gives it to every shard. So no fencing
 token is issued twice, however often the servers are restored.
 
 It first revokes again everyone who is known to have been revoked, from the register that the
 servers kept with the backups or the archive. Each server also lists them in revoked.txt in its data
 folder. Name copies of all that survive with --revoked, or an empty file. Until you do, terminals that
-were enrolled before the restore are kept out, unless init found both the register and those files.
+were enrolled before the restore are kept out, unless init found the register whole, and either
+nothing was lost, or it found those files and no act to repeat.
 
 Leases are granted only once those from before the restore must have ended, which takes max_lease.
 

@@ -207,7 +207,7 @@ func feedCommand() *cobra.Command {
 		Short: "Read the postings of all a member's accounts, for reconciliation",
 		Long: `Read the postings of all the accounts that the caller's member owns (for an operator,
 all postings), oldest first on each shard. With --json each line is a page with its
-cursor. Store the cursor with what you read: it is good for ever.`,
+cursor. Store the cursor with what you read: only a restore can make it void.`,
 		Example: `  tollgate account feed --json --cursor "$last"
   tollgate account feed --follow`,
 		Args: cobra.NoArgs,

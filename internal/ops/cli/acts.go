@@ -28,10 +28,10 @@ func actsCommand() *cobra.Command {
 	var latest uint64
 	cmd := connected(&cobra.Command{
 		Use:   "acts",
-		Short: "List what operators have done, and changes of delegates",
+		Short: "List what operators have done, and members' changes",
 		Long: `List, oldest first, every call of an operator's that was carried out, and the changes
-that members have made to their delegates. Members can make any number of those, so only
-the latest are shown unless --member-changes asks for more. No act of an operator's is left out.`,
+that members have made to delegates, guards, daily limits and confinements. There can be any number of those,
+so only the latest are shown unless --member-changes asks for more. No act of an operator's is left out.`,
 		Example: "  tollgate acts\n  tollgate acts --member-changes 0 --json",
 		Args:    cobra.NoArgs,
 	}, func(r *run) error {

@@ -117,7 +117,7 @@ func confineCommand() *cobra.Command {
 		Use:   "set TERMINAL",
 		Short: "Confine a terminal to receiving, to some accounts, or to an amount for each payment or day",
 		Long: `Replace a terminal's restrictions. Use an operator's credentials, or those of another terminal of
-the same member that is not confined. A confined terminal cannot change delegates, pools or confinements.
+the same member that is not confined. A confined terminal cannot change delegates, guards, limits, pools or confinements.
 ` + amountHelp,
 		Example: `  tollgate confinement set 12.3 --receive-only --as 12.1
   tollgate confinement set 12.4 --account 7 --limit 50.00 --currency EUR --as 12.1`,

@@ -72,7 +72,7 @@ reads all its segments and computes their hashes again, which proves that no sea
 and every copy in the archive is read.
 
 Payments go on meanwhile: each server reads its part of one consistent picture, slowly.
-The exit code is 1 if anything differs, and 4 if nothing does but a server or a copy in the archive could not be read.`,
+The exit code is 1 if it cannot begin or anything differs, and 4 if nothing does but a server or a copy in the archive could not be read.`,
 		Example: "  tollgate audit\n  tollgate audit --full",
 		Args:    cobra.NoArgs,
 	}, func(r *run, c *cut.Cut) error {

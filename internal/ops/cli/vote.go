@@ -301,7 +301,7 @@ func cancelCommand() *cobra.Command {
 		Aliases: []string{"void"},
 		Short:   "Abort a payment of one's own member, unless it is decided",
 		Long: `Abort a payment of one's own member, unless it is decided. An id that was never proposed
-can then never be. The exit code is 1 if the payment had committed, and 4 if an outage leaves that unknown.`,
+can then never be, unless it is called lost. The exit code is 1 if the payment had committed, and 4 if an outage leaves that unknown.`,
 		Example: "  tollgate cancel 2.1:7:1799150400000:019b8a2f6c1e7d34a1c05e9f3b7d2468",
 		Args:    cobra.ExactArgs(1),
 	}, func(r *run) error {

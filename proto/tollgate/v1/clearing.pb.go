@@ -1539,7 +1539,7 @@ func (x *SetConfinementRequest) GetReplaces() uint64 {
 }
 
 // Restrictions say what a terminal may not do. With any of them, it also cannot
-// change delegates, pools or confinements.
+// change delegates, guards, limits, pools or confinements.
 type Restrictions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It can only read, release, vote no when invited, and cancel what it proposed,
@@ -2244,9 +2244,9 @@ func (x *StatementRequest) GetReference() string {
 
 type FeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// From the last page; empty for the beginning of time. Good for ever.
+	// From the last page; empty for the beginning of time. Good for ever, unless a restore loses its postings.
 	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// Up to 4,000 postings, or 200 if left out. Budgets charge for what is asked, so ask for many only after a full page.
+	// Up to 4,000 postings, or 200 if left out. A reader that is behind is charged for what it asks, so ask for many only after a full page.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Follows the feed. If there is nothing to read, the answer waits until there is, or for about a second.
 	// It is then an empty page. Ask again at once with each page's cursor, whatever its more says.
@@ -4868,8 +4868,8 @@ type Response struct {
 	//	*Response_Holds
 	Body isResponse_Body `protobuf_oneof:"body"`
 	// Set on a pending payment, for a request with wait. A second response with this
-	// tag will bring the outcome, however long that takes, unless the stream ends
-	// first. So do not ask again. The request no longer counts as unanswered.
+	// tag will bring the outcome, so do not ask again. If the shard has no leader for 1.5 s,
+	// it repeats this answer instead, without more. The request no longer counts as unanswered.
 	More          bool `protobuf:"varint,15,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -65,7 +65,7 @@ const (
 // Clearing is what terminals call. Any server takes any request; the caller is
 // whoever its client certificate names. Every request may safely be repeated.
 //
-// On the stream every request is answered within 2 s: `wait` holds one for
+// On the stream every request within the window is answered in 2 s: `wait` holds one for
 // about a second, and the client asks again. A plain call with `wait` asks
 // again by itself, for as long as only voters are being waited for. An Await
 // is never repeated for its caller, whose asking shows that it is alive.
@@ -76,7 +76,7 @@ type ClearingClient interface {
 	// NewId makes an id for a payment of the caller's, and logs nothing. Store all of
 	// it before paying. It is only a plain call, since a stream is told the time.
 	NewId(ctx context.Context, in *NewIdRequest, opts ...grpc.CallOption) (*PaymentId, error)
-	// Pay proposes a payment. The same id and terms get the same outcome for ever.
+	// Pay proposes a payment. The same id and terms get the same outcome, unless a restore loses it.
 	Pay(ctx context.Context, in *PayRequest, opts ...grpc.CallOption) (*Payment, error)
 	// Poll brings the caller's invitations and outcomes, for a program that has no stream. It waits
 	// for about a second if there are none. The connection listens from its first poll until it closes, or
@@ -86,7 +86,7 @@ type ClearingClient interface {
 	// or no longer matters. It also captures an authorisation, and Cancel voids one.
 	Vote(ctx context.Context, in *VoteRequest, opts ...grpc.CallOption) (*Payment, error)
 	// Cancel aborts a payment of the caller's member unless it is decided. An id that
-	// was never proposed is recorded as aborted, so that it never can be.
+	// was never proposed is recorded as aborted, so that it never can be, unless the answer is LOST.
 	Cancel(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*Payment, error)
 	// Status is for operators, and terminals of the proposer's or a voter's member.
 	// Once a payment has committed, it is also for whoever may read one of its accounts.
@@ -101,7 +101,7 @@ type ClearingClient interface {
 	// ListHolds pages through the authorised payments to which the caller's member is a party.
 	ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*HoldPage, error)
 	// GetInviters and SetInviters read and replace the members that may invite
-	// the caller. Every shard keeps a copy, so they need every shard.
+	// the caller. Every shard keeps a copy, so they succeed only if all answer.
 	GetInviters(ctx context.Context, in *GetInvitersRequest, opts ...grpc.CallOption) (*Inviters, error)
 	SetInviters(ctx context.Context, in *SetInvitersRequest, opts ...grpc.CallOption) (*Inviters, error)
 	// GetConfinement and SetConfinement read and replace what a terminal may not
@@ -130,7 +130,7 @@ type ClearingClient interface {
 	// owns (for an operator, all postings), oldest first on each shard.
 	Feed(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (*PostingPage, error)
 	// GetSettlement reads the net positions of a closed period: those of the caller's
-	// member or, for an operator, of all. They never change. It needs every shard.
+	// member or, for an operator, of all. Only a restore changes them. It needs every shard.
 	GetSettlement(ctx context.Context, in *GetSettlementRequest, opts ...grpc.CallOption) (*Settlement, error)
 	// Acquire takes a lease or joins the resource's queue.
 	Acquire(ctx context.Context, in *AcquireRequest, opts ...grpc.CallOption) (*Standing, error)
@@ -546,7 +546,7 @@ func (c *clearingClient) CheckToken(ctx context.Context, in *CheckTokenRequest, 
 // Clearing is what terminals call. Any server takes any request; the caller is
 // whoever its client certificate names. Every request may safely be repeated.
 //
-// On the stream every request is answered within 2 s: `wait` holds one for
+// On the stream every request within the window is answered in 2 s: `wait` holds one for
 // about a second, and the client asks again. A plain call with `wait` asks
 // again by itself, for as long as only voters are being waited for. An Await
 // is never repeated for its caller, whose asking shows that it is alive.
@@ -557,7 +557,7 @@ type ClearingServer interface {
 	// NewId makes an id for a payment of the caller's, and logs nothing. Store all of
 	// it before paying. It is only a plain call, since a stream is told the time.
 	NewId(context.Context, *NewIdRequest) (*PaymentId, error)
-	// Pay proposes a payment. The same id and terms get the same outcome for ever.
+	// Pay proposes a payment. The same id and terms get the same outcome, unless a restore loses it.
 	Pay(context.Context, *PayRequest) (*Payment, error)
 	// Poll brings the caller's invitations and outcomes, for a program that has no stream. It waits
 	// for about a second if there are none. The connection listens from its first poll until it closes, or
@@ -567,7 +567,7 @@ type ClearingServer interface {
 	// or no longer matters. It also captures an authorisation, and Cancel voids one.
 	Vote(context.Context, *VoteRequest) (*Payment, error)
 	// Cancel aborts a payment of the caller's member unless it is decided. An id that
-	// was never proposed is recorded as aborted, so that it never can be.
+	// was never proposed is recorded as aborted, so that it never can be, unless the answer is LOST.
 	Cancel(context.Context, *CancelRequest) (*Payment, error)
 	// Status is for operators, and terminals of the proposer's or a voter's member.
 	// Once a payment has committed, it is also for whoever may read one of its accounts.
@@ -582,7 +582,7 @@ type ClearingServer interface {
 	// ListHolds pages through the authorised payments to which the caller's member is a party.
 	ListHolds(context.Context, *ListHoldsRequest) (*HoldPage, error)
 	// GetInviters and SetInviters read and replace the members that may invite
-	// the caller. Every shard keeps a copy, so they need every shard.
+	// the caller. Every shard keeps a copy, so they succeed only if all answer.
 	GetInviters(context.Context, *GetInvitersRequest) (*Inviters, error)
 	SetInviters(context.Context, *SetInvitersRequest) (*Inviters, error)
 	// GetConfinement and SetConfinement read and replace what a terminal may not
@@ -611,7 +611,7 @@ type ClearingServer interface {
 	// owns (for an operator, all postings), oldest first on each shard.
 	Feed(context.Context, *FeedRequest) (*PostingPage, error)
 	// GetSettlement reads the net positions of a closed period: those of the caller's
-	// member or, for an operator, of all. They never change. It needs every shard.
+	// member or, for an operator, of all. Only a restore changes them. It needs every shard.
 	GetSettlement(context.Context, *GetSettlementRequest) (*Settlement, error)
 	// Acquire takes a lease or joins the resource's queue.
 	Acquire(context.Context, *AcquireRequest) (*Standing, error)

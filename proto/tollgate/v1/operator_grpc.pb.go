@@ -64,7 +64,7 @@ type OperatorClient interface {
 	// Survey reads what a shard is working on.
 	Survey(ctx context.Context, in *SurveyRequest, opts ...grpc.CallOption) (*ShardSurvey, error)
 	// ListActs reads a shard's record of what operators did, or of the changes
-	// that members made to delegates.
+	// that members made to delegates, guards, daily limits and confinements.
 	ListActs(ctx context.Context, in *ListActsRequest, opts ...grpc.CallOption) (*ActPage, error)
 	// TakeCut has every replica keep a picture that is consistent across shards.
 	TakeCut(ctx context.Context, in *TakeCutRequest, opts ...grpc.CallOption) (*Cut, error)
@@ -76,7 +76,7 @@ type OperatorClient interface {
 	// `tollgate grow` repeats it several times a second.
 	Split(ctx context.Context, in *SplitRequest, opts ...grpc.CallOption) (*Done, error)
 	// Activate gives the cluster a new generation of fencing tokens. A restored
-	// cluster serves nothing until then. Only `tollgate activate` has the warrant
+	// cluster serves only recent outcomes until then. Only `tollgate activate` has the warrant
 	// that it needs, so no generation is given twice or behind the folder's back.
 	Activate(ctx context.Context, in *ActivateRequest, opts ...grpc.CallOption) (*Done, error)
 	// CloseGap ends the wait after a restore. One window later, the ids that the
@@ -99,7 +99,7 @@ type OperatorClient interface {
 	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*Done, error)
 	// HandOver asks a leader to pass leadership to another replica.
 	HandOver(ctx context.Context, in *HandOverRequest, opts ...grpc.CallOption) (*Done, error)
-	// Drain gives up all leadership and sends terminals elsewhere, or ends that.
+	// Drain gives up all leadership that others can take, and sends terminals elsewhere, or ends that.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*Done, error)
 	// ReadCut returns the next rows of the live state.
 	ReadCut(ctx context.Context, in *ReadCutRequest, opts ...grpc.CallOption) (*CutChunk, error)
@@ -394,7 +394,7 @@ type OperatorServer interface {
 	// Survey reads what a shard is working on.
 	Survey(context.Context, *SurveyRequest) (*ShardSurvey, error)
 	// ListActs reads a shard's record of what operators did, or of the changes
-	// that members made to delegates.
+	// that members made to delegates, guards, daily limits and confinements.
 	ListActs(context.Context, *ListActsRequest) (*ActPage, error)
 	// TakeCut has every replica keep a picture that is consistent across shards.
 	TakeCut(context.Context, *TakeCutRequest) (*Cut, error)
@@ -406,7 +406,7 @@ type OperatorServer interface {
 	// `tollgate grow` repeats it several times a second.
 	Split(context.Context, *SplitRequest) (*Done, error)
 	// Activate gives the cluster a new generation of fencing tokens. A restored
-	// cluster serves nothing until then. Only `tollgate activate` has the warrant
+	// cluster serves only recent outcomes until then. Only `tollgate activate` has the warrant
 	// that it needs, so no generation is given twice or behind the folder's back.
 	Activate(context.Context, *ActivateRequest) (*Done, error)
 	// CloseGap ends the wait after a restore. One window later, the ids that the
@@ -429,7 +429,7 @@ type OperatorServer interface {
 	Vouch(context.Context, *VouchRequest) (*Done, error)
 	// HandOver asks a leader to pass leadership to another replica.
 	HandOver(context.Context, *HandOverRequest) (*Done, error)
-	// Drain gives up all leadership and sends terminals elsewhere, or ends that.
+	// Drain gives up all leadership that others can take, and sends terminals elsewhere, or ends that.
 	Drain(context.Context, *DrainRequest) (*Done, error)
 	// ReadCut returns the next rows of the live state.
 	ReadCut(context.Context, *ReadCutRequest) (*CutChunk, error)

@@ -1500,7 +1500,7 @@ type Problem struct {
 	Code  Code                   `protobuf:"varint,2,opt,name=code,proto3,enum=tollgate.v1.Code" json:"code,omitempty"`
 	// For people: the facts, and what to do. Programs use the code.
 	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-	// If set, asking again sooner is pointless.
+	// If set, asking this server again sooner is pointless.
 	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// Set if "unavailable" is a shard's own answer. Then the server that passed it
 	// on is not at fault, and another would say the same.

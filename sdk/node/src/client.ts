@@ -36,7 +36,7 @@ export interface Controls {
   floor?: bigint;
 }
 
-/** What a terminal may not do. With any of these, it also cannot change delegates, pools or confinements. */
+/** What a terminal may not do. With any of these, it also cannot change delegates, guards, limits, pools or confinements. */
 export interface RestrictionsInit {
   /** It can only read, vote no, cancel and release. */
   suspended?: boolean;
@@ -431,7 +431,7 @@ export class Client {
     return { open: openPeriod, lastSettled };
   }
 
-  /** Reads a closed period's net positions: those of the caller's member or, for an operator, of all. They never change. */
+  /** Reads a closed period's net positions: those of the caller's member or, for an operator, of all. Only a restore changes them. */
   async settlement(period: number, signal?: AbortSignal): Promise<Settlement> {
     checkUint32("a period", period);
     if (period === 0) throw new TollgateError(Code.MALFORMED, false, "no period is named: they are numbered from 1");

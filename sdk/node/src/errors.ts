@@ -10,7 +10,7 @@ export class TollgateError extends Error {
     /** If true the call may have had effect: ask again with the same id. If false it certainly had none. */
     readonly unknown: boolean,
     readonly detail: string,
-    /** Unless zero, the server's hint: asking again sooner is pointless. */
+    /** Unless zero, the server's hint: asking it again sooner is pointless. */
     readonly retryAfterMs = 0,
     /** Whether "unavailable" was a shard's own answer, which any server would pass on. */
     readonly fromShard = false,

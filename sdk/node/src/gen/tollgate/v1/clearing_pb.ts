@@ -756,7 +756,7 @@ export const SetConfinementRequestSchema: GenMessage<SetConfinementRequest> = /*
 
 /**
  * Restrictions say what a terminal may not do. With any of them, it also cannot
- * change delegates, pools or confinements.
+ * change delegates, guards, limits, pools or confinements.
  *
  * @generated from message tollgate.v1.Restrictions
  */
@@ -1138,14 +1138,14 @@ export const StatementRequestSchema: GenMessage<StatementRequest> = /*@__PURE__*
  */
 export type FeedRequest = Message<"tollgate.v1.FeedRequest"> & {
   /**
-   * From the last page; empty for the beginning of time. Good for ever.
+   * From the last page; empty for the beginning of time. Good for ever, unless a restore loses its postings.
    *
    * @generated from field: string cursor = 1;
    */
   cursor: string;
 
   /**
-   * Up to 4,000 postings, or 200 if left out. Budgets charge for what is asked, so ask for many only after a full page.
+   * Up to 4,000 postings, or 200 if left out. A reader that is behind is charged for what it asks, so ask for many only after a full page.
    *
    * @generated from field: uint32 limit = 2;
    */
@@ -2588,8 +2588,8 @@ export type Response = Message<"tollgate.v1.Response"> & {
 
   /**
    * Set on a pending payment, for a request with wait. A second response with this
-   * tag will bring the outcome, however long that takes, unless the stream ends
-   * first. So do not ask again. The request no longer counts as unanswered.
+   * tag will bring the outcome, so do not ask again. If the shard has no leader for 1.5 s,
+   * it repeats this answer instead, without more. The request no longer counts as unanswered.
    *
    * @generated from field: bool more = 15;
    */
@@ -2658,7 +2658,7 @@ export const InvitationSchema: GenMessage<Invitation> = /*@__PURE__*/
  * Clearing is what terminals call. Any server takes any request; the caller is
  * whoever its client certificate names. Every request may safely be repeated.
  *
- * On the stream every request is answered within 2 s: `wait` holds one for
+ * On the stream every request within the window is answered in 2 s: `wait` holds one for
  * about a second, and the client asks again. A plain call with `wait` asks
  * again by itself, for as long as only voters are being waited for. An Await
  * is never repeated for its caller, whose asking shows that it is alive.
@@ -2689,7 +2689,7 @@ export const Clearing: GenService<{
     output: typeof PaymentIdSchema;
   },
   /**
-   * Pay proposes a payment. The same id and terms get the same outcome for ever.
+   * Pay proposes a payment. The same id and terms get the same outcome, unless a restore loses it.
    *
    * @generated from rpc tollgate.v1.Clearing.Pay
    */
@@ -2723,7 +2723,7 @@ export const Clearing: GenService<{
   },
   /**
    * Cancel aborts a payment of the caller's member unless it is decided. An id that
-   * was never proposed is recorded as aborted, so that it never can be.
+   * was never proposed is recorded as aborted, so that it never can be, unless the answer is LOST.
    *
    * @generated from rpc tollgate.v1.Clearing.Cancel
    */
@@ -2786,7 +2786,7 @@ export const Clearing: GenService<{
   },
   /**
    * GetInviters and SetInviters read and replace the members that may invite
-   * the caller. Every shard keeps a copy, so they need every shard.
+   * the caller. Every shard keeps a copy, so they succeed only if all answer.
    *
    * @generated from rpc tollgate.v1.Clearing.GetInviters
    */
@@ -2924,7 +2924,7 @@ export const Clearing: GenService<{
   },
   /**
    * GetSettlement reads the net positions of a closed period: those of the caller's
-   * member or, for an operator, of all. They never change. It needs every shard.
+   * member or, for an operator, of all. Only a restore changes them. It needs every shard.
    *
    * @generated from rpc tollgate.v1.Clearing.GetSettlement
    */

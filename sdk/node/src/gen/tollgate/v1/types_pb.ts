@@ -765,7 +765,7 @@ export type Problem = Message<"tollgate.v1.Problem"> & {
   message: string;
 
   /**
-   * If set, asking again sooner is pointless.
+   * If set, asking this server again sooner is pointless.
    *
    * @generated from field: uint32 retry_after_ms = 4;
    */
