@@ -1,6 +1,6 @@
 # After an accepted loss, a revoked till paid again
 
-**Kind:** security (P86, P88, P107). **State:** fixed. **Found by:** a tester of the operator's tools.
+**Kind:** security (P86, P88, P107). **State:** partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md). **Found by:** a tester of the operator's tools.
 
 **How it showed.** A till was revoked while one replica was down. The other two lost their disks, and the loss was accepted. The till committed five of six payments, though the other shard knew of the revocation, and `status` and `audit` found all well.
 

@@ -1,6 +1,6 @@
 # After a loss that no link showed, a backup replaced the one that had the lost payments
 
-**Kind:** lost data. **State:** fixed. **Found by:** a tester of the fix for [backup-of-a-lost-shard-replaces-the-sound-one](backup-of-a-lost-shard-replaces-the-sound-one.md), by reading.
+**Kind:** lost data. **State:** partly fixed; the rest is [all-disks-go-back](all-disks-go-back.md). **Found by:** a tester of the fix for [backup-of-a-lost-shard-replaces-the-sound-one](backup-of-a-lost-shard-replaces-the-sound-one.md), by reading.
 
 **How it showed.** In a test. A backup had three payments within one shard. That shard went back to before them, and the next backup into the same folder succeeded.
 

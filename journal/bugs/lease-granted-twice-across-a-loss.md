@@ -1,6 +1,6 @@
 # After an accepted loss, a lock had two holders, with the same token
 
-**Kind:** wrong answer (P10 to P12, P90, P92). **State:** fixed. **Found by:** a tester of the operator's tools.
+**Kind:** wrong answer (P10 to P12, P90, P92). **State:** partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md). **Found by:** a tester of the operator's tools.
 
 **How it showed.** In a record of real servers, a holder's lease was forgotten by `vouch --accept-loss` while it was still certain of it. Scripts then showed three things.
 The lock was granted again at once. The new grant had the forgotten one's token. And a lease that the surviving disk remembered was current again, although the lost disks may have granted its successor.

@@ -1,6 +1,6 @@
 # A restored cluster granted a lease while the lost one's was still good
 
-**Kind:** wrong answer. **State:** fixed. **Found by:** testers, as a lead of the first search for bugs.
+**Kind:** wrong answer. **State:** partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md). **Found by:** testers, as a lead of the first search for bugs.
 
 **How it showed.** Lead L6. Just after a restore, an account was granted while its old holder's client was still certain of its lease. That breaks Exclusion.
 

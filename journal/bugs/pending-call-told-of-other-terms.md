@@ -1,6 +1,6 @@
 # After a restore or an accepted loss, a pending Pay or Capture was told the outcome of other terms
 
-**Kind:** wrong answer. **State:** fixed. **Found by:** a tester's lead.
+**Kind:** wrong answer. **State:** partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md). **Found by:** a tester's lead.
 
 **How it showed.** A `Pay` was pending when a restore lost it, and another of its member's tills gave the id other terms. The call returned "committed". A pending `Capture` returned "authorised", or what another till had captured.
 

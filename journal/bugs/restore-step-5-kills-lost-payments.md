@@ -1,6 +1,6 @@
 # The steps of a restore repeated closings and freezes before the payments that had come before them
 
-**Kind:** lost data, by a wrong document. **State:** fixed. **Found by:** a tester of the operator's tools.
+**Kind:** lost data, by a wrong document. **State:** partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md). **Found by:** a tester of the operator's tools.
 
 **How it showed.** Three payments committed after a backup, and then one of their accounts was closed and another frozen. After a restore by the steps, the same ids aborted for good, as `account_closed`, `insufficient_funds` and `account_frozen`.
 

@@ -1,6 +1,6 @@
 # After a restore, a lost capture whose time had run out was called aborted
 
-**Kind:** wrong answer after a restore. **State:** fixed. **Found by:** a tester of the operator's tools.
+**Kind:** wrong answer after a restore. **State:** partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md). **Found by:** a tester of the operator's tools.
 
 **How it showed.** An authorisation was open in the backup, and was captured afterwards. Its deadline passed before the restored cluster was activated. The payee repeated the capture, and was told aborted, `timed_out`, although its receipt said committed.
 A lost payment that was sent again too early, and so lacked its money, was called aborted too. Worst of all, the status of a lost payment advised cancelling it. That blocked its replay for good, and gave a signed receipt that nothing was paid.

@@ -1,6 +1,6 @@
 # A restore forgot a revocation that no disk had any more
 
-**Kind:** security. **State:** fixed. **Found by:** a tester of the fix for revoked-keys-return-after-restore.
+**Kind:** security. **State:** partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md). **Found by:** a tester of the fix for revoked-keys-return-after-restore.
 
 **How it showed.** A till was revoked after the backup, by a call that did not go through the cluster's folder. The only disk went back to a copy from before that. The restored cluster served the till.
 

@@ -1,6 +1,6 @@
 # A suspended shard added the suspension to every deadline
 
-**Kind:** broken promise. **State:** fixed. **Found by:** testers, in the first search for bugs.
+**Kind:** broken promise. **State:** partly fixed; the rest is [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md). **Found by:** testers, in the first search for bugs.
 
 **How it showed.** All three replicas were suspended for 20 s, and woke with the same leader. An authorisation was captured 13 s after its deadline.
 

@@ -1,6 +1,6 @@
 # A true vouch lost a payment that was in a damaged last record
 
-**Kind:** lost data. **State:** fixed. **Found by:** a tester of the core.
+**Kind:** lost data. **State:** partly fixed; the rest is [vouch-is-believed](vouch-is-believed.md). **Found by:** a tester of the core.
 
 **How it showed.** A payment committed on A and B. A died, and B rebooted with one bit flipped in that record. B said nothing of damage, and advised `vouch`. After that, a cancel answered *aborted*.
 
