@@ -11,11 +11,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
@@ -144,16 +146,14 @@ func (u *turmoil) injectFaults() {
 }
 
 func (u *turmoil) upgrade() {
-	next := filepath.Join(u.t.TempDir(), "tollgate")
-	noError(u.t, os.WriteFile(next, fmt.Appendf(nil, "#!/bin/sh\nexec '%s' \"$@\" --trial-release\n", u.Binary), 0o700))
-	u.Binary = next
+	u.Install(localcluster.Release{Binary: u.Binary, Flag: "--trial-release"}, u.Servers()...)
 	for _, id := range u.Servers() {
 		noError(u.t, u.Restart(id))
 		noError(u.t, u.WaitReady(u.t.Context()))
 	}
 	localtest.Eventually(u.t, func(context.Context) error {
-		if output, err := u.command("upgrade", "finish"); err != nil {
-			return fmt.Errorf("%w: %s", err, output)
+		if output, err := u.command("upgrade", "finish"); err != nil || !strings.Contains(string(output), fmt.Sprint("version ", version.Trial)) {
+			return errors.Join(fmt.Errorf("it says: %s", output), err)
 		}
 		return nil
 	})
@@ -176,7 +176,7 @@ func (u *turmoil) changeDelegates(ctx context.Context, owner *client.Client) {
 func (u *turmoil) holdLock(ctx context.Context, holder *client.Client) {
 	lease, err := holder.Acquire(ctx, client.Resource{Name: "lock"}, client.LeaseOptions{TTL: time.Second, Try: rand.N(4) == 0})
 	if err != nil {
-		if !errors.Is(err, client.Busy) && !errors.Is(err, client.Unavailable) && !errors.Is(err, client.ErrUnknown) {
+		if !errors.Is(err, client.Busy) && !errors.Is(err, client.Unavailable) && !errors.Is(err, client.Overloaded) && !errors.Is(err, client.ErrUnknown) {
 			u.t.Errorf("an acquisition was refused: %v", err)
 		}
 		return
