@@ -79,3 +79,7 @@ The test is as it was. The door now spares a connection that it is itself keepin
 ## A story that lost its pause
 
 `TestWaitersThatKeepAskingOutlastAPauseOfTheirShard` stopped catching `silent-in-a-pause`. It stalls a sync, and a leader now hears its waiters meanwhile. The story stays. The seeds still catch that bug, and so does `TestAnOutageIsNotAWaitersSilence`, which its patch now names.
+
+## A stranger's last words
+
+`TestAStrangerIsToldTheSameOfACommittedPaymentAsOfAnAbsentOne` failed once under the race detector. It compared the errors of two calls that repeat until their time is up, and one's ran out during an attempt, which the client reports as "no answer". It now compares the door's last refusal of each.

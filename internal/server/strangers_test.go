@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,7 +25,14 @@ func TestAStrangerIsToldTheSameOfACommittedPaymentAsOfAnAbsentOne(t *testing.T) 
 	till, terms := localtest.Dial(t, c, "1.1", client.Config{}), client.Transfer(on[0], on[1], 1, "EUR")
 	p, err := till.Pay(t.Context(), till.NewID(terms), terms)
 	check(t, err)
-	stranger, absent := localtest.Dial(t, c, "2.1", client.Config{}), till.NewID(terms)
+	// The words are the door's. The error has the client's own if its time runs out during an attempt.
+	var lastRefusal atomic.Value
+	observer := client.Observer{Answered: func(a *client.Attempt) {
+		if problem := a.Response.GetProblem(); problem != nil && a.Request.GetStatus() != nil {
+			lastRefusal.Store(problem.Message)
+		}
+	}}
+	stranger, absent := localtest.Dial(t, c, "2.1", client.Config{Observer: observer}), till.NewID(terms)
 	expect := func(want client.Code) {
 		t.Helper()
 		var told []string
@@ -36,9 +44,10 @@ func TestAStrangerIsToldTheSameOfACommittedPaymentAsOfAnAbsentOne(t *testing.T) 
 			if !ok || said.Code != want {
 				t.Fatalf("payment %v gave error %v, want %v", id, err, want)
 			}
-			told = append(told, strings.ReplaceAll(said.Message, id.String(), "ID"))
+			words, _ := lastRefusal.Swap("").(string)
+			told = append(told, strings.ReplaceAll(words, id.String(), "ID"))
 		}
-		if told[0] != told[1] {
+		if told[0] != told[1] || told[0] == "" {
 			t.Errorf("the committed payment gave %q, and the absent one %q", told[0], told[1])
 		}
 	}
