@@ -130,7 +130,11 @@ byte r, p, i, j, n, replicas, witnesses;
 #define tally(condition) replicas = 0; witnesses = 0; \
 	for (j : 0 .. N - 1) { replicas = replicas + (condition) }; \
 	for (j : N .. 2 * N - 1) { witnesses = witnesses + (condition) }
+#ifdef IN_REACH         /* most witnesses always answer before a leader or a candidate gives them up */
+#define QUORUM (replicas >= MAJORITY && witnesses >= MAJORITY)
+#else
 #define QUORUM (replicas > MAJORITY || replicas == MAJORITY && witnesses >= MAJORITY)
+#endif
 #define BARE_MAJORITY (replicas >= MAJORITY)
 
 /* With LATE_LEADER, a leader syncs its own entries at any later moment, and may be killed without them. */

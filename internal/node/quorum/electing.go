@@ -18,8 +18,13 @@ func (g *Gate) Withdraw() {
 //
 // Invariant (durability): that includes this replica. Otherwise: it leads before its disk has the term; it restarts; it leads in that term again.
 func (g *Gate) Won() bool {
-	stands := (g.role == Trying || g.role == Campaigning) && g.replicas[g.Self].backs
+	stands := (g.role == Trying && !g.awaitsWitnesses() || g.role == Campaigning) && g.replicas[g.Self].backs
 	return stands && !g.BelowFloor() && g.isQuorum(g.voteCounts, func(w *witness) bool { return w.backs })
+}
+
+// awaitsWitnesses holds a trial up until they could have objected. Otherwise: every replica goes back; they are nearer to each other than to the witnesses; they elect one.
+func (g *Gate) awaitsWitnesses() bool {
+	return g.Witnesses > 0 && g.leaderless < Patience && !g.mostWitnesses(func(w *witness) bool { return w.heard })
 }
 
 // Voters returns the replicas whose votes count.

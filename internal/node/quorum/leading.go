@@ -7,31 +7,29 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 )
 
-// Grace is how long a leader waits for one replica more than a majority before it turns to the witnesses too.
-// Marks take packets and syncs from the logs of the witnesses' machines, so a shorter one saves no time. See journal/marks.md.
-const Grace = 2 * time.Millisecond
-
 // leadership is how far a leader's log has got. Each index begins just before its first entry.
 type leadership struct {
 	// Invariant (durability): each of the leader's own entries through settled has been synced by more than a
 	// majority of the replicas, or by a majority and then been at or below the floors of most witnesses.
 	settled uint64
-	// A majority has synced the log through majority, which last rose at majorityAt, and one more has through full.
+	// A majority has synced the log through majority, and one more has through full.
 	majority, full uint64
-	majorityAt     time.Duration
-	// markAt is when the grace ends, while the majority is ahead of what is settled.
-	markAt time.Duration
+	// For waited, most witnesses have been asked to mark as far as awaited, and have not.
+	awaited uint64
+	waited  time.Duration
 }
 
 func (l *leadership) unsettled() bool { return l.majority > l.settled }
 
+func (l *leadership) markable() uint64 { return max(l.majority, l.settled) }
+
 // Acknowledge takes a replica's word that it has synced the leader's log through an index. The Gate must be Leading.
 // The leader gives its own word too, and a quorum need not include it.
-func (g *Gate) Acknowledge(rank int, index uint64, now time.Duration) {
+func (g *Gate) Acknowledge(rank int, index uint64) {
 	r := &g.replicas[rank]
 	r.recent = true
 	r.acked = max(r.acked, index)
-	g.settle(now)
+	g.settle()
 }
 
 // Pass returns as much of a replica's acknowledgements as Raft may be shown, and whether that is more than last time. Raft's commit
@@ -48,17 +46,17 @@ func (g *Gate) Pass(rank int) (index uint64, more bool) {
 }
 
 // Forget drops all that a replica has said, since it has begun a new incarnation.
-func (g *Gate) Forget(rank int, now time.Duration) {
+func (g *Gate) Forget(rank int) {
 	g.replicas[rank] = replica{recent: true}
 	if g.role == Leading {
-		g.settle(now)
+		g.settle()
 	}
 	for i := range g.witnesses {
 		g.witnesses[i].askAt = 0 // the last request may have been refused for naming the old one
 	}
 }
 
-func (g *Gate) settle(now time.Duration) {
+func (g *Gate) settle() {
 	if g.Witnesses == 0 {
 		return
 	}
@@ -72,18 +70,16 @@ func (g *Gate) settle(now time.Duration) {
 		marked = append(marked, g.witnesses[i].marked)
 	}
 
-	l, before := &g.lead, g.lead
+	l, witnessed := &g.lead, reachedBy(g.Witnesses/2+1, marked)
 	l.majority = reachedBy(g.Replicas/2+1, acked)
 	l.full = reachedBy(g.Replicas/2+2, acked)
-	l.settled = max(l.settled, l.full, reachedBy(g.Witnesses/2+1, marked))
-	if l.majority > before.majority {
-		l.majorityAt = now
+	l.settled = max(l.settled, witnessed)
+	if witnessed >= min(l.awaited, l.markable()) {
+		l.awaited = l.markable()
+		l.waited = 0
 	}
-	switch {
-	case l.full < l.settled: // the further replica lost the last race, and has still not caught up
-		l.markAt = now
-	case l.settled > before.settled || !before.unsettled():
-		l.markAt = l.majorityAt + Grace + g.Slowing()
+	if l.waited >= Patience {
+		l.settled = max(l.settled, l.full)
 	}
 }
 
@@ -97,12 +93,8 @@ func reachedBy(n int, indexes []uint64) uint64 {
 //
 // Invariant (termination): a mark names only what a majority has synced. Otherwise: the leader
 // dies; the floor is on no other disk; the rest cannot elect.
-func (g *Gate) mark(w *witness, now time.Duration) (_ peer.WitnessRequest, urgent bool) {
-	index := g.lead.settled
-	racing := g.lead.unsettled() && now >= g.lead.markAt
-	if racing {
-		index = g.lead.majority
-	}
+func (g *Gate) mark(w *witness) (_ peer.WitnessRequest, urgent bool) {
+	index := g.lead.markable()
 	at, _ := g.Log.At(index)
 	if w.said == nil || at.Term != g.term || !w.said.Floor.Behind(at.Position) || !g.covers(w.said.Floor) ||
 		w.said.Standing != peer.Proven && index < w.provesFrom {
@@ -113,14 +105,14 @@ func (g *Gate) mark(w *witness, now time.Duration) (_ peer.WitnessRequest, urgen
 		mark.Nonce = w.nonce
 	}
 	repeats := mark.At == w.asked.At && mark.Replaces == w.asked.Replaces
-	return mark, racing && !w.awaited && !repeats
+	return mark, g.lead.unsettled() && !w.awaited && !repeats
 }
 
 // hearAsLeader notes a witness's nonce and floor.
 //
 // Invariant (durability): a mark names a nonce only if its entry was made after the nonce was heard. So a majority
 // has stood by this leader since the witness started, and the mark covers all that the witness may have forgotten.
-func (g *Gate) hearAsLeader(w *witness, now time.Duration) {
+func (g *Gate) hearAsLeader(w *witness) {
 	if w.nonce != w.said.Nonce {
 		w.nonce = w.said.Nonce
 		w.provesFrom = g.Log.SummedEnd().Index + 1
@@ -134,7 +126,7 @@ func (g *Gate) hearAsLeader(w *witness, now time.Duration) {
 	}
 	// One that stays unproven while an entry waits is of no use: Raft may have no room to send the entry that would prove it.
 	w.recent = w.recent || proven || !g.lead.unsettled()
-	g.settle(now)
+	g.settle()
 }
 
 // WantsEntry reports whether the leader should append an entry, even an empty one, so as to prove a witness.

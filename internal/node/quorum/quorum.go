@@ -2,6 +2,7 @@
 //
 // A quorum is a majority of a shard's replicas and one more, and most of its witnesses may be that one. Any two
 // quorums then share two members, so one of those may have gone back in time without knowing it.
+// Witnesses that are in reach are always waited for, so that they can tell if every replica goes back.
 // A shard with no witnesses makes do with a majority.
 //
 // The Raft library counts bare majorities, so a replica shows it only the acknowledgements and votes that its
@@ -17,8 +18,11 @@ import (
 )
 
 const (
-	// AskEvery is how often a leader marks what is settled, and how often a replica that waits for one reads the witnesses.
+	// AskEvery is how often an idle leader, or a replica that waits for one, reads the witnesses.
 	AskEvery = 100 * time.Millisecond
+	// Patience is how long most witnesses may take to answer, before replicas that are a quorum by themselves go on without them.
+	// It is short enough that a dead or slow shard makes no call of another miss its time.
+	Patience = 200 * time.Millisecond
 	// Never is when a Gate is due that has nothing to ask.
 	Never = time.Duration(math.MaxInt64)
 )
@@ -54,8 +58,6 @@ type Config struct {
 	FirstRound uint64
 	// UntilRound, if set, shortens or lengthens a period so that many shards' marks share a witness's sync.
 	UntilRound func(period time.Duration) time.Duration
-	// Slowing is added to the Grace. It says how much the beat has slowed for want of processors or disks.
-	Slowing func() time.Duration
 }
 
 // A Gate is one replica's count of who stands behind it.
@@ -68,6 +70,8 @@ type Gate struct {
 	// round names the present trial, campaign or question. Only answers that bring it back count for that.
 	round uint64
 	lead  leadership
+	// leaderless is how long it has been asking the witnesses since it last led or followed.
+	leaderless time.Duration
 }
 
 // A replica is what one has said since the role began.
@@ -85,6 +89,7 @@ type witness struct {
 	// said is its last testimony. It is nil until there is one, and if that is of another life.
 	said *peer.Testimony
 	// The rest begins afresh with each role.
+	heard  bool
 	backs  bool   // in this round
 	synced uint64 // its floor's index, when it first did
 	recent bool   // as for a replica
@@ -120,6 +125,9 @@ func (g *Gate) Become(role Role, term uint64, now time.Duration) {
 	g.term = term
 	end := g.Log.SummedEnd().Index
 	g.lead = leadership{settled: end - 1, majority: end - 1, full: end - 1}
+	if role == Following || role == Leading {
+		g.leaderless = 0
+	}
 	clear(g.replicas)
 	for i, old := range g.witnesses {
 		g.witnesses[i] = witness{}
@@ -151,7 +159,7 @@ func (g *Gate) Ask(now time.Duration, send func(witness int, request peer.Witnes
 	}
 	for i := range g.witnesses {
 		w := &g.witnesses[i]
-		if request, urgent := g.request(w, now); urgent || now >= w.askAt {
+		if request, urgent := g.request(w); urgent || now >= w.askAt {
 			request.Tag = g.round
 			w.asked = request
 			w.awaited = true
@@ -163,10 +171,19 @@ func (g *Gate) Ask(now time.Duration, send func(witness int, request peer.Witnes
 		}
 		due = min(due, w.askAt)
 	}
-	if g.lead.unsettled() && now < g.lead.markAt {
-		due = min(due, g.lead.markAt)
-	}
 	return due
+}
+
+// Tick counts towards the Patience. The caller leaves out its own pauses, in which no witness could be heard.
+func (g *Gate) Tick(passed time.Duration) {
+	switch g.role {
+	case Following:
+	case Leading:
+		g.lead.waited += passed
+		g.settle()
+	default:
+		g.leaderless += passed
+	}
 }
 
 func (g *Gate) untilNextAsk() time.Duration {
@@ -176,18 +193,18 @@ func (g *Gate) untilNextAsk() time.Duration {
 	return g.UntilRound(AskEvery)
 }
 
-func (g *Gate) request(w *witness, now time.Duration) (_ peer.WitnessRequest, urgent bool) {
+func (g *Gate) request(w *witness) (_ peer.WitnessRequest, urgent bool) {
 	switch g.role {
 	case Campaigning:
 		return peer.WitnessRequest{Purpose: peer.Vote, Nonce: w.nonce, Term: g.term, At: g.Log.SummedEnd()}, false
 	case Leading:
-		return g.mark(w, now)
+		return g.mark(w)
 	}
 	return peer.WitnessRequest{Purpose: peer.Read}, false
 }
 
 // Hear takes a witness's answer to a replica of some life.
-func (g *Gate) Hear(rank int, life domain.LifeID, answer *peer.WitnessAnswer, now time.Duration) {
+func (g *Gate) Hear(rank int, life domain.LifeID, answer *peer.WitnessAnswer) {
 	w, said := &g.witnesses[rank], &answer.Testimony
 	w.awaited = false
 	if said.Life.Differs(life) {
@@ -196,12 +213,13 @@ func (g *Gate) Hear(rank int, life domain.LifeID, answer *peer.WitnessAnswer, no
 		return
 	}
 	w.said = said
+	w.heard = true
 	if !w.backs && answer.Tag == g.round && g.covers(said.Floor) && g.supports(answer) {
 		w.backs = true
 		w.synced = said.Floor.Index
 	}
 	if g.role == Leading {
-		g.hearAsLeader(w, now)
+		g.hearAsLeader(w)
 	}
 }
 

@@ -39,6 +39,12 @@ func (r *Replica) alignGate(status raft.BasicStatus, sent []*raftpb.Message) {
 	}
 }
 
+func (r *Replica) tickGate() {
+	r.gate.Tick(tick)
+	r.passVotes()
+	r.passAcknowledgements()
+}
+
 // stepThroughGate shows Raft a message, or as much of it as the gate passes.
 func (r *Replica) stepThroughGate(from domain.ReplicaID, envelope *peer.Raft) {
 	m, rank := envelope.Message, r.rank(from)
@@ -88,7 +94,7 @@ func (r *Replica) countOwn(m *raftpb.Message) {
 }
 
 func (r *Replica) countAcknowledgement(rank int, m *raftpb.Message) {
-	r.gate.Acknowledge(rank, m.GetIndex(), r.Clock.Now())
+	r.gate.Acknowledge(rank, m.GetIndex())
 	index, _ := r.gate.Pass(rank)
 	m.Index = &index
 	r.stepRaft(m) // even if it adds nothing, since it may end a probe

@@ -37,7 +37,7 @@ func (r *Replica) sharesLife(m *peer.Raft) bool {
 // accept stops listening to a replica's earlier incarnations.
 func (r *Replica) accept(id domain.ReplicaID, incarnation peer.Incarnation) {
 	r.drain()
-	r.gate.Forget(r.rank(id), r.Clock.Now())
+	r.gate.Forget(r.rank(id))
 	r.memory.Known[r.rank(id)] = incarnation
 	r.remember()
 	r.others[id].question = nil

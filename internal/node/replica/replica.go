@@ -61,7 +61,6 @@ type Network interface {
 	Flush()
 	// UntilRound says when periodic work is next due, so that it falls together with that of other replicas.
 	UntilRound(period time.Duration) time.Duration
-	Slowing() time.Duration
 	ReplicaHealth(domain.ReplicaID) peer.Health
 	Leader(domain.ShardID) peer.Leader
 	WitnessHealth(domain.MachineID) peer.Health
@@ -160,7 +159,7 @@ func Start(cfg Config) *Replica {
 	r.snapshots.receiver.Sharers = r.Network.CopyFrom
 	r.readiness.life = r.Rand.Uint64()
 	r.gate = quorum.New(quorum.Config{Self: r.rank(r.Self), Replicas: len(r.Replicas), Witnesses: len(r.Witnesses), Log: r.Store.Log, FirstRound: r.readiness.life,
-		UntilRound: r.Network.UntilRound, Slowing: r.Network.Slowing})
+		UntilRound: r.Network.UntilRound})
 	r.witnessing = witnessing{provenAt: map[domain.MachineID]time.Duration{}, foreign: map[domain.MachineID]bool{}}
 	if len(r.Witnesses) > 0 {
 		r.witnessing.founder = r.Witnesses[0]
@@ -349,6 +348,7 @@ func (r *Replica) Work() time.Duration {
 	}
 	ticked := now >= r.elections.tickAt
 	if ticked {
+		r.tickGate()
 		r.tickElections(now)
 		r.tickHandovers()
 		r.askForCommit(now)

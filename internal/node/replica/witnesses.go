@@ -56,7 +56,7 @@ func (r *Replica) hearWitness(from domain.MachineID, answer *peer.WitnessAnswer)
 	if !foreign && r.raft != nil {
 		r.heed(from, &answer.Testimony)
 	}
-	r.gate.Hear(rank, r.Life(), answer, now)
+	r.gate.Hear(rank, r.Life(), answer)
 	if r.gate.LostFork() && !r.hasLeader() && r.applied.Behind(r.Store.Log.End()) {
 		r.Log.Error("most witnesses have other entries than this log: a leader has been resumed from a snapshot", "floor", answer.Floor)
 		r.drain()
