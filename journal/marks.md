@@ -8,7 +8,7 @@
 2. Do fewer wake-ups in a sync, or fewer steps of the beat, shorten the wait?
 3. Should leaders and terminals move more readily, or less?
 
-**Chosen.** The grace is 2 ms, and grows as [the beat](beat.md) slows. That saves syncs. **Nothing that keeps the promises shortened the p99.**
+**Chosen.** A grace of 2 ms before each mark, which grew as [the beat](beat.md) slowed, saved syncs. It has gone, since [every entry now waits for its mark](bugs/witnesses-lag-100-ms.md). **Nothing that keeps the promises shortened the p99.**
 
 ## The options
 

@@ -10,15 +10,16 @@ Those proofs assume that a shard's replicas are the only parties, and a cluster 
 | Five replicas | Their majorities also share only one. |
 | Four replicas, with quorums of three | Four in three sites do not outlive a site. Six double the servers. |
 | Tell the witnesses afterwards, and never wait | In the model, one resumed machine still loses an entry. |
-| Always wait for the witnesses | That would close the last 100 ms, and every payment would pay the price of a replica that is down. |
+| Always wait for the witnesses | One dead shard would stop another. |
 | Mark an entry while the followers sync it | It saves a round trip. But if the leader dies, the floor is on no other disk, and two sound replicas cannot elect. |
-| Wait for the third replica, and after a short grace for the witnesses too | **Chosen.** |
+| Wait for the third replica, and after a short grace for the witnesses too | The second release did. [Its witnesses lacked the last 100 ms](bugs/witnesses-lag-100-ms.md). |
+| Wait for the witnesses while they are in reach, and otherwise for the third replica | **Chosen.** |
 
-Only the last was built.
-
-The grace is 2 ms. [A shorter one gained nothing](marks.md).
+Only the last two were built.
 
 ## What it costs
+
+These runs had the grace. Without it, every entry waits for the witnesses, as those with a replica down did.
 
 Twelve servers in four shards ran on one 32-core machine, with two threads each. The commit before the wait, `647c8d6`, took turns with `0af6eb0`, three times.
 Each cluster took lone payments, and then `peak.yaml` at 10,000 a second, which is the peak's rate for each shard. Then one replica of every shard was killed, and both ran again.

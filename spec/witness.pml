@@ -35,13 +35,13 @@ promise(SomeoneCanBeElected);   /* a resumed leader alone never stops the shard 
 #define FIRST 0         /* what replica 0 can come back with. Its copy is from any moment, or with EARLY_COPY from the start */
 #endif
 #ifndef SECOND
-#define SECOND 0        /* replica 1: EMPTY, or OLD with nothing on it */
+#define SECOND 0        /* replica 1: TRUE_DISK, EMPTY, or OLD with nothing on it */
 #endif
 #ifndef THIRD
 #define THIRD 0         /* replica 2: the same */
 #endif
 #ifndef WITNESS
-#define WITNESS 0       /* any witness: the same, or TRUE_DISK */
+#define WITNESS 0       /* any witness: the same */
 #endif
 #ifndef WITNESS_FAULTS
 #define WITNESS_FAULTS 1
@@ -374,7 +374,7 @@ inline askToRejoin() {
 	put(P.answered, r, true); put(P.saidSound, r, SOUND(p)); put(P.saidLost, r, P.lost);
 	if
 	:: IS_WITNESS -> A.highestFloor = MAX(A.highestFloor, END(P.log))
-	:: else       -> A.bestEnd = MAX(A.bestEnd, END(P.log))
+	:: else       -> when(!RIVALS(R.log, P.log), A.bestEnd = MAX(A.bestEnd, END(P.log)))
 	fi;
 
 	tally(HAS(party[j].answered, r)); others = replicas; heard = witnesses;
@@ -627,6 +627,7 @@ inline actAlone() {
 	:: turn(A.resumed && !HAS_REJOINED(r) && EXTENDS(confirmed, PREFIX(R.log, 1)), startOver(1))
 #endif
 	:: turn(r == 0 && ((FIRST) & (OLD | RESUMED)) && !copied && !HAS(wentBack, 0), takeCopy())
+	:: turn(r != 0 && MAY_COME_BACK(TRUE_DISK), startRejoining(r))
 	:: turn(MAY_COME_BACK(EMPTY), comeBack(EMPTY))
 	:: turn(MAY_COME_BACK(OLD), comeBack(OLD))
 	:: turn(r == 0, checkState())
@@ -646,6 +647,9 @@ active proctype shard() {
 	d_step {
 #ifdef LED
 		for (i : 0 .. N - 1) { party[i].term = 1; party[i].vote = BIT(LED) };
+#ifdef IN_REACH
+		for (i : N .. N + MAJORITY - 1) { party[i].term = 1; party[i].vote = BIT(LED) };
+#endif
 		r = LED; lead();
 #endif
 #ifdef EARLY_COPY

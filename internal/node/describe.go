@@ -69,7 +69,7 @@ func (n *Replica) Describe() (replica.Status, []metric.Reading) {
 		{Name: "unwitnessed", Value: unwitnessed,
 			Help: "1 if this server leads and most of its shard's witnesses are missing, so that a bare majority of its replicas could not go on."},
 		{Name: "awaited_marks_total", Value: status.WitnessWaits,
-			Help: "Marks that this server sent to witnesses, while it led, because a replica was down or late."},
+			Help: "Marks that this server sent to witnesses, while it led, for entries that waited."},
 		{Name: "restore_stage", Value: int64(n.Shard.Catalogue.Stage()),
 			Help: "What a restored shard awaits of an operator: 3 for its activation, 2 for the terminals to be let in, 1 for the gap to be closed, or 0."},
 		{Name: "log_syncs_total", Value: n.store.LogSyncs.Load(),

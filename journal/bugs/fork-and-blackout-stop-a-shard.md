@@ -1,17 +1,17 @@
-# A fork, and then a blackout, stop a shard
+# A fork, and then a blackout, stopped a shard
 
-**Kind:** hang. **State:** open. **Found by:** the simulator, with seed 500236062000157 at `b4823e64`.
+**Kind:** hang. **State:** fixed. **Found by:** the simulator, with seed 500236062000157 at `b4823e64`.
 
 **How it showed.** A leader was resumed from a snapshot of its memory, and reached only the follower that had missed its last entries. It gave that one other entries in their place.
 Before it met the third replica, every server lost power. They all came back, and the shard elected nobody. Nothing was lost, and its calls were refused.
 
-**Cause.** The third replica has the longest log, so the other two take its end as their recovery point, and do not campaign.
-It cannot count their votes, since their logs fork from its own, and most witnesses' floors are short of their ends.
-The old leader would give its side up if it saw the fork, but it compares only another log's end, which is beyond its own.
+**Cause.** The third replica had the longest log, so the other two took its end as their recovery point, and did not campaign. It could not count their votes, since their logs forked from its own.
 
-**Why it is open.** The candidate could show each voter the place where they differ. But the follower on the shorter side did not make the fork, and after a blackout no witness is proven, so neither can tell that its side was never confirmed.
-That needs a new rule for rejoining, and so a change to [the model](../../spec/README.md) first.
+**Fix.** A candidate that gets a forked vote shows the voter its own entry at that log's end. If most witnesses have records, and their floors are in the voter's log, the other side was never confirmed by them. The voter then leaves that log out of its recovery point, as it does one that is out of reach.
+The election needs the same quorum as ever. No format changes, and an earlier release ignores the message.
 
-**What to do.** Empty no disk, since either side may hold confirmed payments. [Restore the cluster](../../docs/restore.md) with its surviving disks. That has not been tried on this case.
+**Test.** `TestAShardWhoseLogForkedJustBeforeABlackoutGoesOn`, with three and five replicas, and either side the longer or the witnessed one.
 
-**Test.** `TestAShardWhoseLogForkedJustBeforeABlackoutGoesOn` is expected to fail.
+**Tried and dropped.** On paper: counting the forked votes whenever the witnesses back the candidate. Of five replicas, four may have confirmed the shorter side by themselves.
+
+**Cost.** One message for each forked vote. A shard with no witnesses still stops, since either side may have been confirmed: that is [machine-restored-with-its-memory](machine-restored-with-its-memory.md).

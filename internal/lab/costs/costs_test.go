@@ -51,7 +51,7 @@ func TestACommitStaysWithinItsCounts(t *testing.T) {
 		limits       bill
 	}{
 		{"one busy shard", 1, 40_000, bill{"allocations": 19, "heap-B": 13_500, "packets": 0.19, "packet-B": 620, "syncs": 0.068, "log-B": 790}},
-		{"four shards at the peak", 4, 10_000, bill{"allocations": 125, "heap-B": 20_000, "packets": 5.2, "packet-B": 1400, "syncs": 0.95, "log-B": 1750}},
+		{"four shards at the peak", 4, 10_000, bill{"allocations": 145, "heap-B": 22_500, "packets": 7, "packet-B": 1450, "syncs": 1.7, "log-B": 4800}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			costs := newLoad(t, c.shards, 25_000, reference).measure(c.rate, c.rate, func() {})

@@ -30,7 +30,7 @@ func TestTwoTillsCaptureAtTwoDoorsAsTheTimeRunsOut(t *testing.T) {
 	s := newStory(t, calm(3, 3))
 	const within = 200 * time.Millisecond
 	outcomes := map[domain.State]int{}
-	for early := 14 * time.Millisecond; early >= 0; early -= time.Millisecond {
+	for early := 30 * time.Millisecond; early >= 0; early -= time.Millisecond {
 		pay := s.authorisation(within)
 		s.runFor(within - early)
 		var answers []call.Answer

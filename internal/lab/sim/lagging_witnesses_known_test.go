@@ -6,12 +6,10 @@ package sim
 
 import "testing"
 
-func TestAShardWhoseDisksAllGoBackJustAfterAPaymentRefusesToRun(t *testing.T) {
+func TestAShardWhoseDisksAllGoBackWhileItsWitnessesAreAwayRefusesToRun(t *testing.T) {
 	s := newStory(t, calm(2, 3))
-	old := map[*server]backup{}
-	forEach(s.replicasOf(0), func(r *server) { old[r] = r.backUp() })
-	s.expect("committed", s.payWithin(s.leaderOf(0)))
-	forEach(s.replicasOf(0), (*server).powerOff)
-	forEach(s.replicasOf(0), func(r *server) { restoreWithMemory(r, old[r]) })
+	heal := s.network.isolate(s.witnessesOf(0)...)
+	s.payAndGoBack()
+	heal()
 	s.staysLeaderless(0)
 }

@@ -141,7 +141,7 @@ func TestLeadersLeaveAStarvedMachineAndReturnEverMoreSeldom(t *testing.T) {
 }
 
 func TestSitesThatAre20MillisecondsApart(t *testing.T) {
-	for previews, most := range map[bool]time.Duration{false: 80 * time.Millisecond, true: 55 * time.Millisecond} {
+	for previews, most := range map[bool]time.Duration{false: 175 * time.Millisecond, true: 130 * time.Millisecond} {
 		t.Run(fmt.Sprint("previews ", previews), func(t *testing.T) {
 			t.Parallel()
 			waits := waitsBetweenDistantSites(t, previews)

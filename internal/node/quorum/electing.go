@@ -1,6 +1,9 @@
 package quorum
 
-import "github.com/tollgate-clearing/tollgate/internal/base/domain"
+import (
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+)
 
 // Vote takes a replica's vote in the present trial or campaign. If the voter's log forks from this one, fork is its end.
 func (g *Gate) Vote(rank int, fork domain.Position) {
@@ -48,6 +51,11 @@ func (g *Gate) voteCounts(r *replica) bool {
 // of all the replicas do not elect it, since all their disks may be old.
 func (g *Gate) BelowFloor() bool {
 	return g.mostWitnesses(func(w *witness) bool { return !g.covers(w.said.Floor) })
+}
+
+// HasMostFloors reports whether most witnesses have records, with floors that the log covers. They have then confirmed no log that forks from it.
+func (g *Gate) HasMostFloors() bool {
+	return g.mostWitnesses(func(w *witness) bool { return w.said.Standing != peer.Blank && g.covers(w.said.Floor) })
 }
 
 // LostFork reports whether the log has other entries than those at most witnesses' floors, in their term. It can then never

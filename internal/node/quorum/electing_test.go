@@ -19,6 +19,7 @@ func TestAnElectionIsWonByAQuorumAndNoLess(t *testing.T) {
 			for _, w := range witnessing {
 				s.grants(w, proven(at(1, 5)))
 			}
+			s.Tick(Patience)
 			if s.Won() != quorum || !slices.Equal(s.Voters(), append([]int{0}, others...)) {
 				t.Errorf("with voters %v of %d replicas, and witnesses %v of %d: won %v, by %v", others, replicas, witnessing, witnesses, s.Won(), s.Voters())
 			}
@@ -42,7 +43,7 @@ func TestAGrantCountsOnlyInItsCampaignAndIfTheLogCoversTheFloor(t *testing.T) {
 	s.expect("nor a floor that forks", !s.Won())
 	s.grants(0, proven(at(1, 9)))
 	s.expect("a floor of an earlier term is covered", s.Won())
-	s.Forget(1, 0)
+	s.Forget(1)
 	s.expect("an earlier incarnation's vote is dropped", !s.Won())
 }
 
@@ -65,6 +66,8 @@ func TestAllTheReplicasDoNotElectALogBelowMostFloors(t *testing.T) {
 	s.votes(1)
 	s.votes(2)
 	s.says(0, proven(at(1, 6)))
+	s.expect("it waits for a second witness", !s.Won())
+	s.says(2, proven(at(1, 5)))
 	s.expect("one floor does not stop it", s.Won())
 	s.says(1, proven(at(1, 6)))
 	s.expect("two do", !s.Won() && s.BelowFloor() && !s.LostFork())

@@ -36,12 +36,12 @@ func TestAnEntryIsSettledByAQuorumAndNoLess(t *testing.T) {
 		for _, rank := range others {
 			s.acks(rank, 7)
 		}
-		s.now += Grace
 		if s.requests() != "" {
 			for _, w := range witnessing {
 				s.grants(w, proven(at(2, 7)))
 			}
 		}
+		s.Tick(Patience)
 		if index, _ := s.Pass(others[0]); index == 7 != quorum {
 			t.Errorf("with followers %v of %d replicas, and witnesses %v of %d, Raft is shown %d", others, replicas, witnessing, witnesses, index)
 		}
@@ -74,63 +74,49 @@ func TestWithoutWitnessesAcknowledgementsPassAtOnce(t *testing.T) {
 	s.passes(1, 7)
 }
 
-func TestAHealthyLeaderMarksOnlyWhatIsSettledAndWaitsForNothing(t *testing.T) {
+func TestAnEntryThatEveryReplicaHasWaitsForMostWitnesses(t *testing.T) {
 	s := leading(t, 3, 3)
+	s.Tick(10 * Patience) // an idle leader loses none
 	s.append()
 	s.acks(1, 7)
-	s.passes(1, 6)
-	s.asks("")
+	s.asks("0: mark 6-7, 1: mark 6-7, 2: mark 6-7")
 	s.acks(2, 7)
-	s.passes(1, 7)
-
-	s.now += AskEvery
-	s.append()
-	s.acks(1, 8)
-	s.asks("0: mark 6-7, 1: mark 6-7, 2: mark 6-7")
-}
-
-func TestTheWitnessesRaceTheThirdReplica(t *testing.T) {
-	s := leading(t, 3, 3)
-	s.append()
-	s.acks(1, 7)
-	s.asks("")
-	s.expect("it is due when the grace ends", s.due == Grace)
-	s.now = Grace
-	s.asks("0: mark 6-7, 1: mark 6-7, 2: mark 6-7")
 	s.grants(0, proven(at(2, 7)))
+	s.Tick(Patience - 1)
+	s.passes(1, 6)
 	s.grants(1, proven(at(2, 7)))
 	s.passes(1, 7)
 
-	// The third replica is still late, so it gets no grace. The last witness has a mark in flight.
+	// The last witness has a mark in flight.
 	s.append()
 	s.acks(1, 8)
-	s.asks("0: mark 7-8, 1: mark 7-8")
 	s.acks(2, 8)
-	s.passes(1, 8)
-
-	s.grants(0, proven(at(2, 8)))
-	s.append()
-	s.acks(1, 9)
-	s.asks("")
+	s.asks("0: mark 7-8, 1: mark 7-8")
+	s.Tick(Patience - 1)
+	s.passes(1, 7)
 }
 
-func TestTheGraceGrowsAsTheBeatSlows(t *testing.T) {
-	s := leading(t, 3, 3)
-	s.slowing = 3 * Grace
-	s.append()
-	s.acks(1, 7)
-	s.now = Grace
-	s.asks("")
-	s.expect("it is due when the longer grace ends", s.due == 4*Grace)
-	s.now = s.due
-	s.asks("0: mark 6-7, 1: mark 6-7, 2: mark 6-7")
+func TestWitnessesThatAreOutOfReachAreWaitedForOnceAndAgainWhenTheyAreBack(t *testing.T) {
+	s := leading(t, 3, 1)
+	replicate := func(index uint64) {
+		s.append()
+		s.acks(1, index)
+		s.acks(2, index)
+	}
+	replicate(7)
+	s.Tick(Patience)
+	s.passes(1, 7)
+	replicate(8)
+	s.passes(1, 8)
+	s.grants(0, proven(at(2, 7)))
+	replicate(9)
+	s.passes(1, 8)
 }
 
 func TestALostOrRefusedMarkIsRepeatedOnlyAfterAWhile(t *testing.T) {
 	s := leading(t, 3, 3)
 	s.append()
 	s.acks(1, 7)
-	s.now += Grace
 	s.requests()
 	s.says(0, proven(at(2, 6)))
 	s.asks("")
@@ -159,8 +145,7 @@ func TestANewIncarnationsAcknowledgementsBeginFromNothing(t *testing.T) {
 	s := leading(t, 3, 1)
 	s.append()
 	s.acks(1, 7)
-	s.Forget(1, s.now)
-	s.now += Grace
+	s.Forget(1)
 	s.asks("0: read")
 	s.acks(2, 7)
 	s.passes(2, 6)
@@ -243,11 +228,9 @@ func TestALeaderCountsItsOwnCopyOnlyOnceThatIsSynced(t *testing.T) {
 	s := leading(t, 3, 3)
 	s.appendInMemory()
 	s.acks(1, 7)
-	s.now += Grace
 	s.asks("")
 	s.acks(2, 7)
 	s.passes(1, 6)
-	s.now += Grace
 	s.asks("0: mark 6-7, 1: mark 6-7, 2: mark 6-7")
 	s.grants(0, proven(at(2, 7)))
 	s.grants(1, proven(at(2, 7)))

@@ -57,13 +57,11 @@ type script struct {
 	now  time.Duration
 	due  time.Duration
 	tags map[int]uint64 // of the last request to each witness
-
-	slowing time.Duration
 }
 
 func newScript(t *testing.T, replicas, witnesses int) *script {
 	s := &script{t: t, log: log{0, 1, 1, 1, 1, 1}, tags: map[int]uint64{}}
-	s.Gate = New(Config{Replicas: replicas, Witnesses: witnesses, Log: &s.log, FirstRound: 1000, Slowing: func() time.Duration { return s.slowing }})
+	s.Gate = New(Config{Replicas: replicas, Witnesses: witnesses, Log: &s.log, FirstRound: 1000})
 	return s
 }
 
@@ -101,15 +99,15 @@ func (s *script) append() {
 }
 
 func (s *script) appendInMemory()             { s.log = append(s.log, 2) }
-func (s *script) acks(rank int, index uint64) { s.Acknowledge(rank, index, s.now) }
+func (s *script) acks(rank int, index uint64) { s.Acknowledge(rank, index) }
 func (s *script) votes(rank int)              { s.Vote(rank, domain.Position{}) }
 
 func (s *script) says(witness int, said peer.Testimony) {
-	s.Hear(witness, life, &peer.WitnessAnswer{Tag: s.tags[witness], Testimony: said}, s.now)
+	s.Hear(witness, life, &peer.WitnessAnswer{Tag: s.tags[witness], Testimony: said})
 }
 
 func (s *script) grants(witness int, said peer.Testimony) {
-	s.Hear(witness, life, &peer.WitnessAnswer{Tag: s.tags[witness], Granted: true, Testimony: said}, s.now)
+	s.Hear(witness, life, &peer.WitnessAnswer{Tag: s.tags[witness], Granted: true, Testimony: said})
 }
 
 func (s *script) requests() string {

@@ -126,6 +126,7 @@ type Hearing struct {
 	round       int
 	reports     map[domain.ReplicaID]heardReport
 	testimonies map[domain.MachineID]Testimony
+	forks       map[domain.ReplicaID]domain.Position
 }
 
 type heardReport struct {
@@ -148,6 +149,14 @@ func (h *Hearing) Hear(from domain.ReplicaID, report *Report) {
 		h.reports = map[domain.ReplicaID]heardReport{}
 	}
 	h.reports[from] = heardReport{report, h.round}
+}
+
+// HearFork notes the end of a log that forks from this replica's in its last term, and that the witnesses have not confirmed.
+func (h *Hearing) HearFork(from domain.ReplicaID, end domain.Position) {
+	if h.forks == nil {
+		h.forks = map[domain.ReplicaID]domain.Position{}
+	}
+	h.forks[from] = end
 }
 
 // HearWitness keeps each witness's first proven answer, and until then its latest.

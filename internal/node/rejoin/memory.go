@@ -189,11 +189,14 @@ func (m *Memory) learn(self int, known []Incarnation) {
 
 // Lower takes the recovery point back to the best log that is left, if a later verdict
 // shows that nothing beyond that was confirmed. It reports whether it did.
+//
+// The other side of a fork does not count. Otherwise: one replica has the longer side; the rest wait for it; it cannot count their votes.
 func (m *Memory) Lower(v *Verdict) bool {
-	if v.Finding != GoOn || !v.best.Behind(m.RecoveryPoint) {
+	point := later(v.bestUnforked, v.replicated)
+	if v.Finding != GoOn || !point.Behind(m.RecoveryPoint) {
 		return false
 	}
-	m.RecoveryPoint = v.best
+	m.RecoveryPoint = point
 	m.Replicated = v.replicated
 	return true
 }

@@ -30,6 +30,7 @@ type Verdict struct {
 	founders         []uint64
 	lost             int             // how many of the disks that were heard
 	best, replicated domain.Position // the furthest of each in present
+	bestUnforked     domain.Position // leaves out those of HearFork
 
 	// witnessed leaves out the witnesses that are silent, or of another life.
 	witnessed                         []Testimony
@@ -49,7 +50,7 @@ func (h *Hearing) Judge(shard Shard, own *Report) *Verdict {
 		v.Finding = Torn
 		return v
 	}
-	v.weighDisks()
+	v.weighDisks(h.forks)
 	v.weighWitnesses(h.testimonies)
 
 	allHeard := len(v.silent()) == 0
@@ -86,7 +87,7 @@ func (v *Verdict) dropOutdated(testimonies map[domain.MachineID]Testimony) {
 	}
 }
 
-func (v *Verdict) weighDisks() {
+func (v *Verdict) weighDisks(forks map[domain.ReplicaID]domain.Position) {
 	v.present = slices.Clone(v.reports)
 	for rank, report := range v.reports {
 		if report != nil && report.Life.Differs(v.life) {
@@ -99,6 +100,9 @@ func (v *Verdict) weighDisks() {
 			continue
 		}
 		v.best = later(v.best, report.LogEnd)
+		if report.LogEnd != forks[v.Replicas[rank]] {
+			v.bestUnforked = later(v.bestUnforked, report.LogEnd)
+		}
 		v.replicated = later(v.replicated, report.Replicated)
 		if v.isLost(rank) {
 			v.lost++

@@ -119,6 +119,7 @@ func (r *Replica) countVote(role quorum.Role, rank int, envelope *peer.Raft) {
 	// The voter took the longer log of a term for one that has all of its own.
 	if envelope.End.Term >= r.Store.Log.End().Term && r.forksAt(envelope.End) {
 		fork = envelope.End.Position
+		r.showFork(rank, fork.Index)
 	}
 	r.gate.Vote(rank, fork)
 	r.passVotes()

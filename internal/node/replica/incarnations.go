@@ -85,7 +85,11 @@ func (r *Replica) current(from domain.ReplicaID, m *peer.Raft) bool {
 
 // sendEnvelope sends a message that promises nothing, so that its envelope tells another replica what this one knows of it.
 func (r *Replica) sendEnvelope(to domain.ReplicaID) {
-	r.send([]*raftpb.Message{{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(r.Self)), To: new(uint64(to)), Term: new(r.Store.Log.Head.Term)}})
+	r.send([]*raftpb.Message{r.emptyMessage(to)})
+}
+
+func (r *Replica) emptyMessage(to domain.ReplicaID) *raftpb.Message {
+	return &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(r.Self)), To: new(uint64(to)), Term: new(r.Store.Log.Head.Term)}
 }
 
 // unbroken reports whether neither end of a message is seen to have gone back in time. A machine that

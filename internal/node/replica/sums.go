@@ -30,7 +30,7 @@ func (r *Replica) withSums(envelope *peer.Raft) bool {
 			}
 			envelope.Sums = append(envelope.Sums, sum)
 		}
-	case raftpb.MsgAppResp:
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		envelope.At, _ = log.At(m.GetIndex())
 	case raftpb.MsgHeartbeat:
 		envelope.At, _ = log.At(m.GetCommit())
@@ -74,6 +74,10 @@ func (r *Replica) sumsAgree(from domain.ReplicaID, envelope *peer.Raft) bool {
 		return r.fitsLeader(from, m, envelope.At)
 	case raftpb.MsgHeartbeat:
 		return r.fitsLeader(from, m, envelope.At, envelope.End) && r.hasWhatItAcknowledged(envelope)
+	case raftpb.MsgHeartbeatResp:
+		if r.forksAt(envelope.At) && envelope.At.Term == envelope.End.Term && r.gate.HasMostFloors() {
+			r.rejoining.HearFork(from, envelope.End.Position)
+		}
 	case raftpb.MsgAppResp: // the library acknowledges an index that it has committed without comparing anything
 		return m.GetReject() || m.GetTerm() > term || envelope.At.Index == m.GetIndex() && log.Has(envelope.At)
 	}
@@ -90,6 +94,13 @@ func (r *Replica) forksAt(p domain.SummedPosition) bool {
 // Otherwise: a resumed leader makes the longest log, and restarts; the others vote for nobody else, and it cannot count their votes.
 func (r *Replica) madeFork(end domain.SummedPosition) bool {
 	return end.Term == r.memory.Led && end.Term == r.Store.Log.End().Term && r.forksAt(end)
+}
+
+// showFork sends another replica this log's entry at an index, since the shorter of two logs cannot see that they fork.
+func (r *Replica) showFork(rank int, index uint64) {
+	m := r.emptyMessage(r.Replicas[rank])
+	m.Index = &index
+	r.send([]*raftpb.Message{m})
 }
 
 // appendFits compares an append with the log, and keeps the sums of its entries until Raft stages them.
