@@ -10,7 +10,7 @@ Before it met the third replica, every server lost power. They all came back, an
 **Fix.** A candidate that gets a forked vote shows the voter its own entry at that log's end. If most witnesses have records, and their floors are in the voter's log, the other side was never confirmed by them. The voter then leaves that log out of its recovery point, as it does one that is out of reach.
 The election needs the same quorum as ever. No format changes, and an earlier release ignores the message.
 
-**Test.** `TestAShardWhoseLogForkedJustBeforeABlackoutGoesOn`, with three and five replicas, and either side the longer or the witnessed one.
+**Test.** `TestAShardWhoseLogForkedJustBeforeABlackoutGoesOn`, with three and five replicas, and either side the longer or the witnessed one. Seed 500000192527308 fails at `4b30034b`, and passes there with this fix alone.
 
 **Tried and dropped.** On paper: counting the forked votes whenever the witnesses back the candidate. Of five replicas, four may have confirmed the shorter side by themselves.
 
