@@ -96,7 +96,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [moves-empty-most-of-a-shard](moves-empty-most-of-a-shard.md) | fixed | `TestAMoveDoesNotCountOnAReplicaThatAnEarlierMoveWillEmpty` |
 | [newest-log-file-deleted-passes-after-a-reboot](newest-log-file-deleted-passes-after-a-reboot.md) | fixed | `TestALogThatIsBehindItsRowsSaysSoAtEveryStart` |
 | [old-cluster-still-serves](old-cluster-still-serves.md) | partly fixed | `TestThePlaceShowsAnOldClusterRunningAndThenStopsIt` |
-| [old-disk-then-lost-disk](old-disk-then-lost-disk.md) | fixed | `TestAnUnnoticedOldDiskAndThenALostOneForgetNothing` |
+| [old-disk-then-lost-disk](old-disk-then-lost-disk.md) | fixed | `TestWithNoWitnessesAnOldDiskAndALostOneStopTheShard` |
 | [old-disks-splice-the-shipped-logs](old-disks-splice-the-shipped-logs.md) | fixed | `TestALogThatHasOutgrownTheLostOneIsNotJoinedToIt` |
 | [power-cut-while-a-compaction-waits](power-cut-while-a-compaction-waits.md) | refuted | `TestAPowerCutLosesNoEntryWhileACompactionIsPutOff` |
 | [recover-takes-expired-servers-for-stopped](recover-takes-expired-servers-for-stopped.md) | fixed | `TestRecoverTakesNoServerThatTakesConnectionsForStopped` |
@@ -126,7 +126,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [vouch-for-a-damaged-last-record](vouch-for-a-damaged-last-record.md) | fixed | `TestADamagedLastRecordLosesNothingWithOrWithoutAVouch` |
 | [vouch-forgets](vouch-forgets.md) | fixed | `TestATrueVouchLosesNothing` |
 | [withdrawn-replicated-still-drops-history](withdrawn-replicated-still-drops-history.md) | fixed | `TestNoFileIsDroppedForAPlaceThatIsNoLongerCalledReplicated` |
-| [witnesses-lag-100-ms](witnesses-lag-100-ms.md) | open | `TestAShardWhoseDisksAllGoBackJustAfterAPaymentRefusesToRun` |
+| [witnesses-lag-100-ms](witnesses-lag-100-ms.md) | partly fixed: while most witnesses are in reach | `TestAShardWhoseDisksAllGoBackJustAfterAPaymentRefusesToRun` |
 
 ## Wrong answers
 
@@ -149,6 +149,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [bank-books-a-commit-as-aborted](bank-books-a-commit-as-aborted.md) | fixed | `TestABanksRecordsAgreeWithARestoredCluster` |
 | [bank-declines-a-restored-payment](bank-declines-a-restored-payment.md) | fixed | `TestABanksRecordsAgreeWithARestoredCluster` |
 | [bank-reads-terms-it-never-asked-for](bank-reads-terms-it-never-asked-for.md) | fixed | `TestABankBooksACommitThatItHadInDoubtUnderAnotherDigest` |
+| [bank-signs-a-sale-as-a-refund](bank-signs-a-sale-as-a-refund.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
 | [capture-of-unproposed-id](capture-of-unproposed-id.md) | fixed | `TestACaptureOfAnAuthorisationThatWasVoidedBeforeItArrivedIsAborted` |
 | [check-only-opens-accounts-on-an-old-server](check-only-opens-accounts-on-an-old-server.md) | fixed | its script |
 | [closed-account-credited-after-a-loss](closed-account-credited-after-a-loss.md) | fixed | TestAClosedAccountGetsNoMoneyAfterALossForgotItsReopening (removed with `--accept-loss`) |
@@ -196,6 +197,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [get-order-gives-a-payment-that-freed-it](get-order-gives-a-payment-that-freed-it.md) | fixed | `TestAnOrdersAbortedPaymentIsGivenOnlyIfItStillHasTheOrder` |
 | [grant-that-ran-out-unheard](grant-that-ran-out-unheard.md) | fixed | `TestAWaiterIsToldThatItsLeaseMayHaveRunOutUnheard` |
 | [hash-row-with-quoted-commas-is-not-paid](hash-row-with-quoted-commas-is-not-paid.md) | fixed | `TestNoRowIsLeftOutInSilence` |
+| [heading-names-another-currency](heading-names-another-currency.md) | fixed | `TestAHeadingsCurrencySignMustBeThePayers` |
 | [held-answer-below-its-floor](held-answer-below-its-floor.md) | fixed | `TestAnAnswerThatWaitedForAClosingIsNotShownBelowItsFloor` |
 | [holds-show-nothing-left-before-finish](holds-show-nothing-left-before-finish.md) | fixed | `TestAHoldOfVersion1HasAllOfItsDebitLeft` |
 | [idle-till-makes-lost-ids](idle-till-makes-lost-ids.md) | fixed | `TestATillThatIsCutOffAcrossARestoreMakesNoIDFromTheGap` |
@@ -212,7 +214,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [lease-granted-twice-across-a-restore](lease-granted-twice-across-a-restore.md) | fixed | `TestNoLeaseIsGrantedUntilThoseOfTheLostLifeHaveEnded` |
 | [line-that-begins-with-a-hash-is-not-paid](line-that-begins-with-a-hash-is-not-paid.md) | fixed | `TestNoRowIsLeftOutInSilence` |
 | [list-flag-drops-all-but-its-first-line](list-flag-drops-all-but-its-first-line.md) | fixed | `TestNoListFlagDropsALine` |
-| [lists-stop-at-200-in-silence](lists-stop-at-200-in-silence.md) | fixed | `TestAListOfAuthorisationsThatMayBeCutShortFails` |
+| [lists-stop-at-200-in-silence](lists-stop-at-200-in-silence.md) | fixed | `TestAListOfAuthorisationsIsWhole` |
 | [lock-exits-0-after-its-lease-was-ended](lock-exits-0-after-its-lease-was-ended.md) | fixed | `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` |
 | [lock-exits-0-after-its-right-was-taken](lock-exits-0-after-its-right-was-taken.md) | fixed | `TestALockThatHasLostItsRightStillLearnsWhetherItsLeaseHeld` |
 | [lock-job-outlives-process-limit](lock-job-outlives-process-limit.md) | fixed | `TestASupervisorNeedsNoNewThreadOnceItsJobHasStarted` |
@@ -225,10 +227,11 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [merchant-agrees-despite-a-later-lost-period](merchant-agrees-despite-a-later-lost-period.md) | fixed | `TestMerchantReportsAnOrderOfALaterPeriodThatARestoreLost` |
 | [merchant-agrees-with-a-lost-period](merchant-agrees-with-a-lost-period.md) | fixed | `TestMerchantReconcilesItsOrdersWithASettlement` |
 | [merchant-agrees-with-an-order-it-never-got](merchant-agrees-with-an-order-it-never-got.md) | fixed | `TestMerchantReconcilesItsOrdersWithASettlement` |
+| [merchant-keeps-a-refused-price](merchant-keeps-a-refused-price.md) | fixed | `TestMerchantReconcilesItsOrdersWithASettlement` |
 | [missed-shard-after-a-failed-activation](missed-shard-after-a-failed-activation.md) | fixed | `TestARestoreThatMissedAShardIsNotActivatedAfterAnActivationWithNoAnswer` |
 | [node-consent-bypassed-by-strings](node-consent-bypassed-by-strings.md) | fixed | See the entry |
 | [node-drops-a-fence-that-is-no-list](node-drops-a-fence-that-is-no-list.md) | fixed | See the entry |
-| [node-drops-unknown-fields](node-drops-unknown-fields.md) | fixed | See the entry |
+| [node-drops-unknown-fields](node-drops-unknown-fields.md) | fixed | see the entry |
 | [node-lease-after-suspension](node-lease-after-suspension.md) | fixed | See the entry |
 | [node-lease-follows-a-reused-object](node-lease-follows-a-reused-object.md) | fixed | see the entry |
 | [null-amount-captures-the-whole-hold](null-amount-captures-the-whole-hold.md) | fixed | see the entry |
@@ -260,6 +263,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [repeated-flag-drops-the-first](repeated-flag-drops-the-first.md) | fixed | `TestASlipOnTheCommandLineMovesNoMoney` |
 | [repeated-refund-is-id-reused](repeated-refund-is-id-reused.md) | fixed | `TestARepeatMayLabelItsSaleOrItsHoldWithAnotherTill` |
 | [repeated-remove-does-not-wait-for-its-moves](repeated-remove-does-not-wait-for-its-moves.md) | fixed | `TestARemovalThatWasCutShortEndsOnlyWhenTheServersShowIt` |
+| [report-places-an-opening-by-the-clock](report-places-an-opening-by-the-clock.md) | fixed | `TestAReportPlacesAnOpeningBalanceByItsNumberWhateverTheClocksSaid` |
 | [resource-name-reads-as-another](resource-name-reads-as-another.md) | fixed | `TestAResourceSurvivesBeingPrintedAndParsed` |
 | [restarted-server-seems-resumed](restarted-server-seems-resumed.md) | fixed | `TestALatePacketOfAnEarlierBootIsNoSignOfASnapshot` |
 | [restore-misses-a-shard](restore-misses-a-shard.md) | fixed | `TestARestoreThatMissedAShardIsNotActivated` |
@@ -284,6 +288,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [status-ignores-another-shards-hole](status-ignores-another-shards-hole.md) | fixed | `TestABaseAfterAHoleCountsOnlyOnceEveryShardReachesIt` |
 | [status-misses-dead-shard](status-misses-dead-shard.md) | fixed | `TestADeadLastShardIsNotLeftOutInSilence` |
 | [stray-quote-swallows-payroll-lines](stray-quote-swallows-payroll-lines.md) | fixed | `TestNoRowIsLeftOutInSilence` |
+| [totals-paid-after-a-failed-reservation](totals-paid-after-a-failed-reservation.md) | fixed | `TestARowOfTotalsIsRefusedIfNoEarlierRunGotItsReservation` |
 | [two-banks-pay-a-stranger](two-banks-pay-a-stranger.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
 | [two-delegates-are-read-as-one](two-delegates-are-read-as-one.md) | fixed | `TestSeveralMembersInOneCellAreNotReadAsAnother` |
 | [two-holders-after-lowered-max-lease-and-restore](two-holders-after-lowered-max-lease-and-restore.md) | fixed | `TestAManifestAllowsForLeasesFromBeforeTheLimitWasLowered` |
@@ -389,7 +394,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [five-replicas-reboot](five-replicas-reboot.md) | fixed | `TestFiveReplicasOutliveRebootsWhileOneIsDead` |
 | [flipped-layout-digit](flipped-layout-digit.md) | fixed | `TestDamageIsSetAside` |
 | [forgotten-close-cannot-be-repeated](forgotten-close-cannot-be-repeated.md) | fixed | TestACloseThatAShardHasForgottenIsRepeatedThoughItsLinkIsStopped (removed with `--accept-loss`) |
-| [fork-and-blackout-stop-a-shard](fork-and-blackout-stop-a-shard.md) | **open** | `TestAShardWhoseLogForkedJustBeforeABlackoutGoesOn` |
+| [fork-and-blackout-stop-a-shard](fork-and-blackout-stop-a-shard.md) | fixed | `TestAShardWhoseLogForkedJustBeforeABlackoutGoesOn` |
 | [fourth-listener-deafens-the-first](fourth-listener-deafens-the-first.md) | fixed | `TestTheOnlyListenerLeftIsInvited` |
 | [freeze-waits-for-a-closing](freeze-waits-for-a-closing.md) | fixed | `TestAClosingAccountCanBeFrozenWhileAShardIsCutOff` |
 | [full-disk-leaves-an-idle-server](full-disk-leaves-an-idle-server.md) | fixed | `TestAReplicaThatCannotCloseEndsItsServerOnceNoOtherRuns` |
@@ -417,6 +422,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [move-leaves-a-replica-short](move-leaves-a-replica-short.md) | partly fixed | `TestAShardOutlivesADiskThatIsLostDuringAMove` |
 | [move-of-a-witness-stops-its-shard](move-of-a-witness-stops-its-shard.md) | fixed | `TestALostSiteIsReplacedAndNoMoveStopsAShardMeanwhile` |
 | [moved-replica-meets-a-leftover](moved-replica-meets-a-leftover.md) | fixed | `TestAMovedReplicaNeverGetsAFolderThatWasLeftBehind` |
+| [nested-lock-waits-after-a-move](nested-lock-waits-after-a-move.md) | fixed | `TestANestedLockIsRefusedThoughTheFirstServerHasMoved` |
 | [no-generation-to-admit](no-generation-to-admit.md) | fixed | `TestTerminalsCanBeLetInAmongTheLastGenerations` |
 | [old-machine-returns-after-a-move](old-machine-returns-after-a-move.md) | fixed | `TestAMovedServerCountsThoughItsOldMachineHasReturned` |
 | [old-machine-with-the-new-file](old-machine-with-the-new-file.md) | fixed | `TestAMovedServerCountsThoughItsOldMachineHasTheNewClusterFile` |
@@ -522,6 +528,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [half-sent-header-never-times-out](half-sent-header-never-times-out.md) | fixed | `TestAHalfSentMessageLosesItsConnectionAndAnIdleStreamDoesNot` |
 | [hung-gateway-keeps-an-invitation](hung-gateway-keeps-an-invitation.md) | fixed | `TestAGatewayThatReconnectsIsAskedInPlaceOfOneThatHangs` |
 | [id-clock-falls-at-restart](id-clock-falls-at-restart.md) | fixed | `TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart` |
+| [id-with-no-proposer-cannot-be-read](id-with-no-proposer-cannot-be-read.md) | fixed | `TestAnIDWithNoProposerCanBeReadBack` |
 | [idle-terminals-fill-the-account](idle-terminals-fill-the-account.md) | fixed | `TestThousandsOfOneMembersIdleGRPCTerminalsKeepTheirConnections` |
 | [init-on-a-copy-stops-the-live-cluster](init-on-a-copy-stops-the-live-cluster.md) | fixed | `TestThePlaceShowsAnOldClusterRunningAndThenStopsIt` |
 | [interrupted-recover-cannot-go-on](interrupted-recover-cannot-go-on.md) | fixed | `TestAnInterruptedRecoveryGoesOnAndNoFlagIsDropped` |
@@ -531,6 +538,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [limited-till-cannot-capture](limited-till-cannot-capture.md) | fixed | `TestATillCapturesItsHoldWhateverItsDailyLimitIsByThen` |
 | [list-during-a-split-leaves-out-the-child](list-during-a-split-leaves-out-the-child.md) | fixed | `TestAListThatMeetsASplitBeginsAgain` |
 | [listener-stays-at-a-cut-off-door](listener-stays-at-a-cut-off-door.md) | fixed | `TestAListenerAtADoorThatIsCutOffFromAShardIsStillInvited` |
+| [lock-error-joins-a-jobs-line](lock-error-joins-a-jobs-line.md) | fixed | `TestALocksErrorBeginsALine` |
 | [lock-hangs-up-stopped-bystanders](lock-hangs-up-stopped-bystanders.md) | fixed | `TestTheEndOfALocksCommandHangsUpOnNobody` |
 | [lock-slips-and-negative-times](lock-slips-and-negative-times.md) | fixed | `TestNoTimeInAFlagIsNegative` |
 | [locks-of-one-terminal-evict-each-other](locks-of-one-terminal-evict-each-other.md) | fixed | `TestATerminalsWaitersDoNotEvictEachOther` |
@@ -561,6 +569,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [paused-leader-drops-waiters](paused-leader-drops-waiters.md) | fixed | `TestAnOutageIsNotAWaitersSilence` |
 | [pay-exits-141-on-closed-pipe](pay-exits-141-on-closed-pipe.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
 | [paying-once-runs-out-of-deposits](paying-once-runs-out-of-deposits.md) | fixed | `TestATillWhoseOrdersAllCommitNeverLacksADeposit` |
+| [payroll-does-not-say-why](payroll-does-not-say-why.md) | fixed | `TestAPayrollThatCannotBeginSaysWhy` |
 | [plain-await-keeps-dead-waiters](plain-await-keeps-dead-waiters.md) | fixed | `TestAPlainAwaitIsAskedOnce` |
 | [plain-calls-lose-their-wait-for-credit](plain-calls-lose-their-wait-for-credit.md) | fixed | `TestTheTimeThatAPlainCallWasLeftUnreadCountsTowardsItsDeadline` |
 | [printed-id-hides-a-repeated-field](printed-id-hides-a-repeated-field.md) | fixed | `TestAFieldThatIsGivenTwiceIsRefusedBesideAPrintedID` |
@@ -594,7 +603,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | **partly fixed** | `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` |
 | [slow-rounds-hold-expiry-up](slow-rounds-hold-expiry-up.md) | **partly fixed** | `TestSlowRoundsHaveMoreOverdueEntriesInFlight` |
 | [slow-supervisor-drops-the-job](slow-supervisor-drops-the-job.md) | fixed | `TestASupervisorThatStartsLateGoesByTheNewestOrder` |
-| [slower-voter-stays-behind](slower-voter-stays-behind.md) | fixed | `TestAVoterThatThinksForFarLongerIsNotRefused` |
+| [slower-voter-stays-behind](slower-voter-stays-behind.md) | fixed | `TestAVoterThatHasLostItsQueueIsBehindNoLonger` |
 | [slowness-never-ends-on-a-long-path](slowness-never-ends-on-a-long-path.md) | fixed | See the entry |
 | [small-client-slips](small-client-slips.md) | fixed | `TestScriptsGetJSONAndTheDocumentedExitCodes` |
 | [small-doubt-excuses-a-long-outage](small-doubt-excuses-a-long-outage.md) | fixed | `TestAPaymentIsGivenBackNoMoreThanWasInDoubtWhenItBegan` |
@@ -701,17 +710,13 @@ Testers and developers suspected these, mostly from reading, and had no time to 
 - A batch of over 16 KiB is not counted as waiting while it is decoded, which may add to [late answers](late-answers-after-a-blackout.md).
 - `ReadCut` has no deadline, so a disk that hangs on reads may hang a backup. A replica that has lost the cut costs a backup 5 s for each segment.
 - Renewing a server during step 2 of a rotation would issue from the new authority, which terminals that are not yet renewed refuse. Once, `drain` just after a move used the old address.
-- A payroll's heading `Amount (£)` is accepted for euros. A record of the second release whose reservation failed counts as begun, so a row of totals in its file is paid. Each was seen once.
-- The example banks accept terms with `refunds`, and keep lost payments in doubt. Capturing a reservation that has ended gives a senseless `bad_amount`.
 - A mirror follows a fork in silence. A practice `init --restore MIRROR --generation` ends the live mirror, and one that shares the live place may block the next `activate`.
 - A till's counts from version 2 pass as no looser than any limit, and a recount leaves out the payee's share.
 - A leader compares itself with the shipped logs, and not with newer backups. A read that was queued in a stall may be answered after `NoteWentBack`.
 - With syncs of 1.6 s, a hold was freed 5.8 s late. While the file that adds witnesses has reached only one follower, a dead leader stops the shard.
 - `TestPowerCuts`, which runs only on request, needed a vouch after its blackout with lost disks while its servers shared one host. On six hosts that round has not been drawn.
 - A witness that is down from an unborn shard's new start until its birth may keep the first life for good.
-- Seed 500000192527308 at `0910488` leaves a shard with no leader, after a resumed leader and power cuts. It looks like [the known fork](fork-and-blackout-stop-a-shard.md).
 - Once, on starved cores, `drill hot-account` left 87 waiters unserved for two minutes, and `drill grow`, whose audit took 200 s, found earlier payments aborted. It does not check their first outcomes, so they may have timed out then.
-- `--ttl 0s` and `--vote-timeout 0s` mean the defaults. The error of `lock --json` follows a job's unfinished line with no break.
 
 These were refuted. The empty lists of a cluster that was wholly wiped let nobody in. A debit without a fence needs no holding back after a restore, which ends every lease.
 An id clock that gains expires no id early, as `TestAnIDClockThatGainsExpiresNoIDEarly` shows.
