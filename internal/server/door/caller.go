@@ -167,6 +167,7 @@ func (d *Door) connect(who identity.Identity, newest *conn) (others int) {
 	c.mu.Lock()
 	others = len(c.conns)
 	c.conns = append(c.conns, newest)
+	d.holders.add(newest)
 	d.fitLimits(c)
 	surplus := c.surplus(d.now(), d.Limits.Shard.ClaimsPerTerminal)
 	c.mu.Unlock()
@@ -218,6 +219,7 @@ func (c *caller) disconnect(gone *conn) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	filed := remove(&c.conns, gone)
+	gone.under.door.holders.remove(gone)
 	gone.under.door.fitLimits(c)
 	return filed
 }

@@ -85,6 +85,7 @@ type Door struct {
 	longBatches *netpoll.Turns
 	entrances   sync.Map // to those, by member
 
+	holders  holders
 	holdings holdings
 	members  sync.Map // of *member, by id; only operators can add members
 

@@ -2,6 +2,7 @@ package door
 
 import (
 	"crypto/tls"
+	"sync"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
@@ -23,11 +24,116 @@ func (d *Door) takeFile(who domain.TerminalID) bool {
 		room += OperatorFiles
 	}
 	open := d.counts.connections.Add(1)
-	if files == 0 || open <= int64(room) {
+	if files == 0 || open <= int64(room) || d.displaceFor(who) {
 		return true
 	}
 	d.counts.connections.Add(-1)
 	return false
+}
+
+// displaceFor closes a connection that has less right to its file than a new one, and reports whether there was any.
+func (d *Door) displaceFor(who domain.TerminalID) bool {
+	if who.Operator() || d.Backend.Revoked(who) {
+		return false
+	}
+	loser := d.holders.takeFor(who)
+	if loser != nil {
+		d.counts.connectionsDropped.Add(1)
+		loser.drop()
+	}
+	return loser != nil
+}
+
+// neededFiles is how many connections any caller may need at one door: one to poll, and one to call.
+const neededFiles = 2
+
+// holders knows whose the files are, but for operators'. Anyone may use those that nobody else wants.
+//
+// Invariant (termination): no member or caller keeps another out by coming first.
+type holders struct {
+	mu       sync.Mutex // nothing is taken under it
+	byMember map[domain.MemberID]*memberFiles
+	greedy   map[domain.TerminalID]int // the callers that have over neededFiles, and how many
+}
+
+type memberFiles struct {
+	total    int
+	byCaller map[domain.TerminalID][]*conn // oldest first
+}
+
+func (h *holders) of(id domain.TerminalID) (conns []*conn, ofMember int) {
+	if m := h.byMember[id.Member()]; m != nil {
+		return m.byCaller[id], m.total
+	}
+	return nil, 0
+}
+
+func (h *holders) set(id domain.TerminalID, conns []*conn) {
+	if h.byMember == nil {
+		h.byMember = map[domain.MemberID]*memberFiles{}
+		h.greedy = map[domain.TerminalID]int{}
+	}
+	m := h.byMember[id.Member()]
+	if m == nil {
+		m = &memberFiles{byCaller: map[domain.TerminalID][]*conn{}}
+		h.byMember[id.Member()] = m
+	}
+	m.total += len(conns) - len(m.byCaller[id])
+	m.byCaller[id] = conns
+	h.greedy[id] = len(conns)
+	if len(conns) <= neededFiles {
+		delete(h.greedy, id)
+	}
+	if len(conns) == 0 {
+		delete(m.byCaller, id)
+	}
+	if m.total == 0 {
+		delete(h.byMember, id.Member())
+	}
+}
+
+func (h *holders) add(c *conn) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if id := c.caller().id; !id.Operator() {
+		conns, _ := h.of(id)
+		h.set(id, append(conns, c))
+	}
+}
+
+func (h *holders) remove(c *conn) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	conns, _ := h.of(c.caller().id)
+	remove(&conns, c)
+	h.set(c.caller().id, conns)
+}
+
+// takeFor returns the connection that must make way for a caller, or nil. That is one of the caller with the most, or else of the member with the most.
+// The loser keeps as many as the newcomer then has, so it cannot take the file back.
+func (h *holders) takeFor(who domain.TerminalID) *conn {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	own, ofMember := h.of(who)
+	greediest := largest(h.greedy, func(n int) int { return n })
+	if h.greedy[greediest] > len(own)+1 {
+		return h.takeNewest(greediest)
+	}
+	m := h.byMember[largest(h.byMember, func(m *memberFiles) int { return m.total })]
+	if m != nil && m.total > ofMember+1 && len(own) < neededFiles {
+		for id := range m.byCaller {
+			return h.takeNewest(id)
+		}
+	}
+	return nil
+}
+
+func (h *holders) takeNewest(id domain.TerminalID) *conn {
+	conns, _ := h.of(id)
+	newest := conns[len(conns)-1]
+	remove(&conns, newest)
+	h.set(id, conns)
+	return newest
 }
 
 // turnAway closes a connection for which there is no file. It cannot linger, so the caller may not hear why.

@@ -78,7 +78,7 @@ func TestAFullDoorTurnsTerminalsAwayAndAdmitsOperators(t *testing.T) {
 	r.frames = true
 	var last stream
 	for n := range uint32(files) {
-		last = r.connect(identity.Terminal(domain.Terminal(3, n+1)), false)
+		last = r.connect(identity.Terminal(domain.Terminal(domain.MemberID(3+n), 1)), false)
 	}
 	wantRefusal(t, problemIn(r.open(bob).end()), pb.Code_CODE_OVERLOADED)
 	last.ping()
