@@ -6,10 +6,9 @@
 
 **Cause.** Only a payment's lists were checked before a call could be parked.
 
-**Fix.** Every call is checked first, but for a payment that is plainly short.
+**Fix.** Every call is checked first, but for a payment that is plainly short. The same flood then still grew the door by 249 MiB, since each call was decoded before it was refused.
+So a plain call of over 64 KiB is now refused undecoded, unless it is an operator's. No valid one is near that. A stream's long batches are decoded and checked within their member's one turn.
 
-**Test.** `TestAnOverlongListIsNotParked`.
-
-The same flood then grew the door by 249 MiB, which includes the garbage of decoding it.
+**Test.** `TestAnOverlongListIsNotParked` and `TestATerminalsOverlongPlainCallIsNotDecoded`.
 
 **Cost.** Such calls are checked twice.

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"container/heap"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -43,14 +45,32 @@ type Window[T any] struct {
 
 	underWay int
 	parked   fifo[waiting[T]] // for room
-	late     fifo[waiting[T]] // they were parked for too long to be sent, and wait to be refused
+	late     byDeadline[T]    // they were parked for too long to be sent, and wait to be refused
 	delayed  fifo[waiting[T]] // they are under way still, but have been refused
 }
 
 type waiting[T any] struct {
-	item   T
-	until  time.Duration
-	unread time.Duration // before it was offered
+	item     T
+	until    time.Duration
+	deadline time.Duration // by which it is refused, if it is parked
+}
+
+// byDeadline is a heap, since one of a caller's connections may be read later than another.
+type byDeadline[T any] []waiting[T]
+
+func (h byDeadline[T]) Len() int           { return len(h) }
+func (h byDeadline[T]) Less(i, j int) bool { return h[i].deadline < h[j].deadline }
+func (h byDeadline[T]) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *byDeadline[T]) Push(x any)        { *h = append(*h, x.(waiting[T])) }
+
+func (h *byDeadline[T]) Pop() any {
+	n := len(*h) - 1
+	last := (*h)[n]
+	*h = slices.Delete(*h, n, n+1)
+	if n == 0 {
+		*h = nil
+	}
+	return last
 }
 
 // A Step is what a door must do with a call.
@@ -90,12 +110,12 @@ func (w *Window[T]) Start(member *Pressure, now time.Duration) {
 func (w *Window[T]) Size() int { return int(w.size) }
 
 // Held returns how many calls the window has not finished with.
-func (w *Window[T]) Held() int { return w.underWay + w.parked.len() + w.late.len() }
+func (w *Window[T]) Held() int { return w.underWay + w.parked.len() + len(w.late) }
 
 // Offer takes a new call.
 func (w *Window[T]) Offer(item T, now time.Duration) Step { return w.OfferLate(item, 0, now) }
 
-// OfferLate is Offer for a call that has lain unread. It may be parked for as long as any other, but its refusal is that much sooner.
+// OfferLate is Offer for a call that has lain unread. That time counts, unless it has used the whole deadline up.
 func (w *Window[T]) OfferLate(item T, unread, now time.Duration) Step {
 	switch {
 	case w.Held() >= w.limit:
@@ -104,7 +124,11 @@ func (w *Window[T]) OfferLate(item T, unread, now time.Duration) Step {
 		w.underWay++
 		return Send
 	}
-	w.parked.push(waiting[T]{item: item, until: now + ParkFor, unread: unread})
+	until, deadline := now+ParkFor, now+RefuseAfter-unread
+	if deadline >= now {
+		until = min(until, deadline)
+	}
+	w.parked.push(waiting[T]{item: item, until: until, deadline: deadline})
 	return None
 }
 
@@ -138,16 +162,14 @@ func (w *Window[T]) resize(marked bool) {
 // Next returns a call whose wait is over, and what to do with it. Call it until it says None.
 func (w *Window[T]) Next(now time.Duration) (item T, _ Step) {
 	for w.parked.len() > 0 && w.parked.first().until <= now {
-		missed := w.parked.pop()
-		missed.until += RefuseAfter - ParkFor - missed.unread
-		w.late.push(missed)
+		heap.Push(&w.late, w.parked.pop())
 	}
 	switch {
 	case w.delayed.len() > 0 && w.delayed.first().until <= now:
 		w.underWay--
 		return w.delayed.pop().item, Answer
-	case w.late.len() > 0 && w.late.first().until <= now:
-		return w.late.pop().item, Refuse
+	case len(w.late) > 0 && w.late[0].deadline <= now:
+		return heap.Pop(&w.late).(waiting[T]).item, Refuse
 	case w.parked.len() > 0 && w.underWay < w.Size():
 		w.underWay++
 		return w.parked.pop().item, Send
@@ -158,8 +180,8 @@ func (w *Window[T]) Next(now time.Duration) (item T, _ Step) {
 // Due returns when Next must be called, if any call waits.
 func (w *Window[T]) Due(now time.Duration) (at time.Duration, waits bool) {
 	at = now + ParkFor
-	if w.late.len() > 0 {
-		at = min(at, w.late.first().until)
+	if len(w.late) > 0 {
+		at = min(at, w.late[0].deadline)
 	}
 	if w.delayed.len() > 0 {
 		at = min(at, w.delayed.first().until)
@@ -170,5 +192,5 @@ func (w *Window[T]) Due(now time.Duration) (at time.Duration, waits bool) {
 			at = now
 		}
 	}
-	return at, w.delayed.len()+w.parked.len()+w.late.len() > 0
+	return at, w.delayed.len()+w.parked.len()+len(w.late) > 0
 }

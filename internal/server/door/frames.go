@@ -200,9 +200,11 @@ func (c *conn) turnFor(bytes int) (turn netpoll.Turn) {
 }
 
 // decodeInTurn is for gRPC and JSON.
-func (c *conn) decodeInTurn(data []byte, decode func([]byte) *domain.Problem) *domain.Problem {
+func (v *visit) decodeInTurn(data []byte, decode func([]byte) *domain.Problem) *domain.Problem {
+	c, asked := v.conn, time.Now()
 	turn := c.turnFor(len(data))
 	defer turn.Give()
+	v.queued += time.Since(asked)
 	if c.under.closed.Load() {
 		return domain.Refuse(domain.Unavailable, "the connection has closed: connect again")
 	}

@@ -139,22 +139,27 @@ func (s *countedStream) Context() context.Context { return s.ctx }
 
 func (s *countedStream) RecvMsg(m any) error {
 	var message raw
-	if err := s.receive(&message); err != nil {
+	v, p := visitOf(s.ctx), m.(*parcel)
+	v.queued = 0
+	if err := s.receive(v, &message); err != nil {
 		return err
 	}
-	p := m.(*parcel)
-	p.problem = s.held.conn.decodeInTurn(message, p.decode)
-	if !s.plain {
+	if s.plain {
+		p.problem = v.decodePlain(message, p.decode)
+	} else {
+		p.problem = v.decodeInTurn(message, p.decode)
 		s.held.release(len(message))
 	}
 	return nil
 }
 
 // receive has a plain call take its turn to be read, so that a caller's long messages do not all arrive at once.
-func (s *countedStream) receive(message *raw) error {
+func (s *countedStream) receive(v *visit, message *raw) error {
 	if turns := s.held.conn.caller().receiving; s.plain {
+		asked := time.Now()
 		select {
 		case turns <- struct{}{}:
+			v.queued = time.Since(asked)
 			defer func() { <-turns }()
 		case <-s.ctx.Done():
 			return status.FromContextError(s.ctx.Err()).Err()
@@ -267,7 +272,7 @@ type grpcCarrier struct {
 func (g *grpcCarrier) receive(decode func([]byte) *domain.Problem) error {
 	g.in.decode = decode
 	err := g.in.receive(g.ServerStream)
-	g.session.unread = g.session.conn.under.unread()
+	g.session.unread = visitOf(g.Context()).waited()
 	g.session.rested = g.session.unread
 	return err
 }
@@ -336,7 +341,8 @@ func asStatus(err error) error {
 }
 
 func statusOf(p *domain.Problem) error {
-	s, err := status.New(grpcCode(p), p.Error()).WithDetails(wire.ProblemOut(p))
+	out := wire.ProblemOut(p)
+	s, err := status.Newf(grpcCode(p), "%s: %s", p.Reason, out.Message).WithDetails(out)
 	if err != nil {
 		panic(err) // wire.ProblemOut makes only valid messages, and the code is never OK
 	}

@@ -118,7 +118,7 @@ func (d *Door) serveJSON(ctx context.Context, from *conn, m method, w http.Respo
 		return nil, domain.Refuse(domain.TooLarge, "the body is over 1 MiB: split the request")
 	}
 	in := m.input.New().Interface()
-	p := from.decodeInTurn(body, func(body []byte) (p *domain.Problem) {
+	p := visitOf(ctx).decodePlain(body, func(body []byte) (p *domain.Problem) {
 		if began := d.now(); err == nil && len(body) > 0 {
 			if err = readJSON(body, in); err == nil {
 				p = m.amounts.Check(body)

@@ -18,6 +18,8 @@ const (
 	maxSent = 512
 	// A terminal that takes no batch for stuckAfter loses its connection.
 	stuckAfter = 10 * time.Second
+	// An invitation's remaining time is corrected once it has waited for longer than slightWait.
+	slightWait = 20 * time.Millisecond
 )
 
 type response struct {
@@ -26,6 +28,7 @@ type response struct {
 	bytes  int // that its connection holds for it
 	answer call.Answer
 	more   bool // another follows, with the outcome
+	second bool // it is that other
 }
 
 // mail is what waits to be sent.
@@ -46,6 +49,7 @@ type mail struct {
 	invitations      []*domain.Invitation
 	outcomes         []*domain.Payment
 	invited, noticed shares
+	invitedAt        []time.Duration // when each invitation came
 }
 
 // An outbox collects what a session has to send. Whatever arrives before the
@@ -66,6 +70,7 @@ type outbox struct {
 	unsent   int           // the weight of responses
 	held     int           // bytes of mail, as its connection was told
 	expected int           // responses that have yet to come
+	promised int           // second responses, likewise
 	served   int           // those that have come, and were lasting
 	closed   bool
 }
@@ -134,7 +139,14 @@ func (o *outbox) expect(responses int) {
 func (o *outbox) respond(r response) {
 	r.bytes = answerBytes(r.answer)
 	o.mu.Lock()
-	o.expected--
+	if r.second {
+		o.promised--
+	} else {
+		o.expected--
+	}
+	if r.more {
+		o.promised++
+	}
 	o.noteServed(r)
 	if !o.closed {
 		o.hold(r.bytes)
@@ -169,6 +181,7 @@ func (o *outbox) invite(i *domain.Invitation) bool {
 	if room {
 		o.hold(termsBytes(&i.Terms))
 		o.invitations = append(o.invitations, i)
+		o.invitedAt = append(o.invitedAt, o.session.door.now())
 	}
 	return room
 }
@@ -203,6 +216,20 @@ func (o *outbox) awaitRoom() {
 	for o.unsent > maxUnsent && !o.closed {
 		o.changed.Wait()
 	}
+}
+
+// awaitOutcomes is for a terminal that has closed its sending side. Only writing shows whether it
+// has closed the other too, so it is sent empty batches until it has had all its responses.
+func (o *outbox) awaitOutcomes() {
+	for pause := 10 * time.Millisecond; o.owes() && sleep(o.session.conn.alive, pause); pause = min(2*pause, time.Second) {
+		o.post(func(*mail) {})
+	}
+}
+
+func (o *outbox) owes() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.expected+o.promised > 0 && !o.closed
 }
 
 // close waits until every request is answered, or the stream has failed. Nothing is sent afterwards.
@@ -305,9 +332,14 @@ func (o *outbox) take(m *mail) bool {
 	move(&m.responses, &o.responses, n)
 	move(&m.invitations, &o.invitations, maxSent)
 	move(&m.outcomes, &o.outcomes, maxSent)
-	for _, i := range m.invitations {
+	move(&m.invitedAt, &o.invitedAt, maxSent)
+	for k, i := range m.invitations {
 		o.invited.release(i.ID.Member())
 		bytes += termsBytes(&i.Terms)
+		if waited := now - m.invitedAt[k]; waited > slightWait {
+			m.invitations[k] = new(*i)
+			m.invitations[k].Remaining = max(i.Remaining-waited, 0)
+		}
 	}
 	for _, p := range m.outcomes {
 		o.noticed.release(p.ID.Member())

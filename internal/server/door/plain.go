@@ -24,6 +24,8 @@ const (
 	lastWait = 500 * time.Millisecond
 	// askGap keeps a plain call from spinning if its requests are not held.
 	askGap = 250 * time.Millisecond
+	// maxPlain is several times the longest valid request of a terminal's, even as indented JSON.
+	maxPlain = 64 << 10
 )
 
 // The proto files are the only list of calls, for gRPC and for JSON.
@@ -56,10 +58,24 @@ func methodsOf(service protoreflect.ServiceDescriptor) iter.Seq[method] {
 // A visit is one call over gRPC or JSON, from its headers to its answer.
 type visit struct {
 	conn      *conn
-	submitted bool // so its request has been counted and charged, as one on a stream is
+	submitted bool          // so its request has been counted and charged, as one on a stream is
+	queued    time.Duration // how long its last message waited for turns to be read and decoded
 }
 
 type visitKey struct{}
+
+func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit) }
+
+// waited returns how long the door took to get to the visit's last message.
+func (v *visit) waited() time.Duration { return v.conn.under.unread() + v.queued }
+
+// decodePlain refuses what no terminal needs to send, since decoding can make fifty bytes of each, which nothing counts.
+func (v *visit) decodePlain(data []byte, decode func([]byte) *domain.Problem) *domain.Problem {
+	if len(data) > maxPlain && !v.conn.caller().id.Operator() {
+		return domain.Refuse(domain.TooLarge, "a request of %d bytes: send at most %d", len(data), maxPlain)
+	}
+	return v.decodeInTurn(data, decode)
+}
 
 // admit counts a call among its caller's open ones, until the returned function is called.
 func (d *Door) admit(from *conn, stream bool) (func(), *domain.Problem) {
@@ -132,10 +148,9 @@ func (d *Door) forward(ctx context.Context, from *conn, in proto.Message) (proto
 	if p != nil {
 		return nil, p
 	}
-	reply := make(chan call.Answer, 1)
-	r := &request{door: d, caller: c, gateway: from.gateway(), call: k, unread: from.under.unread(), reply: reply}
+	v, reply := visitOf(ctx), make(chan call.Answer, 1)
+	r := &request{door: d, caller: c, gateway: from.gateway(), call: k, unread: v.waited(), reply: reply}
 	came := d.now() - r.unread
-	v := ctx.Value(visitKey{}).(*visit)
 	v.submitted = true
 	v.conn.noteClaim(k)
 	r.submit(d.now())

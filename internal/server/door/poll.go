@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -33,7 +34,21 @@ type mailbox struct {
 	close     context.CancelFunc
 	idle      *time.Timer
 	polling   chan struct{} // is full while a poll is open
-	mail      chan *pb.Mail
+	mail      chan delivery
+}
+
+// A delivery is a batch that waits for a poll.
+type delivery struct {
+	mail  *pb.Mail
+	since time.Duration
+}
+
+// open takes its wait off its invitations' time.
+func (d delivery) open(now time.Duration) *pb.Mail {
+	for _, i := range d.mail.Invitations {
+		i.RemainingMs -= min(uint32((now - d.since).Milliseconds()), i.RemainingMs)
+	}
+	return d.mail
 }
 
 // poll waits for a connection's invitations and outcomes.
@@ -51,13 +66,14 @@ func (d *Door) poll(ctx context.Context, from *conn, request *pb.PollRequest) (p
 	m.idle.Reset(pollWait + pollAgainWithin)
 	defer m.idle.Reset(pollAgainWithin)
 	select {
-	case mail := <-m.mail:
+	case next := <-m.mail:
+		mail := next.open(d.now())
 		if len(mail.Invitations)+len(mail.Outcomes) > 0 { // the work of reading them is paid for by whoever caused them
-			ctx.Value(visitKey{}).(*visit).submitted = true
+			visitOf(ctx).submitted = true
 		}
 		mail.Leave = mail.Leave || d.betterElsewhere(m)
 		return mail, nil
-	case <-time.After(pollWait):
+	case <-time.After(min(pollWait, call.HoldFor(visitOf(ctx).waited()))):
 	case <-m.alive.Done():
 	case <-ctx.Done(): // an answer that left now would be lost, so the next poll starts afresh
 		m.close()
@@ -87,7 +103,7 @@ func (d *Door) mailboxOf(from *conn, forMember bool) (*mailbox, *domain.Problem)
 	if p != nil {
 		return nil, p
 	}
-	m := &mailbox{conn: from, forMember: forMember, opened: d.now(), polling: make(chan struct{}, 1), mail: make(chan *pb.Mail)}
+	m := &mailbox{conn: from, forMember: forMember, opened: d.now(), polling: make(chan struct{}, 1), mail: make(chan delivery)}
 	m.alive, m.close = context.WithCancel(from.alive)
 	m.idle = time.AfterFunc(pollAgainWithin, m.close)
 	s := d.newSession(from, m)
@@ -124,7 +140,7 @@ func (m *mailbox) send(e *encoder) error {
 	m.conn.hold(held)
 	defer m.conn.hold(-held)
 	select {
-	case m.mail <- &pb.Mail{Invitations: batch.Invitations, Outcomes: batch.Outcomes, Leave: batch.Leave}:
+	case m.mail <- delivery{&pb.Mail{Invitations: batch.Invitations, Outcomes: batch.Outcomes, Leave: batch.Leave}, m.conn.under.door.now()}:
 		return nil
 	case <-m.alive.Done():
 		return m.alive.Err()

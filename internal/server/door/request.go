@@ -307,8 +307,7 @@ func (s *session) watch(tag uint64, pending *domain.Payment) {
 			outcome = pending
 		}
 		if s := alive.Value(); s != nil {
-			s.out.expect(1)
-			s.out.respond(response{tag: tag, weight: 1, answer: commit.Told(outcome)})
+			s.out.respond(response{tag: tag, weight: 1, answer: commit.Told(outcome), second: true})
 		}
 	})
 	d.Backend.Flush()

@@ -3,6 +3,7 @@ package door
 import (
 	"cmp"
 	"context"
+	"io"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -41,6 +42,7 @@ type session struct {
 	seat       seat
 	missed     missed
 	begun      bool
+	halfClosed bool             // its terminal will send no more, but may still be reading
 	listening  domain.Listening // fixed once it has begun
 	standbyFor domain.MachineID // or zero; only the reader uses it
 	standbyAt  atomic.Uint32    // the server that has its terminal's standby, or zero
@@ -164,6 +166,9 @@ func (s *session) end() {
 		s.conn.under.partial.session.CompareAndSwap(s, nil)
 		s.door.standDown(s)
 		s.door.stopListening(s)
+		if s.halfClosed {
+			s.out.awaitOutcomes()
+		}
 		s.out.close()
 		s.door.part(s)
 	}
@@ -185,6 +190,7 @@ func (d *Door) welcome(id domain.TerminalID) *pb.Welcome {
 
 func (s *session) receive() error {
 	if err := s.carrier.receive(s.decode); err != nil {
+		s.halfClosed = err == io.EOF
 		return err
 	}
 	if p := s.door.checkRevoked(s.conn.caller()); p != nil {

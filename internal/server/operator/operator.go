@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"time"
@@ -71,7 +72,7 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 		}
 		return done, problemOf(o.Backend.RegisterRevoked(ctx, target))
 	case *pb.EndLeaseRequest:
-		o.Log.Info("ending a lease", "operator", c.ID(), "resource", wire.ResourceIn(c.ID(), in.Resource), "token", in.Token)
+		o.Log.Info("ending a lease", "operator", c.ID(), "resource", fmt.Sprintf("%.200v", wire.ResourceIn(c.ID(), in.Resource)), "token", in.Token)
 	case *pb.UpgradeRequest:
 		if in.Version == 0 || in.Version > math.MaxUint8 {
 			return nil, domain.Refuse(domain.Malformed, "there is no version %d: see tollgate version", in.Version)

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -93,7 +92,7 @@ func (e *Encoder) problem(field byte, p *domain.Problem) {
 	defer e.w.End(e.w.Begin(field))
 	e.w.Uint(1, uint64(fateOut(p)))
 	e.w.Uint(2, uint64(p.Reason))
-	e.w.Text(3, strings.ToValidUTF8(p.Message, "?"))
+	e.w.Text(3, messageOut(p))
 	e.w.Uint(4, uint64(millisOut(p.RetryAfter)))
 	if p.FromShard {
 		e.w.Uint(6, 1)

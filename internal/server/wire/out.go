@@ -121,9 +121,19 @@ func AnswerOut(answer call.Answer) proto.Message {
 
 // ProblemOut returns a message that is valid whatever bytes the problem quotes.
 func ProblemOut(p *domain.Problem) *pb.Problem {
-	out := &pb.Problem{Fate: fateOut(p), Code: pb.Code(p.Reason), Message: strings.ToValidUTF8(p.Message, "?"), RetryAfterMs: millisOut(p.RetryAfter),
+	out := &pb.Problem{Fate: fateOut(p), Code: pb.Code(p.Reason), Message: messageOut(p), RetryAfterMs: millisOut(p.RetryAfter),
 		FromShard: p.FromShard, Current: p.Current}
 	return out
+}
+
+// messageOut keeps only the ends of a message that quotes overlong text. The last has the remedy.
+func messageOut(p *domain.Problem) string {
+	const end = 1 << 10
+	message := p.Message
+	if len(message) > 2*end {
+		message = message[:end] + "..." + message[len(message)-end:]
+	}
+	return strings.ToValidUTF8(message, "?")
 }
 
 func fateOut(p *domain.Problem) pb.Fate {
