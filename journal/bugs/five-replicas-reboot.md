@@ -1,6 +1,6 @@
 # A shard of five stopped with four up
 
-**Kind:** hang, broken promise. **State:** fixed. **Found by:** testers, in the first search for bugs.
+**Kind:** hang, broken promise. **State:** partly fixed; the rest is [majority-needs-its-witnesses](majority-needs-its-witnesses.md). **Found by:** testers, in the first search for bugs.
 
 **How it showed.** One of five machines was dead. Two others rebooted in turn, on their true disks. Both stayed *rejoining*, and the other two could not elect.
 

@@ -1,6 +1,6 @@
 # Of three replicas, one that reboots while another is down waits
 
-**Kind:** hang, broken promise. **State:** fixed. **Found by:** its designers, who listed it as a limit.
+**Kind:** hang, broken promise. **State:** partly fixed; the rest is [majority-needs-its-witnesses](majority-needs-its-witnesses.md). **Found by:** its designers, who listed it as a limit.
 
 **How it showed.** A is down. B reboots, on its true disk. B and C are a majority, and decide nothing until A is back or an operator vouches for B.
 
