@@ -82,8 +82,11 @@ func (c *Client) Raise(ctx context.Context, id, hold PaymentID, total int64) (Pa
 	if terms.Legs[0].Signer == terms.Proposer {
 		terms.Legs[0].Signer = Terminal{}
 	}
-	if err := checkAmount(terms, total); err != nil && found == untouched {
+	if err := checkAmount(terms, total); err != nil {
 		return Payment{ID: id}, err
+	}
+	if found == touched { // perhaps only by a pending raise: it takes a refusal to prove that the other credits are paid
+		found = untouched
 	}
 	p, err := c.draw(ctx, id, terms, total, found)
 	if errors.Is(err, ErrRefused) && errors.Is(err, TooLarge) { // max_vote_timeout has been lowered

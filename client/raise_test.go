@@ -78,3 +78,26 @@ func TestARaiseFallsBackToTheDefaultTimeout(t *testing.T) {
 		f.equal(must(repeated()).State, client.Authorised)
 	})
 }
+
+// Before version 3, a cluster would take such an attempt.
+func TestNoAttemptAtARaiseDropsAFeeBecauseAnotherIsPending(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	localtest.Open(t, c, client.AccountRun{First: 1, Count: 3, Owner: 1, Currency: "EUR", OpeningBalance: 1000})
+	ctx, shop := t.Context(), localtest.Dial(t, c, "1.1", client.Config{Observer: client.Observer{Sending: func(a *client.Attempt) {
+		if pay := a.Request.GetPay(); pay != nil && len(pay.Terms.Legs) != 3 {
+			t.Errorf("it sent %v", pay.Terms)
+		}
+	}}})
+	terms := client.Terms{CaptureWithin: time.Hour, Legs: []client.Leg{
+		{Account: 1, Amount: -100, Currency: "EUR"}, {Account: 2, Amount: 80, Currency: "EUR"}, {Account: 3, Amount: 20, Currency: "EUR"},
+	}}
+	hold := must(shop.Pay(ctx, must(shop.FreshID(ctx, terms)), terms)).ID
+	terms.DrawsOn = hold
+	terms.Voters = []client.Terminal{{Member: 2, Number: 1}}
+	terms.VoteTimeout = 30 * time.Second
+	must(shop.Propose(ctx, must(shop.FreshID(ctx, terms)), terms))
+	if p, err := shop.Raise(ctx, must(shop.FreshID(ctx, terms)), hold, 70); p.Reason != client.NotHeld {
+		t.Errorf("the second raise is %+v, with error %v", p, err)
+	}
+}

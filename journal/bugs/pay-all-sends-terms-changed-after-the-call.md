@@ -6,8 +6,8 @@
 
 **Cause.** Proposals were encoded 512 at a time, in later turns of the event loop.
 
-**Fix.** All are encoded before the first await. A repeat after a restore decodes those bytes. `confine`, `require` and `setInviters`, which read before they write, copy their arguments.
+**Fix.** All are copied before the first await. A repeat after a restore decodes those bytes. `confine`, `require` and `setInviters`, which read before they write, copy their arguments.
 
 **Test.** "payAll sends the terms as they were at the call" in the Node client.
 
-**Cost.** A long list holds the event loop while it is encoded. That was not timed.
+**Cost.** A long list holds the event loop while it is copied. Encoding it there [took too long](long-pay-all-loses-its-lease.md).

@@ -6,6 +6,7 @@ import type { RequestBody } from "./core/call.js";
 import type { Credentials } from "./credentials.js";
 import { SettlementMismatch, TollgateError } from "./errors.js";
 import { replaceEverywhere } from "./everywhere.js";
+import { PayRequestSchema } from "./gen/tollgate/v1/clearing_pb.js";
 import type { AccountPage, Confinement, HoldPage, Invitation, Inviters, PostingPage, Receipt, Refunds, RefundTotal, Requirement, ResourceState, Settlement, Value } from "./gen/tollgate/v1/clearing_pb.js";
 import {
   type Account,
@@ -25,7 +26,7 @@ import { acquire, type Lease, type LeaseOptions } from "./lease.js";
 import { type Preview, Previews } from "./previews.js";
 import { Report, type Turnover } from "./report.js";
 import { Session } from "./session.js";
-import { snapshot, strayName } from "./shape.js";
+import { copyAs, snapshot, strayName } from "./shape.js";
 
 /** What an operator can change about an account. Whatever is left out stays as it is. */
 export interface Controls {
@@ -246,7 +247,8 @@ export class Client {
    */
   async payAll(proposals: readonly Proposal[], signal?: AbortSignal, done?: (index: number, result: Payment | TollgateError) => void): Promise<(Payment | TollgateError)[]> {
     if (!Array.isArray(proposals)) throw new TollgateError(Code.MALFORMED, false, "the proposals are not an array: give one, of { id, terms }");
-    const bodies = Array.from(proposals, (proposal): RequestBody => ({ case: "pay", value: { id: proposal?.id, terms: proposal?.terms, wait: true } }));
+    // The caller may reuse its objects before their turn comes. Encoding them all now would hold renewals up for seconds.
+    const bodies = Array.from(proposals, (proposal): RequestBody => ({ case: "pay", value: copyAs(PayRequestSchema, { id: proposal?.id, terms: proposal?.terms, wait: true }) }));
     const results = new Array<Payment | TollgateError>(bodies.length);
     const tell = (i: number, result: Payment | TollgateError) => {
       results[i] = result;
@@ -322,10 +324,11 @@ export class Client {
    */
   async raise(id: PaymentId, hold: PaymentId, total: bigint, signal?: AbortSignal): Promise<Payment> {
     const held = await this.#drawnOn(id, hold, signal);
-    const terms = held.untouched ? drawOn(held.terms, total, true) : held.terms;
+    const terms = drawOn(held.terms, total, true);
     const debit = terms.legs.find((leg) => leg.amount < 0n)!;
     if (debit.signer?.member === terms.proposer?.member && debit.signer?.number === terms.proposer?.number) debit.signer = undefined;
-    const raise = (voteTimeoutMs: number) => this.#draw(id, { ...terms, voteTimeoutMs }, total, held.untouched, signal);
+    // It tries with the other credits first, since only a refusal proves that a capture has paid them.
+    const raise = (voteTimeoutMs: number) => this.#draw(id, { ...terms, voteTimeoutMs }, total, true, signal);
     return (await raise(terms.voteTimeoutMs).catch(unless(Code.TOO_LARGE))) ?? raise(0); // max_vote_timeout may have been lowered
   }
 

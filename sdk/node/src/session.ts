@@ -154,18 +154,8 @@ export class Session {
     const ended: Job[] = [];
     let wake = () => {};
     const cancel = () => underWay.forEach((_, job) => this.#core.cancel(performance.now(), job));
-    // All are encoded before the first await, since the caller may then reuse its objects.
-    const jobs = Array.from({ length: count }, (_, index) => {
-      try {
-        return new Job(bodyOf(index));
-      } catch (error) {
-        if (!(error instanceof TollgateError)) throw error;
-        return error;
-      }
-    });
     const start = (index: number) => {
-      const job = jobs[index];
-      if (job instanceof TollgateError) throw job;
+      const job = new Job(bodyOf(index));
       if (signal?.aborted) throw notSent();
       job.follows = true;
       job.finish = () => {

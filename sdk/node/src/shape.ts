@@ -69,3 +69,17 @@ export function snapshot<T>(value: T): T {
   const fields = Object.entries(value as Fields).map(([name, field]) => [name, snapshot(field)]);
   return Object.assign(Object.create(Object.getPrototypeOf(value)), Object.fromEntries(fields));
 }
+
+/** Copies all that protobuf would read of a value, getters and inherited fields too. What has the wrong shape stays, for checkShape to refuse. */
+export function copyAs<T>(schema: DescMessage | undefined, value: T): T {
+  if (typeof value !== "object") return value;
+  if (Array.isArray(value)) return value.map((item) => copyAs(schema, item)) as T;
+  if (isUint8Array(value)) return new Uint8Array(value) as T;
+  if (!schema || Object.prototype.toString.call(value) !== "[object Object]") return value;
+  const copy = { ...value } as Fields;
+  for (const { localName, message } of schema.fields) {
+    const field = (value as Fields)[localName];
+    if (field !== undefined) copy[localName] = copyAs(message, field);
+  }
+  return copy as T;
+}

@@ -7,6 +7,7 @@ import { TLSSocket } from "node:tls";
 import { promisify } from "node:util";
 import { runInNewContext } from "node:vm";
 import { create, fromBinary, type MessageInitShape } from "@bufbuild/protobuf";
+import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import { Connection, encodeRequest } from "../src/connection.js";
 import { RestrictionsSchema, type ServerBatch, ServerBatchSchema } from "../src/gen/tollgate/v1/clearing_pb.js";
 import { Fate } from "../src/gen/tollgate/v1/types_pb.js";
@@ -399,4 +400,17 @@ test("a further capture goes on after an attempt of its read was lost", { timeou
   await answer({ case: "problem", value: { code: Code.UNAVAILABLE, fate: Fate.UNKNOWN, fromShard: true } });
   await answer({ case: "problem", value: { code: Code.NOT_FOUND, fate: Fate.REFUSED } });
   await Promise.all([capturing, answer({ case: "payment", value: { state: State.ABORTED } })]);
+});
+
+test("payAll encodes only the start of a long list before it lets renewals and votes through", { timeout: 60_000 }, async (t) => {
+  const { client } = await play(t);
+  const terms = { ...transfer(7n, 8n, 1n, "EUR"), reference: "wages" };
+  const proposals = Array.from({ length: 5000 }, () => ({ id: client.newId(terms), terms }));
+  const strings = t.mock.method(BinaryWriter.prototype, "string");
+  const stop = new AbortController();
+  const paying = client.payAll(proposals, stop.signal);
+  const encoded = strings.mock.calls.filter((call) => call.arguments[0] === "wages").length;
+  stop.abort();
+  await paying;
+  assert.ok(encoded > 0 && encoded < 1000, `${encoded} were encoded at once`);
 });
