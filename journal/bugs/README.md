@@ -251,6 +251,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [payrolls-of-two-releases-pay-twice](payrolls-of-two-releases-pay-twice.md) | fixed | `TestAPayrollOfTheSecondReleaseIsNeitherJoinedNorRefused` |
 | [pending-call-told-of-other-terms](pending-call-told-of-other-terms.md) | fixed | `TestAPendingPayIsNotToldTheOutcomeOfOtherTerms` |
 | [proposers-vote-ignores-its-consent](proposers-vote-ignores-its-consent.md) | fixed | `TestASlipOnTheCommandLineMovesNoMoney` |
+| [raise-before-finish-drops-an-unpaid-credit](raise-before-finish-drops-an-unpaid-credit.md) | fixed | `TestNoAttemptAtARaiseDropsAFeeBecauseAnotherIsPending` |
 | [raise-pays-the-fee-twice](raise-pays-the-fee-twice.md) | fixed | `TestARaiseHasTheFeeOnlyUntilACaptureHasPaidIt` |
 | [raised-order-is-paid-twice](raised-order-is-paid-twice.md) | partly fixed | see the entry |
 | [ready-with-an-expired-certificate](ready-with-an-expired-certificate.md) | fixed | `TestAServerWhoseCertificateHasExpiredIsNotReady` |
@@ -336,12 +337,14 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [late-yes-passes-a-tills-daily-limit](late-yes-passes-a-tills-daily-limit.md) | fixed | see the entry |
 | [later-payment-in-an-earlier-period](later-payment-in-an-earlier-period.md) | a limit | `TestMoneyIsNeverSpentInAnEarlierPeriodThanItArrivedIn` |
 | [old-disk-brings-back-old-trust](old-disk-brings-back-old-trust.md) | fixed | `TestAServerThatStartsWithAnOldFileLearnsOfARevocation` |
+| [one-member-takes-a-doors-files](one-member-takes-a-doors-files.md) | fixed | `TestAMemberCannotKeepOthersOutOfAFullDoor` |
 | [parked-overlong-calls-escape-the-memory-bound](parked-overlong-calls-escape-the-memory-bound.md) | fixed | `TestAnOverlongListIsNotParked` |
 | [plain-calls-unmetered](plain-calls-unmetered.md) | fixed | `TestWhatAsksNoLeaderIsChargedAsRequests` |
 | [pool-deletions-stall-shard](pool-deletions-stall-shard.md) | fixed | `TestADeletionReadsOnlySlotsThatWereFilledAndIsChargedForThem` |
 | [reader-stops-payments](reader-stops-payments.md) | fixed | `TestOperatorsLeaveRoomForMembersAndEachOther` |
 | [receipts-signed-first-come](receipts-signed-first-come.md) | fixed | `TestMembersTakeTurnsAtSigning` |
 | [recover-ignores-a-second-revoked-list](recover-ignores-a-second-revoked-list.md) | fixed | `TestRecoverTakesAListOfTheRevokedAfterTheTerminalsAreIn` |
+| [refusals-quote-overlong-text](refusals-quote-overlong-text.md) | fixed | `TestARefusalQuotesOnlyTheEndsOfOverlongText` |
 | [renewal-admits-the-kept-out](renewal-admits-the-kept-out.md) | fixed | `TestARenewalDoesNotLetInThoseWhoAreKeptOut` |
 | [replaced-server-unrevocable](replaced-server-unrevocable.md) | fixed | `TestAReplacedClustersServerCanBeRevoked` |
 | [reservation-dodges-a-tills-daily-limit](reservation-dodges-a-tills-daily-limit.md) | fixed | see the entry |
@@ -525,6 +528,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [grant-longer-than-max-lease](grant-longer-than-max-lease.md) | fixed | see the entry |
 | [grant-longer-than-the-hold](grant-longer-than-the-hold.md) | refuted | None |
 | [guard-waits-for-a-closing](guard-waits-for-a-closing.md) | fixed | `TestAClosingAccountsSettingsChangeWhileAShardIsCutOff` |
+| [half-closed-stream-gets-no-outcome](half-closed-stream-gets-no-outcome.md) | fixed | `TestAHalfClosedStreamGetsTheOutcomeThatItWasPromised` |
 | [half-sent-header-never-times-out](half-sent-header-never-times-out.md) | fixed | `TestAHalfSentMessageLosesItsConnectionAndAnIdleStreamDoesNot` |
 | [hung-gateway-keeps-an-invitation](hung-gateway-keeps-an-invitation.md) | fixed | `TestAGatewayThatReconnectsIsAskedInPlaceOfOneThatHangs` |
 | [id-clock-falls-at-restart](id-clock-falls-at-restart.md) | fixed | `TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart` |
@@ -532,6 +536,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [idle-terminals-fill-the-account](idle-terminals-fill-the-account.md) | fixed | `TestThousandsOfOneMembersIdleGRPCTerminalsKeepTheirConnections` |
 | [init-on-a-copy-stops-the-live-cluster](init-on-a-copy-stops-the-live-cluster.md) | fixed | `TestThePlaceShowsAnOldClusterRunningAndThenStopsIt` |
 | [interrupted-recover-cannot-go-on](interrupted-recover-cannot-go-on.md) | fixed | `TestAnInterruptedRecoveryGoesOnAndNoFlagIsDropped` |
+| [invitation-overstates-its-time](invitation-overstates-its-time.md) | fixed | `TestAnInvitationsTimeRunsWhileItWaitsForAPoll` |
 | [kept-out-terminal-not-told-why](kept-out-terminal-not-told-why.md) | fixed | `TestATerminalThatIsKeptOutIsToldWhyAndHearsNothingUntilItIsLetIn` |
 | [late-answers-after-a-blackout](late-answers-after-a-blackout.md) | **partly fixed** | `TestACallKeepsItsAgeThroughARest` |
 | [leader-behind-a-narrow-link-stays](leader-behind-a-narrow-link-stays.md) | fixed | `TestALeaderThatHearsEverLaterIsReplaced` |
@@ -543,6 +548,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [lock-slips-and-negative-times](lock-slips-and-negative-times.md) | fixed | `TestNoTimeInAFlagIsNegative` |
 | [locks-of-one-terminal-evict-each-other](locks-of-one-terminal-evict-each-other.md) | fixed | `TestATerminalsWaitersDoNotEvictEachOther` |
 | [long-backup-loses-its-cut](long-backup-loses-its-cut.md) | fixed | `TestReplicasThatAreNotBeingReadKeepACutThatIsOpen` |
+| [long-pay-all-loses-its-lease](long-pay-all-loses-its-lease.md) | fixed | see the entry |
 | [lost-payment-to-a-lost-account](lost-payment-to-a-lost-account.md) | fixed | None |
 | [lowered-limit-stops-counted-draws](lowered-limit-stops-counted-draws.md) | fixed | `TestALoweredLimitLetsATillDrawThatMuchOfItsReservation` |
 | [lowered-vote-timeout-stops-further-captures](lowered-vote-timeout-stops-further-captures.md) | fixed | `TestARaiseFallsBackToTheDefaultTimeout` |
@@ -551,6 +557,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [mixed-age-keys-stop-all-backups](mixed-age-keys-stop-all-backups.md) | fixed | `TestKeysThatCannotBeUsedTogetherAreAMistake` |
 | [moved-fee-stops-a-full-refund](moved-fee-stops-a-full-refund.md) | partly fixed | see the entry |
 | [newer-cuts-evict-a-backup](newer-cuts-evict-a-backup.md) | fixed | `TestNewerCutsDoNotEvictOneThatIsBeingRead` |
+| [no-client-tops-up-a-hold-under-a-percentage-fee](no-client-tops-up-a-hold-under-a-percentage-fee.md) | fixed | see the entry |
 | [no-receipt-after-clock-jump](no-receipt-after-clock-jump.md) | fixed | `TestADecisionThatIsDatedBeyondTheCertificateIsDatedAtTheSigning` |
 | [node-capture-more-fails-as-not-found](node-capture-more-fails-as-not-found.md) | fixed | see the entry |
 | [node-ignores-a-repeated-invitation](node-ignores-a-repeated-invitation.md) | fixed | See the entry |
@@ -634,6 +641,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [void-lets-a-pending-raise-through](void-lets-a-pending-raise-through.md) | fixed | `TestARaiseThatIsPendingAtTheUpgradeBreaksNoObligation` |
 | [vote-advises-asking-by-the-id](vote-advises-asking-by-the-id.md) | fixed | `TestAVoteThatGivesUpDoesNotAdviseAskingByTheIDAlone` |
 | [waiter-dropped-when-its-door-returns-in-a-cut](waiter-dropped-when-its-door-returns-in-a-cut.md) | fixed | `TestAWaiterIsNotBlamedInACutOnceItsDoorHasBeenAway` |
+| [waits-outside-the-deadline](waits-outside-the-deadline.md) | fixed | `TestAPlainCallsWaitForItsTurnCountsTowardsItsDeadline` |
 | [watched-replica-never-catches-up](watched-replica-never-catches-up.md) | fixed | `TestWatchingAReplicaThatIsBehindDoesNotHoldItBack` |
 | [watchers-beyond-the-window-are-never-told](watchers-beyond-the-window-are-never-told.md) | fixed | see the entry |
 | [yes-by-hand-waits-for-the-window](yes-by-hand-waits-for-the-window.md) | fixed | see the entry |
