@@ -33,3 +33,4 @@ The first release's rule for `not_permitted` accepted any credit to another memb
 
 A tester who had not written the check added the rules of `check_strict.go`, and faults that come in a certain order. Its allowance for an id clock that leads the date was left out, since that bug is fixed.
 Its rule for the 5 s excused a shard whose witnesses were down, and not one that was cut off from them. It now excuses both, as [a known issue](bugs/majority-needs-its-witnesses.md).
+Its rule for held money took an entry's stamp for the moment of its applying. With syncs of 446 ms, a read rightly showed a hold whose abort was stamped 182 ms before, and that nobody had been told of. In a fault it now allows up to 5 s.
