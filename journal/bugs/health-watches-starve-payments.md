@@ -7,6 +7,6 @@ One member alone failed none there. On 4 cores ten failed 484 and 138, and one f
 
 **Cause.** The payments that failed were those of the drill's own two clients, which shared a Go scheduler with the attackers. Besides, watches, their bytes and their handshakes cost a member almost no credit.
 
-**Fix.** The attackers have a process of their own, and [a door charges all those costs](../door-costs.md) to their member. The honest p99 still rises about sixfold.
+**Fix.** The attackers have a process of their own, and [a door charges all those costs](../door-costs.md) to their member. The honest p99 still rises about sixfold, and [other floods](floods-fail-honest-payments.md) do worse.
 
 **Test.** `TestAFloodOfHealthWatchesFailsNoHonestPayment` and `TestWhatIsNoRequestIsChargedToItsMember`.
