@@ -72,6 +72,7 @@ func NewMachine(cfg Config) *Machine {
 	m.Mesh.SetLeastBeat(m.Pace)
 	m.Router = router.New(m.Topology, m.Clock, m.Mesh, m.Terminals, m.Rand.Uint64()>>16)
 	m.Router.Trace = m.Trace
+	m.Router.IDTime = m.IDTime
 	m.admission.nonce = m.Rand.Uint64()
 	return m
 }

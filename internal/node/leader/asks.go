@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/timers"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
@@ -53,6 +54,10 @@ func (l *Leader) receiveAsk(door domain.MachineID, m *peer.Ask) {
 	a.answerBy = a.arrived.Add(m.Hold)
 	a.Timer = timers.Timer{Due: a.answerBy, Arrival: l.arrivals}
 	if (l.splitting.dividedAt != 0 || l.shard.Topology.DoorOnly(door)) && l.misrouted(a) { // such a door is not trusted to choose the shard
+		return
+	}
+	if l.cameExpired(a, m.Expires) { // another copy may have had effect, in a time that its door has forgotten
+		l.reply(a, domain.Refuse(domain.Unavailable, "the call reached shard %d too late: ask again with the same id", l.shard.Self).After(admission.RetryAfter).InDoubt())
 		return
 	}
 	if problem := l.shard.Barred(a.call); problem != nil {
@@ -102,6 +107,20 @@ func (l *Leader) receiveAsk(door domain.MachineID, m *peer.Ask) {
 	default:
 		l.enqueueWithDeposit(a, call.Other)
 	}
+}
+
+// cameExpired reports whether an ask reached this server after the time that its door gave it.
+func (l *Leader) cameExpired(a *ask, expires domain.IDTime) bool {
+	if expires == 0 || a.read {
+		return false
+	}
+	now := l.Network.IDTime()
+	if l.next.entry.NewLeader { // after a blackout, the id clock lacks its length until an entry is dated
+		own := l.Clock.Wall()
+		agreed, _, _ := l.estimate(own, l.calendar.at.Wall)
+		now = max(now, domain.IDTimeAt(now.Generation(), min(own, agreed)))
+	}
+	return now > expires.Add(l.moment-a.reached)
 }
 
 // reuseAsks takes back the memory of those that have had their payments' answers. No round that is in flight has one.

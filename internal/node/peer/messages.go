@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/rejoin"
 	"github.com/tollgate-clearing/tollgate/internal/shard/link"
 )
@@ -191,10 +192,11 @@ type (
 // From a door to a leader. Each names the leader's term and is ignored in any
 // other, so no later life of the same machine can act on a stray copy.
 type (
-	// Ask carries a call, to be answered within Hold.
+	// Ask carries a call, to be answered within Hold. It is not logged if it arrives after Expires, which is zero before version 3.
 	Ask struct {
 		Term, Tag uint64
 		Hold      time.Duration
+		Expires   domain.IDTime
 		Call      call.Call
 	}
 	// Watch asks for an Outcome for each of these payments, which were pending.
@@ -371,6 +373,9 @@ func (m *Ask) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Term)
 	codec.Uint(c, &m.Tag)
 	codec.Int(c, &m.Hold)
+	if c.Version >= version.Third {
+		codec.Uint(c, &m.Expires)
+	}
 	m.Call.Fields(c)
 	if address := call.AddressOf(m.Call.Request); address != nil {
 		codec.Int(c, &address.Among)

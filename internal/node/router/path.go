@@ -72,7 +72,7 @@ func (r *Router) send(p *pending, now time.Duration) {
 	s := &r.shards[p.shard]
 	p.due = false
 	p.sends++
-	r.ask = peer.Ask{Term: s.leader.Term, Tag: p.tag, Hold: p.holdUntil - now, Call: p.call}
+	r.ask = peer.Ask{Term: s.leader.Term, Tag: p.tag, Hold: p.holdUntil - now, Expires: p.expires, Call: p.call}
 	r.mesh.SendToReplica(s.leader.Replica, &r.ask)
 	s.sent += uint64(admission.Cost(p.call.Request))
 	if s.sent-s.wanted >= receiptEvery {

@@ -39,8 +39,9 @@ type Terminals interface {
 
 // A Router is safe for concurrent use.
 type Router struct {
-	// Trace may be set before use.
-	Trace *trace.Recorder
+	// Trace and IDTime may be set before use.
+	Trace  *trace.Recorder
+	IDTime func() domain.IDTime
 
 	topology  *domain.Topology
 	clock     domain.Clock
@@ -62,6 +63,8 @@ type Router struct {
 	shards       []shardState
 	everLed      bool // some shard has had a leader within reach
 
+	readings    []idReading  // in order; one for each leap
+	knowsIDTime bool         // the last reading was no guess
 	historyAsks []historyAsk // those of the last askNextAfter, in order
 	following   following
 	ask         peer.Ask // scratch space
@@ -77,6 +80,7 @@ type pending struct {
 	submitted time.Duration
 	deadline  time.Duration
 	holdUntil time.Duration // its leader may keep it so long
+	expires   domain.IDTime
 	tag       uint64
 	due       bool // to be sent, or sent again
 	sends     int
@@ -107,7 +111,7 @@ type shardState struct {
 // New returns a router. firstTag must be random, so that a reply to an earlier
 // boot is not taken for one to this.
 func New(topology *domain.Topology, clock domain.Clock, mesh *peer.Mesh, terminals Terminals, firstTag uint64) *Router {
-	r := &Router{topology: topology, clock: clock, mesh: mesh, terminals: terminals, firstTag: firstTag,
+	r := &Router{IDTime: mesh.IDTime, topology: topology, clock: clock, mesh: mesh, terminals: terminals, firstTag: firstTag,
 		routes: topology.Fixed()}
 	r.shards = make([]shardState, r.routes.Shards())
 	for i := range r.shards {
@@ -141,6 +145,7 @@ func (r *Router) SubmitAll(calls ...Submission) {
 	r.follow()
 	for i := range batch {
 		if p := &batch[i]; p.refusal == nil {
+			p.expires = r.expiry(now, calls[i].Waited)
 			p.refusal = r.submit(p, now)
 		}
 	}
@@ -463,6 +468,7 @@ func (r *Router) tick() (overdue []*pending) {
 	defer r.mu.Unlock()
 	now := r.clock.Now()
 	r.follow()
+	r.readIDClock(now)
 	overdue = r.takeOverdue(now)
 	for i := range r.shards {
 		s, shard := &r.shards[i], domain.ShardID(i)
