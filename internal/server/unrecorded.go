@@ -176,6 +176,9 @@ func (s *server) second(caller *tls.Conn) error {
 // second begin with the same shard, which keeps one record. If two shards have one each, tollgate acts shows them as one.
 func (s *server) record(u *unrecordedAct, tried func()) {
 	where := u.act.Where()
+	if act, ok := u.act.(interface{ About(domain.ShardID) }); ok {
+		act.About(where.To)
+	}
 	kind, details := call.Describe(u.act)
 	s.Log.Info("an operator has acted", "operator", u.operator, "act", kind, "details", details)
 

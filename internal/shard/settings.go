@@ -91,9 +91,13 @@ func (s *Shard) setRequirement(r *call.SetRequirement) (*domain.Requirement, *do
 	if s.Version >= version.Third {
 		next.Follow(present, s.Coordinator.LatestID(), s.Ledger.PastRefunding)
 	}
-	s.Requirements[r.Member] = next
-	s.dirty.Put(rows.Requirements.Key(uint64(r.Member)), next)
+	s.putRequirement(next)
 	return next, nil
+}
+
+func (s *Shard) putRequirement(r *domain.Requirement) {
+	s.Requirements[r.Member] = r
+	s.dirty.Put(rows.Requirements.Key(uint64(r.Member)), r)
 }
 
 // checkCeiling keeps a version within versionHeadroom of the id clock's seconds, which no call can move. Otherwise: a

@@ -188,6 +188,7 @@ func Load(self domain.ShardID, topology *domain.Topology, disk rows.HaltingDisk)
 	s.closedBy = make(closedBy, s.Topology.Shards())
 	s.dirty.Get(closedByKey, &s.closedBy)
 	s.Ledger = ledger.Load(s.dirty)
+	s.OwnerOf = s.Ledger.Owner
 	s.dateLedger()
 	s.Ends = link.Load(s.dirty, s.Topology.Shards())
 	s.Coordinator = commit.LoadCoordinator(&s.Env, s.dirty)
@@ -258,7 +259,7 @@ func (s *Shard) Apply(e *Entry) []Result {
 	s.advanceHistory(e)
 	s.dateLedger()
 	if e.Version >= version.Third {
-		s.Ledger.KeepCalendar(s.Coordinator.Clock())
+		s.keepCalendar()
 	}
 	if s.Catalogue.AwaitsActivation {
 		s.Ledger.NoteRestore()
@@ -335,6 +336,8 @@ func (s *Shard) deliver(from domain.ShardID, m commit.Message) {
 		s.Participant.Decision(m, s.periodOf(m))
 	case *commit.Settled:
 		s.Participant.Settled(m.ID)
+	case *commit.OrderInherited:
+		s.Participant.OrderInherited(m)
 	case *commit.Prepared:
 		s.Coordinator.Prepared(m)
 	case *commit.PrepareRejected:

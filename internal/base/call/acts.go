@@ -2,9 +2,11 @@ package call
 
 import (
 	"cmp"
+	"strconv"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 // An ActList is one of a shard's two lists of acts. They are kept apart so that
@@ -83,6 +85,23 @@ func (r *OnServer) Where() *OnServer { return r }
 
 func (r *OnServer) Check(caller domain.TerminalID) *domain.Problem { return operatorsOnly(caller) }
 
+// OnReplica says which shard an act was about, since any may keep its record.
+type OnReplica struct{ ShardID SomeShard }
+
+// About sets that.
+func (r *OnReplica) About(shard domain.ShardID) { r.ShardID = SomeShard(shard) + 1 }
+
+// SomeShard is a shard's number plus one. It is zero in the acts from before version 3.
+type SomeShard uint32
+
+func (s SomeShard) String() string { return strconv.Itoa(int(s) - 1) }
+
+func (r *OnReplica) fields(c *codec.Coder) {
+	if c.Version >= version.Third {
+		codec.Uint(c, &r.ShardID)
+	}
+}
+
 type (
 	// Drain sends a server's leadership and terminals elsewhere, or ends that.
 	Drain struct {
@@ -92,11 +111,13 @@ type (
 	// HandOver passes a server's leadership on.
 	HandOver struct {
 		OnServer
+		OnReplica
 		Successor domain.MachineID // or 0 for the most up to date
 	}
 	// Vouch says that a server's disk is the true one. Only the first release set AcceptLoss, to let a shard go on without its lost disks.
 	Vouch struct {
 		OnServer
+		OnReplica
 		AcceptLoss bool
 	}
 )
@@ -134,9 +155,11 @@ func (r *Drain) Fields(c *codec.Coder) {
 func (r *HandOver) Fields(c *codec.Coder) {
 	r.OnServer.Fields(c)
 	codec.Uint(c, &r.Successor)
+	r.OnReplica.fields(c)
 }
 
 func (r *Vouch) Fields(c *codec.Coder) {
 	r.OnServer.Fields(c)
 	c.Bool(&r.AcceptLoss)
+	r.OnReplica.fields(c)
 }

@@ -105,7 +105,7 @@ func (r *Renew) Check(caller domain.TerminalID) *domain.Problem {
 }
 
 func (r *Release) Check(caller domain.TerminalID) *domain.Problem {
-	return cmp.Or(r.Resource.Check(caller),
+	return cmp.Or(terminalsOnly(caller), r.Resource.Check(caller),
 		refuseIf((r.Token == 0) == (r.Ticket == 0), domain.Malformed, "release a token or a ticket: give exactly one"),
 		checkSerial(r.Serial))
 }

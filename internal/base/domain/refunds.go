@@ -21,6 +21,8 @@ type Sale struct {
 	Posted []Leg
 	// Recounts are for the payers of a sale from version 1.
 	Recounts []Recount
+	// Held is the time in the id of the hold that it drew on, or zero. Its fees may be those of that time.
+	Held IDTime
 }
 
 // A Recount is what a payer's postings show that it has been given back.
@@ -33,6 +35,7 @@ func (s *Sale) Fields(c *codec.Coder) {
 	codec.Slice(c, &s.Posted)
 	if c.Version >= version.Third {
 		codec.Slice(c, &s.Recounts)
+		codec.Uint(c, &s.Held)
 	}
 }
 

@@ -62,8 +62,8 @@ func (d *Demands) Equal(other *Demands) bool {
 
 // Unmet returns why a payment with these terms must abort, if it must. That names the voter, or the fee's account.
 // A refund pays no fee, since it can credit only the sale's payers. A reservation moves nothing, and each draw on it is judged.
-// A raise may have some of its debit prepaid. It owes no share of that, and no fixed amount.
-func (d *Demands) Unmet(t *Terms, prepaid int64) (why Outcome, unmet bool) {
+// A raise comes with what its holds have paid out.
+func (d *Demands) Unmet(t *Terms, before PaidOut) (why Outcome, unmet bool) {
 	switch {
 	case t.Reservation():
 		return why, false
@@ -77,7 +77,7 @@ func (d *Demands) Unmet(t *Terms, prepaid int64) (why Outcome, unmet bool) {
 		if i < 0 {
 			return Outcome{Reason: RequirementUnmet}, true
 		}
-		if leg.Debit() && !d.Fees[i].paidBy(t, prepaid) {
+		if leg.Debit() && !d.Fees[i].paidBy(t, PaidOut{}) && !d.Fees[i].paidBy(t, before) {
 			return Outcome{Reason: RequirementUnmet, Account: d.Fees[i].Account}, true
 		}
 	}
@@ -125,22 +125,20 @@ func (d *Demands) collects(account AccountID) bool {
 	return slices.ContainsFunc(d.Fees, func(f Fee) bool { return f.Account == account })
 }
 
-// paidBy does not count an authorisation's first credit, since a partial capture shrinks that.
-func (f Fee) paidBy(t *Terms, prepaid int64) bool {
-	due, paid := SumOf(f.Fixed), int64(0)
-	if prepaid != 0 {
-		due = Sum{}
-	}
+// paidBy judges some terms together with what was paid out before them.
+// It does not count an authorisation's first credit, since a partial capture shrinks that.
+func (f Fee) paidBy(t *Terms, before PaidOut) bool {
+	due, paid := SumOf(f.Fixed), SumOf(before.to(f.Account))
 	for _, leg := range t.Legs {
 		switch {
 		case leg.Currency != f.Currency:
 		case leg.Debit():
-			due = due.Plus(SumOf(f.shareOf(-leg.Amount - prepaid)))
+			due = due.Plus(SumOf(f.shareOf(plusAtMost(-leg.Amount, before.Debit))))
 		case leg.Account == f.Account && leg.Account != t.Payee():
-			paid = leg.Amount
+			paid = paid.Plus(SumOf(leg.Amount))
 		}
 	}
-	return !SumOf(paid).Less(due)
+	return !paid.Less(due)
 }
 
 // shareOf rounds up, or a payment in small parts would pay nothing.

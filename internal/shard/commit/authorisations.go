@@ -115,6 +115,8 @@ func (p *Payment) checkCapture(amount int64) *domain.Problem {
 	least, all := p.Terms.Capturable()
 	amount = cmp.Or(amount, all)
 	switch {
+	case p.Terms.Reservation() && (amount < least || amount > all):
+		return domain.Refuse(domain.BadAmount, "payment %s was a reservation, and has ended: there is nothing to capture", p.ID)
 	case amount < least || amount > all:
 		return domain.Refuse(domain.BadAmount, "authorisation %s can be captured for %d to %d of its currency's smallest unit, "+
 			"since every credit but the payee's is paid in full: give such an amount, or void it", p.ID, least, all)

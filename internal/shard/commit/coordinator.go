@@ -33,6 +33,8 @@ type Coordinator struct {
 	clock    domain.LeaseTime
 	gaps     gaps
 	arrivals uint64
+	// carriedOver is how many of those were before version 3.
+	carriedOver uint64
 
 	// Bounded by Limits.OpenPayments and Limits.Authorisations, shared out by proposing member. When a
 	// member has its share, its proposals are refused.
@@ -77,6 +79,9 @@ func (c *Coordinator) Fields(d *codec.Coder) {
 	c.gaps.Fields(d)
 	codec.Uint(d, &c.arrivals)
 	codec.Slice(d, &c.clearing.unanswered)
+	if d.Version >= version.Third {
+		codec.Uint(d, &c.carriedOver)
+	}
 }
 
 // LoadCoordinator returns the coordinator that is on disk.
@@ -295,6 +300,9 @@ func (c *Coordinator) Weigh(voter domain.TerminalID, v *call.Vote) (p *Payment, 
 		same, opposite = opposite, same
 	}
 	news = same&bit == 0 && (!p.Final() || opposite&bit&^p.sharedSeat()&^c.lentVotes(p) != 0)
+	if news && v.Yes && p.State == domain.Authorised && c.uncheckedRefund(p) {
+		return nil, false, cannotCaptureRefund(p)
+	}
 	if news && bit == p.sharedSeat() {
 		if problem := c.checkStandIn(p, voter, v.Yes); problem != nil {
 			return nil, false, problem
@@ -384,7 +392,12 @@ func (c *Coordinator) saveSettled(p *Payment) {
 }
 
 // Prepared takes another shard's yes.
-func (c *Coordinator) Prepared(m *Prepared) { c.prepared(c.open.get(m.ID), m.Items, m.Bound) }
+func (c *Coordinator) Prepared(m *Prepared) {
+	p := c.open.get(m.ID)
+	if c.undecided(p) && (p.State != domain.Pending || c.meetsMissed(p, m.Required)) {
+		c.prepared(p, m.Items, m.Bound)
+	}
+}
 
 // PrepareRejected takes another shard's no.
 func (c *Coordinator) PrepareRejected(m *PrepareRejected) {
@@ -395,6 +408,7 @@ func (c *Coordinator) PrepareRejected(m *PrepareRejected) {
 func (c *Coordinator) prepared(p *Payment, part items, bound []domain.MemberID) {
 	if c.undecided(p) && part&^p.prepared != 0 && c.meetsRequirements(p, bound...) {
 		p.prepared |= part
+		c.noteBound(p, bound)
 		c.advance(p)
 	}
 }
@@ -422,7 +436,7 @@ func (c *Coordinator) advance(p *Payment) {
 		p.asked |= part
 		c.askToPrepare(p, shard, part)
 	}
-	if p.falseRefund() {
+	if p.falseRefund() || c.uncheckedRefund(p) {
 		c.abort(p, domain.Outcome{Reason: domain.NotRefundable})
 		return
 	}

@@ -17,7 +17,7 @@ type count struct {
 	ledger.Spender
 	ledger.Spent
 	inherited int64 // how much of it was counted for the hold that the debit draws on
-	limit     int64 // that it was counted under; zero before version 3
+	limit     int64 // that it was counted under; zero before version 3, which may have been any
 }
 
 func (k *count) Fields(c *codec.Coder) {
@@ -132,7 +132,7 @@ func (s *Participant) uncountLooser(hold *part, signer ledger.Spender, limit int
 		return
 	}
 	for i, k := range hold.tab.counts {
-		if k.Spender != signer || k.limit <= limit || k.Amount == 0 {
+		if k.Spender != signer || k.limit != 0 && k.limit <= limit || k.Amount == 0 {
 			continue
 		}
 		if k.Day == s.ledger.Today() {

@@ -66,6 +66,8 @@ func (c *Coordinator) admitDraw(p *Payment) *domain.Problem {
 	}
 	held, debit := hold.Terms.Payer(), p.Terms.Payer()
 	switch {
+	case c.uncheckedRefund(hold):
+		return cannotCaptureRefund(hold)
 	case debit.Account != held.Account || debit.Currency != held.Currency:
 		return domain.Refuse(domain.Malformed, "payment %s holds %s of account %d: debit that", hold.ID, held.Currency, held.Account)
 	case p.Terms.Authorisation() && c.Version >= version.Third:

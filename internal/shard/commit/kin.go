@@ -22,9 +22,11 @@ type kin struct {
 	// A raise has its hold's order, if any, and knows whether money had moved out of that hold or an earlier one.
 	once       *Once
 	paidBefore bool
-	// It has the other credits that a capture last paid, and how much of its debit those were for.
+	// It has the other credits that a capture last paid, and the totals of all such captures.
 	paidCredits []domain.Leg
-	prepaid     int64
+	paidOut     domain.PaidOut
+	// An authorisation has Prepared.Bound for its debit.
+	bound []domain.MemberID
 
 	allowance Allowance
 }
@@ -38,8 +40,9 @@ func (k *kin) Fields(c *codec.Coder) {
 		codec.Optional(c, &k.once)
 		c.Bool(&k.paidBefore)
 		codec.Slice(c, &k.paidCredits)
-		codec.Int(c, &k.prepaid)
+		k.paidOut.Fields(c)
 		k.allowance.Fields(c)
+		codec.Uints(c, &k.bound)
 	}
 }
 

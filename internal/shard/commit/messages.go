@@ -47,6 +47,8 @@ type Env struct {
 	Recalling func() bool
 	// Accepts reports whether a terminal lets a member invite it.
 	Accepts func(domain.TerminalID, domain.MemberID) bool
+	// OwnerOf takes an account that this shard has.
+	OwnerOf func(domain.AccountID) domain.MemberID
 	// Confinements are bounded by Limits.Confinements, shared out by member. Operators may add more.
 	Confinements domain.Confinements
 	Requirements domain.Requirements // only operators can add to them
@@ -59,7 +61,7 @@ type Env struct {
 type Message interface{ codec.Value }
 
 // Messages codes any message.
-var Messages = codec.NewUnion[Message](&Prepare{}, &Decision{}, &Settled{}, &Prepared{}, &PrepareRejected{}, &Closing{}, &Cleared{}, &PeriodClosed{}, &GapPassed{}, &Grown{})
+var Messages = codec.NewUnion[Message](&Prepare{}, &Decision{}, &Settled{}, &Prepared{}, &PrepareRejected{}, &Closing{}, &Cleared{}, &PeriodClosed{}, &GapPassed{}, &Grown{}, &OrderInherited{})
 
 // From coordinator to participant.
 type (
@@ -101,7 +103,10 @@ type (
 		ID    domain.PaymentID
 		Items items
 		// Bound are the owners and signers of its debits of whom something is required. Only the coordinator has the terms to judge.
+		// From version 3 an authorisation that a delegate signs has its owner here anyway, for the sake of its raises.
 		Bound []domain.MemberID
+		// Required is what this shard requires of those, and of the proposer, if the part has a debit. The coordinator may have missed it.
+		Required []domain.Requirement
 	}
 	// PrepareRejected is a participant's no: a part cannot be prepared, or its lease
 	// has ended. It has no effect if the payment is already decided.
@@ -183,6 +188,9 @@ func (m *Prepared) Fields(c *codec.Coder) {
 	codec.Uint(c, &m.Items)
 	if c.Version >= version.Second {
 		codec.Uints(c, &m.Bound)
+	}
+	if c.Version >= version.Third {
+		codec.Slice(c, &m.Required)
 	}
 }
 

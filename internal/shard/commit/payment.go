@@ -70,7 +70,7 @@ type Payment struct {
 	standIn domain.TerminalID
 
 	parts *part // the first of those on this shard
-	kin   *kin  // nil unless it is a refund, a draw or a hold that has been drawn on, or has an Allowance
+	kin   *kin  // nil unless it is a refund, a draw or a hold that has been drawn on, or has an Allowance or a bound member
 
 	// The rest follows from the terms.
 	digest domain.Digest // zero until it is needed

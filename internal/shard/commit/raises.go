@@ -92,35 +92,30 @@ func (p *Payment) paidCredits() []domain.Leg {
 	return p.kin.paidCredits
 }
 
-// prepaid returns how much of a raise's debit a hold has, and has paid its other credits for.
-func (p *Payment) prepaid(raise *domain.Terms) int64 {
-	if p.kin == nil {
-		return 0
+// paidOut returns what has been captured of a hold, and of those that it has replaced.
+func (p *Payment) paidOut() domain.PaidOut {
+	switch {
+	case p == nil || p.kin == nil:
+		return domain.PaidOut{}
+	case p.captured():
+		return p.kin.paidOut.Plus(p.kin.taken, p.Terms.Credits()[1:])
 	}
-	if p.captured() {
-		return min(-raise.Payer().Amount, -p.Terms.Payer().Amount-p.kin.taken)
-	}
-	return min(-raise.Payer().Amount, p.kin.prepaid)
+	return p.kin.paidOut
 }
 
-// prepaidUnder returns that for a payment, if it is a raise whose hold meets a requirement too.
-func (c *Coordinator) prepaidUnder(r *domain.Requirement, p *Payment) int64 {
+// paidOutBefore returns that of a raise's hold. For any other payment it is nothing.
+func (c *Coordinator) paidOutBefore(p *Payment) domain.PaidOut {
 	if c.Version < version.Third || !p.Terms.Authorisation() || !p.Terms.Remittance.Draw() {
-		return 0
+		return domain.PaidOut{}
 	}
-	hold := c.drawnOn(p)
-	if hold == nil || hold.kin == nil {
-		return 0
-	}
-	if _, unmet := r.Unmet(&hold.Terms, hold.kin.prepaid); unmet {
-		return 0
-	}
-	return hold.prepaid(&p.Terms)
+	return c.drawnOn(p).paidOut()
 }
 
 // checkRaise refuses terms that would not go on with a hold's obligation. A reservation has none.
 func (c *Coordinator) checkRaise(hold, p *Payment) *domain.Problem {
-	repeated := func(credit domain.Leg) bool { return slices.Contains(hold.paidCredits(), credit) && !c.owes(p, credit) }
+	repeated := func(credit domain.Leg) bool {
+		return slices.Contains(hold.paidCredits(), credit) && !c.owes(hold, p, credit)
+	}
 	switch {
 	case hold.Terms.Reservation():
 	case p.Terms.Payee() != hold.Terms.Payee():
@@ -133,26 +128,46 @@ func (c *Coordinator) checkRaise(hold, p *Payment) *domain.Problem {
 	return nil
 }
 
-// owes reports whether all of a raise's credit is a fee that is required of its proposer or its signer.
-func (c *Coordinator) owes(p *Payment, credit domain.Leg) bool {
+// owes reports whether all of a raise's credit is a fee that is required of its proposer, its signer or its account's owner.
+// A hold from version 2 may not know who that is. Then its raise is let in, and is checked again before it is authorised.
+func (c *Coordinator) owes(hold, p *Payment, credit domain.Leg) bool {
+	debit := p.Terms.Payer()
+	members := []domain.MemberID{p.ID.Member(), debit.Signer.Member()}
+	switch {
+	case hold.Arrival > c.carriedOver:
+		members = append(members, hold.kin.bound...)
+	case c.Owns(debit.Account):
+		members = append(members, c.OwnerOf(debit.Account))
+	case p.prepared&^p.credits() == 0:
+		return true
+	default:
+		members = append(members, p.kin.bound...)
+	}
 	less := p.Terms
 	less.Legs = slices.Clone(less.Legs)
 	less.Legs[slices.Index(less.Legs, credit)].Amount--
-	return slices.ContainsFunc([]domain.MemberID{p.ID.Member(), less.Payer().Signer.Member()}, func(member domain.MemberID) bool {
+	return slices.ContainsFunc(members, func(member domain.MemberID) bool {
 		r := c.Requirements[member]
 		if r == nil {
 			return false
 		}
-		why, _ := r.Unmet(&less, c.prepaidUnder(r, p))
+		why, _ := r.Unmet(&less, hold.paidOut())
 		return why.Account == credit.Account
 	})
+}
+
+func (c *Coordinator) noteBound(p *Payment, bound []domain.MemberID) {
+	if len(bound) > 0 && p.Terms.Authorisation() && c.Version >= version.Third {
+		p.kin = cmp.Or(p.kin, new(kin))
+		p.kin.bound = slices.Clone(bound)
+	}
 }
 
 // succeed passes a hold's obligation to the raise that has just been authorised.
 func (p *Payment) succeed(hold *Payment) {
 	p.kin.paidBefore = hold.paid() && !hold.Terms.Reservation()
 	p.kin.paidCredits = hold.paidCredits()
-	p.kin.prepaid = hold.prepaid(&p.Terms)
+	p.kin.paidOut = hold.paidOut()
 	if p.kin.once != nil {
 		hold.kin.heir = new(p.ID)
 	}

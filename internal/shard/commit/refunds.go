@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -20,7 +21,7 @@ func admitRefund(p *Payment, sale *domain.Sale) *domain.Problem {
 	case sale == nil: // its door had yet to hear of the upgrade
 		return domain.Refuse(domain.Unavailable, "the sale that payment %s refunds was not looked up: ask again with the same id", p.ID).After(retryAfter)
 	}
-	p.kin = &kin{sale: &domain.Sale{Posted: slices.Clone(sale.Posted), Recounts: sale.Recounts}}
+	p.kin = &kin{sale: &domain.Sale{Posted: slices.Clone(sale.Posted), Recounts: sale.Recounts, Held: sale.Held}}
 	p.certain = 0
 	return nil
 }
@@ -30,6 +31,9 @@ func SaleOf(p *domain.Payment, refund []domain.Leg) *domain.Sale {
 	sale := new(domain.Sale)
 	if p.State != domain.Committed || p.Detail.Terms.Remittance.Refund() { // or money could go to and fro with no fee
 		return sale
+	}
+	if p.Detail.Terms.Remittance.Draw() {
+		sale.Held = p.Detail.Terms.Remittance.Purpose().DrawsOn.Time
 	}
 	for _, leg := range (&Record{Terms: p.Detail.Terms, Outcome: p.Outcome}).Posted() {
 		if !leg.Debit() || slices.ContainsFunc(refund, func(l domain.Leg) bool { return l.Account == leg.Account }) {
@@ -78,7 +82,7 @@ func (s *Participant) share(p *part, debit domain.Leg) (least int64, limited boo
 	}
 	for _, member := range [...]domain.MemberID{p.ID.Member(), debit.Signer.Member(), s.ledger.Owner(debit.Account)} {
 		if r := s.Requirements[member]; r != nil {
-			if share, binds := r.Share(debit, p.Origin.Sale, p.Origin.ID.Time, s.Version); binds && (!limited || share < least) {
+			if share, binds := r.Share(debit, p.Origin.Sale, cmp.Or(p.Origin.Sale.Held, p.Origin.ID.Time), s.Version); binds && (!limited || share < least) {
 				least, limited = share, true
 			}
 		}

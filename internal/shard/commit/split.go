@@ -172,6 +172,8 @@ func (s *Participant) Narrow(from domain.ShardID, message Message) bool {
 	case *Decision:
 		m.Credits = slices.DeleteFunc(m.Credits, func(l domain.Leg) bool { return !s.Owns(l.Account) })
 		return coordinates(m.ID) && (len(m.Credits) > 0 || s.parts.get(m.ID) != nil)
+	case *OrderInherited:
+		return coordinates(m.ID)
 	case *Settled:
 		return coordinates(m.ID)
 	}

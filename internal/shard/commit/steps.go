@@ -111,7 +111,8 @@ func (s *Participant) answerIfPrepared(p *part) {
 		}
 		s.steps = append(s.steps, step{kind: preparedStep, payment: p.payment, items: p.Items, answer: answer})
 	default:
-		s.Links.Send(s.Topology.ShardOfAccount(p.ID.Anchor), &Prepared{p.ID, p.Items, s.bound(p)})
+		bound := s.bound(p)
+		s.Links.Send(s.Topology.ShardOfAccount(p.ID.Anchor), &Prepared{p.ID, p.Items, bound, s.required(p, bound)})
 	}
 }
 

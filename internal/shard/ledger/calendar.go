@@ -29,8 +29,9 @@ type calendar struct {
 	// Invariant (daily limits): the day lasts until the deadline clock shows this, whatever the date does meanwhile.
 	ends domain.LeaseTime
 	// While the date is earlier than the day's, these are that date and its own end. Otherwise earlierEnds is zero.
-	earlier     domain.Day
-	earlierEnds domain.LeaseTime
+	earlier      domain.Day
+	earlierEnds  domain.LeaseTime
+	earlierLasts domain.LeaseTime // the same end in lease time, which leaves outages out
 
 	// Invariant (paying once): an order's time counts on from the calendar's first reading, by lease time alone.
 	origin reading
@@ -56,6 +57,7 @@ func (k *calendar) Fields(c *codec.Coder) {
 	codec.Int(c, &k.ends)
 	codec.Uint(c, &k.earlier)
 	codec.Int(c, &k.earlierEnds)
+	codec.Int(c, &k.earlierLasts)
 	k.origin.Fields(c)
 	codec.Slice(c, &k.readings)
 }
@@ -66,6 +68,9 @@ func (r *reading) Fields(c *codec.Coder) {
 }
 
 func (k *calendar) begun() bool { return len(k.readings) > 0 }
+
+// HasCalendar reports whether KeepCalendar has ever been called.
+func (l *Ledger) HasCalendar() bool { return l.calendar.begun() }
 
 // KeepCalendar follows each change of Now and Clock, from version 3. It takes the coordinator's deadline clock,
 // which counts the time between leaders too, and no step of the wall clocks under one leader.
@@ -91,6 +96,10 @@ func (l *Ledger) followDate(counted domain.LeaseTime) {
 	k, date, soon := &l.calendar, l.date(), counted.Add(drift)
 	over, behind := soon >= k.ends && soon < l.nextMidnight(counted), k.earlierEnds != 0
 	switch {
+	case behind && date == k.date && l.Now.Lease.Add(leastLeap) < k.earlierLasts: // the clocks were put right, which at an election counts as time
+		k.ends = max(k.ends, l.nextMidnight(counted))
+		k.earlierEnds = 0
+		l.dirty.Put(calendarKey, k)
 	case over && behind && date > k.earlier && soon >= k.earlierEnds:
 		l.beginDay(counted, k.earlierEnds)
 	case over && date > k.date:
@@ -98,6 +107,7 @@ func (l *Ledger) followDate(counted domain.LeaseTime) {
 	case date < k.date && (!behind || date < k.earlier):
 		k.earlier = date
 		k.earlierEnds = l.nextMidnight(counted)
+		k.earlierLasts = l.nextMidnight(l.Now.Lease)
 		l.dirty.Put(calendarKey, k)
 	case date >= k.date && behind:
 		k.earlierEnds = 0

@@ -1,0 +1,85 @@
+package commit
+
+import (
+	"cmp"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
+)
+
+// This is how version 3 takes over the payments that earlier versions have left open.
+
+// OrderInherited tells a payee's shard the order of a raise that was authorised in version 2, which gave it none.
+type OrderInherited struct {
+	ID   domain.PaymentID
+	Once Once
+}
+
+func (m *OrderInherited) Fields(c *codec.Coder) {
+	m.ID.Fields(c)
+	m.Once.Fields(c)
+}
+
+// CarryOver is called once, as version 3 begins. It gives the raises that this shard coordinates their orders.
+func (s *Participant) CarryOver() {
+	c := s.coordinator
+	c.carriedOver = c.arrivals
+	for _, ref := range c.listed {
+		p := ref.Undecided()
+		if p == nil || p.State != domain.Authorised || !p.Terms.Remittance.Draw() || p.Terms.Reservation() {
+			continue
+		}
+		once := c.firstOrder(p)
+		if once == nil || once.Account != p.Terms.Payee() {
+			continue
+		}
+		p.kin.once = once
+		p.kin.paidBefore = true // version 2 kept no note of that
+		c.dirty.Touch(p)
+		if m := (&OrderInherited{p.ID, *once}); s.Owns(once.Account) {
+			s.OrderInherited(m)
+		} else {
+			s.Links.Send(s.Topology.ShardOfAccount(once.Account), m)
+		}
+	}
+}
+
+// firstOrder returns that of the first hold which a raise has replaced, or nil. If only history has
+// that hold, the raise's own reference is taken for an order with the longest time.
+func (c *Coordinator) firstOrder(raise *Payment) *Once {
+	hold := raise
+	for hold != nil && hold.Terms.Remittance.Draw() {
+		hold = c.Find(*hold.Terms.Remittance.Purpose().DrawsOn)
+	}
+	if hold != nil {
+		return hold.once()
+	}
+	if reference := raise.Terms.Remittance.Purpose().Reference; reference != "" {
+		return &Once{ledger.Order{Account: raise.Terms.Payee(), Member: raise.ID.Member(), Reference: reference}, domain.MaxOnceWithin}
+	}
+	return nil
+}
+
+// OrderInherited gives a raise its order. The raise's decision follows down the same link.
+func (s *Participant) OrderInherited(m *OrderInherited) {
+	p := s.holdOn(m.Once.Account, m.ID)
+	if p == nil { // the other half of a split has it
+		return
+	}
+	p.Origin = cmp.Or(p.Origin, new(Origin))
+	p.Origin.Once = new(m.Once)
+	s.dirty.Touch(p)
+	s.ledger.InheritOrder(m.Once.Order, m.ID, m.Once.Within)
+}
+
+// uncheckedRefund reports whether a payment is a refund from version 1, which looked no sale up. It
+// must not commit, since it has reserved nothing, and another refund may have given everything back.
+func (c *Coordinator) uncheckedRefund(p *Payment) bool {
+	return p.Terms.Remittance.Refund() && p.sale() == nil && c.Version >= version.Third
+}
+
+func cannotCaptureRefund(hold *Payment) *domain.Problem {
+	return domain.Refuse(domain.NotRefundable, "authorisation %s is a refund from the first release, and was never held to its sale: void it, and ask for a new refund", hold.ID)
+}
