@@ -27,6 +27,9 @@ func (c *Client) CaptureMore(ctx context.Context, id, hold PaymentID, amount int
 	if err != nil {
 		return Payment{ID: id}, err
 	}
+	if len(terms.Legs) == 1 {
+		return Payment{ID: id}, refusal(Malformed, "payment %s is a reservation, and has no payee to capture it: pay with terms that draw on it", hold)
+	}
 	terms.CaptureWithin = 0
 	terms.VoteLater = false
 	if len(terms.Legs) <= 2 {
@@ -79,8 +82,11 @@ func (c *Client) Raise(ctx context.Context, id, hold PaymentID, total int64) (Pa
 	if terms.Legs[0].Signer == terms.Proposer {
 		terms.Legs[0].Signer = Terminal{}
 	}
-	if err := checkAmount(terms, total); err != nil && found == untouched {
+	if err := checkAmount(terms, total); err != nil {
 		return Payment{ID: id}, err
+	}
+	if found == touched { // perhaps only by a pending raise: it takes a refusal to prove that the other credits are paid
+		found = untouched
 	}
 	p, err := c.draw(ctx, id, terms, total, found)
 	if errors.Is(err, ErrRefused) && errors.Is(err, TooLarge) { // max_vote_timeout has been lowered
