@@ -152,6 +152,9 @@ func (n state) Lead(term uint64) {
 func (n state) Follow() {
 	n.growth.term = 0
 	n.growth.copier = nil
+	if n.leader != nil {
+		n.leader.Resign()
+	}
 	n.leader = nil
 	n.leading.Store(false)
 	n.subscribers = subscribers{}

@@ -212,7 +212,7 @@ func (s *server) carryOut(r *run, act call.ServerAct) (handing bool, _ *domain.P
 	case *call.HandOver:
 		successor := s.topology.ReplicaOn(act.Successor, r.ShardID)
 		if act.Successor == s.self.ID {
-			return false, nil
+			return false, domain.Refuse(domain.Malformed, "server %d cannot hand over to itself: name another, or none", s.self.ID)
 		} else if act.Successor != 0 && successor == 0 {
 			return false, domain.Refuse(domain.Unavailable, "no such replica of this shard is answering, since server %d has none: see tollgate status", act.Successor)
 		}

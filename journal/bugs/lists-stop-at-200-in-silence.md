@@ -8,6 +8,6 @@
 
 **Fix.** A terminal's authorisations come in pages, in the order of their ids, so none is skipped when others are captured meanwhile. The evidence comes whole, since a shard keeps at most 1,024 pieces. A cluster before version 3 cannot do either, so the commands then fail if a list may be cut short.
 
-**Test.** `TestAListOfAuthorisationsIsWhole`, `TestAListOfEvidenceIsWhole` and `TestAListOfAuthorisationsThatMayBeCutShortFails`.
+**Test.** `TestAListOfAuthorisationsIsWhole`, `TestAListOfEvidenceIsWhole` and `TestAListOfAuthorisationsThatMayBeCutShortFails`. `holders` lists only the longest queues, and now says when there may be more: `TestAListOfQueuesThatIsCutShortSaysSo`.
 
 **Cost.** Three new fields in version 3's messages, and in the API. Each page looks at all of the shard's open payments.

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -37,6 +38,9 @@ func (l *Leader) enqueueFor(member domain.MemberID, a *ask, class call.Class) {
 			l.queue.ReadRate = loneReadRate
 		}
 		queued = l.queue.AddRead(a, a.call.Caller, cost, now)
+	case len(l.inFlight) >= mostInFlight: // nothing leaves the queue, and an operator's changes have no share of it to fill
+		l.turnAway(a, l.stalled())
+		return
 	default:
 		queued = l.queue.Add(a, admission.Work{Class: call.Control, Cost: cost}, now)
 	}
@@ -72,10 +76,25 @@ func (l *Leader) shed(a *ask) {
 // turnAway refuses an ask that will not be logged.
 func (l *Leader) turnAway(a *ask, problem *domain.Problem) {
 	l.forgetClaim(a)
+	l.returnDeposit(a)
+	l.reply(a, problem)
+}
+
+func (l *Leader) returnDeposit(a *ask) {
 	if a.deposit > 0 {
 		l.queue.Return(a.call.Caller, int(a.deposit))
 	}
-	l.reply(a, problem)
+}
+
+// Resign ends the term. It gives back the deposits of the calls that have not been applied, since the
+// ledger outlasts it, and takes them again for any that the next leader logs.
+func (l *Leader) Resign() {
+	l.queue.Take(l.Clock.Now()+time.Hour, math.MaxInt, func(a *ask, _ admission.Verdict) { l.returnDeposit(a) })
+	for _, r := range l.inFlight {
+		for _, a := range r.asks {
+			l.returnDeposit(a)
+		}
+	}
 }
 
 func (l *Leader) settleDeposit(a *ask, result shard.Result) {

@@ -40,6 +40,7 @@ const (
 type silenceClock struct {
 	listened  time.Duration // what it shows
 	resumed   time.Duration // what it showed when the last outage ended
+	returned  time.Duration // and when a waiter was last heard again after its door had been away
 	appliedAt domain.LeaseTime
 	sweptAt   domain.LeaseTime
 	found     []lease.Key // by the last sweep, and not yet in an entry
@@ -131,6 +132,9 @@ func (l *Leader) rereadPut(a *ask, r *call.Put) {
 // heardFrom notes that a waiter is alive, and reports whether it is still in its queue. Its silence counts until it has accepted its lease.
 func (l *Leader) heardFrom(k lease.Key, door domain.MachineID) bool {
 	waits := l.shard.Leases.Waits(k)
+	if waits && l.waiters[k].left {
+		l.silence.returned = l.silence.listened
+	}
 	if waits || l.shard.Leases.Unaccepted(k) {
 		l.waiters[k] = lastHeard{at: l.silence.listened, door: door, era: l.Presence.Era(door)}
 	} else {
@@ -219,12 +223,16 @@ func (l *Leader) noteListening(now domain.LeaseTime) {
 	}
 }
 
+// isSilent spares those whose doors have been away for as long as others of them keep coming back, since thousands of handshakes take time.
 func (l *Leader) isSilent(heard lastHeard) bool {
 	s := &l.silence
+	if heard.left {
+		heard.excused = max(heard.excused, s.returned)
+	}
 	return s.listened-max(heard.at, heard.excused, s.resumed) > grace || s.listened-heard.at > longestSilence
 }
 
-// excuseWaiters gives a new period to those whose doors are out of reach. A client spends 1.5 s at each door that cannot
+// excuseWaiters gives a new period to those whose doors are out of reach, or have restarted. A client spends 1.5 s at each door that cannot
 // reach this leader, so if this leader is cut off, it may never find one. Then its silence does not count at all, even if its old door returns.
 func (l *Leader) excuseWaiters() {
 	dark := map[domain.MachineID]bool{}
@@ -235,16 +243,16 @@ func (l *Leader) excuseWaiters() {
 	}
 	s := &l.silence
 	s.cutOff = l.shard.Topology.CutOff(func(id domain.MachineID) bool { return !dark[id] })
-	if len(dark) == 0 {
-		return
-	}
 	var excused []lease.Key
 	for k, heard := range l.waiters {
-		heard.left = heard.left || dark[heard.door] || heard.era != l.Presence.Era(heard.door)
+		era := l.Presence.Era(heard.door)
+		away := dark[heard.door] || heard.era != era
+		heard.era = era
+		heard.left = heard.left || away
 		switch {
 		case s.cutOff && (heard.door == 0 || heard.left):
 			heard.at = s.listened
-		case dark[heard.door]:
+		case away:
 			heard.excused = s.listened
 		default:
 			continue

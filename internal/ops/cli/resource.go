@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -75,7 +76,17 @@ func (r *run) watchHolders(resource client.Resource) error {
 }
 
 func (r *run) printContended() error {
-	survey, incomplete := r.survey(r.mostUrgent)
+	var cutShort atomic.Bool
+	survey, incomplete := r.survey(func(shard uint32) (client.Survey, error) {
+		s, err := r.mostUrgent(shard)
+		if len(s.Contended) == domain.MaxPage {
+			cutShort.Store(true)
+		}
+		return s, err
+	})
+	if cutShort.Load() {
+		r.note("these are only the %d longest queues of each shard: name any other resource to see its own", domain.MaxPage)
+	}
 	slices.SortFunc(survey.Contended, func(a, b client.ResourceState) int { return b.WaiterCount - a.WaiterCount })
 	return cmp.Or(incomplete, printRows(r, survey.Contended, "RESOURCE\tSLOTS\tHOLDERS\tWAITERS", func(s client.ResourceState) string {
 		return fmt.Sprintf("%q\t%d\t%d\t%d", s.Resource, s.Slots, s.HolderCount, s.WaiterCount)
