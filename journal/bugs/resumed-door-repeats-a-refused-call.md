@@ -25,7 +25,7 @@ The second could be closed by a round of heartbeats before each entry is appende
 
 **Tried and dropped.** Judging by the entry that would have the call: any step of the clocks then failed the first call after it. And counting from what the disk remembers, while a door has yet to hear the time: that failed the first calls after each blackout.
 
-**Test.** `TestAResumedDoorDoesNotRepeatACallThatItRefused`, and the two whose names begin `TestAResumedDoorThatNobodyHasHeardSince`. `TestADoorThatIsResumedAtOnceDoesNotRepeatACallThatItRefused` is expected to fail.
+**Test.** `TestAResumedDoorDoesNotRepeatACallThatItRefused` and `TestAResumedDoorThatNobodyHasHeardSinceDoesNotRepeatACallThatItRefused`. `TestADoorThatIsResumedAtOnceDoesNotRepeatACallThatItRefused` is expected to fail.
 The seeds take a refusal as unknown if its call was unanswered at a snapshot. One that the machine had yet to read was [a bug of its own](resumed-door-reads-a-refused-call.md).
 
 **Cost.** About seven bytes in each call between servers. When the id clock leaps by over 1.5 s, as after a step of the wall clocks, changes are answered "unknown" for a second, and clients repeat them.
