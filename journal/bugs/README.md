@@ -62,7 +62,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [abandoned-disk-returns](abandoned-disk-returns.md) | fixed | TestADiskThatComesBackAfterAnAcceptedLossIsSetAside (removed with `--accept-loss`) |
 | [all-disks-go-back](all-disks-go-back.md) | partly fixed | `TestAShardThatItsShippedLogShowsToBeOldAnswersNoMember` |
 | [all-disks-old-serves-stale](all-disks-old-serves-stale.md) | fixed, for a shard that has witnesses | `TestAShardOfOldDisksAnswersNothingWhileTheOthersAreDown` |
-| [backup-after-a-loss-that-no-link-shows](backup-after-a-loss-that-no-link-shows.md) | fixed | `TestABackupAfterALossThatNoLinkShowsLeavesTheEarlierOne` |
+| [backup-after-a-loss-that-no-link-shows](backup-after-a-loss-that-no-link-shows.md) | partly fixed; the rest is [all-disks-go-back](all-disks-go-back.md) | `TestABackupAfterALossThatNoLinkShowsLeavesTheEarlierOne` |
 | [backup-at-a-held-link-other-currency](backup-at-a-held-link-other-currency.md) | fixed | `TestAuditsAndBackupsSeeALostAccountThatAPaymentCountsOn` |
 | [backup-at-a-held-link-replaces-the-sound-one](backup-at-a-held-link-replaces-the-sound-one.md) | fixed | `TestABackupThatOwesACreditToALostAccountFails` |
 | [backup-folder-not-synced](backup-folder-not-synced.md) | fixed | `TestABackupSyncsTheFoldersAboveItsOwn` |
@@ -104,8 +104,9 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [replayed-order-shuts-out-its-successor](replayed-order-shuts-out-its-successor.md) | partly fixed | `TestLostOrdersAreJudgedAsTheyWereTheFirstTime` |
 | [restore-cannot-undo-old-disks](restore-cannot-undo-old-disks.md) | fixed | `TestEitherHistoryInAPlaceCanBeRestoredAndTheOtherIsExported` |
 | [restore-drops-a-requested-key](restore-drops-a-requested-key.md) | fixed | `TestARestoreKeepsTheKeyOfAPendingRequestWithItsAuthority` |
+| [restore-forgets-answers](restore-forgets-answers.md) | open | its script |
 | [restore-goes-back-to-a-bad-archived-copy](restore-goes-back-to-a-bad-archived-copy.md) | fixed | `TestASoundCopyThatTheLogDoesNotNameMendsThoseThatItDoes` |
-| [restore-step-5-kills-lost-payments](restore-step-5-kills-lost-payments.md) | fixed | `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` |
+| [restore-step-5-kills-lost-payments](restore-step-5-kills-lost-payments.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` |
 | [restore-step-6-pays-before-voids](restore-step-6-pays-before-voids.md) | fixed | `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` |
 | [restored-bit-flip-wins](restored-bit-flip-wins.md) | fixed | `TestPartOfTheRowsNeverPassesForAll` |
 | [resumed-leader-forks-its-term](resumed-leader-forks-its-term.md) | fixed | `TestAResumedLeaderLosesNoEntry` |
@@ -123,8 +124,9 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [unmounted-archive-taken-for-the-real-one](unmounted-archive-taken-for-the-real-one.md) | fixed | `TestAnEmptyPlaceIsNotTakenForTheOneThatWasUsed` |
 | [unmounted-share-swallows-the-backups](unmounted-share-swallows-the-backups.md) | partly fixed | `TestABareMountPointIsNotTakenForThePlaceOfTheBackups` |
 | [voids-first-kills-lost-draws](voids-first-kills-lost-draws.md) | fixed | `TestRepeatingTheLaterPaymentsInOrderRestoresEveryBalance` |
-| [vouch-for-a-damaged-last-record](vouch-for-a-damaged-last-record.md) | fixed | `TestADamagedLastRecordLosesNothingWithOrWithoutAVouch` |
+| [vouch-for-a-damaged-last-record](vouch-for-a-damaged-last-record.md) | partly fixed; the rest is [vouch-is-believed](vouch-is-believed.md) | `TestADamagedLastRecordLosesNothingWithOrWithoutAVouch` |
 | [vouch-forgets](vouch-forgets.md) | fixed | `TestATrueVouchLosesNothing` |
+| [vouch-is-believed](vouch-is-believed.md) | open | its script |
 | [withdrawn-replicated-still-drops-history](withdrawn-replicated-still-drops-history.md) | fixed | `TestNoFileIsDroppedForAPlaceThatIsNoLongerCalledReplicated` |
 | [witnesses-lag-100-ms](witnesses-lag-100-ms.md) | partly fixed: while most witnesses are in reach | `TestAShardWhoseDisksAllGoBackJustAfterAPaymentRefusesToRun` |
 
@@ -204,22 +206,23 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [interrupted-payroll-lists-a-paid-line-as-aborted](interrupted-payroll-lists-a-paid-line-as-aborted.md) | fixed | `TestARepeatThatIsCutShortCallsNoPaidLineAborted` |
 | [job-of-many-processes-outlives-its-lease](job-of-many-processes-outlives-its-lease.md) | fixed | `TestALargeJobIsKilledEarlierOnceItsLeaseIsOverdue` |
 | [keys-wait-passes-at-once](keys-wait-passes-at-once.md) | fixed | `TestTheWaitsOfARotationWaitForAnOperatorWithItsOwnFolder` |
-| [kill-waits-for-threads](kill-waits-for-threads.md) | fixed | `TestALaterThreadsChildIsKilledBeforeAShortLeaseEnds` |
+| [kill-waits-for-threads](kill-waits-for-threads.md) | partly fixed; the rest is [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md) | `TestAProcessIsKilledBeforeItsThreadsAreRead` |
 | [last-drain-exits-as-refused](last-drain-exits-as-refused.md) | fixed | `TestADrainThatTookEffectIsNoRefusalThoughNobodyTakesOver` |
 | [late-capture-after-restore](late-capture-after-restore.md) | fixed | `TestALateCaptureOfAnAuthorisationFromTheBackupMarksItsPeriod` |
 | [late-replica-keeps-its-term](late-replica-keeps-its-term.md) | fixed | `TestAReplicaThatIsRestoredLateTakesTheOthersLifeAndTerm` |
 | [late-restored-replica-passes-for-a-loss](late-restored-replica-passes-for-a-loss.md) | fixed | `TestAReplicaThatIsRestoredLateTakesTheOthersLifeAndTerm` |
 | [leading-zero-pays-another-account](leading-zero-pays-another-account.md) | fixed | `TestEveryIntegerFlagIsDecimal` |
-| [lease-granted-twice-across-a-loss](lease-granted-twice-across-a-loss.md) | fixed | `TestASalvageGivesNoTokenAndNoCursorTwice` |
-| [lease-granted-twice-across-a-restore](lease-granted-twice-across-a-restore.md) | fixed | `TestNoLeaseIsGrantedUntilThoseOfTheLostLifeHaveEnded` |
+| [lease-granted-twice-across-a-loss](lease-granted-twice-across-a-loss.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestASalvageGivesNoTokenAndNoCursorTwice` |
+| [lease-granted-twice-across-a-restore](lease-granted-twice-across-a-restore.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestNoLeaseIsGrantedUntilThoseOfTheLostLifeHaveEnded` |
 | [line-that-begins-with-a-hash-is-not-paid](line-that-begins-with-a-hash-is-not-paid.md) | fixed | `TestNoRowIsLeftOutInSilence` |
 | [list-flag-drops-all-but-its-first-line](list-flag-drops-all-but-its-first-line.md) | fixed | `TestNoListFlagDropsALine` |
 | [lists-stop-at-200-in-silence](lists-stop-at-200-in-silence.md) | fixed | `TestAListOfAuthorisationsIsWhole` |
 | [lock-exits-0-after-its-lease-was-ended](lock-exits-0-after-its-lease-was-ended.md) | fixed | `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` |
 | [lock-exits-0-after-its-right-was-taken](lock-exits-0-after-its-right-was-taken.md) | fixed | `TestALockThatHasLostItsRightStillLearnsWhetherItsLeaseHeld` |
+| [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md) | open | its script |
 | [lock-job-outlives-process-limit](lock-job-outlives-process-limit.md) | fixed | `TestASupervisorNeedsNoNewThreadOnceItsJobHasStarted` |
 | [lock-job-outruns-the-kill](lock-job-outruns-the-kill.md) | fixed | `TestLockKillsAJobThatKeepsChangingItsProcess` |
-| [lock-misses-hidden-daemons](lock-misses-hidden-daemons.md) | fixed | `TestAChildThatProcHidesIsStillFound` |
+| [lock-misses-hidden-daemons](lock-misses-hidden-daemons.md) | partly fixed; the rest is [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md) | `TestAChildThatProcHidesIsStillFound` |
 | [lock-reads-another-namespaces-proc](lock-reads-another-namespaces-proc.md) | fixed | `TestAnotherNamespacesProcIsRefused` |
 | [lock-says-stopped-of-a-finished-job](lock-says-stopped-of-a-finished-job.md) | fixed | `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` |
 | [loss-in-a-rehearsal-begins-no-life](loss-in-a-rehearsal-begins-no-life.md) | fixed | `TestALossThatIsAcceptedInARehearsalBeginsALife` |
@@ -238,7 +241,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [old-command-backs-up-an-upgraded-cluster](old-command-backs-up-an-upgraded-cluster.md) | fixed | `TestTheOldReleaseTakesNoBackupOfAnUpgradedCluster` |
 | [old-payroll-calls-a-paid-line-lost](old-payroll-calls-a-paid-line-lost.md) | fixed | `TestTheSecondReleasesRecordGoesOn` |
 | [one-bad-server-refuses-new-clients](one-bad-server-refuses-new-clients.md) | fixed | See the entry |
-| [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | fixed | `TestOneWrongClockMovesNoDeadlineAcrossAnOutage` |
+| [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | partly fixed | `TestOneWrongClockMovesNoDeadlineAcrossAnOutage` |
 | [one-vote-is-kept-as-two](one-vote-is-kept-as-two.md) | fixed | see the entry |
 | [open-period-read-too-soon](open-period-read-too-soon.md) | fixed | `TestNoPeriodIsSaidToBeOpenUntilItIsOnEveryShard` |
 | [outage-exits-as-an-answer](outage-exits-as-an-answer.md) | fixed | `TestAnOutageDoesNotExitAsAnAnswer` |
@@ -249,7 +252,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [payroll-rewrites-references](payroll-rewrites-references.md) | fixed | `TestAReferenceIsPaidAsItIsWritten` |
 | [payroll-saved-again-is-paid-twice](payroll-saved-again-is-paid-twice.md) | fixed | `TestRunsThatOverlapSendTheSameIDs` |
 | [payrolls-of-two-releases-pay-twice](payrolls-of-two-releases-pay-twice.md) | fixed | `TestAPayrollOfTheSecondReleaseIsNeitherJoinedNorRefused` |
-| [pending-call-told-of-other-terms](pending-call-told-of-other-terms.md) | fixed | `TestAPendingPayIsNotToldTheOutcomeOfOtherTerms` |
+| [pending-call-told-of-other-terms](pending-call-told-of-other-terms.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestAPendingPayIsNotToldTheOutcomeOfOtherTerms` |
 | [proposers-vote-ignores-its-consent](proposers-vote-ignores-its-consent.md) | fixed | `TestASlipOnTheCommandLineMovesNoMoney` |
 | [raise-before-finish-drops-an-unpaid-credit](raise-before-finish-drops-an-unpaid-credit.md) | fixed | `TestNoAttemptAtARaiseDropsAFeeBecauseAnotherIsPending` |
 | [raise-pays-the-fee-twice](raise-pays-the-fee-twice.md) | fixed | `TestARaiseHasTheFeeOnlyUntilACaptureHasPaidIt` |
@@ -268,7 +271,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [resource-name-reads-as-another](resource-name-reads-as-another.md) | fixed | `TestAResourceSurvivesBeingPrintedAndParsed` |
 | [restarted-server-seems-resumed](restarted-server-seems-resumed.md) | fixed | `TestALatePacketOfAnEarlierBootIsNoSignOfASnapshot` |
 | [restore-misses-a-shard](restore-misses-a-shard.md) | fixed | `TestARestoreThatMissedAShardIsNotActivated` |
-| [restore-times-out-a-captured-authorisation](restore-times-out-a-captured-authorisation.md) | fixed | `TestACaptureThatARestoreLosesIsNotCalledAborted` |
+| [restore-times-out-a-captured-authorisation](restore-times-out-a-captured-authorisation.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestACaptureThatARestoreLosesIsNotCalledAborted` |
 | [restored-door-guesses-an-old-id](restored-door-guesses-an-old-id.md) | fixed | `TestARestoredDoorThatKnowsNothingGivesNoIDFromTheGap` |
 | [restored-payroll-pays-a-line-twice](restored-payroll-pays-a-line-twice.md) | fixed | `TestAfterARestoreALineIsPaidUnderTheIDThatWasConfirmed` |
 | [resumed-door-mixes-up-answers](resumed-door-mixes-up-answers.md) | fixed | `TestAResumedDoorGivesNobodyTheAnswerToACallThatItHasForgotten` |
@@ -310,7 +313,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | Bug | State | A test |
 |---|---|---|
 | [abandoned-json-waits](abandoned-json-waits.md) | fixed | `TestAJSONWaitIsCountedAndEndsWithItsConnection` |
-| [accepted-loss-readmits-the-revoked](accepted-loss-readmits-the-revoked.md) | fixed | `TestASalvageReadmitsNobodyWhoWasRevokedOrSuspended` |
+| [accepted-loss-readmits-the-revoked](accepted-loss-readmits-the-revoked.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestASalvageReadmitsNobodyWhoWasRevokedOrSuspended` |
 | [account-values-uncounted](account-values-uncounted.md) | fixed | `TestValuesOnAccountsCountAsStored` |
 | [authorisation-room-hoarded](authorisation-room-hoarded.md) | fixed | `TestRevokedHoardersLeaveRoomForAuthorisations` |
 | [bank-example-pays-a-stranger](bank-example-pays-a-stranger.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
@@ -351,7 +354,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [restore-forgets-the-enrolled](restore-forgets-the-enrolled.md) | fixed | `TestARotationAfterARestoreKeepsThoseEnrolledBeforeIt` |
 | [restore-ignores-encrypt-to](restore-ignores-encrypt-to.md) | fixed | `TestAnInterruptedRecoveryGoesOnAndNoFlagIsDropped` |
 | [retired-key-stays-in-a-draft](retired-key-stays-in-a-draft.md) | fixed | `TestARetiredKeyIsDestroyedWithItsDrafts` |
-| [revocation-lost-with-its-disks](revocation-lost-with-its-disks.md) | fixed | `TestARevocationOutlastsEveryDiskThatHadIt` |
+| [revocation-lost-with-its-disks](revocation-lost-with-its-disks.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestARevocationOutlastsEveryDiskThatHadIt` |
 | [revocations-at-once-miss-the-bundles](revocations-at-once-miss-the-bundles.md) | fixed | `TestRevocationsAtOnceReachEveryBundle` |
 | [revoke-notes-it-in-the-replaced-folder](revoke-notes-it-in-the-replaced-folder.md) | fixed | `TestNoCommandTakesTheFolderOfAReplacedCluster` |
 | [revoked-keys-return-after-restore](revoked-keys-return-after-restore.md) | fixed | `TestKeysThatWereRevokedAfterTheBackupStayShutOut` |
@@ -394,7 +397,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [dropped-before-the-rows-were-flushed](dropped-before-the-rows-were-flushed.md) | fixed | `TestAPowerCutDoesNotBringBackRowsThatNeedADroppedFile` |
 | [entry-too-large-to-send](entry-too-large-to-send.md) | fixed | `TestFullLinksDoNotMakeAnEntryTooLargeToSend` |
 | [feed-never-ends-on-a-slow-line](feed-never-ends-on-a-slow-line.md) | fixed | `TestAPageThatTakesSecondsToArriveIsNotTakenForSilence` |
-| [five-replicas-reboot](five-replicas-reboot.md) | fixed | `TestFiveReplicasOutliveRebootsWhileOneIsDead` |
+| [five-replicas-reboot](five-replicas-reboot.md) | partly fixed; the rest is [majority-needs-its-witnesses](majority-needs-its-witnesses.md) | `TestFiveReplicasOutliveRebootsWhileOneIsDead` |
 | [flipped-layout-digit](flipped-layout-digit.md) | fixed | `TestDamageIsSetAside` |
 | [forgotten-close-cannot-be-repeated](forgotten-close-cannot-be-repeated.md) | fixed | TestACloseThatAShardHasForgottenIsRepeatedThoughItsLinkIsStopped (removed with `--accept-loss`) |
 | [fork-and-blackout-stop-a-shard](fork-and-blackout-stop-a-shard.md) | fixed | `TestAShardWhoseLogForkedJustBeforeABlackoutGoesOn` |
@@ -422,6 +425,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [listen-outlives-its-pipe](listen-outlives-its-pipe.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
 | [long-open-payment-unreadable](long-open-payment-unreadable.md) | fixed | `TestAnAuthorisationThatWasLongOpenCanBeReadFromTheArchive` |
 | [lost-lifes-disk-ignores-the-leader](lost-lifes-disk-ignores-the-leader.md) | fixed | `TestADiskOfAnEarlierLifeHearsALeaderOfALowerIncarnation` |
+| [majority-needs-its-witnesses](majority-needs-its-witnesses.md) | open | `TestAMajorityGoesOnWithoutItsWitnesses` |
 | [move-leaves-a-replica-short](move-leaves-a-replica-short.md) | partly fixed | `TestAShardOutlivesADiskThatIsLostDuringAMove` |
 | [move-of-a-witness-stops-its-shard](move-of-a-witness-stops-its-shard.md) | fixed | `TestALostSiteIsReplacedAndNoMoveStopsAShardMeanwhile` |
 | [moved-replica-meets-a-leftover](moved-replica-meets-a-leftover.md) | fixed | `TestAMovedReplicaNeverGetsAFolderThatWasLeftBehind` |
@@ -436,7 +440,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [polling-till-never-recovers](polling-till-never-recovers.md) | fixed | See the entry |
 | [pool-of-connections-waits-ten-seconds](pool-of-connections-waits-ten-seconds.md) | fixed | `TestACallerMayOpenAllItsConnectionsAtOnce` |
 | [reboot-during-a-move-needs-a-vouch](reboot-during-a-move-needs-a-vouch.md) | fixed | `TestAShardOutlivesADiskThatIsLostDuringAMove` |
-| [reboot-while-another-is-down](reboot-while-another-is-down.md) | fixed | `TestAShardGoesOnWhenOneRebootsWhileAnotherIsDown` |
+| [reboot-while-another-is-down](reboot-while-another-is-down.md) | partly fixed; the rest is [majority-needs-its-witnesses](majority-needs-its-witnesses.md) | `TestAShardGoesOnWhenOneRebootsWhileAnotherIsDown` |
 | [recall-rejects-a-committed-debit](recall-rejects-a-committed-debit.md) | fixed | TestACommitWaitsUntilAForgottenDebitIsPreparedAgain (removed with `--accept-loss`) |
 | [refilled-place-never-recognised](refilled-place-never-recognised.md) | fixed | `TestAPlaceThatIsRefilledFromAnotherIsUsedAgain` |
 | [remove-of-a-lost-site-never-ends](remove-of-a-lost-site-never-ends.md) | fixed | `TestALostSiteIsReplacedAndNoMoveStopsAShardMeanwhile` |
@@ -624,7 +628,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [stopped-link-takes-closings](stopped-link-takes-closings.md) | fixed | `TestNoClosingAndNoCloseOfAPeriodBeginsWhileALinkIsStopped` |
 | [storm-waits-under-overload](storm-waits-under-overload.md) | fixed | See the entry |
 | [suspended-hides-id-ahead](suspended-hides-id-ahead.md) | fixed | `TestAnIDThatIsAheadIsRefusedAsSuchWhoeverSendsIt` |
-| [suspended-shard-stretches-deadlines](suspended-shard-stretches-deadlines.md) | fixed | `TestASuspensionCountsTowardsDeadlines` |
+| [suspended-shard-stretches-deadlines](suspended-shard-stretches-deadlines.md) | partly fixed; the rest is [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | `TestASuspensionCountsTowardsDeadlines` |
 | [takeover-refused-for-leader-sites](takeover-refused-for-leader-sites.md) | fixed | `TestAnInterruptedRecoveryGoesOnAndNoFlagIsDropped` |
 | [terminal-with-a-wrong-date-cannot-connect](terminal-with-a-wrong-date-cannot-connect.md) | a limit | `TestAServerIsTrustedFromAYearBeforeItsCertificateUntilItsEnd` |
 | [tests-that-race-at-the-clients](tests-that-race-at-the-clients.md) | fixed | See the entry |
@@ -640,6 +644,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [up-forgets-an-unfinished-restore](up-forgets-an-unfinished-restore.md) | fixed | `TestARestoreThatWasCutShortIsNotTakenForANewCluster` |
 | [void-lets-a-pending-raise-through](void-lets-a-pending-raise-through.md) | fixed | `TestARaiseThatIsPendingAtTheUpgradeBreaksNoObligation` |
 | [vote-advises-asking-by-the-id](vote-advises-asking-by-the-id.md) | fixed | `TestAVoteThatGivesUpDoesNotAdviseAskingByTheIDAlone` |
+| [voter-that-slows-is-refused](voter-that-slows-is-refused.md) | open | `TestAVoterThatComesToThinkSixSecondsLongerIsRefusedNothing` |
 | [waiter-dropped-when-its-door-returns-in-a-cut](waiter-dropped-when-its-door-returns-in-a-cut.md) | fixed | `TestAWaiterIsNotBlamedInACutOnceItsDoorHasBeenAway` |
 | [waits-outside-the-deadline](waits-outside-the-deadline.md) | fixed | `TestAPlainCallsWaitForItsTurnCountsTowardsItsDeadline` |
 | [watched-replica-never-catches-up](watched-replica-never-catches-up.md) | fixed | `TestWatchingAReplicaThatIsBehindDoesNotHoldItBack` |
