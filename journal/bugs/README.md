@@ -154,6 +154,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [bank-signs-a-sale-as-a-refund](bank-signs-a-sale-as-a-refund.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
 | [capture-of-unproposed-id](capture-of-unproposed-id.md) | fixed | `TestACaptureOfAnAuthorisationThatWasVoidedBeforeItArrivedIsAborted` |
 | [check-only-opens-accounts-on-an-old-server](check-only-opens-accounts-on-an-old-server.md) | fixed | its script |
+| [clocks-put-right-begin-a-day](clocks-put-right-begin-a-day.md) | fixed | `TestClocksThatWereBehindBeginNoDayWhenTheyArePutRight` |
 | [closed-account-credited-after-a-loss](closed-account-credited-after-a-loss.md) | fixed | TestAClosedAccountGetsNoMoneyAfterALossForgotItsReopening (removed with `--accept-loss`) |
 | [closed-account-said-to-be-open](closed-account-said-to-be-open.md) | fixed | `TestOpeningAClosedAccountDoesNotSayThatItIsOpen` |
 | [closed-pipe-hides-a-missing-shard](closed-pipe-hides-a-missing-shard.md) | fixed | `TestAMissingShardIsReportedThoughTheReaderHasGone` |
@@ -276,12 +277,13 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [restored-payroll-pays-a-line-twice](restored-payroll-pays-a-line-twice.md) | fixed | `TestAfterARestoreALineIsPaidUnderTheIDThatWasConfirmed` |
 | [resumed-door-mixes-up-answers](resumed-door-mixes-up-answers.md) | fixed | `TestAResumedDoorGivesNobodyTheAnswerToACallThatItHasForgotten` |
 | [resumed-door-reads-a-refused-call](resumed-door-reads-a-refused-call.md) | fixed | `TestAResumedDoorDoesNotReadAgainACallThatItRefused` |
-| [resumed-door-repeats-a-refused-call](resumed-door-repeats-a-refused-call.md) | partly fixed: where another server can tell | `TestAResumedDoorDoesNotRepeatACallThatItRefused` |
+| [resumed-door-repeats-a-refused-call](resumed-door-repeats-a-refused-call.md) | partly fixed: where another server can tell, by its packets or by the time | `TestAResumedDoorDoesNotRepeatACallThatItRefused` |
 | [retried-resume-undoes-a-later-suspension](retried-resume-undoes-a-later-suspension.md) | fixed | `TestAChangeThatMayHaveHadEffectUndoesNoLaterOne` |
 | [returned-disk-exports-lost-segments](returned-disk-exports-lost-segments.md) | fixed | `TestADiskOfAReplacedClusterExportsOnlyOnRequest` |
 | [revoke-server-wait-never-ends](revoke-server-wait-never-ends.md) | fixed | `TestTheWaitOfARevocationComesAfterTheServersNewStart` |
 | [revoked-payment-is-blamed-on-room](revoked-payment-is-blamed-on-room.md) | fixed | `TestAnAbortForARevocationIsExplainedAsOne` |
 | [sale-begun-before-activation-cannot-be-refunded](sale-begun-before-activation-cannot-be-refunded.md) | fixed | `TestARestoredShardDatesItsIDClockBeforeItsActivation` |
+| [second-raise-dodges-a-new-fee](second-raise-dodges-a-new-fee.md) | fixed | `TestASecondRaiseOwesAFeeThatNoCaptureHasPaid` |
 | [second-restore-brings-a-mistake-back](second-restore-brings-a-mistake-back.md) | fixed | `TestASecondRestoreDoesNotBringBackWhatTheFirstUndid` |
 | [servers-role-told-to-vouch-again](servers-role-told-to-vouch-again.md) | fixed | TestARoleThatCannotRepeatRevocationsIsToldWhoCan (removed with `--accept-loss`) |
 | [settled-twice-after-restore](settled-twice-after-restore.md) | fixed | `TestNoPeriodClosesUntilEveryShardHasLeftTheGap` |
@@ -315,6 +317,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [abandoned-json-waits](abandoned-json-waits.md) | fixed | `TestAJSONWaitIsCountedAndEndsWithItsConnection` |
 | [accepted-loss-readmits-the-revoked](accepted-loss-readmits-the-revoked.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestASalvageReadmitsNobodyWhoWasRevokedOrSuspended` |
 | [account-values-uncounted](account-values-uncounted.md) | fixed | `TestValuesOnAccountsCountAsStored` |
+| [anchor-dodges-a-missed-requirement](anchor-dodges-a-missed-requirement.md) | fixed | `TestARequirementThatTheCoordinatorMissedHoldsOnOtherShards` |
 | [authorisation-room-hoarded](authorisation-room-hoarded.md) | fixed | `TestRevokedHoardersLeaveRoomForAuthorisations` |
 | [bank-example-pays-a-stranger](bank-example-pays-a-stranger.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
 | [budget-fixed-for-ever](budget-fixed-for-ever.md) | fixed | `TestTheHighestVersionThatAThiefCanNameHasASuccessor` |
@@ -340,6 +343,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [late-yes-passes-a-tills-daily-limit](late-yes-passes-a-tills-daily-limit.md) | fixed | see the entry |
 | [later-payment-in-an-earlier-period](later-payment-in-an-earlier-period.md) | a limit | `TestMoneyIsNeverSpentInAnEarlierPeriodThanItArrivedIn` |
 | [old-disk-brings-back-old-trust](old-disk-brings-back-old-trust.md) | fixed | `TestAServerThatStartsWithAnOldFileLearnsOfARevocation` |
+| [older-reservation-ignores-a-lowered-limit](older-reservation-ignores-a-lowered-limit.md) | fixed | `TestAReservationFromVersion2CountsUnderItsTillsPresentLimit` |
 | [one-member-takes-a-doors-files](one-member-takes-a-doors-files.md) | fixed | `TestAMemberCannotKeepOthersOutOfAFullDoor` |
 | [parked-overlong-calls-escape-the-memory-bound](parked-overlong-calls-escape-the-memory-bound.md) | fixed | `TestAnOverlongListIsNotParked` |
 | [plain-calls-unmetered](plain-calls-unmetered.md) | fixed | `TestWhatAsksNoLeaderIsChargedAsRequests` |
@@ -485,6 +489,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [accepted-loss-needs-a-restore](accepted-loss-needs-a-restore.md) | fixed | `TestShardsWhoseLinksDisagreeGoBackTogetherAndWorkAgain` |
 | [act-unrecorded-after-a-stop](act-unrecorded-after-a-stop.md) | fixed | `TestAnActIsRecordedThoughItsServerStopsFirst` |
 | [acts-leaves-children-out](acts-leaves-children-out.md) | fixed | `TestGrowthOutlivesAServerThatIsLostBeforeItsChildIsFounded` |
+| [acts-that-mislead](acts-that-mislead.md) | fixed | `TestAHandOverIsOnRecordWithItsShardUnlessItIsToItself` |
 | [archive-keeps-a-draft](archive-keeps-a-draft.md) | refuted | `TestADraftThatACrashHasLeftHindersNoUploadOrExport` |
 | [audit-fails-at-a-pile-up](audit-fails-at-a-pile-up.md) | fixed | `TestTheSummaryOfAPileUpCanBeRead` |
 | [audit-finds-the-checkers-own-damage](audit-finds-the-checkers-own-damage.md) | fixed | `TestAnAuditMayFindOnlyTheDamageThatAFaultDidAndOnlyOnce` |
@@ -496,6 +501,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [bank-gateway-holds-up-a-rotation](bank-gateway-holds-up-a-rotation.md) | fixed | `TestABanksGatewayTakesUpItsRenewedCertificate` |
 | [busy-client-stays-at-a-cut-off-door](busy-client-stays-at-a-cut-off-door.md) | fixed | `TestABusyClientLeavesADoorThatIsCutOffFromACallsShard` |
 | [busy-waiter-stays-at-a-cut-off-door](busy-waiter-stays-at-a-cut-off-door.md) | fixed | `TestAWaiterLeavesEveryDoorThatIsCutOffFromItsShard` |
+| [capture-after-a-moved-fee-cannot-be-refunded](capture-after-a-moved-fee-cannot-be-refunded.md) | fixed | `TestACaptureAfterItsFeeHasMovedCanBeRefundedInFull` |
 | [ceiling-holds-a-distant-terminal](ceiling-holds-a-distant-terminal.md) | fixed | See the entry |
 | [ceiling-outlasts-a-short-pause](ceiling-outlasts-a-short-pause.md) | fixed | See the entry |
 | [checker-misses-an-overtaking-withdrawal](checker-misses-an-overtaking-withdrawal.md) | fixed | `TestAWithdrawalExplainsNotWaitingOnlyIfItWasSentBeforeTheAnswer` |
@@ -559,7 +565,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [mirror-removes-a-takeovers-point](mirror-removes-a-takeovers-point.md) | partly fixed | `TestARunningMirrorEndsWithATakeoverByHand` |
 | [mirror-runs-on-after-a-takeover](mirror-runs-on-after-a-takeover.md) | fixed | `TestARunningMirrorEndsWithATakeoverByHand` |
 | [mixed-age-keys-stop-all-backups](mixed-age-keys-stop-all-backups.md) | fixed | `TestKeysThatCannotBeUsedTogetherAreAMistake` |
-| [moved-fee-stops-a-full-refund](moved-fee-stops-a-full-refund.md) | partly fixed | see the entry |
+| [moved-fee-stops-a-full-refund](moved-fee-stops-a-full-refund.md) | fixed | `TestAFeeThatMovedInVersion2CanBeRefunded` |
+| [new-voter-makes-a-raise-pay-its-fee-again](new-voter-makes-a-raise-pay-its-fee-again.md) | fixed | `TestANewVoterDoesNotMakeARaisePayItsFeeAgain` |
 | [newer-cuts-evict-a-backup](newer-cuts-evict-a-backup.md) | fixed | `TestNewerCutsDoNotEvictOneThatIsBeingRead` |
 | [no-client-tops-up-a-hold-under-a-percentage-fee](no-client-tops-up-a-hold-under-a-percentage-fee.md) | fixed | see the entry |
 | [no-receipt-after-clock-jump](no-receipt-after-clock-jump.md) | fixed | `TestADecisionThatIsDatedBeyondTheCertificateIsDatedAtTheSigning` |
@@ -574,7 +581,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [open-console-holds-up-a-rotation](open-console-holds-up-a-rotation.md) | fixed | `TestAnOpenConsoleTakesUpItsRenewedCertificate` |
 | [oracle-misplaces-a-waiter-queued-afresh](oracle-misplaces-a-waiter-queued-afresh.md) | fixed | `TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace` |
 | [order-outlasts-its-time-after-an-outage](order-outlasts-its-time-after-an-outage.md) | open | `TestAnOrdersTimeIncludesAnOutage` |
-| [owners-fee-bars-an-equal-raise](owners-fee-bars-an-equal-raise.md) | open | its script |
+| [owners-fee-bars-an-equal-raise](owners-fee-bars-an-equal-raise.md) | fixed | `TestADelegatesRaisePaysAnEqualFeeOnlyIfTheOwnerOwesIt` |
 | [partial-partitions-of-five-drained](partial-partitions-of-five-drained.md) | fixed | `TestALeaderThatMostDoNotHearStepsDown` |
 | [pause-forgets-a-vote](pause-forgets-a-vote.md) | fixed | `TestTheHandlerIsNotAskedAgainHoweverLateARepeatComes` |
 | [paused-leader-drops-waiters](paused-leader-drops-waiters.md) | fixed | `TestAnOutageIsNotAWaitersSilence` |
@@ -597,6 +604,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [remove-refuses-to-finish-its-own-plan](remove-refuses-to-finish-its-own-plan.md) | fixed | `TestEveryRouteIsSafeAtEachStepAndEndsFromAnyOfThem` |
 | [renewing-a-gateway-makes-it-a-till](renewing-a-gateway-makes-it-a-till.md) | fixed | `TestEnrollingAGatewayAgainDoesNotMakeItATill` |
 | [resends-fill-a-stalled-leader](resends-fill-a-stalled-leader.md) | fixed | `TestResendsToAStalledReplicaAreBoundedInBytes` |
+| [restarted-doors-drop-waiters](restarted-doors-drop-waiters.md) | fixed | `TestAWaiterHasAWholePeriodFromItsDoorsQuickRestart` |
 | [restored-ledger-is-in-1970](restored-ledger-is-in-1970.md) | fixed | `TestTheRulesHoldBetweenARestoreAndItsActivation` |
 | [returning-voter-misses-open-invitations](returning-voter-misses-open-invitations.md) | fixed | `TestAVoterWhoseInvitationsWereDroppedArrivesAgain` |
 | [revoked-listener-stays-silent](revoked-listener-stays-silent.md) | fixed | `TestAListenerEndsOnceItsTerminalIsRevoked` |
@@ -620,6 +628,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [small-doubt-excuses-a-long-outage](small-doubt-excuses-a-long-outage.md) | fixed | `TestAPaymentIsGivenBackNoMoreThanWasInDoubtWhenItBegan` |
 | [small-skew-shortens-a-deadline](small-skew-shortens-a-deadline.md) | fixed | `TestAClockThatIsALittleAheadShortensNoDeadline` |
 | [spread-then-remove-is-refused](spread-then-remove-is-refused.md) | fixed | `TestASpreadGivesWitnessesThoughAReplicaDiesMeanwhile` |
+| [stalled-leader-queues-operators-without-end](stalled-leader-queues-operators-without-end.md) | fixed | `TestAStalledLeaderStopsQueueingOperatorsChanges` |
 | [stalls-keep-dead-waiters](stalls-keep-dead-waiters.md) | fixed | `TestALeaderThatKeepsStallingStillDropsTheSilent` |
 | [standby-late-after-slowness](standby-late-after-slowness.md) | fixed | `TestAStandbyTakesOverInTimeAfterBothStreamsWereSlow` |
 | [start-clears-a-gibibyte](start-clears-a-gibibyte.md) | fixed | `TestAskingForHugePagesTouchesNone` |
