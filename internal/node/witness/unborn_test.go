@@ -21,3 +21,24 @@ func TestAWitnessThatMissedAnUnbornShardsNewStartFollowsIt(t *testing.T) {
 	m.shows(peer.Blank, at(0, 0))
 	m.grants(1, m.withNonce(next))
 }
+
+func TestAWitnessThatWasDownUntilTheBirthFollowsTheNewStart(t *testing.T) {
+	for _, sawItBorn := range []bool{false, true} {
+		m := newMachine(t)
+		m.Unborn = func(domain.ShardID) bool { return true }
+		m.grants(1, m.withNonce(mark(at(2, 9), at(0, 0))))
+		m.restart()
+		if sawItBorn {
+			m.grants(1, mark(at(2, 10), at(2, 9)))
+			m.restart()
+		}
+		next := vote(3, at(2, 10))
+		next.Life++
+		m.ask(1, next)
+		if sawItBorn {
+			m.shows(peer.Proven, at(2, 10))
+		} else {
+			m.grants(1, m.withNonce(next))
+		}
+	}
+}
