@@ -166,6 +166,7 @@ func (s *server) declareMetrics(r *metrics.Registry) {
 	r.Func("leaders_in_reach", "How many shards have a leader that this server hears.", func() int64 { return int64(len(s.leaders())) })
 	r.Func("shards_unlisted", "How many shards have been born that this server's cluster file lacks. It serves nobody until there are none.", func() int64 { return int64(s.node.Mesh.Unlisted()) })
 	r.Func("layout_edition", "The edition of the cluster file that this server has followed. It rises with each move of a replica or witness, and each server that is added or removed.", s.edition.Load)
+	r.Func("layout_server_moves", "How many moves of whole servers to other hosts this server's cluster file has.", func() int64 { return s.current().ServerMoves() })
 	r.Func("beat_us", "How long busy servers now let work gather. It rises above the cluster file's pace while many busy replicas share a host, or leaders wait for processors, networks or disks.", func() int64 { return s.node.Mesh.Beat.Length().Microseconds() })
 	r.Func("connections_allowed", "How many terminals' connections the limit on open files leaves room for.", func() int64 { return int64(s.files.Load().terminals) })
 	r.Func("poller_hands", "How many threads share the reading and writing of this server's sockets now.", func() int64 { return int64(s.poller.Hands()) })

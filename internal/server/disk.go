@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/metric"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
 )
 
 const (
@@ -82,9 +83,13 @@ func (g *diskGauge) readings() []metric.Reading {
 	}
 }
 
-// watchDisk tells a replica every second whether its disk is nearly full.
-func (h *hosted) watchDisk(ctx context.Context, r *run) {
+// watchDisk tells a replica every second whether its disk is nearly full, and stops it if its folder has gone.
+func (h *hosted) watchDisk(ctx context.Context, r *run, disk store.Options) {
 	for ticks := time.Tick(time.Second); ctx.Err() == nil; <-ticks {
+		if err := disk.CheckPresent(); err != nil && ctx.Err() == nil { // once it is closed, a remedy may replace the folder
+			disk.Failed(err)
+			return
+		}
 		usage, err := vfs.Default.GetDiskUsage(h.dir)
 		if err != nil {
 			continue // disk_free_bytes shows that it is not known

@@ -183,7 +183,7 @@ func (h *hosted) openAndWork(ctx context.Context, disk store.Options) error {
 	case <-ctx.Done():
 		return r.Close()
 	}
-	go h.watchDisk(ctx, r)
+	go h.watchDisk(ctx, r, disk)
 	go h.markLives(ctx, r)
 	work := func() (time.Duration, error) {
 		wait, err := h.work(r)

@@ -212,7 +212,7 @@ waiting:
 		}
 	}
 	if err := s.node.OpenWitness(node.WitnessConfig{FS: vfs.Default, Dir: s.Data, SyncMarker: syncmarker.Marker{File: syncMarker, Boot: bootID()}, Withheld: s.withheld, Wake: s.wakeWitness}); err != nil {
-		return err
+		s.witnessFailed(err)
 	}
 	if err := s.serve(ctx); err != nil {
 		return err

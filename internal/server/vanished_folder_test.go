@@ -52,6 +52,18 @@ func TestAServerWhoseFolderVanishesFillsItAgain(t *testing.T) {
 	check(t, c.WaitReady(t.Context()))
 }
 
+func TestAReplicaWhoseLogVanishesIsCopiedAgain(t *testing.T) {
+	t.Parallel()
+	c := twoReplicasEach(t)
+	folder := c.Config.ReplicasOn(1)[0].Folder(c.DataDir(1))
+	check(t, os.Rename(filepath.Join(folder, "log"), filepath.Join(folder, "gone")))
+	localtest.Eventually(t, func(context.Context) error {
+		_, err := os.Stat(filepath.Join(folder, "log"))
+		return err
+	})
+	check(t, c.WaitReady(t.Context()))
+}
+
 func TestAServerStartsThoughItsWitnessCannotRead(t *testing.T) {
 	t.Parallel()
 	c := twoReplicasEach(t)

@@ -21,19 +21,20 @@ const retryWitnessAfter = time.Second
 
 // runWitness returns an error only if the witness cannot be closed.
 func (s *server) runWitness(ctx context.Context) error {
-	for {
+	for looks := time.Tick(retryWitnessAfter); ; {
 		asked := s.asked
-		var retry <-chan time.Time
 		if err := s.node.WorkAsWitness(); err != nil {
 			s.witnessFailed(errors.Join(err, s.node.Witness.Close()))
 			asked = nil
-			retry = time.After(retryWitnessAfter)
 		} else if s.witnessFailure.Swap(nil) != nil {
 			s.Log.Info("the witness works again")
 		}
 		select {
 		case <-asked:
-		case <-retry:
+		case <-looks:
+			if s.node.Witness.Vanished() {
+				s.Log.Warn("the witness's records have gone from the disk; writing them again", "error", s.node.Witness.Close())
+			}
 		case <-ctx.Done():
 			return s.node.Witness.Close()
 		}

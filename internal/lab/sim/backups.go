@@ -101,6 +101,14 @@ func (b backups) EndOfLogs(ctx context.Context, life domain.Generation, since do
 	return end, nil
 }
 
+func (b backups) EndOfBases(ctx context.Context, life domain.Generation, since domain.IDTime) (end shard.Point, err error) {
+	_, err = b.reach(ctx, backupPlace)
+	if newest := b.world.backupsOf(b.shard).newest(); newest.Life == life && newest.At.Clock >= since {
+		end = newest.At
+	}
+	return end, err
+}
+
 func (b backups) Survey(ctx context.Context, now shipper.Standing) (found shipper.Holdings, _ error) {
 	if _, err := b.reach(ctx, backupPlace); err != nil {
 		return found, err

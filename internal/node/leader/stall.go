@@ -66,6 +66,8 @@ func (l *Leader) takeWithoutEntry() (taken []*ask) {
 func (l *Leader) answerWithoutEntry(a *ask, asked domain.LeaseTime) {
 	switch moved := l.splitting.dividedAt != 0 && l.misrouted(a); {
 	case moved: // the shard has split meanwhile
+	case l.checkForgotten(a.call) != nil: // or has found that it went back
+		l.reply(a, l.refuseForgotten())
 	case l.needsNoStamp(a):
 		l.read(a)
 	case l.repeatsAnOutcome(a):

@@ -26,8 +26,7 @@ const (
 type agreement uint8
 
 const (
-	awaited    agreement = iota
-	unanswered           // the place has failed, and is asked again
+	awaited agreement = iota
 	agreed
 	contradicted // the place has entries that this replica lacks
 	lost         // and so does the shard
@@ -41,15 +40,18 @@ func (s *Shipper) compare(t *term, state *shard.Shard) {
 	life, since := state.Catalogue.Lives.Current(), lastKnownShipped(state)
 	s.start(&s.uploading, func() func() {
 		end, err := s.Place.EndOfLogs(s.ctx, life, since)
+		var base shard.Point
+		if err == nil {
+			base, err = s.Place.EndOfBases(s.ctx, life, max(since, end.Clock))
+		}
 		return func() {
 			s.noteOutcome(&t.logs, err)
 			switch {
 			case s.term != t:
 			case err != nil:
-				t.agreement = unanswered
 				t.logs.dueAt = s.Clock.Now() + shipEvery/2
 			default:
-				s.compared(t, state, end)
+				s.compared(t, state, end, base)
 			}
 		}
 	})
@@ -71,24 +73,29 @@ func inherited(state *shard.Shard) shard.Point {
 	return state.Lineage().Birth().At
 }
 
-// compared goes on from the end of the place's logs if this replica's has that entry. What it no longer has, it cannot judge.
-// Nor does it judge what a child copies from its parent, since the copying may begin again.
-func (s *Shipper) compared(t *term, state *shard.Shard, end shard.Point) {
-	t.agreement = agreed
-	index, date, found := s.entryAt(end.Entries, state, t.applied)
-	switch {
-	case found && date == end.Wall:
-		if index > t.shipped.Index {
-			t.shipped.Index = index
-			t.shipped.To = end
-			t.logs.read = index
-		}
-	case state.Unborn() || end.Entries <= inherited(state).Entries:
-	case found || end.Entries > state.Progress.Entries:
+// compared goes on from the end of the place's logs, unless this replica lacks that entry, or the one of a base beyond them.
+func (s *Shipper) compared(t *term, state *shard.Shard, end, base shard.Point) {
+	if s.lacks(end, state, t.applied) || base.Entries > end.Entries && s.lacks(base, state, t.applied) {
 		t.agreement = contradicted
 		t.logs.failure = errors.New("the place has entries that the shard lacks, so nothing is written there")
-		s.Log.Warn("the place of the backups has entries that this replica lacks", "there", end, "here", state.Point())
+		s.Log.Warn("the place of the backups has entries that this replica lacks", "there", end, "base", base, "here", state.Point())
+		return
 	}
+	t.agreement = agreed
+	if index, date, found := s.entryAt(end.Entries, state, t.applied); found && date == end.Wall && index > t.shipped.Index {
+		t.shipped.Index = index
+		t.shipped.To = end
+		t.logs.read = index
+	}
+}
+
+// lacks cannot judge what the log no longer has. Nor does it judge what a child copies from its parent, since the copying may begin again.
+func (s *Shipper) lacks(p shard.Point, state *shard.Shard, applied uint64) bool {
+	if state.Unborn() || p.Entries <= inherited(state).Entries {
+		return false
+	}
+	_, date, found := s.entryAt(p.Entries, state, applied)
+	return found && date != p.Wall || p.Entries > state.Progress.Entries
 }
 
 // entryAt finds the entry with which a shard had so many, if the log still has it. Its date tells it from that of another history.

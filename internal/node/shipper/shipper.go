@@ -17,6 +17,8 @@ import (
 type Place interface {
 	// EndOfLogs returns the furthest end of a life's logs, among the first thousand or so that end at a time or later, or the zero point.
 	EndOfLogs(_ context.Context, life domain.Generation, since domain.IDTime) (shard.Point, error)
+	// EndOfBases returns the point of a life's furthest base, if that is from a time or later, or else the zero point.
+	EndOfBases(_ context.Context, life domain.Generation, since domain.IDTime) (shard.Point, error)
 	// PutLog stores a piece under a name that has never been used.
 	PutLog(context.Context, *Piece) error
 	// Survey says what the place has of a shard that stands as given.

@@ -27,6 +27,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/exactname"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
@@ -280,6 +281,7 @@ func (s *Store) openRows(dir string, beforeTable func() error, pace *compactionP
 	pace.listen(o.EventListener)
 	gate := newCompactionGate()
 	o.Experimental.CompactionScheduler = gate
+	s.removeOptions(dir)
 	db, err := pebble.Open(s.path(dir), o)
 	if errno := syscall.Errno(0); err != nil && (errors.Is(err, fs.ErrNotExist) || !errors.As(err, &errno)) {
 		err = fmt.Errorf("%w: %w", errDamaged, err) // the disk works, and what it holds does not
@@ -289,6 +291,16 @@ func (s *Store) openRows(dir string, beforeTable func() error, pace *compactionP
 	return db
 }
 
+// removeOptions removes Pebble's note of its options. Each opening writes another, but fails if the last is damaged.
+func (s *Store) removeOptions(dir string) {
+	names, _ := s.FS.List(s.path(dir)) // Pebble makes the folder, or meets the same error
+	for _, name := range names {
+		if exactname.Scan(name, "OPTIONS-%06d", new(uint64)) {
+			s.check("remove "+name, s.FS.Remove(s.FS.PathJoin(s.path(dir), name)))
+		}
+	}
+}
+
 // FreeBytes returns the room left on the disk, or -1.
 func (s *Store) FreeBytes() int64 {
 	usage, err := s.FS.GetDiskUsage(s.Dir)
@@ -296,6 +308,14 @@ func (s *Store) FreeBytes() int64 {
 		return -1
 	}
 	return int64(usage.AvailBytes)
+}
+
+// CheckPresent fails if the log's folder has gone. Writes to its open files would still succeed. Any goroutine may call it.
+func (o Options) CheckPresent() error {
+	if _, err := o.FS.Stat(o.FS.PathJoin(o.Dir, logDir)); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the log in %s was deleted, moved or unmounted while it was in use", o.Dir)
+	}
+	return nil
 }
 
 // AsideDir returns the folder that has what was last set aside.

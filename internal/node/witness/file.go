@@ -36,12 +36,15 @@ const (
 type page struct {
 	Serial uint64 // counts the syncs
 	Record record
+	// OfCopy means that the shard has not been seen born in the record's life. Earlier releases leave a zero here, and ignore it.
+	OfCopy bool
 }
 
 func (p *page) Fields(c *codec.Coder) {
 	c.Begin(new(version.Second))
 	codec.Uint(c, &p.Serial)
 	p.Record.Fields(c)
+	c.Bool(&p.OfCopy)
 }
 
 func (p *page) encode() []byte {
@@ -137,6 +140,11 @@ func (f *file) sync() error {
 	}
 	f.grown = false
 	return errors.Join(f.open.Sync(), store.SyncDir(f.fs, f.fs.PathDir(f.path())), store.SyncDir(f.fs, f.dir))
+}
+
+func (f *file) vanished() bool {
+	_, err := f.fs.Stat(f.path())
+	return f.open != nil && errors.Is(err, fs.ErrNotExist)
 }
 
 func (f *file) close() error {

@@ -46,7 +46,7 @@ type Config struct {
 	Wake func()
 }
 
-// A Witness is one machine's records. Work and Close belong to one goroutine, and any may call the other methods.
+// A Witness is one machine's records. Work, Vanished and Close belong to one goroutine, and any may call the other methods.
 type Witness struct {
 	Config
 	file    file
@@ -87,10 +87,11 @@ type subject struct {
 	rejoin  bool
 }
 
-// Open reads the records, and keeps random. It writes nothing until the first Work.
+// Open reads the records, and keeps random. It writes nothing until the first Work. After an error, Work tries to read them again.
 func Open(cfg Config, random *rand.Rand) (*Witness, error) {
 	w := &Witness{Config: cfg, file: file{fs: cfg.FS, dir: cfg.Dir}, rand: random, hosts: make([]atomic.Uint64, domain.Buckets)}
 	w.shards.Store(new([]*witnessed))
+	w.edition.Store(w.Topology.Edition() - 1)
 	return w, w.takeDuties()
 }
 
@@ -261,9 +262,15 @@ func (w *Witness) followHost(s *witnessed) {
 // letUnbornBeginAgain gives up the record of an unborn shard once its life is over. It was only a copy of its parent.
 func (w *Witness) letUnbornBeginAgain(q question) {
 	s := w.find(q.shard)
-	if w.showsLifeOver(s, q) && w.Unborn != nil && w.Unborn(q.shard) {
+	_, requests := q.message.(*peer.WitnessRequest)
+	unborn := w.Unborn != nil && w.Unborn(q.shard)
+	if w.showsLifeOver(s, q) && (unborn || requests && s.OfCopy) { // this witness may have been down from the new start until the birth
 		w.Log.Warn("an unborn shard begins again; beginning a blank record", "of_shard", q.shard)
 		w.erase(s)
+	}
+	if ofCopy := unborn || s.OfCopy && !(requests && w.Topology.Born(q.shard)); ofCopy != s.OfCopy {
+		s.OfCopy = ofCopy
+		s.synced = s.synced[:0] // so that it is saved
 	}
 }
 
@@ -323,6 +330,9 @@ func (w *Witness) save() error {
 	}
 	return nil
 }
+
+// Vanished reports whether the open file has been deleted or moved. Close makes the next Work write another.
+func (w *Witness) Vanished() bool { return w.file.vanished() }
 
 // Close closes the file. Work may be called again, and then writes every record whole before it answers.
 //

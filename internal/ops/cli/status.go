@@ -210,20 +210,38 @@ func (r *run) clusterStatus() (*clusterStatus, error) {
 		}
 	}
 	s.Servers = slices.DeleteFunc(s.Servers, func(server report) bool { return server.Address == "" })
-	shards, edition := r.chosen.layout()
+	shards, newest := r.chosen.layout()
 	s.summarise(shards)
-	s.findOldFiles(edition)
+	s.findOldFiles(newest)
 	return s, nil
+}
+
+// An edition orders cluster files. Removing a server forgets its moves, so those only break a tie.
+type edition struct{ layout, serverMoves int64 }
+
+func (e edition) before(other edition) bool {
+	return e.layout < other.layout || e.layout == other.layout && e.serverMoves < other.serverMoves
+}
+
+// editionIn reads a server's metrics. What an earlier release does not report is taken to be as in the newest.
+func editionIn(metrics map[string]int64, newest edition) edition {
+	e := edition{cmp.Or(metrics["layout_edition"], newest.layout), newest.serverMoves}
+	if moves, reported := metrics["layout_server_moves"]; reported {
+		e.serverMoves = moves
+	}
+	return e
 }
 
 // findOldFiles gives a health problem to each server that is behind another, or the cluster's folder. It cannot know that itself.
 // Otherwise: a replica is moved; no server has read that yet; all seems well, so the operator deletes the folder that is in use.
-func (s *clusterStatus) findOldFiles(newest int64) {
+func (s *clusterStatus) findOldFiles(newest edition) {
 	for _, server := range s.Servers {
-		newest = max(newest, server.Metrics["layout_edition"])
+		if its := (edition{server.Metrics["layout_edition"], server.Metrics["layout_server_moves"]}); newest.before(its) {
+			newest = its
+		}
 	}
 	for i, server := range s.Servers {
-		if edition := server.Metrics["layout_edition"]; edition != 0 && edition < newest {
+		if editionIn(server.Metrics, newest).before(newest) {
 			s.Servers[i].HealthProblems = append(server.HealthProblems, "it has yet to follow the newest cluster file: copy that to its bundle, and delete no folder meanwhile")
 		}
 	}

@@ -148,13 +148,13 @@ func completeContexts(*cobra.Command, []string, string) ([]string, cobra.ShellCo
 }
 
 // layout returns the number of shards and the edition that the cluster's folder has, or zeros.
-func (c *Context) layout() (shards int, edition int64) {
+func (c *Context) layout() (shards int, _ edition) {
 	if c.Cluster == "" {
-		return 0, 0
+		return 0, edition{}
 	}
 	config, err := clusterfile.Load(filepath.Join(c.Cluster, clusterfile.FileName))
 	if err != nil {
-		return 0, 0
+		return 0, edition{}
 	}
-	return config.Shards() - config.Unborn, config.Edition()
+	return config.Shards() - config.Unborn, edition{config.Edition(), config.ServerMoves()}
 }

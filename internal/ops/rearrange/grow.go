@@ -31,12 +31,13 @@ func (s *Spread) PlanGrowth(shards int) error {
 
 // Grow splits shards, one at a time, until there are so many. It too goes on from the cluster file, if it was cut short.
 func (s *Spread) Grow(ctx context.Context, shards int) error {
+	if err := s.Change(ctx, (*provision.Folder).Publish); err != nil { // the last command may have written only some bundles
+		return err
+	}
 	if shards > s.Config.Shards() {
 		if err := s.listShards(ctx, shards); err != nil {
 			return err
 		}
-	} else if err := s.Copy(ctx); err != nil {
-		return err
 	}
 	cluster, err := client.Dial(ctx, client.Config{Servers: s.Config.ForOperators(), TLS: s.Operator})
 	if err != nil {
@@ -58,9 +59,6 @@ func (s *Spread) Grow(ctx context.Context, shards int) error {
 
 // listShards cannot be undone, so it first sees that nothing is known to stand in their way.
 func (s *Spread) listShards(ctx context.Context, shards int) error {
-	if err := s.Copy(ctx); err != nil {
-		return err
-	}
 	var last survey
 	err := s.await(ctx, 0, func() error {
 		last = s.survey(ctx)

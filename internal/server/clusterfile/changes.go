@@ -82,6 +82,14 @@ func (c *Config) Edition() int64 {
 	return edition
 }
 
+// ServerMoves counts the moves of whole servers. Edition leaves them out, since it is compared with those of the second release.
+func (c *Config) ServerMoves() (moves int64) {
+	for _, s := range c.Servers {
+		moves += int64(s.Moves)
+	}
+	return moves
+}
+
 // ArrangedLike reports whether a file that Follows another has the same servers, all on each that it had, and the same home for leaders.
 func (c *Config) ArrangedLike(earlier *Config) bool {
 	return len(c.Servers) == len(earlier.Servers) && len(c.Present()) == len(earlier.Present()) &&

@@ -104,17 +104,35 @@ func (j *journey) steps() (steps [][]Move, _ error) {
 	return steps, nil
 }
 
-// next returns the first step that is allowed, or nil.
+// next returns the first step that is allowed, or nil. It puts a witness and a replica on one host only if there is no other way off a server that is leaving.
 func (j *journey) next() []Move {
+	if step := j.first(j.allowsApart); step != nil || len(j.at.all().without(j.staying)) == 0 {
+		return step
+	}
+	return j.first(j.allows)
+}
+
+func (j *journey) allowsApart(step ...Move) bool {
+	if !j.allows(step...) {
+		return false
+	}
+	joins := j.config.hasFourthParty(j.at) && !j.config.hasFourthParty(j.at.after(step...))
+	if joins {
+		j.obstacle = cmp.Or(j.obstacle, wouldWeaken(fmt.Sprintf("one host has a replica and a witness of shard %d", j.shard)))
+	}
+	return !joins
+}
+
+func (j *journey) first(allows func(...Move) bool) []Move {
 	j.obstacle = nil
 	for _, m := range slices.Concat(j.moves(j.direct), j.moves(j.detours)) {
-		if j.allows(m) {
+		if allows(m) {
 			return []Move{m}
 		}
 	}
 	for _, replica := range j.at.Replicas.among(j.wanted.Witnesses) {
 		for _, witness := range j.at.Witnesses.among(j.wanted.Replicas) {
-			if swap := []Move{{j.shard, replica, witness, false}, {j.shard, witness, replica, true}}; j.allows(swap...) {
+			if swap := []Move{{j.shard, replica, witness, false}, {j.shard, witness, replica, true}}; allows(swap...) {
 				return swap
 			}
 		}

@@ -73,6 +73,9 @@ func TestEveryRouteIsSafeAtEachStepAndEndsFromAnyOfThem(t *testing.T) {
 				leaving = append(leaving, c.Servers[i].ID)
 			}
 		}
+		if weakness := must(c.Grown(2 * c.Shards())).weakerThan(c); weakness != "" {
+			t.Errorf("seed %d: after a growth, %s", seed, weakness)
+		}
 		target, err := c.Spread(leaving, downOn(c, dead), true)
 		if err != nil && dead != nil {
 			t.Fatalf("seed %d: the dead site is not replaced: %v", seed, err)
@@ -107,6 +110,9 @@ func followRoute(t *testing.T, c *Config, target *Target, dead Machines) {
 			}
 			if m.Witness && (m.From == 0 || slices.Contains(dead, m.From)) && len(dead.among(c.MachinesOf(m.Shard))) > 0 {
 				t.Fatalf("%v, and can never begin", m)
+			}
+			if c.hasFourthParty(PlacingIn(before, m.Shard)) && !c.hasFourthParty(PlacingIn(after, m.Shard)) {
+				t.Fatalf("%v, and puts a witness and a replica on one host", m)
 			}
 			for _, place := range []string{c.Server(m.To).Site, host(c.Server(m.To).Peer)} {
 				if there := serversAt(c, place); serves(before, m.Shard, there) && !serves(after, m.Shard, there) {
