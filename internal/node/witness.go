@@ -23,7 +23,7 @@ type WitnessConfig struct {
 // OpenWitness reads the records of the shards that this machine witnesses. Call it once, before any packet is received or any replica works.
 func (m *Machine) OpenWitness(cfg WitnessConfig) (err error) {
 	m.Witness, err = witness.Open(witness.Config{Self: m.Self, Topology: m.Topology, FS: cfg.FS, Dir: cfg.Dir,
-		SyncMarker: cfg.SyncMarker, Network: m.Mesh, Log: m.Log, Withheld: cfg.Withheld, Unborn: m.Mesh.SurelyUnborn, Wake: cfg.Wake}, m.newRand())
+		SyncMarker: cfg.SyncMarker, Network: m.Mesh, Log: m.Log, Withheld: cfg.Withheld, Unborn: m.Mesh.SurelyUnborn, Version: m.Mesh.Version, Wake: cfg.Wake}, m.newRand())
 	return err
 }
 

@@ -26,7 +26,8 @@ const (
 type agreement uint8
 
 const (
-	awaited agreement = iota
+	awaited    agreement = iota
+	unanswered           // the place has failed, and is asked again
 	agreed
 	contradicted // the place has entries that this replica lacks
 	lost         // and so does the shard
@@ -49,6 +50,7 @@ func (s *Shipper) compare(t *term, state *shard.Shard) {
 			switch {
 			case s.term != t:
 			case err != nil:
+				t.agreement = unanswered
 				t.logs.dueAt = s.Clock.Now() + shipEvery/2
 			default:
 				s.compared(t, state, end, base)

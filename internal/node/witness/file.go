@@ -34,17 +34,22 @@ const (
 
 // A page is a record as it was at one sync.
 type page struct {
-	Serial uint64 // counts the syncs
-	Record record
-	// OfCopy means that the shard has not been seen born in the record's life. Earlier releases leave a zero here, and ignore it.
+	// Version is Second until OfCopy is first needed.
+	Version version.Number
+	Serial  uint64 // counts the syncs
+	Record  record
+	// OfCopy means that the shard has not been seen born in the record's life.
 	OfCopy bool
 }
 
 func (p *page) Fields(c *codec.Coder) {
-	c.Begin(new(version.Second))
+	p.Version = max(p.Version, version.Second)
+	c.Begin(&p.Version)
 	codec.Uint(c, &p.Serial)
 	p.Record.Fields(c)
-	c.Bool(&p.OfCopy)
+	if c.Version >= version.Third {
+		c.Bool(&p.OfCopy)
+	}
 }
 
 func (p *page) encode() []byte {

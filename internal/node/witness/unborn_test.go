@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 )
 
@@ -26,6 +27,7 @@ func TestAWitnessThatWasDownUntilTheBirthFollowsTheNewStart(t *testing.T) {
 	for _, sawItBorn := range []bool{false, true} {
 		m := newMachine(t)
 		m.Unborn = func(domain.ShardID) bool { return true }
+		m.Version = func() version.Number { return version.Third }
 		m.grants(1, m.withNonce(mark(at(2, 9), at(0, 0))))
 		m.restart()
 		if sawItBorn {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/node/syncmarker"
 )
@@ -42,6 +43,8 @@ type Config struct {
 	Withheld func(domain.Duty) bool
 	// Unborn, if set, reports whether a shard is sure to own nothing yet. It must not block.
 	Unborn func(domain.ShardID) bool
+	// Version returns the cluster's, if Unborn is set.
+	Version func() version.Number
 	// Wake asks for Work to be called soon. It must not block.
 	Wake func()
 }
@@ -268,7 +271,8 @@ func (w *Witness) letUnbornBeginAgain(q question) {
 		w.Log.Warn("an unborn shard begins again; beginning a blank record", "of_shard", q.shard)
 		w.erase(s)
 	}
-	if ofCopy := unborn || s.OfCopy && !(requests && w.Topology.Born(q.shard)); ofCopy != s.OfCopy {
+	if ofCopy := unborn && w.Version() >= version.Third || s.OfCopy && !(requests && w.Topology.Born(q.shard)); ofCopy != s.OfCopy {
+		s.Version = version.Third
 		s.OfCopy = ofCopy
 		s.synced = s.synced[:0] // so that it is saved
 	}
