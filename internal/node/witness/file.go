@@ -34,17 +34,14 @@ const (
 
 // A page is a record as it was at one sync.
 type page struct {
-	// Version is Second until OfCopy is first needed.
-	Version version.Number
-	Serial  uint64 // counts the syncs
-	Record  record
+	Serial uint64 // counts the syncs
+	Record record
 	// OfCopy means that the shard has not been seen born in the record's life.
 	OfCopy bool
 }
 
 func (p *page) Fields(c *codec.Coder) {
-	p.Version = max(p.Version, version.Second)
-	c.Begin(&p.Version)
+	c.Begin(new(max(c.Version, version.Second)))
 	codec.Uint(c, &p.Serial)
 	p.Record.Fields(c)
 	if c.Version >= version.Third {
@@ -54,7 +51,12 @@ func (p *page) Fields(c *codec.Coder) {
 
 func (p *page) encode() []byte {
 	data := make([]byte, pageSize)
-	copy(data[checksumSize:], codec.Append(nil, p))
+	c := codec.Coder{Version: version.Second}
+	if p.OfCopy {
+		c.Version = version.Third
+	}
+	p.Fields(&c)
+	copy(data[checksumSize:], c.Buffer())
 	binary.BigEndian.PutUint32(data, crc32.ChecksumIEEE(data[checksumSize:]))
 	return data
 }

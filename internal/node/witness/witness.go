@@ -272,7 +272,6 @@ func (w *Witness) letUnbornBeginAgain(q question) {
 		w.erase(s)
 	}
 	if ofCopy := unborn && w.Version() >= version.Third || s.OfCopy && !(requests && w.Topology.Born(q.shard)); ofCopy != s.OfCopy {
-		s.Version = version.Third
 		s.OfCopy = ofCopy
 		s.synced = s.synced[:0] // so that it is saved
 	}
