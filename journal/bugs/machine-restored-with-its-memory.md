@@ -14,6 +14,9 @@ If B was the leader, [sums](../sums.md) keep its new entries apart from the ones
 
 **What is left.** A shard with no witnesses on other machines, and some pairs of faults. [The protocol](../../docs/protocol.md#what-witnesses-cannot-do) lists them. `TestAResumedLeaderWithNoWitnessesForgetsNothing` shows the first, and is expected to fail.
 
+**Proof for three machines.** Assume that (1) any two machines confirm payments while the third is out of reach, however that began; (2) a server acts only on its memory, its disk, its clocks and its messages, and nothing tells it of a resumption that a pause would not; and (3) neither clients nor the place of the backups must be asked first.
+Copy B while C is cut off. By (1), A and B confirm a payment. Now cut A off, resume B, and let it meet C. Both have the state and inputs of a run in which B only paused, and A died at the copy. By (1) they go on in that run, so by (2) and (3) they do in this one.
+
 **Test.** `TestAPeerShowsUpAMachineThatWentBackWithItsMemory`, `TestAMachineThatWentBackWithItsMemoryAndMeetsOnlyAnUnawareReplicaForgetsNothing` and `TestAResumedLeaderConfirmsNothingAndItsShardGoesOn`.
 
 **Tried and dropped.** On paper: rejoining whenever the wall clock jumps against the monotonic one. A restored machine's clocks go back with it, and are put right only later, if at all; and every clock step would cost what a reboot does.

@@ -12,6 +12,7 @@ func TestAWitnessThatMissedAnUnbornShardsNewStartFollowsIt(t *testing.T) {
 	m := provenMachine(t)
 	unborn := false
 	m.Unborn = func(domain.ShardID) bool { return unborn }
+	m.Version = func() version.Number { return version.Second }
 	next := vote(3, at(2, 10))
 	next.Life++
 	m.refuses(1, next)
