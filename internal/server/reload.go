@@ -79,7 +79,11 @@ func (s *server) reload(running context.Context, asked bool) {
 		return
 	}
 	now := new(*before)
-	if err == nil && config != before.config {
+	var awaited []domain.MachineID
+	if err == nil {
+		awaited = s.awaitedFor(running, config)
+	}
+	if err == nil && awaited == nil && config != before.config {
 		now = newReading(config, s.self.ID)
 		b.read.Store(new(*now)) // first, since the transport asks it for the addresses of new servers
 		if !config.ArrangedLike(before.config) {
@@ -94,6 +98,8 @@ func (s *server) reload(running context.Context, asked bool) {
 	switch {
 	case err != nil:
 		now.problem = "it keeps its old settings, and could not start again until its bundle is mended: " + strings.Join(strings.Fields(err.Error()), " ")
+	case awaited != nil:
+		now.problem = fmt.Sprintf("its cluster file adds witnesses, so it waits until servers %v have that too: copy it to their bundles", awaited)
 	case len(waiting) > 0:
 		now.problem = fmt.Sprintf("its cluster file has changes that wait for a restart (%s): restart the servers one at a time, or undo the changes", strings.Join(waiting, ", "))
 	default:

@@ -67,7 +67,11 @@ type server struct {
 	asked          chan struct{}          // wakes the witness
 	witnessFailure atomic.Pointer[string] // a health problem
 	witnessMoves   atomic.Uint32          // how many the topology has
-	takenUp        sync.Map               // of the domain.Duty that have come by a move, once it may answer for them
+
+	// witnessMovesRead is how many the cluster file had when it was last read again.
+	witnessMovesRead atomic.Uint32
+
+	takenUp sync.Map // of the domain.Duty that have come by a move, once it may answer for them
 
 	draining   atomic.Bool
 	acting     sync.Mutex    // is held while an operator's act is carried out
@@ -163,7 +167,7 @@ func assemble(b *bundle) (s *server, err error) {
 		Self: s.self.ID, Log: s.Log, Poller: s.poller, Prompt: s.isMate, Address: s.peerAddress,
 		AcceptTLS: s.keeper.PeerTLS(), DialTLS: s.keeper.DialTLS, Gate: s.gate,
 		Asides: map[string]transport.Aside{trustProtocol: s.compareTrust, secondProtocol: s.notForDoors(s.second),
-			drainProtocol: s.notForDoors(s.beDrained), movesProtocol: s.tellWitnessMoves, dutyProtocol: s.tellOfDuty, leftoverProtocol: s.notForDoors(s.sendLeftover)},
+			drainProtocol: s.notForDoors(s.beDrained), movesProtocol: s.tellWitnessMoves, movesReadProtocol: s.tellWitnessMovesRead, dutyProtocol: s.tellOfDuty, leftoverProtocol: s.notForDoors(s.sendLeftover)},
 		Identify: func(state tls.ConnectionState) (domain.MachineID, error) {
 			<-s.informed
 			return s.identify(state)

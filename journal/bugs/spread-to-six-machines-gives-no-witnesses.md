@@ -12,4 +12,4 @@
 
 **Tried and dropped.** Having the witnesses wait for all the replicas. If one died just then, the other two needed witnesses that could never begin.
 
-**Cost.** It needs version 3, since earlier releases refuse such a file. Witnesses cannot be taken away, so the cluster cannot go back to three servers. While the file is on its way, the shard may need all its replicas.
+**Cost.** It needs version 3, since earlier releases refuse such a file. Witnesses cannot be taken away, so the cluster cannot go back to three servers.

@@ -1,0 +1,15 @@
+# A shard needed all its replicas while the file that adds witnesses was on its way
+
+**Kind:** hang (P147). **State:** fixed for running servers. **Found by:** a tester, as a lead.
+
+**How it showed.** The file of `spread --add-witnesses` had reached one replica when another died. The shard had no leader until the file reached the rest.
+
+**Cause.** That replica [took the witnesses up](spread-to-six-machines-gives-no-witnesses.md) at once, though they had not heard of the shard.
+
+**Fix.** A running server follows such a file only once every server in reach has it, or one has followed it. Until then it names those that lack it. That is the same as the file coming later, so no quorum changes.
+
+**Test.** `TestAShardOutlivesAServerWhileOnlyOneHasTheFileThatAddsWitnesses`.
+
+**What it does not cover.** A server that starts with the file follows it at once, since its disk may be from before witnesses that are already in use. Its shard then needs all its replicas, or most of its witnesses, as any witnessed shard does.
+
+**Cost.** Servers read their files every 2 s, so a death just as they follow it can stop the shard for a few seconds.
