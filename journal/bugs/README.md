@@ -62,7 +62,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [abandoned-disk-returns](abandoned-disk-returns.md) | fixed | TestADiskThatComesBackAfterAnAcceptedLossIsSetAside (removed with `--accept-loss`) |
 | [all-disks-go-back](all-disks-go-back.md) | partly fixed | `TestAShardThatItsShippedLogShowsToBeOldAnswersNoMember` |
 | [all-disks-old-serves-stale](all-disks-old-serves-stale.md) | fixed, for a shard that has witnesses | `TestAShardOfOldDisksAnswersNothingWhileTheOthersAreDown` |
-| [backup-after-a-loss-that-no-link-shows](backup-after-a-loss-that-no-link-shows.md) | fixed | `TestABackupAfterALossThatNoLinkShowsLeavesTheEarlierOne` |
+| [backup-after-a-loss-that-no-link-shows](backup-after-a-loss-that-no-link-shows.md) | partly fixed; the rest is [all-disks-go-back](all-disks-go-back.md) | `TestABackupAfterALossThatNoLinkShowsLeavesTheEarlierOne` |
 | [backup-at-a-held-link-other-currency](backup-at-a-held-link-other-currency.md) | fixed | `TestAuditsAndBackupsSeeALostAccountThatAPaymentCountsOn` |
 | [backup-at-a-held-link-replaces-the-sound-one](backup-at-a-held-link-replaces-the-sound-one.md) | fixed | `TestABackupThatOwesACreditToALostAccountFails` |
 | [backup-folder-not-synced](backup-folder-not-synced.md) | fixed | `TestABackupSyncsTheFoldersAboveItsOwn` |
@@ -104,8 +104,9 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [replayed-order-shuts-out-its-successor](replayed-order-shuts-out-its-successor.md) | partly fixed | `TestLostOrdersAreJudgedAsTheyWereTheFirstTime` |
 | [restore-cannot-undo-old-disks](restore-cannot-undo-old-disks.md) | fixed | `TestEitherHistoryInAPlaceCanBeRestoredAndTheOtherIsExported` |
 | [restore-drops-a-requested-key](restore-drops-a-requested-key.md) | fixed | `TestARestoreKeepsTheKeyOfAPendingRequestWithItsAuthority` |
+| [restore-forgets-answers](restore-forgets-answers.md) | open | its script |
 | [restore-goes-back-to-a-bad-archived-copy](restore-goes-back-to-a-bad-archived-copy.md) | fixed | `TestASoundCopyThatTheLogDoesNotNameMendsThoseThatItDoes` |
-| [restore-step-5-kills-lost-payments](restore-step-5-kills-lost-payments.md) | fixed | `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` |
+| [restore-step-5-kills-lost-payments](restore-step-5-kills-lost-payments.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` |
 | [restore-step-6-pays-before-voids](restore-step-6-pays-before-voids.md) | fixed | `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` |
 | [restored-bit-flip-wins](restored-bit-flip-wins.md) | fixed | `TestPartOfTheRowsNeverPassesForAll` |
 | [resumed-leader-forks-its-term](resumed-leader-forks-its-term.md) | fixed | `TestAResumedLeaderLosesNoEntry` |
@@ -123,8 +124,9 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [unmounted-archive-taken-for-the-real-one](unmounted-archive-taken-for-the-real-one.md) | fixed | `TestAnEmptyPlaceIsNotTakenForTheOneThatWasUsed` |
 | [unmounted-share-swallows-the-backups](unmounted-share-swallows-the-backups.md) | partly fixed | `TestABareMountPointIsNotTakenForThePlaceOfTheBackups` |
 | [voids-first-kills-lost-draws](voids-first-kills-lost-draws.md) | fixed | `TestRepeatingTheLaterPaymentsInOrderRestoresEveryBalance` |
-| [vouch-for-a-damaged-last-record](vouch-for-a-damaged-last-record.md) | fixed | `TestADamagedLastRecordLosesNothingWithOrWithoutAVouch` |
+| [vouch-for-a-damaged-last-record](vouch-for-a-damaged-last-record.md) | partly fixed; the rest is [vouch-is-believed](vouch-is-believed.md) | `TestADamagedLastRecordLosesNothingWithOrWithoutAVouch` |
 | [vouch-forgets](vouch-forgets.md) | fixed | `TestATrueVouchLosesNothing` |
+| [vouch-is-believed](vouch-is-believed.md) | open | its script |
 | [withdrawn-replicated-still-drops-history](withdrawn-replicated-still-drops-history.md) | fixed | `TestNoFileIsDroppedForAPlaceThatIsNoLongerCalledReplicated` |
 | [witnesses-lag-100-ms](witnesses-lag-100-ms.md) | partly fixed: while most witnesses are in reach | `TestAShardWhoseDisksAllGoBackJustAfterAPaymentRefusesToRun` |
 
@@ -152,6 +154,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [bank-signs-a-sale-as-a-refund](bank-signs-a-sale-as-a-refund.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
 | [capture-of-unproposed-id](capture-of-unproposed-id.md) | fixed | `TestACaptureOfAnAuthorisationThatWasVoidedBeforeItArrivedIsAborted` |
 | [check-only-opens-accounts-on-an-old-server](check-only-opens-accounts-on-an-old-server.md) | fixed | its script |
+| [clocks-put-right-begin-a-day](clocks-put-right-begin-a-day.md) | fixed | `TestClocksThatWereBehindBeginNoDayWhenTheyArePutRight` |
 | [closed-account-credited-after-a-loss](closed-account-credited-after-a-loss.md) | fixed | TestAClosedAccountGetsNoMoneyAfterALossForgotItsReopening (removed with `--accept-loss`) |
 | [closed-account-said-to-be-open](closed-account-said-to-be-open.md) | fixed | `TestOpeningAClosedAccountDoesNotSayThatItIsOpen` |
 | [closed-pipe-hides-a-missing-shard](closed-pipe-hides-a-missing-shard.md) | fixed | `TestAMissingShardIsReportedThoughTheReaderHasGone` |
@@ -204,22 +207,23 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [interrupted-payroll-lists-a-paid-line-as-aborted](interrupted-payroll-lists-a-paid-line-as-aborted.md) | fixed | `TestARepeatThatIsCutShortCallsNoPaidLineAborted` |
 | [job-of-many-processes-outlives-its-lease](job-of-many-processes-outlives-its-lease.md) | fixed | `TestALargeJobIsKilledEarlierOnceItsLeaseIsOverdue` |
 | [keys-wait-passes-at-once](keys-wait-passes-at-once.md) | fixed | `TestTheWaitsOfARotationWaitForAnOperatorWithItsOwnFolder` |
-| [kill-waits-for-threads](kill-waits-for-threads.md) | fixed | `TestALaterThreadsChildIsKilledBeforeAShortLeaseEnds` |
+| [kill-waits-for-threads](kill-waits-for-threads.md) | partly fixed; the rest is [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md) | `TestAProcessIsKilledBeforeItsThreadsAreRead` |
 | [last-drain-exits-as-refused](last-drain-exits-as-refused.md) | fixed | `TestADrainThatTookEffectIsNoRefusalThoughNobodyTakesOver` |
 | [late-capture-after-restore](late-capture-after-restore.md) | fixed | `TestALateCaptureOfAnAuthorisationFromTheBackupMarksItsPeriod` |
 | [late-replica-keeps-its-term](late-replica-keeps-its-term.md) | fixed | `TestAReplicaThatIsRestoredLateTakesTheOthersLifeAndTerm` |
 | [late-restored-replica-passes-for-a-loss](late-restored-replica-passes-for-a-loss.md) | fixed | `TestAReplicaThatIsRestoredLateTakesTheOthersLifeAndTerm` |
 | [leading-zero-pays-another-account](leading-zero-pays-another-account.md) | fixed | `TestEveryIntegerFlagIsDecimal` |
-| [lease-granted-twice-across-a-loss](lease-granted-twice-across-a-loss.md) | fixed | `TestASalvageGivesNoTokenAndNoCursorTwice` |
-| [lease-granted-twice-across-a-restore](lease-granted-twice-across-a-restore.md) | fixed | `TestNoLeaseIsGrantedUntilThoseOfTheLostLifeHaveEnded` |
+| [lease-granted-twice-across-a-loss](lease-granted-twice-across-a-loss.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestASalvageGivesNoTokenAndNoCursorTwice` |
+| [lease-granted-twice-across-a-restore](lease-granted-twice-across-a-restore.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestNoLeaseIsGrantedUntilThoseOfTheLostLifeHaveEnded` |
 | [line-that-begins-with-a-hash-is-not-paid](line-that-begins-with-a-hash-is-not-paid.md) | fixed | `TestNoRowIsLeftOutInSilence` |
 | [list-flag-drops-all-but-its-first-line](list-flag-drops-all-but-its-first-line.md) | fixed | `TestNoListFlagDropsALine` |
 | [lists-stop-at-200-in-silence](lists-stop-at-200-in-silence.md) | fixed | `TestAListOfAuthorisationsIsWhole` |
 | [lock-exits-0-after-its-lease-was-ended](lock-exits-0-after-its-lease-was-ended.md) | fixed | `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` |
 | [lock-exits-0-after-its-right-was-taken](lock-exits-0-after-its-right-was-taken.md) | fixed | `TestALockThatHasLostItsRightStillLearnsWhetherItsLeaseHeld` |
+| [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md) | open | its script |
 | [lock-job-outlives-process-limit](lock-job-outlives-process-limit.md) | fixed | `TestASupervisorNeedsNoNewThreadOnceItsJobHasStarted` |
 | [lock-job-outruns-the-kill](lock-job-outruns-the-kill.md) | fixed | `TestLockKillsAJobThatKeepsChangingItsProcess` |
-| [lock-misses-hidden-daemons](lock-misses-hidden-daemons.md) | fixed | `TestAChildThatProcHidesIsStillFound` |
+| [lock-misses-hidden-daemons](lock-misses-hidden-daemons.md) | partly fixed; the rest is [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md) | `TestAChildThatProcHidesIsStillFound` |
 | [lock-reads-another-namespaces-proc](lock-reads-another-namespaces-proc.md) | fixed | `TestAnotherNamespacesProcIsRefused` |
 | [lock-says-stopped-of-a-finished-job](lock-says-stopped-of-a-finished-job.md) | fixed | `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` |
 | [loss-in-a-rehearsal-begins-no-life](loss-in-a-rehearsal-begins-no-life.md) | fixed | `TestALossThatIsAcceptedInARehearsalBeginsALife` |
@@ -238,7 +242,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [old-command-backs-up-an-upgraded-cluster](old-command-backs-up-an-upgraded-cluster.md) | fixed | `TestTheOldReleaseTakesNoBackupOfAnUpgradedCluster` |
 | [old-payroll-calls-a-paid-line-lost](old-payroll-calls-a-paid-line-lost.md) | fixed | `TestTheSecondReleasesRecordGoesOn` |
 | [one-bad-server-refuses-new-clients](one-bad-server-refuses-new-clients.md) | fixed | See the entry |
-| [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | fixed | `TestOneWrongClockMovesNoDeadlineAcrossAnOutage` |
+| [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | partly fixed | `TestOneWrongClockMovesNoDeadlineAcrossAnOutage` |
 | [one-vote-is-kept-as-two](one-vote-is-kept-as-two.md) | fixed | see the entry |
 | [open-period-read-too-soon](open-period-read-too-soon.md) | fixed | `TestNoPeriodIsSaidToBeOpenUntilItIsOnEveryShard` |
 | [outage-exits-as-an-answer](outage-exits-as-an-answer.md) | fixed | `TestAnOutageDoesNotExitAsAnAnswer` |
@@ -249,7 +253,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [payroll-rewrites-references](payroll-rewrites-references.md) | fixed | `TestAReferenceIsPaidAsItIsWritten` |
 | [payroll-saved-again-is-paid-twice](payroll-saved-again-is-paid-twice.md) | fixed | `TestRunsThatOverlapSendTheSameIDs` |
 | [payrolls-of-two-releases-pay-twice](payrolls-of-two-releases-pay-twice.md) | fixed | `TestAPayrollOfTheSecondReleaseIsNeitherJoinedNorRefused` |
-| [pending-call-told-of-other-terms](pending-call-told-of-other-terms.md) | fixed | `TestAPendingPayIsNotToldTheOutcomeOfOtherTerms` |
+| [pending-call-told-of-other-terms](pending-call-told-of-other-terms.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestAPendingPayIsNotToldTheOutcomeOfOtherTerms` |
 | [proposers-vote-ignores-its-consent](proposers-vote-ignores-its-consent.md) | fixed | `TestASlipOnTheCommandLineMovesNoMoney` |
 | [raise-before-finish-drops-an-unpaid-credit](raise-before-finish-drops-an-unpaid-credit.md) | fixed | `TestNoAttemptAtARaiseDropsAFeeBecauseAnotherIsPending` |
 | [raise-pays-the-fee-twice](raise-pays-the-fee-twice.md) | fixed | `TestARaiseHasTheFeeOnlyUntilACaptureHasPaidIt` |
@@ -268,17 +272,18 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [resource-name-reads-as-another](resource-name-reads-as-another.md) | fixed | `TestAResourceSurvivesBeingPrintedAndParsed` |
 | [restarted-server-seems-resumed](restarted-server-seems-resumed.md) | fixed | `TestALatePacketOfAnEarlierBootIsNoSignOfASnapshot` |
 | [restore-misses-a-shard](restore-misses-a-shard.md) | fixed | `TestARestoreThatMissedAShardIsNotActivated` |
-| [restore-times-out-a-captured-authorisation](restore-times-out-a-captured-authorisation.md) | fixed | `TestACaptureThatARestoreLosesIsNotCalledAborted` |
+| [restore-times-out-a-captured-authorisation](restore-times-out-a-captured-authorisation.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestACaptureThatARestoreLosesIsNotCalledAborted` |
 | [restored-door-guesses-an-old-id](restored-door-guesses-an-old-id.md) | fixed | `TestARestoredDoorThatKnowsNothingGivesNoIDFromTheGap` |
 | [restored-payroll-pays-a-line-twice](restored-payroll-pays-a-line-twice.md) | fixed | `TestAfterARestoreALineIsPaidUnderTheIDThatWasConfirmed` |
 | [resumed-door-mixes-up-answers](resumed-door-mixes-up-answers.md) | fixed | `TestAResumedDoorGivesNobodyTheAnswerToACallThatItHasForgotten` |
 | [resumed-door-reads-a-refused-call](resumed-door-reads-a-refused-call.md) | fixed | `TestAResumedDoorDoesNotReadAgainACallThatItRefused` |
-| [resumed-door-repeats-a-refused-call](resumed-door-repeats-a-refused-call.md) | partly fixed: where another server can tell | `TestAResumedDoorDoesNotRepeatACallThatItRefused` |
+| [resumed-door-repeats-a-refused-call](resumed-door-repeats-a-refused-call.md) | partly fixed: where another server can tell, by its packets or by the time | `TestAResumedDoorDoesNotRepeatACallThatItRefused` |
 | [retried-resume-undoes-a-later-suspension](retried-resume-undoes-a-later-suspension.md) | fixed | `TestAChangeThatMayHaveHadEffectUndoesNoLaterOne` |
 | [returned-disk-exports-lost-segments](returned-disk-exports-lost-segments.md) | fixed | `TestADiskOfAReplacedClusterExportsOnlyOnRequest` |
 | [revoke-server-wait-never-ends](revoke-server-wait-never-ends.md) | fixed | `TestTheWaitOfARevocationComesAfterTheServersNewStart` |
 | [revoked-payment-is-blamed-on-room](revoked-payment-is-blamed-on-room.md) | fixed | `TestAnAbortForARevocationIsExplainedAsOne` |
 | [sale-begun-before-activation-cannot-be-refunded](sale-begun-before-activation-cannot-be-refunded.md) | fixed | `TestARestoredShardDatesItsIDClockBeforeItsActivation` |
+| [second-raise-dodges-a-new-fee](second-raise-dodges-a-new-fee.md) | fixed | `TestASecondRaiseOwesAFeeThatNoCaptureHasPaid` |
 | [second-restore-brings-a-mistake-back](second-restore-brings-a-mistake-back.md) | fixed | `TestASecondRestoreDoesNotBringBackWhatTheFirstUndid` |
 | [servers-role-told-to-vouch-again](servers-role-told-to-vouch-again.md) | fixed | TestARoleThatCannotRepeatRevocationsIsToldWhoCan (removed with `--accept-loss`) |
 | [settled-twice-after-restore](settled-twice-after-restore.md) | fixed | `TestNoPeriodClosesUntilEveryShardHasLeftTheGap` |
@@ -310,8 +315,9 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | Bug | State | A test |
 |---|---|---|
 | [abandoned-json-waits](abandoned-json-waits.md) | fixed | `TestAJSONWaitIsCountedAndEndsWithItsConnection` |
-| [accepted-loss-readmits-the-revoked](accepted-loss-readmits-the-revoked.md) | fixed | `TestASalvageReadmitsNobodyWhoWasRevokedOrSuspended` |
+| [accepted-loss-readmits-the-revoked](accepted-loss-readmits-the-revoked.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestASalvageReadmitsNobodyWhoWasRevokedOrSuspended` |
 | [account-values-uncounted](account-values-uncounted.md) | fixed | `TestValuesOnAccountsCountAsStored` |
+| [anchor-dodges-a-missed-requirement](anchor-dodges-a-missed-requirement.md) | fixed | `TestARequirementThatTheCoordinatorMissedHoldsOnOtherShards` |
 | [authorisation-room-hoarded](authorisation-room-hoarded.md) | fixed | `TestRevokedHoardersLeaveRoomForAuthorisations` |
 | [bank-example-pays-a-stranger](bank-example-pays-a-stranger.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
 | [budget-fixed-for-ever](budget-fixed-for-ever.md) | fixed | `TestTheHighestVersionThatAThiefCanNameHasASuccessor` |
@@ -337,6 +343,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [late-yes-passes-a-tills-daily-limit](late-yes-passes-a-tills-daily-limit.md) | fixed | see the entry |
 | [later-payment-in-an-earlier-period](later-payment-in-an-earlier-period.md) | a limit | `TestMoneyIsNeverSpentInAnEarlierPeriodThanItArrivedIn` |
 | [old-disk-brings-back-old-trust](old-disk-brings-back-old-trust.md) | fixed | `TestAServerThatStartsWithAnOldFileLearnsOfARevocation` |
+| [older-reservation-ignores-a-lowered-limit](older-reservation-ignores-a-lowered-limit.md) | fixed | `TestAReservationFromVersion2CountsUnderItsTillsPresentLimit` |
 | [one-member-takes-a-doors-files](one-member-takes-a-doors-files.md) | fixed | `TestAMemberCannotKeepOthersOutOfAFullDoor` |
 | [parked-overlong-calls-escape-the-memory-bound](parked-overlong-calls-escape-the-memory-bound.md) | fixed | `TestAnOverlongListIsNotParked` |
 | [plain-calls-unmetered](plain-calls-unmetered.md) | fixed | `TestWhatAsksNoLeaderIsChargedAsRequests` |
@@ -351,7 +358,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [restore-forgets-the-enrolled](restore-forgets-the-enrolled.md) | fixed | `TestARotationAfterARestoreKeepsThoseEnrolledBeforeIt` |
 | [restore-ignores-encrypt-to](restore-ignores-encrypt-to.md) | fixed | `TestAnInterruptedRecoveryGoesOnAndNoFlagIsDropped` |
 | [retired-key-stays-in-a-draft](retired-key-stays-in-a-draft.md) | fixed | `TestARetiredKeyIsDestroyedWithItsDrafts` |
-| [revocation-lost-with-its-disks](revocation-lost-with-its-disks.md) | fixed | `TestARevocationOutlastsEveryDiskThatHadIt` |
+| [revocation-lost-with-its-disks](revocation-lost-with-its-disks.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestARevocationOutlastsEveryDiskThatHadIt` |
 | [revocations-at-once-miss-the-bundles](revocations-at-once-miss-the-bundles.md) | fixed | `TestRevocationsAtOnceReachEveryBundle` |
 | [revoke-notes-it-in-the-replaced-folder](revoke-notes-it-in-the-replaced-folder.md) | fixed | `TestNoCommandTakesTheFolderOfAReplacedCluster` |
 | [revoked-keys-return-after-restore](revoked-keys-return-after-restore.md) | fixed | `TestKeysThatWereRevokedAfterTheBackupStayShutOut` |
@@ -394,7 +401,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [dropped-before-the-rows-were-flushed](dropped-before-the-rows-were-flushed.md) | fixed | `TestAPowerCutDoesNotBringBackRowsThatNeedADroppedFile` |
 | [entry-too-large-to-send](entry-too-large-to-send.md) | fixed | `TestFullLinksDoNotMakeAnEntryTooLargeToSend` |
 | [feed-never-ends-on-a-slow-line](feed-never-ends-on-a-slow-line.md) | fixed | `TestAPageThatTakesSecondsToArriveIsNotTakenForSilence` |
-| [five-replicas-reboot](five-replicas-reboot.md) | fixed | `TestFiveReplicasOutliveRebootsWhileOneIsDead` |
+| [five-replicas-reboot](five-replicas-reboot.md) | partly fixed; the rest is [majority-needs-its-witnesses](majority-needs-its-witnesses.md) | `TestFiveReplicasOutliveRebootsWhileOneIsDead` |
 | [flipped-layout-digit](flipped-layout-digit.md) | fixed | `TestDamageIsSetAside` |
 | [forgotten-close-cannot-be-repeated](forgotten-close-cannot-be-repeated.md) | fixed | TestACloseThatAShardHasForgottenIsRepeatedThoughItsLinkIsStopped (removed with `--accept-loss`) |
 | [fork-and-blackout-stop-a-shard](fork-and-blackout-stop-a-shard.md) | fixed | `TestAShardWhoseLogForkedJustBeforeABlackoutGoesOn` |
@@ -422,6 +429,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [listen-outlives-its-pipe](listen-outlives-its-pipe.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
 | [long-open-payment-unreadable](long-open-payment-unreadable.md) | fixed | `TestAnAuthorisationThatWasLongOpenCanBeReadFromTheArchive` |
 | [lost-lifes-disk-ignores-the-leader](lost-lifes-disk-ignores-the-leader.md) | fixed | `TestADiskOfAnEarlierLifeHearsALeaderOfALowerIncarnation` |
+| [majority-needs-its-witnesses](majority-needs-its-witnesses.md) | open | `TestAMajorityGoesOnWithoutItsWitnesses` |
 | [move-leaves-a-replica-short](move-leaves-a-replica-short.md) | partly fixed | `TestAShardOutlivesADiskThatIsLostDuringAMove` |
 | [move-of-a-witness-stops-its-shard](move-of-a-witness-stops-its-shard.md) | fixed | `TestALostSiteIsReplacedAndNoMoveStopsAShardMeanwhile` |
 | [moved-replica-meets-a-leftover](moved-replica-meets-a-leftover.md) | fixed | `TestAMovedReplicaNeverGetsAFolderThatWasLeftBehind` |
@@ -436,7 +444,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [polling-till-never-recovers](polling-till-never-recovers.md) | fixed | See the entry |
 | [pool-of-connections-waits-ten-seconds](pool-of-connections-waits-ten-seconds.md) | fixed | `TestACallerMayOpenAllItsConnectionsAtOnce` |
 | [reboot-during-a-move-needs-a-vouch](reboot-during-a-move-needs-a-vouch.md) | fixed | `TestAShardOutlivesADiskThatIsLostDuringAMove` |
-| [reboot-while-another-is-down](reboot-while-another-is-down.md) | fixed | `TestAShardGoesOnWhenOneRebootsWhileAnotherIsDown` |
+| [reboot-while-another-is-down](reboot-while-another-is-down.md) | partly fixed; the rest is [majority-needs-its-witnesses](majority-needs-its-witnesses.md) | `TestAShardGoesOnWhenOneRebootsWhileAnotherIsDown` |
 | [recall-rejects-a-committed-debit](recall-rejects-a-committed-debit.md) | fixed | TestACommitWaitsUntilAForgottenDebitIsPreparedAgain (removed with `--accept-loss`) |
 | [refilled-place-never-recognised](refilled-place-never-recognised.md) | fixed | `TestAPlaceThatIsRefilledFromAnotherIsUsedAgain` |
 | [remove-of-a-lost-site-never-ends](remove-of-a-lost-site-never-ends.md) | fixed | `TestALostSiteIsReplacedAndNoMoveStopsAShardMeanwhile` |
@@ -481,6 +489,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [accepted-loss-needs-a-restore](accepted-loss-needs-a-restore.md) | fixed | `TestShardsWhoseLinksDisagreeGoBackTogetherAndWorkAgain` |
 | [act-unrecorded-after-a-stop](act-unrecorded-after-a-stop.md) | fixed | `TestAnActIsRecordedThoughItsServerStopsFirst` |
 | [acts-leaves-children-out](acts-leaves-children-out.md) | fixed | `TestGrowthOutlivesAServerThatIsLostBeforeItsChildIsFounded` |
+| [acts-that-mislead](acts-that-mislead.md) | fixed | `TestAHandOverIsOnRecordWithItsShardUnlessItIsToItself` |
 | [archive-keeps-a-draft](archive-keeps-a-draft.md) | refuted | `TestADraftThatACrashHasLeftHindersNoUploadOrExport` |
 | [audit-fails-at-a-pile-up](audit-fails-at-a-pile-up.md) | fixed | `TestTheSummaryOfAPileUpCanBeRead` |
 | [audit-finds-the-checkers-own-damage](audit-finds-the-checkers-own-damage.md) | fixed | `TestAnAuditMayFindOnlyTheDamageThatAFaultDidAndOnlyOnce` |
@@ -492,6 +501,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [bank-gateway-holds-up-a-rotation](bank-gateway-holds-up-a-rotation.md) | fixed | `TestABanksGatewayTakesUpItsRenewedCertificate` |
 | [busy-client-stays-at-a-cut-off-door](busy-client-stays-at-a-cut-off-door.md) | fixed | `TestABusyClientLeavesADoorThatIsCutOffFromACallsShard` |
 | [busy-waiter-stays-at-a-cut-off-door](busy-waiter-stays-at-a-cut-off-door.md) | fixed | `TestAWaiterLeavesEveryDoorThatIsCutOffFromItsShard` |
+| [capture-after-a-moved-fee-cannot-be-refunded](capture-after-a-moved-fee-cannot-be-refunded.md) | fixed | `TestACaptureAfterItsFeeHasMovedCanBeRefundedInFull` |
 | [ceiling-holds-a-distant-terminal](ceiling-holds-a-distant-terminal.md) | fixed | See the entry |
 | [ceiling-outlasts-a-short-pause](ceiling-outlasts-a-short-pause.md) | fixed | See the entry |
 | [checker-misses-an-overtaking-withdrawal](checker-misses-an-overtaking-withdrawal.md) | fixed | `TestAWithdrawalExplainsNotWaitingOnlyIfItWasSentBeforeTheAnswer` |
@@ -555,7 +565,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [mirror-removes-a-takeovers-point](mirror-removes-a-takeovers-point.md) | partly fixed | `TestARunningMirrorEndsWithATakeoverByHand` |
 | [mirror-runs-on-after-a-takeover](mirror-runs-on-after-a-takeover.md) | fixed | `TestARunningMirrorEndsWithATakeoverByHand` |
 | [mixed-age-keys-stop-all-backups](mixed-age-keys-stop-all-backups.md) | fixed | `TestKeysThatCannotBeUsedTogetherAreAMistake` |
-| [moved-fee-stops-a-full-refund](moved-fee-stops-a-full-refund.md) | partly fixed | see the entry |
+| [moved-fee-stops-a-full-refund](moved-fee-stops-a-full-refund.md) | fixed | `TestAFeeThatMovedInVersion2CanBeRefunded` |
+| [new-voter-makes-a-raise-pay-its-fee-again](new-voter-makes-a-raise-pay-its-fee-again.md) | fixed | `TestANewVoterDoesNotMakeARaisePayItsFeeAgain` |
 | [newer-cuts-evict-a-backup](newer-cuts-evict-a-backup.md) | fixed | `TestNewerCutsDoNotEvictOneThatIsBeingRead` |
 | [no-client-tops-up-a-hold-under-a-percentage-fee](no-client-tops-up-a-hold-under-a-percentage-fee.md) | fixed | see the entry |
 | [no-receipt-after-clock-jump](no-receipt-after-clock-jump.md) | fixed | `TestADecisionThatIsDatedBeyondTheCertificateIsDatedAtTheSigning` |
@@ -570,7 +581,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [open-console-holds-up-a-rotation](open-console-holds-up-a-rotation.md) | fixed | `TestAnOpenConsoleTakesUpItsRenewedCertificate` |
 | [oracle-misplaces-a-waiter-queued-afresh](oracle-misplaces-a-waiter-queued-afresh.md) | fixed | `TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace` |
 | [order-outlasts-its-time-after-an-outage](order-outlasts-its-time-after-an-outage.md) | open | `TestAnOrdersTimeIncludesAnOutage` |
-| [owners-fee-bars-an-equal-raise](owners-fee-bars-an-equal-raise.md) | open | its script |
+| [owners-fee-bars-an-equal-raise](owners-fee-bars-an-equal-raise.md) | fixed | `TestADelegatesRaisePaysAnEqualFeeOnlyIfTheOwnerOwesIt` |
 | [partial-partitions-of-five-drained](partial-partitions-of-five-drained.md) | fixed | `TestALeaderThatMostDoNotHearStepsDown` |
 | [pause-forgets-a-vote](pause-forgets-a-vote.md) | fixed | `TestTheHandlerIsNotAskedAgainHoweverLateARepeatComes` |
 | [paused-leader-drops-waiters](paused-leader-drops-waiters.md) | fixed | `TestAnOutageIsNotAWaitersSilence` |
@@ -593,6 +604,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [remove-refuses-to-finish-its-own-plan](remove-refuses-to-finish-its-own-plan.md) | fixed | `TestEveryRouteIsSafeAtEachStepAndEndsFromAnyOfThem` |
 | [renewing-a-gateway-makes-it-a-till](renewing-a-gateway-makes-it-a-till.md) | fixed | `TestEnrollingAGatewayAgainDoesNotMakeItATill` |
 | [resends-fill-a-stalled-leader](resends-fill-a-stalled-leader.md) | fixed | `TestResendsToAStalledReplicaAreBoundedInBytes` |
+| [restarted-doors-drop-waiters](restarted-doors-drop-waiters.md) | fixed | `TestAWaiterHasAWholePeriodFromItsDoorsQuickRestart` |
 | [restored-ledger-is-in-1970](restored-ledger-is-in-1970.md) | fixed | `TestTheRulesHoldBetweenARestoreAndItsActivation` |
 | [returning-voter-misses-open-invitations](returning-voter-misses-open-invitations.md) | fixed | `TestAVoterWhoseInvitationsWereDroppedArrivesAgain` |
 | [revoked-listener-stays-silent](revoked-listener-stays-silent.md) | fixed | `TestAListenerEndsOnceItsTerminalIsRevoked` |
@@ -616,6 +628,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [small-doubt-excuses-a-long-outage](small-doubt-excuses-a-long-outage.md) | fixed | `TestAPaymentIsGivenBackNoMoreThanWasInDoubtWhenItBegan` |
 | [small-skew-shortens-a-deadline](small-skew-shortens-a-deadline.md) | fixed | `TestAClockThatIsALittleAheadShortensNoDeadline` |
 | [spread-then-remove-is-refused](spread-then-remove-is-refused.md) | fixed | `TestASpreadGivesWitnessesThoughAReplicaDiesMeanwhile` |
+| [stalled-leader-queues-operators-without-end](stalled-leader-queues-operators-without-end.md) | fixed | `TestAStalledLeaderStopsQueueingOperatorsChanges` |
 | [stalls-keep-dead-waiters](stalls-keep-dead-waiters.md) | fixed | `TestALeaderThatKeepsStallingStillDropsTheSilent` |
 | [standby-late-after-slowness](standby-late-after-slowness.md) | fixed | `TestAStandbyTakesOverInTimeAfterBothStreamsWereSlow` |
 | [start-clears-a-gibibyte](start-clears-a-gibibyte.md) | fixed | `TestAskingForHugePagesTouchesNone` |
@@ -624,7 +637,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [stopped-link-takes-closings](stopped-link-takes-closings.md) | fixed | `TestNoClosingAndNoCloseOfAPeriodBeginsWhileALinkIsStopped` |
 | [storm-waits-under-overload](storm-waits-under-overload.md) | fixed | See the entry |
 | [suspended-hides-id-ahead](suspended-hides-id-ahead.md) | fixed | `TestAnIDThatIsAheadIsRefusedAsSuchWhoeverSendsIt` |
-| [suspended-shard-stretches-deadlines](suspended-shard-stretches-deadlines.md) | fixed | `TestASuspensionCountsTowardsDeadlines` |
+| [suspended-shard-stretches-deadlines](suspended-shard-stretches-deadlines.md) | partly fixed; the rest is [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | `TestASuspensionCountsTowardsDeadlines` |
 | [takeover-refused-for-leader-sites](takeover-refused-for-leader-sites.md) | fixed | `TestAnInterruptedRecoveryGoesOnAndNoFlagIsDropped` |
 | [terminal-with-a-wrong-date-cannot-connect](terminal-with-a-wrong-date-cannot-connect.md) | a limit | `TestAServerIsTrustedFromAYearBeforeItsCertificateUntilItsEnd` |
 | [tests-that-race-at-the-clients](tests-that-race-at-the-clients.md) | fixed | See the entry |
@@ -640,6 +653,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [up-forgets-an-unfinished-restore](up-forgets-an-unfinished-restore.md) | fixed | `TestARestoreThatWasCutShortIsNotTakenForANewCluster` |
 | [void-lets-a-pending-raise-through](void-lets-a-pending-raise-through.md) | fixed | `TestARaiseThatIsPendingAtTheUpgradeBreaksNoObligation` |
 | [vote-advises-asking-by-the-id](vote-advises-asking-by-the-id.md) | fixed | `TestAVoteThatGivesUpDoesNotAdviseAskingByTheIDAlone` |
+| [voter-that-slows-is-refused](voter-that-slows-is-refused.md) | open | `TestAVoterThatComesToThinkSixSecondsLongerIsRefusedNothing` |
 | [waiter-dropped-when-its-door-returns-in-a-cut](waiter-dropped-when-its-door-returns-in-a-cut.md) | fixed | `TestAWaiterIsNotBlamedInACutOnceItsDoorHasBeenAway` |
 | [waits-outside-the-deadline](waits-outside-the-deadline.md) | fixed | `TestAPlainCallsWaitForItsTurnCountsTowardsItsDeadline` |
 | [watched-replica-never-catches-up](watched-replica-never-catches-up.md) | fixed | `TestWatchingAReplicaThatIsBehindDoesNotHoldItBack` |

@@ -36,17 +36,27 @@ const (
 type page struct {
 	Serial uint64 // counts the syncs
 	Record record
+	// OfCopy means that the shard has not been seen born in the record's life.
+	OfCopy bool
 }
 
 func (p *page) Fields(c *codec.Coder) {
-	c.Begin(new(version.Second))
+	c.Begin(new(max(c.Version, version.Second)))
 	codec.Uint(c, &p.Serial)
 	p.Record.Fields(c)
+	if c.Version >= version.Third {
+		c.Bool(&p.OfCopy)
+	}
 }
 
 func (p *page) encode() []byte {
 	data := make([]byte, pageSize)
-	copy(data[checksumSize:], codec.Append(nil, p))
+	c := codec.Coder{Version: version.Second}
+	if p.OfCopy {
+		c.Version = version.Third
+	}
+	p.Fields(&c)
+	copy(data[checksumSize:], c.Buffer())
 	binary.BigEndian.PutUint32(data, crc32.ChecksumIEEE(data[checksumSize:]))
 	return data
 }
@@ -137,6 +147,11 @@ func (f *file) sync() error {
 	}
 	f.grown = false
 	return errors.Join(f.open.Sync(), store.SyncDir(f.fs, f.fs.PathDir(f.path())), store.SyncDir(f.fs, f.dir))
+}
+
+func (f *file) vanished() bool {
+	_, err := f.fs.Stat(f.path())
+	return f.open != nil && errors.Is(err, fs.ErrNotExist)
 }
 
 func (f *file) close() error {
