@@ -24,7 +24,7 @@ Every other breach was the checker's own. Each record was checked again after th
 | P34, for every no of a bank | We took the culprit to be the member. It is the gateway | The first release's rule, which an earlier change had loosened without need |
 | P36, for an honest till | `CaptureMore` may guess twice whether it pays the fee, and the load replayed the refused guess | That replay may be evidence. The client's own attempts still may not |
 | P34 and P138, in two runs | A pending raise had the whole hold, and later ended as `not_held` itself, so the rule left it out | It counts, if the hold may have ended before it did |
-| P104 | An idle JSON connection keeps its old certificate, and so rightly holds a rotation up. A trial with one waited 120 s, until the door closed it, and 0 s without | They close when their files change, as the manual says. Closing all after 3 s had spared the doors every idle one |
+| P104 | An idle JSON connection keeps its old certificate, and so rightly holds a rotation up. A trial with one waited 120 s, until the door closed it, and 0 s without | They close when their files change, as the manual says. Seed 3004 showed that those which had polled did not. Closing all after 3 s had spared the doors every idle one |
 | P110 | The restored point fell inside a payroll, whose reservation outlasts the run | That account may hold exactly what one payroll has yet to pay |
 
 The first release's rule for `not_permitted` accepted any credit to another member's account as its cause. It now needs a debit, an authorisation's payee or a guard.

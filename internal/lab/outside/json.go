@@ -27,8 +27,9 @@ import (
 // A jsonTerminal speaks JSON over HTTP/1.1, as docs/banks.md tells a bank to. The Go client only reads its credentials.
 type jsonTerminal struct {
 	*world
-	who  terminal
-	http *http.Client
+	who      terminal
+	http     *http.Client
+	listener *jsonTerminal // which has the connection that polls
 }
 
 func (w *world) newJSONTerminal(who terminal) *jsonTerminal {
@@ -40,7 +41,7 @@ func (w *world) newJSONTerminal(who terminal) *jsonTerminal {
 		dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: time.Second}, Config: &tls.Config{Certificates: keys.Certificates, RootCAs: keys.RootCAs}}
 		return dialer.DialContext(ctx, network, address)
 	}
-	return &jsonTerminal{w, who, &http.Client{Transport: &http.Transport{DialTLSContext: dial, MaxConnsPerHost: 40, MaxIdleConnsPerHost: 4}}}
+	return &jsonTerminal{world: w, who: who, http: &http.Client{Transport: &http.Transport{DialTLSContext: dial, MaxConnsPerHost: 40, MaxIdleConnsPerHost: 4}}}
 }
 
 // post makes a call, and calls sending before the request leaves. It returns a Problem, or fills in the result, or fails.
@@ -131,7 +132,7 @@ func (j *jsonTerminal) newID(address string, anchor uint64) (client.PaymentID, b
 
 // poll listens, and votes on other connections, until the context ends.
 func (j *jsonTerminal) poll(ctx context.Context) {
-	listener := j.newJSONTerminal(j.who)
+	listener := j.listener
 	body := jsonOf(&pb.PollRequest{ForMember: j.who.Member == patchyBank})
 	for next := rand.IntN(1000); ctx.Err() == nil; {
 		doors := j.doors(j.who)

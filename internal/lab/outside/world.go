@@ -211,6 +211,7 @@ func (w *world) connectOthers() (disconnect func()) {
 			must(second(w.node.do(within(30*time.Second), nodeCall{Who: who, Method: "connect", Text: w.folder(who), Servers: w.doors(who), Voter: voter})))
 		} else if usesJSON(who) {
 			j := w.newJSONTerminal(who)
+			j.listener = w.newJSONTerminal(who)
 			w.json[who] = j
 			polls.Go(func() { j.poll(polling) })
 		}
@@ -242,6 +243,7 @@ func (w *world) hangUp() {
 	clear(w.lines)
 	for _, j := range w.json {
 		j.http.CloseIdleConnections()
+		j.listener.http.CloseIdleConnections()
 	}
 }
 
