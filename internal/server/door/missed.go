@@ -10,7 +10,8 @@ import (
 
 const (
 	// A listener whose invitations were dropped arrives again, once none has been for recallAfter. That brings all that are still open.
-	recallAfter = time.Second
+	// It waits no longer than recallWithin, since one inviter may never stop.
+	recallAfter, recallWithin = time.Second, 2 * time.Second
 	// It remembers up to mostRemembered that it was sent, until none has been dropped for rememberFor.
 	mostRemembered, rememberFor = 1 << 17, 5 * time.Second
 )
@@ -22,7 +23,7 @@ const (
 type missed struct {
 	mu        sync.Mutex    // taken before its caller's and its outbox's
 	droppedAt time.Duration // or zero
-	recalling bool          // a timer runs
+	recallBy  time.Duration // or zero if no timer runs
 	sent      map[uint64]struct{}
 }
 
@@ -70,8 +71,8 @@ func (s *session) invite(i *domain.Invitation) {
 	case !sent:
 		d.counts.dropped.Add(1)
 		m.droppedAt = d.now()
-		if !m.recalling {
-			m.recalling = true
+		if m.recallBy == 0 {
+			m.recallBy = m.droppedAt + recallWithin
 			d.after(recallAfter, s.recall)
 		}
 	case m.droppedAt != 0 || sentAgain(i):
@@ -85,11 +86,13 @@ func (s *session) invite(i *domain.Invitation) {
 func (s *session) recall() {
 	d, m := s.door, &s.missed
 	m.mu.Lock()
-	wait := m.droppedAt + recallAfter - d.now()
+	wait := min(m.droppedAt+recallAfter, m.recallBy) - d.now()
 	if s.out.holdsInvitations() { // it has no room for more
 		wait = recallAfter
 	}
-	m.recalling = wait > 0
+	if wait <= 0 {
+		m.recallBy = 0
+	}
 	m.mu.Unlock()
 	if wait > 0 {
 		d.after(wait, s.recall)

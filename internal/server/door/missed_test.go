@@ -37,3 +37,17 @@ func TestAVoterWhoseInvitationsWereDroppedArrivesAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestDropsThatNeverEndHoldNoRecallUp(t *testing.T) {
+	r := newRig(t)
+	r.frames = true
+	go r.connect(alice, true).end()
+	n := 0
+	r.eventually("the leaders are told to invite it again", func() (told bool) {
+		for dropped := r.door.counts.dropped.Load(); r.door.counts.dropped.Load() == dropped; n++ {
+			r.door.Invite(alice.Terminal, invitation(paymentID(bob, n)))
+		}
+		r.backend.with(func() { told = len(r.backend.presence) > 1 })
+		return told
+	})
+}

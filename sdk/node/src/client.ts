@@ -6,7 +6,7 @@ import type { RequestBody } from "./core/call.js";
 import type { Credentials } from "./credentials.js";
 import { SettlementMismatch, TollgateError } from "./errors.js";
 import { replaceEverywhere } from "./everywhere.js";
-import { PayRequestSchema } from "./gen/tollgate/v1/clearing_pb.js";
+import { PayRequestSchema, RestrictionsSchema, SetRequirementRequestSchema } from "./gen/tollgate/v1/clearing_pb.js";
 import type { AccountPage, Confinement, HoldPage, Invitation, Inviters, PostingPage, Receipt, Refunds, RefundTotal, Requirement, ResourceState, Settlement, Value } from "./gen/tollgate/v1/clearing_pb.js";
 import {
   type Account,
@@ -19,6 +19,7 @@ import {
   type Terminal,
   type Terms,
   TermsSchema,
+  TerminalSchema,
 } from "./gen/tollgate/v1/types_pb.js";
 import { drawOn, heldBy } from "./holds.js";
 import { formatId, type ResourceInit, sameId, type TermsInit } from "./ids.js";
@@ -26,7 +27,7 @@ import { acquire, type Lease, type LeaseOptions } from "./lease.js";
 import { type Preview, Previews } from "./previews.js";
 import { Report, type Turnover } from "./report.js";
 import { Session } from "./session.js";
-import { copyAs, snapshot, strayName } from "./shape.js";
+import { copyAs, strayName } from "./shape.js";
 
 /** What an operator can change about an account. Whatever is left out stays as it is. */
 export interface Controls {
@@ -517,7 +518,8 @@ export class Client {
    */
   async confine(terminal: Pick<Terminal, "member" | "number">, restrictions: RestrictionsInit, signal?: AbortSignal): Promise<Confinement> {
     checkRestrictions(restrictions);
-    [terminal, restrictions] = snapshot([terminal, restrictions] as const); // the caller may reuse them while the setting is read
+    terminal = copyAs(TerminalSchema, terminal); // the caller may reuse them while the setting is read
+    restrictions = copyAs(RestrictionsSchema, restrictions);
     return replaceEverywhere(
       () => this.confinement(terminal, signal),
       ({ version }) => this.call({ case: "setConfinement", value: { terminal, restrictions, replaces: version } }, signal),
@@ -533,7 +535,7 @@ export class Client {
   /** Replaces what is required of a member's payments. With `{}`, it lifts that. It is for operators, and succeeds once every shard has the change. */
   async require(member: number, demands: Demands, signal?: AbortSignal): Promise<Requirement> {
     if (typeof demands !== "object" || demands === null) throw new TollgateError(Code.MALFORMED, false, "the demands are missing: give {} to require nothing");
-    demands = snapshot(demands);
+    demands = copyAs(SetRequirementRequestSchema, demands);
     return replaceEverywhere(
       () => this.requirement(member, signal),
       ({ version }) => this.call({ case: "setRequirement", value: { ...demands, member, replaces: version } }, signal),

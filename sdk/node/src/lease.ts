@@ -1,10 +1,10 @@
 import { randomBytes } from "node:crypto";
 import { TollgateError } from "./errors.js";
 import type { Standing, Value } from "./gen/tollgate/v1/clearing_pb.js";
-import { Code, type Lease as Grant } from "./gen/tollgate/v1/types_pb.js";
+import { Code, type Lease as Grant, ResourceSchema } from "./gen/tollgate/v1/types_pb.js";
 import type { ResourceInit } from "./ids.js";
 import type { Answer, Session } from "./session.js";
-import { snapshot, strayName } from "./shape.js";
+import { copyAs, strayName } from "./shape.js";
 
 export interface LeaseOptions {
   /** How long the lease outlasts a holder that dies. The default is 10 s. */
@@ -138,7 +138,7 @@ export class Lease {
 }
 
 export async function acquire(session: Session, resource: ResourceInit, options: LeaseOptions): Promise<Lease> {
-  resource = snapshot(resource); // or a caller that reused it would renew and release another lock
+  resource = copyAs(ResourceSchema, resource); // or a caller that reused it would renew and release another lock
   const stray = strayName(options, ["ttlMs", "try", "signal", "queued"]);
   if (stray !== undefined) throw new TollgateError(Code.MALFORMED, false, `a lease has no option ${stray}`);
   const { ttlMs, signal } = options;

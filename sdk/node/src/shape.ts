@@ -62,14 +62,6 @@ function fits(type: ScalarType | undefined, item: unknown): boolean {
   }
 }
 
-/** Copies an argument that is used after an await, since its caller may reuse it. structuredClone would refuse a proxy. */
-export function snapshot<T>(value: T): T {
-  if (Array.isArray(value)) return value.map(snapshot) as T;
-  if (Object.prototype.toString.call(value) !== "[object Object]") return value;
-  const fields = Object.entries(value as Fields).map(([name, field]) => [name, snapshot(field)]);
-  return Object.assign(Object.create(Object.getPrototypeOf(value)), Object.fromEntries(fields));
-}
-
 /** Copies all that protobuf would read of a value, getters and inherited fields too. What has the wrong shape stays, for checkShape to refuse. */
 export function copyAs<T>(schema: DescMessage | undefined, value: T): T {
   if (typeof value !== "object") return value;

@@ -414,3 +414,16 @@ test("payAll encodes only the start of a long list before it lets renewals and v
   await paying;
   assert.ok(encoded > 0 && encoded < 1000, `${encoded} were encoded at once`);
 });
+
+test("a resource may keep its name in a private field", { timeout: 30_000 }, async (t) => {
+  const { client, next } = await play(t);
+  class Table {
+    #number = 4;
+    get name() {
+      return `table-${this.#number}`;
+    }
+  }
+  const asking = client.acquire(new Table(), { signal: t.signal });
+  const { body } = await Promise.race([next(), asking.then(() => assert.fail("it was granted"))]);
+  assert.equal(body.case === "acquire" && body.value.resource?.name, "table-4");
+});
