@@ -23,8 +23,8 @@ var (
 	whileCutOff = &need{[]Time{0, 0, 0, 1 * sec, 2 * sec, 4 * sec}}
 	forShard    = &need{[]Time{0, 3 * sec, 6 * sec, 12 * sec, 24 * sec}}
 	forWaiter   = &need{[]Time{0, 1500 * ms}}
-	// Behind a balancer, each attempt may come to any door.
-	forShardBlindly = &need{[]Time{0, 0, 0, 250 * ms, 250 * ms, 250 * ms, 500 * ms, 500 * ms, 1 * sec, 1 * sec, 3 * sec, 6 * sec, 12 * sec, 24 * sec}}
+	// Behind a balancer, each attempt may come to any door. If one in four will do, thirty leave out one client in 5,000.
+	forShardBlindly = &need{slices.Concat([]Time{0, 0, 0}, slices.Repeat([]Time{100 * ms}, 27), forShard.pauses[1:])}
 	// A loss may have hit a third of all terminals together, so only the first standby is opened at once.
 	forFirstStandby = &need{[]Time{0}}
 	forStandby      = &need{[]Time{10 * sec}}
@@ -46,6 +46,10 @@ const (
 	handshakeLimit = 16
 	// A drained server still serves. It is used once all the others have been tried, or this many.
 	drainedAfter = 8
+	// A call pauses so long once every server has been tried. Otherwise: all are down; soon every client has a call; all come back in the same half second.
+	allDownPause = 500 * ms
+	// The pauses for a shard begin once each server that was named for it has had a try. Until then they are so long.
+	untriedPause = 500 * ms
 	// Attempts are counted afresh after a minute and a half without any.
 	forgetAfter = 90 * time.Second
 )
@@ -149,8 +153,9 @@ func (c *Client) lacksShard(now Time) bool {
 	case c.second != nil && !c.second.cutOff() && !slices.ContainsFunc(c.first.reach.GetMissing(), c.second.misses):
 		return false
 	}
+	anyWillDo := refused || c.first.Address == c.proxy // a call is worth a try at an address that was not named, and a balancer may lead anywhere
 	return slices.ContainsFunc(c.first.reach.GetInstead(), func(address string) bool {
-		return c.isInstead(address) && (refused || c.mayUse(address)) // only a call is worth a try at an address that was not named
+		return c.isInstead(address) && (anyWillDo || c.mayUse(address))
 	})
 }
 
@@ -186,10 +191,25 @@ func (c *Client) seek(now Time) Time {
 	return c.dialAt()
 }
 
+func (c *Client) nextDialPause() Time {
+	pauses, attempts := c.wants.pauses, c.attempts
+	switch {
+	case c.wants == forCall && c.urgent == 0 && c.welcome != nil && attempts >= len(pauses)+len(c.welcome.Servers):
+		return allDownPause
+	case c.wants == forShard && attempts > 0:
+		named := slices.Compact(slices.Sorted(slices.Values(c.first.reach.GetInstead())))
+		attempts -= max(len(named)-1, 0)
+		if attempts <= 0 {
+			return untriedPause
+		}
+	}
+	return pauses[min(attempts, len(pauses)-1)]
+}
+
 // dialAt starts a second attempt beside one that is slow, since its server may be frozen. But all may be as slow, so the oldest goes on, and the waits double up to DialLimit.
 func (c *Client) dialAt() Time {
 	pauses := c.wants.pauses
-	pause := pauses[min(c.attempts, len(pauses)-1)]
+	pause := c.nextDialPause()
 	if c.wants != forWaiter { // whose leader counts on that pace
 		pause = Time(float64(pause) * c.stretch)
 	}

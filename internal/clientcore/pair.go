@@ -128,13 +128,13 @@ func (c *Client) retire(now Time, s *Stream) {
 	c.stopFollowing(now, s)
 }
 
-// announce has the second stream stand by, unless it hears invitations that the first does not.
+// announce has the second stream stand by, unless it hears invitations that the first does not, or is at the same server.
 func (c *Client) announce() {
 	first, second := c.first, c.second
 	switch {
 	case second == nil:
 		c.say(first, 0, 0, 1)
-	case second.reachesBeyond(first) && (second.looks == 0 || second.StandbyFor == 0):
+	case second.welcome.Server == first.welcome.Server, second.reachesBeyond(first) && (second.looks == 0 || second.StandbyFor == 0):
 		c.say(first, 0, 0, calmFirst)
 		c.say(second, 0, 0, calmFirst)
 	default:

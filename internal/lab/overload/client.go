@@ -49,11 +49,14 @@ func (c *client) start(door domain.MachineID) {
 	if c.crowd.Aside > 0 {
 		c.accounts[true] = open(domain.ShardID(len(c.shards) - 1))
 	}
-	c.core = clientcore.New(clientcore.Config{Servers: c.addresses, First: c.addresses[door-1], Listens: true, Standby: c.crowd.Standby, Random: c.random.Float64}, c)
-	c.core.Connect(c.now)
-	if c.crowd.PerSecond > 0 {
-		c.at(c.crowd.During.From, c.arrive)
+	config := clientcore.Config{Servers: c.addresses, First: c.addresses[door-1], Listens: true, Standby: c.crowd.Standby, Random: c.random.Float64}
+	if c.scene.Unadvertised {
+		config.First = "0"
+		config.Servers = []string{config.First}
+		config.OnlyThese = true
 	}
+	c.core = clientcore.New(config, c)
+	c.core.Connect(c.now)
 }
 
 // arrive starts a call, and draws the time of the next.
@@ -160,8 +163,8 @@ func (c *client) ended(conn *connection) {
 
 func (c *client) Connect(s stream, limit time.Duration) {
 	id := domain.MachineID(must(strconv.Atoi(s.Address)))
-	if c.scene.Balanced {
-		id = c.doors[c.random.IntN(len(c.doors))]
+	if id == 0 {
+		id = c.balance()
 	}
 	server := c.servers[id-1]
 	conn := &connection{server: server, client: c, stream: s}

@@ -76,3 +76,9 @@ func TestATillIsServedWhateverPathsAreCut(t *testing.T) {
 		})
 	}
 }
+
+func TestTillsFindTheServersBehindDoorsThatAreCutOffTogether(t *testing.T) {
+	t.Parallel()
+	wantServedInACut(t, Scene{Doors: 2, Faults: []Fault{{Kind: CutOff, Servers: servers(7, 8)}}})
+	wantServedInACut(t, Scene{Doors: 3, Faults: []Fault{{Kind: CutOff, Servers: servers(7, 8)}, {Kind: Killed, Servers: servers(9)}}})
+}

@@ -26,8 +26,12 @@ type Scene struct {
 	Doors  int // further servers that are only doors, and then take all the terminals
 	// Balanced doors share one address, which leads to any of them at random.
 	Balanced bool
-	Limits   domain.Limits
-	Faults   []Fault
+	// If it is Unadvertised, doors name their own addresses, and terminals keep to the balancer's.
+	Unadvertised bool
+	// With HealthChecks, it leaves out a door that has had no leader in reach for 2 s.
+	HealthChecks bool
+	Limits       domain.Limits
+	Faults       []Fault
 	// Outside the spans of its Uplinks, terminals have all the bandwidth that they want.
 	Uplinks []Uplink
 	// Reset, unless zero, is when every terminal loses its connections.
@@ -51,6 +55,8 @@ type Crowd struct {
 	Aside float64
 	// Patience, if set, is how long a payment may wait to be sent.
 	Patience time.Duration
+	// In a crowd with IdleVoters, every second client only votes.
+	IdleVoters bool
 	// Staggered clients do not all make a payment at the first instant.
 	Staggered bool
 	// Deaf clients keep within the window, but do not hear how far behind a door is, or what it reaches.
@@ -85,9 +91,9 @@ type payment struct {
 	outcome   domain.State
 }
 
-// Run plays a scene, and returns what each crowd saw. The same scene always gives the same result.
-func (s Scene) Run() []*Seen {
-	w := &world{scene: &s, now: -head, random: rand.New(rand.NewPCG(s.Seed, 0))}
+// begin starts the servers, and runs them until the scene begins.
+func (s *Scene) begin() *world {
+	w := &world{scene: s, now: -head, random: rand.New(rand.NewPCG(s.Seed, 0))}
 	var shardOf []domain.ShardID
 	for i := range max(s.Shards, 1) * replicas {
 		shardOf = append(shardOf, domain.ShardID(i/replicas))
@@ -114,7 +120,12 @@ func (s Scene) Run() []*Seen {
 
 	w.runUntil(0)
 	w.now = 0
+	return w
+}
 
+// Run plays a scene, and returns what each crowd saw. The same scene always gives the same result.
+func (s Scene) Run() []*Seen {
+	w := s.begin()
 	var seen []*Seen
 	var clients []*client
 	first := 1
@@ -132,6 +143,9 @@ func (s Scene) Run() []*Seen {
 				c.identity.Role = identity.RoleGateway
 			}
 			c.start(doors[(first+n)%len(doors)])
+			if crowd.PerSecond > 0 && (n%2 == 0 || !crowd.IdleVoters) {
+				c.at(crowd.During.From, c.arrive)
+			}
 			clients = append(clients, c)
 		}
 		first += crowd.Clients
@@ -155,7 +169,7 @@ func (w *world) layOut(l domain.Layout) {
 		if !slices.Contains(w.doors, id) {
 			id = w.doors[i%len(w.doors)]
 		}
-		if w.scene.Balanced {
+		if w.scene.Balanced && !w.scene.Unadvertised {
 			id = 0
 		}
 		w.addresses = append(w.addresses, strconv.Itoa(int(id)))

@@ -61,6 +61,7 @@ type server struct {
 	connections     []*connection
 	due             []*connection // that have something to read
 	sending         time.Duration // in the last pass
+	healthyAt       time.Duration // when it last had a leader in reach
 }
 
 // A packet has all that one flush sent.
@@ -76,9 +77,11 @@ func (w *world) boot(id domain.MachineID, election time.Duration) {
 	s.poller = s.newTask(s.pass)
 	s.greeter = s.newTask(s.greet)
 	s.door = door.NewSimulated(door.Config{Server: id, Topology: w.topology, Limits: w.scene.Limits, Keys: keys(), Backend: s, Log: discard,
-		Addresses: func(bool) []string { return w.addresses }, Standbys: s.otherSites, Registry: metrics.NewRegistry(),
-		Unwanted: func(bool) bool { return !slices.Contains(w.doors, id) },
-		Gate:     accept.NewGate(func() int { return 1 }, discard)}, s)
+		Addresses: w.addressesFor, Standbys: s.otherSites, Registry: metrics.NewRegistry(),
+		Unwanted: func(bool) bool {
+			return !slices.Contains(w.doors, id) && slices.ContainsFunc(w.doors, s.machine.Mesh.Alive)
+		},
+		Gate: accept.NewGate(func() int { return 1 }, discard)}, s)
 	s.machine = node.NewMachine(node.Config{Self: id, Release: version.This, Topology: w.topology, Limits: w.scene.Limits, Pace: pace, Wire: wire{s},
 		Terminals: s.door, Clock: s, Rand: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Log: discard, WakeMesh: s.poller.wake})
 	for _, replica := range w.topology.ReplicasOn(id) {
@@ -92,6 +95,9 @@ func (w *world) boot(id domain.MachineID, election time.Duration) {
 		s.machine.TickDoor()
 		s.door.Release()
 		lookout.Tick()
+		if len(s.machine.Router.Unreached()) < len(w.shards) {
+			s.healthyAt = s.now
+		}
 		ticker.wakeAt(s.now + node.DoorTick)
 	})
 	ticker.wake()

@@ -82,7 +82,7 @@ func (d *Door) poll(ctx context.Context, from *conn, request *pb.PollRequest) (p
 }
 
 func (d *Door) betterElsewhere(m *mailbox) bool {
-	return d.Leaving() || pointsElsewhere(d.reach.Load().whole()) && d.now()-m.opened > tryDoorFor
+	return d.Leaving() || d.cutOff() || pointsElsewhere(d.reach.Load().whole()) && d.now()-m.opened > tryDoorFor
 }
 
 // mailboxOf returns a connection's mailbox, and opens one if it has none.

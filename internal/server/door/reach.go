@@ -9,11 +9,21 @@ import (
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
+// Terminals try other doors for doorsFirstFor before they are told of a shard's own servers, whose ports may be closed to them.
+const doorsFirstFor = 4 * time.Second
+
 // findReach returns nil if no shard is missing. It also reports whether the fault may be this
 // door's own: it does not hear some shard's servers, and most doors are not known to fare the same.
 //
 // Invariant (termination): a reach points nowhere only if what the other doors report, or what this one hears, shows that none does better.
 func (l *Lookout) findReach(now time.Duration) (_ *pb.Reach, blame bool) {
+	if l.mesh.Unlisted() > 0 { // so it serves no call
+		reach := &pb.Reach{CutOff: true}
+		for shard := range uint32(l.mesh.Growth().Shards) {
+			reach.Missing = append(reach.Missing, shard)
+		}
+		return reach, true
+	}
 	unreached, before := l.router.Unreached(), l.unreachedAt
 	l.unreachedAt = nil
 	if len(unreached) == 0 {
@@ -22,7 +32,7 @@ func (l *Lookout) findReach(now time.Duration) (_ *pb.Reach, blame bool) {
 	l.unreachedAt = map[domain.ShardID]time.Duration{}
 	reach, others := new(pb.Reach), l.otherDoors()
 	alike := slices.DeleteFunc(slices.Clone(others), func(id domain.MachineID) bool { return !l.mesh.Alive(id) })
-	var instead []domain.MachineID
+	var instead, lastResort []domain.MachineID
 	for _, shard := range unreached {
 		better, deaf := l.mayReach(shard, others)
 		blame = blame || deaf
@@ -32,6 +42,9 @@ func (l *Lookout) findReach(now time.Duration) (_ *pb.Reach, blame bool) {
 			reach.Missing = append(reach.Missing, uint32(shard))
 			instead = append(instead, better...)
 		}
+		if deaf && now-l.unreachedAt[shard] >= doorsFirstFor && !slices.ContainsFunc(better, l.mesh.Alive) && l.mayLead(shard, l.silentOf(shard)) {
+			lastResort = append(lastResort, l.silentOf(shard)...)
+		}
 	}
 	blame = blame && (len(alike) == 0 || 2*len(alike) < len(others))
 	switch {
@@ -40,7 +53,7 @@ func (l *Lookout) findReach(now time.Duration) (_ *pb.Reach, blame bool) {
 	case blame && len(reach.Missing) == l.door.Topology.Shards():
 		reach.CutOff = true
 	default:
-		reach.Instead = l.addressesOf(instead)
+		reach.Instead = l.addressesOf(instead, lastResort)
 	}
 	return reach, blame
 }
@@ -53,10 +66,9 @@ func (l *Lookout) otherDoors() []domain.MachineID {
 }
 
 // mayReach returns those of some doors that may reach a shard which this one does not, and whether this one is deaf to most of its machines.
-// Those would pass its packets on. So if it hears most of them, a door of which it knows nothing does no better.
+// Those would pass its packets on. So if most of them hear it directly, a door of which it knows nothing does no better.
 func (l *Lookout) mayReach(shard domain.ShardID, doors []domain.MachineID) (_ []domain.MachineID, deaf bool) {
-	machines := l.door.Topology.MachinesOf(shard)
-	silent := slices.DeleteFunc(slices.Clone(machines), l.mesh.Alive)
+	machines, silent := l.door.Topology.MachinesOf(shard), l.silentOf(shard)
 	deaf = 2*len(silent) > len(machines)
 	if deaf && !l.mayLead(shard, silent) {
 		return nil, deaf
@@ -68,13 +80,18 @@ func (l *Lookout) mayReach(shard domain.ShardID, doors []domain.MachineID) (_ []
 		}
 	}
 	// A try at the wrong door costs a terminal seconds, so it is spared guesses if the shard's own machines are doors.
-	guess := deaf && !slices.Contains(doors, silent[0])
+	distant := slices.DeleteFunc(slices.Clone(machines), func(id domain.MachineID) bool { return id == l.door.Server || l.mesh.Hears(id, l.door.Server) })
+	guess := 2*len(distant) > len(machines) && !slices.Contains(doors, distant[0])
 	return slices.DeleteFunc(slices.Clone(doors), func(id domain.MachineID) bool {
 		if !l.mesh.Alive(id) {
-			return !deaf || !guess && !slices.Contains(silent, id)
+			return !guess && !(deaf && slices.Contains(silent, id))
 		}
 		return !l.hearsAny(id, ways)
 	}), deaf
+}
+
+func (l *Lookout) silentOf(shard domain.ShardID) []domain.MachineID {
+	return slices.DeleteFunc(slices.Clone(l.door.Topology.MachinesOf(shard)), l.mesh.Alive)
 }
 
 // hearsAny goes by a machine's last report.
@@ -97,13 +114,28 @@ func (l *Lookout) mayLead(shard domain.ShardID, silent []domain.MachineID) bool 
 	return len(witnesses) == 0 || helpers(replicas) >= min(len(replicas)/2+2, len(replicas)) || 2*helpers(witnesses) > len(witnesses)
 }
 
-// addressesOf returns each once. Behind a balancer, one may be this door's own.
-func (l *Lookout) addressesOf(machines []domain.MachineID) (addresses []string) {
-	all := l.door.Addresses(false)
+// addressesOf returns those of some doors. Behind a balancer, one may be this door's own. Otherwise it adds
+// those of some servers behind the doors, which take terminals while they hear no door.
+func (l *Lookout) addressesOf(doors, holders []domain.MachineID) []string {
+	d := l.door
+	addresses := appendAddresses(nil, d.Addresses(false), doors)
+	if d.Topology.DoorOnly(d.Server) && !d.isAmong(addresses) {
+		return appendAddresses(addresses, d.Addresses(true), holders)
+	}
+	return addresses
+}
+
+// appendAddresses adds each once.
+func appendAddresses(addresses, all []string, machines []domain.MachineID) []string {
 	for _, id := range machines {
 		if int(id) <= len(all) && !slices.Contains(addresses, all[id-1]) {
 			addresses = append(addresses, all[id-1])
 		}
 	}
 	return addresses
+}
+
+func (d *Door) isAmong(addresses []string) bool {
+	all := d.Addresses(false)
+	return int(d.Server) <= len(all) && slices.Contains(addresses, all[d.Server-1])
 }

@@ -1,7 +1,6 @@
 package door
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -33,11 +32,13 @@ func (d *Door) setReach(reach *pb.Reach) {
 		return
 	}
 	each := ratelimit.Cost(len(d.Topology.Machines()), referralsPerSecond)
-	if all := d.Addresses(false); int(d.Server) <= len(all) && slices.Contains(reach.Instead, all[d.Server-1]) {
+	if d.isAmong(reach.Instead) {
 		each *= blindTries
 	}
 	d.reach.Store(&referral{full: reach, bare: &pb.Reach{Missing: reach.Missing, CutOff: reach.CutOff}, each: each})
 }
+
+func (d *Door) cutOff() bool { return d.reach.Load().whole().GetCutOff() }
 
 func (r *referral) whole() *pb.Reach {
 	if r == nil {

@@ -13,8 +13,9 @@ export class Addresses {
   /** Where the client first settled, or was last sent. */
   home?: string;
   tried: string[] = [];
+  /** An address that has served, and is no server's own. */
+  proxy?: string;
   #begun = false;
-  #proxy?: string; // an address that has served, and is no server's own
 
   constructor(private readonly settings: Settings) {
     this.home = settings.first;
@@ -51,7 +52,7 @@ export class Addresses {
     let address: string;
     if (this.home && (isForHome(need) || !this.#begun)) address = this.home;
     // A balancer may be the only way in, so it has every other turn. It has the first unless it is silent, as another name for a frozen server would be.
-    else if (this.#proxy && (attempts % 2 === 0 ? !first : first?.silent)) address = this.#proxy;
+    else if (this.proxy && (attempts % 2 === 0 ? !first : first?.silent)) address = this.proxy;
     else address = this.#pickUntried(this.#choices(need, attempts, instead.filter((address) => this.mayUse(address))), attempts, streams);
     this.#begun = true;
     this.tried.push(address);
@@ -95,13 +96,13 @@ export class Addresses {
 
   /** Follows the opening of a stream that is kept. */
   settle(s: Stream): void {
-    if (!s.welcome!.servers.includes(s.address)) this.#proxy = s.address;
+    if (!s.welcome!.servers.includes(s.address)) this.proxy = s.address;
     if (!s.welcome!.draining) this.home ??= s.address;
   }
 
   /** Makes an address the home, if a stream's server can send the client there. */
   moveHome(from: Stream, to: string): boolean {
-    if (from.address === this.#proxy || !this.mayUse(to)) return false;
+    if (from.address === this.proxy || !this.mayUse(to)) return false;
     this.home = to;
     return true;
   }

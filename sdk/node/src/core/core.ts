@@ -600,10 +600,11 @@ export class Core {
     for (const tag of [...s.following.keys()].sort((a, b) => a - b)) this.#askAgain(now, s.take(tag)!);
   }
 
-  /** Has the second stream stand by, unless it hears invitations that the first does not. */
+  /** Has the second stream stand by, unless it hears invitations that the first does not, or is at the same server. */
   #announce(first: Stream, second?: Stream): void {
     if (!second) return this.#say(first, 0, 0, 1);
-    const listens = second.reachesBeyond(first) && (second.looks === 0 || !second.standbyFor);
+    const sameServer = second.welcome!.server === first.welcome!.server;
+    const listens = sameServer || (second.reachesBeyond(first) && (second.looks === 0 || !second.standbyFor));
     this.#say(first, 0, listens ? 0 : second.welcome!.server, calmFirst);
     this.#say(second, listens ? 0 : first.welcome!.server, 0, listens ? calmFirst : calmStandby);
   }
@@ -672,8 +673,9 @@ export class Core {
     if (first.cutOff) return true;
     const second = this.#second;
     if (second && !second.cutOff && !first.reach?.missing.some((shard) => second.reach?.missing.includes(shard))) return false;
-    // Only a call is worth a try at an address that was not named.
-    return this.#instead.some((address) => refused || this.#addresses.mayUse(address));
+    // A call is worth a try at an address that was not named, and a balancer may lead anywhere.
+    const anyWillDo = refused || first.address === this.#addresses.proxy;
+    return this.#instead.some((address) => anyWillDo || this.#addresses.mayUse(address));
   }
 
   /** Whether the client can get to the servers that its own has named only by chance. */
@@ -704,10 +706,20 @@ export class Core {
     return this.#dialAt(need);
   }
 
+  #nextDialPause(need: needs.Need): number {
+    let attempts = this.#attempts;
+    if (need === needs.forCall && this.#urgent === 0 && this.welcome && attempts >= need.length + this.welcome.servers.length) return needs.allDownPause;
+    if (need === needs.forShard && attempts > 0) {
+      attempts -= Math.max(new Set(this.#first!.reach?.instead).size - 1, 0);
+      if (attempts <= 0) return needs.untriedPause;
+    }
+    return need[Math.min(attempts, need.length - 1)];
+  }
+
   /** A second attempt starts beside one that is slow, since its server may be frozen. But all may be as slow, so the oldest goes on, and the waits double. */
   #dialAt(need: needs.Need): number {
     const stretch = need === needs.forWaiter ? 1 : this.#stretch; // its leader counts on that pace
-    const at = Math.max(this.#pausedAt + need[Math.min(this.#attempts, need.length - 1)] * stretch, this.#affordsAt(need));
+    const at = Math.max(this.#pausedAt + this.#nextDialPause(need) * stretch, this.#affordsAt(need));
     const opening = this.#opening;
     if (opening.length === 0) return at;
     if (need.length === 1) return Infinity;

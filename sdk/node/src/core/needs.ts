@@ -13,8 +13,8 @@ export const forTime: Need = [5000];
 export const whileCutOff: Need = [0, 0, 0, 1000, 2000, 4000];
 export const forShard: Need = [0, 3000, 6000, 12_000, 24_000];
 export const forWaiter: Need = [0, 1500];
-// Behind a balancer, each attempt may come to any door.
-export const forShardBlindly: Need = [0, 0, 0, 250, 250, 250, 500, 500, 1000, 1000, 3000, 6000, 12_000, 24_000];
+// Behind a balancer, each attempt may come to any door. If one in four will do, thirty leave out one client in 5,000.
+export const forShardBlindly: Need = [0, 0, 0, ...Array<number>(27).fill(100), ...forShard.slice(1)];
 // A loss may have hit a third of all terminals together, so only the first standby is opened at once.
 export const forFirstStandby: Need = [0];
 export const forStandby: Need = [10_000];
@@ -23,6 +23,11 @@ export const whileDrained: Need = [10_000];
 export const toGoHome: Need = [90_000];
 // A door has given the client another home. Doors send only so many at a time.
 export const whenSent: Need = [0];
+
+/** A call pauses so long once every server has been tried. Otherwise all clients would come back from an outage in the same half second. */
+export const allDownPause = 500;
+/** The pauses for a shard begin once each server that was named for it has had a try. Until then they are so long. */
+export const untriedPause = 500;
 
 export const isForReach = (need?: Need) => need === forShard || need === forShardBlindly || need === forWaiter;
 export const isForHome = (need?: Need) => need === toGoHome || need === whenSent;
