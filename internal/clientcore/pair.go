@@ -71,6 +71,9 @@ func (c *Client) compare(now Time) {
 		c.swap(now, true)
 	case second.cutOff():
 	case first.cutOff(), first.welcome.Draining && !second.welcome.Draining:
+		if first.reach.GetCutOff() {
+			c.attempts = 0 // they were for any shard, and the second may still miss one
+		}
 		c.swap(now, first.strands()) // which may have been sent there again
 	}
 }

@@ -115,8 +115,9 @@ func (c *Client) Heard(now Time, s *Stream, b Batch) {
 	if s.closed {
 		return
 	}
-	if s == c.first && !slices.Equal(b.Reach.GetMissing(), s.reach.GetMissing()) {
-		c.attempts = 0 // they were for another fault
+	newNames := len(b.Reach.GetInstead()) > 0 && !slices.Equal(b.Reach.Instead, s.reach.GetInstead())
+	if s == c.first && (newNames || !slices.Equal(b.Reach.GetMissing(), s.reach.GetMissing())) {
+		c.attempts = 0 // they were for another fault, or at other servers
 		if c.second != nil {
 			c.ping(now, c.second) // what it last said may be as far out of date
 		}

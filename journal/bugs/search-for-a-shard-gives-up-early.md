@@ -6,12 +6,12 @@
 
 **Cause.** There were four.
 
-1. A client paused for 3 to 9 s after its first try, though its door had named others that it had not tried.
+1. A client paused for 3 to 9 s after its first try, though its door had named others that it had not tried. Nor did new names end the pause, or make it ask its standby again.
 2. Through a balancer it slowed down after ten tries. If one door in four would do, that left one client in eighteen.
 3. A door that heard a shard's followers only through a relay took itself to be as well placed as any, and named no other door.
 4. By reasoning: our HAProxy file chose the door with the fewest connections. The door that reaches the shard gains connections, so it would soon not be chosen.
 
-**Fix.** Both clients try each named door before they slow down, and a balancer thirty times. A door goes by who hears it directly. The HAProxy file takes doors in turn.
+**Fix.** Both clients try each named door before they slow down, and a balancer thirty times. New names begin a new search. A door goes by who hears it directly. The HAProxy file takes doors in turn.
 
 **Test.** `TestInRandomCutsTillsPayAndIdleVotersVoteWithinTenSeconds`, which passed 720 seeds, and `reach.txt`, which both clients run. The fourth cause has no test.
 

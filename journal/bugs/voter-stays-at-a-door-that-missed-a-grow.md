@@ -6,7 +6,7 @@
 
 **Cause.** It refused all calls, but a voter that is never invited makes none. Its hints covered only the shards that it listed.
 
-**Fix.** Such a door says `cut_off` in every batch. Any door that is cut off now tells pollers to leave at once, and asks the other doors for no terminals.
+**Fix.** Such a door says `cut_off` in every batch. Any door that is cut off now tells pollers to leave at once.
 
 **Test.** `TestADoorWhoseFileLacksAShardTellsEachNewListenerThatItIsCutOff`.
 

@@ -36,6 +36,8 @@ const (
 	Crowded
 	// The first of the servers that are Unrouted exchanges nothing with the others.
 	Unrouted
+	// Outdated servers restart with a cluster file that has the last shard's leader on the wrong machine, and keep it.
+	Outdated
 )
 
 const (
@@ -77,6 +79,8 @@ func (w *world) plan(f Fault) {
 		case Killed:
 			w.at(f.During.From, func() { w.servers[id-1].kill() })
 			w.at(f.During.To, func() { w.boot(id, election) })
+		case Outdated:
+			w.at(f.During.From, func() { w.restartOutdated(id) })
 		case Crowded:
 			w.at(f.During.From, func() { w.servers[id-1].machine.Mesh.NoteBusy(90) })
 			w.at(f.During.To, func() { w.servers[id-1].machine.Mesh.NoteBusy(0) })
@@ -88,4 +92,14 @@ func (w *world) plan(f Fault) {
 			w.at(f.During.To, func() { w.servers[id-1].slow = false })
 		}
 	}
+}
+
+func (w *world) restartOutdated(id domain.MachineID) {
+	present, old := w.topology, w.layout
+	old.Replicas = slices.Clone(old.Replicas)
+	slices.Reverse(old.Replicas[len(old.Replicas)-replicas:])
+	w.servers[id-1].kill()
+	w.topology = must(domain.TopologyOf(old))
+	w.boot(id, election)
+	w.topology = present
 }

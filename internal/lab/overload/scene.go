@@ -174,6 +174,7 @@ func (w *world) layOut(l domain.Layout) {
 		}
 		w.addresses = append(w.addresses, strconv.Itoa(int(id)))
 	}
+	w.layout = l
 	w.topology = must(domain.TopologyOf(l))
 	w.servers = make([]*server, len(l.Machines))
 }

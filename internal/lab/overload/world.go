@@ -47,6 +47,7 @@ type world struct {
 	serial uint64
 
 	scene       *Scene
+	layout      domain.Layout
 	topology    *domain.Topology
 	addresses   []string
 	doors       []domain.MachineID // the servers for terminals

@@ -9,8 +9,9 @@ import (
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
-// Terminals try other doors for doorsFirstFor before they are told of a shard's own servers, whose ports may be closed to them.
-const doorsFirstFor = 4 * time.Second
+// Once a shard has been missing for lastResortAfter, every door that misses it too has stopped saying that it is open. So terminals
+// are told of any that still does. Failing all doors, they are told of the shard's own servers, whose ports may be closed to them.
+const lastResortAfter = 4 * time.Second
 
 // findReach returns nil if no shard is missing. It also reports whether the fault may be this
 // door's own: it does not hear some shard's servers, and most doors are not known to fare the same.
@@ -42,7 +43,12 @@ func (l *Lookout) findReach(now time.Duration) (_ *pb.Reach, blame bool) {
 			reach.Missing = append(reach.Missing, uint32(shard))
 			instead = append(instead, better...)
 		}
-		if deaf && now-l.unreachedAt[shard] >= doorsFirstFor && !slices.ContainsFunc(better, l.mesh.Alive) && l.mayLead(shard, l.silentOf(shard)) {
+		if now-l.unreachedAt[shard] < lastResortAfter {
+			continue
+		}
+		open := slices.DeleteFunc(slices.Clone(others), func(id domain.MachineID) bool { return !l.isOpen(id) })
+		instead = append(instead, open...)
+		if deaf && len(open) == 0 && !slices.ContainsFunc(better, l.mesh.Alive) && l.mayLead(shard, l.silentOf(shard)) {
 			lastResort = append(lastResort, l.silentOf(shard)...)
 		}
 	}
@@ -88,6 +94,11 @@ func (l *Lookout) mayReach(shard domain.ShardID, doors []domain.MachineID) (_ []
 		}
 		return !l.hearsAny(id, ways)
 	}), deaf
+}
+
+func (l *Lookout) isOpen(id domain.MachineID) bool {
+	health, report := l.mesh.DoorHealth(id)
+	return health.Alive && report.Open
 }
 
 func (l *Lookout) silentOf(shard domain.ShardID) []domain.MachineID {

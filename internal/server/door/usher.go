@@ -151,7 +151,7 @@ func (u *usher) assess(others []place, now time.Duration) place {
 	own := place{id: d.Server, fitness: health.Fitness, load: health.Load}
 	own.Work = uint32(float64(requests-u.requests)/(now-u.plannedAt).Seconds() + idleWork*float64(max(c.sessions.Load()-c.standbys.Load(), 0)))
 	u.requests, u.takeOvers = requests, takeOvers
-	own.Open = now >= max(u.calmAt, u.absence.Until) && !d.Leaving() && !d.cutOff()
+	own.Open = now >= max(u.calmAt, u.absence.Until) && !d.Leaving()
 	own.Full = d.filesOver(fullAt) || u.mesh.Busy() > fullWhenBusy
 	for drawback, has := range map[peer.Drawbacks]bool{
 		peer.Leading:  own.load.Leads > 0 && meanWork(append(others, own)) >= leastWork,

@@ -426,8 +426,9 @@ export class Core {
   heard(now: number, s: Stream, batch: Batch): void {
     if (s.closed) return;
     const [first, second] = [this.#first, this.#second];
-    if (s === first && `${batch.reach?.missing ?? ""}` !== `${s.reach?.missing ?? ""}`) {
-      this.#attempts = 0; // they were for another fault
+    const newNames = !!batch.reach?.instead.length && `${batch.reach.instead}` !== `${s.reach?.instead ?? ""}`;
+    if (s === first && (newNames || `${batch.reach?.missing ?? ""}` !== `${s.reach?.missing ?? ""}`)) {
+      this.#attempts = 0; // they were for another fault, or at other servers
       if (second) this.#ping(now, second); // what it last said may be as far out of date
     }
     this.#note(now, s, batch);
@@ -541,7 +542,10 @@ export class Core {
   #compare(now: number, first: Stream, second: Stream): void {
     const outrun = first.looks >= 2 && now >= first.pingedAt + swapMargin * Math.max(second.roundTrip - step, second.behind);
     if (outrun && (first.silent || (now >= this.#maySwapAt && !second.cutOff))) this.#swap(now, true);
-    else if (!second.cutOff && (first.cutOff || (first.welcome!.draining && !second.welcome!.draining))) this.#swap(now, first.strands);
+    else if (!second.cutOff && (first.cutOff || (first.welcome!.draining && !second.welcome!.draining))) {
+      if (first.reach?.cutOff) this.#attempts = 0; // they were for any shard, and the second may still miss one
+      this.#swap(now, first.strands);
+    }
   }
 
   /** Has the two streams change places. If the first is suspect, its calls are made again. But it stays, since most faults last a second. */
