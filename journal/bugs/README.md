@@ -331,6 +331,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [enrolling-again-admits-an-unlisted-key](enrolling-again-admits-an-unlisted-key.md) | fixed | `TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut` |
 | [enrolling-again-admits-the-kept-out](enrolling-again-admits-the-kept-out.md) | fixed | `TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut` |
 | [expired-server-keeps-its-peers](expired-server-keeps-its-peers.md) | fixed | `TestAConnectionEndsWithItsCertificate` |
+| [floods-fail-honest-payments](floods-fail-honest-payments.md) | open | `TestAFloodOfCommitsFailsNoHonestPayment` |
 | [forged-archive-copy](forged-archive-copy.md) | fixed | `TestAForgedCopyIsNotBelieved` |
 | [forgotten-shard-confirms-operators-acts](forgotten-shard-confirms-operators-acts.md) | fixed | `TestAShardThatKnowsItIsOldConfirmsNoOperatorsAct` |
 | [half-frames-pass-a-gibibyte](half-frames-pass-a-gibibyte.md) | fixed | `TestADroppedConnectionFreesItsFrameWithoutThePoller` |
