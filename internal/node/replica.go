@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/birth"
+	"github.com/tollgate-clearing/tollgate/internal/node/fallback"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
 	"github.com/tollgate-clearing/tollgate/internal/node/leader"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
@@ -91,6 +92,7 @@ type Replica struct {
 	entries       shard.EntryReader
 	subscribers   subscribers
 	growth        growth
+	fallbacks     *fallback.Keeper // may be nil
 }
 
 // A recovery is how far a shard has come since it was last restored.
@@ -140,6 +142,7 @@ func (n *Replica) Close() error {
 	n.Leave()
 	n.Raft.Stop()
 	n.shipper.Close()
+	n.closeFallbacks()
 	n.History.Close()
 	return n.store.Close()
 }
@@ -216,6 +219,7 @@ func (n *Replica) work() time.Duration {
 	}
 	written := n.History.Work(n.Shard, n.Raft.NeedsNoSnapshot())
 	n.ship()
+	n.tendFallbacks()
 	if n.leader != nil {
 		n.leader.Seal(written)
 		if !n.Shard.Catalogue.Dormant() { // its life has no name yet

@@ -226,6 +226,7 @@ func (h *hosted) open(disk store.Options, marker replica.SyncMarker) (_ *run, er
 		r.waker.Close()
 		return nil, err
 	}
+	r.KeepFallbacks()
 	return r, nil
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/outside/syncs"
+	"github.com/tollgate-clearing/tollgate/internal/node/store"
 )
 
 // A release build keeps this package for `tollgate up`, and leaves this file out.
@@ -131,6 +132,9 @@ func (c *Cluster) CorruptDisk(id domain.MachineID) error {
 	})
 	damaged := false
 	err := filepath.WalkDir(c.DataDir(id), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Name() == store.FallbacksDir { // through its links, a byte would be inverted again
+			return fs.SkipDir
+		}
 		if err != nil || entry.IsDir() {
 			return err
 		}

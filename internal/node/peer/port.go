@@ -33,6 +33,8 @@ type Port struct {
 	trays   []tray             // by machine
 	filled  []domain.MachineID // those whose trays are not empty
 
+	abreastUntil atomic.Int64 // is 0 for a replica that keeps no fallbacks
+
 	writing Stopwatch
 	writes  writes
 	sync    atomic.Int64 // how long the disk takes, smoothed
@@ -132,5 +134,9 @@ func (p *Port) measure(now, elapsed time.Duration) (darker bool) {
 	if r.Leads != 0 {
 		r.DarkReplicas = p.findDark(p.topology.MachinesOf(p.topology.ShardOf(p.id)))
 	}
-	return r.DarkReplicas&^before != 0
+	darker = r.DarkReplicas&^before != 0
+	if p.isBehind(now) {
+		r.DarkReplicas |= behindBit
+	}
+	return darker
 }

@@ -238,7 +238,7 @@ func (s *Store) setAside() {
 	if s.exists(draftLabel) && !s.exists(labelFile) { // a format never finished, and keeping that would only take room
 		s.check("remove half a format", errors.Join(s.FS.RemoveAll(s.path(logDir)), s.FS.RemoveAll(s.path(stateDir))))
 	}
-	names := slices.DeleteFunc([]string{logDir, stateDir, arrivedDir, labelFile, damagedFile}, func(name string) bool { return !s.exists(name) })
+	names := slices.DeleteFunc([]string{FallbacksDir, logDir, stateDir, arrivedDir, labelFile, damagedFile}, func(name string) bool { return !s.exists(name) })
 	if slices.ContainsFunc(names, func(name string) bool { return s.exists(s.FS.PathJoin(damagedDir, name)) }) {
 		n := 1
 		for s.exists(fmt.Sprintf(olderDamagedDir, n)) {
