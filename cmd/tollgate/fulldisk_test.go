@@ -34,7 +34,7 @@ func TestAServerOnAFullDiskSaysSoAndRecovers(t *testing.T) {
 		up --dir disk/c
 		tollgate audit | grep '^EUR'
 		timeout 60 sh -c 'until test -e disk/c/servers/1/data/ticket-keys; do sleep 0.05; done' # which is written in the background
-		ls disk/c/servers/1/data
+		ls --hide="place-*" disk/c/servers/1/data # that note comes within seconds
 		kill $!; wait`).play(`
 $ unshare -Urm sh -c "$SCRIPT"
 account 1 is open

@@ -94,6 +94,8 @@ $ tollgate account open 7 --count 2 --owner 1 --currency EUR --balance 10.00 >/d
 $ tollgate pay --as 1.1 --from 7 --to 8 --amount 2.50 --currency EUR &>/dev/null
 `)
 	noError(t, os.Mkdir(dir, 0o700))
+	sh.play(untilStatusSays("server 1: .*make an empty file named NEW"))
+	noError(t, os.WriteFile(filepath.Join(dir, "NEW"), nil, 0o600))
 	awaitPlan(t, c, anyPlan)
 }
 

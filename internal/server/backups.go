@@ -28,7 +28,7 @@ func (h *hosted) openBackups() (node.Backups, error) {
 		return nil, err
 	}
 	register, err := backup.OpenRegister(h.server.config.Backups.Address, h.server.config.AuthorityID())
-	return backups{keeper, &backup.Mount{Register: register}, h}, err
+	return backups{keeper, &backup.Mount{Register: register, Recollection: &backup.Recollection{Data: h.server.Data}}, h}, err
 }
 
 // mounted uses the place, and fails unless that was the shared one both before and after.

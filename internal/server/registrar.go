@@ -36,6 +36,7 @@ type registrar struct {
 	activated func() bool
 	// One looks for this server's name there, and one for the others'.
 	own, others *backup.Mount
+	server      *server
 
 	mu        sync.Mutex
 	entered   backup.Entries // as of the last reading, and since
@@ -53,9 +54,10 @@ func (s *server) openRegistrars() error {
 		return slices.ContainsFunc(s.replicas(), func(h *hosted) bool { return h.listIsComplete.Load() }) ||
 			slices.ContainsFunc(s.node.Replicas(), (*node.Replica).ActivatedAfterRestore)
 	}
+	recollection := &backup.Recollection{Data: s.Data}
 	for _, r := range registers {
-		s.registrars = append(s.registrars, &registrar{Register: r, activated: activated, due: make(chan struct{}, 1),
-			own: &backup.Mount{Register: r}, others: &backup.Mount{Register: r}, entered: backup.Entries{}, confirmed: backup.Entries{}})
+		s.registrars = append(s.registrars, &registrar{Register: r, server: s, activated: activated, due: make(chan struct{}, 1),
+			own: &backup.Mount{Register: r}, others: &backup.Mount{Register: r, Recollection: recollection}, entered: backup.Entries{}, confirmed: backup.Entries{}})
 	}
 	return err
 }
@@ -103,6 +105,9 @@ func (r *registrar) read(ctx context.Context) (backup.Entries, error) {
 }
 
 func (r *registrar) enter(ctx context.Context, e backup.Entry) error {
+	if err := r.others.CheckKnown(ctx, r.server.current(), r.server.self.ID); err != nil {
+		return err
+	}
 	if err := r.Add(ctx, e); err != nil {
 		return err
 	}
@@ -164,6 +169,9 @@ func (r *registrar) keep(ctx context.Context, own backup.Entry) {
 		r.mu.Lock()
 		r.failure = err
 		r.mu.Unlock()
+		if err == nil && r.activated() {
+			_ = r.others.Check(ctx, r.server.current(), r.server.self.ID) // so that a server which never leads notes the folder too
+		}
 	}
 }
 

@@ -19,17 +19,39 @@ import (
 // Otherwise: a server starts before the share is mounted; it leads every shard; all the backups go to its own disk.
 type Mount struct {
 	Register Register
+	// Recollection is needed by Check and CheckKnown.
+	Recollection *Recollection
 	// seen is the object that last had such a name. While that is there, no listing is needed.
 	seen atomic.Pointer[archive.Object]
 }
 
 // Check fails if the place may be a server's own disk.
 func (m *Mount) Check(ctx context.Context, config *clusterfile.Config, self domain.MachineID) error {
+	folder, err := m.recognise(ctx, config, self)
+	if err == nil {
+		err = m.checkShared(ctx, config, self)
+	}
+	if err != nil || folder == "" {
+		return err
+	}
+	return m.Recollection.write(m.noteName(config.ID), folder)
+}
+
+// CheckKnown fails if the server must not even enter its name.
+func (m *Mount) CheckKnown(ctx context.Context, config *clusterfile.Config, self domain.MachineID) error {
+	_, err := m.recognise(ctx, config, self)
+	return err
+}
+
+// keepersApart returns the servers whose names count.
+func keepersApart(config *clusterfile.Config, self domain.MachineID) []domain.MachineID {
+	return slices.DeleteFunc(config.Apart(self), func(id domain.MachineID) bool { return len(config.ReplicasOn(id)) == 0 })
+}
+
+func (m *Mount) checkShared(ctx context.Context, config *clusterfile.Config, self domain.MachineID) error {
 	var others []Entry
-	for _, id := range config.Apart(self) {
-		if len(config.ReplicasOn(id)) > 0 {
-			others = append(others, KeeperEntry(config.ID, id))
-		}
+	for _, id := range keepersApart(config, self) {
+		others = append(others, KeeperEntry(config.ID, id))
 	}
 	if len(others) == 0 {
 		return nil

@@ -1,0 +1,93 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+)
+
+// Servers on one host all find the same bare mount point, so their names in it would prove nothing.
+// There each notes, in its data folder, which folder it has used as the place.
+
+// A Recollection is that note. Any goroutine may use it.
+type Recollection struct {
+	// Data is the server's folder.
+	Data string
+
+	mu    sync.Mutex
+	noted map[string]string // the contents of its files
+}
+
+// newPlaceWord names the file with which an operator says that a folder has replaced the lost place.
+const newPlaceWord = "NEW"
+
+func (r *Recollection) read(name string) (string, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if folder, known := r.noted[name]; known {
+		return folder, nil
+	}
+	text, err := os.ReadFile(filepath.Join(r.Data, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	return string(text), err
+}
+
+func (r *Recollection) write(name, folder string) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.noted[name] == folder {
+		return nil
+	}
+	if err := atomicfile.Write(filepath.Join(r.Data, name), []byte(folder), 0o600); err != nil {
+		return err
+	}
+	if r.noted == nil {
+		r.noted = map[string]string{}
+	}
+	r.noted[name] = folder
+	return nil
+}
+
+func (m *Mount) noteName(cluster string) string {
+	return fmt.Sprintf("place-%.8x", sha256.Sum256([]byte(cluster+m.Register.place.Folder())))
+}
+
+// recognise returns the identity of the folder that is at the place's address now. It fails if the server has used another
+// there, unless this one has the server's name, as it has when it was only mounted anew or copied, or an operator's word.
+// It returns nothing for a bucket, or if another host's name can vouch for the folder.
+func (m *Mount) recognise(ctx context.Context, config *clusterfile.Config, self domain.MachineID) (folder string, _ error) {
+	place, cluster := m.Register.place, config.ID
+	if place.Folder() == "" || slices.ContainsFunc(keepersApart(config, self), func(id domain.MachineID) bool { return !config.SameHost(id, self) }) {
+		return "", nil
+	}
+	used, err := m.Recollection.read(m.noteName(cluster))
+	if err != nil {
+		return "", err
+	}
+	folder, err = place.Identify(ctx, ".")
+	if err != nil || used == "" || used == folder {
+		return folder, err
+	}
+	own := Mount{Register: m.Register}
+	lacks, err := own.Lacks(ctx, KeeperEntry(cluster, self))
+	if err != nil {
+		return "", err
+	}
+	_, noWord := place.Identify(ctx, newPlaceWord)
+	if still, _ := place.Identify(ctx, "."); still != folder || lacks && noWord != nil {
+		return "", fmt.Errorf("%s is not the folder that server %d has used there: mount that or, if it is lost for good, make an empty file named %s in this one", place, self, newPlaceWord)
+	}
+	return folder, nil
+}
