@@ -140,9 +140,12 @@ func (n *Replica) Cut(number uint64) (CutView, error) {
 	return CutView{}, ErrNoCut
 }
 
+// HasPassed reports whether the replica has come to a cut, and so has it now or never will. Any goroutine may call it.
+func (n *Replica) HasPassed(number uint64) bool { return n.cuts.reached.Load() >= number }
+
 // ProgressTowards returns a number that rises while the replica is catching up to a cut, or 0 once it has passed it. Any goroutine may call it.
 func (n *Replica) ProgressTowards(number uint64) uint64 {
-	if n.cuts.reached.Load() >= number {
+	if n.HasPassed(number) {
 		return 0
 	}
 	return n.cuts.entries.Load()

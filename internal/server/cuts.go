@@ -85,10 +85,11 @@ func readCut[T any](ctx context.Context, s *server, number uint64, part *uint32,
 		if r == nil {
 			return nil, h.notRunning()
 		}
+		passed := r.HasPassed(number)
 		if view, err := r.Cut(number); err == nil {
 			return readPaced(ctx, h, view, read)
 		}
-		if !waiting.goesOn(r.ProgressTowards(number)) || ctx.Err() != nil {
+		if passed || !waiting.goesOn(r.ProgressTowards(number)) || ctx.Err() != nil {
 			return nil, domain.Refuse(domain.NotFound, "server %d does not hold cut %d: it lags, has restarted or has let it go, so take a new one", s.self.ID, number)
 		}
 	}

@@ -7,7 +7,10 @@ import (
 	"math/big"
 	"slices"
 	"sync"
+	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/amount"
@@ -38,6 +41,8 @@ type auditor struct {
 
 	mu     sync.Mutex
 	report AuditReport
+	// missed says that some replica did not have the cut.
+	missed bool
 }
 
 // A shard is what has been learnt from one, a step at a time.
@@ -63,7 +68,28 @@ func (c *Cut) Audit(ctx context.Context) *AuditReport { return c.audit(ctx, fals
 // and so proves that no sealed row was changed.
 func (c *Cut) AuditFully(ctx context.Context) *AuditReport { return c.audit(ctx, true) }
 
+// audit takes a later cut if a replica has missed this one, as it does if it restarts, stands still or is sent a snapshot.
 func (c *Cut) audit(ctx context.Context, full bool) *AuditReport {
+	const retakes, takeWithin = 2, 10 * time.Second
+	a := c.auditOnce(ctx, full)
+	for range retakes {
+		if !a.missed || c.retake == nil || len(a.report.Differences)+len(a.report.Archive) > 0 {
+			break
+		}
+		taking, cancel := context.WithTimeout(ctx, takeWithin)
+		later, err := c.retake(taking)
+		cancel()
+		if err != nil {
+			break // the report says what is unchecked
+		}
+		later.Progress = c.Progress
+		a = later.auditOnce(ctx, full)
+		later.Close()
+	}
+	return &a.report
+}
+
+func (c *Cut) auditOnce(ctx context.Context, full bool) *auditor {
 	a := &auditor{Cut: c, ctx: ctx, shards: make([]shard, c.Topology.Shards())}
 	a.report = AuditReport{Cut: c.Number, Full: full, Shards: len(a.shards), Money: map[string]*Money{}, Differences: []string{}, Unchecked: []string{}}
 	for i := range a.shards {
@@ -84,7 +110,7 @@ func (c *Cut) audit(ctx context.Context, full bool) *AuditReport {
 	slices.Sort(a.report.Differences)
 	slices.Sort(a.report.Unchecked)
 	slices.Sort(a.report.Archive)
-	return &a.report
+	return a
 }
 
 // checkSegments has each replica check its own copy of each segment, and one of them each of the archive's.
@@ -193,6 +219,7 @@ func (a *auditor) answered(server domain.MachineID, shard domain.ShardID, err er
 	if err != nil {
 		a.mu.Lock()
 		defer a.mu.Unlock()
+		a.missed = a.missed || status.Code(err) == codes.NotFound
 		a.report.Unchecked = append(a.report.Unchecked, fmt.Sprintf("server %d of shard %d: %v", server, shard, plain(err)))
 	}
 	return err == nil

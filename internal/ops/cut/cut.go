@@ -38,7 +38,10 @@ type Cut struct {
 
 	conns map[domain.MachineID]*grpc.ClientConn
 	// letGo ends the holding of the cut, and waits for that.
-	letGo func()
+	letGo  func()
+	pulses map[domain.ReplicaID]*pulse
+	// retake, if set, takes a later cut of the same cluster.
+	retake func(context.Context) (*Cut, error)
 }
 
 // holdEvery is well within the time for which a replica keeps a cut that another reader has released.
@@ -49,7 +52,7 @@ func Take(ctx context.Context, servers []string, operator *tls.Config) (*Cut, er
 	for try := 0; ; try++ {
 		taken, err := takeThrough(ctx, servers[try%len(servers)], operator)
 		if err == nil {
-			return open(taken, operator)
+			return open(taken, servers, operator)
 		}
 		if code := status.Code(err); code != codes.PermissionDenied && code != codes.Unauthenticated {
 			select {
@@ -74,11 +77,10 @@ func takeThrough(ctx context.Context, address string, operator *tls.Config) (*pb
 	return pb.NewOperatorClient(conn).TakeCut(ctx, &pb.TakeCutRequest{})
 }
 
-func open(taken *pb.Cut, operator *tls.Config) (_ *Cut, err error) {
+func open(taken *pb.Cut, servers []string, operator *tls.Config) (_ *Cut, err error) {
 	c := &Cut{Number: taken.Number, Cluster: taken.Cluster, Origin: taken.Origin, conns: map[domain.MachineID]*grpc.ClientConn{}}
-	c.Replica = func(id domain.MachineID, shard domain.ShardID) pb.OperatorClient {
-		return pb.NewOperatorClient(partLine{c.conns[id], shard})
-	}
+	c.Replica = c.lineTo
+	c.retake = func(ctx context.Context) (*Cut, error) { return Take(ctx, servers, operator) }
 	layout := domain.Layout{Founded: int(taken.Founded)}
 	for i, holder := range taken.Servers {
 		id := domain.MachineID(cmp.Or(holder.Server, uint32(i+1)))
@@ -100,14 +102,19 @@ func open(taken *pb.Cut, operator *tls.Config) (_ *Cut, err error) {
 		c.Close()
 		return nil, err
 	}
-	c.hold()
+	c.hold(hungAfter)
 	return c, nil
+}
+
+func (c *Cut) lineTo(id domain.MachineID, shard domain.ShardID) pb.OperatorClient {
+	return pb.NewOperatorClient(partLine{c.conns[id], shard, c.pulses[c.Topology.ReplicaOn(id, shard)]})
 }
 
 // A partLine names a shard in each request that reads a part of a cut.
 type partLine struct {
 	*grpc.ClientConn
 	shard domain.ShardID
+	pulse *pulse
 }
 
 func (l partLine) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
@@ -115,20 +122,27 @@ func (l partLine) Invoke(ctx context.Context, method string, request, reply any,
 	if part := named.Descriptor().Fields().ByName("part"); part != nil {
 		named.Set(part, protoreflect.ValueOfUint32(uint32(l.shard)))
 	}
-	return l.ClientConn.Invoke(ctx, method, named.Interface(), reply, options...)
+	ofSegment := named.Descriptor().Fields().ByName("segment") != nil
+	return l.pulse.unlessHung(ctx, ofSegment, func(ctx context.Context) error {
+		return l.ClientConn.Invoke(ctx, method, named.Interface(), reply, options...)
+	})
 }
 
 // hold reads nothing from each replica, again and again, until the cut is closed. Otherwise those
 // that are not being read let the cut go, and cannot stand in when the one that is being read fails.
-func (c *Cut) hold() {
+// Readers of a replica take short turns, so this also notices one that has hung, however long a sound read may take.
+func (c *Cut) hold(patience time.Duration) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	c.letGo = func() {
 		cancel()
 		group.Wait()
 	}
+	c.pulses = map[domain.ReplicaID]*pulse{}
 	for i := range c.Topology.ReplicaCount() {
 		id := domain.ReplicaID(i + 1)
+		p := &pulse{patience: patience}
+		c.pulses[id] = p
 		replica := c.Replica(c.Topology.MachineOf(id), c.Topology.ShardOf(id))
 		group.Go(func() {
 			for {
@@ -137,8 +151,10 @@ func (c *Cut) hold() {
 					return
 				case <-time.After(holdEvery):
 				}
+				p.askedAt.Store(new(time.Now()))
 				// No table begins with this byte. A server that fails shows that when it is needed.
 				_, _ = replica.ReadCut(ctx, &pb.ReadCutRequest{Cut: c.Number, After: []byte{0xff}})
+				p.askedAt.Store(nil)
 			}
 		})
 	}
