@@ -8,7 +8,7 @@
 
 | Option | For | Against |
 |---|---|---|
-| The entries below one id clock | It is always consistent | It takes healthy shards back even if no link was touched. It needs rows from before that time, and a survivor's are often later |
+| The entries below one id clock | It is always consistent | It takes healthy shards back even if no link was touched. It needs rows from before that time: a backup, or [a fallback](bugs/disks-alone-cannot-be-salvaged.md) |
 | Every shard's end, if the links agree | It keeps the most, and needs no backup | Under load, links agree only if nothing is missing |
 | **The ends, and otherwise the clock** | Both come from one pass, since Pebble keeps a snapshot at the clock | |
 | Cuts kept on every replica, every ten seconds (on paper) | It needs no store | Each forces a flush, and none outlives the disks |

@@ -62,6 +62,9 @@ tollgate: cluster ... was not made for a restore: ...
 $ tollgate init --dir "$NEW" --shards 2 --restore "$BACKUP"
 tollgate: the new cluster's fencing tokens must be above all earlier ones, ...
 [exit 1]
+`)
+	c.Kill(c.Servers()...)
+	sh.play(`
 $ tollgate init --dir "$NEW" --shards 3 --restore "$BACKUP" --replaces "$TOLLGATE_CLUSTER"
 tollgate: the backup has 2 shards and the new cluster 3: make it with --shards 2
 [exit 1]

@@ -92,6 +92,7 @@ Backup ... is in ...
 	}
 	repeated, lost := pay(), pay()
 
+	old.Kill(old.Servers()...)
 	restored := localtest.Start(t, localcluster.Options{Limits: &limits, Restore: provision.Restore{Backup: backup, Key: keyFile, Replaces: old.Dir}})
 	payer = dial(client.Config{Servers: restored.Config.Doors()}) // with the credentials that it had
 	time.Sleep(2 * limits.Shard.Window)

@@ -88,6 +88,9 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
+	if err := b.checkNotReplaced(); err != nil {
+		return err
+	}
 	UseHugePages(len(b.topology.ReplicasOn(b.self.ID)))
 	claim, err := b.claimFolder()
 	if err != nil {

@@ -6,10 +6,10 @@
 
 **Cause.** Each folder counted on its own word.
 
-**Fix.** A server's folder proves nothing, as replica or as witness, if another disk or a witness knows of a later incarnation of it, or of more syncs.
+**Fix.** A server's folder proves nothing, as replica or as witness, if another disk or a witness knows of a later incarnation of it, or of more syncs. Nor does it if any shard's disk saw its replica at work over 90 s after its last [fallback](disks-alone-cannot-be-salvaged.md).
 
-**What is left.** A copy that was made after all the other folders last heard from it is, byte for byte, what its server would have left had it stopped then. Nothing can show that up, so the report names this condition.
+**What is left.** A copy that was made after all the other folders last heard from it is, byte for byte, what its server would have left had it stopped then. Assuming that a salvage has only the folders and the place, and that a snapshot of a device keeps even inodes and dates, both cases give it the same input. So it could only never say that nothing is lost, which is promised for true disks. The report names this condition instead.
 
-**Test.** `TestAnOldCopyOfADiskProvesNothing`.
+**Test.** `TestAnOldCopyOfADiskProvesNothing` and `TestAnotherShardsDiskShowsUpAnOldCopy`.
 
 **Cost.** None.

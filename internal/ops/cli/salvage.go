@@ -62,7 +62,7 @@ go back to the newest time that they share. The payments and acts after it are t
 It says that nothing is lost only if the replicas and witnesses that survive prove it. Otherwise it gives,
 for each shard, the time that may be lost. So name every folder that is left, as its server left it, and no older copy.
 
-It needs room beside --to for copies of those folders, without their history.`,
+It needs room beside --to for copies of those folders, without their history, and a few times that if shards must go back.`,
 		Example: `  tollgate salvage /mnt/disks/* --from s3://ledger/backups --dir prod --to salvaged
   tollgate init --dir prod2 --shards 16 --restore salvaged --replaces prod`,
 	}

@@ -87,9 +87,9 @@ func adopt(t *testing.T, dir string, generation domain.Generation) *clusterfile.
 func restore(t *testing.T, dir string, config *clusterfile.Config) []rows.Memory {
 	disks := []rows.Memory{{}, {}}
 	for shard, disk := range disks {
-		fill, err := backup.Filler(dir, config, domain.ShardID(shard))
+		part, err := backup.PartFor(dir, config, domain.ShardID(shard))
 		check(t, err)
-		check(t, fill(disk, nil))
+		check(t, backup.Fill(config, domain.ShardID(shard), part, disk, nil))
 	}
 	return disks
 }
@@ -229,7 +229,7 @@ func TestDamagedBackupsAreRefused(t *testing.T) {
 		}
 		_, err = backup.Verify(dir)
 		refuses(t, err, test.phrase)
-		_, err = backup.Filler(dir, config, 1)
+		_, err = backup.PartFor(dir, config, 1)
 		refuses(t, err, test.phrase)
 	}
 }
@@ -241,7 +241,7 @@ func TestABackupOfALaterVersionIsRefusedByName(t *testing.T) {
 	dir, _ := takeAsNext(t, c)
 	_, err := backup.Verify(dir)
 	refuses(t, err, "is at version trial")
-	_, err = backup.Filler(dir, newCluster(t, 2), 0)
+	_, err = backup.PartFor(dir, newCluster(t, 2), 0)
 	refuses(t, err, "is at version trial")
 }
 
@@ -249,13 +249,13 @@ func TestWrongClustersAreRefused(t *testing.T) {
 	dir := take(t, busy(t))
 	larger := newCluster(t, 3)
 	larger.Restore = adopt(t, dir, 1).Restore
-	_, err := backup.Filler(dir, larger, 0)
+	_, err := backup.PartFor(dir, larger, 0)
 	refuses(t, err, "--shards 2")
-	_, err = backup.Filler(dir, adopt(t, dir, 0), 0)
+	_, err = backup.PartFor(dir, adopt(t, dir, 0), 0)
 	refuses(t, err, "has been used already")
-	_, err = backup.Filler(dir, newCluster(t, 2), 0)
+	_, err = backup.PartFor(dir, newCluster(t, 2), 0)
 	refuses(t, err, "not made for a restore")
-	_, err = backup.Filler(take(t, shardtest.New(t, 2)), adopt(t, dir, 1), 0)
+	_, err = backup.PartFor(take(t, shardtest.New(t, 2)), adopt(t, dir, 1), 0)
 	refuses(t, err, "give every server that one")
 
 	taken, _ := cuttest.New(busy(t).Rows(), 1)
@@ -274,7 +274,7 @@ func TestAGenerationThatTheRowsHaveSeenIsRefused(t *testing.T) {
 		}
 	}
 	second := take(t, c)
-	_, err := backup.Filler(second, adopt(t, second, 2), 0)
+	_, err := backup.PartFor(second, adopt(t, second, 2), 0)
 	refuses(t, err, "has been used already")
 
 	c = shardtest.Load(t, restore(t, second, adopt(t, second, 3)))

@@ -233,9 +233,10 @@ func flipBit(t *testing.T, server *cuttest.Server, number uint64) {
 func auditRestored(t *testing.T, dir string, keys ...age.Identity) *cut.AuditReport {
 	c, servers := cuttest.New([]rows.Memory{{}, {}}, 1)
 	for id, server := range servers {
-		fill, err := backup.Filler(dir, adopt(t, dir, 1), domain.ShardID(id), keys...)
+		config := adopt(t, dir, 1)
+		part, err := backup.PartFor(dir, config, domain.ShardID(id), keys...)
 		check(t, err)
-		check(t, fill(server.Rows, server.Files))
+		check(t, backup.Fill(config, domain.ShardID(id), part, server.Rows, server.Files))
 	}
 	r := c.AuditFully(t.Context())
 	expect(t, r)
@@ -306,9 +307,9 @@ func TestAnEncryptedBackupNeedsItsKey(t *testing.T) {
 			t.Errorf("%s is not encrypted", path)
 		}
 	}
-	_, err = backup.Filler(dir, adopt(t, dir, 1), 0)
+	_, err = backup.PartFor(dir, adopt(t, dir, 1), 0)
 	refuses(t, err, "--key")
-	_, err = backup.Filler(dir, adopt(t, dir, 1), 0, other)
+	_, err = backup.PartFor(dir, adopt(t, dir, 1), 0, other)
 	refuses(t, err, "decrypt")
 	if got := fmt.Sprint(auditRestored(t, dir, key).Payments, len(live), len(sealed)); got != "1600 2 8" {
 		t.Errorf("payments, shards and segments: %s", got)

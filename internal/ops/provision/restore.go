@@ -56,10 +56,21 @@ type Restore struct {
 
 	// Asked has the flags that tollgate recover was given, one to a line. Such a restore lets nobody in unasked, unless it lost nothing.
 	Asked string
+
+	// copyOf is the mirror's point, if the backup is a copy of that.
+	copyOf *clusterfile.Replay
 }
 
 // InitFromBackup is Init for a cluster that starts from a backup.
 func InitFromBackup(ctx context.Context, dir string, config *clusterfile.Config, r Restore) (*Folder, error) {
+	f, err := r.init(ctx, dir, config)
+	if errors.Is(err, errMirrorGoesOn) {
+		return r.initFromCopy(ctx, dir, config)
+	}
+	return f, err
+}
+
+func (r Restore) init(ctx context.Context, dir string, config *clusterfile.Config) (*Folder, error) {
 	if r.Backup == "" {
 		return nil, errors.New("--replaces, --generation and the flags for the authority are for a restore: name the backup with --restore")
 	}
@@ -92,9 +103,8 @@ func InitFromBackup(ctx context.Context, dir string, config *clusterfile.Config,
 	if err != nil {
 		return nil, err
 	}
-	// Its mark would stop a cluster that runs, though --replaces may name only a copy of its folder. Recover has asked already.
-	if old != nil && old.Config.Backups.Address != "" && r.Asked == "" {
-		if _, err := old.CheckStopped(ctx); err != nil {
+	if old != nil && r.Asked == "" { // recover has asked already
+		if err := old.checkStoppedOrFenced(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -111,6 +121,10 @@ func InitFromBackup(ctx context.Context, dir string, config *clusterfile.Config,
 	if old != nil {
 		config.Restore.Origin = old.Config.Origin()
 		err = errors.Join(r.checkNotGivenUp(old, source), r.inheritSettings(config, old))
+	}
+	if mirror == nil && old != nil {
+		source.otherAddresses = r.otherAddresses(old)
+		err = errors.Join(err, each(source.otherAddresses, func(address string) error { return old.checkNotShippingTo(ctx, address) }))
 	}
 	if mirror != nil && old != nil {
 		err = errors.Join(err, r.leaveLostPlace(config, old))
@@ -142,9 +156,13 @@ func InitFromBackup(ctx context.Context, dir string, config *clusterfile.Config,
 		}
 	}
 	if mirror != nil {
-		if err := mirror.EndMirror(ctx, m.Cluster); err != nil { // a place that can only be read must not hold up a takeover
-			source.warnings += fmt.Sprintf("Keep the mirror stopped, or it may remove this point. It could not be marked as ended: %v.\n", err)
+		if err := r.endMirror(ctx, mirror, m.Cluster); err != nil {
+			return nil, err
 		}
+	}
+	if r.copyOf != nil {
+		config.Restore.Replay = r.copyOf // so a server may still read the mirror
+		source.warnings += fmt.Sprintf("The mirror could not be marked as ended, and may remove this point. So the servers restore from a copy, in %s.\n", r.Backup)
 	}
 	if old == nil {
 		if err := claim(dir); err != nil {
@@ -221,7 +239,7 @@ func replace(ctx context.Context, old *Folder, dir string, config *clusterfile.C
 		err = f.inherit(ctx, old, s)
 	}
 	if err == nil {
-		err = f.prepareFence(old)
+		err = f.prepareFence(old, s.otherAddresses...)
 	}
 	if err == nil {
 		err = syncFolders(dir)

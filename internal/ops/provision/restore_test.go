@@ -52,7 +52,7 @@ func restoreTiny(t *testing.T, r Restore) (*tiny, error) {
 // fill is tollgate restore, on an empty server.
 func (c *tiny) fill(t *testing.T, from string) {
 	disk := rows.Memory{}
-	if err := must(backup.Filler(from, c.Config, 0))(disk, nil); err != nil {
+	if err := backup.Fill(c.Config, 0, must(backup.PartFor(from, c.Config, 0)), disk, nil); err != nil {
 		t.Fatal(err)
 	}
 	c.shard = shardtest.Load(t, []rows.Memory{disk})

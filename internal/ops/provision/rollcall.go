@@ -47,6 +47,15 @@ func (f *Folder) CheckStopped(ctx context.Context) (paused []clusterfile.Server,
 	return found[mute], f.CheckNotShipping(ctx)
 }
 
+// checkStoppedOrFenced lets a paused server pass only if it will find the mark of the restore when it wakes.
+func (f *Folder) checkStoppedOrFenced(ctx context.Context) error {
+	paused, err := f.CheckStopped(ctx)
+	if err == nil && len(paused) > 0 && f.Config.Backups.Address == "" {
+		return fmt.Errorf("server %d at %s may only be paused, since its door takes connections: stop it for good or, if something else listens there, use tollgate recover --stopped", paused[0].ID, paused[0].Door)
+	}
+	return err
+}
+
 // Down returns the servers whose doors an operator cannot use.
 func (f *Folder) Down(ctx context.Context, operator domain.TerminalID) ([]clusterfile.Server, error) {
 	found, err := callRoll(ctx, f.Config, f.TerminalDir(operator))

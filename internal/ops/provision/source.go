@@ -43,6 +43,8 @@ type source struct {
 	asked string // as in Restore
 	// warnings are lines for the end of that report.
 	warnings string
+	// otherAddresses may lead to the old cluster's place.
+	otherAddresses []string
 }
 
 // Inform tells a salvage what a cluster's folder knows, if one is named.

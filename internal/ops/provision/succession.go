@@ -28,8 +28,8 @@ type fence struct {
 	Warrant []byte `json:"warrant"`
 }
 
-// prepareFence signs the old cluster's end, for its successor's folder to deliver.
-func (f *Folder) prepareFence(old *Folder) error {
+// prepareFence signs the old cluster's end, for its successor's folder to deliver to that cluster's place, and to any other address of it.
+func (f *Folder) prepareFence(old *Folder, others ...string) error {
 	var fences []fence
 	last, err := old.LastLife()
 	if err := errors.Join(err, old.readNote(fenceFile, &fences)); err != nil {
@@ -41,18 +41,30 @@ func (f *Folder) prepareFence(old *Folder) error {
 		}
 		return f.writeNote(fenceFile, fences)
 	}
-	place, err := clusterfile.Absolute(old.BackupsAddress())
-	if err != nil {
-		return err
-	}
 	warrants, err := old.Authority.Warrants([]byte(backup.Replaced))
 	if err != nil {
 		return err
 	}
-	for _, warrant := range warrants {
-		fences = append(fences, fence{place, old.Config.ID, warrant})
+	for _, address := range append(others, old.BackupsAddress()) {
+		place, err := clusterfile.Absolute(address)
+		if err != nil {
+			return err
+		}
+		for _, warrant := range warrants {
+			fences = append(fences, fence{place, old.Config.ID, warrant})
+		}
 	}
 	return f.writeNote(fenceFile, fences)
+}
+
+// otherAddresses returns the one that the operator named, if that may be how this machine reaches the old cluster's place.
+func (r Restore) otherAddresses(old *Folder) []string {
+	named, _ := clusterfile.Absolute(r.place()) // it has been read
+	own, _ := clusterfile.Absolute(old.BackupsAddress())
+	if old.Config.Backups.Address == "" || !backup.IsPlace(named) || named == own {
+		return nil
+	}
+	return []string{named}
 }
 
 // deliverFences leaves the file if a place cannot be written, as when it is lost. Each activation tries again.
@@ -92,7 +104,11 @@ func (f *Folder) CheckNotShipping(ctx context.Context) error {
 	if f.Config.Backups.Address == "" {
 		return nil
 	}
-	place, err := backup.OpenPlace(f.BackupsAddress())
+	return f.checkNotShippingTo(ctx, f.BackupsAddress())
+}
+
+func (f *Folder) checkNotShippingTo(ctx context.Context, address string) error {
+	place, err := backup.OpenPlace(address)
 	if err != nil {
 		return err
 	}
@@ -128,6 +144,9 @@ func (r Restore) checkUnused(ctx context.Context, config *clusterfile.Config, ol
 		known[old.Config.Backups.Address] = true
 	}
 	last, unread := lastRecorded(ctx, registers, config.Origin())
+	if old != nil && len(registers) == 0 {
+		unread = errors.New("the cluster has none, so be sure that --replaces names no older copy of its folder")
+	}
 	for _, address := range []string{r.place(), config.Backups.Address} {
 		if known[address] || address != config.Backups.Address && !backup.IsPlace(address) {
 			continue

@@ -49,14 +49,19 @@ func TestThreeDisastersKeepListOrDeclareEveryConfirmedPayment(t *testing.T) {
 				report, dir := s.loseAtRandom(random, middle)
 				s = s.replace(provision.Restore{Backup: dir})
 				s.expectAccountedFor(told, report, later(t, dir, "payment"))
-				check(t, s.AddRevoked())
-				_, err := s.Admit(t.Context(), domain.Terminal(0, 1))
-				check(t, errors.Join(err, s.operator.CloseGap(t.Context())))
-				if slices.ContainsFunc(stolen, func(credentials string) bool { return s.connect(credentials) == nil }) {
-					t.Error("a terminal that was revoked is let in")
-				}
+				s.reopen(stolen)
 			}
 		})
+	}
+}
+
+// reopen lets the terminals in, and is given the credentials of those that were revoked.
+func (s *scene) reopen(stolen []string) {
+	check(s.t, s.AddRevoked())
+	_, err := s.Admit(s.t.Context(), domain.Terminal(0, 1))
+	check(s.t, errors.Join(err, s.operator.CloseGap(s.t.Context())))
+	if slices.ContainsFunc(stolen, func(credentials string) bool { return s.connect(credentials) == nil }) {
+		s.t.Error("a terminal that was revoked is let in")
 	}
 }
 

@@ -33,6 +33,7 @@ type disk struct {
 	owner  clusterfile.Claim
 	// A disk proves nothing if its replica may have gone on elsewhere, or if it is an old copy. It may still have the best log.
 	moved, old bool
+	fallbacks  []store.Fallback
 
 	rowsAt, end shard.Point
 	// indexes has Raft's index of each of the shard's entries in the log. The last leads to end.
@@ -109,7 +110,7 @@ func (s *salvage) openReplica(dir string, owner clusterfile.Claim) error {
 	if !moved {
 		s.replicas[label.Server] = dir
 	}
-	switch d, err := s.openDisk(dir, label); {
+	switch d, err := s.openDisk(dir, label, func(to store.Options) error { return store.Copy(dir, to.Dir) }); {
 	case errors.Is(err, errEmpty), err != nil && moved:
 		s.note("%s is left out: %v.", dir, err)
 	case err != nil:
@@ -120,6 +121,7 @@ func (s *salvage) openReplica(dir string, owner clusterfile.Claim) error {
 		}
 		d.owner = owner
 		d.moved = moved
+		d.fallbacks, _ = store.Fallbacks(dir)
 		s.disks = append(s.disks, d)
 	}
 	return nil
@@ -157,13 +159,13 @@ func checkOutside(disks []string, written ...string) error {
 	return nil
 }
 
-func (s *salvage) openDisk(dir string, label store.Label) (_ *disk, err error) {
+func (s *salvage) openDisk(dir string, label store.Label, fill func(store.Options) error) (_ *disk, err error) {
 	defer store.Recover(&err)
 	options, err := s.scratch.NewStore(label)
 	if err != nil {
 		return nil, err
 	}
-	if err := store.Copy(dir, options.Dir); err != nil {
+	if err := fill(options); err != nil {
 		return nil, err
 	}
 	d := &disk{dir: dir}

@@ -24,16 +24,41 @@ func (s *salvage) replay(r *remains, c *course, below domain.IDTime) (atClock, a
 	if c != nil {
 		atClock, atEnd, err = s.follow(r, c, below, reached)
 		reached = c.end
+		below = min(below, reached.Clock) // the cut lacks all that follows
 	}
-	for err == nil && (c == nil || comparePoints(reached, r.end()) < 0) {
-		c = r.after(reached)
+	if err == nil && (c == nil || comparePoints(reached, r.end()) < 0) {
+		atEnd, err = s.exportAfter(r, reached, below)
+	}
+	return atClock, atEnd, err
+}
+
+// exportAfter takes a shard from a point along every log to its end.
+func (s *salvage) exportAfter(r *remains, reached shard.Point, below domain.IDTime) (atEnd state, err error) {
+	for {
+		c := r.after(reached)
 		if comparePoints(c.start, reached) > 0 {
 			r.holes = append(r.holes, hole{reached, c})
 		}
 		_, atEnd, err = s.follow(r, c, below, reached)
 		reached = c.end
+		if err != nil || comparePoints(reached, r.end()) >= 0 {
+			return atEnd, err
+		}
 	}
-	return atClock, atEnd, err
+}
+
+// exportOnlyUnborn is for a cut that has every shard's end. An unborn child may still have copied more than is left of its parent.
+func (s *salvage) exportOnlyUnborn(ends cut) error {
+	s.later.clear()
+	for _, r := range s.shards {
+		r.holes = nil
+		if kept := ends[ends[0].sharding().Forebear(r.id)].logged; int(r.id) >= len(ends) && comparePoints(kept, r.end()) < 0 {
+			if _, err := s.exportAfter(r, kept, 0); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // after returns the furthest course that goes on from a point or, if the log has a hole there, the first that starts beyond it.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/birth"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
@@ -67,6 +68,24 @@ func (s *salvage) settle(c cut) (_ cut, disagreement, _ error) {
 		}
 	}
 	return c, c.check(), nil
+}
+
+// addUnbornLogs lengthens a parent's courses by what its unborn child has copied.
+func (s *salvage) addUnbornLogs() {
+	for _, d := range s.disks {
+		label := d.store.Label
+		bears := func(count backup.Count) bool { return count.Shards > int(label.Shard) }
+		if int(label.Shard) < label.Shards || slices.ContainsFunc(s.courseFrom(s.shards[label.Shard], d, d).growth, bears) {
+			continue
+		}
+		parent := s.shards[domain.Sharding{Founded: label.Shards, Count: int(label.Shard)}.Forebear(label.Shard)]
+		for _, c := range parent.courses {
+			if d.leadsOnFrom(c.end) && c.end.Entries > 0 {
+				c.lengthen(d)
+			}
+		}
+		parent.sortCourses()
+	}
 }
 
 // takeSeed gives a child's rows any seed that is only in its log, and returns the index after which that has the shard's entries.

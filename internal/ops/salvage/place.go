@@ -193,8 +193,7 @@ func (s *salvage) withoutOtherKeys(place backup.Place, bases []*backup.Base, pla
 		return open, plan, nil
 	}
 	without, err := place.PlanFrom(s.ctx, open, s.Until)
-	isMirror := s.recipients != nil // whose logs have yet to catch up
-	if needed := plan.Shards[i]; errors.Is(err, backup.ErrNoPlan) || err == nil && without.Time.Before(plan.Time) && !isMirror {
+	if needed := plan.Shards[i]; errors.Is(err, backup.ErrNoPlan) || err == nil && without.Time.Before(plan.Time) && !s.isMirror() { // whose logs have yet to catch up
 		err = fmt.Errorf("only the backup that was taken by hand at %s leads to that point, and it is encrypted to %q: add its secret key to the file in --key, or name an earlier time with --until",
 			date(needed.At.Wall).Format(dateFormat), needed.Recipients)
 	}

@@ -50,9 +50,13 @@ func (s *salvage) findOldCopies() {
 	}
 }
 
-// showUp reports whether another disk or a witness knows of a later incarnation of a disk's replica, or of more syncs than it has.
+// showUp reports whether another disk or a witness knows of a later incarnation of a disk's replica, or of more syncs than it has,
+// or saw it at work long after.
 func (s *salvage) showUp(d *disk) bool {
 	label := d.store.Label
+	if d.outlivedBy(s.lastAbreast(label.Server)) {
+		return true
+	}
 	rank := slices.Index(label.Replicas, label.Server)
 	own := d.memory.Known[rank]
 	for _, other := range s.disks {

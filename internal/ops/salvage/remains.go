@@ -42,11 +42,22 @@ type course struct {
 	base       *backup.Base  // if the rows are in a place
 	// resumed, unless it is 0, is the id clock by which it had taken a rival's place. An earlier time is the rival's.
 	resumed domain.IDTime
+	// quiet, if it is after the end, is an id clock below which the shard seems to have logged nothing more.
+	quiet domain.IDTime
+}
+
+func (c *course) reach() domain.IDTime { return max(c.end.Clock, c.quiet) }
+
+// lengthen takes a disk whose log leads on from the end.
+func (c *course) lengthen(d *disk) {
+	c.entries = joined(c.entries, d.entriesAfter(c.end))
+	c.growth = append(c.growth, d.growthAfter(c.end)...)
+	c.end = d.end
 }
 
 // reaches reports whether the course has all the entries below an id clock, and starts with no others.
 func (c *course) reaches(t domain.IDTime) bool {
-	return c.start.Clock < t && c.resumed <= t && t <= c.end.Clock
+	return c.start.Clock < t && c.resumed <= t && t <= c.reach()
 }
 
 var comparePoints = replay.ComparePoints
@@ -109,9 +120,17 @@ func (s *salvage) gather() error {
 		if len(r.courses) == 0 && id < founders {
 			return fmt.Errorf("nothing is left of shard %d: name a backup, or one of its data folders", r.id)
 		}
-		slices.SortStableFunc(r.courses, func(a, b *course) int { return cmp.Or(comparePoints(b.end, a.end), comparePoints(b.start, a.start)) })
+		r.sortCourses()
+	}
+	s.addUnbornLogs()
+	if s.fallbacks.trying() {
+		s.addFallbacks()
 	}
 	return nil
+}
+
+func (r *remains) sortCourses() {
+	slices.SortStableFunc(r.courses, func(a, b *course) int { return cmp.Or(comparePoints(b.end, a.end), comparePoints(b.start, a.start)) })
 }
 
 // adopt fails unless all that is gathered is of one cluster.
@@ -183,9 +202,7 @@ func (s *salvage) addDisks(r *remains) {
 	r.doubt = doubt(r.disks, witnesses)
 	for _, c := range r.courses {
 		if best.leadsOnFrom(c.end) {
-			c.entries = joined(c.entries, best.entriesAfter(c.end))
-			c.growth = append(c.growth, best.growthAfter(c.end)...)
-			c.end = best.end
+			c.lengthen(best)
 		}
 	}
 	for _, d := range r.disks {

@@ -66,6 +66,8 @@ type Options struct {
 	recipients map[domain.ShardID][]string
 }
 
+func (o Options) isMirror() bool { return o.recipients != nil }
+
 // A Destination is where the cut goes.
 type Destination int
 
@@ -115,6 +117,8 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 			learnt.damaged = append(learnt.damaged, base)
 		case unneeded:
 			learnt.holes = append(learnt.holes, log.DamagedLog)
+		case errors.Is(err, errFallBack):
+			learnt.fallbacks++
 		case errors.Is(err, errForked):
 			learnt.forked = true
 		case err != nil && len(learnt.damaged) > 0:
@@ -130,7 +134,8 @@ type lessons struct {
 	damaged []backup.DamagedBase
 	holes   []replay.DamagedLog
 	// forked says that a shard went on after it had lost data. Then no time since is a cut, and only the backup's own will do.
-	forked bool
+	forked    bool
+	fallbacks fallbackUse
 }
 
 // An unneededLog is damaged, and follows the time that was asked for.
@@ -203,6 +208,9 @@ func (s *salvage) run() (_ *Report, err error) {
 	if err := s.gather(); err != nil {
 		return nil, err
 	}
+	if i := slices.IndexFunc(s.shards, func(r *remains) bool { return len(r.rivals) > 0 }); i >= 0 && s.isMirror() { // which would soon remove the other side
+		return nil, fmt.Errorf("shard %d's history has forked, as after its disks went back, and %s has both sides: keep it for tollgate salvage, and mirror to an empty place", i, s.From)
+	}
 	s.later, err = openLater(s.scratch, s.shards)
 	if err != nil {
 		return nil, err
@@ -231,8 +239,10 @@ func (s *salvage) run() (_ *Report, err error) {
 	whole := disagreement == nil && s.Until.IsZero()
 	switch {
 	case whole:
-		s.later.clear()
+		err = s.exportOnlyUnborn(chosen)
 		s.later.addPartActs(chosen)
+	case s.mayFallBack(below), courses == nil && s.fallbacks.trying():
+		err = errFallBack
 	case courses == nil && disagreement == nil:
 		err = fmt.Errorf("the logs in %s fork, and neither side reaches that time: name another with --until", s.From)
 	case courses == nil:
@@ -243,7 +253,7 @@ func (s *salvage) run() (_ *Report, err error) {
 	if err == nil {
 		err = s.exportRivals(chosen)
 	}
-	if err == nil && !whole {
+	if err == nil {
 		err = s.exportHoles(chosen)
 	}
 	if err != nil {
@@ -270,6 +280,8 @@ func (s *salvage) settleAtClock(c cut, below domain.IDTime) (cut, error) {
 	switch settled, disagreement, err := s.settle(c); {
 	case disagreement == nil:
 		return settled, err
+	case s.fallbacks.trying():
+		return nil, errFallBack
 	case below > s.planned && !s.forked:
 		return nil, errForked
 	default:
@@ -296,7 +308,7 @@ func (s *salvage) commonClock() (below domain.IDTime, courses map[domain.ShardID
 	times := []domain.IDTime{s.planned}
 	for _, r := range s.shards {
 		for _, c := range r.courses {
-			times = append(times, c.end.Clock)
+			times = append(times, c.reach())
 			for _, split := range c.growth {
 				times = append(times, split.After)
 			}

@@ -2,6 +2,7 @@ package salvage_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -48,11 +49,12 @@ type scene struct {
 	t               *testing.T
 	payer, operator *client.Client
 	accounts        [2][]uint64
+	machines        int // as in its options
 }
 
 func start(t *testing.T, options localcluster.Options) *scene {
 	options.Shards = 2
-	s := &scene{t: t, Cluster: localtest.Start(t, options)}
+	s := &scene{t: t, machines: options.Machines, Cluster: localtest.Start(t, options)}
 	const count = 20
 	for id := uint64(1); id <= count; id++ {
 		on := domain.Unreplicated(2).ShardOfAccount(domain.AccountID(id))
@@ -154,13 +156,13 @@ func (s *scene) mustSalvage(from string, survivors ...domain.MachineID) (*salvag
 func (s *scene) replace(r provision.Restore) *scene {
 	s.t.Helper()
 	s.Kill(s.Servers()...)
-	r.Replaces = s.Dir
+	r.Replaces = cmp.Or(r.Replaces, s.Dir)
 	var untouched string
 	if filepath.IsAbs(r.Backup) && backup.IsPlace(r.Backup) {
 		untouched = s.t.TempDir()
 		check(s.t, os.CopyFS(untouched, os.DirFS(r.Backup)))
 	}
-	next := start(s.t, localcluster.Options{Restore: r})
+	next := start(s.t, localcluster.Options{Restore: r, Spread: localcluster.Spread{Machines: s.machines}})
 	if untouched != "" {
 		next.expectSameRows(r, untouched)
 	}

@@ -1,6 +1,7 @@
 package salvage_test
 
 import (
+	"errors"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/shorttest"
 	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
 	"github.com/tollgate-clearing/tollgate/internal/ops/salvage"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
@@ -18,8 +20,9 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
 
-// The second history's first log begins before the fork, and ends beyond the first history's end. So their names fit together.
-func TestLogsOfTwoHistoriesAreNotJoined(t *testing.T) {
+// shipFork fills a place, and calls between before the second history. That one's first log begins before the fork,
+// and ends beyond the first history's end. So their names fit together.
+func shipFork(t *testing.T, between func(place string)) (place, forgotten string, end shard.Point) {
 	config, err := clusterfile.New(clusterfile.Layout{Shards: 1, Replicas: 1, Hosts: []clusterfile.Host{{Name: "a"}}, Port: clusterfile.DefaultPort})
 	check(t, err)
 	config.Backups.Address = t.TempDir()
@@ -58,19 +61,53 @@ func TestLogsOfTwoHistoriesAreNotJoined(t *testing.T) {
 	pay(first, 1)
 	pay(second, 1)
 	shared := ship(first, base)
-	forgotten := pay(first, 2)
+	forgotten = pay(first, 2)
 	ship(first, shared)
+	between(config.Backups.Address)
 	pay(second, 5)
 	pay(second, 6)
-	end := ship(second, shared)
+	return config.Backups.Address, forgotten, ship(second, shared)
+}
 
+func TestLogsOfTwoHistoriesAreNotJoined(t *testing.T) {
+	place, forgotten, end := shipFork(t, func(string) {})
 	dir := filepath.Join(t.TempDir(), "backup")
-	report, err := salvage.Run(t.Context(), salvage.Options{From: config.Backups.Address, To: dir, Scratch: t.TempDir()})
+	report, err := salvage.Run(t.Context(), salvage.Options{From: place, To: dir, Scratch: t.TempDir()})
 	check(t, err)
 	if got := report.Contents[0].Point(); got != end {
 		t.Errorf("it keeps all through %+v, and the second history ends at %+v", got, end)
 	}
 	if lines := later(t, dir, "payment"); len(lines) != 1 || lines[0].ID != forgotten || lines[0].State != "committed" {
+		t.Errorf("it exports %+v, and only the first history has %v", lines, forgotten)
+	}
+}
+
+func TestAMirrorStopsAtAForkWithBothSides(t *testing.T) {
+	shorttest.Skip(t)
+	applied := errors.New("it has applied what it has")
+	m := salvage.Mirror{To: t.TempDir(), Scratch: t.TempDir(), Every: 100 * time.Millisecond}
+	var last time.Time
+	m.Tell = func(lag salvage.Lag) error {
+		if !lag.Applied.After(last) {
+			return nil
+		}
+		return applied
+	}
+	_, forgotten, _ := shipFork(t, func(place string) {
+		m.From = place
+		from, err := backup.OpenPlace(place)
+		check(t, err)
+		all, err := from.Check(t.Context())
+		check(t, err)
+		last = all[0].Time.Add(-time.Nanosecond)
+		refuses(t, m.Run(t.Context()), applied.Error())
+		last = all[0].Time
+	})
+	refuses(t, m.Run(t.Context()), "has forked")
+	dir := filepath.Join(t.TempDir(), "backup")
+	_, err := salvage.Run(t.Context(), salvage.Options{From: m.To, To: dir, Scratch: t.TempDir()})
+	check(t, err)
+	if lines := later(t, dir, "payment"); len(lines) != 1 || lines[0].ID != forgotten {
 		t.Errorf("it exports %+v, and only the first history has %v", lines, forgotten)
 	}
 }

@@ -25,7 +25,7 @@ const GenerationAdvice = "--generation with a number above that of every cluster
 
 // Fits checks that a cluster whose file has a Restore may start from the backup.
 func (m *Manifest) Fits(config *clusterfile.Config) error {
-	if shards := config.Topology().Shards(); shards != len(m.Shards) {
+	if shards := config.RestoredSharding().Count; shards != len(m.Shards) {
 		return fmt.Errorf("the backup has %d shards and the new cluster %d: make it with --shards %d", len(m.Shards), shards, len(m.Shards))
 	}
 	if config.Topology().Sharding().Founded != m.Sharding().Founded {
@@ -53,9 +53,8 @@ func ReadKeys(path string) ([]age.Identity, error) {
 	return keys, nil
 }
 
-// Filler verifies one shard of a backup, and returns what gives a new replica its
-// rows and its segments. Every replica gets exactly the same.
-func Filler(dir string, config *clusterfile.Config, id domain.ShardID, keys ...age.Identity) (func(rows.Writer, *history.Files) error, error) {
+// PartFor verifies and returns one shard of the backup from which a cluster is to start.
+func PartFor(dir string, config *clusterfile.Config, id domain.ShardID, keys ...age.Identity) (Part, error) {
 	m, err := ReadManifest(dir)
 	switch {
 	case err != nil:
@@ -75,7 +74,7 @@ func Filler(dir string, config *clusterfile.Config, id domain.ShardID, keys ...a
 	if err := part.read(m.rowsPath(dir, id), func(io.Reader) error { return nil }); err != nil {
 		return nil, err
 	}
-	return func(w rows.Writer, files *history.Files) error { return Fill(config, id, part, w, files) }, nil
+	return part, nil
 }
 
 // Fill gives a new replica of a restored cluster a part's rows, and those of its segments that do not stay in the archive.

@@ -1,0 +1,56 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/ops/salvage"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+)
+
+// A mirror keeps only its newest points.
+//
+// Invariant (durability): a new cluster starts from one of those only if the mirror has been ended, and otherwise from a copy.
+
+var errMirrorGoesOn = errors.New("the mirror cannot be marked as ended")
+
+// endMirror refuses one whose cluster plainly runs, since that would be left with no mirror.
+func (r Restore) endMirror(ctx context.Context, mirror *backup.Place, cluster string) error {
+	watching, cancel := askPlace(ctx, askWithin)
+	defer cancel()
+	if r.Replaces == "" { // or else the first place has been asked
+		if ships, _ := mirror.Ships(watching, cluster); ships {
+			return fmt.Errorf("cluster %s still runs, since its logs keep arriving in %s: stop it for good, and then its mirror or, to practise, use tollgate up --restore", cluster, mirror)
+		}
+	}
+	if err := mirror.EndMirror(ctx, cluster); err != nil && backup.IsPlace(r.Backup) {
+		return errors.Join(errMirrorGoesOn, err)
+	}
+	return nil
+}
+
+// initFromCopy first makes an ordinary backup of the mirror's point, beside the new folder.
+func (r Restore) initFromCopy(ctx context.Context, dir string, config *clusterfile.Config) (_ *Folder, err error) {
+	copied := filepath.Clean(dir) + "-point-" + config.ID
+	o := salvage.Options{From: r.Backup, Until: r.Until, Cluster: r.Cluster, To: copied, Scratch: copied + ".salvage-scratch", CopyHistory: r.History == Copy}
+	o.Keys, err = backup.ReadKeys(r.Key)
+	if err := errors.Join(err, Inform(&o, r.Replaces)); err != nil {
+		return nil, err
+	}
+	o.Last.Archive = config.Archive
+	report, err := salvage.Run(ctx, o)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%v, so its point must be copied: %w", errMirrorGoesOn, err), os.RemoveAll(copied))
+	}
+	r.SalvagedFrom = r.Backup
+	r.Backup = copied
+	r.Until = time.Time{}
+	r.Cluster = ""
+	r.copyOf = report.Replay
+	return r.init(ctx, dir, config)
+}
