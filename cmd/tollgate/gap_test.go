@@ -94,6 +94,7 @@ Backup ... is in ...
 
 	old.Kill(old.Servers()...)
 	restored := localtest.Start(t, localcluster.Options{Limits: &limits, Restore: provision.Restore{Backup: backup, Key: keyFile, Replaces: old.Dir}})
+	noError(t, old.Restart(old.Servers()...))
 	payer = dial(client.Config{Servers: restored.Config.Doors()}) // with the credentials that it had
 	time.Sleep(2 * limits.Shard.Window)
 	pay()
