@@ -74,12 +74,13 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [child-log-hole-after-birth](child-log-hole-after-birth.md) | fixed | `TestAChildWhoseLeaderDiesAtItsBirthLeavesNoHoleInItsShippedLog` |
 | [deleted-log-passes-for-a-true-disk](deleted-log-passes-for-a-true-disk.md) | fixed | `TestReplicasWhoseLogsWereDeletedCountAsLost` |
 | [disk-of-a-lost-life-wins](disk-of-a-lost-life-wins.md) | fixed | `TestTwoDisksOfAnEarlierLifeDoNotOutvoteTheThird` |
-| [disks-alone-cannot-be-salvaged](disks-alone-cannot-be-salvaged.md) | open | `TestDisksWhoseLinksDisagreeNeedNoBackup` |
+| [disks-alone-cannot-be-salvaged](disks-alone-cannot-be-salvaged.md) | partly fixed | `TestDisksWhoseLinksDisagreeNeedNoBackup` |
 | [dormant-shards-talk](dormant-shards-talk.md) | fixed | `TestARestoredShardUsesNoLinkUntilItIsActivated` |
 | [drop-last-sound-copy](drop-last-sound-copy.md) | fixed | `TestCopiesThatHaveDecayedAreReplacedBeforeADrop` |
 | [failed-fsync-believed-after-restart](failed-fsync-believed-after-restart.md) | fixed | `TestAnEntryWhoseSyncFailedIsDurableOnceItIsBelieved` |
 | [fence-goes-to-a-bare-mount-point](fence-goes-to-a-bare-mount-point.md) | fixed | `TestAMarkOnABareMountPointIsMadeAgain` |
 | [fence-is-ignored-after-a-rotate](fence-is-ignored-after-a-rotate.md) | fixed | `TestAServerThatMissedARotationHonoursItsFence` |
+| [fence-skips-the-place-in-from](fence-skips-the-place-in-from.md) | fixed | `TestTheMarkGoesToAnotherAddressOfThePlaceAndIsRemembered` |
 | [flipped-length-passes-for-a-tear](flipped-length-passes-for-a-tear.md) | fixed | `TestNoFlippedBitInALastRecordsLengthPassesForATear` |
 | [garbled-frame-passes-for-a-tear](garbled-frame-passes-for-a-tear.md) | fixed | `TestNoGarbageInALastRecordsFramePassesForATear` |
 | [gateways-404-restores-an-older-backup](gateways-404-restores-an-older-backup.md) | fixed | `TestARequestThatFailsOnceIsRepeated` |
@@ -91,6 +92,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [later-out-of-order](later-out-of-order.md) | fixed | `TestRepeatingTheLaterPaymentsInOrderRestoresEveryBalance` |
 | [leftover-deletes-what-was-set-aside](leftover-deletes-what-was-set-aside.md) | fixed | `TestWhatWasSetAsideOutlastsTheNext` |
 | [machine-restored-with-its-memory](machine-restored-with-its-memory.md) | partly fixed: for a shard whose witnesses are on other machines | `TestAPeerShowsUpAMachineThatWentBackWithItsMemory` |
+| [mirror-follows-a-fork](mirror-follows-a-fork.md) | fixed | `TestAMirrorStopsAtAForkWithBothSides` |
 | [mirror-skips-late-logs-for-a-backup-by-hand](mirror-skips-late-logs-for-a-backup-by-hand.md) | fixed | `TestAMirrorCopiesLogsThatComeLongAfterABackup` |
 | [mirror-stands-still-without-logs](mirror-stands-still-without-logs.md) | fixed | `TestAMirrorCopiesBackupsWhileNoLogsCome` |
 | [moves-empty-most-of-a-shard](moves-empty-most-of-a-shard.md) | fixed | `TestAMoveDoesNotCountOnAReplicaThatAnEarlierMoveWillEmpty` |
@@ -101,6 +103,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [power-cut-while-a-compaction-waits](power-cut-while-a-compaction-waits.md) | refuted | `TestAPowerCutLosesNoEntryWhileACompactionIsPutOff` |
 | [recover-takes-expired-servers-for-stopped](recover-takes-expired-servers-for-stopped.md) | fixed | `TestRecoverTakesNoServerThatTakesConnectionsForStopped` |
 | [replaced-before-its-successor-exists](replaced-before-its-successor-exists.md) | fixed | `TestARestoreThatCannotWriteItsFolderLeavesTheOldOneUsable` |
+| [replaced-server-forgets-its-mark](replaced-server-forgets-its-mark.md) | fixed | `TestTheMarkGoesToAnotherAddressOfThePlaceAndIsRemembered` |
 | [replayed-order-shuts-out-its-successor](replayed-order-shuts-out-its-successor.md) | partly fixed | `TestLostOrdersAreJudgedAsTheyWereTheFirstTime` |
 | [restore-cannot-undo-old-disks](restore-cannot-undo-old-disks.md) | fixed | `TestEitherHistoryInAPlaceCanBeRestoredAndTheOtherIsExported` |
 | [restore-drops-a-requested-key](restore-drops-a-requested-key.md) | fixed | `TestARestoreKeepsTheKeyOfAPendingRequestWithItsAuthority` |
@@ -112,6 +115,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [resumed-leader-forks-its-term](resumed-leader-forks-its-term.md) | fixed | `TestAResumedLeaderLosesNoEntry` |
 | [salvage-believes-an-old-copy](salvage-believes-an-old-copy.md) | partly fixed | `TestAnOldCopyOfADiskProvesNothing` |
 | [salvage-drops-a-replica-that-never-moved](salvage-drops-a-replica-that-never-moved.md) | fixed | `TestADiskThatIsSaidToHaveMovedMayHaveTheBestLog` |
+| [salvage-drops-what-an-unborn-child-has](salvage-drops-what-an-unborn-child-has.md) | fixed | `TestWhatOnlyAnUnbornChildHasIsKeptOrListed` |
 | [salvage-keeps-the-longer-fork](salvage-keeps-the-longer-fork.md) | fixed | `TestDisksThatForkedKeepOneSideAndExportTheOther` |
 | [salvage-without-a-child-goes-back-too-far](salvage-without-a-child-goes-back-too-far.md) | fixed | `TestWithoutAChildsDisksAllBeforeItsBirthIsKept` |
 | [second-recovery-says-nothing-is-lost](second-recovery-says-nothing-is-lost.md) | fixed | `TestEachRecoveryJudgesItsOwnPoint` |
@@ -122,7 +126,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [stray-file-deletes-live-rows](stray-file-deletes-live-rows.md) | fixed | `TestAFileBesideEachOfTheStoresChangesNothing` |
 | [two-old-disks-outrun-their-proof](two-old-disks-outrun-their-proof.md) | fixed | `TestAWitnessShowsUpTwoOldDisks` |
 | [unmounted-archive-taken-for-the-real-one](unmounted-archive-taken-for-the-real-one.md) | fixed | `TestAnEmptyPlaceIsNotTakenForTheOneThatWasUsed` |
-| [unmounted-share-swallows-the-backups](unmounted-share-swallows-the-backups.md) | partly fixed | `TestABareMountPointIsNotTakenForThePlaceOfTheBackups` |
+| [unmounted-share-swallows-the-backups](unmounted-share-swallows-the-backups.md) | fixed | `TestABareMountPointIsNotTakenForThePlaceOfTheBackups` |
 | [voids-first-kills-lost-draws](voids-first-kills-lost-draws.md) | fixed | `TestRepeatingTheLaterPaymentsInOrderRestoresEveryBalance` |
 | [vouch-for-a-damaged-last-record](vouch-for-a-damaged-last-record.md) | partly fixed; the rest is [vouch-is-believed](vouch-is-believed.md) | `TestADamagedLastRecordLosesNothingWithOrWithoutAVouch` |
 | [vouch-forgets](vouch-forgets.md) | fixed | `TestATrueVouchLosesNothing` |
@@ -421,6 +425,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [handover-after-a-pause-stops-the-shard](handover-after-a-pause-stops-the-shard.md) | fixed | `TestAHandoverThatFailsAfterAPauseDoesNotStopTheShard` |
 | [handover-outlasts-its-successor](handover-outlasts-its-successor.md) | fixed | `TestALeaderThatHasStalledSoonGivesUpAHandoverThatFails` |
 | [handshakes-wait-for-a-sync](handshakes-wait-for-a-sync.md) | fixed | The outside checker's scene `slow-syncs` |
+| [hung-disk-hangs-a-backup](hung-disk-hangs-a-backup.md) | fixed | `TestAReplicaWhoseDiskHangsIsGivenUp` |
 | [idle-voter-stays-behind](idle-voter-stays-behind.md) | fixed | `TestAVoterThatHasLostItsQueueIsBehindNoLonger` |
 | [idle-voter-stays-behind-its-balancer](idle-voter-stays-behind-its-balancer.md) | fixed | `TestInRandomCutsTillsPayAndIdleVotersVoteWithinTenSeconds` |
 | [idle-voter-stays-on-lost-servers](idle-voter-stays-on-lost-servers.md) | fixed | `TestAnIdleVoterRecoversWhenItsStandbyIsLostToo` |
@@ -504,7 +509,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [archive-keeps-a-draft](archive-keeps-a-draft.md) | refuted | `TestADraftThatACrashHasLeftHindersNoUploadOrExport` |
 | [audit-fails-at-a-pile-up](audit-fails-at-a-pile-up.md) | fixed | `TestTheSummaryOfAPileUpCanBeRead` |
 | [audit-finds-the-checkers-own-damage](audit-finds-the-checkers-own-damage.md) | fixed | `TestAnAuditMayFindOnlyTheDamageThatAFaultDidAndOnlyOnce` |
-| [audit-gives-up-on-a-lagging-replica](audit-gives-up-on-a-lagging-replica.md) | fixed for a replica that follows the log | `TestACutIsAwaitedForAsLongAsItsReplicaCatchesUp` |
+| [audit-gives-up-on-a-lagging-replica](audit-gives-up-on-a-lagging-replica.md) | fixed | `TestACutIsAwaitedForAsLongAsItsReplicaCatchesUp` |
 | [authorisations-end-tracing](authorisations-end-tracing.md) | fixed | `TestOpenAuthorisationsDoNotStopPaymentsBeingTimed` |
 | [backoff-outlasts-grace](backoff-outlasts-grace.md) | fixed | See the entry |
 | [backup-before-finish-destroys-the-way-back](backup-before-finish-destroys-the-way-back.md) | fixed | `TestAManifestIsNeverCalledDamagedForItsVersion` |
@@ -575,7 +580,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [lost-payment-to-a-lost-account](lost-payment-to-a-lost-account.md) | fixed | None |
 | [lowered-limit-stops-counted-draws](lowered-limit-stops-counted-draws.md) | fixed | `TestALoweredLimitLetsATillDrawThatMuchOfItsReservation` |
 | [lowered-vote-timeout-stops-further-captures](lowered-vote-timeout-stops-further-captures.md) | fixed | `TestARaiseFallsBackToTheDefaultTimeout` |
-| [mirror-removes-a-takeovers-point](mirror-removes-a-takeovers-point.md) | partly fixed | `TestARunningMirrorEndsWithATakeoverByHand` |
+| [mirror-removes-a-takeovers-point](mirror-removes-a-takeovers-point.md) | fixed | `TestARunningMirrorEndsWithATakeoverByHand` |
 | [mirror-runs-on-after-a-takeover](mirror-runs-on-after-a-takeover.md) | fixed | `TestARunningMirrorEndsWithATakeoverByHand` |
 | [mixed-age-keys-stop-all-backups](mixed-age-keys-stop-all-backups.md) | fixed | `TestKeysThatCannotBeUsedTogetherAreAMistake` |
 | [moved-fee-stops-a-full-refund](moved-fee-stops-a-full-refund.md) | fixed | `TestAFeeThatMovedInVersion2CanBeRefunded` |
@@ -604,6 +609,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [payroll-does-not-say-why](payroll-does-not-say-why.md) | fixed | `TestAPayrollThatCannotBeginSaysWhy` |
 | [plain-await-keeps-dead-waiters](plain-await-keeps-dead-waiters.md) | fixed | `TestAPlainAwaitIsAskedOnce` |
 | [plain-calls-lose-their-wait-for-credit](plain-calls-lose-their-wait-for-credit.md) | fixed | `TestTheTimeThatAPlainCallWasLeftUnreadCountsTowardsItsDeadline` |
+| [practice-ends-the-live-mirror](practice-ends-the-live-mirror.md) | fixed | `TestAPracticeDoesNotEndTheMirrorOfARunningCluster` |
 | [printed-id-hides-a-repeated-field](printed-id-hides-a-repeated-field.md) | fixed | `TestAFieldThatIsGivenTwiceIsRefusedBesideAPrintedID` |
 | [pushes-keep-a-ceiling](pushes-keep-a-ceiling.md) | fixed | `TestACeilingGoesThoughOnlyPushesAndPendingAreHeard` |
 | [quiet-shard-floor](quiet-shard-floor.md) | fixed | `TestTheFloorOfAQuietShardRises` |
@@ -626,7 +632,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [revoked-stand-ins-yes-stands](revoked-stand-ins-yes-stands.md) | fixed | See the entry |
 | [rotation-after-a-restore-locks-the-operator-out](rotation-after-a-restore-locks-the-operator-out.md) | fixed | `TestARestoreKeepsTheFirstOperatorsKey` |
 | [route-puts-a-witness-beside-a-replica](route-puts-a-witness-beside-a-replica.md) | fixed | `TestEveryRouteIsSafeAtEachStepAndEndsFromAnyOfThem` |
-| [same-point-cannot-be-restored-after-a-grow](same-point-cannot-be-restored-after-a-grow.md) | open | `TestARestoredClusterThatHasGrownIsSentToRecover` |
+| [same-point-cannot-be-restored-after-a-grow](same-point-cannot-be-restored-after-a-grow.md) | fixed | `TestTheServersOfAGrownClusterCanBeRestoredAgain` |
 | [saved-up-deadlines](saved-up-deadlines.md) | fixed | `TestMembersTakeTurnsAtExpiring` |
 | [short-lease-crowd-costs-two-leases](short-lease-crowd-costs-two-leases.md) | fixed | `TestADeadCrowdCostsOneGracePeriodWhateverLeasesItAskedFor` |
 | [short-lease-turn-told-not-waiting](short-lease-turn-told-not-waiting.md) | fixed | `TestABriefLeaseNeedsNoAcceptingOnceTheFirmTimeIsSpent` |
@@ -745,9 +751,7 @@ Testers and developers suspected these, mostly from reading, and had no time to 
 - A replica that fails to read a segment which it has only just archived may not mend it until another read fails.
 - Two gateways that run as one terminal might vote both ways.
 - A batch of over 16 KiB is not counted as waiting while it is decoded, which may add to [late answers](late-answers-after-a-blackout.md).
-- `ReadCut` has no deadline, so a disk that hangs on reads may hang a backup. A replica that has lost the cut costs a backup 5 s for each segment.
 - Renewing a server during step 2 of a rotation would issue from the new authority, which terminals that are not yet renewed refuse. Once, `drain` just after a move used the old address.
-- A mirror follows a fork in silence. A practice `init --restore MIRROR --generation` ends the live mirror, and one that shares the live place may block the next `activate`.
 - With syncs of 1.6 s, a hold was freed 5.8 s late.
 - `TestPowerCuts`, which runs only on request, needed a vouch after its blackout with lost disks while its servers shared one host. On six hosts that round has not been drawn.
 - Once, on starved cores, `drill hot-account` left 87 waiters unserved for two minutes, and `drill grow`, whose audit took 200 s, found earlier payments aborted. It does not check their first outcomes, so they may have timed out then.
