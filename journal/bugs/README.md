@@ -74,12 +74,13 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [child-log-hole-after-birth](child-log-hole-after-birth.md) | fixed | `TestAChildWhoseLeaderDiesAtItsBirthLeavesNoHoleInItsShippedLog` |
 | [deleted-log-passes-for-a-true-disk](deleted-log-passes-for-a-true-disk.md) | fixed | `TestReplicasWhoseLogsWereDeletedCountAsLost` |
 | [disk-of-a-lost-life-wins](disk-of-a-lost-life-wins.md) | fixed | `TestTwoDisksOfAnEarlierLifeDoNotOutvoteTheThird` |
-| [disks-alone-cannot-be-salvaged](disks-alone-cannot-be-salvaged.md) | open | `TestDisksWhoseLinksDisagreeNeedNoBackup` |
+| [disks-alone-cannot-be-salvaged](disks-alone-cannot-be-salvaged.md) | partly fixed | `TestDisksWhoseLinksDisagreeNeedNoBackup` |
 | [dormant-shards-talk](dormant-shards-talk.md) | fixed | `TestARestoredShardUsesNoLinkUntilItIsActivated` |
 | [drop-last-sound-copy](drop-last-sound-copy.md) | fixed | `TestCopiesThatHaveDecayedAreReplacedBeforeADrop` |
 | [failed-fsync-believed-after-restart](failed-fsync-believed-after-restart.md) | fixed | `TestAnEntryWhoseSyncFailedIsDurableOnceItIsBelieved` |
 | [fence-goes-to-a-bare-mount-point](fence-goes-to-a-bare-mount-point.md) | fixed | `TestAMarkOnABareMountPointIsMadeAgain` |
 | [fence-is-ignored-after-a-rotate](fence-is-ignored-after-a-rotate.md) | fixed | `TestAServerThatMissedARotationHonoursItsFence` |
+| [fence-skips-the-place-in-from](fence-skips-the-place-in-from.md) | fixed | `TestTheMarkGoesToAnotherAddressOfThePlaceAndIsRemembered` |
 | [flipped-length-passes-for-a-tear](flipped-length-passes-for-a-tear.md) | fixed | `TestNoFlippedBitInALastRecordsLengthPassesForATear` |
 | [garbled-frame-passes-for-a-tear](garbled-frame-passes-for-a-tear.md) | fixed | `TestNoGarbageInALastRecordsFramePassesForATear` |
 | [gateways-404-restores-an-older-backup](gateways-404-restores-an-older-backup.md) | fixed | `TestARequestThatFailsOnceIsRepeated` |
@@ -91,6 +92,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [later-out-of-order](later-out-of-order.md) | fixed | `TestRepeatingTheLaterPaymentsInOrderRestoresEveryBalance` |
 | [leftover-deletes-what-was-set-aside](leftover-deletes-what-was-set-aside.md) | fixed | `TestWhatWasSetAsideOutlastsTheNext` |
 | [machine-restored-with-its-memory](machine-restored-with-its-memory.md) | partly fixed: for a shard whose witnesses are on other machines | `TestAPeerShowsUpAMachineThatWentBackWithItsMemory` |
+| [mirror-follows-a-fork](mirror-follows-a-fork.md) | fixed | `TestAMirrorStopsAtAForkWithBothSides` |
 | [mirror-skips-late-logs-for-a-backup-by-hand](mirror-skips-late-logs-for-a-backup-by-hand.md) | fixed | `TestAMirrorCopiesLogsThatComeLongAfterABackup` |
 | [mirror-stands-still-without-logs](mirror-stands-still-without-logs.md) | fixed | `TestAMirrorCopiesBackupsWhileNoLogsCome` |
 | [moves-empty-most-of-a-shard](moves-empty-most-of-a-shard.md) | fixed | `TestAMoveDoesNotCountOnAReplicaThatAnEarlierMoveWillEmpty` |
@@ -101,6 +103,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [power-cut-while-a-compaction-waits](power-cut-while-a-compaction-waits.md) | refuted | `TestAPowerCutLosesNoEntryWhileACompactionIsPutOff` |
 | [recover-takes-expired-servers-for-stopped](recover-takes-expired-servers-for-stopped.md) | fixed | `TestRecoverTakesNoServerThatTakesConnectionsForStopped` |
 | [replaced-before-its-successor-exists](replaced-before-its-successor-exists.md) | fixed | `TestARestoreThatCannotWriteItsFolderLeavesTheOldOneUsable` |
+| [replaced-server-forgets-its-mark](replaced-server-forgets-its-mark.md) | fixed | `TestTheMarkGoesToAnotherAddressOfThePlaceAndIsRemembered` |
 | [replayed-order-shuts-out-its-successor](replayed-order-shuts-out-its-successor.md) | partly fixed | `TestLostOrdersAreJudgedAsTheyWereTheFirstTime` |
 | [restore-cannot-undo-old-disks](restore-cannot-undo-old-disks.md) | fixed | `TestEitherHistoryInAPlaceCanBeRestoredAndTheOtherIsExported` |
 | [restore-drops-a-requested-key](restore-drops-a-requested-key.md) | fixed | `TestARestoreKeepsTheKeyOfAPendingRequestWithItsAuthority` |
@@ -112,6 +115,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [resumed-leader-forks-its-term](resumed-leader-forks-its-term.md) | fixed | `TestAResumedLeaderLosesNoEntry` |
 | [salvage-believes-an-old-copy](salvage-believes-an-old-copy.md) | partly fixed | `TestAnOldCopyOfADiskProvesNothing` |
 | [salvage-drops-a-replica-that-never-moved](salvage-drops-a-replica-that-never-moved.md) | fixed | `TestADiskThatIsSaidToHaveMovedMayHaveTheBestLog` |
+| [salvage-drops-what-an-unborn-child-has](salvage-drops-what-an-unborn-child-has.md) | fixed | `TestWhatOnlyAnUnbornChildHasIsKeptOrListed` |
 | [salvage-keeps-the-longer-fork](salvage-keeps-the-longer-fork.md) | fixed | `TestDisksThatForkedKeepOneSideAndExportTheOther` |
 | [salvage-without-a-child-goes-back-too-far](salvage-without-a-child-goes-back-too-far.md) | fixed | `TestWithoutAChildsDisksAllBeforeItsBirthIsKept` |
 | [second-recovery-says-nothing-is-lost](second-recovery-says-nothing-is-lost.md) | fixed | `TestEachRecoveryJudgesItsOwnPoint` |
@@ -122,7 +126,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [stray-file-deletes-live-rows](stray-file-deletes-live-rows.md) | fixed | `TestAFileBesideEachOfTheStoresChangesNothing` |
 | [two-old-disks-outrun-their-proof](two-old-disks-outrun-their-proof.md) | fixed | `TestAWitnessShowsUpTwoOldDisks` |
 | [unmounted-archive-taken-for-the-real-one](unmounted-archive-taken-for-the-real-one.md) | fixed | `TestAnEmptyPlaceIsNotTakenForTheOneThatWasUsed` |
-| [unmounted-share-swallows-the-backups](unmounted-share-swallows-the-backups.md) | partly fixed | `TestABareMountPointIsNotTakenForThePlaceOfTheBackups` |
+| [unmounted-share-swallows-the-backups](unmounted-share-swallows-the-backups.md) | fixed | `TestABareMountPointIsNotTakenForThePlaceOfTheBackups` |
 | [voids-first-kills-lost-draws](voids-first-kills-lost-draws.md) | fixed | `TestRepeatingTheLaterPaymentsInOrderRestoresEveryBalance` |
 | [vouch-for-a-damaged-last-record](vouch-for-a-damaged-last-record.md) | partly fixed; the rest is [vouch-is-believed](vouch-is-believed.md) | `TestADamagedLastRecordLosesNothingWithOrWithoutAVouch` |
 | [vouch-forgets](vouch-forgets.md) | fixed | `TestATrueVouchLosesNothing` |
@@ -331,6 +335,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [enrolling-again-admits-an-unlisted-key](enrolling-again-admits-an-unlisted-key.md) | fixed | `TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut` |
 | [enrolling-again-admits-the-kept-out](enrolling-again-admits-the-kept-out.md) | fixed | `TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut` |
 | [expired-server-keeps-its-peers](expired-server-keeps-its-peers.md) | fixed | `TestAConnectionEndsWithItsCertificate` |
+| [floods-fail-honest-payments](floods-fail-honest-payments.md) | open | `TestAFloodOfCommitsFailsNoHonestPayment` |
 | [forged-archive-copy](forged-archive-copy.md) | fixed | `TestAForgedCopyIsNotBelieved` |
 | [forgotten-shard-confirms-operators-acts](forgotten-shard-confirms-operators-acts.md) | fixed | `TestAShardThatKnowsItIsOldConfirmsNoOperatorsAct` |
 | [half-frames-pass-a-gibibyte](half-frames-pass-a-gibibyte.md) | fixed | `TestADroppedConnectionFreesItsFrameWithoutThePoller` |
@@ -386,21 +391,26 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 
 | Bug | State | A test |
 |---|---|---|
+| [absent-witness-keeps-an-unborn-life](absent-witness-keeps-an-unborn-life.md) | fixed | `TestAWitnessThatWasDownUntilTheBirthFollowsTheNewStart` |
 | [backup-by-hand-breaks-the-mirror](backup-by-hand-breaks-the-mirror.md) | fixed | `TestAMirrorDoesNotComeToRestOnABackupWithOtherKeys` |
 | [balanced-client-stays-on-its-side-of-a-cut](balanced-client-stays-on-its-side-of-a-cut.md) | fixed | `TestATillIsServedInACutWhileAnyDoorReachesItsShard` |
 | [blackout-and-one-disk](blackout-and-one-disk.md) | fixed | `TestReplicasThatWaitForALostLeaderGoOn` |
 | [bulk-payments-choke-a-slow-line](bulk-payments-choke-a-slow-line.md) | fixed | `TestACallerIsToldThatItsBatchIsStillComingIn` |
+| [client-names-a-door-as-its-own-standby](client-names-a-door-as-its-own-standby.md) | fixed | see the entry |
 | [client-stranded-by-moves](client-stranded-by-moves.md) | fixed | `TestADoorTellsItsTerminalsOfAMove` |
 | [closing-stalls-other-shards](closing-stalls-other-shards.md) | fixed | `TestAClosingPreparesItsPaymentsInSlices` |
 | [dead-waiter-keeps-a-lock-for-an-outage](dead-waiter-keeps-a-lock-for-an-outage.md) | **partly fixed** | `TestADeadCrowdSharesOneBoundOnItsTurns` |
 | [delegates-of-a-closing-account-crash-leaders](delegates-of-a-closing-account-crash-leaders.md) | fixed | `TestAChangeOfDelegatesThatWaitsForAClosingEndsInDoubt` |
 | [deletions-starve-a-declaration](deletions-starve-a-declaration.md) | fixed | see the entry |
 | [door-has-no-relay-to-a-group](door-has-no-relay-to-a-group.md) | fixed | `TestATillIsServedInACutWhileAnyDoorReachesItsShard` |
+| [door-that-missed-a-move-keeps-its-tills](door-that-missed-a-move-keeps-its-tills.md) | fixed | `TestTillsLeaveADoorThatMissedAMoveAndNotOneWhoseShardIsDown` |
+| [doors-cut-off-together-keep-their-tills](doors-cut-off-together-keep-their-tills.md) | fixed | `TestTillsFindTheServersBehindDoorsThatAreCutOffTogether` |
 | [doors-name-the-wrong-doors-in-a-cut](doors-name-the-wrong-doors-in-a-cut.md) | fixed | `TestATillIsServedInACutWhileAnyDoorReachesItsShard` |
 | [drained-doors-stop-everything](drained-doors-stop-everything.md) | fixed | `TestDrainingAnySetOfServersStopsNoPayment` |
 | [dropped-before-the-rows-were-flushed](dropped-before-the-rows-were-flushed.md) | fixed | `TestAPowerCutDoesNotBringBackRowsThatNeedADroppedFile` |
 | [entry-too-large-to-send](entry-too-large-to-send.md) | fixed | `TestFullLinksDoNotMakeAnEntryTooLargeToSend` |
 | [feed-never-ends-on-a-slow-line](feed-never-ends-on-a-slow-line.md) | fixed | `TestAPageThatTakesSecondsToArriveIsNotTakenForSilence` |
+| [first-witnesses-file-stops-a-shard](first-witnesses-file-stops-a-shard.md) | fixed for running servers | `TestAShardOutlivesAServerWhileOnlyOneHasTheFileThatAddsWitnesses` |
 | [five-replicas-reboot](five-replicas-reboot.md) | partly fixed; the rest is [majority-needs-its-witnesses](majority-needs-its-witnesses.md) | `TestFiveReplicasOutliveRebootsWhileOneIsDead` |
 | [flipped-layout-digit](flipped-layout-digit.md) | fixed | `TestDamageIsSetAside` |
 | [forgotten-close-cannot-be-repeated](forgotten-close-cannot-be-repeated.md) | fixed | TestACloseThatAShardHasForgottenIsRepeatedThoughItsLinkIsStopped (removed with `--accept-loss`) |
@@ -415,11 +425,14 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [handover-after-a-pause-stops-the-shard](handover-after-a-pause-stops-the-shard.md) | fixed | `TestAHandoverThatFailsAfterAPauseDoesNotStopTheShard` |
 | [handover-outlasts-its-successor](handover-outlasts-its-successor.md) | fixed | `TestALeaderThatHasStalledSoonGivesUpAHandoverThatFails` |
 | [handshakes-wait-for-a-sync](handshakes-wait-for-a-sync.md) | fixed | The outside checker's scene `slow-syncs` |
+| [hung-disk-hangs-a-backup](hung-disk-hangs-a-backup.md) | fixed | `TestAReplicaWhoseDiskHangsIsGivenUp` |
 | [idle-voter-stays-behind](idle-voter-stays-behind.md) | fixed | `TestAVoterThatHasLostItsQueueIsBehindNoLonger` |
+| [idle-voter-stays-behind-its-balancer](idle-voter-stays-behind-its-balancer.md) | fixed | `TestInRandomCutsTillsPayAndIdleVotersVoteWithinTenSeconds` |
 | [idle-voter-stays-on-lost-servers](idle-voter-stays-on-lost-servers.md) | fixed | `TestAnIdleVoterRecoversWhenItsStandbyIsLostToo` |
 | [invitation-misses-the-fourth-door](invitation-misses-the-fourth-door.md) | fixed | `TestAnOpenInvitationGoesToTheOnlyDoorThatComesBack` |
 | [invitations-starve-voter](invitations-starve-voter.md) | fixed | `TestOneMembersPaymentsLeaveWatchesForAnothers` |
 | [java-bank-hangs-on-half-an-answer](java-bank-hangs-on-half-an-answer.md) | fixed | its script |
+| [killed-grow-leaves-old-bundles](killed-grow-leaves-old-bundles.md) | fixed | `TestAGrowthThatWasKilledBeforeItWroteTheBundlesGoesOn` |
 | [largest-limit-overflows](largest-limit-overflows.md) | fixed | `TestTheLargestIntegerIsNoLimit` |
 | [late-duplicates-leave-no-relay](late-duplicates-leave-no-relay.md) | fixed | `TestLateDuplicatesDoNotMakeASoundPathLag` |
 | [late-replica-vouched-still-splits](late-replica-vouched-still-splits.md) | fixed | `TestANewDiskIsNotVouchedForWhileTheOthersMayHaveGoneOn` |
@@ -451,6 +464,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [restore-during-a-rotation-shuts-terminals-out](restore-during-a-rotation-shuts-terminals-out.md) | fixed | `TestServersKeepToTheOldAuthorityUntilTheyAreRenewed` |
 | [restored-door-hides-from-its-operators](restored-door-hides-from-its-operators.md) | fixed | `TestAnEarlierOperatorCanHelpARestoredServerThatWaits` |
 | [right-disk-comes-too-late](right-disk-comes-too-late.md) | fixed | `TestARestoreThatMissesOneDiskWaitsForIt` |
+| [search-for-a-shard-gives-up-early](search-for-a-shard-gives-up-early.md) | fixed | `TestInRandomCutsTillsPayAndIdleVotersVoteWithinTenSeconds` |
 | [search-walks-a-dead-shard](search-walks-a-dead-shard.md) | fixed | See the entry |
 | [server-paused-during-a-grow-exits](server-paused-during-a-grow-exits.md) | fixed | `TestAServerWithOneReplicaOutlivesWordOfAShardThatItDoesNotList` |
 | [shared-slow-link-never-ships](shared-slow-link-never-ships.md) | fixed | `TestAnUploadThatTimedOutHasLongerTheNextTime` |
@@ -472,11 +486,13 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [unborn-child-that-loses-its-disks-blocks-growth](unborn-child-that-loses-its-disks-blocks-growth.md) | fixed | `TestAnUnbornShardThatLosesAllItsDisksBeginsAgain` |
 | [unit-makes-folders-read-only](unit-makes-folders-read-only.md) | fixed | `TestTheUnitLetsAServerWriteWhereThePagesSay` |
 | [unreadable-segment-is-never-read-again](unreadable-segment-is-never-read-again.md) | fixed | `TestASegmentThatNobodyElseHasIsReadAgain` |
+| [unreadable-witness-stops-its-server](unreadable-witness-stops-its-server.md) | fixed | `TestAServerStartsThoughItsWitnessCannotRead` |
 | [up-killed-before-its-cluster-file](up-killed-before-its-cluster-file.md) | fixed | `TestAFirstRunThatWasKilledBeforeItsClusterFileCanBeRunAgain` |
 | [up-stuck-after-failed-first-run](up-stuck-after-failed-first-run.md) | fixed | `TestUpCanBeRunAgainAfterItsRestoreFailed` |
 | [up-stuck-on-a-backup-without-its-operator](up-stuck-on-a-backup-without-its-operator.md) | fixed | `TestABackupIsRestoredLocallyAlthoughItHasTheFirstOperatorRevoked` |
 | [up-stuck-once-first-operator-is-revoked](up-stuck-once-first-operator-is-revoked.md) | fixed | `TestALocalClusterIsRestoredAlthoughItsFirstOperatorIsRevoked` |
 | [voter-deaf-at-an-empty-restored-door](voter-deaf-at-an-empty-restored-door.md) | fixed | `TestAVoterLeavesADoorThatCannotLetItListen` |
+| [voter-stays-at-a-door-that-missed-a-grow](voter-stays-at-a-door-that-missed-a-grow.md) | fixed | `TestADoorWhoseFileLacksAShardTellsEachNewListenerThatItIsCutOff` |
 | [vouched-apart-begin-two-lives](vouched-apart-begin-two-lives.md) | fixed | `TestNoLifeBeginsUntilAllItsReplicasHaveMet` |
 | [vouched-shard-ignored-by-others](vouched-shard-ignored-by-others.md) | fixed | TestOtherShardsFollowAShardThatAcceptedALoss (removed with `--accept-loss`) |
 | [witness-stays-stopped](witness-stays-stopped.md) | fixed | `TestAWitnessWorksAgainOnceItsDiskDoes` |
@@ -493,13 +509,14 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [archive-keeps-a-draft](archive-keeps-a-draft.md) | refuted | `TestADraftThatACrashHasLeftHindersNoUploadOrExport` |
 | [audit-fails-at-a-pile-up](audit-fails-at-a-pile-up.md) | fixed | `TestTheSummaryOfAPileUpCanBeRead` |
 | [audit-finds-the-checkers-own-damage](audit-finds-the-checkers-own-damage.md) | fixed | `TestAnAuditMayFindOnlyTheDamageThatAFaultDidAndOnlyOnce` |
-| [audit-gives-up-on-a-lagging-replica](audit-gives-up-on-a-lagging-replica.md) | fixed for a replica that follows the log | `TestACutIsAwaitedForAsLongAsItsReplicaCatchesUp` |
+| [audit-gives-up-on-a-lagging-replica](audit-gives-up-on-a-lagging-replica.md) | fixed | `TestACutIsAwaitedForAsLongAsItsReplicaCatchesUp` |
 | [authorisations-end-tracing](authorisations-end-tracing.md) | fixed | `TestOpenAuthorisationsDoNotStopPaymentsBeingTimed` |
 | [backoff-outlasts-grace](backoff-outlasts-grace.md) | fixed | See the entry |
 | [backup-before-finish-destroys-the-way-back](backup-before-finish-destroys-the-way-back.md) | fixed | `TestAManifestIsNeverCalledDamagedForItsVersion` |
 | [backup-by-hand-blocks-recover](backup-by-hand-blocks-recover.md) | fixed | `TestABackupByHandWithAnotherKeyBlocksNoEarlierPoint` |
 | [bank-gateway-holds-up-a-rotation](bank-gateway-holds-up-a-rotation.md) | fixed | `TestABanksGatewayTakesUpItsRenewedCertificate` |
 | [busy-client-stays-at-a-cut-off-door](busy-client-stays-at-a-cut-off-door.md) | fixed | `TestABusyClientLeavesADoorThatIsCutOffFromACallsShard` |
+| [busy-inviter-holds-up-anothers-recall](busy-inviter-holds-up-anothers-recall.md) | fixed | `TestDropsThatNeverEndHoldNoRecallUp` |
 | [busy-waiter-stays-at-a-cut-off-door](busy-waiter-stays-at-a-cut-off-door.md) | fixed | `TestAWaiterLeavesEveryDoorThatIsCutOffFromItsShard` |
 | [capture-after-a-moved-fee-cannot-be-refunded](capture-after-a-moved-fee-cannot-be-refunded.md) | fixed | `TestACaptureAfterItsFeeHasMovedCanBeRefundedInFull` |
 | [ceiling-holds-a-distant-terminal](ceiling-holds-a-distant-terminal.md) | fixed | See the entry |
@@ -514,6 +531,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [credit-to-a-lost-account-stops-the-shard](credit-to-a-lost-account-stops-the-shard.md) | fixed | TestACreditToALostAccountWaitsUntilItIsOpenedAgain (removed with `--accept-loss`) |
 | [cut-off-shard-drops-waiters](cut-off-shard-drops-waiters.md) | fixed | `TestAWaiterIsNotBlamedForADoorThatIsCutOff` |
 | [damaged-history-is-not-passed-over](damaged-history-is-not-passed-over.md) | fixed | `TestADamagedSegmentIsSealedAgainFromAnEarlierBackupOrRefused` |
+| [damaged-options-file-costs-a-replica](damaged-options-file-costs-a-replica.md) | fixed | `TestADamagedNoteOfPebblesOptionsCostsNothing` |
 | [dead-crowd-costs-two-periods](dead-crowd-costs-two-periods.md) | fixed | `TestADeadCrowdCostsOneGracePeriodAfterAnElection` |
 | [dead-waiter-costs-a-lease](dead-waiter-costs-a-lease.md) | fixed | `TestAWaiterThatDiedJustBeforeItsTurnCostsOnlyAGracePeriod` |
 | [dead-waiters-never-dropped](dead-waiters-never-dropped.md) | fixed | `TestOneMembersSilentWaitersDoNotKeepAnothers` |
@@ -562,7 +580,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [lost-payment-to-a-lost-account](lost-payment-to-a-lost-account.md) | fixed | None |
 | [lowered-limit-stops-counted-draws](lowered-limit-stops-counted-draws.md) | fixed | `TestALoweredLimitLetsATillDrawThatMuchOfItsReservation` |
 | [lowered-vote-timeout-stops-further-captures](lowered-vote-timeout-stops-further-captures.md) | fixed | `TestARaiseFallsBackToTheDefaultTimeout` |
-| [mirror-removes-a-takeovers-point](mirror-removes-a-takeovers-point.md) | partly fixed | `TestARunningMirrorEndsWithATakeoverByHand` |
+| [mirror-removes-a-takeovers-point](mirror-removes-a-takeovers-point.md) | fixed | `TestARunningMirrorEndsWithATakeoverByHand` |
 | [mirror-runs-on-after-a-takeover](mirror-runs-on-after-a-takeover.md) | fixed | `TestARunningMirrorEndsWithATakeoverByHand` |
 | [mixed-age-keys-stop-all-backups](mixed-age-keys-stop-all-backups.md) | fixed | `TestKeysThatCannotBeUsedTogetherAreAMistake` |
 | [moved-fee-stops-a-full-refund](moved-fee-stops-a-full-refund.md) | fixed | `TestAFeeThatMovedInVersion2CanBeRefunded` |
@@ -570,6 +588,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [newer-cuts-evict-a-backup](newer-cuts-evict-a-backup.md) | fixed | `TestNewerCutsDoNotEvictOneThatIsBeingRead` |
 | [no-client-tops-up-a-hold-under-a-percentage-fee](no-client-tops-up-a-hold-under-a-percentage-fee.md) | fixed | see the entry |
 | [no-receipt-after-clock-jump](no-receipt-after-clock-jump.md) | fixed | `TestADecisionThatIsDatedBeyondTheCertificateIsDatedAtTheSigning` |
+| [node-acquire-refuses-a-class-with-private-fields](node-acquire-refuses-a-class-with-private-fields.md) | fixed | see the entry |
 | [node-capture-more-fails-as-not-found](node-capture-more-fails-as-not-found.md) | fixed | see the entry |
 | [node-ignores-a-repeated-invitation](node-ignores-a-repeated-invitation.md) | fixed | See the entry |
 | [node-slip-lifts-a-restriction](node-slip-lifts-a-restriction.md) | fixed | See the entry |
@@ -590,6 +609,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [payroll-does-not-say-why](payroll-does-not-say-why.md) | fixed | `TestAPayrollThatCannotBeginSaysWhy` |
 | [plain-await-keeps-dead-waiters](plain-await-keeps-dead-waiters.md) | fixed | `TestAPlainAwaitIsAskedOnce` |
 | [plain-calls-lose-their-wait-for-credit](plain-calls-lose-their-wait-for-credit.md) | fixed | `TestTheTimeThatAPlainCallWasLeftUnreadCountsTowardsItsDeadline` |
+| [practice-ends-the-live-mirror](practice-ends-the-live-mirror.md) | fixed | `TestAPracticeDoesNotEndTheMirrorOfARunningCluster` |
 | [printed-id-hides-a-repeated-field](printed-id-hides-a-repeated-field.md) | fixed | `TestAFieldThatIsGivenTwiceIsRefusedBesideAPrintedID` |
 | [pushes-keep-a-ceiling](pushes-keep-a-ceiling.md) | fixed | `TestACeilingGoesThoughOnlyPushesAndPendingAreHeard` |
 | [quiet-shard-floor](quiet-shard-floor.md) | fixed | `TestTheFloorOfAQuietShardRises` |
@@ -611,7 +631,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [revoked-stand-in-unexplained](revoked-stand-in-unexplained.md) | fixed | `TestARevocationExplainsAnAbortOnlyOfWhatThatTerminalAgreedTo` |
 | [revoked-stand-ins-yes-stands](revoked-stand-ins-yes-stands.md) | fixed | See the entry |
 | [rotation-after-a-restore-locks-the-operator-out](rotation-after-a-restore-locks-the-operator-out.md) | fixed | `TestARestoreKeepsTheFirstOperatorsKey` |
-| [same-point-cannot-be-restored-after-a-grow](same-point-cannot-be-restored-after-a-grow.md) | open | `TestARestoredClusterThatHasGrownIsSentToRecover` |
+| [route-puts-a-witness-beside-a-replica](route-puts-a-witness-beside-a-replica.md) | fixed | `TestEveryRouteIsSafeAtEachStepAndEndsFromAnyOfThem` |
+| [same-point-cannot-be-restored-after-a-grow](same-point-cannot-be-restored-after-a-grow.md) | fixed | `TestTheServersOfAGrownClusterCanBeRestoredAgain` |
 | [saved-up-deadlines](saved-up-deadlines.md) | fixed | `TestMembersTakeTurnsAtExpiring` |
 | [short-lease-crowd-costs-two-leases](short-lease-crowd-costs-two-leases.md) | fixed | `TestADeadCrowdCostsOneGracePeriodWhateverLeasesItAskedFor` |
 | [short-lease-turn-told-not-waiting](short-lease-turn-told-not-waiting.md) | fixed | `TestABriefLeaseNeedsNoAcceptingOnceTheFirmTimeIsSpent` |
@@ -633,6 +654,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [standby-late-after-slowness](standby-late-after-slowness.md) | fixed | `TestAStandbyTakesOverInTimeAfterBothStreamsWereSlow` |
 | [start-clears-a-gibibyte](start-clears-a-gibibyte.md) | fixed | `TestAskingForHugePagesTouchesNone` |
 | [statement-between-comment](statement-between-comment.md) | fixed | `TestARangeOfDatesHasExactlyItsPostingsWhateverClocksDid` |
+| [status-misses-a-servers-move](status-misses-a-servers-move.md) | fixed | `TestStatusNamesTheServersThatHaveNotHeardOfAnothersNewHost` |
 | [status-passes-a-move-that-nobody-has-read](status-passes-a-move-that-nobody-has-read.md) | fixed | `TestStatusNamesTheServersThatHaveNotFollowedAMove` |
 | [stopped-link-takes-closings](stopped-link-takes-closings.md) | fixed | `TestNoClosingAndNoCloseOfAPeriodBeginsWhileALinkIsStopped` |
 | [storm-waits-under-overload](storm-waits-under-overload.md) | fixed | See the entry |
@@ -651,6 +673,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [unread-call-gets-a-second-deadline](unread-call-gets-a-second-deadline.md) | fixed | `TestTheTimeThatACallWaitedAtItsDoorCounts` |
 | [unread-call-is-not-refunded](unread-call-is-not-refunded.md) | refuted | `TestACallThatIsGivenUpForHavingLainUnreadCostsCredit` |
 | [up-forgets-an-unfinished-restore](up-forgets-an-unfinished-restore.md) | fixed | `TestARestoreThatWasCutShortIsNotTakenForANewCluster` |
+| [vanished-folder-still-acknowledges](vanished-folder-still-acknowledges.md) | fixed | `TestAReplicaWhoseLogVanishesIsCopiedAgain` |
 | [void-lets-a-pending-raise-through](void-lets-a-pending-raise-through.md) | fixed | `TestARaiseThatIsPendingAtTheUpgradeBreaksNoObligation` |
 | [vote-advises-asking-by-the-id](vote-advises-asking-by-the-id.md) | fixed | `TestAVoteThatGivesUpDoesNotAdviseAskingByTheIDAlone` |
 | [voter-that-slows-is-refused](voter-that-slows-is-refused.md) | open | `TestAVoterThatComesToThinkSixSecondsLongerIsRefusedNothing` |
@@ -727,17 +750,10 @@ Testers and developers suspected these, mostly from reading, and had no time to 
 - A long run of leases of 0.5 s or less that run out unreleased may use up the shared bound on prolonging, although no waiter is dead.
 - A replica that fails to read a segment which it has only just archived may not mend it until another read fails.
 - Two gateways that run as one terminal might vote both ways.
-- The list of contended resources stops at 200 for each shard without saying so.
-- `TestTurmoil`, which runs only on request, seems to upgrade nothing: it sets the cluster's `Binary`, and servers take theirs from `Install`. It takes no backup after its upgrade, and once failed on a busy machine because it does not expect `overloaded`.
 - A batch of over 16 KiB is not counted as waiting while it is decoded, which may add to [late answers](late-answers-after-a-blackout.md).
-- `ReadCut` has no deadline, so a disk that hangs on reads may hang a backup. A replica that has lost the cut costs a backup 5 s for each segment.
 - Renewing a server during step 2 of a rotation would issue from the new authority, which terminals that are not yet renewed refuse. Once, `drain` just after a move used the old address.
-- A mirror follows a fork in silence. A practice `init --restore MIRROR --generation` ends the live mirror, and one that shares the live place may block the next `activate`.
-- A till's counts from version 2 pass as no looser than any limit, and a recount leaves out the payee's share.
-- A leader compares itself with the shipped logs, and not with newer backups. A read that was queued in a stall may be answered after `NoteWentBack`.
-- With syncs of 1.6 s, a hold was freed 5.8 s late. While the file that adds witnesses has reached only one follower, a dead leader stops the shard.
+- With syncs of 1.6 s, a hold was freed 5.8 s late.
 - `TestPowerCuts`, which runs only on request, needed a vouch after its blackout with lost disks while its servers shared one host. On six hosts that round has not been drawn.
-- A witness that is down from an unborn shard's new start until its birth may keep the first life for good.
 - Once, on starved cores, `drill hot-account` left 87 waiters unserved for two minutes, and `drill grow`, whose audit took 200 s, found earlier payments aborted. It does not check their first outcomes, so they may have timed out then.
 
 These were refuted. The empty lists of a cluster that was wholly wiped let nobody in. A debit without a fence needs no holding back after a restore, which ends every lease.
