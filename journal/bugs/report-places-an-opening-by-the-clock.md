@@ -10,4 +10,4 @@
 
 **Test.** `TestAReportPlacesAnOpeningBalanceByItsNumberWhateverTheClocksSaid` in `client`, its twin in Node, and `TestASettlementGivesTheNumberOfEachShardsLastPostingInAnyLife`.
 
-**Cost.** One field in the API. An account that is opened in the moment between a close and its settling counts in that period.
+**Cost.** One field in the API. An account that is opened in the moment between a close and its settling counts in that period. The drill `business-day` went by the date, and failed on such an account. In that moment alone it now goes by the number.

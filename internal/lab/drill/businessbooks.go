@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // books are a business day's own record, which owes nothing to feeds or settlements.
@@ -20,6 +21,7 @@ type books struct {
 	// The last periods that the operator has begun to close, and has seen settled.
 	begun, settled atomic.Uint32
 	settlements    []client.Settlement // as each was first told
+	settledBy      []time.Time         // when each was answered
 
 	mu        sync.Mutex
 	owners    map[uint64]uint32 // of the accounts
@@ -86,6 +88,7 @@ func (d *day) settle() {
 	d.must(err)
 	d.settled.Store(period)
 	d.settlements = append(d.settlements, s)
+	d.settledBy = append(d.settledBy, time.Now())
 	d.say("period %d is settled, with %d positions", period, len(s.Positions))
 	d.did(settlement)
 }
@@ -192,13 +195,25 @@ func (d *day) readAsEach(loadMembers int) ([]entry, []client.Settlement) {
 	return slices.Concat(feeds...), slices.Concat(shown...)
 }
 
+// afterSettling returns whether a posting came after its shard had settled a period. The shard's own word counts only between the close and the operator's answer.
+func (d *day) afterSettling(period uint32) func(entry) bool {
+	ctx, cancel := context.WithTimeout(d.ctx, patience)
+	defer cancel()
+	answer, err := d.operator.Do(ctx, &pb.Request{Body: &pb.Request_GetSettlement{GetSettlement: &pb.GetSettlementRequest{Period: period}}})
+	d.must(err)
+	last := answer.GetSettlement().GetLastPostings()
+	return func(e entry) bool {
+		return e.Posted.After(d.settledBy[period-1]) || e.Posted.After(d.settlements[period-1].Closed) && e.Number > last[e.Shard]
+	}
+}
+
 // checkReport holds each account's figures for a period to the members' feeds.
 func (d *day) checkReport(period uint32, feed []entry) {
 	type figures struct{ in, out, postings, closing int64 }
-	want := map[uint64]figures{}
+	want, follows := map[uint64]figures{}, d.afterSettling(period)
 	for _, e := range feed {
 		f := want[e.Account]
-		openedLater := e.Act != 0 && e.Posted.After(d.settlements[period-1].Closed)
+		openedLater := e.Act != 0 && follows(e)
 		if e.Period <= period && !openedLater {
 			f.closing += e.Amount
 		}
