@@ -194,7 +194,7 @@ func (c *Client) seek(now Time) Time {
 func (c *Client) nextDialPause() Time {
 	pauses, attempts := c.wants.pauses, c.attempts
 	switch {
-	case c.wants == forCall && c.urgent == 0 && c.welcome != nil && attempts >= len(pauses)+len(c.welcome.Servers):
+	case c.wants == forCall && c.urgent == 0 && c.welcome != nil && attempts >= max(len(pauses), len(c.welcome.Servers)):
 		return allDownPause
 	case c.wants == forShard && attempts > 0:
 		named := slices.Compact(slices.Sorted(slices.Values(c.first.reach.GetInstead())))

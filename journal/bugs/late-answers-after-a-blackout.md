@@ -86,4 +86,18 @@ A pass of the poller took 0.4 to 2 s, of which it often read terminals for 25 ms
 
 **Still open.** No window is less than one call, and a pass writes all that it owes before it reads again. So a door that is starved enough falls seconds behind its own terminals, and its leaders' answers wait too.
 Calls then time out and are repeated. Beside other programs that took much of the machine, six runs at full size had 2, 299, 978, 3,093, 20,992 and over two million late answers. Four did not recover, and in the last two the load itself was late or was stopped.
-`TestAfterABlackoutOnAStarvedHostNoAnswerIsLate` is expected to fail. A bound on each pass's writing is the next thing to try.
+`TestAfterABlackoutOnAStarvedHostNoAnswerIsLate` is expected to fail.
+
+In that test, tills send 10,500 calls in the first second of the starving, before most have been told of it. Their pings and 2,000 handshakes then take most of the doors' time. These were tried in the model, and dropped:
+
+| Change | Slowest answer, s | Payments ended, of about 18,000 |
+|---|---|---|
+| None | 4.8 | 1,456 |
+| No second deadline for a call that is late already | 4.8 | 1,456 |
+| A first window of 1 in a rush | 4.7 | 913 |
+| Clients that never ping or move | 4.1 | 4,893 |
+| Refuse a `Pay` that lay unread for 300 ms, with a pause of eight times its wait | 2.7 | 2,530 |
+| That, and the window of 1 | 2.4 | 13 |
+| Both, with clients that never ping or move | 1.8 | 282 |
+
+Only the last is in time, and it serves almost nothing.

@@ -52,6 +52,7 @@ Listening at the old door until the new one has spoken has not been tried.
 
 **Tried and dropped.** Being as patient with a stream that has no window: in the simulation of overload its unread backlog only grew, and an impolite terminal was never answered in time again.
 Reading sockets in plain order, without members' shares, and capping the poller's charge with no other change: 557 and 295 failed. Spacing swaps further apart failed more than not swapping, in four pairs of four.
+Refusing at once a `Pay` that has lain unread for 300 ms, with a pause of eight times its wait: in the simulated burst the slowest answer fell from 2.7 s to 1.5, but 5,524 of 15,000 payments had not ended 13 s after it, against none.
 Keeping eight times as the longest wait: on the slowest runs it left 13,550 and 12,915 handshakes.
 
 **Cost.** All of this is for 10 s after a sign of slowness. A client may stay about 11 s with a server that dies then, unless its standby's server tells it to swap. It stayed for one at first, and for 5.9 s after the first fix.

@@ -712,7 +712,7 @@ export class Core {
 
   #nextDialPause(need: needs.Need): number {
     let attempts = this.#attempts;
-    if (need === needs.forCall && this.#urgent === 0 && this.welcome && attempts >= need.length + this.welcome.servers.length) return needs.allDownPause;
+    if (need === needs.forCall && this.#urgent === 0 && this.welcome && attempts >= Math.max(need.length, this.welcome.servers.length)) return needs.allDownPause;
     if (need === needs.forShard && attempts > 0) {
       attempts -= Math.max(new Set(this.#first!.reach?.instead).size - 1, 0);
       if (attempts <= 0) return needs.untriedPause;
