@@ -13,6 +13,18 @@ func TestAShardOutlivesAServerWhileOnlyOneHasTheFileThatAddsWitnesses(t *testing
 	c := localtest.Start(t, localcluster.Options{})
 	localtest.Open(t, c, client.AccountRun{First: 1, Count: sharedAccounts, Owner: 1, Currency: "EUR", OpeningBalance: 1e6})
 	tr := startTraffic(t, localtest.Dial(t, c, "1.1", client.Config{}))
+	sh := giveTheSecondServerWitnesses(t, c)
+	c.Kill(1)
+	tr.goesOn()
+	sh.play(`
+$ sh publish 3 4 5 6; eventually 'tollgate status --json | jq -e "[.servers[3:][].witnessed] == [[0], [0], [0]]"'
+$ eventually '! tollgate status 2>&1 | grep "cluster file"'
+`)
+	tr.goesOn()
+	tr.check()
+}
+
+func giveTheSecondServerWitnesses(t *testing.T, c *localcluster.Cluster) *shell {
 	sh := newShell(t, "C="+c.Dir, "TOLLGATE_CLUSTER="+c.Dir)
 	for id := 4; id <= 6; id++ {
 		addServer(t, c, sh, id)
@@ -22,12 +34,5 @@ $ tollgate machine spread --add-witnesses --dir draft --copy '! grep -q witness_
 3
 $ sh publish 2; eventually 'tollgate status 2>&1 | grep "cluster file"'
 `)
-	c.Kill(1)
-	tr.goesOn()
-	sh.play(`
-$ sh publish 3 4 5 6; eventually 'tollgate status --json | jq -e "[.servers[3:][].witnessed] == [[0], [0], [0]]"'
-$ eventually '! tollgate status 2>&1 | grep "cluster file"'
-`)
-	tr.goesOn()
-	tr.check()
+	return sh
 }

@@ -1,6 +1,6 @@
 # A shard needed all its replicas while the file that adds witnesses was on its way
 
-**Kind:** hang (P147). **State:** fixed for running servers. **Found by:** a tester, as a lead.
+**Kind:** hang (P147). **State:** partly fixed. **Found by:** a tester, as a lead.
 
 **How it showed.** The file of `spread --add-witnesses` had reached one replica when another died. The shard had no leader until the file reached the rest.
 
@@ -10,6 +10,6 @@
 
 **Test.** `TestAShardOutlivesAServerWhileOnlyOneHasTheFileThatAddsWitnesses`.
 
-**What it does not cover.** A server that starts with the file follows it at once, since its disk may be from before witnesses that are already in use. Its shard then needs all its replicas, or most of its witnesses, as any witnessed shard does.
+**What is left.** A server that starts with the file follows it at once, since its disk may be from before witnesses that are already in use. If another replica then dies, the shard stops until the file reaches the rest. `TestAShardOutlivesAServerThoughAnotherHasRestartedWithTheFileThatAddsWitnesses` is expected to fail.
 
 **Cost.** Servers read their files every 2 s, so a death just as they follow it can stop the shard for a few seconds.
