@@ -410,7 +410,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [dropped-before-the-rows-were-flushed](dropped-before-the-rows-were-flushed.md) | fixed | `TestAPowerCutDoesNotBringBackRowsThatNeedADroppedFile` |
 | [entry-too-large-to-send](entry-too-large-to-send.md) | fixed | `TestFullLinksDoNotMakeAnEntryTooLargeToSend` |
 | [feed-never-ends-on-a-slow-line](feed-never-ends-on-a-slow-line.md) | fixed | `TestAPageThatTakesSecondsToArriveIsNotTakenForSilence` |
-| [first-witnesses-file-stops-a-shard](first-witnesses-file-stops-a-shard.md) | fixed for running servers | `TestAShardOutlivesAServerWhileOnlyOneHasTheFileThatAddsWitnesses` |
+| [first-witnesses-file-stops-a-shard](first-witnesses-file-stops-a-shard.md) | partly fixed | `TestAShardOutlivesAServerWhileOnlyOneHasTheFileThatAddsWitnesses` |
 | [five-replicas-reboot](five-replicas-reboot.md) | partly fixed; the rest is [majority-needs-its-witnesses](majority-needs-its-witnesses.md) | `TestFiveReplicasOutliveRebootsWhileOneIsDead` |
 | [flipped-layout-digit](flipped-layout-digit.md) | fixed | `TestDamageIsSetAside` |
 | [forgotten-close-cannot-be-repeated](forgotten-close-cannot-be-repeated.md) | fixed | TestACloseThatAShardHasForgottenIsRepeatedThoughItsLinkIsStopped (removed with `--accept-loss`) |

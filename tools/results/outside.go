@@ -121,6 +121,7 @@ var breaks = map[string]string{
 	"all-disks-go-back":                       "P4 P11 P20 P21",
 	"dead-waiter-keeps-a-lock-for-an-outage":  "P14 P16 P92 P96 P117",
 	"disks-alone-cannot-be-salvaged":          "P474 P476",
+	"first-witnesses-file-stops-a-shard":      "P147",
 	"floods-fail-honest-payments":             "P105",
 	"full-shared-line-stays-full":             "P117",
 	"generation-given-twice":                  "P11 P112 P484",
