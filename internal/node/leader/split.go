@@ -20,8 +20,10 @@ const (
 	wantedFor = 10 * time.Second
 	// A child is near if each of its replicas has applied what the parent had between one and two nearWithin ago.
 	nearWithin = 300 * time.Millisecond
-	// longestPause is how long the shard waits for its child, and restAfterPause how long it then works before it tries again.
-	longestPause, restAfterPause = 400 * time.Millisecond, 2 * time.Second
+	// firstPause is how long the shard waits for its child, and restAfterPause how long it then works before it tries again.
+	firstPause, restAfterPause = 400 * time.Millisecond, 2 * time.Second
+	// Each further pause is that much longer, since slow rounds may need it. The longest is still shorter than a door waits.
+	longestPause = 3 * firstPause
 )
 
 type splitPhase uint8
@@ -36,6 +38,7 @@ type splitting struct {
 	phase splitPhase
 	// until is when the pause ends or, while it works, the rest.
 	until, wantedUntil time.Duration
+	tooShort           time.Duration // the last pause, if that ran out
 	copies             map[domain.ReplicaID]heardCopy
 	// The shard had applied so many entries at markedAt, and at the mark before.
 	marked, earlier uint64
@@ -46,6 +49,8 @@ type splitting struct {
 	// dividedAt is the count since which the shard has had its present buckets, or 0 if it has never split.
 	dividedAt int
 }
+
+func (s *splitting) nextPause() time.Duration { return min(s.tooShort+firstPause, longestPause) }
 
 type heardCopy struct {
 	peer.CopyReport
@@ -149,7 +154,7 @@ func (l *Leader) obstacleInChild(child domain.ShardID) string {
 	case s.phase != working:
 		return "splitting"
 	case l.moment < s.until:
-		return fmt.Sprintf("shard %d did not catch up within %v, so its parent has gone back to work for a moment", child, longestPause)
+		return fmt.Sprintf("shard %d did not catch up within %v, so its parent has gone back to work for a moment", child, s.tooShort)
 	}
 	return ""
 }
@@ -158,7 +163,7 @@ func (l *Leader) obstacleInChild(child domain.ShardID) string {
 func (l *Leader) pauseForSplit(a *ask) {
 	if s := &l.splitting; s.phase == working && l.moment >= s.until {
 		s.phase = awaitingChild
-		s.until = l.moment + longestPause
+		s.until = l.moment + s.nextPause()
 	}
 	l.reply(a, domain.Refuse(domain.Busy, "splitting"))
 }
@@ -169,6 +174,7 @@ func (l *Leader) paused() bool {
 	if s.phase == awaitingChild && l.Clock.Now() >= s.until {
 		s.phase = working
 		s.until += restAfterPause
+		s.tooShort = s.nextPause()
 	}
 	return s.phase != working
 }
