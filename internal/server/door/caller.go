@@ -188,7 +188,7 @@ func (d *Door) connect(who identity.Identity, newest *conn) (others int) {
 func (c *caller) surplus(now time.Duration, spared int) []*conn {
 	var counted []*conn
 	for _, conn := range c.conns {
-		if spared > 0 && now < time.Duration(conn.claimsUntil.Load()) {
+		if spared > 0 && conn.claims(now) {
 			spared--
 		} else {
 			counted = append(counted, conn)
@@ -205,6 +205,8 @@ func (c *caller) surplus(now time.Duration, spared int) []*conn {
 	})
 	return counted[:max(len(counted)-c.limits.Load().Connections, 0)]
 }
+
+func (c *conn) claims(now time.Duration) bool { return now < time.Duration(c.claimsUntil.Load()) }
 
 // noteClaim is told of each request that comes on a connection.
 func (c *conn) noteClaim(r call.Request) {

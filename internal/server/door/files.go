@@ -2,7 +2,9 @@ package door
 
 import (
 	"crypto/tls"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/accept"
@@ -36,7 +38,7 @@ func (d *Door) displaceFor(who domain.TerminalID) bool {
 	if who.Operator() || d.Backend.Revoked(who) {
 		return false
 	}
-	loser := d.holders.takeFor(who)
+	loser := d.holders.takeFor(who, d.now())
 	if loser != nil {
 		d.counts.connectionsDropped.Add(1)
 		loser.drop()
@@ -53,7 +55,7 @@ const neededFiles = 2
 type holders struct {
 	mu       sync.Mutex // nothing is taken under it
 	byMember map[domain.MemberID]*memberFiles
-	greedy   map[domain.TerminalID]int // the callers that have over neededFiles, and how many
+	greedy   map[domain.TerminalID]bool // the callers that have over neededFiles
 }
 
 type memberFiles struct {
@@ -71,7 +73,7 @@ func (h *holders) of(id domain.TerminalID) (conns []*conn, ofMember int) {
 func (h *holders) set(id domain.TerminalID, conns []*conn) {
 	if h.byMember == nil {
 		h.byMember = map[domain.MemberID]*memberFiles{}
-		h.greedy = map[domain.TerminalID]int{}
+		h.greedy = map[domain.TerminalID]bool{}
 	}
 	m := h.byMember[id.Member()]
 	if m == nil {
@@ -80,7 +82,7 @@ func (h *holders) set(id domain.TerminalID, conns []*conn) {
 	}
 	m.total += len(conns) - len(m.byCaller[id])
 	m.byCaller[id] = conns
-	h.greedy[id] = len(conns)
+	h.greedy[id] = true
 	if len(conns) <= neededFiles {
 		delete(h.greedy, id)
 	}
@@ -104,36 +106,58 @@ func (h *holders) add(c *conn) {
 func (h *holders) remove(c *conn) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.forget(c)
+}
+
+func (h *holders) forget(c *conn) {
 	conns, _ := h.of(c.caller().id)
 	remove(&conns, c)
 	h.set(c.caller().id, conns)
 }
 
 // takeFor returns the connection that must make way for a caller, or nil. That is one of the caller with the most, or else of the member with the most.
-// The loser keeps as many as the newcomer then has, so it cannot take the file back.
-func (h *holders) takeFor(who domain.TerminalID) *conn {
+// The loser keeps as many as the newcomer then has, so it cannot take the file back. One that keeps a place or a lease goes only if its member has no other.
+func (h *holders) takeFor(who domain.TerminalID, now time.Duration) *conn {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	own, ofMember := h.of(who)
-	greediest := largest(h.greedy, func(n int) int { return n })
-	if h.greedy[greediest] > len(own)+1 {
-		return h.takeNewest(greediest)
+	var loser *conn
+	most := len(own) + 1
+	for id := range h.greedy {
+		if conns, _ := h.of(id); len(conns) > most {
+			if c := newestUnclaimed(conns, now); c != nil {
+				loser = c
+				most = len(conns)
+			}
+		}
 	}
 	m := h.byMember[largest(h.byMember, func(m *memberFiles) int { return m.total })]
-	if m != nil && m.total > ofMember+1 && len(own) < neededFiles {
-		for id := range m.byCaller {
-			return h.takeNewest(id)
+	if loser == nil && m != nil && m.total > ofMember+1 && len(own) < neededFiles {
+		loser = m.leastNeeded(now)
+	}
+	if loser != nil {
+		h.forget(loser)
+	}
+	return loser
+}
+
+func (m *memberFiles) leastNeeded(now time.Duration) (claimed *conn) {
+	for _, conns := range m.byCaller {
+		if c := newestUnclaimed(conns, now); c != nil {
+			return c
+		}
+		claimed = conns[len(conns)-1]
+	}
+	return claimed
+}
+
+func newestUnclaimed(conns []*conn, now time.Duration) *conn {
+	for _, c := range slices.Backward(conns) {
+		if !c.claims(now) {
+			return c
 		}
 	}
 	return nil
-}
-
-func (h *holders) takeNewest(id domain.TerminalID) *conn {
-	conns, _ := h.of(id)
-	newest := conns[len(conns)-1]
-	remove(&conns, newest)
-	h.set(id, conns)
-	return newest
 }
 
 // turnAway closes a connection for which there is no file. It cannot linger, so the caller may not hear why.

@@ -1,6 +1,7 @@
 package door
 
 import (
+	"math"
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -71,5 +72,22 @@ func TestOneCallerDisplacesOnlyTwoTillsAndARevokedOneNone(t *testing.T) {
 	r.welcomed(12, always(alice.Terminal))
 	if n := r.door.counts.connectionsDropped.Load(); n != 2 {
 		t.Errorf("%d tills lost their connections", n)
+	}
+}
+
+func TestAFullDoorSparesConnectionsThatKeepALeaseOrAPlace(t *testing.T) {
+	r := newRigWithFewFiles(t)
+	r.welcomed(4, always(alice.Terminal))
+	for _, c := range r.connsOfAlice() {
+		c.claimsUntil.Store(math.MaxInt64)
+	}
+	r.welcomed(12, tillsOf(alice.Terminal.Member()))
+	if n := r.welcomed(2, tillsOf(4)); n != 2 {
+		t.Errorf("another member got %d files", n)
+	}
+	r.door.holders.mu.Lock()
+	defer r.door.holders.mu.Unlock()
+	if kept, _ := r.door.holders.of(alice.Terminal); len(kept) != 4 {
+		t.Errorf("%d of the 4 are left", len(kept))
 	}
 }

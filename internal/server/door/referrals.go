@@ -72,7 +72,7 @@ func (s *session) mayHear(r *referral, burst, now time.Duration) bool {
 	switch {
 	case len(r.whole().GetInstead()) == 0, s.referred == r:
 		return true
-	case s.conn.gateway(), now < time.Duration(s.conn.claimsUntil.Load()): // they are few, and a lease or a place in a queue will not wait
+	case s.conn.gateway(), s.conn.claims(now): // they are few, and a lease or a place in a queue will not wait
 		return true
 	case !s.inUse(): // its list sends nobody anywhere, unless the first stream has it too
 		return true
