@@ -19,4 +19,10 @@ Starting the maximum hold again too: that counts from the grant, and seed 378771
 **Cost.** The leader cannot tell a dead waiter from one that is cut off, so two promises conflict, and each is still broken. A live waiter loses its turn in a cut that outlasts the bound, or what those before it have left of the bound.
 One that [leaves a door which the leader still hears](waiter-dropped-when-its-door-returns-in-a-cut.md) is dropped like a dead one.
 A dead one costs up to 36 s, or its lease if that is longer. Each dead one behind it costs its own lease while the outage lasts, as it did before leases were prolonged.
-Prolonging has since been [replaced](../turns.md), with the same bound, and nothing is logged for a waiter that cannot be heard. What is left cannot be known: in each of the three tests the leader sees the same for a live waiter as for a dead one.
+Prolonging has since been [replaced](../turns.md), with the same bound, and nothing is logged for a waiter that cannot be heard.
+
+**Why the rest has no fix.** Assume that a terminal may vanish for ever, that a cut may last any time, and that servers learn of a waiter only by messages. Take a waiter whose turn has come, with a live one behind it.
+In one run it is dead. In another it is alive, and cut off for longer than a time *t*. The leader's side sees the same in both until then. If it passes the lease on by *t*, a live waiter loses its turn. If it does not, a dead one has kept the lock for *t*.
+That holds for every *t*, so the first two tests cannot both pass, and only the bound can be chosen.
+
+The third test could pass by itself, if no silence counted while half of the servers are unheard. That was built, and dropped: a dead waiter at a sound door then stayed for the whole outage, which `TestAWaiterIsNotBlamedForADoorThatIsCutOff` forbids. The leader sees the same in those two runs as well.

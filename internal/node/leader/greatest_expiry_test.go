@@ -1,7 +1,3 @@
-//go:build knownissue
-
-// Known issue: slow-rounds-hold-expiry-up
-
 package leader
 
 import "testing"

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/beat"
@@ -94,7 +95,22 @@ func (l *Leader) extraSlices(now domain.LeaseTime) uint8 {
 	}
 	wanted := 1 + waited/(maxInFlight*overdueEvery)
 	affordable := maxOverdueWork / (maxInFlight * perSlice)
-	return uint8(max(min(wanted, affordable, maxSlices), 1) - 1)
+	slices := max(min(wanted, affordable), l.slicesToStayBusy(now, waited))
+	return uint8(max(min(slices, maxSlices), 1) - 1)
+}
+
+// slicesToStayBusy returns how many would bring the work in flight up to a slow round's length, and a tick more. Those are applied
+// while later entries are on their way, so no call waits long for them. That is not so of entries that are made together.
+func (l *Leader) slicesToStayBusy(now domain.LeaseTime, round time.Duration) time.Duration {
+	n := len(l.inFlight)
+	if n == 0 || round < tickEvery || now.Sub(l.inFlight[n-1].entry.Lease) < overdueEvery {
+		return 0
+	}
+	slices := (min(round, maxOverdueWork) + tickEvery) / cmp.Or(l.pace.perSlice, untimedSlice/2)
+	for _, r := range l.inFlight {
+		slices -= 1 + time.Duration(r.entry.ExtraSlices)
+	}
+	return slices
 }
 
 // Resting returns how long it is until a busy leader must next act, or 0 for

@@ -40,7 +40,6 @@ const (
 type silenceClock struct {
 	listened  time.Duration // what it shows
 	resumed   time.Duration // what it showed when the last outage ended
-	returned  time.Duration // and when a waiter was last heard again after its door had been away
 	appliedAt domain.LeaseTime
 	sweptAt   domain.LeaseTime
 	found     []lease.Key // by the last sweep, and not yet in an entry
@@ -132,8 +131,8 @@ func (l *Leader) rereadPut(a *ask, r *call.Put) {
 // heardFrom notes that a waiter is alive, and reports whether it is still in its queue. Its silence counts until it has accepted its lease.
 func (l *Leader) heardFrom(k lease.Key, door domain.MachineID) bool {
 	waits := l.shard.Leases.Waits(k)
-	if waits && l.waiters[k].left {
-		l.silence.returned = l.silence.listened
+	if waits && l.waiters[k].left { // the outage lasts while they come back, since thousands of handshakes hold every door up
+		l.silence.resumed = l.silence.listened
 	}
 	if waits || l.shard.Leases.Unaccepted(k) {
 		l.waiters[k] = lastHeard{at: l.silence.listened, door: door, era: l.Presence.Era(door)}
@@ -223,12 +222,8 @@ func (l *Leader) noteListening(now domain.LeaseTime) {
 	}
 }
 
-// isSilent spares those whose doors have been away for as long as others of them keep coming back, since thousands of handshakes take time.
 func (l *Leader) isSilent(heard lastHeard) bool {
 	s := &l.silence
-	if heard.left {
-		heard.excused = max(heard.excused, s.returned)
-	}
 	return s.listened-max(heard.at, heard.excused, s.resumed) > grace || s.listened-heard.at > longestSilence
 }
 

@@ -216,8 +216,11 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 }
 
 func shardIn(t *domain.Topology, number uint32) (call.OnShard, *domain.Problem) {
-	if shards := t.Shards(); number >= uint32(shards) {
+	switch shards := t.Shards(); {
+	case number >= uint32(t.ListedShards()):
 		return call.OnShard{}, domain.Refuse(domain.Malformed, "there is no shard %d: they are numbered from 0 to %d", number, shards-1)
+	case number >= uint32(shards): // another server may have heard of its birth already
+		return call.OnShard{}, domain.Refuse(domain.Unavailable, "shard %d has yet to be split off, as far as this server knows: ask again", number)
 	}
 	return call.OnShard{To: domain.ShardID(number)}, nil
 }
