@@ -146,7 +146,7 @@ func (n state) Lead(term uint64) {
 	n.leading.Store(true) // first, so that whoever arrives is either in the table for it, or announced to it
 	n.leader = leader.New(leader.Config{Clock: n.Machine.Clock, Suspended: n.Suspended, OtherClocks: n.Raft.OtherClocks, OtherClocksAtMost: n.Raft.OtherClocksAtMost, Network: n.Port,
 		Newest: n.Machine.Release.Newest, Limits: n.Machine.Limits, Beat: n.Port.LogBeat, NoteQueueing: n.Port.NoteQueueing, NoteHandOff: n.Port.NoteHandOff, Threads: n.Threads, Tally: &n.tally, Deposits: n.deposits, Trace: n.Trace, Log: n.Log,
-		Growth: n.Port, Presence: &n.Machine.presence}, n.Shard, term)
+		SteadyIDTime: n.Machine.Router.SteadyIDTime, Growth: n.Port, Presence: &n.Machine.presence}, n.Shard, term)
 }
 
 func (n state) Follow() {

@@ -62,3 +62,27 @@ func TestAReservationFromVersion2CountsUnderItsTillsPresentLimit(t *testing.T) {
 	s.play("confine 1.1 1.2 accounts=a1 daily=10 replaces=1", "pay 1.2 all legs=(a1:-500,b1:500) draws=pot => over_limit",
 		"pay 1.2 some legs=(a1:-10,b1:10) draws=pot", "status 1.2 some => committed")
 }
+
+func TestAVoidFreesTheOrderOfARaiseFromVersion2UnlessItsHoldHadPaid(t *testing.T) {
+	for _, test := range []struct{ before, once, ago, want string }{
+		{"advance 1s", "9h", "1m", "not_found"},
+		{"pay 2.1 night legs=(a1:-3:1.1,b1:3) draws=room", "1m", "1m", "bar"},
+		// Only history has these two holds, so their orders stay as version 2 left them.
+		{"advance 1s", "1m", "2h", "not_found"},
+		{"advance 1s", "9h", "2h", "bar"},
+	} {
+		s := storyOfVersion(t, version.Second)
+		s.play("pay 2.1 room legs=(a1:-10:1.1,b1:10) within=9h ref=7 once="+test.once, "vote 1.1 room yes", test.before,
+			"pay 2.1 bar legs=(a1:-20:1.1,b1:20) within=9h ref=7 draws=room", "vote 1.1 bar yes", "advance "+test.ago, "advance "+test.ago)
+		s.Version = version.This.Newest
+		s.play("advance 1s", "order 2.1 b1 ref=7 => bar", "cancel 2.1 bar", "order 2.1 b1 ref=7 => "+test.want)
+	}
+}
+
+func TestARaiseOfAHoldFromVersion2IsRefusedIfItRepeatsACreditThatNobodyOwes(t *testing.T) {
+	s := storyOfVersion(t, version.Second)
+	s.play("require 0.1 3 fee=c1:50:0", "pay 2.1 room legs=(a1:-100:1.1,b1:90,c1:10) within=1h anchor=b1", "vote 1.1 room yes")
+	s.Version = version.This.Newest
+	s.play("pay 2.1 night legs=(a1:-30:1.1,b1:20,c1:10) draws=room anchor=b1 => committed",
+		"pay 2.1 twice legs=(a1:-80:1.1,b1:70,c1:10) within=1h draws=room anchor=b1 => bad_amount")
+}

@@ -9,14 +9,14 @@ import (
 // Member 2 is a delegate of member 1's account. The second anchor's shard cannot look its owner up.
 func TestADelegatesRaisePaysAnEqualFeeOnlyIfTheOwnerOwesIt(t *testing.T) {
 	for _, test := range []struct {
-		held          version.Number
-		anchor, twice string
-	}{{version.Third, "a1", "bad_amount"}, {version.Third, "b1", "bad_amount"}, {version.Second, "a1", "bad_amount"}, {version.Second, "b1", "pending"}} {
+		held   version.Number
+		anchor string
+	}{{version.Third, "a1"}, {version.Third, "b1"}, {version.Second, "a1"}, {version.Second, "b1"}} {
 		s, draws := storyOfVersion(t, test.held), "draws=room anchor="+test.anchor
 		s.play("delegate 1.1 a1 to=2", "pay 2.1 room legs=(a1:-100,b1:90,c1:10) within=1h anchor="+test.anchor, "require 0.1 1 fee=c1:0:1000")
 		s.Version = version.This.Newest
 		s.play("pay 2.1 night legs=(a1:-30,b1:20,c1:10) "+draws+" => committed",
-			"pay 2.1 twice legs=(a1:-80,b1:70,c1:10) within=1h "+draws+" => "+test.twice, "status 2.1 room => authorised",
+			"pay 2.1 twice legs=(a1:-80,b1:70,c1:10) within=1h "+draws+" => bad_amount", "status 2.1 room => authorised",
 			"pay 2.1 bar legs=(a1:-170,b1:160,c1:10) within=1h voters=3.1 "+draws, "vote 3.1 bar yes => authorised")
 	}
 }

@@ -6,8 +6,8 @@
 
 **Cause.** The leap at the election counted as an outage, so the day seemed over, and the date had risen.
 
-**Fix.** A return to the date on which the day began starts no new one, unless leaders have counted the time until that midnight. The day then lasts at least until that date ends.
+**Fix.** Once the date has fallen back, only lease time brings the day's end closer, until the date is past the day's own.
 
 **Test.** `TestClocksThatWereBehindBeginNoDayWhenTheyArePutRight`.
 
-**Cost.** After clocks that were exactly one date ahead, and then an outage of over a minute, what was spent since counts on that date too.
+**Cost.** An outage while the date is behind lengthens that day.

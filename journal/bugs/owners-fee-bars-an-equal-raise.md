@@ -10,4 +10,4 @@
 
 **Test.** `TestADelegatesRaisePaysAnEqualFeeOnlyIfTheOwnerOwesIt`, and its script.
 
-**Cost.** One more byte in the row of a hold or a draw. If a hold from version 2 is not anchored on its payer's shard, a raise that repeats a paid credit aborts as `not_held` instead of being refused.
+**Cost.** One more byte in the row of a hold or a draw. A hold from version 2 [may not know its owner](older-hold-cannot-be-raised-after-a-capture.md).

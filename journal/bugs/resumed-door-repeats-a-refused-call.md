@@ -15,7 +15,7 @@ A leader answers "unknown" to a change that comes later, and logs nothing. The d
 **What is left.** The call can still take effect, if no server has heard the machine since its snapshot, and also:
 
 1. the machine is resumed within about 2.5 s of the snapshot;
-2. or it leads the call's shard, and no other has been elected meanwhile. Its own id clock is as old as the call's;
+2. or it leads the call's shard, and no other has been elected meanwhile. Its own id clock is as old as the call's. So is that of a leader which has been suspended as long, for its first 4 s;
 3. or the call lies in its socket for over a second after the machine has heard the time, and the door does not count that wait. For a snapshot from before its first word of the time, any wait will do.
 
 **Why the first has no fix.** Assume that a door which hears nobody refuses within a time *r*, that a call whose packets are held up for *r* must be served, and that a snapshot has all that the machine can read, clocks included.
@@ -28,4 +28,4 @@ The second could be closed by a round of heartbeats before each entry is appende
 **Test.** `TestAResumedDoorDoesNotRepeatACallThatItRefused` and `TestAResumedDoorThatNobodyHasHeardSinceDoesNotRepeatACallThatItRefused`. `TestADoorThatIsResumedAtOnceDoesNotRepeatACallThatItRefused` is expected to fail.
 The seeds take a refusal as unknown if its call was unanswered at a snapshot. One that the machine had yet to read was [a bug of its own](resumed-door-reads-a-refused-call.md).
 
-**Cost.** About seven bytes in each call between servers. When the id clock leaps by over 1.5 s, as after a step of the wall clocks, changes are answered "unknown" for a second, and clients repeat them.
+**Cost.** About seven bytes in each call between servers.

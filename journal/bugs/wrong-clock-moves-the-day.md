@@ -9,6 +9,7 @@
 **Fix.** From version 3 the ledger keeps [a calendar](../../internal/shard/ledger/calendar.go). An order's time is lease time. A sale is too old once the id clock had passed it 400 days of lease time ago. A day ends when the date has changed and the deadline clock has counted the day's length. A spender's row keeps the day before, which counts again if the date comes back.
 
 **What is left.** If most of a shard's clocks are ahead past midnight when it elects a leader, that looks like an outage, and a day begins. Each limit can then be spent once more until the clocks are right. Orders and refunds are safe even then.
+It is the same if clocks that were behind when a day began are put right at an election.
 
 **Why that has no fix.** Assume that servers learn the time only from their machines' clocks and from each other, that a monotonic clock does not outlast a boot, and that a cluster must serve after a blackout with no operator.
 In one run, all servers stop at noon, and boot 24 hours later with the right time. In another they boot at once, with clocks that are 24 hours ahead. Their disks and clocks are the same in both, so they answer a debit alike.

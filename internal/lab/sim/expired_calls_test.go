@@ -56,3 +56,17 @@ func resumeAnUnheardDoor(t *testing.T, cutBefore, forgotten time.Duration, send 
 	}
 	s.expect("committed", s.clear(door))
 }
+
+func TestAStepOfTheClocksExpiresNoCall(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(2, 3))
+	s.runFor(5 * time.Second)
+	for _, server := range s.servers {
+		server.skew = 3 * time.Second
+		server.clockJumped = true
+	}
+	for i := range 60 {
+		s.expect("committed", s.clear(s.servers[i%len(s.servers)]))
+		s.runFor(100 * time.Millisecond)
+	}
+}

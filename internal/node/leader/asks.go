@@ -120,7 +120,8 @@ func (l *Leader) cameExpired(a *ask, expires domain.IDTime) bool {
 		agreed, _, _ := l.estimate(own, l.calendar.at.Wall)
 		now = max(now, domain.IDTimeAt(now.Generation(), min(own, agreed)))
 	}
-	return now > expires.Add(l.moment-a.reached)
+	expires = expires.Add(l.moment - a.reached)
+	return now > expires && l.SteadyIDTime() > expires
 }
 
 // reuseAsks takes back the memory of those that have had their payments' answers. No round that is in flight has one.

@@ -75,6 +75,8 @@ type Config struct {
 	Clock domain.Clock
 	// Suspended, if set, says for how long the machine has been suspended, which the Clock leaves out.
 	Suspended func() time.Duration
+	// SteadyIDTime is the router's.
+	SteadyIDTime func() domain.IDTime
 	// OtherClocks appends the least that the wall clocks of the other replicas can show, for those
 	// that have been heard. OtherClocksAtMost appends the most. If it is nil, the first are exact.
 	OtherClocks, OtherClocksAtMost func([]domain.WallTime) []domain.WallTime

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
@@ -53,10 +54,25 @@ func (r *Router) expiry(now, waited time.Duration) domain.IDTime {
 	if !r.knowsIDTime {
 		r.readIDClock(now)
 	}
+	return r.readingAt(now - waited - unseenFor).countedTo(now + outageAfter)
+}
+
+// SteadyIDTime returns the id clock without the leaps that a call which is still alive may have missed.
+// A leader goes by its own machine's. A step of the wall clocks is a leap there too, and a door's resumption is not.
+func (r *Router) SteadyIDTime() domain.IDTime {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := r.clock.Now()
+	r.readIDClock(now)
+	return r.readingAt(now - outageAfter - call.AnswerWithin - unseenFor).countedTo(now)
+}
+
+// readingAt returns the last that had been taken by a time, or else the first.
+func (r *Router) readingAt(at time.Duration) idReading {
 	for _, reading := range slices.Backward(r.readings) {
-		if reading.at <= now-waited-unseenFor {
-			return reading.countedTo(now + outageAfter)
+		if reading.at <= at {
+			return reading
 		}
 	}
-	return r.readings[0].countedTo(now + outageAfter)
+	return r.readings[0]
 }

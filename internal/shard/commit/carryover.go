@@ -15,11 +15,14 @@ import (
 type OrderInherited struct {
 	ID   domain.PaymentID
 	Once Once
+	// Held is the debit of the hold that it replaced, if that is known and was the first. Otherwise it is zero.
+	Held int64
 }
 
 func (m *OrderInherited) Fields(c *codec.Coder) {
 	m.ID.Fields(c)
 	m.Once.Fields(c)
+	codec.Int(c, &m.Held)
 }
 
 // CarryOver is called once, as version 3 begins. It gives the raises that this shard coordinates their orders.
@@ -36,9 +39,12 @@ func (s *Participant) CarryOver() {
 			continue
 		}
 		p.kin.once = once
-		p.kin.paidBefore = true // version 2 kept no note of that
 		c.dirty.Touch(p)
-		if m := (&OrderInherited{p.ID, *once}); s.Owns(once.Account) {
+		m := &OrderInherited{ID: p.ID, Once: *once}
+		if hold := c.Find(*p.Terms.Remittance.Purpose().DrawsOn); hold != nil && !hold.Terms.Remittance.Draw() {
+			m.Held = -hold.Terms.Payer().Amount
+		}
+		if s.Owns(once.Account) {
 			s.OrderInherited(m)
 		} else {
 			s.Links.Send(s.Topology.ShardOfAccount(once.Account), m)
@@ -70,6 +76,10 @@ func (s *Participant) OrderInherited(m *OrderInherited) {
 	}
 	p.Origin = cmp.Or(p.Origin, new(Origin))
 	p.Origin.Once = new(m.Once)
+	p.Origin.PaidBefore = p.Origin.Covered != m.Held
+	if m.Held == 0 { // nothing says whether a hold was captured, so a void frees the order only if version 2 had
+		_, p.Origin.PaidBefore = s.ledger.PaymentOf(m.Once.Order)
+	}
 	s.dirty.Touch(p)
 	s.ledger.InheritOrder(m.Once.Order, m.ID, m.Once.Within)
 }

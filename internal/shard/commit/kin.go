@@ -53,6 +53,8 @@ type Origin struct {
 	Covered   int64        // of a draw
 	Once      *Once
 	Allowance Allowance
+	// PaidBefore is the payee's shard's own note, for a raise from version 2. It stands for Decision.PaidBefore.
+	PaidBefore bool
 }
 
 func (o *Origin) Fields(c *codec.Coder) {
@@ -62,6 +64,7 @@ func (o *Origin) Fields(c *codec.Coder) {
 	codec.Optional(c, &o.Once)
 	if c.Version >= version.Third {
 		o.Allowance.Fields(c)
+		c.Bool(&o.PaidBefore)
 	}
 }
 

@@ -60,7 +60,11 @@ func (s *Participant) endOrder(p *part, leg domain.Leg, m *Decision) {
 	case holder != p.ID:
 	case m.Heir != nil:
 		s.ledger.PassOrder(once.Order, *m.Heir)
-	case m.Commit || m.Left != 0 || m.PaidBefore:
+		if heir := s.holdOn(leg.Account, *m.Heir); p.Origin.PaidBefore && heir != nil {
+			heir.Origin.PaidBefore = true
+			s.dirty.Touch(heir)
+		}
+	case m.Commit || m.Left != 0 || m.PaidBefore || p.Origin.PaidBefore:
 		s.ledger.KeepOrder(once.Order, p.ID, once.Within)
 	default:
 		s.ledger.FreeOrder(once.Order)

@@ -129,31 +129,31 @@ func (c *Coordinator) checkRaise(hold, p *Payment) *domain.Problem {
 }
 
 // owes reports whether all of a raise's credit is a fee that is required of its proposer, its signer or its account's owner.
-// A hold from version 2 may not know who that is. Then its raise is let in, and is checked again before it is authorised.
+// A hold from version 2 may not know who that is. Then a credit that is exactly some member's fee is let in, and is checked again before it is authorised.
 func (c *Coordinator) owes(hold, p *Payment, credit domain.Leg) bool {
-	debit := p.Terms.Payer()
+	debit, before, less := p.Terms.Payer(), hold.paidOut(), p.Terms
+	less.Legs = slices.Clone(less.Legs)
+	less.Legs[slices.Index(less.Legs, credit)].Amount--
+	short := func(t *domain.Terms, r *domain.Requirement) bool {
+		why, _ := r.Unmet(t, before)
+		return why.Account == credit.Account
+	}
 	members := []domain.MemberID{p.ID.Member(), debit.Signer.Member()}
 	switch {
 	case hold.Arrival > c.carriedOver:
 		members = append(members, hold.kin.bound...)
 	case c.Owns(debit.Account):
 		members = append(members, c.OwnerOf(debit.Account))
-	case p.prepared&^p.credits() == 0:
-		return true
-	default:
+	case p.prepared&^p.credits() != 0:
 		members = append(members, p.kin.bound...)
-	}
-	less := p.Terms
-	less.Legs = slices.Clone(less.Legs)
-	less.Legs[slices.Index(less.Legs, credit)].Amount--
-	return slices.ContainsFunc(members, func(member domain.MemberID) bool {
-		r := c.Requirements[member]
-		if r == nil {
-			return false
+	default:
+		for _, r := range c.Requirements {
+			if short(&less, r) && !short(&p.Terms, r) {
+				return true
+			}
 		}
-		why, _ := r.Unmet(&less, hold.paidOut())
-		return why.Account == credit.Account
-	})
+	}
+	return slices.ContainsFunc(members, func(m domain.MemberID) bool { return c.Requirements[m] != nil && short(&less, c.Requirements[m]) })
 }
 
 func (c *Coordinator) noteBound(p *Payment, bound []domain.MemberID) {

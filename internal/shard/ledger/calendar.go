@@ -29,9 +29,9 @@ type calendar struct {
 	// Invariant (daily limits): the day lasts until the deadline clock shows this, whatever the date does meanwhile.
 	ends domain.LeaseTime
 	// While the date is earlier than the day's, these are that date and its own end. Otherwise earlierEnds is zero.
-	earlier      domain.Day
-	earlierEnds  domain.LeaseTime
-	earlierLasts domain.LeaseTime // the same end in lease time, which leaves outages out
+	earlier     domain.Day
+	earlierEnds domain.LeaseTime
+	lasts       domain.LeaseTime // ends, in lease time, as of when the date fell back
 
 	// Invariant (paying once): an order's time counts on from the calendar's first reading, by lease time alone.
 	origin reading
@@ -57,7 +57,7 @@ func (k *calendar) Fields(c *codec.Coder) {
 	codec.Int(c, &k.ends)
 	codec.Uint(c, &k.earlier)
 	codec.Int(c, &k.earlierEnds)
-	codec.Int(c, &k.earlierLasts)
+	codec.Int(c, &k.lasts)
 	k.origin.Fields(c)
 	codec.Slice(c, &k.readings)
 }
@@ -80,6 +80,7 @@ func (l *Ledger) KeepCalendar(counted domain.LeaseTime) {
 		*k = calendar{day: l.Clock.Day(), date: l.date(), ends: l.nextMidnight(counted), origin: now, readings: []reading{now}}
 		l.dirty.Put(calendarKey, k)
 	}
+	l.discountLeaps(counted)
 	l.followDate(counted)
 	if last := k.readings[len(k.readings)-1]; now.at.Sub(last.at) >= dayLength && now.clock > last.clock.Add(now.at.Sub(last.at)+leastLeap) {
 		k.readings = append(k.readings, now)
@@ -91,15 +92,21 @@ func (l *Ledger) KeepCalendar(counted domain.LeaseTime) {
 	}
 }
 
+// discountLeaps lets only lease time bring the day's end closer, while a date that has fallen back is no later than the day's.
+// Otherwise: the clocks are behind; they are put right at a restart; that counts as an outage, and ends the day.
+func (l *Ledger) discountLeaps(counted domain.LeaseTime) {
+	k := &l.calendar
+	if ends := counted.Add(k.lasts.Sub(l.Now.Lease)); k.earlierEnds != 0 && l.date() <= k.date && ends > k.ends {
+		k.ends = ends
+		l.dirty.Put(calendarKey, k)
+	}
+}
+
 // followDate begins a day at midnight. If the date has fallen back, either it or the day's was wrong, so both must have ended.
 func (l *Ledger) followDate(counted domain.LeaseTime) {
 	k, date, soon := &l.calendar, l.date(), counted.Add(drift)
 	over, behind := soon >= k.ends && soon < l.nextMidnight(counted), k.earlierEnds != 0
 	switch {
-	case behind && date == k.date && l.Now.Lease.Add(leastLeap) < k.earlierLasts: // the clocks were put right, which at an election counts as time
-		k.ends = max(k.ends, l.nextMidnight(counted))
-		k.earlierEnds = 0
-		l.dirty.Put(calendarKey, k)
 	case over && behind && date > k.earlier && soon >= k.earlierEnds:
 		l.beginDay(counted, k.earlierEnds)
 	case over && date > k.date:
@@ -107,7 +114,7 @@ func (l *Ledger) followDate(counted domain.LeaseTime) {
 	case date < k.date && (!behind || date < k.earlier):
 		k.earlier = date
 		k.earlierEnds = l.nextMidnight(counted)
-		k.earlierLasts = l.nextMidnight(l.Now.Lease)
+		k.lasts = l.Now.Lease.Add(k.ends.Sub(counted))
 		l.dirty.Put(calendarKey, k)
 	case date >= k.date && behind:
 		k.earlierEnds = 0
