@@ -86,3 +86,11 @@ func TestARaiseOfAHoldFromVersion2IsRefusedIfItRepeatsACreditThatNobodyOwes(t *t
 	s.play("pay 2.1 night legs=(a1:-30:1.1,b1:20,c1:10) draws=room anchor=b1 => committed",
 		"pay 2.1 twice legs=(a1:-80:1.1,b1:70,c1:10) within=1h draws=room anchor=b1 => bad_amount")
 }
+
+func TestARaiseFromVersion2TakesNoOrderThatAnotherPaymentHasPaid(t *testing.T) {
+	s := storyOfVersion(t, version.Second)
+	s.play("pay 2.1 room legs=(a1:-10:1.1,b1:10) within=9h ref=7", "vote 1.1 room yes", "pay 2.1 bar legs=(a1:-20:1.1,b1:20) within=9h ref=7 draws=room", "vote 1.1 bar yes",
+		"pay 2.1 bill legs=(a1:-20:1.1,b1:20) ref=7 once=24h", "vote 1.1 bill yes", "advance 2h", "advance 2h")
+	s.Version = version.This.Newest
+	s.play("advance 1s", "order 2.1 b1 ref=7 => bill", "cancel 2.1 bar", "order 2.1 b1 ref=7 => bill")
+}

@@ -9,7 +9,7 @@
 **Fix.** From version 3 a raise inherits the order, and the old hold's abort names it as the heir. The time begins when the last hold ends, if any of them has paid. Otherwise the order is freed.
 A shard's first entry of version 3 gives each raise that is authorised already the order of its first hold, and tells the payee's shard. If only history has that hold, it takes the raise's own reference, which both clients copy, for an order of 30 days.
 
-**What is left.** A raise from version 2 that was written by hand without its hold's reference, if that hold's id is older than the id window at the upgrade. Also one that changed its payee, and one whose order version 2 has already given to a second payment that is still open. And the void of such a raise [may not know](void-of-an-older-raise-keeps-its-order.md) whether an earlier hold had paid.
+**What is left.** A raise from version 2 that was written by hand without its hold's reference, if that hold's id is older than the id window at the upgrade. Also one that changed its payee, and one whose order [another id still has](older-raise-takes-a-paid-order.md). And the void of such a raise [may not know](void-of-an-older-raise-keeps-its-order.md) whether an earlier hold had paid.
 
 The first has no fix while `Apply` reads only its shard's rows and entries. Once the hold is in history and version 2 has forgotten its order, no row has the reference. So the rows are the same whatever it was, and only refusing all of that member's orders for that payee would be safe.
 A leader could read the hold from history or the archive, and log what it finds. That was not built: until it had, the payee's shard would have to refuse those orders, for as long as the archive was away.

@@ -32,7 +32,7 @@ Seven fit in 5 s only up to 0.7 s each. If the leader's disk hangs, its follower
 **Fix.** [Writes beside Raft](../asynchronous-writes.md) and [three rules](../elections.md) replaced most of that. A change of leader takes four writes, and a leader whose disk hangs goes on serving until it has handed over.
 
 **What is left.** In 300 random stories, syncs or round trips took 0.7 to 0.995 s, and the leader was left alone, killed, drained or given a hung disk. None with slow disks missed the 5 s.
-Seven did in which the leader was killed and round trips took 0.87 s or more. A death is then known after half a round trip and 700 ms, and four more follow. Only appending the abort with the leader's first entry would save one.
+Seven did in which the leader was killed and round trips took 0.87 s or more. A death is then known after half a round trip and 700 ms, and four more follow.
 `TestAShardWithVerySlowPathsWhoseLeaderDiesDecidesInTime` is expected to fail.
 A handover can miss them too. In seed 2000944248000658 at `b4823e64`, one began just as round trips rose to 0.89 s. The successor was deposed 22 ms after it began to lead, and the shard still had no leader 3.4 s later.
 
@@ -43,8 +43,11 @@ A handover can miss them too. In seed 2000944248000658 at `b4823e64`, one began 
 The seeds used to excuse a crawling shard whenever it elected, and also whenever its writes took over 0.7 s. They no longer excuse it at all.
 With no excuse at all, and before 6, 1 of 2,052 spells of 0.6 to 0.99 s that followed other faults failed, by cause 6. Five more came within a second of the limit, and the three of them that were traced were handovers.
 
-**Tried and dropped.** None of these was built:
+**Tried and dropped.** Appending the abort with the leader's first entry. A trial build dated an entry from the end of its log as soon as it was elected, before it had applied anything.
+Of 20 deaths with round trips of 0.875 to 0.989 s, 5 missed the 5 s, both with it and without. The likely reason is that the Raft library sends a new leader's empty entry by itself, and then nothing more until a follower has answered.
+So the library would have to change. These were not built:
 
+- Leaving the trial vote out would save a round trip. But a follower that is cut off would then depose a sound leader when it came back.
 - A drained leader could stay while its shard is slow. But then nobody could drain a server to replace its slow disk.
 - Waiting less for a leader that is in a sync would depose slow leaders that work, and waiting longer would make every shard bear a stalled disk.
 

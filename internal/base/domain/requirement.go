@@ -63,25 +63,51 @@ func (d *Demands) Equal(other *Demands) bool {
 // Unmet returns why a payment with these terms must abort, if it must. That names the voter, or the fee's account.
 // A refund pays no fee, since it can credit only the sale's payers. A reservation moves nothing, and each draw on it is judged.
 // A raise comes with what its holds have paid out.
-func (d *Demands) Unmet(t *Terms, before PaidOut) (why Outcome, unmet bool) {
+func (r *Requirement) Unmet(t *Terms, before PaidOut) (why Outcome, unmet bool) {
 	switch {
 	case t.Reservation():
 		return why, false
-	case d.Voter != 0 && !slices.Contains(t.PartiesIn(make([]TerminalID, 0, 8)), d.Voter):
-		return Outcome{Reason: RequirementUnmet, Culprit: d.Voter}, true
-	case len(d.Fees) == 0 || t.Remittance.Refund():
+	case r.Voter != 0 && !slices.Contains(t.PartiesIn(make([]TerminalID, 0, 8)), r.Voter):
+		return Outcome{Reason: RequirementUnmet, Culprit: r.Voter}, true
+	case len(r.Fees) == 0 || t.Remittance.Refund():
 		return why, false
 	}
 	for _, leg := range t.Legs {
-		i := slices.IndexFunc(d.Fees, func(f Fee) bool { return f.Currency == leg.Currency })
+		i := slices.IndexFunc(r.Fees, func(f Fee) bool { return f.Currency == leg.Currency })
 		if i < 0 {
 			return Outcome{Reason: RequirementUnmet}, true
 		}
-		if leg.Debit() && !d.Fees[i].paidBy(t, PaidOut{}) && !d.Fees[i].paidBy(t, before) {
-			return Outcome{Reason: RequirementUnmet, Account: d.Fees[i].Account}, true
+		if leg.Debit() && !r.Fees[i].paidBy(t, PaidOut{}) && !r.Fees[i].paidBy(t, r.withFormer(before, r.Fees[i].Account)) {
+			return Outcome{Reason: RequirementUnmet, Account: r.Fees[i].Account}, true
 		}
 	}
 	return why, false
+}
+
+// withFormer counts for a fee's account what was paid to a former one, unless it has been paid itself.
+func (r *Requirement) withFormer(before PaidOut, account AccountID) PaidOut {
+	var most int64
+	for _, f := range r.Former {
+		most = max(most, before.to(f.Account))
+	}
+	if most == 0 || before.to(account) != 0 {
+		return before
+	}
+	return before.Plus(0, []Leg{{Account: account, Amount: most}})
+}
+
+// PaidAsUnder returns a requirement with its fees' accounts replaced by those of an older one, which may be nil. So one credit can meet both.
+func (r Requirement) PaidAsUnder(older *Requirement) *Requirement {
+	if older == nil {
+		return &r
+	}
+	r.Fees = slices.Clone(r.Fees)
+	for _, old := range older.Fees {
+		if i := slices.IndexFunc(r.Fees, func(f Fee) bool { return f.Currency == old.Currency }); i >= 0 {
+			r.Fees[i].Account = old.Account
+		}
+	}
+	return &r
 }
 
 // Share returns the most that one of a sale's payees may give back with no fee: what it got, and what the fee's account did.

@@ -15,6 +15,8 @@ import (
 type OrderInherited struct {
 	ID   domain.PaymentID
 	Once Once
+	// First is the earliest of its holds whose id is known.
+	First domain.PaymentID
 	// Held is the debit of the hold that it replaced, if that is known and was the first. Otherwise it is zero.
 	Held int64
 }
@@ -22,6 +24,7 @@ type OrderInherited struct {
 func (m *OrderInherited) Fields(c *codec.Coder) {
 	m.ID.Fields(c)
 	m.Once.Fields(c)
+	m.First.Fields(c)
 	codec.Int(c, &m.Held)
 }
 
@@ -34,13 +37,13 @@ func (s *Participant) CarryOver() {
 		if p == nil || p.State != domain.Authorised || !p.Terms.Remittance.Draw() || p.Terms.Reservation() {
 			continue
 		}
-		once := c.firstOrder(p)
+		first, once := c.firstOrder(p)
 		if once == nil || once.Account != p.Terms.Payee() {
 			continue
 		}
 		p.kin.once = once
 		c.dirty.Touch(p)
-		m := &OrderInherited{ID: p.ID, Once: *once}
+		m := &OrderInherited{ID: p.ID, Once: *once, First: first}
 		if hold := c.Find(*p.Terms.Remittance.Purpose().DrawsOn); hold != nil && !hold.Terms.Remittance.Draw() {
 			m.Held = -hold.Terms.Payer().Amount
 		}
@@ -52,23 +55,24 @@ func (s *Participant) CarryOver() {
 	}
 }
 
-// firstOrder returns that of the first hold which a raise has replaced, or nil. If only history has
+// firstOrder returns the first hold which a raise has replaced, and its order or nil. If only history has
 // that hold, the raise's own reference is taken for an order with the longest time.
-func (c *Coordinator) firstOrder(raise *Payment) *Once {
+func (c *Coordinator) firstOrder(raise *Payment) (first domain.PaymentID, _ *Once) {
 	hold := raise
 	for hold != nil && hold.Terms.Remittance.Draw() {
-		hold = c.Find(*hold.Terms.Remittance.Purpose().DrawsOn)
+		first = *hold.Terms.Remittance.Purpose().DrawsOn
+		hold = c.Find(first)
 	}
 	if hold != nil {
-		return hold.once()
+		return first, hold.once()
 	}
 	if reference := raise.Terms.Remittance.Purpose().Reference; reference != "" {
-		return &Once{ledger.Order{Account: raise.Terms.Payee(), Member: raise.ID.Member(), Reference: reference}, domain.MaxOnceWithin}
+		return first, &Once{ledger.Order{Account: raise.Terms.Payee(), Member: raise.ID.Member(), Reference: reference}, domain.MaxOnceWithin}
 	}
-	return nil
+	return first, nil
 }
 
-// OrderInherited gives a raise its order. The raise's decision follows down the same link.
+// OrderInherited gives a raise its order, unless another payment has that. The raise's decision follows down the same link.
 func (s *Participant) OrderInherited(m *OrderInherited) {
 	p := s.holdOn(m.Once.Account, m.ID)
 	if p == nil { // the other half of a split has it
@@ -76,12 +80,15 @@ func (s *Participant) OrderInherited(m *OrderInherited) {
 	}
 	p.Origin = cmp.Or(p.Origin, new(Origin))
 	p.Origin.Once = new(m.Once)
+	holder, taken := s.ledger.PaymentOf(m.Once.Order)
 	p.Origin.PaidBefore = p.Origin.Covered != m.Held
 	if m.Held == 0 { // nothing says whether a hold was captured, so a void frees the order only if version 2 had
-		_, p.Origin.PaidBefore = s.ledger.PaymentOf(m.Once.Order)
+		p.Origin.PaidBefore = taken
 	}
 	s.dirty.Touch(p)
-	s.ledger.InheritOrder(m.Once.Order, m.ID, m.Once.Within)
+	if !taken || holder.Same(m.First) {
+		s.ledger.PassOrder(m.Once.Order, m.ID)
+	}
 }
 
 // uncheckedRefund reports whether a payment is a refund from version 1, which looked no sale up. It

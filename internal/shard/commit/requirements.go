@@ -23,8 +23,8 @@ func (c *Coordinator) meetsRequirements(p *Payment, members ...domain.MemberID) 
 // meetsMissed is meetsRequirements for those of a participant's that are newer than this shard's.
 // Otherwise: a shard is down when a requirement is set; its member anchors every payment there; no account of its pays the fee.
 func (c *Coordinator) meetsMissed(p *Payment, required []domain.Requirement) bool {
-	for i, r := range required {
-		if own := c.Requirements[r.Member]; (own == nil || own.Version < r.Version) && !c.meets(p, &required[i]) {
+	for _, r := range required {
+		if own := c.Requirements[r.Member]; (own == nil || own.Version < r.Version) && !c.meets(p, r.PaidAsUnder(own)) {
 			return false
 		}
 	}

@@ -92,14 +92,6 @@ func (l *Ledger) PassOrder(o Order, payment domain.PaymentID) {
 	l.dirty.Put(o.key(), &OrderRow{Payment: payment})
 }
 
-// InheritOrder is PassOrder, unless another payment is open with the order, or keeps it for longer than this one is sure to.
-func (l *Ledger) InheritOrder(o Order, payment domain.PaymentID, within time.Duration) {
-	var row OrderRow
-	if !l.dirty.Get(o.key(), &row) || row.Until != 0 && row.Until <= l.orderTime()+within.Milliseconds()+1 {
-		l.PassOrder(o, payment)
-	}
-}
-
 // FreeOrder follows the abort of the payment that claimed it.
 func (l *Ledger) FreeOrder(o Order) { l.dirty.Delete(o.key()) }
 
