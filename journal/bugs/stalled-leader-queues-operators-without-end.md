@@ -2,7 +2,7 @@
 
 **Kind:** other promise. **State:** fixed. **Found by:** a reader of the code, as a lead.
 
-**How it showed.** In a test of a lone leader whose log stood still, 1,152 of 1,280 changes were queued, and none was refused.
+**How it showed.** In a test of a lone leader whose log stood still, 1,152 of 1,280 changes were queued, and none was refused. Real servers with stalled disks refused none of 160, and now refuse 35.
 
 **Cause.** Operators' changes have no share of the queue, and are dropped only as entries are made. Deposits are kept by the replica, which outlasts its term.
 

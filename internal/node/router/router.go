@@ -178,7 +178,7 @@ func (r *Router) check(s Submission) (Submission, *domain.Problem) {
 	if problem := s.Call.Check(); problem != nil {
 		return s, problem
 	}
-	if pay, ok := s.Call.Request.(*call.Pay); ok && pay.Sale == nil && pay.Terms.Remittance.Refund() {
+	if pay, ok := s.Call.Request.(*call.Pay); ok && pay.Sale == nil && pay.Terms.Remittance.Refund() && r.mesh.Version() != version.First {
 		return (&chain{r, s, r.clock.Now()}).beforeRefund(*pay), nil
 	}
 	if read, ok := s.Call.Request.(*call.GetRefunded); ok && read.Recount {
