@@ -158,6 +158,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [bank-signs-a-sale-as-a-refund](bank-signs-a-sale-as-a-refund.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
 | [capture-of-unproposed-id](capture-of-unproposed-id.md) | fixed | `TestACaptureOfAnAuthorisationThatWasVoidedBeforeItArrivedIsAborted` |
 | [check-only-opens-accounts-on-an-old-server](check-only-opens-accounts-on-an-old-server.md) | fixed | its script |
+| [clocks-behind-past-their-midnight-begin-a-day](clocks-behind-past-their-midnight-begin-a-day.md) | fixed | `TestNoLeapFromAnEarlierDateEndsTheDay` |
 | [clocks-put-right-begin-a-day](clocks-put-right-begin-a-day.md) | fixed | `TestClocksThatWereBehindBeginNoDayWhenTheyArePutRight` |
 | [closed-account-credited-after-a-loss](closed-account-credited-after-a-loss.md) | fixed | TestAClosedAccountGetsNoMoneyAfterALossForgotItsReopening (removed with `--accept-loss`) |
 | [closed-account-said-to-be-open](closed-account-said-to-be-open.md) | fixed | `TestOpeningAClosedAccountDoesNotSayThatItIsOpen` |
@@ -245,6 +246,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [null-amount-captures-the-whole-hold](null-amount-captures-the-whole-hold.md) | fixed | see the entry |
 | [old-command-backs-up-an-upgraded-cluster](old-command-backs-up-an-upgraded-cluster.md) | fixed | `TestTheOldReleaseTakesNoBackupOfAnUpgradedCluster` |
 | [old-payroll-calls-a-paid-line-lost](old-payroll-calls-a-paid-line-lost.md) | fixed | `TestTheSecondReleasesRecordGoesOn` |
+| [older-raise-takes-a-paid-order](older-raise-takes-a-paid-order.md) | fixed | `TestARaiseFromVersion2TakesNoOrderThatAnotherPaymentHasPaid` |
 | [one-bad-server-refuses-new-clients](one-bad-server-refuses-new-clients.md) | fixed | See the entry |
 | [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | partly fixed | `TestOneWrongClockMovesNoDeadlineAcrossAnOutage` |
 | [one-vote-is-kept-as-two](one-vote-is-kept-as-two.md) | fixed | see the entry |
@@ -309,6 +311,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [verify-passes-a-damaged-backup](verify-passes-a-damaged-backup.md) | fixed | `TestACheckNamesADamagedBaseUntilThatExpires` |
 | [void-during-a-raise-keeps-the-order](void-during-a-raise-keeps-the-order.md) | fixed | see the entry |
 | [void-of-a-raised-hold-keeps-a-tills-allowance](void-of-a-raised-hold-keeps-a-tills-allowance.md) | fixed | `TestACaptureTakesTheOldestOfWhatHasCounted` |
+| [void-of-an-older-raise-keeps-its-order](void-of-an-older-raise-keeps-its-order.md) | fixed | `TestAVoidFreesTheOrderOfARaiseFromVersion2UnlessItsHoldHadPaid` |
 | [vote-command-told-of-other-terms](vote-command-told-of-other-terms.md) | fixed | `TestAVoteIsNotToldTheOutcomeOfOtherTerms` |
 | [wrong-clock-moves-the-day](wrong-clock-moves-the-day.md) | partly fixed | `TestOrdersAndDaysGoOnThroughTheUpgrade` |
 | [yes-without-consent-to-a-decided-payment](yes-without-consent-to-a-decided-payment.md) | fixed | `TestNoYesWithoutConsentIsSentForAPaymentThatIsDecided` |
@@ -400,7 +403,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [client-stranded-by-moves](client-stranded-by-moves.md) | fixed | `TestADoorTellsItsTerminalsOfAMove` |
 | [clients-spin-while-all-servers-are-down](clients-spin-while-all-servers-are-down.md) | partly fixed | see the entry |
 | [closing-stalls-other-shards](closing-stalls-other-shards.md) | fixed | `TestAClosingPreparesItsPaymentsInSlices` |
-| [dead-waiter-keeps-a-lock-for-an-outage](dead-waiter-keeps-a-lock-for-an-outage.md) | **partly fixed** | `TestADeadCrowdSharesOneBoundOnItsTurns` |
+| [dead-waiter-keeps-a-lock-for-an-outage](dead-waiter-keeps-a-lock-for-an-outage.md) | partly fixed | `TestADeadCrowdSharesOneBoundOnItsTurns` |
 | [delegates-of-a-closing-account-crash-leaders](delegates-of-a-closing-account-crash-leaders.md) | fixed | `TestAChangeOfDelegatesThatWaitsForAClosingEndsInDoubt` |
 | [deletions-starve-a-declaration](deletions-starve-a-declaration.md) | fixed | see the entry |
 | [door-has-no-relay-to-a-group](door-has-no-relay-to-a-group.md) | fixed | `TestATillIsServedInACutWhileAnyDoorReachesItsShard` |
@@ -497,6 +500,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [vouched-apart-begin-two-lives](vouched-apart-begin-two-lives.md) | fixed | `TestNoLifeBeginsUntilAllItsReplicasHaveMet` |
 | [vouched-shard-ignored-by-others](vouched-shard-ignored-by-others.md) | fixed | TestOtherShardsFollowAShardThatAcceptedALoss (removed with `--accept-loss`) |
 | [witness-stays-stopped](witness-stays-stopped.md) | fixed | `TestAWitnessWorksAgainOnceItsDiskDoes` |
+| [witness-wait-keeps-a-grow-from-ending](witness-wait-keeps-a-grow-from-ending.md) | fixed | `TestABusyShardSplitsThoughItsServersAreFarApart` |
 | [yield-outlasts-its-election](yield-outlasts-its-election.md) | fixed | `TestAnElectionThatWaitedForADiskDoesNotHoldUpTheNext` |
 
 ## Other promises, and the rest
@@ -524,6 +528,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [ceiling-outlasts-a-short-pause](ceiling-outlasts-a-short-pause.md) | fixed | See the entry |
 | [checker-misses-an-overtaking-withdrawal](checker-misses-an-overtaking-withdrawal.md) | fixed | `TestAWithdrawalExplainsNotWaitingOnlyIfItWasSentBeforeTheAnswer` |
 | [clashing-line-opens-part-of-a-file](clashing-line-opens-part-of-a-file.md) | fixed | `TestALineThatClashesOpensNothingOfALongFile` |
+| [clock-step-ends-short-leases](clock-step-ends-short-leases.md) | fixed | `TestAStepOfTheClocksExpiresNoCall` |
 | [close-gap-not-recorded](close-gap-not-recorded.md) | fixed | `TestEachClosingOfAGapIsAnAct` |
 | [closing-a-period-deposes-its-leader](closing-a-period-deposes-its-leader.md) | fixed | `TestAHeavyEntryDeposesNobodyUnlessItsLeaderIsStuckInIt` |
 | [confined-gateway-strands-its-members-votes](confined-gateway-strands-its-members-votes.md) | fixed | `TestAnotherGatewayIsAskedIfOnesVoteIsRefused` |
@@ -553,11 +558,13 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [following-a-period-spins](following-a-period-spins.md) | fixed | `TestAFollowerAtTheEndOfAPeriodIsKeptWaiting` |
 | [four-doors-stall-a-leader](four-doors-stall-a-leader.md) | fixed | `TestADoorsReportSpendsNothingOnTerminalsThatHaveNoInvitation` |
 | [full-disk-start-panics](full-disk-start-panics.md) | fixed | `TestAStartThatFailsLeavesNoCompactionRunning` |
+| [full-door-evicts-waiters-and-holders](full-door-evicts-waiters-and-holders.md) | fixed | `TestAFullDoorSparesConnectionsThatKeepALeaseOrAPlace` |
 | [further-standby-never-takes-over](further-standby-never-takes-over.md) | fixed | See the entry |
 | [grant-longer-than-max-lease](grant-longer-than-max-lease.md) | fixed | see the entry |
 | [grant-longer-than-the-hold](grant-longer-than-the-hold.md) | refuted | None |
 | [guard-waits-for-a-closing](guard-waits-for-a-closing.md) | fixed | `TestAClosingAccountsSettingsChangeWhileAShardIsCutOff` |
 | [half-closed-stream-gets-no-outcome](half-closed-stream-gets-no-outcome.md) | fixed | `TestAHalfClosedStreamGetsTheOutcomeThatItWasPromised` |
+| [half-moved-fee-cannot-be-paid](half-moved-fee-cannot-be-paid.md) | fixed | `TestACoordinatorThatMissedTheMoveOfAFeeTakesTheNewAmountForTheOldAccount` |
 | [half-sent-header-never-times-out](half-sent-header-never-times-out.md) | fixed | `TestAHalfSentMessageLosesItsConnectionAndAnIdleStreamDoesNot` |
 | [hung-gateway-keeps-an-invitation](hung-gateway-keeps-an-invitation.md) | fixed | `TestAGatewayThatReconnectsIsAskedInPlaceOfOneThatHangs` |
 | [id-clock-falls-at-restart](id-clock-falls-at-restart.md) | fixed | `TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart` |
@@ -584,8 +591,10 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [mirror-removes-a-takeovers-point](mirror-removes-a-takeovers-point.md) | fixed | `TestARunningMirrorEndsWithATakeoverByHand` |
 | [mirror-runs-on-after-a-takeover](mirror-runs-on-after-a-takeover.md) | fixed | `TestARunningMirrorEndsWithATakeoverByHand` |
 | [mixed-age-keys-stop-all-backups](mixed-age-keys-stop-all-backups.md) | fixed | `TestKeysThatCannotBeUsedTogetherAreAMistake` |
+| [moved-fee-makes-a-raise-pay-again](moved-fee-makes-a-raise-pay-again.md) | fixed | `TestARaiseDoesNotPayAgainAFeeThatHasMoved` |
 | [moved-fee-stops-a-full-refund](moved-fee-stops-a-full-refund.md) | fixed | `TestAFeeThatMovedInVersion2CanBeRefunded` |
 | [new-voter-makes-a-raise-pay-its-fee-again](new-voter-makes-a-raise-pay-its-fee-again.md) | fixed | `TestANewVoterDoesNotMakeARaisePayItsFeeAgain` |
+| [newborn-shard-is-malformed](newborn-shard-is-malformed.md) | fixed | `TestAShardThatIsListedAndUnbornIsUnavailable` |
 | [newer-cuts-evict-a-backup](newer-cuts-evict-a-backup.md) | fixed | `TestNewerCutsDoNotEvictOneThatIsBeingRead` |
 | [no-client-tops-up-a-hold-under-a-percentage-fee](no-client-tops-up-a-hold-under-a-percentage-fee.md) | fixed | see the entry |
 | [no-receipt-after-clock-jump](no-receipt-after-clock-jump.md) | fixed | `TestADecisionThatIsDatedBeyondTheCertificateIsDatedAtTheSigning` |
@@ -597,6 +606,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [offered-snapshot-loses-its-log](offered-snapshot-loses-its-log.md) | fixed | `TestACopyStartsAgainIfItsDonorIsLost` |
 | [old-command-line-refuses-first-witnesses](old-command-line-refuses-first-witnesses.md) | fixed | `TestASpreadGivesWitnessesThoughAReplicaDiesMeanwhile` |
 | [old-payroll-cannot-go-on](old-payroll-cannot-go-on.md) | fixed | `TestAPayrollOfTheSecondReleaseIsNeitherJoinedNorRefused` |
+| [older-hold-cannot-be-raised-after-a-capture](older-hold-cannot-be-raised-after-a-capture.md) | fixed | `TestARaiseOfAHoldFromVersion2IsRefusedIfItRepeatsACreditThatNobodyOwes` |
 | [one-hasty-till-shuts-its-members-windows](one-hasty-till-shuts-its-members-windows.md) | fixed | `TestATillThatIsOverItsRateNarrowsNoOtherWindow` |
 | [open-console-holds-up-a-rotation](open-console-holds-up-a-rotation.md) | fixed | `TestAnOpenConsoleTakesUpItsRenewedCertificate` |
 | [oracle-misplaces-a-waiter-queued-afresh](oracle-misplaces-a-waiter-queued-afresh.md) | fixed | `TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace` |
@@ -641,8 +651,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [simulator-cuts-a-missing-leader](simulator-cuts-a-missing-leader.md) | fixed | See the entry |
 | [simulator-hides-a-wait-for-the-manifest](simulator-hides-a-wait-for-the-manifest.md) | fixed | See the entry |
 | [slow-door-reconnect-storm](slow-door-reconnect-storm.md) | partly fixed | `TestABurstAtSlowDoorsFailsNoPaymentAndCausesNoHandshake` |
-| [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | **partly fixed** | `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` |
-| [slow-rounds-hold-expiry-up](slow-rounds-hold-expiry-up.md) | **partly fixed** | `TestSlowRoundsHaveMoreOverdueEntriesInFlight` |
+| [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | partly fixed | `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` |
+| [slow-rounds-hold-expiry-up](slow-rounds-hold-expiry-up.md) | fixed | `TestSlowRoundsHaveMoreOverdueEntriesInFlight` |
 | [slow-supervisor-drops-the-job](slow-supervisor-drops-the-job.md) | fixed | `TestASupervisorThatStartsLateGoesByTheNewestOrder` |
 | [slower-voter-stays-behind](slower-voter-stays-behind.md) | fixed | `TestAVoterThatHasLostItsQueueIsBehindNoLonger` |
 | [slowness-never-ends-on-a-long-path](slowness-never-ends-on-a-long-path.md) | fixed | See the entry |
@@ -670,6 +680,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [turn-runs-out-during-a-pause](turn-runs-out-during-a-pause.md) | fixed | `TestATurnDoesNotRunOutWhileItsShardIsPaused` |
 | [turn-runs-out-while-disks-stall](turn-runs-out-while-disks-stall.md) | fixed | `TestATurnDoesNotRunOutWhileDisksStall` |
 | [unaccepted-lease-outlasts-max-lease](unaccepted-lease-outlasts-max-lease.md) | fixed | `TestRefusedCallsDoNotKeepALeaseThatIsNotAccepted` |
+| [unchecked-refund-needs-its-sale](unchecked-refund-needs-its-sale.md) | fixed | `TestARefundNeedsItsSaleOnlyFromVersion2` |
 | [unlabelled-copy-is-trusted](unlabelled-copy-is-trusted.md) | refuted | `TestAWrongNumberForAnUnlabelledCopyStopsTheNextExport` |
 | [unread-call-gets-a-second-deadline](unread-call-gets-a-second-deadline.md) | fixed | `TestTheTimeThatACallWaitedAtItsDoorCounts` |
 | [unread-call-is-not-refunded](unread-call-is-not-refunded.md) | refuted | `TestACallThatIsGivenUpForHavingLainUnreadCostsCredit` |

@@ -141,7 +141,6 @@ var breaks = map[string]string{
 	"salvage-believes-an-old-copy":            "P152 P475",
 	"slow-door-reconnect-storm":               "P105",
 	"slow-election-misses-the-deadline":       "P7 P64",
-	"slow-rounds-hold-expiry-up":              "P7 P16 P64",
 	"voter-that-slows-is-refused":             "P133",
 	"vouch-is-believed":                       "P4 P20",
 	"witnesses-lag-100-ms":                    "P4 P21",
