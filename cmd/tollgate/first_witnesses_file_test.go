@@ -2,6 +2,7 @@ package main
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
@@ -35,4 +36,17 @@ $ tollgate machine spread --add-witnesses --dir draft --copy '! grep -q witness_
 $ sh publish 2; eventually 'tollgate status 2>&1 | grep "cluster file"'
 `)
 	return sh
+}
+
+func TestAServerThatReachesNoOtherReplicaDoesNotTakeUpTheFirstWitnesses(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{})
+	localtest.Open(t, c, client.AccountRun{First: 1, Count: 1, Owner: 1, Currency: "EUR"})
+	sh := giveTheSecondServerWitnesses(t, c)
+	c.Kill(1, 3)
+	time.Sleep(5 * time.Second) // in which it reads its file twice
+	noError(t, c.Restart(3))
+	sh.play(`
+$ eventually 'tollgate account show 1 --timeout 2s'
+`)
 }

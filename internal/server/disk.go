@@ -84,9 +84,9 @@ func (g *diskGauge) readings() []metric.Reading {
 }
 
 // watchDisk tells a replica every second whether its disk is nearly full, and stops it if its folder has gone.
-func (h *hosted) watchDisk(ctx context.Context, r *run, disk store.Options) {
+func (h *hosted) watchDisk(ctx context.Context, r *run, disk store.Options, checkFolder func() error) {
 	for ticks := time.Tick(time.Second); ctx.Err() == nil; <-ticks {
-		if err := disk.CheckPresent(); err != nil && ctx.Err() == nil { // once it is closed, a remedy may replace the folder
+		if err := checkFolder(); err != nil && ctx.Err() == nil { // once it is closed, a remedy may replace the folder
 			disk.Failed(err)
 			return
 		}

@@ -171,6 +171,7 @@ func (h *hosted) openAndWork(ctx context.Context, disk store.Options) error {
 		return err
 	}
 	defer r.waker.Close()
+	checkFolder := disk.WatchFolder()
 	if !r.Raft.Rejoining() { // so the machine has not rebooted, and remembers whom it trusted
 		s.becomeSure()
 	}
@@ -183,7 +184,7 @@ func (h *hosted) openAndWork(ctx context.Context, disk store.Options) error {
 	case <-ctx.Done():
 		return r.Close()
 	}
-	go h.watchDisk(ctx, r, disk)
+	go h.watchDisk(ctx, r, disk, checkFolder)
 	go h.markLives(ctx, r)
 	work := func() (time.Duration, error) {
 		wait, err := h.work(r)

@@ -64,6 +64,24 @@ func TestAReplicaWhoseLogVanishesIsCopiedAgain(t *testing.T) {
 	check(t, c.WaitReady(t.Context()))
 }
 
+// So it is when a volume is mounted over them.
+func TestAServerLeavesFilesThatOthersHaveReplaced(t *testing.T) {
+	t.Parallel()
+	c := twoReplicasEach(t)
+	data, folder := c.DataDir(1), c.Config.ReplicasOn(1)[0].Folder(c.DataDir(1))
+	log, empty := filepath.Join(folder, "log"), filepath.Join(data, "empty")
+	check(t, errors.Join(os.Rename(log, filepath.Join(folder, "hidden")), os.MkdirAll(log, 0o700),
+		os.WriteFile(empty, nil, 0o600), os.Rename(empty, filepath.Join(data, store.WitnessDir, "records.witness"))))
+	localtest.Eventually(t, func(context.Context) error {
+		if files, err := os.ReadDir(log); len(files) == 0 {
+			return fmt.Errorf("the new folder is not in use: %v", err)
+		}
+		return nil
+	})
+	awaitFirstServersRecord(t, c)
+	check(t, c.WaitReady(t.Context()))
+}
+
 func TestAServerStartsThoughItsWitnessCannotRead(t *testing.T) {
 	t.Parallel()
 	c := twoReplicasEach(t)

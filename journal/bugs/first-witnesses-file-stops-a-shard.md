@@ -6,9 +6,9 @@
 
 **Cause.** That replica [took the witnesses up](spread-to-six-machines-gives-no-witnesses.md) at once, though they had not heard of the shard.
 
-**Fix.** A running server follows such a file only once every server in reach has it, or one has followed it. Until then it names those that lack it. That is the same as the file coming later, so no quorum changes.
+**Fix.** A running server follows such a file only once every server in reach has it, or one has followed it. Those in reach must include most of the shard's replicas and witnesses: a tester found that a server which was cut off waited for nobody. Until then it names those that lack it. That is the same as the file coming later, so no quorum changes.
 
-**Test.** `TestAShardOutlivesAServerWhileOnlyOneHasTheFileThatAddsWitnesses`.
+**Test.** `TestAShardOutlivesAServerWhileOnlyOneHasTheFileThatAddsWitnesses`, `TestAServerThatReachesNoOtherReplicaDoesNotTakeUpTheFirstWitnesses`.
 
 **What is left.** A server that starts with the file follows it at once, since its disk may be from before witnesses that are already in use. If another replica then dies, the shard stops until the file reaches the rest. `TestAShardOutlivesAServerThoughAnotherHasRestartedWithTheFileThatAddsWitnesses` is expected to fail.
 

@@ -1,6 +1,8 @@
 package quorum
 
 import (
+	"slices"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 )
@@ -47,10 +49,11 @@ func (g *Gate) voteCounts(r *replica) bool {
 	return r.backs && (r.fork == domain.Position{} || g.mostWitnesses(outweighs))
 }
 
-// BelowFloor reports whether most witnesses have shown floors that the log does not cover. Then even the votes
-// of all the replicas do not elect it, since all their disks may be old.
+// BelowFloor reports whether a witness has shown a floor that the log does not cover, and most have yet to show one that it does.
+// That entry may have been confirmed. So even the votes of all the replicas do not elect the log, since all their disks may be old.
 func (g *Gate) BelowFloor() bool {
-	return g.mostWitnesses(func(w *witness) bool { return !g.covers(w.said.Floor) })
+	objects := slices.ContainsFunc(g.witnesses, func(w witness) bool { return w.said != nil && !g.covers(w.said.Floor) })
+	return objects && !g.mostWitnesses(func(w *witness) bool { return g.covers(w.said.Floor) })
 }
 
 // HasMostFloors reports whether most witnesses have records, with floors that the log covers. They have then confirmed no log that forks from it.

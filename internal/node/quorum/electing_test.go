@@ -65,8 +65,9 @@ func TestAllTheReplicasDoNotElectALogBelowMostFloors(t *testing.T) {
 	s.requests()
 	s.votes(1)
 	s.votes(2)
-	s.says(0, proven(at(1, 6)))
+	s.says(1, proven(at(1, 5)))
 	s.expect("it waits for a second witness", !s.Won())
+	s.says(0, proven(at(1, 6)))
 	s.says(2, proven(at(1, 5)))
 	s.expect("one floor does not stop it", s.Won())
 	s.says(1, proven(at(1, 6)))
@@ -112,4 +113,18 @@ func TestACandidateWinsOnlyOnceItsOwnVoteIsSynced(t *testing.T) {
 	s.expect("all the others' votes are not enough", !s.Won())
 	s.votes(0)
 	s.expect("it has won", s.Won())
+}
+
+func TestOneWitnessesObjectionStandsUntilMostHaveNone(t *testing.T) {
+	s := newScript(t, 3, 3)
+	s.Become(Trying, 2, s.now)
+	s.requests()
+	s.votes(1)
+	s.votes(2)
+	s.says(0, proven(at(1, 6)))
+	s.says(1, proven(at(1, 5)))
+	s.Tick(Patience)
+	s.expect("the silent witness may have made a quorum with the first", !s.Won() && s.BelowFloor())
+	s.says(2, proven(at(1, 5)))
+	s.expect("it did not", s.Won())
 }

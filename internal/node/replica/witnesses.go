@@ -101,7 +101,7 @@ func (r *Replica) describeWitnesses(s *Status) {
 		problem("server %d's cluster file gives this shard other witnesses, so each ignores the other: copy the true file to the one that lacks it, and start that on an empty folder", r.server(w.disagrees))
 	}
 	if !r.hasLeader() && r.Sound() && r.gate.BelowFloor() {
-		problem("its log lacks entries that most of its witnesses have recorded, so it cannot lead: start the other replicas on their true disks")
+		problem("its log lacks entries that its witnesses have recorded, so it cannot lead: start the other replicas on their true disks, and any witness that is down")
 	}
 	if r.leading == 0 {
 		return

@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -310,12 +311,17 @@ func (s *Store) FreeBytes() int64 {
 	return int64(usage.AvailBytes)
 }
 
-// CheckPresent fails if the log's folder has gone. Writes to its open files would still succeed. Any goroutine may call it.
-func (o Options) CheckPresent() error {
-	if _, err := o.FS.Stat(o.FS.PathJoin(o.Dir, logDir)); errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("the log in %s was deleted, moved or unmounted while it was in use", o.Dir)
+// WatchFolder returns a check that the log's folder is still the one that it is now. Writes to open files
+// succeed even if those have been deleted, or hidden by a mount. The store must be on a real disk.
+func (o Options) WatchFolder() (check func() error) {
+	path := o.FS.PathJoin(o.Dir, logDir)
+	opened, _ := os.Stat(path) // if this fails, so does the check
+	return func() error {
+		if now, err := os.Stat(path); err != nil || !os.SameFile(opened, now) {
+			return fmt.Errorf("the log in %s was deleted, replaced or unmounted while it was in use", o.Dir)
+		}
+		return nil
 	}
-	return nil
 }
 
 // AsideDir returns the folder that has what was last set aside.

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -72,10 +73,11 @@ func decodePage(data []byte) (p page, sound bool) {
 
 // A file holds a machine's records.
 type file struct {
-	fs    vfs.FS
-	dir   string
-	open  vfs.File // nil until the first write
-	grown bool     // since the last sync
+	fs     vfs.FS
+	dir    string
+	open   vfs.File    // nil until the first write
+	opened fs.FileInfo // of open
+	grown  bool        // since the last sync
 }
 
 func (f *file) path() string { return f.fs.PathJoin(f.dir, store.WitnessDir, "records.witness") }
@@ -134,6 +136,7 @@ func (f *file) fill(shard domain.ShardID, p *page) (err error) {
 		if err != nil {
 			return err
 		}
+		f.opened, _ = os.Stat(f.path()) // only vanished uses it, and only on a real disk
 	}
 	f.grown = true
 	_, err = f.open.WriteAt(bytes.Repeat(p.encode(), pages), offsetOf(shard))
@@ -150,8 +153,11 @@ func (f *file) sync() error {
 }
 
 func (f *file) vanished() bool {
-	_, err := f.fs.Stat(f.path())
-	return f.open != nil && errors.Is(err, fs.ErrNotExist)
+	if f.open == nil {
+		return false
+	}
+	named, err := os.Stat(f.path())
+	return err != nil || !os.SameFile(f.opened, named)
 }
 
 func (f *file) close() error {

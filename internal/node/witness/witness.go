@@ -334,7 +334,7 @@ func (w *Witness) save() error {
 	return nil
 }
 
-// Vanished reports whether the open file has been deleted or moved. Close makes the next Work write another.
+// Vanished reports whether the open file has been deleted, replaced or hidden by a mount. It needs a real disk. Close makes the next Work write another.
 func (w *Witness) Vanished() bool { return w.file.vanished() }
 
 // Close closes the file. Work may be called again, and then writes every record whole before it answers.
