@@ -2,7 +2,6 @@ package main
 
 import (
 	"testing"
-	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
@@ -44,7 +43,9 @@ func TestAServerThatReachesNoOtherReplicaDoesNotTakeUpTheFirstWitnesses(t *testi
 	localtest.Open(t, c, client.AccountRun{First: 1, Count: 1, Owner: 1, Currency: "EUR"})
 	sh := giveTheSecondServerWitnesses(t, c)
 	c.Kill(1, 3)
-	time.Sleep(5 * time.Second) // in which it reads its file twice
+	sh.play(`
+$ sh publish 4 5 6; sleep 7
+`)
 	noError(t, c.Restart(3))
 	sh.play(`
 $ eventually 'tollgate account show 1 --timeout 2s'
