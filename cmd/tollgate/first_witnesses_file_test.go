@@ -36,3 +36,18 @@ $ sh publish 2; eventually 'tollgate status 2>&1 | grep "cluster file"'
 `)
 	return sh
 }
+
+func TestAServerThatReachesNoOtherReplicaDoesNotTakeUpTheFirstWitnesses(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{})
+	localtest.Open(t, c, client.AccountRun{First: 1, Count: 1, Owner: 1, Currency: "EUR"})
+	sh := giveTheSecondServerWitnesses(t, c)
+	c.Kill(1, 3)
+	sh.play(`
+$ sh publish 4 5 6; sleep 7
+`)
+	noError(t, c.Restart(3))
+	sh.play(`
+$ eventually 'tollgate account show 1 --timeout 2s'
+`)
+}
