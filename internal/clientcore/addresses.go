@@ -63,7 +63,9 @@ func (c *Client) choices() [][]string {
 	if c.wants.isForReach() && !c.first.cutOff() {
 		instead := slices.DeleteFunc(slices.Clone(c.first.reach.Instead), func(a string) bool { return !c.isInstead(a) || !c.mayUse(a) })
 		if len(instead) > 0 {
-			return [][]string{instead}
+			all := c.allAddresses() // any other is behind the doors, and may be closed to terminals
+			known := slices.DeleteFunc(slices.Clone(instead), func(a string) bool { return !slices.Contains(all, a) })
+			return [][]string{known, instead}
 		}
 	}
 	switch {

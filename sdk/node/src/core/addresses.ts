@@ -61,7 +61,10 @@ export class Addresses {
 
   /** Lists of addresses for what is needed, the best first. The last is not empty. */
   #choices(need: Need, attempts: number, instead: string[]): string[][] {
-    if (instead.length > 0) return [instead];
+    if (instead.length > 0) {
+      const { all } = this; // any other is behind the doors, and may be closed to terminals
+      return [instead.filter((address) => all.includes(address)), instead];
+    }
     const { elsewhere, followers } = this;
     const best = elsewhere.filter((address) => followers.includes(address));
     if (isForStandby(need)) return [best, elsewhere];
