@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -74,16 +75,17 @@ func (p Place) Bases(ctx context.Context, cluster string) ([]*Base, error) {
 
 // Unreadable returns why Bases leaves out each that it does.
 func (p Place) Unreadable(ctx context.Context, cluster string) (damage []error, _ error) {
-	_, damage, err := p.readBases(ctx, path.Join("bases", cluster))
+	_, damage, err := p.readBases(ctx, path.Join("bases", cluster), func(*Base) bool { return false })
 	return damage, err
 }
 
 func (p Place) basesIn(ctx context.Context, folder string) ([]*Base, error) {
-	bases, _, err := p.readBases(ctx, folder)
+	bases, _, err := p.readBases(ctx, folder, func(*Base) bool { return true })
 	return bases, err
 }
 
-func (p Place) readBases(ctx context.Context, folder string) (bases []*Base, damage []error, _ error) {
+// readBases leaves the History out of those that do not need it. Each names every segment that its shard has ever sealed.
+func (p Place) readBases(ctx context.Context, folder string, needsHistory func(*Base) bool) (bases []*Base, damage []error, _ error) {
 	for o, err := range p.objects(ctx, folder, "") {
 		if err != nil {
 			return nil, nil, err
@@ -105,11 +107,27 @@ func (p Place) readBases(ctx context.Context, folder string) (bases []*Base, dam
 		if err := json.Unmarshal(text, b); err != nil {
 			return nil, nil, fmt.Errorf("%s in %s: %w", o.Name, p, err)
 		}
+		if !needsHistory(b) {
+			b.History = nil
+		}
 		if path.Dir(o.Name) == b.folder("bases") { // or it is somebody's copy
+			shareHistory(bases, b)
 			bases = append(bases, b)
 		}
 	}
 	return bases, damage, nil
+}
+
+// shareHistory has the earlier bases use a later one's list of segments, as far as theirs are its beginning.
+func shareHistory(earlier []*Base, later *Base) {
+	for _, b := range slices.Backward(earlier) {
+		if b.Source != later.Source {
+			return
+		}
+		if n := len(b.History); n > 0 && sharedHistory(b, later) == uint64(n) {
+			b.History = later.History[:n:n]
+		}
+	}
 }
 
 // parseBase reports false unless an object is named exactly as a base is.

@@ -47,7 +47,7 @@ func (p Plan) objects() (all []Object) {
 
 // Check reads every base, and every object that each cluster's newest cut needs, against its checksum. It needs no key.
 func (p Place) Check(ctx context.Context) (sound []Summary, failures error) {
-	bases, damage, err := p.readBases(ctx, "bases")
+	bases, damage, err := p.readBases(ctx, "bases", func(*Base) bool { return true })
 	if err != nil {
 		return nil, err
 	}

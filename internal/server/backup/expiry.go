@@ -22,7 +22,7 @@ const longestBase = 7 * 24 * time.Hour
 //
 // Invariant (durability): it never removes what the newest cut needs. If another shard has shipped nothing for weeks, that cut is weeks old.
 func (k *Keeper) Expire(ctx context.Context, now shipper.Standing) error {
-	bases, err := k.place.Bases(ctx, k.like.Cluster)
+	bases, err := k.clustersBases(ctx)
 	if err != nil {
 		return err
 	}
@@ -35,6 +35,12 @@ func (k *Keeper) Expire(ctx context.Context, now shipper.Standing) error {
 		return k.place.CheckHistory(ctx, own[len(own)-1], sharedHistory(own[0], own[len(own)-1]))
 	}
 	return err
+}
+
+// clustersBases returns every shard's, and the History of only this one's.
+func (k *Keeper) clustersBases(ctx context.Context) ([]*Base, error) {
+	bases, _, err := k.place.readBases(ctx, path.Join("bases", k.like.Cluster), func(b *Base) bool { return b.Shard == k.like.Shard })
+	return bases, err
 }
 
 // oldestNeeded returns the shard's base in the newest cut below a time, or nil. It also says whether it has passed over a damaged one.
