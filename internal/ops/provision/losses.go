@@ -95,6 +95,9 @@ func (f *Folder) noteLosses(s source, last Life) error {
 		fmt.Fprintln(&text, "If any cluster ran after that, all that it confirmed is lost.")
 	case !last.has(s.Manifest):
 		fmt.Fprintf(&text, "Cluster %s ran after that, from generation %d on, and all that it confirmed is lost.\n", last.Cluster, last.Restored)
+		if last.Restored > s.Generation+1 {
+			fmt.Fprintf(&text, "So is all that any other cluster confirmed after generation %d.\n", s.Generation)
+		}
 	case s.Salvage != nil && s.Salvage.AllRevoked:
 		fmt.Fprintf(&text, "That was found at %s, and holds only if no server has run since.\n", s.Taken.Format(time.RFC3339))
 	}
