@@ -105,7 +105,7 @@ func (n state) revoke(terminals []domain.TerminalID) {
 // publishRecovery lets other goroutines read it. An empty disk knows of no restore, and so admits nobody from before one.
 func (n state) publishRecovery() {
 	k := &n.Shard.Catalogue
-	now := recovery{unborn: n.Shard.Unborn(), life: k.Lives.Current(), activated: len(k.Lives) > 0 && !k.AwaitsActivation, admitsAll: len(k.Lives) > 0 && !k.KeepsOut}
+	now := recovery{unborn: n.Shard.Unborn(), shipped: k.Shipped.Restorable != 0 && !k.AwaitsActivation, life: k.Lives.Current(), activated: len(k.Lives) > 0 && !k.AwaitsActivation, admitsAll: len(k.Lives) > 0 && !k.KeepsOut}
 	if now == *n.recovery.Load() {
 		return
 	}

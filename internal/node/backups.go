@@ -53,5 +53,8 @@ func (n *Replica) ship() {
 	}
 }
 
+// HasShipped reports whether some place can restore the shard, as far as its log says. Any goroutine may call it.
+func (n *Replica) HasShipped() bool { return n.recovery.Load().shipped }
+
 // mayPropose is for a leader.
 func (n *Replica) mayPropose() bool { return n.Raft.CanPropose() && !n.shipper.Awaits(n.Shard) }

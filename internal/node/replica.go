@@ -99,7 +99,7 @@ type Replica struct {
 type recovery struct {
 	life                 domain.Generation
 	activated, admitsAll bool
-	unborn               bool
+	unborn, shipped      bool
 }
 
 // OpenReplica loads a replica from its data folder, and has it join the machine, which may be running. One that has stopped must be closed first.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node"
@@ -28,7 +29,11 @@ func (h *hosted) openBackups() (node.Backups, error) {
 		return nil, err
 	}
 	register, err := backup.OpenRegister(h.server.config.Backups.Address, h.server.config.AuthorityID())
-	return backups{keeper, &backup.Mount{Register: register, Recollection: &backup.Recollection{Data: h.server.Data}}, h}, err
+	return backups{keeper, &backup.Mount{Register: register, Recollection: h.server.recollection()}, h}, err
+}
+
+func (s *server) recollection() *backup.Recollection {
+	return &backup.Recollection{Data: s.Data, Shipped: func() bool { return slices.ContainsFunc(s.node.Replicas(), (*node.Replica).HasShipped) }}
 }
 
 // mounted uses the place, and fails unless that was the shared one both before and after.

@@ -123,13 +123,17 @@ func Restore(ctx context.Context, o Options, from, keyFile string) error {
 	if err != nil {
 		return err
 	}
-	return b.format(func(r clusterfile.Replica) (func(rows.Writer) error, error) {
+	err = b.format(func(r clusterfile.Replica) (func(rows.Writer) error, error) {
 		dir := r.Folder(b.Data)
 		fill, err := replay.Filler(ctx, from, b.config, r.Shard, keys, filepath.Join(dir, "replaying"))
 		return func(w rows.Writer) error {
 			return fill(w, &history.Files{FS: vfs.Default, Dir: filepath.Join(dir, history.Folder)})
 		}, err
 	})
+	if err != nil {
+		return err
+	}
+	return backup.NoteInherited(ctx, b.config, b.self.ID, b.Data)
 }
 
 // formatsAtOnce bounds the memory that a restore takes.

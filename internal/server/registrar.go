@@ -54,7 +54,7 @@ func (s *server) openRegistrars() error {
 		return slices.ContainsFunc(s.replicas(), func(h *hosted) bool { return h.listIsComplete.Load() }) ||
 			slices.ContainsFunc(s.node.Replicas(), (*node.Replica).ActivatedAfterRestore)
 	}
-	recollection := &backup.Recollection{Data: s.Data}
+	recollection := s.recollection()
 	for _, r := range registers {
 		s.registrars = append(s.registrars, &registrar{Register: r, server: s, activated: activated, due: make(chan struct{}, 1),
 			own: &backup.Mount{Register: r}, others: &backup.Mount{Register: r, Recollection: recollection}, entered: backup.Entries{}, confirmed: backup.Entries{}})

@@ -122,9 +122,15 @@ func (r Restore) init(ctx context.Context, dir string, config *clusterfile.Confi
 		config.Restore.Origin = old.Config.Origin()
 		err = errors.Join(r.checkNotGivenUp(old, source), r.inheritSettings(config, old))
 	}
-	if mirror == nil && old != nil {
-		source.otherAddresses = r.otherAddresses(old)
-		err = errors.Join(err, each(source.otherAddresses, func(address string) error { return old.checkNotShippingTo(ctx, address) }))
+	lastCluster := m.Cluster
+	if old != nil {
+		lastCluster = old.Config.ID
+	}
+	for _, address := range r.otherAddresses(old) {
+		err = errors.Join(err, checkNotShipping(ctx, lastCluster, address))
+		if mirror == nil {
+			source.otherAddresses = append(source.otherAddresses, address)
+		}
 	}
 	if mirror != nil && old != nil {
 		err = errors.Join(err, r.leaveLostPlace(config, old))
@@ -179,6 +185,14 @@ func (r Restore) init(ctx context.Context, dir string, config *clusterfile.Confi
 		f, err := fill(dir, config, authority)
 		if err != nil {
 			return nil, err
+		}
+		if r.Authority != "" && source.otherAddresses != nil {
+			if err := f.addFences(nil, authority, m.Cluster, source.otherAddresses); err != nil {
+				return nil, err
+			}
+			if err := f.deliverFences(ctx); err != nil {
+				return nil, err
+			}
 		}
 		return f, f.noteRevoked(nil) // which gives the bundles their copies
 	}

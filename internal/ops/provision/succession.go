@@ -11,12 +11,16 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 )
 
 // A folder may be an old copy, and a server may have been only cut off. So what a restore does is recorded in the place too.
 
 // fenceFile has a fence, until that is in its place.
 const fenceFile = "FENCE"
+
+// earlierPlacesFile has the places of the clusters before this one, as fences with no warrants.
+const earlierPlacesFile = "PLACES"
 
 // askWithin is how long each of these questions may hold up a takeover whose first place hangs.
 const askWithin = 10 * time.Second
@@ -25,14 +29,17 @@ const askWithin = 10 * time.Second
 type fence struct {
 	Place   string `json:"place"`
 	Cluster string `json:"cluster"`
-	Warrant []byte `json:"warrant"`
+	Warrant []byte `json:"warrant,omitempty"`
 }
 
 // prepareFence signs the old cluster's end, for its successor's folder to deliver to that cluster's place, and to any other address of it.
 func (f *Folder) prepareFence(old *Folder, others ...string) error {
-	var fences []fence
+	var fences, earlier []fence
 	last, err := old.LastLife()
-	if err := errors.Join(err, old.readNote(fenceFile, &fences)); err != nil {
+	if err := errors.Join(err, old.readNote(fenceFile, &fences), old.readNote(earlierPlacesFile, &earlier)); err != nil {
+		return err
+	}
+	if err := f.writeNote(earlierPlacesFile, earlier); err != nil {
 		return err
 	}
 	if old.Config.Backups.Address == "" || last.Cluster != old.Config.ID { // one that was never activated serves nothing
@@ -41,30 +48,59 @@ func (f *Folder) prepareFence(old *Folder, others ...string) error {
 		}
 		return f.writeNote(fenceFile, fences)
 	}
-	warrants, err := old.Authority.Warrants([]byte(backup.Replaced))
-	if err != nil {
+	return f.addFences(fences, old.Authority, old.Config.ID, append(others, old.BackupsAddress()))
+}
+
+func (f *Folder) addFences(fences []fence, signer *identity.Authority, cluster string, addresses []string) error {
+	var earlier []fence
+	warrants, err := signer.Warrants([]byte(backup.Replaced))
+	if err := errors.Join(err, f.readNote(earlierPlacesFile, &earlier)); err != nil {
 		return err
 	}
-	for _, address := range append(others, old.BackupsAddress()) {
+	for _, address := range addresses {
 		place, err := clusterfile.Absolute(address)
 		if err != nil {
 			return err
 		}
+		earlier = append(earlier, fence{Place: place, Cluster: cluster})
 		for _, warrant := range warrants {
-			fences = append(fences, fence{place, old.Config.ID, warrant})
+			fences = append(fences, fence{place, cluster, warrant})
 		}
 	}
-	return f.writeNote(fenceFile, fences)
+	return errors.Join(f.writeNote(earlierPlacesFile, earlier), f.writeNote(fenceFile, fences))
 }
 
-// otherAddresses returns the one that the operator named, if that may be how this machine reaches the old cluster's place.
+// otherAddresses returns the place that the operator named, unless it is the one in the old cluster's file. That folder may be nil.
 func (r Restore) otherAddresses(old *Folder) []string {
 	named, _ := clusterfile.Absolute(r.place()) // it has been read
-	own, _ := clusterfile.Absolute(old.BackupsAddress())
-	if old.Config.Backups.Address == "" || !backup.IsPlace(named) || named == own {
+	if r.Rehearsal || !backup.IsPlace(named) {
 		return nil
 	}
+	if old != nil {
+		if own, _ := clusterfile.Absolute(old.BackupsAddress()); old.Config.Backups.Address == "" || named == own {
+			return nil
+		}
+	}
 	return []string{named}
+}
+
+// recordInEarlierPlaces is for a cluster that has left one, where an old copy of a folder would look. Those that are away go without.
+func (f *Folder) recordInEarlierPlaces(ctx context.Context, generation domain.Generation) error {
+	var earlier []fence
+	if err := f.readNote(earlierPlacesFile, &earlier); err != nil {
+		return err
+	}
+	return each(earlier, func(one fence) error {
+		place, err := backup.OpenPlace(one.Place)
+		if err != nil || one.Place == f.Config.Backups.Address {
+			return err
+		}
+		register, err := backup.OpenRegister(one.Place, f.Config.Origin())
+		if err := errors.Join(err, place.CheckHas(ctx, one.Cluster)); err != nil {
+			return err
+		}
+		return register.AddGeneration(ctx, f.Config.Origin(), generation)
+	})
 }
 
 // deliverFences leaves the file if a place cannot be written, as when it is lost. Each activation tries again.
@@ -104,18 +140,18 @@ func (f *Folder) CheckNotShipping(ctx context.Context) error {
 	if f.Config.Backups.Address == "" {
 		return nil
 	}
-	return f.checkNotShippingTo(ctx, f.BackupsAddress())
+	return checkNotShipping(ctx, f.Config.ID, f.BackupsAddress())
 }
 
-func (f *Folder) checkNotShippingTo(ctx context.Context, address string) error {
+func checkNotShipping(ctx context.Context, cluster, address string) error {
 	place, err := backup.OpenPlace(address)
 	if err != nil {
 		return err
 	}
 	watching, cancel := askPlace(ctx, askWithin)
 	defer cancel()
-	if ships, _ := place.Ships(watching, f.Config.ID); ships {
-		return fmt.Errorf("some of the old servers still run, since their logs keep arriving in %s: stop them all, for good, and run this again", place)
+	if ships, _ := place.Ships(watching, cluster); ships {
+		return fmt.Errorf("some of the old servers still run, since their logs keep arriving in %s: stop them all, for good, and any mirror, and run this again. To practise, use tollgate up --restore", place)
 	}
 	return ctx.Err()
 }
@@ -188,5 +224,6 @@ func (f *Folder) takeRecorded(ctx context.Context, note string) (domain.Generati
 	ctx, cancel := askPlace(ctx, askWithin)
 	defer cancel()
 	_ = each(registers, func(r backup.Register) error { return r.AddGeneration(ctx, f.Config.Origin(), generation) }) // the next backups will name it
+	_ = f.recordInEarlierPlaces(ctx, generation) // they may have been lost
 	return generation, nil
 }

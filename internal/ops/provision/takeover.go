@@ -19,15 +19,7 @@ import (
 
 var errMirrorGoesOn = errors.New("the mirror cannot be marked as ended")
 
-// endMirror refuses one whose cluster plainly runs, since that would be left with no mirror.
 func (r Restore) endMirror(ctx context.Context, mirror *backup.Place, cluster string) error {
-	watching, cancel := askPlace(ctx, askWithin)
-	defer cancel()
-	if r.Replaces == "" { // or else the first place has been asked
-		if ships, _ := mirror.Ships(watching, cluster); ships {
-			return fmt.Errorf("cluster %s still runs, since its logs keep arriving in %s: stop it for good, and then its mirror or, to practise, use tollgate up --restore", cluster, mirror)
-		}
-	}
 	if err := mirror.EndMirror(ctx, cluster); err != nil && backup.IsPlace(r.Backup) {
 		return errors.Join(errMirrorGoesOn, err)
 	}

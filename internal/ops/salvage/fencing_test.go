@@ -56,7 +56,7 @@ func TestAPracticeDoesNotEndTheMirrorOfARunningCluster(t *testing.T) {
 	m.await(func(lag *salvage.Lag) bool { return lag.Cluster != "" })
 	localtest.Eventually(t, func(context.Context) error { // on a crowded machine, the logs may pause for long enough to pass for stopped
 		check(t, os.RemoveAll(ended))
-		if err := s.prepare(provision.Restore{Backup: m.To, Generation: 11}); err == nil || !strings.Contains(err.Error(), "to practise") {
+		if err := s.prepare(provision.Restore{Backup: m.To, Generation: 11}); err == nil || !strings.Contains(err.Error(), "To practise") {
 			return errors.Join(err, errors.New("it was not refused"))
 		}
 		return nil

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -23,6 +24,8 @@ import (
 type Recollection struct {
 	// Data is the server's folder.
 	Data string
+	// Shipped, if set, reports whether the server's shards have used some place for backups.
+	Shipped func() bool
 
 	mu    sync.Mutex
 	noted map[string]string // the contents of its files
@@ -65,7 +68,7 @@ func (m *Mount) noteName(cluster string) string {
 }
 
 // recognise returns the identity of the folder that is at the place's address now. It fails if the server has used another
-// there, unless this one has the server's name, as it has when it was only mounted anew or copied, or an operator's word.
+// there, unless this one has traces of the cluster, as it has when it was only mounted anew or copied, or an operator's word.
 // It returns nothing for a bucket, or if another host's name can vouch for the folder.
 func (m *Mount) recognise(ctx context.Context, config *clusterfile.Config, self domain.MachineID) (folder string, _ error) {
 	place, cluster := m.Register.place, config.ID
@@ -77,17 +80,60 @@ func (m *Mount) recognise(ctx context.Context, config *clusterfile.Config, self 
 		return "", err
 	}
 	folder, err = place.Identify(ctx, ".")
-	if err != nil || used == "" || used == folder {
+	if err != nil || used == folder || used == "" && !m.Recollection.missesANote(config) {
 		return folder, err
 	}
-	own := Mount{Register: m.Register}
-	lacks, err := own.Lacks(ctx, KeeperEntry(cluster, self))
+	known, err := m.hasTraces(ctx, config, self)
 	if err != nil {
 		return "", err
 	}
 	_, noWord := place.Identify(ctx, newPlaceWord)
-	if still, _ := place.Identify(ctx, "."); still != folder || lacks && noWord != nil {
+	if still, _ := place.Identify(ctx, "."); still != folder || !known && noWord != nil {
 		return "", fmt.Errorf("%s is not the folder that server %d has used there: mount that or, if it is lost for good, make an empty file named %s in this one", place, self, newPlaceWord)
 	}
 	return folder, nil
+}
+
+// missesANote reports whether the cluster has shipped logs, and the server has noted no folder at all, as after an upgrade or on a new disk.
+func (r *Recollection) missesANote(config *clusterfile.Config) bool {
+	notes, _ := fs.Glob(os.DirFS(r.Data), "place-*") // only a bad pattern fails
+	return len(notes) == 0 && config.Backups.Address != "" && r.Shipped != nil && r.Shipped()
+}
+
+// hasTraces reports whether the folder has the server's name, or backups of its cluster or of one before it.
+func (m *Mount) hasTraces(ctx context.Context, config *clusterfile.Config, self domain.MachineID) (bool, error) {
+	clusters := []string{config.ID}
+	if config.Restore != nil {
+		clusters = append(clusters, config.Restore.Replaced...)
+	}
+	for _, cluster := range clusters {
+		for _, kind := range []string{"bases", "logs"} {
+			if has, err := (Place{m.Register.place}).hasAnyIn(ctx, path.Join(kind, cluster)); has || err != nil {
+				return has, err
+			}
+		}
+	}
+	own := Mount{Register: m.Register}
+	lacks, err := own.Lacks(ctx, KeeperEntry(config.ID, self))
+	return !lacks, err
+}
+
+// NoteInherited has a server that is being restored note the place, if that is a folder with backups of an earlier cluster.
+func NoteInherited(ctx context.Context, config *clusterfile.Config, self domain.MachineID, data string) error {
+	if config.Backups.Address == "" {
+		return nil
+	}
+	register, err := OpenRegister(config.Backups.Address, config.AuthorityID())
+	if err != nil {
+		return err
+	}
+	m := Mount{Register: register, Recollection: &Recollection{Data: data}}
+	folder, _ := m.recognise(ctx, config, self) // a place that was lost holds up no restore
+	if folder == "" {
+		return nil
+	}
+	if known, err := m.hasTraces(ctx, config, self); !known || err != nil {
+		return nil
+	}
+	return m.Recollection.write(m.noteName(config.ID), folder)
 }
