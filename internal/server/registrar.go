@@ -22,6 +22,8 @@ const (
 	checkRegisterEvery = 5 * time.Second
 	// rereadRegisterEvery is how soon each server mends a bucket that was emptied. It looks for its name in a folder far oftener.
 	rereadRegisterEvery = 10 * time.Minute
+	// For its first noteWithin, a server looks oftener, until it has noted which folder is the place.
+	noteEvery, noteWithin = 250 * time.Millisecond, 30 * time.Second
 	// entriesPerReading limits what is entered twice when all the servers find the same entries missing.
 	entriesPerReading = 64
 )
@@ -152,8 +154,11 @@ func (r *registrar) nextLook(own backup.Entry) (time.Duration, <-chan struct{}) 
 
 func (r *registrar) keep(ctx context.Context, own backup.Entry) {
 	reread := time.Tick(rereadRegisterEvery)
-	for {
+	for began := time.Now(); ; {
 		pause, due := r.nextLook(own)
+		if !r.others.Noted() && time.Since(began) < noteWithin {
+			pause = min(pause, noteEvery)
+		}
 		select {
 		case <-due:
 		case <-reread:

@@ -8,9 +8,9 @@
 
 **Fix.** Every restore with `--replaces` refuses while an old door answers, or logs keep arriving in the old place. With no place, it refuses a paused server too. It then leaves a mark there, signed by the old folder, and each activation tries again if that failed. Servers look for it every second, and exit.
 
-**What is left.** Old servers run on if they or the operator cannot reach that place, if there is none, if the old folder is lost, or if they are of an earlier release.
+**What is left.** Old servers run on if they or the operator cannot reach that place, if there is none, if the old folder and its authority are both lost, or if they are of an earlier release.
 
-**Why nothing can mend that.** Assume that a majority of each shard serves with no outside party, as is promised while the place is down, and that a recovery goes through when the old servers and their place are destroyed.
+**Why nothing can mend the first two.** Assume that a majority of each shard serves with no outside party, as is promised while the place is down, and that a recovery goes through when the old servers and their place are destroyed.
 Cut the old servers and a till off from all else. They see what they would in an outage of the place, so they serve. The operator sees what their destruction would show, so the recovery goes through. Only a lease from a third party would part the two, and it would stop a sound cluster whenever that party was away.
 
 **Test.** `TestThePlaceShowsAnOldClusterRunningAndThenStopsIt` and `TestAClusterWithNoPlaceIsNotReplacedWhileItsDoorsAreOpen`.

@@ -8,7 +8,7 @@
 
 **Fix.** From version 3, an id from before a restore is no duplicate of a paid order if the two ids are that order's time apart, or if that time is over by the date. The order stays with the later id, so they may come in any order. New ids get no such allowance.
 
-**What is left.** Ids are all that is known of the lost time. So the second is still lost if its id was made within the first one's time and sent after it, or if it is sent again while the first is open. And a duplicate of a hold that stayed open for longer than its order's time can commit, if it is sent again after that hold's capture.
+**What is left.** Ids are all that is known of the lost time. So the second is still lost if its id was made within the first one's time and sent after it, or if it is sent again while the first is open, and either is a hold. And a duplicate of a hold that stayed open for longer than its order's time can commit, if it is sent again after that hold's capture.
 
 **Why no rule can mend that.** Assume that the cluster has only its restored point, that a payment is sent again as it was first sent, with no receipt, and that a till repeats one whose answer it never had.
 Make two ids a second apart, for an order whose time is a minute. In one history the second is first sent after two minutes, and commits. In another it is sent at once, aborts as a duplicate, and its answer is lost.

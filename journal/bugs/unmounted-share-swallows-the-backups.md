@@ -9,7 +9,7 @@
 **Fix.** Every server already entered its name in the register of the revoked, which lies in that place. A folder now counts only if it has the name of another server, on another host if the shard has several. That is checked before and after each log, backup, survey and revocation. Otherwise the place counts as down, so `status` says so, and the replicas keep their logs for it.
 Each server looks for its own name every few seconds, so a folder that really was emptied comes back into use by itself.
 
-Servers on one host all find the same mount point, so there each also notes the folder's device and inode in its data folder. It writes nothing to another folder at that address, unless that has its name already, or a file `NEW` from an operator.
+Servers on one host all find the same mount point, so there each also notes the folder's device and inode in its data folder. It writes nothing to another folder at that address, unless that has the cluster's backups, or a file `NEW` from an operator.
 An address that a cluster has never used is taken as it is found, since a folder on the host's own disk is a lawful place.
 
 **Test.** `TestABareMountPointIsNotTakenForThePlaceOfTheBackups` and `TestAClusterOnOneHostTakesNoBackupIntoABareMountPoint`, on real servers. Both try a revocation too.

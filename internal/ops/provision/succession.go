@@ -224,6 +224,6 @@ func (f *Folder) takeRecorded(ctx context.Context, note string) (domain.Generati
 	ctx, cancel := askPlace(ctx, askWithin)
 	defer cancel()
 	_ = each(registers, func(r backup.Register) error { return r.AddGeneration(ctx, f.Config.Origin(), generation) }) // the next backups will name it
-	_ = f.recordInEarlierPlaces(ctx, generation) // they may have been lost
+	_ = f.recordInEarlierPlaces(ctx, generation)                                                                      // they may have been lost
 	return generation, nil
 }

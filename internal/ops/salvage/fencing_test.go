@@ -44,6 +44,18 @@ func TestTheMarkGoesToAnotherAddressOfThePlaceAndIsRemembered(t *testing.T) {
 	}
 }
 
+// copyWithoutItsPlace returns a copy of the folder, as an operator has it who cannot reach the first place.
+func (s *scene) copyWithoutItsPlace() string {
+	dir := s.t.TempDir()
+	for _, name := range []string{"authority", "terminals"} {
+		check(s.t, os.CopyFS(filepath.Join(dir, name), os.DirFS(filepath.Join(s.Dir, name))))
+	}
+	file, err := os.ReadFile(filepath.Join(s.Dir, "cluster.yaml"))
+	check(s.t, err)
+	check(s.t, os.WriteFile(filepath.Join(dir, "cluster.yaml"), []byte(strings.ReplaceAll(string(file), s.Config.Backups.Address, s.t.TempDir())), 0o600))
+	return dir
+}
+
 func TestAPracticeDoesNotEndTheMirrorOfARunningCluster(t *testing.T) {
 	t.Parallel()
 	s := start(t, shipping(t))
@@ -56,8 +68,11 @@ func TestAPracticeDoesNotEndTheMirrorOfARunningCluster(t *testing.T) {
 	m.await(func(lag *salvage.Lag) bool { return lag.Cluster != "" })
 	localtest.Eventually(t, func(context.Context) error { // on a crowded machine, the logs may pause for long enough to pass for stopped
 		check(t, os.RemoveAll(ended))
-		if err := s.prepare(provision.Restore{Backup: m.To, Generation: 11}); err == nil || !strings.Contains(err.Error(), "To practise") {
-			return errors.Join(err, errors.New("it was not refused"))
+		for _, r := range []provision.Restore{{Generation: 11}, {Replaces: s.copyWithoutItsPlace(), Asked: "recover found no door open"}} {
+			r.Backup = m.To
+			if err := s.prepare(r); err == nil || !strings.Contains(err.Error(), "To practise") {
+				return errors.Join(err, errors.New("it was not refused"))
+			}
 		}
 		return nil
 	})

@@ -100,8 +100,13 @@ func (r *Recollection) missesANote(config *clusterfile.Config) bool {
 	return len(notes) == 0 && config.Backups.Address != "" && r.Shipped != nil && r.Shipped()
 }
 
-// hasTraces reports whether the folder has the server's name, or backups of its cluster or of one before it.
+// hasTraces reports whether the folder has backups of the cluster or of one before it. A place of the archive must have the server's name.
 func (m *Mount) hasTraces(ctx context.Context, config *clusterfile.Config, self domain.MachineID) (bool, error) {
+	if config.Backups.Address == "" {
+		own := Mount{Register: m.Register}
+		lacks, err := own.Lacks(ctx, KeeperEntry(config.ID, self))
+		return !lacks, err
+	}
 	clusters := []string{config.ID}
 	if config.Restore != nil {
 		clusters = append(clusters, config.Restore.Replaced...)
@@ -113,10 +118,28 @@ func (m *Mount) hasTraces(ctx context.Context, config *clusterfile.Config, self 
 			}
 		}
 	}
-	own := Mount{Register: m.Register}
-	lacks, err := own.Lacks(ctx, KeeperEntry(config.ID, self))
-	return !lacks, err
+	return false, nil
 }
+
+// note waits for traces, since a server that has just started may not know yet that its cluster has used another folder.
+func (m *Mount) note(ctx context.Context, config *clusterfile.Config, self domain.MachineID, folder string) error {
+	if last := m.noted.Load(); last != nil && *last == folder {
+		return nil
+	}
+	if folder != "" {
+		if known, err := m.hasTraces(ctx, config, self); !known || err != nil {
+			return nil // the next use tries again
+		}
+		if err := m.Recollection.write(m.noteName(config.ID), folder); err != nil {
+			return err
+		}
+	}
+	m.noted.Store(&folder)
+	return nil
+}
+
+// Noted reports whether Check has found the place, and has noted it if need be.
+func (m *Mount) Noted() bool { return m.noted.Load() != nil }
 
 // NoteInherited has a server that is being restored note the place, if that is a folder with backups of an earlier cluster.
 func NoteInherited(ctx context.Context, config *clusterfile.Config, self domain.MachineID, data string) error {
@@ -129,11 +152,5 @@ func NoteInherited(ctx context.Context, config *clusterfile.Config, self domain.
 	}
 	m := Mount{Register: register, Recollection: &Recollection{Data: data}}
 	folder, _ := m.recognise(ctx, config, self) // a place that was lost holds up no restore
-	if folder == "" {
-		return nil
-	}
-	if known, err := m.hasTraces(ctx, config, self); !known || err != nil {
-		return nil
-	}
-	return m.Recollection.write(m.noteName(config.ID), folder)
+	return m.note(ctx, config, self, folder)
 }

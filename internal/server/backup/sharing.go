@@ -22,7 +22,8 @@ type Mount struct {
 	// Recollection is needed by Check and CheckKnown.
 	Recollection *Recollection
 	// seen is the object that last had such a name. While that is there, no listing is needed.
-	seen atomic.Pointer[archive.Object]
+	seen  atomic.Pointer[archive.Object]
+	noted atomic.Pointer[string]
 }
 
 // Check fails if the place may be a server's own disk.
@@ -31,10 +32,10 @@ func (m *Mount) Check(ctx context.Context, config *clusterfile.Config, self doma
 	if err == nil {
 		err = m.checkShared(ctx, config, self)
 	}
-	if err != nil || folder == "" {
+	if err != nil {
 		return err
 	}
-	return m.Recollection.write(m.noteName(config.ID), folder)
+	return m.note(ctx, config, self, folder)
 }
 
 // CheckKnown fails if the server must not even enter its name.

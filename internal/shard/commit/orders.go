@@ -45,7 +45,7 @@ func (s *Participant) claimOrder(p *part, once *Once) domain.Code {
 	case p.Origin.Covered != 0: // a raise's hold has the order, and passes it on if it is replaced
 		return domain.OK
 	case s.Version >= version.Third && s.coordinator.mayHaveBeenLost(p.ID):
-		return s.ledger.ClaimLostOrder(once.Order, p.ID, once.Within)
+		return s.claimLostOrder(p, once)
 	}
 	return s.ledger.ClaimOrder(once.Order, p.ID)
 }

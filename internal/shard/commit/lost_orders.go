@@ -1,0 +1,23 @@
+package commit
+
+import "github.com/tollgate-clearing/tollgate/internal/base/domain"
+
+// claimLostOrder is for an id from before a restore. Two such payments, if neither is a hold, are judged by their ids even while the other is open.
+// Otherwise: both had committed; they are sent again in order; the first waits for a vote; the second is lost for good.
+func (s *Participant) claimLostOrder(p *part, once *Once) domain.Code {
+	holder, taken := s.ledger.PaymentOf(once.Order)
+	if taken && p.Payee == 0 && s.coordinator.mayHaveBeenLost(holder) {
+		later := p.ID.Time.Millis() - holder.Time.Millis()
+		for open := s.parts.get(holder); open != nil; open = open.next {
+			switch {
+			case open.Payee != 0 || open.Origin == nil || open.Origin.Once == nil:
+			case -later >= once.Within.Milliseconds():
+				return domain.OK
+			case later >= open.Origin.Once.Within.Milliseconds():
+				s.ledger.PassOrder(once.Order, p.ID)
+				return domain.OK
+			}
+		}
+	}
+	return s.ledger.ClaimLostOrder(once.Order, p.ID, once.Within)
+}
