@@ -11,6 +11,13 @@ tollgate: pounds.csv: the heading "Amount (£)" has a sign that is not that of E
 $ printf 'Account,Amount (€)\n8,1.00\n' >euros.csv
 $ tollgate pay --as 1.1 --from 7 --file euros.csv 2>&1 | grep 'are paid'
 1 of 1 lines are paid, with 1.00 EUR
+$ printf 'Account,Amount (\243)\n8,1.00\n' >windows-pounds.csv
+$ tollgate pay --as 1.1 --from 7 --file windows-pounds.csv
+tollgate: windows-pounds.csv: the heading "Amount (£)" has a sign that is not that of EUR: ...
+[exit 1]
+$ printf 'Account,Amount (\200)\n8,1.00\n' >windows-euros.csv
+$ tollgate pay --as 1.1 --from 7 --file windows-euros.csv 2>&1 | grep 'are paid'
+1 of 1 lines are paid, with 1.00 EUR
 $ printf 'Account,Owner,Currency,Balance $\n20,3,CAD,1.00\n21,3,JPY,100.00\n' >accounts.csv
 $ tollgate account open --file accounts.csv
 tollgate: ...3: the heading "Balance $" has a sign that is not that of JPY: ...

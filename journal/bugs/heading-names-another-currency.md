@@ -6,7 +6,7 @@
 
 **Cause.** A heading was read by its letters alone.
 
-**Fix.** A currency sign in an amount's heading must be that currency's. A payroll that is already partly sent goes on.
+**Fix.** A currency sign in an amount's heading must be that currency's. A tester found that this missed Excel's plain CSV, so a heading that is not UTF-8 is read as Windows-1252. A payroll that is already partly sent goes on.
 
 **Test.** `TestAHeadingsCurrencySignMustBeThePayers` in `cmd/tollgate`.
 
