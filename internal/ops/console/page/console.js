@@ -13,7 +13,7 @@ let pressed = false; // a redraw between press and release would swallow the cli
 
 async function api(path, method = 'GET') {
   const response = await fetch(`api/${path}`, {method, headers: {Authorization: `Bearer ${location.hash.slice(1)}`}});
-  if (!response.ok) throw new Error(await response.text());
+  if (!response.ok) throw new Error((await response.text()).trim());
   return response.json();
 }
 
