@@ -6,7 +6,8 @@
 
 **Cause.** A restore has only what its backup, the shipped logs, the surviving disks and the cluster's folder have.
 
-**Fix.** None is possible for what none of those has. Take two runs that are alike up to the last surviving record. In one the id is then paid, and in the other it is cancelled. The restored cluster is the same in both, and must let the id commit in the first, so it does in the second. That assumes that an answer does not wait for the place of the backups, which is promised as P121. With shipped logs the lost time is about a second.
+**Fix.** None yet, and none is possible for ids. Take two runs that are alike up to the last surviving record. In one the id is then paid, and in the other it is cancelled. The restored cluster is the same in both, and must let the id commit in the first, so it does in the second. That assumes that an answer does not wait for the place of the backups, which is promised as P121. With shipped logs the lost time is about a second.
+The proof does not cover the lease. Granting by a higher `max_lease` only once that has been shipped is left to try.
 
 **Test.** The [scripts](../../internal/lab/bugs/README.md) `restore-forgets-answers` and `restore-forgets-a-longer-lease`, which are expected to fail.
 
