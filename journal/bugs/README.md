@@ -100,11 +100,15 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [old-cluster-still-serves](old-cluster-still-serves.md) | partly fixed | `TestThePlaceShowsAnOldClusterRunningAndThenStopsIt` |
 | [old-disk-then-lost-disk](old-disk-then-lost-disk.md) | fixed | `TestWithNoWitnessesAnOldDiskAndALostOneStopTheShard` |
 | [old-disks-splice-the-shipped-logs](old-disks-splice-the-shipped-logs.md) | fixed | `TestALogThatHasOutgrownTheLostOneIsNotJoinedToIt` |
+| [one-late-witness-lets-old-disks-elect](one-late-witness-lets-old-disks-elect.md) | fixed | `TestOneWitnessesObjectionStandsUntilMostHaveNone` |
+| [open-order-shuts-out-its-successor](open-order-shuts-out-its-successor.md) | fixed | `TestALostOrderFollowsOneThatWaitsForItsVoter` |
 | [power-cut-while-a-compaction-waits](power-cut-while-a-compaction-waits.md) | refuted | `TestAPowerCutLosesNoEntryWhileACompactionIsPutOff` |
 | [recover-takes-expired-servers-for-stopped](recover-takes-expired-servers-for-stopped.md) | fixed | `TestRecoverTakesNoServerThatTakesConnectionsForStopped` |
+| [remounted-volume-hides-confirmed-payments](remounted-volume-hides-confirmed-payments.md) | fixed | `TestAServerLeavesFilesThatOthersHaveReplaced` |
 | [replaced-before-its-successor-exists](replaced-before-its-successor-exists.md) | fixed | `TestARestoreThatCannotWriteItsFolderLeavesTheOldOneUsable` |
 | [replaced-server-forgets-its-mark](replaced-server-forgets-its-mark.md) | fixed | `TestTheMarkGoesToAnotherAddressOfThePlaceAndIsRemembered` |
 | [replayed-order-shuts-out-its-successor](replayed-order-shuts-out-its-successor.md) | partly fixed | `TestLostOrdersAreJudgedAsTheyWereTheFirstTime` |
+| [restore-by-hand-ignores-a-live-place](restore-by-hand-ignores-a-live-place.md) | fixed | `TestARestoreByHandWatchesItsPlaceAndMarksIt` |
 | [restore-cannot-undo-old-disks](restore-cannot-undo-old-disks.md) | fixed | `TestEitherHistoryInAPlaceCanBeRestoredAndTheOtherIsExported` |
 | [restore-drops-a-requested-key](restore-drops-a-requested-key.md) | fixed | `TestARestoreKeepsTheKeyOfAPendingRequestWithItsAuthority` |
 | [restore-forgets-answers](restore-forgets-answers.md) | open | its script |
@@ -112,6 +116,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [restore-step-5-kills-lost-payments](restore-step-5-kills-lost-payments.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` |
 | [restore-step-6-pays-before-voids](restore-step-6-pays-before-voids.md) | fixed | `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` |
 | [restored-bit-flip-wins](restored-bit-flip-wins.md) | fixed | `TestPartOfTheRowsNeverPassesForAll` |
+| [restored-cluster-backs-up-to-a-bare-mount-point](restored-cluster-backs-up-to-a-bare-mount-point.md) | fixed | `TestServersThatHaveYetToUseThePlaceTakeNoBareMountPoint` |
 | [resumed-leader-forks-its-term](resumed-leader-forks-its-term.md) | fixed | `TestAResumedLeaderLosesNoEntry` |
 | [salvage-believes-an-old-copy](salvage-believes-an-old-copy.md) | partly fixed | `TestAnOldCopyOfADiskProvesNothing` |
 | [salvage-drops-a-replica-that-never-moved](salvage-drops-a-replica-that-never-moved.md) | fixed | `TestADiskThatIsSaidToHaveMovedMayHaveTheBestLog` |
@@ -124,6 +129,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [stale-leftover-hides-a-lost-disk](stale-leftover-hides-a-lost-disk.md) | fixed | `TestTheLeftoverOfAMoveThatHasEndedHidesNoLoss` |
 | [stopped-link-restarts-at-an-election](stopped-link-restarts-at-an-election.md) | fixed | `TestALinkIsNotFooledByNumbersThatAreGivenAgain` |
 | [stray-file-deletes-live-rows](stray-file-deletes-live-rows.md) | fixed | `TestAFileBesideEachOfTheStoresChangesNothing` |
+| [takeover-ignores-logs-in-the-mirror](takeover-ignores-logs-in-the-mirror.md) | fixed | `TestAPracticeDoesNotEndTheMirrorOfARunningCluster` |
 | [two-old-disks-outrun-their-proof](two-old-disks-outrun-their-proof.md) | fixed | `TestAWitnessShowsUpTwoOldDisks` |
 | [unmounted-archive-taken-for-the-real-one](unmounted-archive-taken-for-the-real-one.md) | fixed | `TestAnEmptyPlaceIsNotTakenForTheOneThatWasUsed` |
 | [unmounted-share-swallows-the-backups](unmounted-share-swallows-the-backups.md) | fixed | `TestABareMountPointIsNotTakenForThePlaceOfTheBackups` |
@@ -189,6 +195,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [export-has-holes-after-a-split](export-has-holes-after-a-split.md) | fixed | `TestPostingsThatBothHalvesSealAreExportedOnceAndAsSoonAsEitherHas` |
 | [export-of-a-child-first-drops-postings](export-of-a-child-first-drops-postings.md) | fixed | `TestPostingsThatBothHalvesSealAreExportedOnceAndAsSoonAsEitherHas` |
 | [export-of-lost-history](export-of-lost-history.md) | fixed | `TestAnExportAfterASecondRestoreHasNothingThatWasLost` |
+| [export-passes-a-missing-shard](export-passes-a-missing-shard.md) | open | `TestAnExportRefusesAPlaceThatLacksAWholeShard` |
 | [export-skips-missing-segment](export-skips-missing-segment.md) | fixed | `TestAnExportOfAReplicasFolderRefusesAGap` |
 | [export-takes-a-wrong-shard](export-takes-a-wrong-shard.md) | fixed | `TestAnExportRefusesTheWrongShard` |
 | [export-to-an-older-folder-drops-postings](export-to-an-older-folder-drops-postings.md) | fixed | `TestPostingsThatBothHalvesSealAreExportedOnceAndAsSoonAsEitherHas` |
@@ -233,6 +240,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [lock-says-stopped-of-a-finished-job](lock-says-stopped-of-a-finished-job.md) | fixed | `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` |
 | [loss-in-a-rehearsal-begins-no-life](loss-in-a-rehearsal-begins-no-life.md) | fixed | `TestALossThatIsAcceptedInARehearsalBeginsALife` |
 | [lost-life-wins-one-shard](lost-life-wins-one-shard.md) | fixed | `TestARestoreThatMissesOneDiskWaitsForIt` |
+| [marked-place-gives-a-generation-twice](marked-place-gives-a-generation-twice.md) | fixed | `TestTheFirstPlaceHearsOfATakeoversGeneration` |
 | [merchant-agrees-despite-a-later-lost-period](merchant-agrees-despite-a-later-lost-period.md) | fixed | `TestMerchantReportsAnOrderOfALaterPeriodThatARestoreLost` |
 | [merchant-agrees-with-a-lost-period](merchant-agrees-with-a-lost-period.md) | fixed | `TestMerchantReconcilesItsOrdersWithASettlement` |
 | [merchant-agrees-with-an-order-it-never-got](merchant-agrees-with-an-order-it-never-got.md) | fixed | `TestMerchantReconcilesItsOrdersWithASettlement` |
@@ -401,7 +409,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [bulk-payments-choke-a-slow-line](bulk-payments-choke-a-slow-line.md) | fixed | `TestACallerIsToldThatItsBatchIsStillComingIn` |
 | [client-names-a-door-as-its-own-standby](client-names-a-door-as-its-own-standby.md) | fixed | see the entry |
 | [client-stranded-by-moves](client-stranded-by-moves.md) | fixed | `TestADoorTellsItsTerminalsOfAMove` |
-| [clients-spin-while-all-servers-are-down](clients-spin-while-all-servers-are-down.md) | partly fixed | see the entry |
+| [clients-spin-while-all-servers-are-down](clients-spin-while-all-servers-are-down.md) | partly fixed; the rest is [late-answers-after-a-blackout](late-answers-after-a-blackout.md) | see the entry |
+| [closed-ports-hide-the-door-that-serves](closed-ports-hide-the-door-that-serves.md) | fixed | see the entry |
 | [closing-stalls-other-shards](closing-stalls-other-shards.md) | fixed | `TestAClosingPreparesItsPaymentsInSlices` |
 | [dead-waiter-keeps-a-lock-for-an-outage](dead-waiter-keeps-a-lock-for-an-outage.md) | partly fixed | `TestADeadCrowdSharesOneBoundOnItsTurns` |
 | [delegates-of-a-closing-account-crash-leaders](delegates-of-a-closing-account-crash-leaders.md) | fixed | `TestAChangeOfDelegatesThatWaitsForAClosingEndsInDoubt` |
@@ -413,6 +422,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [drained-doors-stop-everything](drained-doors-stop-everything.md) | fixed | `TestDrainingAnySetOfServersStopsNoPayment` |
 | [dropped-before-the-rows-were-flushed](dropped-before-the-rows-were-flushed.md) | fixed | `TestAPowerCutDoesNotBringBackRowsThatNeedADroppedFile` |
 | [entry-too-large-to-send](entry-too-large-to-send.md) | fixed | `TestFullLinksDoNotMakeAnEntryTooLargeToSend` |
+| [expiry-holds-every-list-of-segments](expiry-holds-every-list-of-segments.md) | fixed | `TestExpiryHoldsOnlyOneListOfSegments` |
 | [feed-never-ends-on-a-slow-line](feed-never-ends-on-a-slow-line.md) | fixed | `TestAPageThatTakesSecondsToArriveIsNotTakenForSilence` |
 | [first-witnesses-file-stops-a-shard](first-witnesses-file-stops-a-shard.md) | partly fixed | `TestAShardOutlivesAServerWhileOnlyOneHasTheFileThatAddsWitnesses` |
 | [five-replicas-reboot](five-replicas-reboot.md) | partly fixed; the rest is [majority-needs-its-witnesses](majority-needs-its-witnesses.md) | `TestFiveReplicasOutliveRebootsWhileOneIsDead` |
@@ -574,7 +584,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [interrupted-recover-cannot-go-on](interrupted-recover-cannot-go-on.md) | fixed | `TestAnInterruptedRecoveryGoesOnAndNoFlagIsDropped` |
 | [invitation-overstates-its-time](invitation-overstates-its-time.md) | fixed | `TestAnInvitationsTimeRunsWhileItWaitsForAPoll` |
 | [kept-out-terminal-not-told-why](kept-out-terminal-not-told-why.md) | fixed | `TestATerminalThatIsKeptOutIsToldWhyAndHearsNothingUntilItIsLetIn` |
-| [late-answers-after-a-blackout](late-answers-after-a-blackout.md) | partly fixed: it [came back](#it-is-back), and remains on a badly starved host | `TestACrowdComputesItsHandshakesInTurns` |
+| [late-answers-after-a-blackout](late-answers-after-a-blackout.md) | partly fixed: it came back, and remains on a badly starved host | `TestACrowdComputesItsHandshakesInTurns` |
 | [leader-behind-a-narrow-link-stays](leader-behind-a-narrow-link-stays.md) | fixed | `TestALeaderThatHearsEverLaterIsReplaced` |
 | [limited-till-cannot-capture](limited-till-cannot-capture.md) | fixed | `TestATillCapturesItsHoldWhateverItsDailyLimitIsByThen` |
 | [list-during-a-split-leaves-out-the-child](list-during-a-split-leaves-out-the-child.md) | fixed | `TestAListThatMeetsASplitBeginsAgain` |
@@ -625,6 +635,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [pushes-keep-a-ceiling](pushes-keep-a-ceiling.md) | fixed | `TestACeilingGoesThoughOnlyPushesAndPendingAreHeard` |
 | [quiet-shard-floor](quiet-shard-floor.md) | fixed | `TestTheFloorOfAQuietShardRises` |
 | [reads-stop-when-disks-stall](reads-stop-when-disks-stall.md) | fixed | `TestReadsAreAnsweredHoweverLongTheLogStalls` |
+| [rebuilt-leader-leaves-a-hole](rebuilt-leader-leaves-a-hole.md) | open | `TestAShortOutageOfThePlaceLeavesNoHoleThoughAReplicaIsRebuilt` |
 | [recalled-invitations-crowd-out-new-ones](recalled-invitations-crowd-out-new-ones.md) | fixed | `TestAVoterWhoseInvitationsWereDroppedArrivesAgain` |
 | [recover-from-disks-cannot-copy-history](recover-from-disks-cannot-copy-history.md) | fixed | `TestRecoverFromDisksCopiesArchivedHistoryOnRequest` |
 | [recover-stops-at-a-lost-place](recover-stops-at-a-lost-place.md) | fixed | `TestRecoverSaysHowToGoOnWithOnlyTheDisks` |

@@ -1,6 +1,6 @@
 # Clients that shared a host filled its cores while every server was down
 
-**Kind:** hang. **State:** partly fixed. **Found by:** a run of 40,000 real Go clients through a blackout.
+**Kind:** hang. **State:** partly fixed; the rest is [late-answers-after-a-blackout](late-answers-after-a-blackout.md). **Found by:** a run of 40,000 real Go clients through a blackout.
 
 **How it showed.** The clients' eight cores were full before any server was back, and recovery took 43 s. We rebuilt it with 8,000 clients on two cores, and 2,000 payments a second.
 
