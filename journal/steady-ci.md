@@ -83,3 +83,8 @@ The test is as it was. The door now spares a connection that it is itself keepin
 ## A stranger's last words
 
 `TestAStrangerIsToldTheSameOfACommittedPaymentAsOfAnAbsentOne` failed once under the race detector. It compared the errors of two calls that repeat until their time is up, and one's ran out during an attempt, which the client reports as "no answer". It now compares the door's last refusal of each.
+
+## Two hundred waiters on starved cores
+
+`drill hot-account` twice left waiters unserved for two minutes, while five steps and 32 packages ran at once. Beside twelve busy loops for each core, a hand-off's p50 was 1,033 ms, and 1,082 ms at `62de3b6`, so 200 turns outlast the drill's patience.
+The drill is as it was. The step `test` now has a round to itself, and runs a third as many packages at once.

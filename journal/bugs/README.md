@@ -777,7 +777,7 @@ Testers and developers suspected these, mostly from reading, and had no time to 
 - Renewing a server during step 2 of a rotation would issue from the new authority, which terminals that are not yet renewed refuse. Once, `drain` just after a move used the old address.
 - With syncs of 1.6 s, a hold was freed 5.8 s late.
 - `TestPowerCuts`, which runs only on request, needed a vouch after its blackout with lost disks while its servers shared one host. On six hosts that round has not been drawn.
-- Once, on starved cores, `drill hot-account` left 87 waiters unserved for two minutes, and `drill grow`, whose audit took 200 s, found earlier payments aborted. It does not check their first outcomes, so they may have timed out then.
+- Once, on starved cores, `drill grow`, whose audit took 200 s, found earlier payments aborted. It does not check their first outcomes, so they may have timed out then.
 
 These were refuted. The empty lists of a cluster that was wholly wiped let nobody in. A debit without a fence needs no holding back after a restore, which ends every lease.
 An id clock that gains expires no id early, as `TestAnIDClockThatGainsExpiresNoIDEarly` shows.
