@@ -15,6 +15,7 @@ For three seconds after a replica first sees a leader, it logs nothing until the
 
 **Proof that it must serve.** Assume that (1) after a blackout, a cluster serves with no operator (P22); (2) no payment waits for the place (P121); and (3) a server knows only its disk, its clocks and its messages, and clients bring no proof of what they were told.
 Copy every disk at one moment, confirm a payment, and later boot the copies while the place is away. Each server has exactly the inputs of a run in which the power failed at that moment. By (1) and (2) that run serves, so by (3) this one does.
+This does not show that a loss must stay unnoticed once the replicas have dropped that part of their logs. No fix for that has been tried.
 
 **Tried and dropped.** Waiting the three seconds after a failure of the place too. That worked, but only for so long, and broke (2) whenever the place was down. On paper: waiting for as long as it takes. After any blackout, a store in another region could then stop all payments.
 

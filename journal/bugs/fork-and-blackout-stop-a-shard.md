@@ -11,6 +11,7 @@ Before it met the third replica, every server lost power. They all came back, an
 The election needs the same quorum as ever. No format changes, and an earlier release ignores the message.
 
 **Test.** `TestAShardWhoseLogForkedJustBeforeABlackoutGoesOn`, with three and five replicas, and either side the longer or the witnessed one. Seed 500000192527308 fails at `4b30034b`, and passes there with this fix alone.
+The model has the rule. Its search with a fork and a reboot, `FIRST=RESUMED SECOND=TRUE_DISK LED=0 ENTRIES=2 CANDIDATES=2 EARLY_COPY`, was stopped after 40 minutes with no error, and so proves nothing.
 
 **Tried and dropped.** On paper: counting the forked votes whenever the witnesses back the candidate. Of five replicas, four may have confirmed the shorter side by themselves.
 

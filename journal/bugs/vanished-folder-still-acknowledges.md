@@ -10,4 +10,6 @@
 
 **Test.** `TestAReplicaWhoseLogVanishesIsCopiedAgain`, `TestAServerWhoseFolderVanishesFillsItAgain`.
 
+**What it does not cover.** If the log's files are deleted and its folder stays, only the next start notices. The disk then counts as lost.
+
 **Cost.** None. The second before it is noticed counts as part of the disk's loss.
