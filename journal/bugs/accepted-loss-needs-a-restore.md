@@ -1,6 +1,6 @@
 # After an accepted loss, some things end only with a restore
 
-**Kind:** stall. **State:** fixed. **Found by:** a tester of the fixes for [stopped-link-restarts-at-an-election](stopped-link-restarts-at-an-election.md) and [accepted-loss-readmits-the-revoked](accepted-loss-readmits-the-revoked.md).
+**Kind:** stall. **State:** partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md). **Found by:** a tester of the fixes for [stopped-link-restarts-at-an-election](stopped-link-restarts-at-an-election.md) and [accepted-loss-readmits-the-revoked](accepted-loss-readmits-the-revoked.md).
 
 **How it showed.** In three ways, each after `vouch --accept-loss`.
 

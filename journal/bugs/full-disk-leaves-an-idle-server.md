@@ -1,6 +1,6 @@
 # A server whose replicas had all filled its disk never came back by itself
 
-**Kind:** hang. **State:** fixed. **Found by:** a tester, who filled the disk of a server with two replicas, under load.
+**Kind:** hang. **State:** fixed, once no other replica runs. **Found by:** a tester, who filled the disk of a server with two replicas, under load.
 
 **How it showed.** Both stopped, and still "cannot let go" 45 s after there was room again. The server ran on, so its supervisor did nothing. A shard's disks fill together, so each server would have needed a restart by hand.
 

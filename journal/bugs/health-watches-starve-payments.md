@@ -1,6 +1,6 @@
 # Ten members that flood doors with watches of health fail honest payments
 
-**Kind:** security (P105). **State:** fixed. **Found by:** `tollgate drill hostile --full`.
+**Kind:** security (P105). **State:** partly fixed; the rest is [floods-fail-honest-payments](floods-fail-honest-payments.md). **Found by:** `tollgate drill hostile --full`.
 
 **How it showed.** Ten members made the attack `health` for 10 s. On 24 to 32 cores that ran little else, 15, 11, 206 and 20 honest payments failed in four runs, and once a revocation took 8.3 s.
 One member alone failed none there. On 4 cores ten failed 484 and 138, and one failed 8. No outcome was wrong, and no server passed 700 MB.

@@ -1,6 +1,6 @@
 # `tollgate lock` said that a finished job had been stopped
 
-**Kind:** wrong answer. **State:** fixed. **Found by:** a tester of the clients.
+**Kind:** wrong answer. **State:** fixed, if the cluster can be asked in time. **Found by:** a tester of the clients.
 
 **How it showed.** A job of 1 s ended with 0 under a lease of 3 s, while `tollgate` alone was paused for 4 s. On waking it said "the command was stopped", and exited with 5. A script that repeats the job after 5 ran it twice.
 

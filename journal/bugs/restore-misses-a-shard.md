@@ -1,6 +1,6 @@
 # A cluster was activated though a repeated restore had missed one shard
 
-**Kind:** wrong answer. **State:** fixed. **Found by:** a tester of the fix for disk-of-a-lost-life-wins.
+**Kind:** wrong answer. **State:** partly fixed; the rest is [old-cluster-still-serves](old-cluster-still-serves.md). **Found by:** a tester of the fix for disk-of-a-lost-life-wins.
 
 **How it showed.** A cluster of two shards was restored a second time, but two or all three servers of one shard started on their disks from the first. `activate` succeeded, and the accounts held 20500 of 20000.
 

@@ -1,6 +1,6 @@
 # Servers that were revoked at once were not all revoked
 
-**Kind:** security. **State:** fixed. **Found by:** a tester of the operator's tools.
+**Kind:** security. **State:** fixed, on one machine. **Found by:** a tester of the operator's tools.
 
 **How it showed.** Four runs of `tollgate authority revoke-server` at once all exited with 0. In 3 runs of 3, one or two of the revocations were missing from `ca.pem`, and those stolen keys were still admitted at the peer port.
 

@@ -1,6 +1,6 @@
 # A shard whose majority synced slowly held endless elections
 
-**Kind:** hang (Termination). **State:** fixed. **Found by:** testers, in the first search for bugs.
+**Kind:** hang (Termination). **State:** partly fixed; the rest is [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md). **Found by:** testers, in the first search for bugs.
 
 **How it showed.** With syncs of 0.5 s or more on most replicas, or round trips of 0.4 s, leaders came and went, and overdue payments stayed open for a minute.
 
