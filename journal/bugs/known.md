@@ -17,8 +17,8 @@ At `62de3b6` the manual, the journal and the recorded runs admitted these faults
 | A cluster with no sound backup yet cannot be restored | **Open:** [disks-alone-cannot-be-salvaged](disks-alone-cannot-be-salvaged.md) | young-or-damaged-backup |
 | A copy of a disk is taken for the disk | **Open:** [salvage-believes-an-old-copy](salvage-believes-an-old-copy.md) | salvage-believes-an-old-copy |
 | A disk is lost during a move | **Open:** [move-leaves-a-replica-short](move-leaves-a-replica-short.md) | move-leaves-a-replica-short, move-spends-the-spare-replica |
-| A running mirror removes a takeover's point | **[Fixed](mirror-removes-a-takeovers-point.md):** `TestARunningMirrorEndsWithATakeoverByHand` | mirror-removes-a-takeovers-point, mirror-removes-takeover-point |
-| A revocation is confirmed into a bare mount point | **[Fixed](unmounted-share-swallows-the-backups.md):** `TestABareMountPointIsNotTakenForThePlaceOfTheBackups` | L5 |
+| A running mirror removes a takeover's point | **[Fixed](mirror-removes-a-takeovers-point.md):** `TestATakeoverThatCannotEndItsMirrorKeepsItsPoint` | mirror-removes-a-takeovers-point, mirror-removes-takeover-point |
+| A revocation is confirmed into a bare mount point | **[Fixed](unmounted-share-swallows-the-backups.md):** `TestAClusterOnOneHostTakesNoBackupIntoABareMountPoint` | L5 |
 | With no witnesses, one disk is old and another lost | **[Fixed](old-disk-then-lost-disk.md):** `TestWithNoWitnessesAnOldDiskAndALostOneStopTheShard` | old-disk-then-lost-disk |
 | A mirror ignores backups while no logs come | **[Fixed](mirror-stands-still-without-logs.md):** `TestAMirrorCopiesBackupsWhileNoLogsCome` | mirror-stands-still-without-logs, mirror-stands-still |
 | A lagging mirror skips logs that a dead shard needs, or believes a false 404 | **[Fixed](mirror-stands-still-without-logs.md):** `TestAMirrorSkipsNoLogThatTheNewestCutNeeds`. **[Fixed](gateways-404-restores-an-older-backup.md):** `TestARequestThatFailsOnceIsRepeated` | L6 |
@@ -52,7 +52,7 @@ At `62de3b6` the manual, the journal and the recorded runs admitted these faults
 | After a restore, one `lost` line stops a payroll for good | **[Fixed](restored-payroll-pays-a-line-twice.md):** `TestAfterARestoreALineIsPaidUnderTheIDThatWasConfirmed` | L22 |
 | A report places an opening balance by the clock | **[Fixed](report-places-an-opening-by-the-clock.md):** `TestAReportPlacesAnOpeningBalanceByItsNumberWhateverTheClocksSaid` | L23 |
 | An allowance or a refund's share comes back after the abort is told | **[Fixed](aborted-order-still-a-duplicate.md):** `TestAnAbortIsToldOnlyWhenItsOrderOrItsRefundIsFree`. **No bug** for the allowance, which returns with the money. In a trial with the link cut, both did so only when it healed | L24 |
-| A refund's share overflows | **[Fixed](moved-fee-stops-a-full-refund.md):** `TestStories` | L25 |
+| A refund's share overflows | **[Fixed](moved-fee-stops-a-full-refund.md):** `TestAPayeesShareStopsAtTheLargestAmount` | L25 |
 | The first release's holds and refunds are refused | **[Fixed](unchecked-refund-needs-its-sale.md):** `TestARefundNeedsItsSaleOnlyFromVersion2`. **No bug** for the hold, whose capture could refund a sale twice | L26 |
 | `Poll` overstates the time left, and a half-closed stream gets no outcome | **[Fixed](invitation-overstates-its-time.md):** `TestAnInvitationsTimeRunsWhileItWaitsForAPoll`. **[Fixed](half-closed-stream-gets-no-outcome.md):** `TestAHalfClosedStreamGetsTheOutcomeThatItWasPromised` | L27 |
 | An id with no proposer cannot be read back | **[Fixed](id-with-no-proposer-cannot-be-read.md):** `TestAnIDWithNoProposerCanBeReadBack` | L28 |
@@ -84,7 +84,7 @@ At `62de3b6` the manual, the journal and the recorded runs admitted these faults
 | Members that flood slow or fail others' payments | **Open:** [floods-fail-honest-payments](floods-fail-honest-payments.md) | floods-fail-honest-payments, floods-slow-honest-members, health-watches-starve-payments, impolite-clients-cut-goodput, finishing-calls-have-no-rate |
 | A restore loses freezes and, if the register goes back too, revocations | **Open:** [restore-forgets-answers](restore-forgets-answers.md) | accepted-loss-readmits-the-revoked, revocation-lost-with-its-disks, register-goes-back |
 | A door's key has an operator's powers | **[Fixed](door-key-has-operators-powers.md):** `TestADoorIsBelievedOnlyAboutItsTerminals` | L31 |
-| Overlong calls pass a door's bound on memory | **[Fixed](parked-overlong-calls-escape-the-memory-bound.md):** `TestAnOverlongListIsNotParked` | L32 |
+| Overlong calls pass a door's bound on memory | **[Fixed](parked-overlong-calls-escape-the-memory-bound.md):** `TestATerminalsOverlongPlainCallIsNotDecoded` | L32 |
 | A door's account of memory leaves out the kernel's buffers | **No bug:** each caller's connections are bounded, and so are their buffers | door-memory-is-estimated |
 | A till signs its limit twice in one payment | **Fixed** from version 3: `TestATillCannotSignItsLimitAgainAsAStandIn` | L33 |
 | A member dodges a requirement that missed a shard | **[Fixed](anchor-dodges-a-missed-requirement.md):** `TestARequirementThatTheCoordinatorMissedHoldsOnOtherShards` | L34 |
@@ -113,7 +113,7 @@ At `62de3b6` the manual, the journal and the recorded runs admitted these faults
 | Slowness feeds itself on a full machine | **Open:** [slow-door-reconnect-storm](slow-door-reconnect-storm.md) | slow-door-reconnect-storm, peak-collapses-on-one-machine, many-shards-fall-behind, starved-server-misses-5-s |
 | Resends keep a shared line full | **Open:** [full-shared-line-stays-full](full-shared-line-stays-full.md) | full-shared-line-stays-full |
 | With very slow paths or disks, a decision is over 5 s late | **Open:** [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | slow-election-misses-the-deadline, slow-syncs-endless-elections |
-| With slow rounds, a great many deadlines at once are met late | **[Fixed](slow-rounds-hold-expiry-up.md):** `TestSlowRoundsHaveMoreOverdueEntriesInFlight` | slow-rounds-hold-expiry-up |
+| With slow rounds, a great many deadlines at once are met late | **[Fixed](slow-rounds-hold-expiry-up.md):** `TestAFullRoomExpiresInTimeThoughRoundsAreSlow` | slow-rounds-hold-expiry-up |
 | So they are on a slow machine, or behind over 1,024 hoarders | **Not reached** | pile-up-overruns-on-a-slow-machine, saved-up-deadlines |
 | In a cut, a dead waiter keeps a lock, or a live one loses its turn | **Open:** [dead-waiter-keeps-a-lock-for-an-outage](dead-waiter-keeps-a-lock-for-an-outage.md) | dead-waiter-keeps-a-lock-for-an-outage, dead-waiter-keeps-a-lock, turn-runs-out-during-a-cut, waiters-dropped-on-crowded-cores |
 | A live majority waits for its witnesses, or for another replica | **Open:** [majority-needs-its-witnesses](majority-needs-its-witnesses.md) | majority-without-witnesses-stops, majority-stops-without-witnesses, reboot-while-another-is-down, site-down-and-another-reboots, site-down-and-reboot, five-replicas-reboot, forked-followers-wait-for-a-dead-leader |
@@ -122,7 +122,7 @@ At `62de3b6` the manual, the journal and the recorded runs admitted these faults
 | Late duplicates leave no relay | **[Fixed](late-duplicates-leave-no-relay.md):** `TestLateDuplicatesDoNotMakeASoundPathLag` | lagging-paths-are-no-relays, late-duplicates-leave-no-relay |
 | A segment that once failed is never read again | **[Fixed](unreadable-segment-is-never-read-again.md):** `TestASegmentThatNobodyElseHasIsReadAgain` | L14 |
 | A call's waits add up to over 2 s | **[Fixed](waits-outside-the-deadline.md):** `TestAPlainCallsWaitForItsTurnCountsTowardsItsDeadline`. **No bug** for the 3.07 s of a door that was frozen for 1.55 s, since P9 is of one that runs | L37 |
-| Restarting the doors drops live waiters | **[Fixed](restarted-doors-drop-waiters.md):** `TestAWaiterHasAWholePeriodFromItsDoorsQuickRestart` | L38 |
+| Restarting the doors drops live waiters | **[Fixed](restarted-doors-drop-waiters.md):** `TestWaitersAreSparedWhileOthersFromTheirDoorKeepComingBack` | L38 |
 | With slow syncs and a paused leader, decisions reach other shards late | **Not there:** in three rounds on six servers, under light load, they were 1.1 s after the deadline | L39 |
 | A stalled leader queues operators' changes without end | **[Fixed](stalled-leader-queues-operators-without-end.md):** `TestAStalledLeaderStopsQueueingOperatorsChanges` | L40 |
 | Behind a balancer, an idle voter tries no other door | **[Fixed](idle-voter-stays-behind-its-balancer.md):** the clients' scripts reach.txt and standby.txt | L41 |
