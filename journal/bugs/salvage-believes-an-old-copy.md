@@ -10,6 +10,8 @@
 
 **What is left.** A copy that was made after all the other folders last heard from it is, byte for byte, what its server would have left had it stopped then. Assuming that a salvage has only the folders and the place, and that a snapshot of a device keeps even inodes and dates, both cases give it the same input. So it could only never say that nothing is lost, which is promised for true disks. The report names this condition instead.
 
+Apart from that, another shard's sighting [misses a copy of under two minutes](old-copy-passes-for-ninety-seconds.md), and any before version 3.
+
 **Test.** `TestAnOldCopyOfADiskProvesNothing` and `TestAnotherShardsDiskShowsUpAnOldCopy`.
 
 **Cost.** None.

@@ -27,8 +27,8 @@ func (p *Port) isBehind(now time.Duration) bool {
 	return until != 0 && now > until && p.Version() >= version.Third
 }
 
-// Abreast reports whether a replica runs, and does not say that it is behind its shard.
+// Abreast reports whether a replica runs, has a leader, and does not say that it is behind its shard.
 func (m *Mesh) Abreast(id domain.ReplicaID) bool {
-	r := m.reportOf(id)
-	return r != nil && r.DarkReplicas&behindBit == 0 && m.ReplicaAlive(id)
+	r, leader := m.reportOf(id), m.Leader(m.topology.ShardOf(id)).Replica
+	return r != nil && r.DarkReplicas&behindBit == 0 && m.ReplicaAlive(id) && leader != 0 && m.ReplicaAlive(leader)
 }

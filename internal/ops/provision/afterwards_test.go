@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
+	"github.com/tollgate-clearing/tollgate/internal/server/replay"
 )
 
 func TestARestoreKeepsTheFirstOperatorsKey(t *testing.T) {
@@ -26,6 +27,16 @@ func TestEnrollingAGatewayAgainDoesNotMakeItATill(t *testing.T) {
 		t.Errorf("it gave error %v", err)
 	}
 	do(t, f.Enrol(identity.Gateway(id)))
+}
+
+func TestARestoredClusterThatHasGrownIsSentToRecover(t *testing.T) {
+	old := newTiny(t)
+	next := must(restoreTiny(t, Restore{Backup: old.backUp(t), Replaces: old.Dir}))
+	do(t, next.Grow(2))
+	do(t, next.NoteBirths())
+	if _, err := replay.Filler(t.Context(), "", next.Config, 0, nil, t.TempDir()); err == nil || !strings.Contains(err.Error(), "tollgate recover") {
+		t.Errorf("it gave error %v", err)
+	}
 }
 
 func TestAServerThatMissedARotationHonoursItsFence(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/rejoin"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
@@ -24,13 +25,14 @@ import (
 //
 // Invariant (durability): the folder itself is only read. Opening a store writes to it, and sets it aside if it is damaged.
 type disk struct {
-	dir    string
-	store  *store.Store
-	rows   *store.View
-	memory rejoin.Memory
-	life   domain.Generation // as its rows name it
-	serial uint64            // of its last sync
-	owner  clusterfile.Claim
+	dir     string
+	store   *store.Store
+	rows    *store.View
+	memory  rejoin.Memory
+	life    domain.Generation // as its rows name it
+	serial  uint64            // of its last sync
+	owner   clusterfile.Claim
+	version version.Number // of its rows, or of its last entry
 	// A disk proves nothing if its replica may have gone on elsewhere, or if it is an old copy. It may still have the best log.
 	moved, old bool
 	fallbacks  []store.Fallback
@@ -199,6 +201,10 @@ func (s *salvage) openDisk(dir string, label store.Label, fill func(store.Option
 		}
 	}
 	d.end = d.pointAfter(d.end.Entries)
+	d.version = shard.VersionOf(d.rows)
+	if d.end != d.rowsAt {
+		d.version = d.entry(d.end.Entries).Version
+	}
 	return d, nil
 }
 

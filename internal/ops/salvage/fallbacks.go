@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/fallback"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 )
@@ -37,8 +38,9 @@ func (s *salvage) lastAbreast(id domain.ReplicaID) (last domain.IDTime) {
 }
 
 // outlivedBy reports whether a replica was seen at work long after it made the last of a disk's fallbacks.
+// Before version 3 an earlier release, which makes none, may have run on it since.
 func (d *disk) outlivedBy(abreast domain.IDTime) bool {
-	return len(d.fallbacks) > 0 && abreast.Millis() > d.fallbacks[len(d.fallbacks)-1].Made.Add(3*fallback.Every).Millis()
+	return d.version >= version.Third && len(d.fallbacks) > 0 && abreast.Millis() > d.fallbacks[len(d.fallbacks)-1].Made.Add(3*fallback.Every).Millis()
 }
 
 // quietUntil returns a time below which a replica that was once abreast had all of its shard's entries.
