@@ -62,8 +62,6 @@ func (n *Replica) Describe() (replica.Status, []metric.Reading) {
 			Help: "A round trip to this server's peers and a sync of its disk, with a memory of trouble. A leader hands over to a replica with under half of its own."},
 		{Name: "diverged", Value: diverged,
 			Help: "1 if this replica's checksum has differed from its leader's, so that one of them has applied the log wrongly."},
-		{Name: "shard_count", Value: int64(n.Shard.Topology.Shards()),
-			Help: "How many shards the cluster has, by the splits that this replica has applied."},
 		{Name: "lost_data", Value: lostData,
 			Help: "1 if this server leads, and a link has shown that its shard or the one at the other end has lost confirmed data, or its witnesses have."},
 		{Name: "witnesses_missing", Value: int64(len(status.MissingWitnesses)),

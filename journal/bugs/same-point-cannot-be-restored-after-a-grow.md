@@ -10,4 +10,6 @@
 
 **Test.** `TestARestoredClusterThatHasGrownIsSentToRecover`.
 
+**Tried and dropped.** Having each replica apply the splits to the point. It was built, and [lost data](regrown-grandchild-is-a-copy-of-its-forebear.md).
+
 **Cost.** None.

@@ -2,7 +2,6 @@ package provision
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -67,11 +66,6 @@ func (f *Folder) activate(ctx context.Context, operator domain.TerminalID, take 
 	if err != nil {
 		return 0, err
 	}
-	if restored && f.Config.RestoredSharding() != f.Config.Topology().Sharding() {
-		if err := f.checkRegrown(ctx, credentials); err != nil {
-			return 0, err
-		}
-	}
 	revoked, err := f.revokedBesides(operator) // to which that may have added
 	if err != nil {
 		return 0, err
@@ -128,27 +122,6 @@ func (f *Folder) activate(ctx context.Context, operator domain.TerminalID, take 
 		return 0, err
 	}
 	return generation, syncDir(f.Dir)
-}
-
-// checkRegrown is for a cluster that has grown, and has then been restored again. Each server has split the point by its own cluster file.
-func (f *Folder) checkRegrown(ctx context.Context, credentials *tls.Config) error {
-	for _, s := range f.Config.Holders() {
-		conn, err := client.OpenServer(s.Door, client.Config{TLS: credentials})
-		if err != nil {
-			return fmt.Errorf("every server must be up, since the cluster has grown: server %d: %w", s.ID, err)
-		}
-		state, err := conn.Describe(ctx)
-		conn.Close()
-		if err != nil {
-			return fmt.Errorf("server %d: %w", s.ID, err)
-		}
-		for _, r := range state.ByReplica() {
-			if f.Config.Topology().Born(domain.ShardID(r.Shard)) && r.Metrics["shard_count"] != int64(f.Config.Topology().Shards()) {
-				return fmt.Errorf("server %d was not restored with a bundle from after the cluster grew: copy the bundles, and empty and restore every server again", s.ID)
-			}
-		}
-	}
-	return nil
 }
 
 // revokedBesides returns the folder's list, and fails if an operator is on it.

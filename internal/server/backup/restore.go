@@ -25,7 +25,7 @@ const GenerationAdvice = "--generation with a number above that of every cluster
 
 // Fits checks that a cluster whose file has a Restore may start from the backup.
 func (m *Manifest) Fits(config *clusterfile.Config) error {
-	if shards := config.RestoredSharding().Count; shards != len(m.Shards) {
+	if shards := config.Topology().Shards(); shards != len(m.Shards) {
 		return fmt.Errorf("the backup has %d shards and the new cluster %d: make it with --shards %d", len(m.Shards), shards, len(m.Shards))
 	}
 	if config.Topology().Sharding().Founded != m.Sharding().Founded {

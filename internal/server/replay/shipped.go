@@ -77,27 +77,23 @@ func Filler(ctx context.Context, from string, config *clusterfile.Config, id dom
 	if r != nil {
 		from = cmp.Or(from, r.From)
 	}
-	then := config.RestoredSharding()
-	forebear := then.Forebear(id)
-	lend := func(s Scratch, use func(backup.Part) error) error {
-		return s.lend(ctx, from, keys, config, forebear, use)
-	}
 	switch {
 	case from == "":
 		return nil, errors.New("the cluster file names no backup: make the cluster with tollgate init --restore, or give --from")
+	case r != nil && len(r.Gaps) > 0 && len(r.Gaps) < config.Topology().Shards():
+		return nil, fmt.Errorf("cluster %s has grown since it was restored, so only a new cluster can go back to that point: run tollgate recover, with its folder in --replaces", config.ID)
 	case (r == nil || r.Replay == nil || isBackup(from, r.Backup)) && !backup.IsPlace(from):
-		part, err := backup.PartFor(from, config, forebear, keys...)
+		part, err := backup.PartFor(from, config, id, keys...)
 		if err != nil {
 			return nil, err
 		}
-		lend = func(_ Scratch, use func(backup.Part) error) error { return use(part) }
-	case r == nil || r.Replay == nil || len(r.Replay.Stops) != then.Count:
+		return func(w rows.Writer, files *history.Files) error { return backup.Fill(config, id, part, w, files) }, nil
+	case r == nil || r.Replay == nil || len(r.Replay.Stops) != config.Topology().Shards():
 		return nil, fmt.Errorf("the file of cluster %s names no point in %s: give the backup that tollgate init --restore was given", config.ID, from)
 	}
 	return func(w rows.Writer, files *history.Files) error {
-		fill := func(part backup.Part) error { return backup.Fill(config, forebear, part, w, files) }
 		return InScratch(scratch, func(s Scratch) error {
-			return lend(s, func(part backup.Part) error { return s.regrow(config, id, part, fill) })
+			return s.lend(ctx, from, keys, config, id, func(part backup.Part) error { return backup.Fill(config, id, part, w, files) })
 		})
 	}, nil
 }
