@@ -78,6 +78,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [dormant-shards-talk](dormant-shards-talk.md) | fixed | `TestARestoredShardUsesNoLinkUntilItIsActivated` |
 | [drop-last-sound-copy](drop-last-sound-copy.md) | fixed | `TestCopiesThatHaveDecayedAreReplacedBeforeADrop` |
 | [failed-fsync-believed-after-restart](failed-fsync-believed-after-restart.md) | fixed | `TestAnEntryWhoseSyncFailedIsDurableOnceItIsBelieved` |
+| [fallbacks-go-before-finish](fallbacks-go-before-finish.md) | fixed | `TestAReplicaWithNoLeaderIsNotAbreast` |
 | [fence-goes-to-a-bare-mount-point](fence-goes-to-a-bare-mount-point.md) | fixed | `TestAMarkOnABareMountPointIsMadeAgain` |
 | [fence-is-ignored-after-a-rotate](fence-is-ignored-after-a-rotate.md) | fixed | `TestAServerThatMissedARotationHonoursItsFence` |
 | [fence-skips-the-place-in-from](fence-skips-the-place-in-from.md) | fixed | `TestTheMarkGoesToAnotherAddressOfThePlaceAndIsRemembered` |
@@ -104,6 +105,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [open-order-shuts-out-its-successor](open-order-shuts-out-its-successor.md) | fixed | `TestALostOrderFollowsOneThatWaitsForItsVoter` |
 | [power-cut-while-a-compaction-waits](power-cut-while-a-compaction-waits.md) | refuted | `TestAPowerCutLosesNoEntryWhileACompactionIsPutOff` |
 | [recover-takes-expired-servers-for-stopped](recover-takes-expired-servers-for-stopped.md) | fixed | `TestRecoverTakesNoServerThatTakesConnectionsForStopped` |
+| [regrown-grandchild-is-a-copy-of-its-forebear](regrown-grandchild-is-a-copy-of-its-forebear.md) | fixed | `TestARestoredClusterThatHasGrownIsSentToRecover` |
 | [remounted-volume-hides-confirmed-payments](remounted-volume-hides-confirmed-payments.md) | fixed | `TestAServerLeavesFilesThatOthersHaveReplaced` |
 | [replaced-before-its-successor-exists](replaced-before-its-successor-exists.md) | fixed | `TestARestoreThatCannotWriteItsFolderLeavesTheOldOneUsable` |
 | [replaced-server-forgets-its-mark](replaced-server-forgets-its-mark.md) | fixed | `TestTheMarkGoesToAnotherAddressOfThePlaceAndIsRemembered` |
@@ -237,7 +239,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [lock-job-outruns-the-kill](lock-job-outruns-the-kill.md) | fixed | `TestLockKillsAJobThatKeepsChangingItsProcess` |
 | [lock-misses-hidden-daemons](lock-misses-hidden-daemons.md) | partly fixed; the rest is [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md) | `TestAChildThatProcHidesIsStillFound` |
 | [lock-reads-another-namespaces-proc](lock-reads-another-namespaces-proc.md) | fixed | `TestAnotherNamespacesProcIsRefused` |
-| [lock-says-stopped-of-a-finished-job](lock-says-stopped-of-a-finished-job.md) | fixed | `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` |
+| [lock-says-stopped-of-a-finished-job](lock-says-stopped-of-a-finished-job.md) | fixed, if the cluster can be asked in time | `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` |
 | [loss-in-a-rehearsal-begins-no-life](loss-in-a-rehearsal-begins-no-life.md) | fixed | `TestALossThatIsAcceptedInARehearsalBeginsALife` |
 | [lost-life-wins-one-shard](lost-life-wins-one-shard.md) | fixed | `TestARestoreThatMissesOneDiskWaitsForIt` |
 | [marked-place-gives-a-generation-twice](marked-place-gives-a-generation-twice.md) | fixed | `TestTheFirstPlaceHearsOfATakeoversGeneration` |
@@ -253,6 +255,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [node-lease-follows-a-reused-object](node-lease-follows-a-reused-object.md) | fixed | see the entry |
 | [null-amount-captures-the-whole-hold](null-amount-captures-the-whole-hold.md) | fixed | see the entry |
 | [old-command-backs-up-an-upgraded-cluster](old-command-backs-up-an-upgraded-cluster.md) | fixed | `TestTheOldReleaseTakesNoBackupOfAnUpgradedCluster` |
+| [old-copy-passes-for-ninety-seconds](old-copy-passes-for-ninety-seconds.md) | open, as part of [salvage-believes-an-old-copy](salvage-believes-an-old-copy.md) | `TestACopyThatNoSurvivorCanShowUpProvesNothing` |
 | [old-payroll-calls-a-paid-line-lost](old-payroll-calls-a-paid-line-lost.md) | fixed | `TestTheSecondReleasesRecordGoesOn` |
 | [older-raise-takes-a-paid-order](older-raise-takes-a-paid-order.md) | fixed | `TestARaiseFromVersion2TakesNoOrderThatAnotherPaymentHasPaid` |
 | [one-bad-server-refuses-new-clients](one-bad-server-refuses-new-clients.md) | fixed | See the entry |
@@ -285,7 +288,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [report-places-an-opening-by-the-clock](report-places-an-opening-by-the-clock.md) | fixed | `TestAReportPlacesAnOpeningBalanceByItsNumberWhateverTheClocksSaid` |
 | [resource-name-reads-as-another](resource-name-reads-as-another.md) | fixed | `TestAResourceSurvivesBeingPrintedAndParsed` |
 | [restarted-server-seems-resumed](restarted-server-seems-resumed.md) | fixed | `TestALatePacketOfAnEarlierBootIsNoSignOfASnapshot` |
-| [restore-misses-a-shard](restore-misses-a-shard.md) | fixed | `TestARestoreThatMissedAShardIsNotActivated` |
+| [restore-misses-a-shard](restore-misses-a-shard.md) | partly fixed; the rest is [old-cluster-still-serves](old-cluster-still-serves.md) | `TestARestoreThatMissedAShardIsNotActivated` |
 | [restore-times-out-a-captured-authorisation](restore-times-out-a-captured-authorisation.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestACaptureThatARestoreLosesIsNotCalledAborted` |
 | [restored-door-guesses-an-old-id](restored-door-guesses-an-old-id.md) | fixed | `TestARestoredDoorThatKnowsNothingGivesNoIDFromTheGap` |
 | [restored-payroll-pays-a-line-twice](restored-payroll-pays-a-line-twice.md) | fixed | `TestAfterARestoreALineIsPaidUnderTheIDThatWasConfirmed` |
@@ -352,7 +355,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [half-frames-pass-a-gibibyte](half-frames-pass-a-gibibyte.md) | fixed | `TestADroppedConnectionFreesItsFrameWithoutThePoller` |
 | [half-sent-grpc-exhausts-memory](half-sent-grpc-exhausts-memory.md) | fixed | `TestEveryTransportDrawsOnOneAccount` |
 | [health-watches-hold-gigabytes](health-watches-hold-gigabytes.md) | fixed | `TestOnlyTheWholeServersHealthCanBeWatched` |
-| [health-watches-starve-payments](health-watches-starve-payments.md) | fixed | `TestAFloodOfHealthWatchesFailsNoHonestPayment` |
+| [health-watches-starve-payments](health-watches-starve-payments.md) | partly fixed; the rest is [floods-fail-honest-payments](floods-fail-honest-payments.md) | `TestAFloodOfHealthWatchesFailsNoHonestPayment` |
 | [http2-control-frames](http2-control-frames.md) | fixed | `TestWhatAsksNoLeaderIsChargedAsRequests` |
 | [impatient-drill-times-itself](impatient-drill-times-itself.md) | fixed | `TestOnlyATimedRunFailsForBeingSlow` |
 | [kept-out-operator-takes-profiles](kept-out-operator-takes-profiles.md) | fixed | `TestAnOperatorWhoIsKeptOutGetsNoProfile` |
@@ -387,7 +390,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [rooms-taken-in-turn](rooms-taken-in-turn.md) | fixed | `TestHoardersThatComeInTurnEachGetAPart` |
 | [second-restore-admits-the-revoked](second-restore-admits-the-revoked.md) | fixed | `TestASecondRestoreKeepsOutThoseWhomTheFirstDid` |
 | [semicolon-in-a-reference-makes-a-formula](semicolon-in-a-reference-makes-a-formula.md) | fixed | `TestAReferenceStaysOneCellOfText` |
-| [server-revocations-at-once-lose-one](server-revocations-at-once-lose-one.md) | fixed | `TestCommandsThatChangeAFolderWaitForTheirTurn` |
+| [server-revocations-at-once-lose-one](server-revocations-at-once-lose-one.md) | fixed, on one machine | `TestCommandsThatChangeAFolderWaitForTheirTurn` |
 | [slowly-read-answers](slowly-read-answers.md) | fixed | `TestSlowlyReadAnswersAreCountedByTheirSize` |
 | [stolen-authority-forges-receipts](stolen-authority-forges-receipts.md) | fixed | `TestARetiredAuthorityVouchesOnlyForTheServersThatItHadCertified` |
 | [stranger-delays-closing](stranger-delays-closing.md) | fixed, for an account that opts out | `TestAStrangersAuthorisationDoesNotKeepAnAccountFromClosing` |
@@ -431,7 +434,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [fork-and-blackout-stop-a-shard](fork-and-blackout-stop-a-shard.md) | fixed | `TestAShardWhoseLogForkedJustBeforeABlackoutGoesOn` |
 | [fourth-listener-deafens-the-first](fourth-listener-deafens-the-first.md) | fixed | `TestTheOnlyListenerLeftIsInvited` |
 | [freeze-waits-for-a-closing](freeze-waits-for-a-closing.md) | fixed | `TestAClosingAccountCanBeFrozenWhileAShardIsCutOff` |
-| [full-disk-leaves-an-idle-server](full-disk-leaves-an-idle-server.md) | fixed | `TestAReplicaThatCannotCloseEndsItsServerOnceNoOtherRuns` |
+| [full-disk-leaves-an-idle-server](full-disk-leaves-an-idle-server.md) | fixed, once no other replica runs | `TestAReplicaThatCannotCloseEndsItsServerOnceNoOtherRuns` |
 | [full-place-never-expires](full-place-never-expires.md) | fixed | `TestOldBackupsExpireWhileThePlaceIsFull` |
 | [full-shared-line-stays-full](full-shared-line-stays-full.md) | partly fixed | `TestTillsRecoverOnceTheirSharedUplinkDoes` |
 | [giant-segment-blocks-archive](giant-segment-blocks-archive.md) | fixed | `TestTheSegmentAfterAGapCanBeArchived` |
@@ -489,7 +492,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [slow-shard-never-answers-a-repeat](slow-shard-never-answers-a-repeat.md) | fixed | `TestAShardThatSyncsSlowlyAnswersReadsAndRepeats` |
 | [slow-sync-shields-a-hung-leader](slow-sync-shields-a-hung-leader.md) | fixed | `TestOneSlowSyncDoesNotShieldAHungLeader` |
 | [slow-syncs-begin-with-an-election](slow-syncs-begin-with-an-election.md) | fixed | `TestDisksThatTurnSlowOneAfterAnotherDoNotStopAShard` |
-| [slow-syncs-endless-elections](slow-syncs-endless-elections.md) | fixed | `TestAShardWhoseMajoritySyncsSlowlyStillDecides` |
+| [slow-syncs-endless-elections](slow-syncs-endless-elections.md) | partly fixed; the rest is [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | `TestAShardWhoseMajoritySyncsSlowlyStillDecides` |
 | [slowest-disk-keeps-the-lead](slowest-disk-keeps-the-lead.md) | fixed | `TestALeaderWhoseDiskIsFarTheSlowestHandsOver` |
 | [stale-marker-stops-shard](stale-marker-stops-shard.md) | fixed | `TestStaleMarker…` |
 | [stalled-listing-ends-backups](stalled-listing-ends-backups.md) | fixed | `TestAListingThatStallsGoesOnFromWhereItWasOrFails` |
@@ -517,7 +520,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 
 | Bug | State | A test |
 |---|---|---|
-| [accepted-loss-needs-a-restore](accepted-loss-needs-a-restore.md) | fixed | `TestShardsWhoseLinksDisagreeGoBackTogetherAndWorkAgain` |
+| [accepted-loss-needs-a-restore](accepted-loss-needs-a-restore.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestShardsWhoseLinksDisagreeGoBackTogetherAndWorkAgain` |
 | [act-unrecorded-after-a-stop](act-unrecorded-after-a-stop.md) | fixed | `TestAnActIsRecordedThoughItsServerStopsFirst` |
 | [acts-leaves-children-out](acts-leaves-children-out.md) | fixed | `TestGrowthOutlivesAServerThatIsLostBeforeItsChildIsFounded` |
 | [acts-that-mislead](acts-that-mislead.md) | fixed | `TestAHandOverIsOnRecordWithItsShardUnlessItIsToItself` |
@@ -654,7 +657,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [revoked-stand-ins-yes-stands](revoked-stand-ins-yes-stands.md) | fixed | See the entry |
 | [rotation-after-a-restore-locks-the-operator-out](rotation-after-a-restore-locks-the-operator-out.md) | fixed | `TestARestoreKeepsTheFirstOperatorsKey` |
 | [route-puts-a-witness-beside-a-replica](route-puts-a-witness-beside-a-replica.md) | fixed | `TestEveryRouteIsSafeAtEachStepAndEndsFromAnyOfThem` |
-| [same-point-cannot-be-restored-after-a-grow](same-point-cannot-be-restored-after-a-grow.md) | fixed | `TestTheServersOfAGrownClusterCanBeRestoredAgain` |
+| [same-point-cannot-be-restored-after-a-grow](same-point-cannot-be-restored-after-a-grow.md) | open | `TestARestoredClusterThatHasGrownIsSentToRecover` |
 | [saved-up-deadlines](saved-up-deadlines.md) | fixed | `TestMembersTakeTurnsAtExpiring` |
 | [short-lease-crowd-costs-two-leases](short-lease-crowd-costs-two-leases.md) | fixed | `TestADeadCrowdCostsOneGracePeriodWhateverLeasesItAskedFor` |
 | [short-lease-turn-told-not-waiting](short-lease-turn-told-not-waiting.md) | fixed | `TestABriefLeaseNeedsNoAcceptingOnceTheFirmTimeIsSpent` |
@@ -687,6 +690,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [tests-that-race-at-the-clients](tests-that-race-at-the-clients.md) | fixed | See the entry |
 | [tests-that-race-at-the-server](tests-that-race-at-the-server.md) | fixed | `TestAFailedSyncIsNotBelievedAfterARestart` |
 | [tests-that-race-in-the-drills](tests-that-race-in-the-drills.md) | fixed | `TestTheReaderDoesNotGiveUpOnAClusterThatKeepsAnswering` |
+| [true-disk-is-called-an-old-copy](true-disk-is-called-an-old-copy.md) | fixed | `TestOnlyADiskAtVersion3IsJudgedByItsFallbacks` |
 | [turn-runs-out-during-a-cut](turn-runs-out-during-a-cut.md) | **partly fixed** | `TestATurnDoesNotRunOutWhileItsWaiterCannotBeHeard` |
 | [turn-runs-out-during-a-pause](turn-runs-out-during-a-pause.md) | fixed | `TestATurnDoesNotRunOutWhileItsShardIsPaused` |
 | [turn-runs-out-while-disks-stall](turn-runs-out-while-disks-stall.md) | fixed | `TestATurnDoesNotRunOutWhileDisksStall` |
@@ -754,14 +758,7 @@ The first search also left forty suspicions that had no test.
 | L39 | [act-unrecorded-after-a-stop](act-unrecorded-after-a-stop.md): fixed |
 | L40 | [statement-between-comment](statement-between-comment.md): fixed |
 
-The second search, of `62de3b6`, left 47 more, which it numbered afresh.
-
-| Leads | Verdict |
-|---|---|
-| L1, L6, L8, L14 to L19, L22, L25, L31, L33, L35 | Fixed |
-| L5, L11, L13, L20, L32, L36, L37 | Partly fixed |
-| L27 | Confirmed, over frames too, and not fixed: a stream that closes its sending side gets no outcome |
-| The others | Not reached |
+The second search, of `62de3b6`, left 47 more. [One table](known.md) settles those, and every fault that the journal and the manual admitted then.
 
 ## Leads that nobody has followed
 
