@@ -1,6 +1,6 @@
 # Node's payAll of a long list stopped the whole client
 
-**Kind:** other promise. **State:** fixed. **Found by:** a tester of the clients.
+**Kind:** other promise. **State:** partly fixed. **Found by:** a tester of the clients.
 
 **How it showed.** A list of 500,000 held the event loop for 11.7 s, and a lease ran out.
 
@@ -10,4 +10,4 @@
 
 **Test.** "payAll encodes only the start of a long list before it lets renewals and votes through" in the Node client. The tester's script keeps its lease.
 
-**Cost.** The copy still takes time in proportion to the list.
+**What is left.** The copy takes about 10 µs for each proposal. A million held the event loop for 11.9 s, and lost a lease that `62de3b6`'s client kept. [Its script](../../internal/lab/bugs/README.md) is expected to fail.
