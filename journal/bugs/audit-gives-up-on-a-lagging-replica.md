@@ -6,7 +6,7 @@
 
 **Cause.** A server waited five seconds for its replica to reach a cut, however well that was going.
 
-**Fix.** It waits for as long as the replica applies entries, up to a minute. If a replica still lacks the cut, as after a stall, a restart or a snapshot, the audit takes a new one, twice at most. One that stays down or stuck is rightly reported as unchecked.
+**Fix.** It waits for as long as the replica applies entries, up to a minute. If a replica still lacks the cut, as after a stall, a restart or a snapshot, the audit takes a new one, twice at most. One that is down when it is asked, even briefly, or stays stuck, is reported as unchecked, as the command's help says.
 
 **Test.** `TestACutIsAwaitedForAsLongAsItsReplicaCatchesUp` and `TestAnAuditOutlastsAReplicaThatPassesItsCutInASnapshot`.
 

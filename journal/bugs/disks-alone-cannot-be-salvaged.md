@@ -11,7 +11,7 @@ A salvage opens them if the disks and the backup alone would take the cluster fu
 
 **Test.** `TestDisksWhoseLinksDisagreeNeedNoBackup`, and `TestTheTimeAtWhichAReplicaFellBehindIsKeptUntilItHasCaughtUp`.
 
-**What is left.** Each shard needs one survivor that has a fallback from when the earliest survivor stopped. A disk lacks it if it was down or of an earlier release then, has since been replaced or short of room, or has had to keep more than twelve. Before version 3 it also goes while that survivor is catching up. `TestADiskThatIsNewerThanAnothersEndNeedsNoBackup` is expected to fail. A snapshot would have to bring fallbacks along.
+**What is left.** Each shard needs one survivor that has a fallback from when the earliest survivor stopped. A disk lacks it if it was down or of an earlier release then, has since been replaced or short of room, or has had to keep more than twelve. Before version 3 it also goes while that survivor is catching up, and [a very busy shard](busy-disks-still-cannot-be-salvaged.md) may not keep its log. `TestADiskThatIsNewerThanAnothersEndNeedsNoBackup` is expected to fail. A snapshot would have to bring fallbacks along.
 
 **Tried and dropped.** On paper: applying a disk's log to an empty shard, since only a cluster that is minutes old has its first entry. Keeping rows only while a link is stalled, since the replica that survives may have stopped long before that.
 

@@ -8,6 +8,6 @@
 
 **Fix.** From version 3 they are compared with an open one too, if that is from before the restore and neither is a hold.
 
-**Test.** `TestALostOrderFollowsOneThatWaitsForItsVoter`.
+**Test.** `TestALostOrderFollowsOneThatWaitsForItsVoter` and `TestALostOrderFollowsOneThatWaitsOnItsOwnShard`. A first try passed only the former, and missed a payment that the order's own shard coordinates.
 
 **Cost.** None.

@@ -1,6 +1,7 @@
 package salvage_test
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"path/filepath"
@@ -21,8 +22,8 @@ import (
 )
 
 // shipFork fills a place, and calls between before the second history. That one's first log begins before the fork,
-// and ends beyond the first history's end. So their names fit together.
-func shipFork(t *testing.T, between func(place string)) (place, forgotten string, end shard.Point) {
+// and ends at the first history's count of entries or, if it straddles, beyond. So their names fit together.
+func shipFork(t *testing.T, straddles bool, between func(place string)) (place, forgotten string, end shard.Point) {
 	config, err := clusterfile.New(clusterfile.Layout{Shards: 1, Replicas: 1, Hosts: []clusterfile.Host{{Name: "a"}}, Port: clusterfile.DefaultPort})
 	check(t, err)
 	config.Backups.Address = t.TempDir()
@@ -65,12 +66,15 @@ func shipFork(t *testing.T, between func(place string)) (place, forgotten string
 	ship(first, shared)
 	between(config.Backups.Address)
 	pay(second, 5)
+	if !straddles {
+		shared = ship(second, shared)
+	}
 	pay(second, 6)
 	return config.Backups.Address, forgotten, ship(second, shared)
 }
 
 func TestLogsOfTwoHistoriesAreNotJoined(t *testing.T) {
-	place, forgotten, end := shipFork(t, func(string) {})
+	place, forgotten, end := shipFork(t, true, func(string) {})
 	dir := filepath.Join(t.TempDir(), "backup")
 	report, err := salvage.Run(t.Context(), salvage.Options{From: place, To: dir, Scratch: t.TempDir()})
 	check(t, err)
@@ -82,7 +86,9 @@ func TestLogsOfTwoHistoriesAreNotJoined(t *testing.T) {
 	}
 }
 
-func TestAMirrorStopsAtAForkWithBothSides(t *testing.T) {
+func TestAMirrorStopsAtAForkWithBothSides(t *testing.T) { expectMirrorToStop(t, true) }
+
+func expectMirrorToStop(t *testing.T, straddles bool) {
 	shorttest.Skip(t)
 	applied := errors.New("it has applied what it has")
 	m := salvage.Mirror{To: t.TempDir(), Scratch: t.TempDir(), Every: 100 * time.Millisecond}
@@ -93,7 +99,7 @@ func TestAMirrorStopsAtAForkWithBothSides(t *testing.T) {
 		}
 		return applied
 	}
-	_, forgotten, _ := shipFork(t, func(place string) {
+	_, forgotten, _ := shipFork(t, straddles, func(place string) {
 		m.From = place
 		from, err := backup.OpenPlace(place)
 		check(t, err)
@@ -103,7 +109,9 @@ func TestAMirrorStopsAtAForkWithBothSides(t *testing.T) {
 		refuses(t, m.Run(t.Context()), applied.Error())
 		last = all[0].Time
 	})
-	refuses(t, m.Run(t.Context()), "has forked")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	refuses(t, m.Run(ctx), "has forked")
 	dir := filepath.Join(t.TempDir(), "backup")
 	_, err := salvage.Run(t.Context(), salvage.Options{From: m.To, To: dir, Scratch: t.TempDir()})
 	check(t, err)

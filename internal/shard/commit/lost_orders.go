@@ -8,15 +8,13 @@ func (s *Participant) claimLostOrder(p *part, once *Once) domain.Code {
 	holder, taken := s.ledger.PaymentOf(once.Order)
 	if taken && p.Payee == 0 && s.coordinator.mayHaveBeenLost(holder) {
 		later := p.ID.Time.Millis() - holder.Time.Millis()
-		for open := s.parts.get(holder); open != nil; open = open.next {
-			switch {
-			case open.Payee != 0 || open.Origin == nil || open.Origin.Once == nil:
-			case -later >= once.Within.Milliseconds():
-				return domain.OK
-			case later >= open.Origin.Once.Within.Milliseconds():
-				s.ledger.PassOrder(once.Order, p.ID)
-				return domain.OK
-			}
+		switch open := s.holdOn(once.Account, holder); {
+		case open == nil || open.Payee != 0 || open.Origin == nil || open.Origin.Once == nil:
+		case -later >= once.Within.Milliseconds():
+			return domain.OK
+		case later >= open.Origin.Once.Within.Milliseconds():
+			s.ledger.PassOrder(once.Order, p.ID)
+			return domain.OK
 		}
 	}
 	return s.ledger.ClaimLostOrder(once.Order, p.ID, once.Within)
