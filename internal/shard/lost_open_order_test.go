@@ -26,11 +26,11 @@ func TestALostOrderFollowsOneThatWaitsForItsVoter(t *testing.T) {
 }
 
 func TestALostOrderFollowsOneThatWaitsOnItsOwnShard(t *testing.T) {
-	const terms = " legs=(a1:-10,b1:10) anchor=b1 ref=table once=1m now"
+	const terms = " legs=(a1:-10,b1:10) ref=table once=1m now"
 	s := storyOfVersion(t, version.This.Newest)
 	s.play("advance 1m")
 	backup := s.Rows()
-	s.play("pay 1.1 lunch voters=5.1"+terms, "vote 5.1 lunch yes", "advance 61s", "pay 1.1 tea"+terms, "status 1.1 tea => committed")
+	s.play("pay 1.1 lunch anchor=b1 voters=5.1"+terms, "vote 5.1 lunch yes", "advance 61s", "pay 1.1 tea anchor=b1"+terms, "status 1.1 tea => committed")
 	s.restore(backup)
 	s.play("pay 1.1 lunch voters=5.1"+terms, "pay 1.1 tea"+terms, "status 1.1 tea => committed", "vote 5.1 lunch yes", "status 1.1 lunch => committed")
 }
