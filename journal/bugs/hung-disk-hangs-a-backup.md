@@ -11,3 +11,5 @@
 **Test.** `TestAReplicaWhoseDiskHangsIsGivenUp`.
 
 **Cost.** None.
+
+**A wrong first fix.** The read of nothing was itself given up as hung, which erased the sign before other reads saw it. The test showed that once, under the race detector.

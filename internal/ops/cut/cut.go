@@ -143,7 +143,7 @@ func (c *Cut) hold(patience time.Duration) {
 		id := domain.ReplicaID(i + 1)
 		p := &pulse{patience: patience}
 		c.pulses[id] = p
-		replica := c.Replica(c.Topology.MachineOf(id), c.Topology.ShardOf(id))
+		replica := pb.NewOperatorClient(partLine{c.conns[c.Topology.MachineOf(id)], c.Topology.ShardOf(id), new(pulse)}) // its own read is never given up, or the others would miss the hang
 		group.Go(func() {
 			for {
 				select {

@@ -122,10 +122,7 @@ func (r Restore) init(ctx context.Context, dir string, config *clusterfile.Confi
 		config.Restore.Origin = old.Config.Origin()
 		err = errors.Join(r.checkNotGivenUp(old, source), r.inheritSettings(config, old))
 	}
-	lastCluster := m.Cluster
-	if old != nil {
-		lastCluster = old.Config.ID
-	}
+	lastCluster := r.lastCluster(ctx, old, m)
 	for _, address := range r.otherAddresses(old) {
 		err = errors.Join(err, checkNotShipping(ctx, lastCluster, address))
 		if mirror == nil {
@@ -187,7 +184,7 @@ func (r Restore) init(ctx context.Context, dir string, config *clusterfile.Confi
 			return nil, err
 		}
 		if r.Authority != "" && source.otherAddresses != nil {
-			if err := f.addFences(nil, authority, m.Cluster, source.otherAddresses); err != nil {
+			if err := f.addFences(nil, authority, lastCluster, source.otherAddresses); err != nil {
 				return nil, err
 			}
 			if err := f.deliverFences(ctx); err != nil {

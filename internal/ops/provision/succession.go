@@ -70,6 +70,24 @@ func (f *Folder) addFences(fences []fence, signer *identity.Authority, cluster s
 	return errors.Join(f.writeNote(earlierPlacesFile, earlier), f.writeNote(fenceFile, fences))
 }
 
+// lastCluster returns the one that a restore must watch and mark. With no folder of it, only the place can show that it is later than the point's.
+func (r Restore) lastCluster(ctx context.Context, old *Folder, point *backup.Manifest) string {
+	if old != nil {
+		return old.Config.ID
+	}
+	cluster, generation := point.Cluster, point.Generation
+	if place, err := backup.OpenPlace(r.place()); err == nil && r.otherAddresses(nil) != nil {
+		bases, _ := place.Bases(ctx, "") // it has just been read
+		for _, b := range bases {
+			if b.Origin == point.Origin && !b.Rehearsal && b.Generation > generation {
+				cluster = b.Cluster
+				generation = b.Generation
+			}
+		}
+	}
+	return cluster
+}
+
 // otherAddresses returns the place that the operator named, unless it is the one in the old cluster's file. That folder may be nil.
 func (r Restore) otherAddresses(old *Folder) []string {
 	named, _ := clusterfile.Absolute(r.place()) // it has been read

@@ -85,3 +85,19 @@ func TestServersThatHaveYetToUseThePlaceTakeNoBareMountPoint(t *testing.T) {
 	s.restoreAgain("", s.Servers()...)
 	whileUnmounted(s.activateAgain)
 }
+
+func TestARestoreByHandToAnEarlierClustersPointMarksTheLast(t *testing.T) {
+	t.Parallel()
+	first := start(t, shipping(t))
+	first.awaitShipped()
+	first.Kill(first.Servers()...)
+	s := first.replace(provision.Restore{Backup: first.Config.Backups.Address})
+	s.awaitShipped()
+	s.Kill(s.Servers()...)
+	check(t, s.prepare(provision.Restore{Backup: s.Config.Backups.Address, Cluster: first.Config.ID, Generation: 11, Authority: s.AuthorityDir()}))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if log, err := s.RunUntilExit(ctx, 1); !strings.Contains(log, "has been replaced") {
+		t.Errorf("a server of the last cluster ends with error %v", err)
+	}
+}

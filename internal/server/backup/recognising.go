@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -130,7 +132,10 @@ func (m *Mount) note(ctx context.Context, config *clusterfile.Config, self domai
 		if known, err := m.hasTraces(ctx, config, self); !known || err != nil {
 			return nil // the next use tries again
 		}
-		if err := m.Recollection.write(m.noteName(config.ID), folder); err != nil {
+	}
+	if folder != "" || m.Register.place.Folder() == "" && strings.HasPrefix(config.Backups.Address, "s3://") {
+		// A bucket's note shows only that the cluster's earlier backups went to no folder.
+		if err := m.Recollection.write(m.noteName(config.ID), cmp.Or(folder, "a bucket\n")); err != nil {
 			return err
 		}
 	}
