@@ -33,12 +33,16 @@ The first of the later drills was invalid, since its load ran 523 ms late. The p
 
 The first run of `43b0987` waited 66 core-seconds for its host. That of `07d7c75` waited 1,649, and could not connect its terminals. So the fixes cost about 4% more processor time, and a machine that was just able to carry the peak now queues. Which fix costs most has not been traced.
 
-Version 3's fixes were timed with `small.yaml`, in turn with the release before them, on one 32-core machine. The peak was not run.
+Version 3's fixes were timed in turn with the release before them, on one 32-core machine that ran nothing else. The peak ran for 10 s, with `--machines 6 --doors 32`, and no clean payment failed.
 
-| Three runs each | p99, ms | Servers' µs for a commit |
-|---|---|---|
-| `62de3b6` | 14.1; 16.3; 11.1 | 3,952; 4,023; 3,224 |
-| `0a6a449` | 16.6; 14.0; 11.5 | 3,972; 3,957; 3,423 |
+| Three runs each | p50, ms | p99, ms | Servers' µs for a commit |
+|---|---|---|---|
+| `small.yaml`, `62de3b6` | | 14.1; 16.3; 11.1 | 3,952; 4,023; 3,224 |
+| `small.yaml`, `0a6a449`, before the wait for witnesses | | 16.6; 14.0; 11.5 | 3,972; 3,957; 3,423 |
+| `peak.yaml`, `62de3b6` | 57; 40; 40 | 104; 65; 65 | 400; 423; 418 |
+| `peak.yaml`, `0b704e7` | 55; 53; 47 | 91; 85; 75 | 440; 441; 432 |
+
+The peak's first run of `62de3b6` waited 117 core-seconds for its host. By the medians, a payment now waits a third longer, and takes 5% more processor time. Between distant sites, [that wait costs far more](witnesses-lag-100-ms.md).
 
 **Availability.**
 
@@ -71,6 +75,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [backup-saves-the-wrong-shard](backup-saves-the-wrong-shard.md) | fixed | `TestNoServerIsTakenForTheOneThatHadItsAddress` |
 | [backup-sorts-before-an-abandoned-life](backup-sorts-before-an-abandoned-life.md) | fixed | `TestAClusterThatWasEmptiedAndRestoredAgainComesBackInItsLastLife` |
 | [blank-first-witnesses-speak-for-an-old-disk](blank-first-witnesses-speak-for-an-old-disk.md) | fixed | `TestFirstWitnessesSpeakForNoDiskUntilTheyHaveBeenMarked` |
+| [busy-disks-still-cannot-be-salvaged](busy-disks-still-cannot-be-salvaged.md) | open, as part of [disks-alone-cannot-be-salvaged](disks-alone-cannot-be-salvaged.md) | see the entry |
 | [child-log-hole-after-birth](child-log-hole-after-birth.md) | fixed | `TestAChildWhoseLeaderDiesAtItsBirthLeavesNoHoleInItsShippedLog` |
 | [deleted-log-passes-for-a-true-disk](deleted-log-passes-for-a-true-disk.md) | fixed | `TestReplicasWhoseLogsWereDeletedCountAsLost` |
 | [disk-of-a-lost-life-wins](disk-of-a-lost-life-wins.md) | fixed | `TestTwoDisksOfAnEarlierLifeDoNotOutvoteTheThird` |
@@ -93,9 +98,10 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [later-out-of-order](later-out-of-order.md) | fixed | `TestRepeatingTheLaterPaymentsInOrderRestoresEveryBalance` |
 | [leftover-deletes-what-was-set-aside](leftover-deletes-what-was-set-aside.md) | fixed | `TestWhatWasSetAsideOutlastsTheNext` |
 | [machine-restored-with-its-memory](machine-restored-with-its-memory.md) | partly fixed: for a shard whose witnesses are on other machines | `TestAPeerShowsUpAMachineThatWentBackWithItsMemory` |
-| [mirror-follows-a-fork](mirror-follows-a-fork.md) | fixed | `TestAMirrorStopsAtAForkWithBothSides` |
+| [mirror-follows-a-fork](mirror-follows-a-fork.md) | partly fixed; the rest is [mirror-still-follows-a-fork](mirror-still-follows-a-fork.md) | `TestAMirrorStopsAtAForkWithBothSides` |
 | [mirror-skips-late-logs-for-a-backup-by-hand](mirror-skips-late-logs-for-a-backup-by-hand.md) | fixed | `TestAMirrorCopiesLogsThatComeLongAfterABackup` |
 | [mirror-stands-still-without-logs](mirror-stands-still-without-logs.md) | fixed | `TestAMirrorCopiesBackupsWhileNoLogsCome` |
+| [mirror-still-follows-a-fork](mirror-still-follows-a-fork.md) | open | `TestAMirrorStopsAtAForkThatNoLogStraddles` |
 | [moves-empty-most-of-a-shard](moves-empty-most-of-a-shard.md) | fixed | `TestAMoveDoesNotCountOnAReplicaThatAnEarlierMoveWillEmpty` |
 | [newest-log-file-deleted-passes-after-a-reboot](newest-log-file-deleted-passes-after-a-reboot.md) | fixed | `TestALogThatIsBehindItsRowsSaysSoAtEveryStart` |
 | [old-cluster-still-serves](old-cluster-still-serves.md) | partly fixed | `TestThePlaceShowsAnOldClusterRunningAndThenStopsIt` |
@@ -288,6 +294,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [report-places-an-opening-by-the-clock](report-places-an-opening-by-the-clock.md) | fixed | `TestAReportPlacesAnOpeningBalanceByItsNumberWhateverTheClocksSaid` |
 | [resource-name-reads-as-another](resource-name-reads-as-another.md) | fixed | `TestAResourceSurvivesBeingPrintedAndParsed` |
 | [restarted-server-seems-resumed](restarted-server-seems-resumed.md) | fixed | `TestALatePacketOfAnEarlierBootIsNoSignOfASnapshot` |
+| [restore-by-hand-watches-an-earlier-cluster](restore-by-hand-watches-an-earlier-cluster.md) | fixed | `TestARestoreByHandToAnEarlierClustersPointMarksTheLast` |
 | [restore-misses-a-shard](restore-misses-a-shard.md) | partly fixed; the rest is [old-cluster-still-serves](old-cluster-still-serves.md) | `TestARestoreThatMissedAShardIsNotActivated` |
 | [restore-times-out-a-captured-authorisation](restore-times-out-a-captured-authorisation.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestACaptureThatARestoreLosesIsNotCalledAborted` |
 | [restored-door-guesses-an-old-id](restored-door-guesses-an-old-id.md) | fixed | `TestARestoredDoorThatKnowsNothingGivesNoIDFromTheGap` |
@@ -533,6 +540,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [backup-before-finish-destroys-the-way-back](backup-before-finish-destroys-the-way-back.md) | fixed | `TestAManifestIsNeverCalledDamagedForItsVersion` |
 | [backup-by-hand-blocks-recover](backup-by-hand-blocks-recover.md) | fixed | `TestABackupByHandWithAnotherKeyBlocksNoEarlierPoint` |
 | [bank-gateway-holds-up-a-rotation](bank-gateway-holds-up-a-rotation.md) | fixed | `TestABanksGatewayTakesUpItsRenewedCertificate` |
+| [bucket-to-folder-stops-backups](bucket-to-folder-stops-backups.md) | fixed | `TestAServerThatHasUsedABucketMayMoveToAnEmptyFolder` |
 | [busy-client-stays-at-a-cut-off-door](busy-client-stays-at-a-cut-off-door.md) | fixed | `TestABusyClientLeavesADoorThatIsCutOffFromACallsShard` |
 | [busy-inviter-holds-up-anothers-recall](busy-inviter-holds-up-anothers-recall.md) | fixed | `TestDropsThatNeverEndHoldNoRecallUp` |
 | [busy-waiter-stays-at-a-cut-off-door](busy-waiter-stays-at-a-cut-off-door.md) | fixed | `TestAWaiterLeavesEveryDoorThatIsCutOffFromItsShard` |
@@ -597,7 +605,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [lock-slips-and-negative-times](lock-slips-and-negative-times.md) | fixed | `TestNoTimeInAFlagIsNegative` |
 | [locks-of-one-terminal-evict-each-other](locks-of-one-terminal-evict-each-other.md) | fixed | `TestATerminalsWaitersDoNotEvictEachOther` |
 | [long-backup-loses-its-cut](long-backup-loses-its-cut.md) | fixed | `TestReplicasThatAreNotBeingReadKeepACutThatIsOpen` |
-| [long-pay-all-loses-its-lease](long-pay-all-loses-its-lease.md) | fixed | see the entry |
+| [long-pay-all-loses-its-lease](long-pay-all-loses-its-lease.md) | partly fixed | its script |
 | [lost-payment-to-a-lost-account](lost-payment-to-a-lost-account.md) | fixed | None |
 | [lowered-limit-stops-counted-draws](lowered-limit-stops-counted-draws.md) | fixed | `TestALoweredLimitLetsATillDrawThatMuchOfItsReservation` |
 | [lowered-vote-timeout-stops-further-captures](lowered-vote-timeout-stops-further-captures.md) | fixed | `TestARaiseFallsBackToTheDefaultTimeout` |
@@ -708,6 +716,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [waits-outside-the-deadline](waits-outside-the-deadline.md) | fixed | `TestAPlainCallsWaitForItsTurnCountsTowardsItsDeadline` |
 | [watched-replica-never-catches-up](watched-replica-never-catches-up.md) | fixed | `TestWatchingAReplicaThatIsBehindDoesNotHoldItBack` |
 | [watchers-beyond-the-window-are-never-told](watchers-beyond-the-window-are-never-told.md) | fixed | see the entry |
+| [witness-wait-ends-short-leases](witness-wait-ends-short-leases.md) | open | `TestALeaseOfASecondCanBeKeptBetweenDistantSites` |
 | [yes-by-hand-waits-for-the-window](yes-by-hand-waits-for-the-window.md) | fixed | see the entry |
 | [young-backup-loses-its-stand-ins](young-backup-loses-its-stand-ins.md) | fixed | `TestCutsThatWereReleasedGoBeforeOneThatHasYetToBeRead` |
 
@@ -769,12 +778,16 @@ Testers and developers suspected these, mostly from reading, and had no time to 
 - Two operators can share one cut. Once one has released it, it may be evicted first, and the other's audit then exits with 4.
 - A long run of leases of 0.5 s or less that run out unreleased may use up the shared bound on prolonging, although no waiter is dead.
 - A replica that fails to read a segment which it has only just archived may not mend it until another read fails.
-- Two gateways that run as one terminal might vote both ways.
 - A batch of over 16 KiB is not counted as waiting while it is decoded, which may add to [late answers](late-answers-after-a-blackout.md).
 - Renewing a server during step 2 of a rotation would issue from the new authority, which terminals that are not yet renewed refuse. Once, `drain` just after a move used the old address.
 - With syncs of 1.6 s, a hold was freed 5.8 s late.
 - `TestPowerCuts`, which runs only on request, needed a vouch after its blackout with lost disks while its servers shared one host. On six hosts that round has not been drawn.
 - Once, on starved cores, `drill grow`, whose audit took 200 s, found earlier payments aborted. It does not check their first outcomes, so they may have timed out then.
+- A new `lock` inside one of the second release waits for itself, since `TOLLGATE_ENCLOSING` has changed its form. A column headed `Amount (%)` is paid as money. Each was seen once.
+- Twice, on starved cores, a shard stayed down after two of its three disks were emptied. The third may have been behind its witnesses, which would make that right.
+- `grow` on a restored cluster lists its new shards before it waits for `close-gap`. A practice restore that shares the live place may block the next `activate`, and a salvage's backup there may stop a shard.
+- If only a log's files are deleted, and not its folder, that is noticed at the next start. An audit leaves unchecked a server that is briefly down.
+- The console lists a partly captured hold at its full amount. A caller that keeps reconnecting to a full door may displace two tills each time. The example merchant keeps a refused price if it crashes just after the commit.
 
 These were refuted. The empty lists of a cluster that was wholly wiped let nobody in. A debit without a fence needs no holding back after a restore, which ends every lease.
 An id clock that gains expires no id early, as `TestAnIDClockThatGainsExpiresNoIDEarly` shows.

@@ -128,8 +128,10 @@ var breaks = map[string]string{
 	"generation-given-twice":                     "P11 P112 P484",
 	"late-answers-after-a-blackout":              "P9",
 	"lock-job-outlives-both-processes":           "P99",
+	"long-pay-all-loses-its-lease":               "P149",
 	"machine-restored-with-its-memory":           "P4 P21",
 	"majority-needs-its-witnesses":               "P7 P117",
+	"mirror-still-follows-a-fork":                "P152",
 	"move-leaves-a-replica-short":                "P4 P147",
 	"old-cluster-still-serves":                   "P4 P10 P11 P19 P473",
 	"one-clock-behind-moves-deadlines":           "P7 P64 P118",
@@ -146,6 +148,7 @@ var breaks = map[string]string{
 	"slow-election-misses-the-deadline":          "P7 P64",
 	"voter-that-slows-is-refused":                "P133",
 	"vouch-is-believed":                          "P4 P20",
+	"witness-wait-ends-short-leases":             "P149",
 	"witnesses-lag-100-ms":                       "P4 P21",
 	"wrong-clock-moves-the-day":                  "P118 P136",
 }
