@@ -6,7 +6,7 @@
 
 **Cause.** With no old folder, the restore watched and marked the point's cluster.
 
-**Fix.** It takes the cluster with the highest generation among the place's backups of that origin.
+**Fix.** It takes the cluster with the highest generation among the place's backups of that origin. It signs the mark for that cluster: one that was signed for the authority's first cluster stopped no restored one.
 
 **Test.** `TestARestoreByHandToAnEarlierClustersPointMarksTheLast`.
 

@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -50,8 +51,7 @@ func (p *pulse) unlessHung(ctx context.Context, ofSegment bool, call func(contex
 		}
 		if err := p.check(patience); err != nil {
 			cancel()
-			<-ended // so that nothing writes to the reply afterwards
-			return err
+			return cmp.Or(err, <-ended) // it waits, so that nothing writes to the reply afterwards
 		}
 	}
 }

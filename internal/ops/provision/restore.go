@@ -184,7 +184,7 @@ func (r Restore) init(ctx context.Context, dir string, config *clusterfile.Confi
 			return nil, err
 		}
 		if r.Authority != "" && source.otherAddresses != nil {
-			if err := f.addFences(nil, authority, lastCluster, source.otherAddresses); err != nil {
+			if err := f.addFences(nil, authority.For(lastCluster, 0), lastCluster, source.otherAddresses); err != nil {
 				return nil, err
 			}
 			if err := f.deliverFences(ctx); err != nil {
