@@ -11,3 +11,5 @@
 **Test.** `TestTheFirstPlaceHearsOfATakeoversGeneration`.
 
 **Cost.** Each activation waits up to 10 s for an earlier place that hangs.
+
+**A wrong first fix.** A repeated `recover` did not know the new file `PLACES`, and refused its own half-made folder. `TestAnInterruptedRecoveryGoesOnAndNoFlagIsDropped` showed that.

@@ -20,7 +20,7 @@ const askedFile = "ASKED"
 
 // madeByRestore is all that a restore writes while its folder is pending.
 var madeByRestore = []string{clusterfile.FileName, "authority", "operator", "servers", "terminals", clusterfile.LocalArchive,
-	salvage.LaterFile, salvage.ReportFile, backup.RevokedFile, admitsFile, registeredFile, unlistedFile, followsFile, askedFile, fenceFile}
+	salvage.LaterFile, salvage.ReportFile, backup.RevokedFile, admitsFile, registeredFile, unlistedFile, followsFile, askedFile, fenceFile, earlierPlacesFile}
 
 // ClearCutShort empties a folder that was to replace another and never did, so that the restore can begin again.
 //
