@@ -97,6 +97,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [later-omits-holds-across-a-split](later-omits-holds-across-a-split.md) | fixed | `TestHoldsFromBeforeASplitAreExportedFromTheLogsOrTheRows` |
 | [later-out-of-order](later-out-of-order.md) | fixed | `TestRepeatingTheLaterPaymentsInOrderRestoresEveryBalance` |
 | [leftover-deletes-what-was-set-aside](leftover-deletes-what-was-set-aside.md) | fixed | `TestWhatWasSetAsideOutlastsTheNext` |
+| [lost-disk-that-answers-late-goes-uncounted](lost-disk-that-answers-late-goes-uncounted.md) | fixed | `TestASilentReplicaIsAwaitedIfABlankWitnessMayShareItsHost` |
 | [machine-restored-with-its-memory](machine-restored-with-its-memory.md) | partly fixed: for a shard whose witnesses are on other machines | `TestAPeerShowsUpAMachineThatWentBackWithItsMemory` |
 | [mirror-follows-a-fork](mirror-follows-a-fork.md) | partly fixed; the rest is [mirror-still-follows-a-fork](mirror-still-follows-a-fork.md) | `TestAMirrorStopsAtAForkWithBothSides` |
 | [mirror-skips-late-logs-for-a-backup-by-hand](mirror-skips-late-logs-for-a-backup-by-hand.md) | fixed | `TestAMirrorCopiesLogsThatComeLongAfterABackup` |

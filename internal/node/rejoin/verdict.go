@@ -161,6 +161,8 @@ func (v *Verdict) heardEnough() bool {
 		return len(v.Witnesses) == 0 || v.mostWitnesses(len(v.witnessed))
 	case allHeard: // only the floors can show that the disks which are left lack nothing
 		return !v.tooManyLost() && v.mostWitnesses(v.notBlank())
+	case v.sharedTheirFate(): // so a replica that has yet to answer may be lost
+		return false
 	default: // a blackout that one machine does not come back from
 		return len(v.silent()) == 1 && v.lost == 0 && len(v.witnessed) == len(v.Witnesses) && v.mostWitnesses(v.notBlank())
 	}
@@ -169,10 +171,8 @@ func (v *Verdict) heardEnough() bool {
 // inDoubt lists the unproven disks that no witnesses can speak for, if they and those that are lost make a majority. Each then needs a vouch.
 // Otherwise: two replicas confirm an entry; one boots from an old copy; the other, which alone could tell, has lost its disk.
 func (v *Verdict) inDoubt() (unproven []domain.ReplicaID) {
-	proven := count(v.witnessed, func(t Testimony) bool { return t.Standing == Proven })
-	sharedTheirFate := v.SharesHosts && v.notBlank() < len(v.Witnesses) && !v.mostWitnesses(proven)
 	untold := v.WitnessesCameLater && !v.mostWitnesses(v.notBlank())
-	if len(v.Witnesses) > 0 && !sharedTheirFate && !untold || v.lost == 0 || v.best.Index <= 1 { // a shard that is being founded has only its origin
+	if len(v.Witnesses) > 0 && !v.sharedTheirFate() && !untold || v.lost == 0 || v.best.Index <= 1 { // a shard that is being founded has only its origin
 		return nil
 	}
 	for rank, report := range v.present {
@@ -184,6 +184,12 @@ func (v *Verdict) inDoubt() (unproven []domain.ReplicaID) {
 		return nil
 	}
 	return unproven
+}
+
+// sharedTheirFate reports whether witnesses may have been lost or gone back together with replicas.
+func (v *Verdict) sharedTheirFate() bool {
+	proven := count(v.witnessed, func(t Testimony) bool { return t.Standing == Proven })
+	return v.SharesHosts && v.notBlank() < len(v.Witnesses) && !v.mostWitnesses(proven)
 }
 
 // tooManyLost reports whether no answer from a witness could make up for the disks that are lost.
