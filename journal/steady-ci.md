@@ -92,3 +92,13 @@ The drill is as it was. The step `test` now has a round to itself, and runs a th
 ## Not traced
 
 `TestAGatewayThatIsOfferedThriceItsBestKeepsNineTenthsOfItAndRecovers` failed once beside the first round: three payments failed over 5 s after its storm. That case then passed 12 times of 12.
+
+## Rounds run over each other
+
+To save time, the first round once ran beneath the others, at a lower priority. The machine then had no idle moment, and three tests failed.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestEveryFlushIsCarriedOutThoughAnotherIsWriting` | Its receiver sent nothing, so the connection passed for dead after 2 to 3 s. With its senders slowed, it failed 3 times of 3 | The receiver sends heartbeats, as a server does. It then passed 3 of 3 |
+| `TestABareMountPointIsNotTakenForThePlaceOfTheBackups` | Its share was removed while the servers still wrote there | The share is made first, and so removed last |
+| `TestOperatorsCommandsWorkWhereServersHaveSeveralReplicasOrNone` | By reading: a lead goes back only to a server with processor time to spare | None |

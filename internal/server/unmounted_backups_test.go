@@ -19,6 +19,7 @@ import (
 // The place's address is relative, so each server has a mount point of its own, in its bundle.
 func TestABareMountPointIsNotTakenForThePlaceOfTheBackups(t *testing.T) {
 	t.Parallel()
+	share := t.TempDir() // first, so that it is removed only after the servers have stopped
 	c := localtest.Start(t, localcluster.Options{Backups: clusterfile.Backups{Address: "mount"}})
 	for _, id := range c.Servers() {
 		check(t, os.MkdirAll(filepath.Join(c.Bundle(id), "mount"), 0o700))
@@ -36,7 +37,6 @@ func TestABareMountPointIsNotTakenForThePlaceOfTheBackups(t *testing.T) {
 		t.Error("a revocation was confirmed")
 	}
 
-	share := t.TempDir()
 	for _, id := range c.Servers() {
 		point := filepath.Join(c.Bundle(id), "mount")
 		if astray, _ := filepath.Glob(filepath.Join(point, "*", c.Config.ID, "shard-*")); len(astray) > 0 {

@@ -66,6 +66,9 @@ func (p *pair) address(id domain.MachineID) string {
 	return p.listeners[id-1].Addr().String()
 }
 
+// heartbeat is a packet that only keeps a connection from being taken for dead.
+const heartbeat = "heartbeat"
+
 func (p *pair) run(id domain.MachineID) *Transport {
 	keeper := p.keepers[id-1]
 	poller := must(netpoll.NewPoller())
@@ -84,7 +87,9 @@ func (p *pair) run(id domain.MachineID) *Transport {
 	go func() {
 		defer close(stopped)
 		transport.Run(ctx, p.listeners[id-1], func(via domain.MachineID, packet []byte) error {
-			offer(p.packets, string('0'+rune(via))+" says "+string(packet))
+			if string(packet) != heartbeat {
+				offer(p.packets, string('0'+rune(via))+" says "+string(packet))
+			}
 			return nil
 		})
 	}()
@@ -120,8 +125,13 @@ func TestTransportCarriesPacketsBothWays(t *testing.T) {
 func TestEveryFlushIsCarriedOutThoughAnotherIsWriting(t *testing.T) {
 	const senders, each = 8, 12
 	p := newPair(t)
-	one := p.run(1)
-	p.run(2)
+	one, two := p.run(1), p.run(2)
+	go func() {
+		for ctx := t.Context(); ctx.Err() == nil; sleep(ctx, redialIn) {
+			two.Write(1, nil, []byte(heartbeat))
+			two.Flush(1)
+		}
+	}()
 	for one.connTo(2) == nil {
 		time.Sleep(time.Millisecond)
 	}
