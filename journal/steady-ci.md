@@ -89,9 +89,9 @@ The test is as it was. The door now spares a connection that it is itself keepin
 `drill hot-account` twice left waiters unserved for two minutes, while five steps and 32 packages ran at once. Beside twelve busy loops for each core, a hand-off's p50 was 1,033 ms, and 1,082 ms at `62de3b6`, so 200 turns outlast the drill's patience.
 The drill is as it was. The step `test` now has a round to itself, and runs a third as many packages at once.
 
-## Not traced
+## A storm that ended at the wrong second
 
-`TestAGatewayThatIsOfferedThriceItsBestKeepsNineTenthsOfItAndRecovers` failed once beside the first round: three payments failed over 5 s after its storm. That case then passed 12 times of 12.
+`TestAGatewayThatIsOfferedThriceItsBestKeepsNineTenthsOfItAndRecovers` failed twice on a crowded machine, and passed 12 times of 12 alone. The crowd was a coincidence: it had found [a bug that went by the clock](bugs/lull-refuses-after-the-storm.md). The test is as it was.
 
 ## Rounds run over each other
 

@@ -58,6 +58,7 @@ type backlog struct {
 	heaviest [2]domain.MemberID // that have most of its invitations
 	demand   demand
 	// lulledUntil follows the last refusal: of any member, and of any but the one that asks for most. So a flood brings a lull only on itself.
+	// It follows closely. Otherwise: a storm ends; the queue shortens; up to 10 s later a lull begins, and refuses payments that had room.
 	lulledUntil struct{ greatest, others domain.LeaseTime }
 	lull        lull
 	// farBehind says that its lag has passed anything that might be harmless. All shards see that alike.
@@ -236,9 +237,9 @@ func (l *Leader) checkVoters(request call.Request) *domain.Problem {
 func (l *Leader) noteRefusal(b *backlog, member domain.MemberID) {
 	now := l.now()
 	b.settlesAt = now.Add(lullEvery)
-	b.lulledUntil.greatest = b.settlesAt
+	b.lulledUntil.greatest = now.Add(lullFor)
 	if member != b.demand.greatest {
-		b.lulledUntil.others = b.settlesAt
+		b.lulledUntil.others = now.Add(lullFor)
 	}
 	if b.lull.begins == 0 {
 		clock := l.shard.IDClock.Add(now.Sub(l.shard.Now.Lease))
