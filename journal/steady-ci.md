@@ -102,3 +102,8 @@ To save time, the first round once ran beneath the others, at a lower priority. 
 | `TestEveryFlushIsCarriedOutThoughAnotherIsWriting` | Its receiver sent nothing, so the connection passed for dead after 2 to 3 s. With its senders slowed, it failed 3 times of 3 | The receiver sends heartbeats, as a server does. It then passed 3 of 3 |
 | `TestABareMountPointIsNotTakenForThePlaceOfTheBackups` | Its share was removed while the servers still wrote there | The share is made first, and so removed last |
 | `TestOperatorsCommandsWorkWhereServersHaveSeveralReplicasOrNone` | By reading: a lead goes back only to a server with processor time to spare | None |
+
+## Thirty-two packages under the race detector
+
+The step `race` ran a package for each core, and other work ran beside it. Servers were then paused for 2 s at a time, and `TestDemo` gave up on one. The test is as it was. The step now runs as many packages at once as `test` does.
+The same run showed [a bug in audits](bugs/audit-misses-a-server-that-is-back.md).

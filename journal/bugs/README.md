@@ -536,6 +536,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [audit-fails-at-a-pile-up](audit-fails-at-a-pile-up.md) | fixed | `TestTheSummaryOfAPileUpCanBeRead` |
 | [audit-finds-the-checkers-own-damage](audit-finds-the-checkers-own-damage.md) | fixed | `TestAnAuditMayFindOnlyTheDamageThatAFaultDidAndOnlyOnce` |
 | [audit-gives-up-on-a-lagging-replica](audit-gives-up-on-a-lagging-replica.md) | fixed | `TestACutIsAwaitedForAsLongAsItsReplicaCatchesUp` |
+| [audit-misses-a-server-that-is-back](audit-misses-a-server-that-is-back.md) | fixed | `TestAServerThatWasDownIsReadAsSoonAsItIsBack` |
 | [authorisations-end-tracing](authorisations-end-tracing.md) | fixed | `TestOpenAuthorisationsDoNotStopPaymentsBeingTimed` |
 | [backoff-outlasts-grace](backoff-outlasts-grace.md) | fixed | See the entry |
 | [backup-before-finish-destroys-the-way-back](backup-before-finish-destroys-the-way-back.md) | fixed | `TestAManifestIsNeverCalledDamagedForItsVersion` |
@@ -610,6 +611,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [lost-payment-to-a-lost-account](lost-payment-to-a-lost-account.md) | fixed | None |
 | [lowered-limit-stops-counted-draws](lowered-limit-stops-counted-draws.md) | fixed | `TestALoweredLimitLetsATillDrawThatMuchOfItsReservation` |
 | [lowered-vote-timeout-stops-further-captures](lowered-vote-timeout-stops-further-captures.md) | fixed | `TestARaiseFallsBackToTheDefaultTimeout` |
+| [lull-refuses-after-the-storm](lull-refuses-after-the-storm.md) | fixed | `TestAVoterRecoversInFiveSecondsWheneverItsStormEnds` |
 | [mirror-removes-a-takeovers-point](mirror-removes-a-takeovers-point.md) | fixed | `TestARunningMirrorEndsWithATakeoverByHand` |
 | [mirror-runs-on-after-a-takeover](mirror-runs-on-after-a-takeover.md) | fixed | `TestARunningMirrorEndsWithATakeoverByHand` |
 | [mixed-age-keys-stop-all-backups](mixed-age-keys-stop-all-backups.md) | fixed | `TestKeysThatCannotBeUsedTogetherAreAMistake` |
@@ -787,7 +789,7 @@ Testers and developers suspected these, mostly from reading, and had no time to 
 - A new `lock` inside one of the second release waits for itself, since `TOLLGATE_ENCLOSING` has changed its form. A column headed `Amount (%)` is paid as money. Each was seen once.
 - Twice, on starved cores, a shard stayed down after two of its three disks were emptied. The third may have been behind its witnesses, which would make that right.
 - `grow` on a restored cluster lists its new shards before it waits for `close-gap`. A practice restore that shares the live place may block the next `activate`, and a salvage's backup there may stop a shard.
-- If only a log's files are deleted, and not its folder, that is noticed at the next start. An audit leaves unchecked a server that is briefly down.
+- If only a log's files are deleted, and not its folder, that is noticed at the next start.
 - The console lists a partly captured hold at its full amount. A caller that keeps reconnecting to a full door may displace two tills each time. The example merchant keeps a refused price if it crashes just after the commit.
 
 These were refuted. The empty lists of a cluster that was wholly wiped let nobody in. A debit without a fence needs no holding back after a restore, which ends every lease.

@@ -36,7 +36,7 @@ type Cut struct {
 	// Progress, if set, is told how far each shard has come. Several goroutines call it.
 	Progress func(shard domain.ShardID, state string)
 
-	conns map[domain.MachineID]*grpc.ClientConn
+	conns map[domain.MachineID]connection
 	// letGo ends the holding of the cut, and waits for that.
 	letGo  func()
 	pulses map[domain.ReplicaID]*pulse
@@ -78,23 +78,24 @@ func takeThrough(ctx context.Context, address string, operator *tls.Config) (*pb
 }
 
 func open(taken *pb.Cut, servers []string, operator *tls.Config) (_ *Cut, err error) {
-	c := &Cut{Number: taken.Number, Cluster: taken.Cluster, Origin: taken.Origin, conns: map[domain.MachineID]*grpc.ClientConn{}}
+	c := &Cut{Number: taken.Number, Cluster: taken.Cluster, Origin: taken.Origin, conns: map[domain.MachineID]connection{}}
 	c.Replica = c.lineTo
 	c.retake = func(ctx context.Context) (*Cut, error) { return Take(ctx, servers, operator) }
 	layout := domain.Layout{Founded: int(taken.Founded)}
 	for i, holder := range taken.Servers {
 		id := domain.MachineID(cmp.Or(holder.Server, uint32(i+1)))
 		layout.Replicas = append(layout.Replicas, domain.Place{Shard: domain.ShardID(holder.Shard), Machine: id})
-		if c.conns[id] != nil {
+		if _, ok := c.conns[id]; ok {
 			continue
 		}
 		// The addresses are from one door's file, which may be old. Otherwise one shard's rows could be saved as another's.
-		conn, err := dial(holder.Address, identity.OnlyServer(operator, id))
+		dialIt := func() (*grpc.ClientConn, error) { return dial(holder.Address, identity.OnlyServer(operator, id)) }
+		conn, err := dialIt()
 		if err != nil {
 			c.Close()
 			return nil, err
 		}
-		c.conns[id] = conn
+		c.conns[id] = connection{conn, dialIt}
 		layout.Machines = append(layout.Machines, id)
 	}
 	c.Topology, err = domain.TopologyOf(layout)
@@ -112,7 +113,7 @@ func (c *Cut) lineTo(id domain.MachineID, shard domain.ShardID) pb.OperatorClien
 
 // A partLine names a shard in each request that reads a part of a cut.
 type partLine struct {
-	*grpc.ClientConn
+	connection
 	shard domain.ShardID
 	pulse *pulse
 }
@@ -124,7 +125,7 @@ func (l partLine) Invoke(ctx context.Context, method string, request, reply any,
 	}
 	ofSegment := named.Descriptor().Fields().ByName("segment") != nil
 	return l.pulse.unlessHung(ctx, ofSegment, func(ctx context.Context) error {
-		return l.ClientConn.Invoke(ctx, method, named.Interface(), reply, options...)
+		return l.connection.Invoke(ctx, method, named.Interface(), reply, options...)
 	})
 }
 

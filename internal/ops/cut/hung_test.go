@@ -34,7 +34,7 @@ func TestAReplicaWhoseDiskHangsIsGivenUp(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &Cut{Topology: domain.Unreplicated(1), conns: map[domain.MachineID]*grpc.ClientConn{1: conn}}
+	c := &Cut{Topology: domain.Unreplicated(1), conns: map[domain.MachineID]connection{1: {ClientConn: conn}}}
 	c.Replica = c.lineTo
 	c.hold(time.Second)
 	defer c.Close()
