@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"math/big"
+	"slices"
 	"time"
 
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -34,6 +36,9 @@ type Account struct {
 	// Guarded means that only its owner's and delegates' authorisations may credit it. GuardVersion counts the times that this has been set.
 	Guarded      bool   `json:"guarded,omitempty"`
 	GuardVersion uint32 `json:"guard_version,omitempty"`
+	// Screened means that its owner votes on its credits: see [Client.Screen]. ScreeningVersion counts the times that this has been set.
+	Screened         bool   `json:"screened,omitempty"`
+	ScreeningVersion uint32 `json:"screening_version,omitempty"`
 	// DailyLimit is the owner's, and OperatorDailyLimit the operators'. Zero is none. Each version counts the times that its limit has been set.
 	DailyLimit                int64  `json:"daily_limit,omitempty"`
 	DailyLimitVersion         uint32 `json:"daily_limit_version,omitempty"`
@@ -62,6 +67,8 @@ type Posting struct {
 	DrawsOn   PaymentID `json:"draws_on,omitzero"`
 	// Period is the period of settlement that the payment is in.
 	Period uint32 `json:"period,omitempty"`
+	// Terms are the payment's, from [Client.FeedWithTerms] and [Client.FollowWithTerms]. After a partial capture, Amount is less than its leg's.
+	Terms *Terms `json:"terms,omitempty"`
 }
 
 // A Page is part of a statement or of the feed.
@@ -121,6 +128,24 @@ func (c *Client) Guard(ctx context.Context, account uint64) (Account, error) {
 // Unguard undoes Guard.
 func (c *Client) Unguard(ctx context.Context, account uint64) (Account, error) {
 	return c.setGuard(ctx, account, false)
+}
+
+// Screen makes a new payment that credits an account abort as RequirementUnmet, unless the account's owner proposes it or, as a whole [Member],
+// is a voter or a signer. It needs every shard. It is for the owner and operators, as is Unscreen.
+func (c *Client) Screen(ctx context.Context, account uint64) (Account, error) {
+	return c.setScreening(ctx, account, true)
+}
+
+// Unscreen undoes Screen.
+func (c *Client) Unscreen(ctx context.Context, account uint64) (Account, error) {
+	return c.setScreening(ctx, account, false)
+}
+
+func (c *Client) setScreening(ctx context.Context, account uint64, screened bool) (Account, error) {
+	return c.changeAccount(ctx, account, func(present Account) (Account, error) {
+		return c.account(ctx, &pb.Request{Body: &pb.Request_SetScreening{
+			SetScreening: &pb.SetScreeningRequest{Account: account, Screened: screened, Replaces: present.ScreeningVersion}}})
+	})
 }
 
 func (c *Client) setGuard(ctx context.Context, account uint64, guarded bool) (Account, error) {
@@ -198,12 +223,26 @@ func (c *Client) Feed(ctx context.Context, cursor string, limit uint32) (Page, e
 	return c.page(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: &pb.FeedRequest{Cursor: cursor, Limit: limit}}})
 }
 
+// FeedWithTerms is Feed, and gives each posting its payment's terms. A page has at most 200 postings. Either takes the other's cursors.
+func (c *Client) FeedWithTerms(ctx context.Context, cursor string) (Page, error) {
+	return c.page(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: &pb.FeedRequest{Cursor: cursor, Terms: true}}})
+}
+
 // Follow yields the pages of the feed that have postings, from a cursor on, and waits for more as they are posted on
 // any shard. No posting is missed or repeated, whichever servers fail. It reads no faster than the pages are taken.
 // It yields an error last, when the context ends or it is refused for a lasting reason.
 func (c *Client) Follow(ctx context.Context, cursor string) iter.Seq2[Page, error] {
+	return c.follow(ctx, cursor, false)
+}
+
+// FollowWithTerms is Follow, with the pages of FeedWithTerms.
+func (c *Client) FollowWithTerms(ctx context.Context, cursor string) iter.Seq2[Page, error] {
+	return c.follow(ctx, cursor, true)
+}
+
+func (c *Client) follow(ctx context.Context, cursor string, terms bool) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
-		request := &pb.FeedRequest{Cursor: cursor, Wait: true}
+		request := &pb.FeedRequest{Cursor: cursor, Wait: true, Terms: terms}
 		for {
 			page, err := c.page(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: request}})
 			if err != nil {
@@ -213,7 +252,7 @@ func (c *Client) Follow(ctx context.Context, cursor string) iter.Seq2[Page, erro
 			if len(page.Postings) > 0 && !yield(page, nil) {
 				return
 			}
-			request = &pb.FeedRequest{Cursor: page.Cursor, Limit: page.NextLimit(), Wait: true}
+			request = &pb.FeedRequest{Cursor: page.Cursor, Limit: page.NextLimit(), Wait: true, Terms: terms}
 		}
 	}
 }
@@ -244,6 +283,8 @@ func accountFrom(a *pb.Account) Account {
 		ControlsVersion:  a.GetControlsVersion(),
 		Guarded:          a.GetGuarded(),
 		GuardVersion:     a.GetGuardVersion(),
+		Screened:         a.GetScreened(),
+		ScreeningVersion: a.GetScreeningVersion(),
 
 		DailyLimit:                a.GetDailyLimit(),
 		DailyLimitVersion:         a.GetDailyLimitVersion(),
@@ -257,12 +298,21 @@ func (c *Client) page(ctx context.Context, request *pb.Request) (Page, error) {
 	began := time.Now()
 	response, err := c.doPage(ctx, request)
 	page := response.GetPostings()
+	lacksTerms := func(p *pb.Posting) bool { return p.Payment != nil && p.Terms == nil }
+	if request.GetFeed().GetTerms() && slices.ContainsFunc(page.GetPostings(), lacksTerms) {
+		return Page{}, errors.New("a server of an earlier release gave postings without their terms: ask again once every server has been upgraded")
+	}
 	slow := len(page.GetPostings()) >= usualPage && time.Since(began) > slowPage
 	return Page{Postings: each(page.GetPostings(), postingFrom), Cursor: page.GetCursor(), More: page.GetMore(), slow: slow}, err
 }
 
 func postingFrom(p *pb.Posting) Posting {
+	var terms *Terms
+	if p.Terms != nil {
+		terms = new(termsFrom(p.Terms))
+	}
 	return Posting{
+		Terms:     terms,
 		Shard:     p.Shard,
 		Number:    p.Number,
 		Payment:   idFrom(p.Payment),

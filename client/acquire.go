@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
@@ -18,7 +19,7 @@ type LeaseOptions struct {
 	TTL time.Duration
 	// Try refuses with Busy instead of waiting.
 	Try bool
-	// NoRenewal lets the lease run out after TTL.
+	// NoRenewal lets the lease run out after TTL. Closing the client does not release it.
 	NoRenewal bool
 	// Queued, if set, is told the caller's place in the queue, from 1, whenever
 	// the cluster reports it. By then the place is durable.
@@ -36,23 +37,43 @@ func (c *Client) Acquire(ctx context.Context, resource Resource, options LeaseOp
 	if options.TTL < 0 {
 		return nil, negativeTime("TTL")
 	}
-	ticket := 1 + rand.Uint64N(math.MaxUint64)
-	granted, serial, err := c.queue(ctx, resource, ticket, options)
-	switch {
-	case err == nil:
-		return c.hold(resource, granted, options), nil
-	case errors.Is(err, NotWaiting):
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	w := waiter{ticket: 1 + rand.Uint64N(math.MaxUint64)}
+	drop := c.claim(&pb.ReleaseRequest{Resource: resource.Proto(), Ticket: w.ticket}, stop)
+	withdraws := true // even if Queued panics
+	defer func() {
+		if withdraws {
+			c.withdraw(resource, w)
+		}
+		drop()
+	}()
+
+	granted, err := c.queue(ctx, resource, &w, options)
+	withdraws = errors.Is(err, ErrUnknown) && !errors.Is(err, NotWaiting)
+	if errors.Is(err, NotWaiting) {
 		return nil, refusal(NotWaiting, "lost its place in the queue for %s, or was granted a lease that ended before it heard of it: acquire again", resource)
-	case errors.Is(err, ErrUnknown):
-		c.withdraw(resource, ticket, serial)
 	}
-	return nil, err
+	if err != nil {
+		return nil, err
+	}
+	l := c.hold(ctx, resource, granted, w.trip, options)
+	if !drop() { // Close has released the ticket
+		l.end(ErrClosed)
+	}
+	return l, nil
 }
 
-// queue returns the attempt whose answer was the grant. Even with an error, it returns
-// the ticket's highest serial, or zero if its last Acquire did not succeed.
-func (c *Client) queue(ctx context.Context, resource Resource, ticket uint64, options LeaseOptions) (granted *Attempt, serial uint64, _ error) {
-	acquire := &pb.AcquireRequest{Resource: resource.Proto(), Ticket: ticket, TtlMs: millis(options.TTL), WaitLimitMs: math.MaxUint32}
+// A waiter is what an Acquire knows of its ticket.
+type waiter struct {
+	ticket uint64
+	serial uint64        // the highest, or zero if its last Acquire did not succeed
+	trip   time.Duration // how long that took to be answered
+}
+
+// queue returns the attempt whose answer was the grant.
+func (c *Client) queue(ctx context.Context, resource Resource, w *waiter, options LeaseOptions) (*Attempt, error) {
+	acquire := &pb.AcquireRequest{Resource: resource.Proto(), Ticket: w.ticket, TtlMs: millis(options.TTL), WaitLimitMs: math.MaxUint32}
 	if options.Try {
 		acquire.WaitLimitMs = 0
 	} else if deadline, ok := ctx.Deadline(); ok {
@@ -60,11 +81,12 @@ func (c *Client) queue(ctx context.Context, resource Resource, ticket uint64, op
 	}
 	a, err := c.call(ctx, &pb.Request{Body: &pb.Request_Acquire{Acquire: acquire}})
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	serial = a.Request.GetAcquire().Serial
+	w.serial = a.Request.GetAcquire().Serial
+	w.trip = time.Since(a.Sent)
 
-	await := &pb.Request{Body: &pb.Request_Await{Await: &pb.AwaitRequest{Resource: acquire.Resource, Ticket: ticket, Wait: true, Renews: !options.NoRenewal}}}
+	await := &pb.Request{Body: &pb.Request_Await{Await: &pb.AwaitRequest{Resource: acquire.Resource, Ticket: w.ticket, Wait: true, Renews: !options.NoRenewal}}}
 	for a.Response.GetStanding().GetLease() == nil {
 		position := int(a.Response.GetStanding().GetPosition())
 		if options.Queued != nil {
@@ -75,35 +97,23 @@ func (c *Client) queue(ctx context.Context, resource Resource, ticket uint64, op
 			if deadline, ok := ctx.Deadline(); ok && !time.Now().Before(deadline) {
 				<-ctx.Done() // the cluster has the same limit, and its answer can beat the context's timer
 			}
-			if ctx.Err() != nil {
+			if ctx.Err() != nil && context.Cause(ctx) != ErrClosed {
 				busy := refusal(Busy, "gave up waiting for %s at place %d in its queue", resource, position)
 				busy.cause = context.Cause(ctx)
 				err = busy
 			}
-			return nil, serial, afterEffect(err)
+			return nil, afterEffect(err)
 		}
 	}
-	return a, serial, nil
+	return a, nil
 }
 
 // withdraw gives up a ticket, and its lease if the grant came first. It waits
 // only a moment, in case the program is about to exit, and then carries on alone.
 // If it fails, the cluster drops the silent waiter by itself. A serial of zero stands
 // for a new one, which also refuses any other attempt that the terminal has on its way.
-func (c *Client) withdraw(resource Resource, ticket, serial uint64) {
-	ctx, done := context.WithTimeout(c.ctx, 5*time.Second)
-	go func() {
-		defer done()
-		_, _ = c.Do(ctx, releaseRequest(&pb.ReleaseRequest{Resource: resource.Proto(), Ticket: ticket, Serial: serial})) // if this is lost, the wait limit or the lease runs out
-	}()
-	select {
-	case <-ctx.Done():
-	case <-time.After(100 * time.Millisecond):
-	}
-}
-
-func releaseRequest(r *pb.ReleaseRequest) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Release{Release: r}}
+func (c *Client) withdraw(resource Resource, w waiter) {
+	c.startRelease(&pb.ReleaseRequest{Resource: resource.Proto(), Ticket: w.ticket, Serial: w.serial}).endsWithin(releaseMoment)
 }
 
 // Leases are held together.
@@ -164,11 +174,14 @@ func (ls *Leases) Context() context.Context { return ls.ctx }
 // Fences makes a payment conditional on all the leases.
 func (ls *Leases) Fences() []Fence { return each(ls.Each, (*Lease).Fence) }
 
-// Release releases every lease.
+// Release releases every lease, as [Lease.Release] does.
 func (ls *Leases) Release(ctx context.Context) error {
-	var errs []error
-	for _, l := range slices.Backward(ls.Each) {
-		errs = append(errs, l.Release(ctx))
+	errs := make([]error, len(ls.Each))
+	var releasing sync.WaitGroup
+	for i, l := range slices.Backward(ls.Each) {
+		r := l.startRelease()
+		releasing.Go(func() { errs[i] = r.wait(ctx) })
 	}
+	releasing.Wait()
 	return errors.Join(errs...)
 }

@@ -39,6 +39,9 @@ func newCall(request *pb.Request) (*call, error) {
 
 // setMessage encodes a request by itself, so that a bad one fails its own caller, and not the stream that others share.
 func (c *call) setMessage(request *pb.Request) error {
+	if request == nil {
+		return refusal(Malformed, "the request is nil")
+	}
 	encoded, err := proto.Marshal(&pb.Request{Body: request.Body})
 	if err != nil {
 		return refusal(Malformed, "the request cannot be sent: %v", err)

@@ -36,6 +36,8 @@ type Client struct {
 	voteStates voteStates
 	previews   previews
 	questions  questionQueue
+	starter    starter
+	tidying    tidying
 }
 
 // Dial connects to a cluster. It tries the servers in turn until one answers,
@@ -69,6 +71,8 @@ func newClient(cfg Config, reconnects bool) *Client {
 	cfg.keyring = newKeyring(cfg.TLS)
 	c := &Client{cfg: cfg, started: time.Now()}
 	c.questions.ask = c.askAll
+	c.tidying.claims = map[*claim]bool{}
+	c.tidying.releases = map[*release]bool{}
 	c.ctx, c.close = context.WithCancelCause(context.Background())
 	c.core = clientcore.New(clientcore.Config{
 		Servers: slices.Clone(cfg.Servers), OnlyThese: cfg.OnlyThese, First: cfg.First,
@@ -79,8 +83,10 @@ func newClient(cfg Config, reconnects bool) *Client {
 	return c
 }
 
-// Close ends every call and stops renewing leases. It releases nothing.
+// Close ends every call and every lease's context. It gives back each place in a queue and each lease that renews
+// itself, so stop what the leases guard first. It waits up to a second for the cluster to hear of that.
 func (c *Client) Close() {
+	c.releaseAll()
 	c.close(ErrClosed)
 	c.step(func(now clientcore.Time) {
 		c.core.Close(now)

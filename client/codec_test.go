@@ -65,7 +65,7 @@ func TestRequestsMatchTheGeneratedCode(t *testing.T) {
 			same(w, payRequest(someID, terms, true))
 		}
 	}
-	for _, v := range []vote{{id: someID}, {someID, make([]byte, digestSize), true, true}} {
+	for _, v := range []vote{{id: someID}, {id: someID, code: "AC04"}, {someID, make([]byte, digestSize), true, true, ""}} {
 		var w writer
 		w.vote(&v, v.yes)
 		same(w, v.request(v.yes))

@@ -32,8 +32,9 @@ type Config struct {
 	// away. Take its accounts and amounts from your own records, and never from the
 	// invitation: anyone may invite you, as often as they like. An error is as for Vote.
 	Consent func(context.Context, Invitation) (Consent, error)
-	// Preview, if set, is shown most payments that name this terminal while they are still being replicated, on a goroutine of its own. If an
-	// invitation to the very same terms follows, Vote is called once Preview has returned, and finds the result in Invitation.Previewed.
+	// Preview, if set, is shown most payments that name this terminal while they are still being replicated, on a goroutine of its own.
+	// With ForMember, it is shown those that this gateway will be asked about for its member too.
+	// If an invitation to the very same terms follows, Vote is called once Preview has returned, and finds the result in Invitation.Previewed.
 	// Look things up here, but hold nothing: the payment may never start, and then only the context ends. Vote must also work without.
 	//
 	// It takes up to a round trip between the sites off each payment. It is off because it costs the cluster another message for each
@@ -74,7 +75,7 @@ type Config struct {
 	//
 	// It spares the client attempts on addresses that it cannot reach, a gain that was not measured. It is off because a client
 	// that learns every address outlives the loss of those that it was given. Set it if the servers' own addresses are out of
-	// reach or forbidden. It has no journal entry of its own: docs/writing-a-client.md has the rules for moving.
+	// reach or forbidden. It has no journal entry of its own: internal/clientcore/README.md has the rules for moving.
 	OnlyThese bool
 	// Pace is the least time between two batches. A busy gateway that sets a
 	// millisecond or so costs its server less, by an amount that was not measured alone. By default nothing is
@@ -86,7 +87,7 @@ type Config struct {
 	Silence time.Duration
 	// KeepAlive is the time between an idle connection's TCP keepalives. The
 	// default is 5 s, and a negative value sends none. While there is a standby
-	// they are twice as far apart, and the standby's own six times.
+	// they are twice as far apart, and the standby's own six times. Both double while the line is full.
 	KeepAlive time.Duration
 	// GRPC makes the stream use gRPC. By default it uses plain frames if the server
 	// offers them, which costs both ends less.
@@ -169,10 +170,15 @@ func (cfg *Config) channel(address string) (*grpc.ClientConn, error) {
 }
 
 func (cfg *Config) dial(ctx context.Context, address string) (net.Conn, error) {
+	return cfg.dialWithin(ctx, address, 0)
+}
+
+// dialWithin gives TCP the usual time if the limit is zero.
+func (cfg *Config) dialWithin(ctx context.Context, address string, limit time.Duration) (net.Conn, error) {
 	if cfg.Dial != nil {
 		return cfg.Dial(ctx, address)
 	}
-	dialer := net.Dialer{KeepAlive: -1, Timeout: max(clientcore.DialLimit, cfg.Silence)}
+	dialer := net.Dialer{KeepAlive: -1, Timeout: cmp.Or(limit, max(clientcore.DialLimit, cfg.Silence))}
 	if idle := cfg.keepAlive(); idle > 0 {
 		dialer.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: idle, Interval: time.Second, Count: 3}
 	}
@@ -180,6 +186,5 @@ func (cfg *Config) dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	tcp.ResendSooner(conn)
 	return conn, nil
 }

@@ -120,7 +120,7 @@ func encodeHello(hello *pb.Hello) []byte {
 }
 
 func (c *Conn) dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := c.client.cfg.dial(ctx, address)
+	conn, err := c.client.cfg.dialWithin(ctx, address, c.state.ConnectWithin)
 	if err == nil {
 		c.tcp.Store(conn.(*net.TCPConn))
 	}

@@ -180,7 +180,10 @@ type renewing struct {
 func (r renewing) Clone() credentials.TransportCredentials { return r }
 
 func (r renewing) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return credentials.NewTLS(r.keyring.settings()).ClientHandshake(ctx, authority, raw)
+	settings := r.keyring.settings()
+	// net/http adds its protocols to settings that it shares. A door of version 3 would then take this caller for one of JSON.
+	settings.NextProtos = []string{"h2"}
+	return credentials.NewTLS(settings).ClientHandshake(ctx, authority, raw)
 }
 
 // followRenewals leaves each stream that was opened with earlier files, as if its server

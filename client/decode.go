@@ -177,6 +177,7 @@ func readTerminal(r *protofield.Reader, field byte) Terminal {
 func (ir *invitationReader) clone(i Invitation) Invitation {
 	i.Terms.Legs = ir.legs.Clone(i.Terms.Legs)
 	i.Terms.Voters = ir.voters.Clone(i.Terms.Voters)
+	i.Terms.Details = slices.Clone(i.Terms.Details)
 	i.Terms.Fences = slices.Clone(i.Terms.Fences)
 	i.Digest = append(ir.digests.New()[:0], i.Digest...)
 	return i

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/clientcore"
+	"github.com/tollgate-clearing/tollgate/proto/tcp"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -95,6 +96,12 @@ func (c effects) KeepAlive(s *clientcore.Stream, times int) {
 	tcp, idle := connOf(s).tcp.Load(), c.cfg.keepAlive()
 	if tcp != nil && idle > 0 {
 		_ = tcp.SetKeepAlivePeriod(time.Duration(times) * idle) // if it fails, the connection is closed already
+	}
+}
+
+func (c effects) ResendWithin(s *clientcore.Stream, longest time.Duration) {
+	if socket := connOf(s).tcp.Load(); socket != nil {
+		tcp.ResendWithin(socket, longest)
 	}
 }
 

@@ -20,7 +20,7 @@ func (t *Terms) usual() bool {
 			return false
 		}
 	}
-	return len(t.Fences) == 0 && t.Refunds == PaymentID{} && t.DrawsOn == PaymentID{} && t.OnceWithin == 0 && t.CaptureWithin == 0 && utf8.ValidString(t.Memo) && utf8.ValidString(t.Reference)
+	return len(t.Fences) == 0 && len(t.Details) == 0 && t.Refunds == PaymentID{} && t.DrawsOn == PaymentID{} && t.OnceWithin == 0 && t.CaptureWithin == 0 && utf8.ValidString(t.Memo) && utf8.ValidString(t.Reference)
 }
 
 func (w *writer) pay(id *PaymentID, t *Terms, wait bool) {
@@ -54,6 +54,7 @@ func (w *writer) vote(v *vote, wait bool) {
 	w.Flag(3, v.yes)
 	w.Flag(4, wait)
 	w.Flag(6, v.forMember)
+	w.Text(7, v.code)
 	w.End(request)
 }
 

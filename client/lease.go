@@ -23,11 +23,6 @@ const (
 	driftShare = 100
 	// timerSlack allows for the timer that ends the context firing late.
 	timerSlack = 5 * time.Millisecond
-	// minRenewalGap ends the renewals of a lease that they no longer extend.
-	minRenewalGap = 20 * time.Millisecond
-	// A lease from the queue may be sure to last only a few seconds until it is renewed. That waits for
-	// acceptAfter, so that a brief hold needs no renewal.
-	acceptAfter = 100 * time.Millisecond
 )
 
 // A Lease is the right to a resource for a time. It renews itself until it is
@@ -47,72 +42,51 @@ type Lease struct {
 
 	mu sync.Mutex
 	// Invariant (exclusion): the cluster cannot expire the lease before expiry.
-	expiry  time.Time
-	expirer *time.Timer
-	renewer *time.Timer
+	expiry   time.Time
+	expirer  *time.Timer
+	renewals renewals
 }
 
-func (c *Client) hold(resource Resource, granted *Attempt, options LeaseOptions) *Lease {
+// hold returns a lease that has just been granted. trip is how long the cluster took to answer the Acquire.
+func (c *Client) hold(ctx context.Context, resource Resource, granted *Attempt, trip time.Duration, options LeaseOptions) *Lease {
 	m := granted.Response.GetStanding().GetLease()
 	l := &Lease{Resource: resource, Token: m.Token, Slot: int(m.Slot), client: c, options: options}
 	l.ctx, l.end = context.WithCancelCause(c.ctx)
-	l.extend(granted.Sent, m)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if granted.Request.GetAwait().GetRenews() && time.Until(l.expiry)/3 > acceptAfter && l.renewer != nil && l.renewer.Stop() {
-		l.renewer.Reset(acceptAfter)
+	if !options.NoRenewal {
+		drop := c.claim(l.releaseRequest(), l.end)
+		context.AfterFunc(l.ctx, func() { drop() })
 	}
+	l.beginRenewals(ctx, granted, trip)
 	return l
 }
 
-// extend counts from when the answered attempt was sent: however long the answer
-// took to arrive, the cluster cannot have stamped the attempt before that.
-func (l *Lease) extend(sent time.Time, m *pb.Lease) {
+// take counts from when the answered attempt was sent: however long the answer took to
+// arrive, the cluster cannot have stamped the attempt before that. It needs mu to be held.
+func (l *Lease) take(sent time.Time, m *pb.Lease) {
 	validFor := time.Duration(m.GetValidForUs()) * time.Microsecond
-	expiry := sent.Add(validFor - validFor/driftShare - timerSlack)
-
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.ctx.Err() != nil {
-		return
-	}
-	l.stopTimers()
-	if expiry.After(l.expiry) {
+	if expiry := sent.Add(validFor - validFor/driftShare - timerSlack); expiry.After(l.expiry) {
 		l.expiry = expiry
 	}
-	l.expirer = time.AfterFunc(time.Until(l.expiry), l.runOut)
-	l.planRenewal()
+	if l.options.TTL > 0 {
+		validFor = min(validFor, l.options.TTL) // a grant also counts the time for which its Await was held
+	}
+	l.renewals.length = max(l.renewals.length, validFor)
 }
 
-// planRenewal needs mu to be held.
-func (l *Lease) planRenewal() {
-	if gap := time.Until(l.expiry) / 3; l.ctx.Err() == nil && !l.options.NoRenewal && gap >= minRenewalGap {
-		l.renewer = time.AfterFunc(gap, l.renew)
+// setTimers needs mu to be held, as does stopTimers.
+func (l *Lease) setTimers() {
+	l.stopTimers()
+	if l.ctx.Err() == nil {
+		l.expirer = time.AfterFunc(time.Until(l.expiry), l.check)
+		l.planRenewal()
 	}
 }
 
 func (l *Lease) stopTimers() {
-	for _, t := range []*time.Timer{l.expirer, l.renewer} {
+	for _, t := range []*time.Timer{l.expirer, l.renewals.timer} {
 		if t != nil {
 			t.Stop()
 		}
-	}
-}
-
-func (l *Lease) renew() {
-	a, err := l.client.call(l.Context(), &pb.Request{Body: &pb.Request_Renew{
-		Renew: &pb.RenewRequest{Resource: l.Resource.Proto(), Token: l.Token, TtlMs: millis(l.options.TTL)}}})
-	switch {
-	case err == nil:
-		l.check() // a lease that ran out meanwhile stays lost
-		l.extend(a.Sent, a.Response.GetLease())
-	case errors.Is(err, StaleToken), errors.Is(err, NotHolder), errors.Is(err, Revoked):
-		l.end(fmt.Errorf("%s: %w: %s", l.Resource, ErrLeaseLost, asError(err).Message))
-	default:
-		// What was granted still holds until it runs out, unless it is ended. Only a renewal would hear of that.
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.planRenewal()
 	}
 }
 
@@ -124,8 +98,10 @@ func (l *Lease) runOut() {
 // while before its timers do. The wall clock counts too, because the monotonic
 // one stands still while a machine is suspended.
 func (l *Lease) check() {
-	expiry, now := l.Expiry(), time.Now()
-	if l.ctx.Err() == nil && (!now.Before(expiry) || !now.Round(0).Before(expiry.Round(0))) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	expiry, now := l.expiry, time.Now()
+	if l.ctx.Err() == nil && l.renewals.confirming == nil && (!now.Before(expiry) || !now.Round(0).Before(expiry.Round(0))) {
 		l.runOut()
 	}
 }
@@ -177,13 +153,22 @@ func (l *Lease) put(ctx context.Context, put *pb.PutRequest) (Value, error) {
 }
 
 // Release ends the lease's context and then the lease. If it fails, the lease runs out.
-func (l *Lease) Release(ctx context.Context) error {
+// The context bounds only the wait for the answer, so it may have ended already, or be the lease's own.
+func (l *Lease) Release(ctx context.Context) error { return l.startRelease().wait(ctx) }
+
+func (l *Lease) startRelease() *release {
+	// Both happen in one step, or a Close in between would find neither a claim nor a release.
+	l.client.tidying.mu.Lock()
+	defer l.client.tidying.mu.Unlock()
 	l.mu.Lock()
 	l.end(ErrReleased)
 	l.stopTimers()
 	l.mu.Unlock()
-	_, err := l.client.Do(ctx, releaseRequest(&pb.ReleaseRequest{Resource: l.Resource.Proto(), Token: l.Token}))
-	return err
+	return l.client.startReleaseLocked(l.releaseRequest())
+}
+
+func (l *Lease) releaseRequest() *pb.ReleaseRequest {
+	return &pb.ReleaseRequest{Resource: l.Resource.Proto(), Token: l.Token}
 }
 
 // A checkedContext runs a check, which may cancel it, whenever it is consulted.

@@ -36,25 +36,48 @@ func (c *Client) NewIDs(proposals []Proposal) {
 // The payments are separate, and may be applied in any order. Each has its own outcome or error.
 func (c *Client) PayAll(ctx context.Context, proposals []Proposal) []Result {
 	results := make([]Result, len(proposals))
-	c.PayEach(ctx, proposals, func(i int, r Result) { results[i] = r })
+	c.decideAll(ctx, len(proposals), func(i int, r Result) { results[i] = r }, func(i int, call *call, w *writer) error {
+		return proposals[i].prepare(call, w)
+	})
 	return results
 }
 
 // PayEach is like PayAll, but passes each result to done as soon as it is known, with the index of its proposal. So one slow voter
 // delays no other result. It calls done on the caller's goroutine, once for each proposal, and returns after the last.
+// Each is sent as it was at the call, whatever done changes.
 func (c *Client) PayEach(ctx context.Context, proposals []Proposal, done func(i int, r Result)) {
-	c.decideAll(ctx, len(proposals), done, func(i int, call *call, w *writer) error {
-		p := &proposals[i]
-		call.id = p.ID
-		if p.Terms.VoteTimeout < 0 {
-			return negativeTime("VoteTimeout")
+	prepared, copied := 0, false
+	tell := func(i int, r Result) {
+		if !copied && prepared < len(proposals) {
+			proposals = each(proposals, Proposal.clone)
+			copied = true
 		}
-		if !p.Terms.usual() {
-			return call.setMessage(payRequest(p.ID, p.Terms, true))
-		}
-		w.pay(&p.ID, &p.Terms, true)
-		return call.setWritten(w)
+		done(i, r)
+	}
+	c.decideAll(ctx, len(proposals), tell, func(i int, call *call, w *writer) error {
+		prepared++
+		return proposals[i].prepare(call, w)
 	})
+}
+
+func (p Proposal) clone() Proposal {
+	p.Terms.Legs = slices.Clone(p.Terms.Legs)
+	p.Terms.Voters = slices.Clone(p.Terms.Voters)
+	p.Terms.Details = slices.Clone(p.Terms.Details)
+	p.Terms.Fences = slices.Clone(p.Terms.Fences)
+	return p
+}
+
+func (p *Proposal) prepare(call *call, w *writer) error {
+	call.id = p.ID
+	if p.Terms.VoteTimeout < 0 {
+		return negativeTime("VoteTimeout")
+	}
+	if !p.Terms.usual() {
+		return call.setMessage(payRequest(p.ID, p.Terms, true))
+	}
+	w.pay(&p.ID, &p.Terms, true)
+	return call.setWritten(w)
 }
 
 // mostUnderWay bounds the calls that one decideAll has begun and not finished. The rest take no memory yet.

@@ -117,6 +117,8 @@ type MemberVote struct {
 	// Digest is the invitation's, or the one that Explain gives.
 	Digest []byte
 	Yes    bool
+	// DeclineCode goes with a no: see [Decline].
+	DeclineCode string
 	// Consent names what a yes may give away, as in Sign.
 	Consent Consent
 	// Wait for the outcome. Otherwise the call returns once the vote is logged or no longer matters.
@@ -130,7 +132,7 @@ func (c *Client) VoteForMember(ctx context.Context, id PaymentID, v MemberVote) 
 			return p, err
 		}
 	}
-	request := (&vote{id: id, digest: v.Digest, forMember: true, yes: v.Yes}).request(v.Wait)
+	request := (&vote{id: id, digest: v.Digest, forMember: true, yes: v.Yes, code: v.DeclineCode}).request(v.Wait)
 	if v.Wait {
 		return c.decide(ctx, id, request)
 	}

@@ -13,6 +13,8 @@ import (
 type Preview struct {
 	ID    PaymentID `json:"id"`
 	Terms Terms     `json:"terms"`
+	// ForMember is as in an [Invitation].
+	ForMember bool `json:"for_member,omitempty"`
 }
 
 const (
@@ -24,8 +26,14 @@ const (
 
 // previews are those that wait for their invitations.
 type previews struct {
-	mu   sync.Mutex
-	byID map[PaymentID]*thought
+	mu    sync.Mutex
+	byKey map[previewKey]*thought
+}
+
+// A gateway may be asked about one payment both for itself and for its member.
+type previewKey struct {
+	id        PaymentID
+	forMember bool
 }
 
 // A thought is the program's work on a preview.
@@ -37,39 +45,39 @@ type thought struct {
 }
 
 func (c *Client) previewed(m *pb.Invitation) {
-	id := idFrom(m.Id)
+	key := previewKey{idFrom(m.Id), m.ForMember}
 	ctx, cancel := context.WithTimeout(c.ctx, time.Duration(m.RemainingMs)*time.Millisecond)
 	t := &thought{terms: termsFrom(m.Terms), cancel: cancel, done: make(chan struct{})}
-	if !c.previews.add(id, t) {
+	if !c.previews.add(key, t) {
 		cancel()
 		return
 	}
-	time.AfterFunc(previewLasts, func() { c.previews.giveUp(id, t) })
+	time.AfterFunc(previewLasts, func() { c.previews.giveUp(key, t) })
 	go func() {
 		defer close(t.done)
 		defer cancel()
-		t.result = c.cfg.Preview(ctx, Preview{id, termsFrom(m.Terms)}) // a copy, which it may change
+		t.result = c.cfg.Preview(ctx, Preview{key.id, termsFrom(m.Terms), m.ForMember}) // a copy, which it may change
 	}()
 }
 
-func (p *previews) add(id PaymentID, t *thought) bool {
+func (p *previews) add(key previewKey, t *thought) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.byID == nil {
-		p.byID = map[PaymentID]*thought{}
+	if p.byKey == nil {
+		p.byKey = map[previewKey]*thought{}
 	}
-	room := p.byID[id] == nil && len(p.byID) < maxPreviews
+	room := p.byKey[key] == nil && len(p.byKey) < maxPreviews
 	if room {
-		p.byID[id] = t
+		p.byKey[key] = t
 	}
 	return room
 }
 
-func (p *previews) giveUp(id PaymentID, t *thought) {
+func (p *previews) giveUp(key previewKey, t *thought) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.byID[id] == t {
-		delete(p.byID, id)
+	if p.byKey[key] == t {
+		delete(p.byKey, key)
 		t.cancel()
 	}
 }
@@ -77,12 +85,10 @@ func (p *previews) giveUp(id PaymentID, t *thought) {
 // take returns the thought about an invitation's very terms, or nil.
 // Otherwise: a proposer shows a voter a small payment; it invites it to a large one with the same id; the voter goes by what it made of the first.
 func (p *previews) take(i *Invitation) *thought {
-	if i.ForMember {
-		return nil
-	}
+	key := previewKey{i.ID, i.ForMember}
 	p.mu.Lock()
-	t := p.byID[i.ID]
-	delete(p.byID, i.ID)
+	t := p.byKey[key]
+	delete(p.byKey, key)
 	p.mu.Unlock()
 	if t != nil && !reflect.DeepEqual(t.terms, i.Terms) {
 		t.cancel()

@@ -63,3 +63,22 @@ func TestAVoterIsGivenWhatItMadeOfAPreview(t *testing.T) {
 		t.Errorf("got %+v", p)
 	}
 }
+
+func TestEachOfAMembersGatewaysIsInvitedToWhatItWasShown(t *testing.T) {
+	c := realCluster(t)
+	shop := localtest.Dial(t, c, "1.1", client.Config{})
+	for _, name := range []string{"2.7", "2.8"} {
+		localtest.DialGateway(t, c, name, client.Config{ForMember: true,
+			Preview: func(_ context.Context, p client.Preview) any { return p.ForMember },
+			Vote:    func(_ context.Context, i client.Invitation) (bool, error) { return i.Previewed == true, nil },
+		})
+	}
+	terms := client.Transfer(7, 8, 1, "EUR")
+	terms.Voters = []client.Terminal{client.Member(2)}
+	must(shop.Pay(t.Context(), shop.NewID(terms), terms)) // the leader may not yet have heard of the gateways
+	for range 12 {
+		if p := must(shop.Pay(t.Context(), shop.NewID(terms), terms)); !p.Committed() {
+			t.Fatalf("got %+v", p)
+		}
+	}
+}

@@ -66,6 +66,8 @@ type ReplicaState struct {
 	AppliedIndex   uint64           `json:"applied_index"`
 	HealthProblems []string         `json:"health_problems,omitempty"`
 	Metrics        map[string]int64 `json:"metrics,omitempty"`
+	// Shortage, from a leader, names the replicas and witnesses that its shard has lacked for some seconds, and says what to do.
+	Shortage string `json:"-"`
 }
 
 // ByReplica returns, for each of the server's replicas, the state that it would have if that were its only one.
@@ -161,7 +163,7 @@ func (s *Server) Describe(ctx context.Context) (ServerState, error) {
 }
 
 func replicaFrom(r *pb.ReplicaState) ReplicaState {
-	return ReplicaState{r.Shard, r.Role, r.Term, r.Leader, r.LastIndex, r.AppliedIndex, r.HealthProblems, r.Metrics}
+	return ReplicaState{r.Shard, r.Role, r.Term, r.Leader, r.LastIndex, r.AppliedIndex, r.HealthProblems, r.Metrics, r.Shortage}
 }
 
 // describe also returns the index of the replica that the line is to, if it is to one.
@@ -213,6 +215,18 @@ func (s *Server) DrainDoor(ctx context.Context, door *Server, drain bool) error 
 	}
 	_, err = pb.NewOperatorClient(s.channel).Drain(ctx, &pb.DrainRequest{Undo: !drain, StateVersion: m.StateVersion, Door: m.Server})
 	return s.explain(err)
+}
+
+// Layout returns the cluster file, as far as the server has heard.
+func (s *Server) Layout(ctx context.Context) (file string, _ error) {
+	m, err := pb.NewOperatorClient(s.channel).GetLayout(ctx, &pb.GetLayoutRequest{})
+	return m.GetFile(), s.explain(err)
+}
+
+// PublishLayout makes a file the cluster's next, and returns it as it was logged. It is for the commands that rearrange servers.
+func (s *Server) PublishLayout(ctx context.Context, file string, warrants ...[]byte) (logged string, _ error) {
+	m, err := pb.NewOperatorClient(s.channel).PublishLayout(ctx, &pb.PublishLayoutRequest{File: file, Warrants: warrants})
+	return m.GetFile(), s.explain(err)
 }
 
 func notSent(err error) error {

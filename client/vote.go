@@ -3,8 +3,8 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
-	"runtime"
 	"slices"
 	"time"
 
@@ -18,6 +18,8 @@ type Ballot struct {
 	Choice Choice
 	// Consent names what a Yes may give away, as [Config.Consent] does.
 	Consent Consent
+	// DeclineCode goes with a No: see [Decline].
+	DeclineCode string
 
 	question *question // so that the program may sort its ballots
 }
@@ -38,11 +40,13 @@ type vote struct {
 	id             PaymentID
 	digest         []byte
 	forMember, yes bool
+	code           string // of a no
 }
 
 func (v *vote) request(wait bool) *pb.Request {
 	request := voteRequest(v.id, v.digest, v.yes, wait)
 	request.GetVote().ForMember = v.forMember
+	request.GetVote().DeclineCode = v.code
 	return request
 }
 
@@ -59,10 +63,11 @@ type question struct {
 	Invitation // as it arrived. The program gets a copy, which it may change.
 	key        voteKey
 	choice     Choice
+	code       string   // of a no
 	thought    *thought // about its preview, or nil
 }
 
-func (q *question) vote(yes bool) vote { return vote{q.ID, q.Digest, q.ForMember, yes} }
+func (q *question) vote(yes bool) vote { return vote{q.ID, q.Digest, q.ForMember, yes, q.code} }
 
 // invited never asks the program twice, for it might answer differently, and a
 // terminal that votes both ways is recorded as a liar.
@@ -79,6 +84,7 @@ func (c *Client) invited(invitations [][]byte, came time.Time) error {
 		q := question{Invitation: invitation, key: keyOf(&invitation)}
 		switch choice, known, mayHaveForgotten := c.voteStates.take(q.key, asOf); {
 		case choice != Undecided:
+			q.code = c.voteStates.codeOf(q.key)
 			repeats = append(repeats, q.vote(choice == Yes))
 		case known:
 		case mayHaveForgotten:
@@ -109,9 +115,6 @@ func (c *Client) askIfAwaited(q question) {
 	}
 }
 
-// askedAtOnce is how many invitations are given goroutines for each thread, before whatever else can run has a turn.
-const askedAtOnce = 32
-
 // askAll puts questions to the program, in order, and no faster than the processors take them.
 //
 // Otherwise: a gateway is short of processor time; Go runs new goroutines ahead of the thousands that wait; some votes
@@ -123,19 +126,17 @@ func (c *Client) askAll(questions []question) {
 		}
 		return
 	}
-	for some := range slices.Chunk(questions, askedAtOnce*runtime.GOMAXPROCS(0)) {
-		for _, q := range some {
-			q.Invitation = new(invitationReader).clone(q.Invitation) // it may last for minutes, and must not keep its batch in memory
-			one := []question{q}
-			go func() {
-				if q := &one[0]; q.thought != nil {
-					q.Previewed = q.thought.await(q.Deadline)
-				}
-				c.answer(one, c.ask(one, c.cfg.voteOne))
-			}()
+	c.starter.startAll(len(questions), func(i int) func() {
+		one := []question{questions[i]}
+		q := &one[0]
+		q.Invitation = new(invitationReader).clone(q.Invitation) // it may last for minutes, and must not keep its batch in memory
+		return func() {
+			if q.thought != nil {
+				q.Previewed = q.thought.await(q.Deadline)
+			}
+			c.answer(one, c.ask(one, c.cfg.voteOne))
 		}
-		runtime.Gosched()
-	}
+	})
 }
 
 // voteOne is VoteAll, made of Vote and Consent.
@@ -145,7 +146,10 @@ func (cfg *Config) voteOne(ctx context.Context, ballots []Ballot) {
 	if yes && err == nil && cfg.Consent != nil {
 		b.Consent, err = cfg.Consent(ctx, b.Invitation)
 	}
-	switch {
+	switch code, declined := errors.AsType[Decline](err); {
+	case declined:
+		b.Choice = No
+		b.DeclineCode = string(code)
 	case err != nil:
 	case yes:
 		b.Choice = Yes
@@ -186,6 +190,7 @@ func (c *Client) answer(questions []question, ballots []Ballot) {
 		b := &ballots[i]
 		if q := b.question; q != nil && q.choice == Undecided && b.Choice != Undecided {
 			q.choice = c.vetted(q, b)
+			q.code = codeOf(q, b)
 			votes = append(votes, q.vote(q.choice == Yes))
 			keys = append(keys, q.key)
 			cast = append(cast, b)

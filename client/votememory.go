@@ -19,6 +19,8 @@ type voteStates struct {
 	// A choice is Undecided while the program thinks. They are kept by their ids' times, so
 	// that however many there are, the new ones meet in the processor's caches. No map is empty.
 	of map[uint64]map[voteHash]Choice
+	// codes are apart, since few votes have one.
+	codes map[voteHash]string
 	// Invariant: no invitation to a forgotten vote is dated after forgottenTo, which is in the cluster's time.
 	forgottenTo uint64
 }
@@ -47,6 +49,7 @@ func (vs *voteStates) take(key voteKey, asOf uint64) (choice Choice, known, mayH
 	defer vs.mu.Unlock()
 	if vs.of == nil {
 		vs.of = map[uint64]map[voteHash]Choice{}
+		vs.codes = map[voteHash]string{}
 	}
 	span := vs.of[key.span]
 	if span == nil {
@@ -70,7 +73,16 @@ func (vs *voteStates) record(questions ...question) {
 		} else {
 			vs.of[q.key.span][q.key.hash] = q.choice
 		}
+		if q := &questions[i]; q.code != "" {
+			vs.codes[q.key.hash] = q.code
+		}
 	}
+}
+
+func (vs *voteStates) codeOf(key voteKey) string {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	return vs.codes[key.hash]
 }
 
 // finish forgets, after voteMemory, votes whose answers had come by a time of the cluster's.
@@ -90,6 +102,7 @@ func (vs *voteStates) finish(keys []voteKey, answeredAt uint64) {
 func (vs *voteStates) forget(key voteKey) {
 	span := vs.of[key.span]
 	delete(span, key.hash)
+	delete(vs.codes, key.hash)
 	if len(span) == 0 {
 		delete(vs.of, key.span)
 	}

@@ -3,15 +3,19 @@
 package client_test
 
 import (
+	"bufio"
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,10 +27,16 @@ import (
 // gatewayWork is what a gateway does for each invitation, by what it is short of.
 var gatewayWork = map[string]func(){
 	"processor": func() {
+		hashing.note(1)
+		defer hashing.note(-1)
 		var block [4096]byte
-		for range 1000 {
-			sum := sha256.Sum256(block[:])
-			copy(block[:], sum[:])
+		for range 200 {
+			hashing.time(func() {
+				for range 5 {
+					sum := sha256.Sum256(block[:])
+					copy(block[:], sum[:])
+				}
+			})
 		}
 	},
 	"database": func() {
@@ -39,6 +49,72 @@ var gatewayWork = map[string]func(){
 
 var databasePool = make(chan struct{}, 4)
 
+// A speedometer measures how fast the host lets the gateway hash. On a shared host that changes from second to second:
+// the processor itself slows, and the gateway is kept waiting for it. What the client wastes counts as neither.
+type speedometer struct {
+	steps, inSteps atomic.Int64
+
+	sync.Mutex
+	wanted, got time.Duration
+	working     int // votes that have begun and not ended
+	at          time.Time
+	used        time.Duration // by then
+}
+
+var hashing speedometer
+
+// A reading is a speedometer's totals.
+type reading struct {
+	steps   int64
+	inSteps time.Duration // processor time
+	// While a vote is under way the gateway wants a processor all the time, and gets one for a part of it.
+	wanted, got time.Duration
+}
+
+// speedSince returns the steps that a second would have held since an earlier reading, or 1 if there were none.
+func (r reading) speedSince(earlier reading) float64 {
+	if r.steps == earlier.steps || r.wanted == earlier.wanted {
+		return 1
+	}
+	share := min(1, (r.got-earlier.got).Seconds()/(r.wanted-earlier.wanted).Seconds())
+	return share * float64(r.steps-earlier.steps) / (r.inSteps - earlier.inSteps).Seconds()
+}
+
+// note counts votes that begin or end.
+func (s *speedometer) note(votes int) reading {
+	s.Lock()
+	defer s.Unlock()
+	at, used := time.Now(), processorTime()
+	if s.working > 0 {
+		s.wanted += at.Sub(s.at)
+		s.got += used - s.used
+	}
+	s.at = at
+	s.used = used
+	s.working += votes
+	return reading{s.steps.Load(), time.Duration(s.inSteps.Load()), s.wanted, s.got}
+}
+
+// time leaves out a step in which the gateway turned to other work.
+func (s *speedometer) time(step func()) {
+	const longestStep = 200 * time.Microsecond // of processor time, which is ten times the usual
+	before := processorTime()
+	step()
+	if used := processorTime() - before; used < longestStep {
+		s.steps.Add(1)
+		s.inSteps.Add(int64(used))
+	}
+}
+
+// processorTime makes a raw call, so it gives no other goroutine a turn.
+func processorTime() time.Duration {
+	var used syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &used); err != nil {
+		panic(err)
+	}
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
+}
+
 // A gateway is a process of its own, with one thread, so that it can be short of processor time while the rest is not.
 func init() {
 	args := strings.Fields(os.Getenv("TOLLGATE_TEST_GATEWAY"))
@@ -50,7 +126,10 @@ func init() {
 			gatewayWork[args[0]]()
 			return true, nil
 		}}))
-	io.Copy(io.Discard, os.Stdin)
+	for asked := bufio.NewScanner(os.Stdin); asked.Scan(); {
+		r := hashing.note(0)
+		fmt.Printf("%d %d %d %d\n", r.steps, r.inSteps, r.wanted, r.got)
+	}
 	os.Exit(0)
 }
 
@@ -59,6 +138,37 @@ type market struct {
 	t     *testing.T
 	shops [2]*client.Client
 	group sync.WaitGroup
+
+	asking      sync.Mutex
+	toGateway   io.Writer
+	fromGateway io.Reader
+}
+
+// read reads the gateway's speedometer.
+func (m *market) read() (r reading) {
+	m.asking.Lock()
+	defer m.asking.Unlock()
+	must(fmt.Fprintln(m.toGateway))
+	must(fmt.Fscanln(m.fromGateway, &r.steps, &r.inSteps, &r.wanted, &r.got))
+	return r
+}
+
+// follow keeps reading the speedometer until stop is called. speed returns that of the last half second or so in which the gateway hashed.
+func (m *market) follow() (speed func() float64, stop func()) {
+	var latest atomic.Pointer[float64]
+	last := m.read()
+	latest.Store(new(last.speedSince(reading{})))
+	ctx, stop := context.WithCancel(m.t.Context())
+	m.group.Go(func() {
+		for ctx.Err() == nil {
+			time.Sleep(500 * time.Millisecond)
+			if now := m.read(); now.steps > last.steps {
+				latest.Store(new(now.speedSince(last)))
+				last = now
+			}
+		}
+	})
+	return func() float64 { return *latest.Load() }, stop
 }
 
 func newMarket(t *testing.T, shortOf string) *market {
@@ -68,11 +178,11 @@ func newMarket(t *testing.T, shortOf string) *market {
 	gateway.Env = append(os.Environ(), "GOMAXPROCS=1",
 		"TOLLGATE_TEST_GATEWAY="+shortOf+" "+localtest.EnrolGateway(t, c, "9.1")+" "+strings.Join(c.Config.Doors(), " "))
 	gateway.Stderr = t.Output()
-	must(gateway.StdinPipe())
+	m := &market{t: t, toGateway: must(gateway.StdinPipe()), fromGateway: must(gateway.StdoutPipe())}
 	if err := gateway.Start(); err != nil {
 		t.Fatal(err)
 	}
-	m := &market{t: t, shops: [2]*client.Client{localtest.DialGateway(t, c, "1.1", client.Config{}), localtest.DialGateway(t, c, "2.1", client.Config{})}}
+	m.shops = [2]*client.Client{localtest.DialGateway(t, c, "1.1", client.Config{}), localtest.DialGateway(t, c, "2.1", client.Config{})}
 	t.Cleanup(func() {
 		m.group.Wait()
 		gateway.Process.Kill()
@@ -116,14 +226,21 @@ func (m *market) best() float64 {
 	return float64(all.committed.Load()) / time.Since(began).Seconds()
 }
 
-// offer starts payments at a steady rate, whatever becomes of them.
-func (m *market) offer(shop int, rate float64, lasts time.Duration, into *tally) {
+// offer starts payments at a rate, whatever becomes of them.
+func (m *market) offer(shop int, rate func() float64, lasts time.Duration, into *tally) {
 	began := time.Now()
-	for n := range int(rate * lasts.Seconds()) {
-		time.Sleep(time.Duration(float64(n)/rate*float64(time.Second)) - time.Since(began))
+	var due time.Duration
+	for n := range math.MaxInt {
+		if due >= lasts {
+			return
+		}
+		time.Sleep(due - time.Since(began))
 		m.group.Go(func() { m.pay(shop, n, into) })
+		due += time.Duration(float64(time.Second) / rate())
 	}
 }
+
+func steady(rate float64) func() float64 { return func() float64 { return rate } }
 
 // The storm outlasts the time to vote, so a queue that was left to grow would have come to commit nothing.
 func TestAGatewayThatIsOfferedThriceItsBestKeepsNineTenthsOfItAndRecovers(t *testing.T) {
@@ -132,15 +249,24 @@ func TestAGatewayThatIsOfferedThriceItsBestKeepsNineTenthsOfItAndRecovers(t *tes
 			const storm = 20 * time.Second
 			m := newMarket(t, shortOf)
 			best := m.best()
+			beforeStorm := m.read()
+			speedAtBest := beforeStorm.speedSince(reading{})
+			// Each load goes by what the host lets the gateway do just then, but the storm never eases.
+			speed, stop := m.follow()
+			thrice := func() float64 { return 3 * best * max(1, speed()/speedAtBest) }
+			half := func() float64 { return best * speed() / speedAtBest / 2 }
 			var flood, modest, meanwhile, after tally
-			m.group.Go(func() { m.offer(1, best/10, storm, &modest) })
-			m.offer(0, 3*best, storm, &flood)
+			m.group.Go(func() { m.offer(1, steady(best/10), storm, &modest) })
+			m.offer(0, thrice, storm, &flood)
 			kept := float64(flood.committed.Load()+modest.committed.Load()) / storm.Seconds() / best
-			m.offer(0, best/2, 5*time.Second, &meanwhile)
-			m.offer(0, best/2, 2*time.Second, &after)
+			host := m.read().speedSince(beforeStorm) / speedAtBest
+			kept /= host
+			m.offer(0, half, 5*time.Second, &meanwhile)
+			m.offer(0, half, 2*time.Second, &after)
+			stop()
 			m.group.Wait()
 
-			t.Logf("%s: best %.0f a second, kept %.3f; refused %d, timed out %d", shortOf, best, kept, flood.refused.Load(), flood.timedOut.Load())
+			t.Logf("%s: best %.0f a second, kept %.3f at %.3f of that speed; refused %d, timed out %d", shortOf, best, kept, host, flood.refused.Load(), flood.timedOut.Load())
 			if kept < 0.9 || flood.refused.Load() == 0 {
 				t.Errorf("it kept %.2f of its best, and %d were refused", kept, flood.refused.Load())
 			}
@@ -157,8 +283,8 @@ func TestAGatewayThatIsOfferedThriceItsBestKeepsNineTenthsOfItAndRecovers(t *tes
 func TestAGatewayThatThinksForLongIsRefusedNothing(t *testing.T) {
 	m := newMarket(t, "nothing")
 	var all tally
-	m.offer(0, 50, 5*time.Second, &all)
-	m.offer(0, 500, 5*time.Second, &all)
+	m.offer(0, steady(50), 5*time.Second, &all)
+	m.offer(0, steady(500), 5*time.Second, &all)
 	m.group.Wait()
 	if all.refused.Load()+all.timedOut.Load() > 0 {
 		t.Errorf("%d were refused, and %d timed out", all.refused.Load(), all.timedOut.Load())

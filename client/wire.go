@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"math"
 	"time"
 
@@ -46,6 +47,7 @@ func (t Terms) Proto() *pb.Terms {
 		}),
 		VoteTimeoutMs:   millis(t.VoteTimeout),
 		Memo:            t.Memo,
+		Details:         t.Details,
 		VoteLater:       t.VoteLater,
 		CaptureWithinMs: millisOrTooMany(t.CaptureWithin),
 		OnceWithinMs:    millisOrTooMany(t.OnceWithin),
@@ -80,6 +82,7 @@ func termsFrom(t *pb.Terms) Terms {
 		}),
 		VoteTimeout:   time.Duration(t.GetVoteTimeoutMs()) * time.Millisecond,
 		Memo:          t.GetMemo(),
+		Details:       bytes.Clone(t.GetDetails()),
 		VoteLater:     t.GetVoteLater(),
 		CaptureWithin: time.Duration(t.GetCaptureWithinMs()) * time.Millisecond,
 		Reference:     t.GetReference(),
@@ -98,6 +101,7 @@ func paymentFrom(m *pb.Payment) Payment {
 		Culprit:        terminalFrom(m.GetCulprit()),
 		CulpritAccount: m.GetCulpritAccount(),
 		Captured:       m.GetCaptured(),
+		DeclineCode:    m.GetDeclineCode(),
 	}
 	if d := m.GetDetail(); d != nil {
 		p.Detail = &Detail{

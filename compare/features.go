@@ -19,20 +19,20 @@ import (
 )
 
 const (
-	tourShards = 2
 	// accountsPerCall is what a program that uses gRPC itself might open at once.
 	accountsPerCall = 1 << 15
 	// segmentsPerTour is about how many each shard seals, of a payment's four rows.
 	segmentsPerTour = 8
 )
 
-// A tour times everything but payments and locks, on a cluster that has made size payments among size accounts.
+// A tour times features on a cluster of size accounts.
 type tour struct {
 	*shard
-	ctx  context.Context
-	yard *yard
-	size uint64
-	err  error
+	ctx     context.Context
+	yard    *yard
+	size    uint64
+	counter *counter
+	err     error
 }
 
 // compareInterfaces times each feature through each interface that has it.
@@ -40,11 +40,20 @@ func compareInterfaces(ctx context.Context, args []string) error {
 	var (
 		flags   = flag.NewFlagSet("features", flag.ExitOnError)
 		sizes   = flags.String("sizes", "1000,1000000", "how many accounts, and as many payments, each cluster has")
+		parts   = flags.String("parts", "paying,files,books", "which features to time, each on a fresh cluster")
 		options localcluster.Options
 	)
 	declareTollgate(flags, &options)
+	flags.IntVar(&options.Shards, "shards", 2, "how many shards, each of three servers")
 	_ = flags.Parse(args) // it exits on an error
-	for _, step := range [][]string{{"ci", "--ignore-scripts"}, {"run", "build"}} {
+	if options.Shards < 1 {
+		return errors.New("give at least one shard")
+	}
+	steps := [][]string{{"ci", "--ignore-scripts"}, {"run", "build"}}
+	if _, err := os.Stat(filepath.Join(nodeClient, "node_modules")); err == nil {
+		steps = steps[1:]
+	}
+	for _, step := range steps {
 		if err := runQuietly(exec.CommandContext(ctx, "npm", append([]string{"--prefix", nodeClient}, step...)...)); err != nil {
 			return err
 		}
@@ -54,43 +63,64 @@ func compareInterfaces(ctx context.Context, args []string) error {
 		if size < 1000 {
 			return fmt.Errorf("-sizes has %q: give numbers from 1000 up", text)
 		}
-		if err := takeTour(ctx, options, size); err != nil {
-			return fmt.Errorf("size %d: %w", size, err)
+		for _, part := range list(*parts) {
+			if err := takeTour(ctx, options, size, part); err != nil {
+				return fmt.Errorf("size %d: %w", size, err)
+			}
 		}
 	}
 	return nil
 }
 
-func takeTour(ctx context.Context, options localcluster.Options, size uint64) error {
+func takeTour(ctx context.Context, options localcluster.Options, size uint64, part string) error {
+	visit := map[string]func(*tour){"paying": (*tour).payEveryWay, "files": (*tour).useFiles, "books": (*tour).keepBooks}[part]
+	if visit == nil {
+		return fmt.Errorf("-parts has %q: choose from paying, files and books", part)
+	}
 	y, err := newYard()
 	if err != nil {
 		return err
 	}
 	defer y.close()
-	options.Shards = tourShards
 	options.Dir = y.path("cluster")
 	options.Backups = clusterfile.Backups{Address: y.path("logs")}
 	if err := os.Mkdir(options.Backups.Address, 0o700); err != nil {
 		return err
 	}
-	settings := shardSettings{options: options, gateways: 16, callers: 1, batch: 250, window: 3 * time.Second, segmentRows: int(4 * size / tourShards / segmentsPerTour)}
+	settings := shardSettings{options: options, gateways: 16, callers: 1, batch: 250, window: time.Hour}
+	if part == "books" {
+		settings.window = 3 * time.Second
+		settings.segmentRows = int(4 * size / uint64(options.Shards) / segmentsPerTour)
+	}
 	t := &tour{ctx: ctx, yard: y, size: size}
 	t.shard, err = settings.open(ctx, y, newMarket(withFee, size))
 	if err != nil {
 		return err
 	}
+	t.counter, err = t.openCounter()
+	if err != nil {
+		return err
+	}
+	visit(t)
+	return errors.Join(t.err, t.cluster.Crashes())
+}
+
+// keepBooks makes size payments, and then reads, checks and copies them.
+func (t *tour) keepBooks() {
+	ctx, y := t.ctx, t.yard
 	t.time("pay", "Go", t.fill)
-	sleep(ctx, 2*settings.window) // so that most of it is sealed, and all is shipped
-	t.restore("logs")
+	sleep(ctx, 2*t.window) // so that most of it is sealed, and all is shipped
 	t.settle()
 	t.read()
 	t.command("audit", "audit", "--timeout", "10m")
 	t.command("audit --full", "audit", "--full", "--timeout", "10m")
 	t.command("backup", "backup", y.path("backup"), "--timeout", "10m")
-	t.restore("backup")
 	t.command("export", "export", filepath.Join(t.cluster.Dir, "archive"), y.path("parquet"))
 	t.openAccounts()
-	return errors.Join(t.err, t.audit(ctx, t.shard))
+	t.err = errors.Join(t.err, t.audit(ctx, t.shard))
+	t.cluster.Kill(t.cluster.Servers()...)
+	t.restore("logs")
+	t.restore("backup")
 }
 
 // time does nothing once a step has failed.
@@ -128,7 +158,7 @@ func (t *tour) fill() error {
 // restore times a new cluster's folder, and then one server's. The other servers would work at the same time, on their own machines.
 func (t *tour) restore(from string) {
 	dir := t.yard.path("from-" + from)
-	t.command("init from "+from, "init", "--dir", dir, "--shards", fmt.Sprint(tourShards), "--restore", t.yard.path(from), "--generation", "2", "--copy-history")
+	t.command("init from "+from, "init", "--dir", dir, "--shards", fmt.Sprint(t.options.Shards), "--restore", t.yard.path(from), "--generation", "2", "--copy-history", "--stopped")
 	t.command("restore from "+from, "restore", "--bundle", filepath.Join(dir, "servers", "1"))
 }
 

@@ -31,7 +31,7 @@ const joinEvery = time.Millisecond
 func compareLocks(ctx context.Context, args []string) error {
 	var (
 		flags     = flag.NewFlagSet("locks", flag.ExitOnError)
-		systems   = flags.String("systems", "etcd,zookeeper,tollgate", "the systems to run")
+		systems   = flags.String("systems", "bare,etcd,zookeeper,tollgate", "the systems to run")
 		rows      = flags.String("lockers", "queue:1000,free:256,free:1", "how many share one lock, or have one each")
 		rounds    = flags.Int("rounds", 3, "how often to run each, in turn")
 		warmup    = flags.Duration("warmup", 15*time.Second, "how long to run before timing, which Java needs")
@@ -42,6 +42,7 @@ func compareLocks(ctx context.Context, args []string) error {
 	declareTollgate(flags, &options)
 	_ = flags.Parse(args) // it exits on an error
 	starters := map[string]func(*yard) (lockService, error){
+		"bare":      func(y *yard) (lockService, error) { return startBareLocks(ctx, y) },
 		"etcd":      func(y *yard) (lockService, error) { return startEtcdLocks(ctx, y) },
 		"zookeeper": func(y *yard) (lockService, error) { return startZooKeeper(ctx, y, *classPath) },
 		"tollgate":  func(y *yard) (lockService, error) { return startTollgateLocks(ctx, y, options) },

@@ -70,6 +70,8 @@ func run(ctx context.Context) error {
 		return compareShards(ctx, flag.Args()[1:])
 	case "locks":
 		return compareLocks(ctx, flag.Args()[1:])
+	case "relay": // only for startBareLocks
+		return relay(ctx, flag.Args()[1:])
 	case "features":
 		return compareInterfaces(ctx, flag.Args()[1:])
 	}

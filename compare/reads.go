@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -13,21 +12,17 @@ import (
 	"strconv"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/server/identity"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 const (
 	nodeClient = "../sdk/node"
 	// readFor ends a long read, whose rate is known by then.
-	readFor = 2 * time.Second
+	readFor = time.Second
 )
 
 // pages yields how many items each page of a read has.
@@ -42,24 +37,9 @@ type page struct {
 
 // read reads as member 1, which owns the fee account and the merchants'.
 func (t *tour) read() {
-	reader := domain.Terminal(1, 2)
-	folder, door := t.cluster.TerminalDir(reader), t.cluster.Config.ForTerminals()[0]
-	t.err = errors.Join(t.err, t.cluster.Enrol(identity.Gateway(reader)))
-	settings, err := client.LoadCredentials(folder)
-	if t.err != nil || err != nil {
-		t.err = errors.Join(t.err, err)
-		return
-	}
-	conn, err := grpc.NewClient(door, grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(settings)))
-	if err != nil {
-		t.err = err
-		return
-	}
-	defer conn.Close()
-	stub, web := pb.NewClearingClient(conn), &http.Client{Transport: &http.Transport{TLSClientConfig: settings}}
-	defer web.CloseIdleConnections()
+	reader, folder, door, stub := t.counter.who, t.counter.folder, t.counter.door, t.counter.stub
 	post := func(method string, request proto.Message) (int, string, bool, error) {
-		return countJSON(t.post(web, "https://"+door+"/tollgate.v1.Clearing/"+method, request))
+		return countJSON(t.post(method, request))
 	}
 	node := func(args ...string) pages {
 		return lines(exec.CommandContext(t.ctx, "node", append([]string{nodeClient + "/dist/bench/reads.js", door, folder}, args...)...),
@@ -138,7 +118,7 @@ func (t *tour) timePages(feature, way string, read pages) {
 	case later == 0:
 		t.print(feature, way, "%9.1f ms", first.Seconds()*1e3)
 	default:
-		t.print(feature, way, "%9.1f ms, and then %.0f postings a second", first.Seconds()*1e3, float64(later)/(all-first).Seconds())
+		t.print(feature, way, "%9.1f ms, and then %.0f a second", first.Seconds()*1e3, float64(later)/(all-first).Seconds())
 	}
 }
 
@@ -199,16 +179,16 @@ func countLine(line []byte) (int, error) {
 	return items, err
 }
 
-func (t *tour) post(web *http.Client, url string, message proto.Message) ([]byte, error) {
+func (t *tour) post(method string, message proto.Message) ([]byte, error) {
 	body, err := protojson.Marshal(message)
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(t.ctx, http.MethodPost, url, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(t.ctx, http.MethodPost, t.counter.url(method), bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	response, err := web.Do(request)
+	response, err := t.counter.web.Do(request)
 	if err != nil {
 		return nil, err
 	}

@@ -2,10 +2,12 @@
 #
 #   docker build -f deploy/Dockerfile -t tollgate .
 #   docker run --network host --ulimit nofile=262144 --stop-timeout 20 \
-#     -v /etc/tollgate/4:/bundle:ro -v /var/lib/tollgate:/var/lib/tollgate -v /dev/shm:/dev/shm tollgate
+#     -v /etc/tollgate/4:/bundle:ro -v /etc/tollgate/4/learnt:/bundle/learnt \
+#     -v /var/lib/tollgate:/var/lib/tollgate -v /dev/shm:/dev/shm tollgate
 #
 # For a new cluster, first run it once with `format --bundle /bundle` at the end.
-# User 65532 must be able to read the bundle and write the data folder.
+# User 65532 must be able to read the bundle, and write the data folder and
+# the bundle's folder `learnt`, which you must make.
 # Share the host's /dev/shm: without its sync marker, every restart counts as a
 # reboot, and the replica waits for all the others of its shard.
 

@@ -37,6 +37,15 @@ groups:
           summary: "Server {{ $labels.server }} runs, but does not count towards the majority of shard {{ $labels.shard }}."
           runbook: docs/runbook.md#replicaoutofservice
 
+      # It leaves a repair five minutes, and fires even if Prometheus has stopped asking the server that is gone.
+      - alert: ShardIsShort
+        expr: max by (shard) (tollgate_replicas_missing) > 0
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} lacks {{ $value }} of its replicas. `tollgate status` gives the remedy."
+          runbook: docs/runbook.md#shardisshort
+
       - alert: WitnessMissing
         expr: max by (shard) (tollgate_witnesses_missing) > 0
         for: 10m
@@ -179,6 +188,14 @@ groups:
         annotations:
           summary: "Server {{ $labels.server }}'s certificate expires in {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#certificateexpiring
+
+      # The window keeps those who connect only now and then.
+      - alert: TerminalCertificateExpiring
+        expr: max(max_over_time(tollgate_callers_expiring[1h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some terminals or operators have certificates that expire within 30 days."
+          runbook: docs/runbook.md#terminalcertificateexpiring
 
       # A scan of the ports causes the other reasons.
       - alert: AuthenticationFailing

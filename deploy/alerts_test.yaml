@@ -11,6 +11,26 @@ tests:
         eval_time: 5m
         exp_samples: [{labels: '{shard="0"}', value: 1}, {labels: '{shard="2"}', value: 1}]
 
+  # Shard 0's replica stays away through an election. Shard 1's is rebuilt.
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_replicas_missing{server="1",shard="0"}', values: 1x5 0x11}
+      - {series: 'tollgate_replicas_missing{server="2",shard="0"}', values: 0x5 1x11}
+      - {series: 'tollgate_replicas_missing{server="4",shard="1"}', values: 0 1x11 0x4}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="ShardIsShort", alertstate="firing"})
+        eval_time: 17m
+        exp_samples: [{labels: '{shard="0"}', value: 1}]
+
+  # The terminal has left again.
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_callers_expiring{server="1"}', values: 0 1 0x10}
+    promql_expr_test:
+      - expr: count without (alertstate, alertname, severity) (ALERTS{alertname="TerminalCertificateExpiring", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{}', value: 1}]
+
   # Shard 0's witness stays away through an election. Shard 1's only restarts.
   - interval: 1m
     input_series:

@@ -152,6 +152,31 @@ func TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled(t *testi
 	}
 }
 
+func TestABanksGatewayAllowsTheNetworksFeeAndNoMore(t *testing.T) {
+	for language := range bankGateways {
+		t.Run(language, func(t *testing.T) {
+			t.Parallel()
+			b := newBank(t)
+			b.check(os.Mkdir(filepath.Join(b.records, "fees"), 0o700))
+			b.check(os.WriteFile(filepath.Join(b.records, "fees", "4"), []byte("1 150\n"), 0o600))
+			b.start(language, "1.1")
+			for n, test := range []struct {
+				account uint64
+				fee     int64
+				allowed bool
+			}{{4, 1, true}, {4, 3, true}, {4, 4, false}, {5, 1, false}} {
+				terms := b.approve(fmt.Sprint("order-", n))
+				terms.Legs[1].Amount -= test.fee
+				terms.Legs = append(terms.Legs, client.Leg{Account: test.account, Amount: test.fee, Currency: "EUR"})
+				if p := b.pay(terms); p.Committed() != test.allowed || !test.allowed && p.Reason != client.Declined {
+					t.Errorf("%+v got %+v", test, p)
+				}
+			}
+			b.awaitOutcome("order-0", "committed")
+		})
+	}
+}
+
 func TestOneGatewayFinishesWhatItsSiblingLeftInDoubt(t *testing.T) {
 	for dies, survives := range map[string]string{"java": "python", "python": "java"} {
 		t.Run(dies, func(t *testing.T) {
@@ -177,6 +202,46 @@ func TestOneGatewayFinishesWhatItsSiblingLeftInDoubt(t *testing.T) {
 			b.sell("next")
 			b.awaitOutcome("taken", "committed")
 			b.awaitOutcome("dropped", "aborted")
+		})
+	}
+}
+
+func TestABanksGatewayInsistsOnVotingOnCreditsAndGivesReasons(t *testing.T) {
+	for language := range bankGateways {
+		t.Run(language, func(t *testing.T) {
+			t.Parallel()
+			b := newBank(t)
+			b.check(os.Mkdir(filepath.Join(b.records, "accounts"), 0o700))
+			b.check(os.WriteFile(filepath.Join(b.records, "accounts", "1"), []byte("open\n"), 0o600))
+			b.check(os.WriteFile(filepath.Join(b.records, "accounts", "3"), []byte("AC04\n"), 0o600))
+			b.start(language, "1.1")
+			operator := localtest.Operator(t, b.cluster)
+			localtest.Eventually(t, func(ctx context.Context) error {
+				if a, err := operator.Account(ctx, 1); !a.Screened {
+					return fmt.Errorf("the account is %+v, with error %v", a, err)
+				}
+				return nil
+			})
+			credit := func(account uint64) client.Terms {
+				terms := client.Transfer(5, account, 1, "EUR")
+				terms.Voters = []client.Terminal{client.Member(1)}
+				terms.Details = []byte("\x00\xff<Dbtr/>")
+				terms.VoteTimeout = time.Minute
+				return terms
+			}
+			if p := b.pay(client.Transfer(5, 1, 1, "EUR")); p.Reason != client.RequirementUnmet {
+				t.Errorf("without the bank's vote, a credit got %+v", p)
+			}
+			if p := b.pay(credit(1)); !p.Committed() {
+				t.Errorf("with it, a credit got %+v", p)
+			}
+			theft := credit(1)
+			theft.Legs[0] = client.Leg{Account: 3, Amount: -1, Currency: "EUR", Signer: client.Member(1)}
+			for code, terms := range map[string]client.Terms{"AC04": credit(3), "AC01": credit(4), "AG01": theft} {
+				if p := b.pay(terms); p.Reason != client.Declined || p.DeclineCode != code {
+					t.Errorf("in place of %s there is %+v", code, p)
+				}
+			}
 		})
 	}
 }

@@ -31,10 +31,16 @@ A cell is read with each decimal mark, and refused if the two readings differ, a
 The exception is a comma-separated file, where `1.250` KWD means what it always did.
 
 Between commas, an amount is also joined to the next cell, and refused if that makes another valid amount. Checking only for leading zeros was not enough: the rest of a floor of `-50,500` is a valid delegate, who could then debit the account.
-Under headings that the row fills exactly, the row is believed, or a floor of -5 and delegate 2 could not be written at all.
-That does not cover a group of three digits while the last column is optional, or India's 1,00,500: both are refused.
+A row that fills its headings exactly is believed if its last column is required. Otherwise it may have left that out, and `100,20,50` was paid as 20.00 with the reference 50.
+So a payroll's amount is then always doubted. An account's is believed before one digit, or a floor of -5 and delegate 2 could not be written at all.
+A floor is believed too if the row's balance shows that its writer does not use commas so, or if another row ends with an empty cell, as a spreadsheet's does. India's 1,00,500 is always refused.
 
-`(50.00)` and `50.00-` are negative, and `100.0` is account 100, since each has one reading. `1.5E+03` is refused, because a spreadsheet rounds what it writes so.
+A heading was once known or ignored, and `Currency code` was ignored with its dollars. More names alone would have left the next one ignored. Now a heading that speaks of a field which the file lacks is refused,
+and a column of currencies is known by its cells, under any heading or none. A field's own name wins over looser ones, so `Amount` beside `Amount (USD)` reads as it did.
+But a payroll is refused if the looser one differs and could be in the payer's currency, since `Amount` beside `Net pay` may be the gross.
+Guessing a code page was dropped: a cell that is used must be UTF-8, and the refusal says how to save it so.
+
+`(50.00)` and `50.00-` are negative, and `100.0` is account 100, since each has one reading. `1.5E+03` is refused, because a spreadsheet saves only the digits that it shows. `1.52050E+03` shows every cent, and is taken.
 An empty balance is refused, and not taken for zero, since an opening cannot be corrected.
 Nothing can tell that a spreadsheet has rounded an account number of 16 digits.
 

@@ -8,7 +8,7 @@ export or a move would have to merge them. So every segment goes to every place,
 place that is not declared replicated is refused in the cluster file, which saves a second state, "uploaded but not to be dropped".
 
 **Reading back is not enough.** It shows that the place has the leader's bytes, and not that those were right. A file that had rotted would be archived faithfully,
-and the two sound ones dropped. So the leader verifies its rows first. Nor does the leader's reading show that a follower can read: a folder may be
+and the two sound ones dropped. So the leader verifies its rows first, unless [another replica wrote the same bytes](sealing-costs.md). Nor does the leader's reading show that a follower can read: a folder may be
 mounted on one machine alone. Nor does it show that the copy is still there a month later. At first each replica only opened one copy's trailer before it dropped its own, which [lost segments](bugs/drop-last-sound-copy.md).
 Now it reads enough copies whole. And reading back does not show that the place is the right one: [a bare mount point](bugs/unmounted-archive-taken-for-the-real-one.md) passes.
 

@@ -54,7 +54,7 @@ These ran on an idle 32-core machine: `gateways.yaml` at 40,000 a second for 4 s
 | A writer of its own, as in `b67e0a2` | 290; 291; 281 | 49; 48; 48 | 77; 76; 76 |
 | **A stand-in** | 263; 269; 257 | 35; 35; 34 | 60; 57; 55 |
 
-[One log](one-log.md) or one writer for a whole machine was not built. Syncs took 7.5% of the time of machines with replicas at the full peak, and the stand-in adds nothing that we could measure.
+The stand-in adds nothing that we could measure. On a machine with several replicas, the last to finish its turn [writes for them all](one-log.md).
 
 ## What a fault costs
 

@@ -8,20 +8,109 @@ With a fixed pace, `peak.yaml --machines 6 --doors 32` had a p99 of 257 to 1,167
 | Stage | Gap, % | Times met |
 |---|---|---|
 | A machine that is only a door reads | 50 | 4 |
-| Any other reads, unless Raft's packets wake it | 12 | 4, or 8 with no such doors |
+| Any other reads, unless a mate's or a witness's packets wake it | 12 | 4, or 8 with no such doors |
 | Such a machine sends its own door's calls | 60 | 0, or 2 |
-| A leader logs | 100 | 3 |
-| Answers leave for a door | 60 | 2 |
-| Leaders send to each other; take acknowledgements | 12; 25 | 2; 1 |
-| A gateway is written to | 90 | Up to 2 |
+| A machine's leaders log, [all together](#rounds-that-a-machine-makes-together) | 100 | 3 |
+| Answers leave for a door | 25 | 2 |
+| Leaders send to each other | 12 | 2 |
+| A gateway is written to | 40 | Up to 2 |
 
 The beat is the longest of these, up to 20 ms. Leaders' machines report them, and every machine takes the median.
 
 - `pace`.
-- 0.14 ms for each busy replica on the host, which is a budget of about 7,000 syncs a second. That doubles as processors go from 80% to 90% busy.
+- 0.14 ms for each busy replica on the host, which is a budget of about 7,000 syncs a second, or 0.1 ms if a machine has several. That doubles as processors go from 80% to 90% busy.
 - Three times as long as entries queue beyond mere jitter. Queueing is what a round takes beyond the quickest of the last seconds, so distance does not count. Jitter may be 7 ms while processors are up to 55% busy, and only 2 ms from 70%.
+  A machine that has a host to itself counts none of it up to 55%. On 48 such machines the beat had slowed while they were 12% busy. That rule was not timed by itself: its evidence is [the run at a fixed 2 ms](#what-we-got-wrong).
 
-## What it came to
+## Rounds that a machine makes together
+
+**The aim** was half of the p99 at the peak on one machine, and under 50 ms. **It is missed.** The gain is about 8 ms of the p50 and a sixth of the p99, for a little less processor time.
+
+`476ef3cc` can change each rule while a cluster runs: see its `tools/trial`. The runs below are of that commit and its ancestors, on 32 cores, with `peak.yaml --machines 6 --doors 32 --window 10s` and a vote timeout of 3 s.
+Each figure is the p50 / p99 in ms of **one spell of 2 or 3 s**, and no history was checked. Like spells differ by up to a fifth, and by more when the host is busy, so small differences mean nothing.
+
+### Where the time went
+
+| Near the p50, ms | Terminal | Door | Queues, two | Rounds, two | Voters | Deliver | All |
+|---|---|---|---|---|---|---|---|
+| The floor | 0.4 | 0.4 | 0 | 2.9 | 0.5 | 1.9 | 6 |
+| Before | 4 | 5 | 6 | 12 | 9 | 12 | 50 |
+| With no syncs, which is unsafe | 4 | 4 | 6 | 6 | 8 | 8 | 38 |
+| With no syncs, no sealing, and hardly a gap but the leaders' | 3 | 2 | 6 | 6 | 5 | 8 | 32 |
+| Now | 3 | 4 | 4 | 15 | 7 | 13 | 47 |
+
+The fourth row had a p99 of 52 ms. So no choice of gaps, and no cheaper sync, can reach the target on this machine at this cost for a payment.
+Servers and load take 25 of the 32 cores, and about 20 of the servers' threads are waiting for a core at any moment. A round wakes a dozen threads in sequence, and each waits its turn. **Whatever made more rounds made the wait longer.**
+
+| The rules before, with one change | Result | Servers' cores |
+|---|---|---|
+| None | 50 / 78, 52 / 84, 60 / 97 | 17.7, 17.7, 16.7 |
+| A beat of 4 ms, not 6.5 | 62 / 110 | 19.4 |
+| No sync of marks; of anything; that, at 4 ms | 46 / 75; 38 / 60; 34 / 64 | 18.0; 16.8; 18.7 |
+| Machines with replicas at nice -15; that, at 4 ms | 53 / 86; 59 / 178 | 17.9; 20.6 |
+| A fixed 7 ms | 54 / 96, 51 / 81 | 17.8, 17.2 |
+| And leaders log twice in it; as soon as their last entry is done | 63 / 100; 49 / 77 | 19.0; 17.5 |
+| And hardly a gap but the leaders' | 48 / 84 | 18.8 |
+
+### The design
+
+- A machine's leaders log at the same moments. So its replicas, and its mates', have their work at the same moments all through the round.
+- The last replica to finish a turn sends the packets of them all, and [syncs all their logs at once](one-log.md). It waits for none that has been at work for a quarter of a beat. This replaces the timed space between a path's packets.
+- Such replicas sleep on channels, and the poller yields its thread to them. One thread then does for eight short turns.
+- A follower applies entries just after it has acknowledged the newest, so that it holds up no other's round.
+- Other leaders' messages wake a resting leader, which used to look four times in a beat. A witness's packets wake the poller, as a mate's do.
+- Answers come in bursts, one for each round, so their gaps could shrink.
+
+| At a beat of 5 ms, unless it says | Result | Servers' cores |
+|---|---|---|
+| The rules before, in the same run | 56 / 95 | 17.5 |
+| **All of it** | 47 / 77 | 16.8 |
+| And a follower yields before it applies, as in the next six rows. That was not kept | 47 / 88, 47 / 74 | 16.7, 17.1 |
+| **The beat finds its own length,** which was 6 ms | 48 / 76 | 16.2 |
+| Without the poller's yield | 55 / 113 | 17.3 |
+| Followers apply when they used to | 54 / 92 | 17.0 |
+| All machines are in one phase | 47 / 78 | 16.8 |
+| Offers are always made | 48 / 92 | 17.4 |
+| Threads ask the kernel for slices of 0.1 ms: those of machines with replicas; of doors too | 50 / 87; 69 / 121 | 17.3; 18.4 |
+| In an earlier run, with no yield and the old applying: the rules before | 50 / 79, 55 / 88 | 17.5, 17.1 |
+| Together, with the old gaps; at 7 ms; at 4 ms | 59 / 92; 54 / 83; 60 / 103 | 16.7; 15.3; 17.7 |
+| Together, with the new gaps | 40 / 61 | 16.1 |
+| A leader waits for its last entry | 51 / 81 | 16.0 |
+| In another: each replica keeps a thread of its own | 63 / 107, and 55 / 94 at 6 ms | 17.8, 17.3 |
+
+A second run, with short slices throughout, had 52 / 87 for all of it, 57 / 90 without the yield, and 60 / 103 with the old applying. It grew slower as it went on.
+Then its leaders were made to spread over four machines, which shares less: 64 / 114 and 72 / 191 at the fixed 5 ms, against 62 / 104 for the rules before at 8.5 ms.
+Two runs whose host was busy had 55 / 97 to 112 / 201 in all the variants with a thread for each replica, against 57 / 96 and 60 / 105 before.
+
+`gateways.yaml --machines 6 --rate 100000` had 50 / 121 and 53 / 86 before, on 17.1 and 17.9 cores. Now it had 45 / 109 on 17.9 at its own beat, 49 / 74 on 17.6 at 5 ms, and 52 / 79 on 15.6 at 6 ms. Neither the yield nor the applying made a difference there.
+With a server for each of 48 replicas at 10,000 a second, it was 31 / 53 and 35 / 87 before, and 31 / 52 and 31 / 54 with the steps and the new wake-ups.
+
+A light load ran on four cores of a crowded machine, three times each in turn: `small.yaml --machines 6 --shards 8 --rate 200`. It had 8.3 / 34, 9.0 / 19 and 10.0 / 20 before, and now 6.2 / 15, 5.8 / 11 and 8.3 / 214.
+In that last run the floor's p99 was 49 ms, against 5 to 20 in the others. A commit took 45 packets, and now 38 to 40.
+
+Whole runs of `847ef91f`, one each, broke no promise and failed no clean payment:
+
+| | p50, ms | p99 in the worst 10 s | µs a commit | Syncs a commit | Wait for the host, core-seconds |
+|---|---|---|---|---|---|
+| The peak, for 20 s | 56 | **113** | 384 | 0.06 | 230 |
+| Gateways, for 8 s, with a vote timeout of 3 s | 49 | 87 | 186 | 0.04 | 1 |
+
+Whole runs of the peak for 15 s, in turns on an idle machine, with the history checked. The first run before waited 53 core-seconds for its host, and the others under 4.
+
+| | p50, ms | p99 in the worst 10 s | µs a commit | Syncs a commit |
+|---|---|---|---|---|
+| Before, `11bac550` | 64, 51, 46 | 129, 80, 74 | 420, 435, 433 | 0.21, 0.27, 0.29 |
+| With these rounds and the ring, `5b9478b6` | 43, 37, 38 | 77, 63, 69 | 430, 442, 423 | 0.10, 0.13, 0.10 |
+
+### Wrong guesses
+
+- That a quarter of the syncs would give rounds of 2.5 ms. They took 9, which was slower than before. Eight threads woke at each hop, and the round waited for the last of them to get a core.
+- That a door should be woken by its leaders' packets, now that those come once in a round. That gave 54 / 87 and 67 / 173, against 51 / 79 and 63 / 107.
+- That a leader should log as soon as its last entry is done. It only ties here. It did save 48 servers on one disk from a beat that was too quick, 29 / 48 against 57 / 90, but so does the budget of syncs.
+
+**What is left** is processor time. Doors and the load's generator each take over 7 cores, and every core that is freed shortens each of a payment's forty or so wake-ups.
+
+## What the gaps came to
 
 With steps, at `f018f10d`, the peak's p99 in the worst 10 s was 237, 133 and 153 ms, at 426 to 435 µs a commit. The bare trips and syncs took 18 to 23 ms. 64 shards [collapsed](shared-paths.md).
 
@@ -131,3 +220,9 @@ Only fewer messages would gain much. Idle listeners' probes are 46,000 a second 
 At rest, heartbeats gather for a beat, and leaders pass over links that have nothing to say. That took 256 shards on 12 servers from 1.93 cores to 1.45, in one run each on five crowded cores.
 Of 48 idle servers' time, 41% is Go's scheduler and monitor: each wakes about a hundred times a second, for ticks, heartbeats and their acknowledgements. There, replicas that tick with their door took 1.26 cores and a tenth of the pings 1.29, against 1.24.
 Only fewer ticks would help, and failures are found by those.
+
+## Tried by someone else
+
+Rounds that are made together ran in [the ring's trials](one-log.md#tried-by-someone-else), and no replica hung in one.
+
+`TestReplicasThatAreAtWorkTogetherShareEvenRaftsPackets` was weaker than the test that it replaced. It did not check that a packet which is held back wakes the poller: without that wake-up, the package's short tests still passed. Nor did it check that none is held when there is no beat. It now checks both.

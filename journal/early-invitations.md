@@ -19,6 +19,6 @@ that no shard has heard of. "Not found" is not final, and only the proposer may 
 
 A voter that asks is now shown the terms at that same moment, without their digest. It may think, but cannot vote, and is told to hold nothing. So neither fault arises: a refused proposal has bound nobody.
 The leader first checks all that the proposal will be checked for, so a voter's list of inviters covers previews too. Our clients hand the result to the vote only if the invitation has the very same terms.
-A whole member gets none, since its gateway is chosen later.
+For a whole member, the leader chooses the gateway at that moment, and invites the same one. The preview counts as an open invitation meanwhile, or all of one entry's payments would go to one gateway.
 
 With sites 20 ms apart and voters that think for 20 to 80 ms, the simulator's p50 fell from 68 ms to 47, and its p99 from 71 to 67 (`7aff1a7a`). It costs one more message for each vote, so it is off by default, and `bench --previews` marks its figures.

@@ -17,7 +17,7 @@ A slow shard had a second mode, with its own reads, batches and route to history
 
 ## A change of leader
 
-It took up to seven writes in a row, and now takes four: one under way, the vote, the first entry, and the decision. A trial vote waits for no disk. A candidate asks while it syncs its own vote.
+It took up to seven writes in a row, and now takes four: one under way, the vote, the first entry, and the decision. A trial vote waits for no disk, and on slow paths it [runs while the leader's silence is still being timed](bugs/slow-election-misses-the-deadline.md). A candidate asks while it syncs its own vote.
 If the whole quorum is slow, a successor is told to campaign once it has received the log, and before it has synced that.
 The simulator's seeds used to excuse a shard that changed its leader while writes or round trips took 0.7 to 1 s. They excuse it no more.
 

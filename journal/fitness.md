@@ -28,6 +28,32 @@ After a site was lost, the remaining doors passed some 30,000 terminals among th
 **What we got wrong.** At first a lost site made innocent servers look unfit, because most of the leaders that they worked with were in it. Paths to a server that is known to be dark no longer count.
 And a replica that had just won an election handed over at once, so the doors told two leaders everything. It now stays for a second.
 
+## Own work, stalls, and busy hosts
+
+**Problem.** On 48 busy hosts an idle cluster handed over 214 times in 24 minutes. In an overload, one server gave four shards away within 50 ms, as its round trips rose to 21 ms.
+And nothing saw a process that is stopped for half of the time, unless the kernel called that stolen: few packets are on their way during a stall, so the smoothed round trip hides it.
+
+Three later runs on 48 machines logged 56 handovers for fitness. In a sample of 50, the leader had 7 to 71% withheld, and its successor a delay of 7 to 29 ms, which is no sound host either. Several pairs passed a lead back and forth.
+So a lead went to whichever host had just had a good five seconds. The options without figures were judged by reasoning.
+
+| To | Option | Result |
+|---|---|---|
+| Stop the wandering | An idle shard never moves | It would then move just as its load begins |
+| | Wait longer before each further move | Good spells last tens of seconds, so the wait must too, even for a real fault |
+| | **Judge a successor by its reputation, and the leader by the present** | Chosen. A reputation rises in 20 s and falls in five minutes. A leader still leaves at once for a host that has been sound |
+| Leave out own work | No move for fitness while the machine is too busy to lead | That is 40%, so a leader that loses packets at the peak would stay. And the memory of the burst would move it afterwards |
+| | Subtract the poller's lag from each round trip | It misses what the machine's own packets do to its followers |
+| | **While swamped, round trips and syncs count as zero** | Chosen. Swamped is a poller that works half of the time, or a process that takes 70% of its threads, over 200 ms |
+| See stalls | How late timers fire | Rejected above: it sees own load |
+| | **That, only while the process took under a quarter of its threads** | Chosen. The share of time that is lost so counts as withheld, for doors too |
+
+`TestALeadDoesNotWanderAmongHostsThatAreAllBusy` has three simulated hosts that drift around 20% withheld. In ten minutes the lead moved 15 times without reputations, and never with them. This was not run on real hosts.
+
+`tollgate drill slow-machines --full` froze five of 48 servers for half of the time, at 10,000 payments a second on 32 cores (`847ef91f`, one run). After 2.0 s none of them led, and there were two elections in all.
+The p99 was 49.5 ms before, 73.8 over the whole 40 s, and 45.8 over the last 20. No payment failed. The old rules were not run, and the drill freezes at most one replica of any shard.
+
+**The price.** A swamped leader that also loses packets stays until it is no longer swamped. A host that was bad takes minutes to be trusted with a lead for its fitness, though it can win an election.
+
 ## A handover cost too much
 
 With 250,000 terminals, a second with a handover had a p99 of 245 to 267 ms. Every door tells a new leader who is there, and filing them all in a map stopped it for 190 ms, as it did after every election.

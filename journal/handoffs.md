@@ -65,6 +65,30 @@ I expected to find waits, and there are none. A hand-off takes 1.02 entries, and
 A quarter is the sync. The rest is six trips over loopback and about a dozen wakings of threads, so **even a free disk would miss 1,000 here.** I take the wakings of idle virtual processors to be what costs. On two cores that were never idle, the small drill's steps other than the sync took 740 µs, and not 1,600.
 Pollers and replicas that spin while a queue moves might save that, but one member could then burn a core or two of every machine. It was not tried.
 
+## Beside the bare chain
+
+A logged hand-off is six trips and one sync in sequence: client, door, leader, followers, and back. The system `bare` in compare/ makes only those, with a process for each part, and no TLS, Raft or threads.
+These are single runs of 2 s at `6e45a7a5`, on an idle machine of 32 cores:
+
+    go run . locks -systems bare,tollgate -lockers queue:100,free:1 -rounds 1 -warmup 1s -duration 2s
+
+| A second | The bare chain | Tollgate | Share of the limit |
+|---|---|---|---|
+| Hand-offs among 100 | 1,308 | 794 | 0.61 |
+| Among 1,000 | | 695 | 0.53 |
+| Among 3 | | 601 | 0.46 |
+| Among 100, with the data in memory | 2,546 | 1,004 | 0.39 |
+| One locker alone, whose lock takes two chains | 635 | 250 | 0.39 |
+| `drill hot-account --full`, the Go client's waiters | 510 to 755 | 297 | About a half |
+
+**The target of 1,000 is missed, and no change was made.** Of the 1.26 ms among 100, the bare trips are 0.39 and the sync 0.37. The target leaves 0.24 ms for all else, which now takes 0.5.
+A trace of the system calls showed no single wait in that. The leader passes from its poller to its replica's thread twice, each follower once, and the client between goroutines.
+The lone locker is held by the beat of 2 ms, as any caller is that makes one call after another.
+The drill's twelve servers and 5,000 clients share one machine and one disk. In a later run the bare chain gave 1,141 alone, and 510 to 755 in eight spans beside the drill, on a host that kept it waiting for 16 s. So under that load the limit itself is below the target.
+
+**Only a hand-off that is not logged would go much faster,** at four trips and no sync. The leader would log tokens for the next waiters in advance, and tell each as the last one's release arrived. It was not built, since it breaks exclusion:
+A sends a write, and then releases; the leader tells B, and dies; B reads; the next leader knows of no release, and takes A's late write. To refuse that write, every election would have to end the leases of a moving queue, and today none does.
+
 ## Waiters that never renew
 
 Each had to show that it was alive after its grant, which took a second entry. Now the leader answers the second in line early, so that it asks again. If that call is under 50 ms old at the next release, it goes into the same entry and accepts the lease.

@@ -18,7 +18,7 @@ the foreground group may read the keyboard, so on a terminal we made none. Any p
 write a shell's job control to make Ctrl-Z and pipelines work.
 
 **A cgroup or a PID namespace.** The kernel would then kill everything, and a namespace would even survive the death of all our processes. But both need rights
-that an ordinary user or a container often lacks, and a namespace changes the process ids and users that the command sees. Neither notices a holder that is merely stopped.
+that an ordinary user or a container often lacks, and a namespace changes the process ids and users that the command sees. Neither notices a holder that is merely stopped. A namespace was [added later](bugs/lock-job-outlives-both-processes.md), under the supervisor.
 
 **A second process that holds the lease.** The visible `tollgate` would only relay signals. Stopping the second process brings the fault back, unless the first also
 watches the time, and that is the next option with the roles swapped.
@@ -42,7 +42,7 @@ Each lock starts one more process. Finding the tree takes time, [above all on a 
 The obvious cleanup, killing all of the holder's children, is wrong. A shell that replaces itself with `tollgate` leaves it children that are not the command's, such as a `tee`
 for its errors. They are listed at the start and spared.
 
-If both processes are killed together, only the command's first process dies. [docs/leases.md](../docs/leases.md) lists the other cases that only the fencing token covers.
+With `--no-namespace`, if both processes are killed together, only the command's first process dies. [docs/leases.md](../docs/leases.md) lists the other cases that only the fencing token covers.
 
 ## A job that never started
 

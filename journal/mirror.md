@@ -2,7 +2,8 @@
 
 **The problem.** A restore applies every log since the last backups, which is up to six hours of them. It did so twice: in `recover`, and on each server. That cannot take a minute. And the place itself may be lost with the region.
 
-**The decision.** A *mirror* is a second place, whose bases are seconds old. One goroutine copies the logs there. Another runs a restore's first step again and again: load the bases, apply the logs, check the links, and store the cut as new bases. It then removes what precedes the bases that it has just loaded, and so knows to be sound.
+**The decision.** A *mirror* is a second place, whose bases are seconds old. One goroutine copies the logs there. Another runs a restore's first step again and again: load the bases, apply the logs, check the links, and store the cut as new bases. It then removes what precedes the bases that it has just loaded, and so knows to be sound. It removes only along unbroken logs: what precedes a gap may be [another history](bugs/mirror-still-follows-a-fork.md), and costs one copy of the live state.
+It [leaves a cluster](bugs/mirror-follows-a-practice.md) only once that is marked as replaced.
 A takeover is then an ordinary `recover`, which has been rehearsed every 15 s. An ordinary restore stores its cut too, so its servers apply nothing.
 
 The options were weighed on paper.

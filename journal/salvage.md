@@ -13,7 +13,7 @@
 | **The ends, and otherwise the clock** | Both come from one pass, since Pebble keeps a snapshot at the clock | |
 | Cuts kept on every replica, every ten seconds (on paper) | It needs no store | Each forces a flush, and none outlives the disks |
 
-If even the clock gives no cut, some shard went on after it had lost data, as the first release allowed. The backup's own cut is then used, and everything later is exported.
+If the links disagree at that clock too, some shard went on after it had lost data. The salvage then tries the next earlier time, down to the backup's own cut. Disks go back only between two leaders, so the end of each term is among those times. A cut is judged by its links alone, even if a shard knows of its loss.
 
 ## Who replays
 
@@ -21,9 +21,32 @@ If even the clock gives no cut, some shard went on after it had lost data, as th
 
 ## What is claimed
 
-Links that agree prove nothing about a payment within one shard, and nor do witnesses' floors alone: a shard whose replicas all answer does not wait for a mark. So no loss is claimed without a majority of the replicas, or one fewer together with a majority of the witnesses.
+A report gives one time for each shard: the date of the last entry in the cut that is known to have been applied. Whatever was confirmed before that date precedes that entry in the log, so the claim is true of any disk.
 
-A log's unconfirmed tail is kept, since the last payment before a crash is always in one. It is dropped if shipped entries differ from it, or a witness knows of a later leader. Logs that differ in more than that are [the sides of a fork](bugs/salvage-keeps-the-longer-fork.md).
+| Option | Why it lost |
+|---|---|
+| Prove that nothing is lost, from a majority of replicas and witnesses | It was the rule until version 3. It is a claim about disks that nobody has seen. Incarnations, syncs and sightings each narrowed [the case of an old copy](bugs/salvage-believes-an-old-copy.md), and [booting the copy](bugs/started-copy-passes-for-a-true-disk.md) beat all three |
+| The date of the last entry that is kept | A leader that is cut off logs it after its successor has confirmed a payment |
+| Two times, one for "kept" and one for "kept or listed" | The second is false after a fork that only the links show. Members need only the first |
+| **The last entry that was applied** | Its price is that members check their last payments after every recovery |
+
+After [a fork](bugs/salvage-keeps-the-longer-fork.md) the time is before the first thing that only the other side has, and no later than that side's end. A shard that knows of a loss which nothing dates claims no time at all.
+One case is beyond any report. If all of a shard's disks went back and ran on, and no link, place or other disk that is given saw the first history, the input is byte for byte that of a shard which was idle meanwhile.
+
+**Whatever was read is kept or listed.** A log's unconfirmed tail is kept, since the last payment before a crash is always in one. If a witness knows of a later leader, it is listed as `unconfirmed` instead. It is dropped only if shipped entries differ from it.
+A later cluster that is passed over is listed as a fork's other side is. One that an operator passes over with `--cluster-id` is not, since it may be a practice.
+
+### Special cases
+
+Counted in `ops/salvage`, without its tests.
+
+| | At 71c58930 | Now |
+|---|---|---|
+| Reasons that a report gives for a loss, with "Nothing is lost" | 9 | 4 |
+| Ways to find a disk or a witness unfit to count | 13 | 0 |
+| Exceptions to keeping terminals out | 1 | 0 |
+
+The thirteen were: a mark of a move, a move in the folder, four signs of an old copy, no life, a lost memory, a decayed log, a folder set aside, a blank witness, and a witness that has left, by its mark or by the folder. Three things are newly listed: tails, later clusters, and disks that give no cut.
 
 ## Measured
 
@@ -40,7 +63,7 @@ At that rate, six hours of the peak would take over 20 minutes in each of the tw
 
 ## Wrong guesses
 
-- That one proven shard is enough to let the terminals in, since every shard has every revocation. A suspension may then be in force on only some shards. They are kept out while any act is to be repeated.
+- That a proof could let the terminals in. A suspension may be in force on only some shards, or on a disk that nobody gave. Now only an operator does.
 - That `recover` could tell from a silent server that it still had to be restored. After the activation, that advice would erase live data.
 - That a new cluster could always inherit the archive. A local cluster's lies in its own folder, which its owner may delete, and a disaster may take a place of any. So `init` lists the archive, and leaves there only the segments that have enough copies.
 

@@ -27,7 +27,7 @@ A payment waits for voters that think for 50 ms or for seconds, so "unanswered f
 So the client asks about the *stream*. It pings after 150 ms, pings its standby 50 ms later, and uses whichever answers first. The two streams change places, so no handshake is needed and the terminal keeps a second path.
 An idle voter misses nothing that it knows of. So its door notices that it has said nothing since an invitation, and has the standby tell it to ping.
 
-Last, Linux 6.15 lets a socket resend after 50 ms.
+Last, Linux 6.15 lets a socket resend after 50 ms. That is now [only between servers](shared-uplink.md).
 
 ## What it did
 

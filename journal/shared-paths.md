@@ -2,7 +2,7 @@
 
 **Problem.** `gateways.yaml --machines 6 --rate 100000 --shards 64` first collapsed to 3,253 payments a second. With that mended it carried 82,000, with a p99 of 11 s, while cores were idle. 16 shards carried it all.
 
-**Chosen.** A replica encodes its letters into trays of its own, and locks a path once for each flush. No lock that a sender needs is held through a system call. While [the beat](beat.md) is slowed, a machine's replicas share even Raft's packets.
+**Chosen.** A replica encodes its letters into trays of its own, and locks a path once for each flush. No lock that a sender needs is held through a system call. Replicas that are [at work together](beat.md#rounds-that-a-machine-makes-together) share even Raft's packets.
 
 ## Locks and packets
 
@@ -18,7 +18,7 @@ These are two seconds each of one run for each number of shards, at 100,000 a se
 | Both | 94, 147; 18.2, and 117, 283; 18.8 | 52, 101; 15.8 |
 | **Both, and 1 or 0.5 ms between a path's urgent packets** | 93, 146; 16.9 | 51, 82; 14.9 |
 
-That space took the packets from 20,000 a second to 12,000, and from 23,000 to 18,000. It is now a twelfth of what the beat has slowed by, so a cluster with time to spare has none. With 16 shards, the new flush's own gain is within the noise.
+That space took the packets from 20,000 a second to 12,000, and from 23,000 to 18,000. It has since been replaced by waiting for the replicas that are at work. With 16 shards, the new flush's own gain is within the noise.
 
 A link now adds four times the queueing on its way to the 400 ms after which it sends again. That was not timed by itself: the evidence is the row "four round trips" below, the only run that lost no packet.
 

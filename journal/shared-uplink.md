@@ -2,54 +2,104 @@
 
 ## The problem
 
-In [five minutes at the peak](layout.md), 52,915 clean payments failed while two load machines resent up to 16,500 segments a second. Did the clients keep that going?
+On 48 machines, a load machine's 15,600 terminals sent 45,000 segments a second when healthy. After a stall they sent 92,000, which was all that their line carried, and went on doing so after TCP's resends had died down. Up to 20,000 clean payments failed.
 
-[The simulation](../internal/lab/overload/uplink.go) now has one line for all terminals, which drops what would wait over 200 ms, and TCP's doubling pauses. There 500 tills make 40 payments a second, and their line falls to 15 KB a second for 15 s.
-**They never recovered.** With the line back at 400 KB a second, they committed 0 or 1 a second for the remaining 105 s, and made 9,000 handshakes.
+`tools/line/run`, as of commit `fcf050d9`, shows it on one machine with network namespaces and `tc`. 3,000 terminals make the peak's mix at 480 payments a second, which takes 2.8 Mbit/s each way. Their line has 200 ms of queue, and carries almost nothing for 5 s.
+These are packets a second that were offered to a line of 5 Mbit/s, both ways, in one run of `1c8e9ab2`:
 
-Pings and repeats were not the cause: a client has one ping open, and sends no new work to a silent server. But every server seemed silent, so each client dialled another every 3 s. A handshake is 4 KB, and few were finished before they were given up.
+| | Requests and answers | Pings | Resends | Bare acknowledgements | Handshakes | Closes | Mbit/s up |
+|---|---|---|---|---|---|---|---|
+| Before | 2,783 | 408 | 0 | 2,061 | 36 | 4 | 2.6 |
+| The first 5 s after | 1,756 | 900 | 5,930 | 4,269 | 1,293 | 223 | 9.9 |
+| The next 10 s | 2,807 | 1,102 | 3,087 | 4,319 | 1,758 | 652 | 14.0 |
 
-## The options
+Repeats played almost no part: a commit still took 5.9 messages.
 
-These are failed payments, of about 5,200, with a line of 200 KB a second. Each is one run.
+**The roofline.** A stall of 5 s leaves 5 s of payments. A line that is a share *u* used needs 5*u*/(1 − *u*) s to carry them: 1.3 s at 14 Mbit/s, 3.3 s at 7, and 6.4 s at 5.
+TCP's pauses have doubled meanwhile, so some connections sleep for 3 s after the line is back, and for 6 s more if that resend is lost. With clients that never ping at all, waits were normal after 4 s at 10 Mbit/s, and after 18 s at 5, where 470 payments failed (one run each).
 
-| Rule | With standbys | Without | Did both recover? |
+## The choice
+
+One rule: what a client or a door sends falls as its answers slow. [The rules](../internal/clientcore/README.md#spare-a-full-line) have the numbers.
+
+1. **A client measures its line's lag,** as the lesser of its last two pings' lateness, and treats that as it does a door that says it is behind. One stall leaves no lag, so [a standby still takes over at once](bugs/standby-late-after-slowness.md). Any prompt answer ends it.
+2. **Silence closes no stream until another has proved better.** Closing a standby meant a handshake, two hellos and twice the pings.
+3. **A handshake's first packet tests the line.** With two silent streams, TCP must connect within 100 ms and two round trips. On a clear line that costs nothing. On a full one it costs 74 bytes, and not 4,000.
+4. **A door checks on invited voters later** while many at their address speak late. It learns that in a second or two, where each till needs two pings.
+5. **Terminals' connections resend after TCP's own 200 ms.** A connection learns of a long queue only from its next packet, and with 50 ms it sent that one four times.
+
+## What it did
+
+These ran on an idle machine of 32 EPYC cores, sixteen at a time, three times. Each cell has failed payments, of about 16,400, and then the seconds from the stall's end until every second's p99 was under 250 ms. A dash is not within 23 s.
+In the first of the three, the host withheld a quarter of the processors, and several lines filled before their stall.
+
+| Stall; line | `1c8e9ab2` | Rules 1 to 4 | Those, and resends after 100 ms | **All five** |
+|---|---|---|---|---|
+| The line; 14 Mbit/s | 0, 2, 0; 5, 5, 5 | 33, 0, 0; 12, 4, 5 | 2, 0, 0; 7, 4, 5 | 1, 1, 0; 5, 4, 5 |
+| The line; 7 | 1,847, 1,144, 667; –, –, – | 94, 65, 183; 11, 19, 18 | 574, 15, 25; 18, 13, 12 | 110, 0, 2; 13, 11, 13 |
+| The line; 5 | 2,549, 2,188, 2,140; –, –, – | 1,900, 997, 1,070; –, –, – | 1,805, 593, 755; –, –, – | 1,600, 354, 342; –, 23, 21 |
+| The terminals' process; 7 | 798, 538, 434; –, –, – | 276, 12, 29; 12, 13, 15 | 10, 10, 12; 14, 11, 12 | 11, 3, 32; 11, 10, 14 |
+
+Those builds had the one series of idle pings that is described below, and not yet the minute's memory. **The target of 3 s is missed.** Lines that stayed full now recover, about as well as with no pings at all.
+
+In [the model](../internal/lab/overload/uplink.go), 500 tills have a line that is about two thirds used. These are failed payments of about 3,400, in one run each, with rules 2 to 4:
+
+| The lag stretches pings; swaps; repeats, by so many times | Failed | Normal 45 s later |
+|---|---|---|
+| 1; 1; 1 | 1,555 | No |
+| 1; 16; 1 | 1,167 | No |
+| 1; 16; 32 | 1,092 | No |
+| **3; 3; 3** | 465 | Yes |
+| 4; 4; 4 | 484 | No: it recovered, and filled again |
+| 8; 64; 64 | 356 | Yes |
+
+So pings matter most. But with 3, the line filled again on four seeds of ten, and with 6 on one: as it cleared, everyone forgot its lag. Now one late ping will do for a minute after a lag, and all ten recover, with 408 to 526 failed.
+
+## Waking sooner
+
+The rig was built again, as `tools/line/run` of commit `216b37da`: 3,000 tills make 320 payments a second, which take 2.4 Mbit/s down and 2.0 up. The line has 7 Mbit/s and 200 ms of queue.
+It was full for about 6 s after the stall, but waits were normal only after 10. The rest was TCP's sleep: a connection that loses one more packet in the backlog has doubled its pause once more.
+
+Linux 6.15 lets a socket bound that pause. **A door now bounds it to 2 s, and the Go client to 1 s while a ping is unanswered.** Both raise the bound to twice a long round trip. Node has no such setting, so its clients have only the door's part.
+
+These are pairs, side by side on four cores of a crowded machine:
+
+| Three runs | Seconds until the p99 is under 250 ms | Failed, of 9,479 | Mbit down in the first 6 s: calls; pings; bare acknowledgements; copies |
 |---|---|---|---|
-| As it was | 4,851 | 4,682 | No |
-| Keep a silent stream for a minute | 4,682 | 4,534 | No |
-| Let the waits between attempts double without end, and pause after one times out | 4,745 | 4,650 | No |
-| Both | 4,283 | 4,193 | No |
-| Reset an attempt that is given up, so that its kernel stops sending | 4,837 | 4,777 | No |
-| A budget of five attempts beside a stream or another attempt, which gains one in 30 s | 3,707 | 2,251 | No |
-| **The same, gaining one a minute** | 2,548 | 1,358 | Yes |
-| A budget of four, gaining one a minute; and with the reset too | 2,564; 1,933 | 1,578; 1,133 | Yes |
+| Before | 10, 10, 9 | 3, 12, 28 | 17.3; 8.6; 6.4; 5.3 |
+| **Both ends** | 6, 6, 7 | 0, 2, 2 | 18.3; 8.8; 7.2; 6.4 |
 
-With 280 KB a second, the chosen rule failed 1,134 and 832, of which about 600 fell due while the line was narrow. Waits were normal about 35 s after it was mended.
+The rest are single runs, three or four at a time, and the machine's noise is as large as some of the differences. Two more runs of the first row took 12 and 10 s, and one more of the second 10 s.
 
-A budget for every attempt, and keeping a silent stream until there was budget to replace it, did better on a line of 120 KB. But a till could then sit out a minute after a blackout, so a client with no stream and no attempt never waits.
-The reset needs a change in each driver, and was not built.
+| Bound | Seconds; failed | With 2 s of queue | With 5 s of queue | On 5 Mbit/s |
+|---|---|---|---|---|
+| None | 10; 4 | Over 19; 14 | 18; 0 | Not read; 50 |
+| 1 s at both ends, fixed | 7; 1 | Over 19; 49 | | 12; 16 |
+| 2 s at both ends, fixed | 7; 0 | 17; 0 | Over 19; 0 | |
+| The client's alone | 9; 0 | 17; 1 | | 16; 33 |
+| The door's alone, fixed | 8; 0 | | | |
+| **Both, following the round trip** | See above | | Over 19; 0 | 13; 12 |
 
-## With real TCP
+A fixed bound fills a long queue with copies, which is why it follows the round trip. **That did not make the longest queue clear as soon as before,** in its one run.
 
-The load's 1,000 terminals made 80 payments a second from another network namespace, through `tc`'s `tbf` with 200 ms of queue. The line fell to 120 kbit/s for 15 s of the 70. These are failed payments of 5,583, in one run each, side by side on a crowded machine.
+**The least time.** Calls and their acknowledgements take about 1.85 Mbit/s down, so the backlog needs 1.8 s on this line, and 2.9 s on 5 Mbit/s. With the usual idle pings it needs 2.6 s. A connection may also sleep for up to 2 s.
+So bandwidth does not rule 3 s out on this line, but it leaves room for almost no ping and no copy. **With pings as they are, 3 s is out of reach:** the line is now full until the backlog has gone, and under half of what it carries is calls.
+Each till makes about four pings before it has measured its lag. A door could tell the tills at an address that their line is slow. That was not built, since a door cannot yet tell a slow line from voters that think, and the hint would put off a standby's taking over.
 
-| The line, each way | `58cd319e` | With the budget | And [TCP's own 200 ms](second-paths.md) before a resend (`20faab5e`) |
-|---|---|---|---|
-| 2 Mbit/s | 1,216 | 1,175 | 1,090 |
-| 1 Mbit/s, which was too little even before it fell | 3,610 | 2,794 | 2,724 |
-| Commits a second in the last 5 s of that | 44 | 89 | 84 |
-| Segments that the terminals resent | 72,896 | 32,196 | 30,557 |
+## What lost
 
-So the model is harsher than the kernel, and the budget matters only on the narrower line. The longer pause gained under a tenth, and doubles the p99 on a lossy network, so it was taken out again.
+- **Rules 2 and 3 alone** ended the handshakes, and failed as many as before: 2,217 against 1,917, at 5 Mbit/s on a crowded machine.
+- **One series of idle pings for both streams,** with every third going to the standby. It would save a fifth of an idle client's packets, but saved 2% of all at the peak's mix. The first stream's keepalives would have had to be 20 s apart.
+- **Keepalives in place of idle pings,** on paper: two packets for three, and two frozen servers are noticed later. Idle pings are a quarter of a healthy line's packets. Only a later notice of a loss of power would cut them much.
+- **A budget for handshakes alone** was the first fix. In the model it beat backing off within one search, which each rare welcome began again. It stays for clients with one stream. With none left, they now test the line, and do not wait out the minute.
 
-## What it leaves
+## What it costs
 
-- The line must still carry one handshake for each terminal in 16 s, with room to spare. At 120 KB a second, no rule that was tried there recovered within the run.
-- A client that has used its budget leaves a frozen server after 6 s, and not 1, and waits 16 s for a handshake with one. Its standby can be minutes late.
-  A tester froze all three doors of 12 real Go tills for 30 s, and later for 10 s, after which only one came back. The worst five tills then waited 7 to over 25 s. Without the budget, none waited over 4.1 s. Each was one run.
-- TCP itself is slow to recover when thousands of thin streams share a full queue, whatever clients do. With the budget, [a starved load machine still stalled](layout.md#what-it-came-to).
+- While a line lags, and until the next prompt answer, a client takes up to 4 s to leave a dark path. A dead server's standbys are told as soon as ever.
+- A site that lost 5% of its packets had [a p99 of 232 ms with TCP's own pause, and 122 with 50 ms](second-paths.md) on all connections. Servers keep the 50 ms between themselves. That was not run again.
+- If both of a client's servers are dark, and all others are over 100 ms further away than twice theirs, it finds one only once it has closed a stream: after 30 s if it has a call, and minutes if it only listens.
 
 ## What we got wrong
 
-- We first backed off within one search. But each rare welcome began the count again, and the new stream was silent a second later.
-- A budget of 30 s seemed enough until prompt welcomes were given back. It had only been used up by the tills' first connections, ten seconds before.
+- We blamed handshakes, because the model did, and then TCP, which no client could mend. Most of what TCP resent was our own pings.
+- We had tried TCP's own pause before, and dropped it for gaining under a tenth. Handshakes hid its gain.

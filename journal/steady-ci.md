@@ -28,6 +28,16 @@ The drill's load does not slow down, so servers that get too little processor ti
 | The test leaves out the wait for a processor, and demands that the child is killed before the job | 5.3 to 11.2 ms | 2 of 12 |
 | The search also begins after the parent's id, and kills each child as it finds it | 3.6 to 7.9 ms | 0 of 12 |
 
+It later failed a whole run of CI, at 11.1 ms. Timing each step showed that 2 of its usual 3 ms are the kernel stepping over the job's 9,000 threads as it lists `/proc`, and a busy host multiplies that.
+These ran in turns with the search above, on a crowded machine. The test is unchanged.
+
+| Step | Time counted | Median | The search above |
+|---|---|---|---|
+| Listing only the ids after the parent's. We guessed that the older processes were the cost | 2.4 to 20 ms, in 20 runs | 4.2 | 3.0 to 21, with a median of 4.4 |
+| **Listing the newest 512 ids first** | 0.57 to 3.6 ms, in 25 runs | 0.74 | 3.0 to 4.5, with a median of 3.6 |
+
+A child that is older than those ids is found as late as before.
+
 ceb0ca6's search fails both of the new test's checks. A process namespace for the test gave 1.2 to 2.6 ms. It was dropped, since it hides a cost that users pay. The test still keeps time, so it stays `heavy`.
 
 ## The simulator's stories
@@ -76,6 +86,11 @@ A ninth closes an older one, whose client dials again, and each handshake adds t
 We first took that for the limit at work, and gave each case its own terminals (c47be836). A second reader refused that, since twenty locks of one terminal are supported.
 The test is as it was. The door now spares a connection that it is itself keeping waiting, out of the same 64 that may hold claims, so a terminal's bound is unchanged.
 
+Later it failed once under the race detector: 24 of 28 holders lost their leases of 3 s before any fault was made. We first blamed the clients' slower redials, wrongly:
+on two cores it failed 5 runs of 8, both with that day's program and with `1c8e9ab27`. Linux shares processors out by session (`sched_autogroup_enabled`). Each holder has one, while the
+server shared the test's with all its shells, and paused for up to 0.5 s. Side by side on one core each, it passed both runs with a session of its own, and failed both without (23 and 16 cases).
+On two cores it passed 8 of 8 with one, but the two runs without that went beside those passed too. The holders, faults, limits and checks are as they were.
+
 ## A story that lost its pause
 
 `TestWaitersThatKeepAskingOutlastAPauseOfTheirShard` stopped catching `silent-in-a-pause`. It stalls a sync, and a leader now hears its waiters meanwhile. The story stays. The seeds still catch that bug, and so does `TestAnOutageIsNotAWaitersSilence`, which its patch now names.
@@ -107,3 +122,152 @@ To save time, the first round once ran beneath the others, at a lower priority. 
 
 The step `race` ran a package for each core, and other work ran beside it. Servers were then paused for 2 s at a time, and `TestDemo` gave up on one. The test is as it was. The step now runs as many packages at once as `test` does.
 The same run showed [a bug in audits](bugs/audit-misses-a-server-that-is-back.md).
+
+## The run at bbe3ee2a
+
+A whole run took 1,696 s, with a cold build cache, and 2 of its 200 jobs failed: a split between distant servers, and the lock test above. Both were mended, and each test passed again by itself.
+Of `deep`, the models passed. The planted bugs were stopped after 20 minutes on 20 cores, with 106 of 176 caught, and the fuzzing and the detector's steps had not begun.
+Two were missed, and are now caught: one no longer compiled, and one needed the test of splits to run version 3 too. `endless-handover` was caught only after 577 s.
+Of fresh seeds, 137 ordinary ones and 203 that split passed. Two more batches wrote over each other's log: one passed, and the other's result is lost.
+
+## A slower host
+
+CI then refused a change for two tests. Its `go test ./...` took 1,175 s, where ours takes 549. One was the lock test, whose cause was [the cost of starting the program](starting-up.md).
+
+The other was `TestDemo`. The log that came back had lost its middle, and with it the error. What was left shows that `status`, `pay` or `account statement` had failed.
+We first guessed at plain starvation, but the test passed on one core beside 2, 4 and 6 busy loops. So those commands were repeated for 25 s after the story, with busy loops and with every process stopped for 0.5 to 1 s now and then.
+`pay` and `account statement` never failed, in 27 rounds. `status` failed 2 times of 25 in one demo, and not in four others: a shard was electing, and it told the operator to start servers that were down, with all twelve up.
+The demo's first shard changes its leader several times after the story, so a look can fall between two. That CI's failure was this is likely, and not shown.
+`status` now looks again for up to 5 s, unless the shard plainly lacks servers. It then passed 46 times of 46 under the same stalls. The test is as it was.
+
+A failed run now ends with each failed test's own errors, in under 2 KB. Go prints `t.Log` and `t.Error` alike, so they are told apart by the source line that the message names.
+
+The lanes had no slack. Go runs a test for each core, so a wider lane only ran more at once. And in `go test ./...` each of three packages took all nine cores for its own, the simulator included.
+Now each package has five cores, and under the detector runs two tests at once on them, where it ran three on three. The drills there have eight, for six. With the same durations, the plan takes 1,964 s for 1,457.
+
+### A yardstick that allows for the host
+
+[The gateway's best](quick-ci.md#a-yardstick-that-moves) was measured in one 3 s, and demanded in the next 20. Now the gateway times its own hashing in both, and its best is scaled by the ratio.
+A step in which the process did other work is left out, so what the client wastes is not excused: one that was made to waste 1.5 ms on each invitation of a large batch kept 0.70, and failed. The work, the storm and the limit of 0.9 are as they were. The load afterwards is half of the scaled best.
+
+These are all the runs of the case `processor`, on cores that other tests and simulations shared:
+
+| Work of a vote | Passed | The failures |
+|---|---|---|
+| The test's | 8 of 12. Three of those kept 0.74 to 0.89 by the old yardstick, and 0.90 to 1.00 by the new | All four had a best of 135 a second or less, where 230 is usual. Payments timed out |
+| Three times that, for a slower host | 9 of 16 | Likewise, but for one with a steady speed, which was not traced |
+
+Traces of the leaders showed two causes. A gateway that slows to a third within the storm takes over 10 s for its three seconds' work. And so great a change can make a lull find no queue, after which the leader admits too much until its trial ends.
+[Both are now mended](voters-that-are-behind.md#a-voter-whose-speed-swings), after the test had failed once more. It had faults of its own too, which busy loops on the gateway's core showed:
+
+| Fault | Now |
+|---|---|
+| The speedometer hardly saw the gateway wait for a processor. It gave 0.96 to 0.99 where the speed had fallen to about 0.6 | The speed is the steps in a second of processor time, times the share of a processor that the gateway got while a vote was under way. Time that the client wastes counts as got |
+| If the host grew faster after the best was measured, the storm was no overload, and the test failed because nothing was refused | The storm rises with the host's speed, and never falls below thrice the best |
+| The load afterwards was half of the storm's average speed, which can be more than the gateway can do just then | It is half of the last half second's speed |
+
+On a steady host the loads are as they were. So are all the limits.
+
+### A cliff at the start of a starved cluster
+
+Under the detector, six servers that share four shards start in 5 s on one core. Two such clusters on one core took 35 s, or had no leader after 50. Three never had one. Five tests of `cmd/tollgate` failed so, three at a time on two shared cores.
+Their servers logged that connections timed out, so we first blamed handshakes that were given up after 3 s and begun again. With 15 s for those, three clusters still had no leader, and a profile showed no handshakes. That change is not merged.
+
+The time goes on packets, 350 a second from each server. By reading, a shard costs more without a leader than with one: each replica asks every machine for its clock and every witness for its record ten times a second, and late packets are sent again through relays.
+So a host that can just carry a cluster may be unable to elect one. This is not mended. Under the detector the cliff is at about half a core for such a cluster, and CI now gives each test two and a half.
+
+### The sweep
+
+Each package ran once on two cores, which other work shared. About every 20 s, all its processes were stopped for 0.5 to 1 s.
+
+| Package | Result |
+|---|---|
+| `cmd/tollgate`, `internal/server`, `client` and `ops/salvage`, five tests at once | All passed: 171, 86, 154 and 84 |
+| `cmd/tollgate` under the detector, three at once | 132 passed or skipped before the run was ended. Five met the cliff. One transcript's audit took over 5 s, and so printed its progress, which no transcript expected. Transcripts now pass over exactly those lines |
+| `lab/released`, 26 smaller packages that use sockets or timers, and 25 drills | All passed |
+| Nine of those packages, 3 or 10 times, with a stall about every second | All passed |
+| The `heavy` tests of all six packages, and `TestTypeScriptClient` twice | All passed. `TestClientsBehindHAProxy` could not run, for want of HAProxy |
+| Under the detector: `internal/server`, and the first 7 minutes of `ops/salvage` | All passed: 85, and 29 |
+
+The drills under the detector, those that overload, and the other integration tests were not run.
+
+## Fresh seeds
+
+The step `sim` draws fresh seeds, so a rare failure of a seed fails CI. Batches ran beside other work, each on the newest code of its time.
+
+| Seeds | Kind | Failed |
+|---|---|---|
+| 758 | Ordinary, with their twins | 2 |
+| 503, and then 797 | That forget | 2, and then 4 |
+| 472 | That split | 0 |
+| 419 | Ordinary | 1 |
+| 1,979 | That forget, after the fixes | 0 |
+| 167 | Ordinary, at `ac6e8bf7` | 0 |
+| 244 | Ordinary, at `6e0fabae` | 0 |
+
+Three were faults of the system: [two](bugs/remembered-blank-witnesses-make-a-majority.md) [losses](bugs/vouch-covers-a-later-blank-witness.md), and [a hang](bugs/longer-side-ends-each-trial.md). In the other six the simulator was changed, and someone else read each change.
+
+| Seeds | The simulator | The second reader's verdict |
+|---|---|---|
+| 1 | Took holders' order of arrival for their order of grant | A correction |
+| 4 | Gave no vouch after a fork that cost two logs, though the shard named it | Less strict, so it was undone. [The shard now heals](bugs/fork-that-costs-two-logs-needs-a-vouch.md) |
+| 1 | Counted a blank witness towards a majority while another was silent | Less strict, and as the protocol has it. The changelog says so |
+
+## The run at 29b148ee
+
+A whole run on a fresh clone passed all 203 jobs, in 2,739 s. At two looks the host was withholding 38% and 47% of the processors' time. So the wider lanes bore a slow host, and the run is far over its aim of 20 minutes.
+From 54 s to 576 s it ended no job, since the next in line needed more cores than were free. Its durations were not copied, because they are the host's.
+
+At `6e0fabae`, `test`, `lint`, `results` and three drills passed again. Of `deep`, the models passed. The planted bugs were stopped after 16 minutes on part of the machine, with 65 of 180 caught and none missed. Fuzzing and the detector's steps had not begun.
+
+## A second sweep
+
+It began at `e468ec92`, on eight cores that were always full. Several jobs ran at once, so most had about half of their lane's cores.
+
+| What ran | Result |
+|---|---|
+| The twelve newest tests of `cmd/tollgate`, three times, and once under the detector | All passed |
+| 77 smaller packages, three times | All passed |
+| Each package's tests of up to half a second, 2 to 300 times, with and without the detector. Those that draw their own seeds ran 38 times or more, and most over 200 | All 83,479 passed |
+| `cmd/tollgate`, `ops/salvage`, `internal/server`, `client`, `lab/released` and `lab/attack` once, and `client` and `server/door` under the detector | One failed, for the runner's fault: it ignored SIGINT, so a shell could not trap it. `go test` and CI's lanes restore that signal |
+| The 13 integration files and the browser's, twice, and the nine reproductions of fixed bugs | All passed |
+| 29 drills, and 29 under the detector | `long-life` ran out of time under the detector. The rest passed |
+| With a stop of 0.4 to 1 s about every 8 s: `cmd/tollgate` less its locks, `ops/salvage`, `internal/server`, `client`, `server/door`, the integration and browser files, and 17 smaller packages twice | `TestWithoutAMajorityEveryRequestIsAnswered` failed. The other 1,167 passed |
+| After the changes to witnesses, forks and the bundle's layout: 14 packages that start servers, nine drills and the browser's file | All passed |
+| Then `release`, `lint`, `generated`, `results`, `alerts`, `peers`, five reproductions and four integration files | `release` failed |
+| At `1ac81e86`: `cmd/tollgate`, `client`, `deploy`, all of `internal/server`, and `benchmarks` | All passed |
+
+**`release`** did not fail by chance. The unit had come to call `install`, which the test's small root lacked. That root now has one, as it has `kill`.
+
+**`TestWithoutAMajorityEveryRequestIsAnswered`** got its answers after 2.02 s. The door answers after 1.5 to 1.7 s and the test allows 2, so a stop of half a second at that moment fails it. Its limit is as it was.
+
+**`long-life`** had about two cores, where it uses five. Its load does not slow down, and with a window of 2 s a late payment is looked up in history, which costs more still.
+Its 240 old questions took 326 s, for the usual 6. No violation had been found when it was ended after 15 minutes, while it checked its history. CI allows 30.
+
+`hostile`, `storm`, `pile-up`, `grow`, the known issues and the `heavy` files were not run, nor the larger packages under the detector. A known issue that passes does not fail CI.
+
+### Dates and the network
+
+`lab/released` opens folders of a fixed date. It passed with the clock 40 days ahead, which is past the end of its holds. An overlay on `time.Now` moved the clock of both the tests and the servers.
+No other test was run so, and no clock was put back. By searching, the other tests with fixed dates start no server, and no test of real servers spends up to a daily limit.
+All but the steps of `.ci/run` ran with only a loopback. The steps with a network use it for Go's, npm's, Debian's and conda-forge's packages. Four reproductions build earlier releases, so they need the repository's history.
+
+## The run at 1a5e799a
+
+CI had refused `e468ec92` for two of its 203 jobs, in 2,484 s: a move's test, whose [witness was still blank](bugs/blank-witness-passes-for-moved.md), and the gateway's storm. Both were faults of the system, and are mended.
+A whole run on a fresh clone then passed all 204 jobs at the first try, in 2,180 s. That is 0.62 of 71c58930's 59 minutes, where the aim was half.
+
+**Two cores.** `go test ./...` took 7,345 core-seconds in that run, which is about an hour on two. The packages from the simulator on passed on two cores, in 31 minutes. Those before it were not run so.
+The simulator took 1,575 s of the 1,800 that the README's command gave a package, so that command now gives an hour. CI still gives half.
+
+**`deep` did not pass.** Its models, fuzzing and both steps under the detector did, in 796 s. Of 181 planted bugs, 176 were caught, and one more once its patch was made to compile again.
+
+| Planted bug | Result |
+|---|---|
+| `beaten-fork-kept`, `silent-in-a-pause` | Their tests caught them. No seed had when the searches were stopped, after over 30 and 20 minutes of processor time |
+| `endless-handover`, `look-up-ignores-the-owner` | They name no test, and no seed had caught them when their searches were stopped, after 35 minutes of processor time. Nor had a second search from seed 200, after 10 minutes on seven cores |
+
+Those searches may take 2,000 seeds, so none ran to its end. Each needs a new first seed, or a scripted test.
+
+**Fresh seeds.** None of 2,412 failed, where 10,000 were the aim: 1,034 at `1a5e799a`, 626 at `24a52a7d`, 594 at `f80f53ad` and 158 at `eafbfd24`. An ordinary seed and its twin take about 14 core-seconds, and one that forgets 6.
+Run at idle priority beside other work, the long checks got almost no time for an hour. They need the machine to themselves.

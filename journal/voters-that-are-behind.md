@@ -10,7 +10,7 @@ The difficulty is that a person at a till is slow too, and that anyone may send 
 ## The decision
 
 A leader times each busy voter's votes, and keeps the *quickest* of every quarter second. Thinking leaves that flat, and a queue raises it gradually. Once it has risen by half a second,
-beyond twice the votes' spread, the voter may have three seconds' work open, or as many invitations as it had before and a second's work. Other new payments are refused as `voter_behind`.
+beyond twice the votes' spread, the voter may have [two](#a-voter-whose-speed-swings) or three seconds' work open, or as many invitations as it had before and a second's work. Other new payments are refused as `voter_behind`.
 
 The limit is a count and not a rate, so each vote lets one payment in. The voter never idles, and refusals end as soon as the load falls.
 
@@ -26,15 +26,16 @@ The limit is a count and not a rate, so each vote lets one payment in. The voter
 ## Thinking or a queue
 
 A voter whose thinking grows by half a second each second casts exactly the votes of one that is offered 1.5 times its capacity. Held to three seconds' work, it [stayed behind for ever](bugs/slower-voter-stays-behind.md).
-Watching cannot tell them apart, so the leader experiments. After a refusal comes a *lull* of 2 s, with one second's work. A queue then shortens by about 2 s, and thinking does not. All shards feed one queue, so lulls begin at multiples of 10 s on the id clock.
+Watching cannot tell them apart, so the leader experiments. After a refusal comes a *lull* of 2 s, with half a second's work. A queue then shortens by 1.5 s or more, and thinking does not. All shards feed one queue, so lulls begin at multiples of 10 s on the id clock.
 
 | Part | Without it, against the modelled voter |
 |---|---|
 | Votes are compared by when they were invited | I first compared samples by when they came. A limited voter's votes come in bursts, whose last sample has only slow ones. So thinking passed for a queue, and 21 of 24 voters stayed refused |
 | Until the lag passes 4 s, a payment is refused only if three fifths of its time to vote would go | A voter that comes to take 3 s longer is refused until its first lull. I first ended this grace at each shard's own first refusal. Shards then had different limits, and eight let one queue reach 10.7 s |
 | A voter that is behind again within a minute loses the pace that a lull gave it | By reasoning: a lull that other shards fill finds no queue, and each such mistake would add 3 s for good |
+| A lull gives a verdict only if it refused a payment, and was planned a second before it began | In 10 of 200 pairs of storms, the first one's queue [passed for the voter's pace](bugs/empty-lull-takes-a-queue-for-a-pace.md), and payments timed out in the second |
 
-The last two were added together. The price is a longer queue as an overload begins. Eight modelled shards share one voter for 200 s, and nothing times out either way:
+The second and third were added together. The price is a longer queue as an overload begins. Eight modelled shards share one voter for 200 s, and nothing times out either way:
 
 | Offered, over its capacity | Longest queue before | Now |
 |---|---|---|
@@ -43,6 +44,57 @@ The last two were added together. The price is a longer queue as an overload beg
 | 1.7 | 4.9 s | 6.1 s |
 
 At 1.05 the queue creeps up under both rules. I take it that a shard with few votes mistakes so slow a growth for a settled pace.
+
+## A voter whose speed swings
+
+On a shared host a gateway's speed changes threefold within seconds. CI's test of a storm then failed now and then, and traces showed five causes.
+
+| Cause | Change |
+|---|---|
+| A storm was given six seconds' work at first, and then three at the best recent rate. At a third of that speed, neither fits in the time to vote | A voter that is far behind gets two seconds' work at its present rate. It counts as that early, if it lags by 1 s and is asked for twice what it answers. A lull gives half a second's, so that it still cuts the queue clearly |
+| A change of speed made a lull find no queue. The voter then seemed to have caught up, and the whole storm was let in until its votes lagged again | A new pace counts only if the voter was no quicker in the 3 s before the lull. And it stays limited while payments are being refused, unless that pace is over 4 s |
+| After a storm, a slower voter's queue counted for more seconds. One refusal then brought a lull, which refused more. This fits CI's failure, whose last 2 s were a lull | Lulls and the limit of two seconds apply only while it is asked for three quarters of its best recent rate |
+| A shard's votes pause wherever it has refused. A modest member then seemed to ask for over half of them | It is compared with the best recent rate too |
+| The Go client began 32 votes at a time. Go interrupts a goroutine after 10 ms, so on a slow processor they piled up, and some timed out behind a queue of 6 s | Votes that compute for long are begun four at a time. In a loop that does only this, with 25 ms of work each, the slowest took 0.37 s in place of 3.6 |
+
+In the model, two shards share a voter whose work is multiplied by 1, 2 or 3 every 1 to 8 s. These are the failures of `TestAVoterWhoseSpeedSwingsThreefoldKeepsNineTenthsOfItAndRecovers` in 400 seeds. CI runs the first 40.
+
+| Leader | Failed | Payments timed out | Refused over 5 s after the storm |
+|---|---|---|---|
+| Before | 161 | 142 | 42 |
+| With the first change and half of the second, and nobody refused while a shard has more votes than new payments | 26 | 2 | 25 |
+| With the third in place of that last rule | 3 | 2 | 1 |
+| With the steady pace too | 1 | 1 | 0 |
+| As built. The test now also has a modest member, which must be refused nothing | 1 | 1 | 1 |
+
+The second row lost because a shard's votes pause wherever it had refused, so they say little of what the voter can do.
+
+| Also tried | Why it lost |
+|---|---|
+| Two seconds' work only for a voter that is asked for twice what it answers | Shards disagreed near that ratio, and the lenient one crowded out the strict one for good. Now a lag of 4 s makes them agree |
+| No grace of six seconds | It halved what still times out, but 64 of 180 voters that only think were still refused half a minute later, where 7 were before and 8 are now |
+| A rate that is weighted by time | A mistaken thinker's limit collapsed between its bursts of votes, and 10 or more of its test's 24 cases failed |
+| Undoing a lull's verdict once votes come far sooner than its pace | It mended only 2 or 3 of the 4 failures of `TestNothingTimesOutThoughAVoterSlowsAsALullBegins` |
+| No verdict from a lull on a lag under 1.5 s | Of 30 voters that came to think 1.5 s longer, 10 stayed refused |
+
+**What is left.** That test keeps the speed steady for a storm's first 4 s. A harsher model lets it change at any time, keeps the storm's rate fixed, and sends votes in bursts. Payments time out in 17 of its 200 seeds, where they did in 41.
+The seeds that were traced had two causes. It takes 1.3 to 2 s to see a queue, by when a voter that has just slowed to a third has 10 s of work. And a mild overload is given six seconds' work, since its votes are those of a voter that thinks for longer.
+
+**Real servers.** These are all the runs of the case `processor` in which the gateway had a core to itself, but for 0, 1 or 2 busy loops that changed every 1 to 8 s. That swings its speed between about 330 and 110 votes a second.
+The rest of the test ran on another core, which other work shared. Runs with one row's seeds and another's had the same loops, but not the same phase of the lulls.
+
+| Test | System | Passed | The failures |
+|---|---|---|---|
+| As it was | As it was | 11 of 20 | Eight kept too little by its [faulty speedometer](steady-ci.md#a-yardstick-that-allows-for-the-host), and four of those had time-outs too. One storm was no overload |
+| Mended | As it was | 7 of 15 | Time-outs, in all of them |
+| Mended | The second row of the model's table, and the client as it was | 9 of 11 | One with refusals after the storm, and one with time-outs that we put down to the client's pile |
+| Mended | The third row, with the client as it was | 5 of 5 | |
+| Mended | The third row, with the new client | 29 of 34 | Two misled lulls, two with the modest shop refused, and one slowing early in the storm |
+| Mended | With the steady pace | 37 of 43 | Five with the modest shop refused, and one misled lull |
+| Mended | With the modest member compared with the best rate | 18 of 18 | |
+| Mended | As built | 30 of 30 | |
+
+Twelve more runs, half of them of the old system, had a speedometer that overcounted, and all passed. With the whole test and the loops on one core, the speed swings over fourfold. The old system then failed all 11 runs with two loops, and 2 of 4 with one. The new one was not run so.
 
 ## What we got wrong
 
@@ -58,7 +110,7 @@ refusals included. In the second attack the honest member was always the heavies
 
 **Go does not answer in order.** The rule passed against a modelled voter, and against a real Go client that was short of database connections. With one that was short of processor time it kept 0.84 of its best,
 and 6,416 payments timed out. The client began a goroutine for each invitation. We take it that Go ran new ones ahead of the thousands that waited, so that the quickest votes stayed quick.
-The client now begins 32 for each thread, and then yields. With only that change it kept 1.07, and none timed out. Each is one run on a busy machine.
+The client now begins up to 32 for each thread, and then yields. With only that change it kept 1.07, and none timed out. Each is one run on a busy machine.
 
 A client of the first release still behaves in the old way. No leader can tell a voter that answers its newest first from one whose customers are some quick and some slow.
 

@@ -27,11 +27,13 @@ and the next leader counted the lag as time without a leader, against every paym
 - Stamps that fall back by under a second must make that up before a gap counts. Otherwise two clocks that nearly agree would gain at each change of leader.
 - That leaves the errors of the first stamp and the last. So a new leader logs the most that they can come to, and a payment from before its term times out [up to that much after its deadline](bugs/small-skew-shortens-a-deadline.md).
 
+From version 4 all this counts only within [what monotonic clocks have measured](measured-time.md), if enough of them have.
+
 A suspension looks like a step of the wall clocks, which must not count. So the leader compares `CLOCK_BOOTTIME` with its monotonic clock, and logs the difference.
 
 The measure of late decisions used the wall clock too, and had a rule of its own to discount jumps. It now reads the deadline clock, and that rule is gone.
 
-**What remains.** A shard with one replica has one clock, and believes it after a restart.
-While no more than a bare majority is up and its clocks disagree, nobody can tell which is right, so deadlines go by the earliest. If there is a second gap meanwhile, and it is longer than the clocks are apart
+**What remains.** A shard with one replica has one clock, and believes it after a reboot.
+After a blackout, while no more than a bare majority is up, with no witnesses, and its clocks disagree, nobody can tell which is right, so deadlines go by the earliest. If there is a second gap meanwhile, and it is longer than the clocks are apart
 or the shard has five replicas, it may not be told from the rest of the first. The log takes the reading that voids nothing, so a payment that began between the two may get extra time.
-A pause that a hypervisor hides from both of a machine's clocks is taken for a step, unless there is an election.
+A pause that a hypervisor hides from both of a machine's clocks is taken for a step, unless there is an election and other voters have measured it.

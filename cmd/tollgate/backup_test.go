@@ -86,14 +86,15 @@ $ tollgate restore --bundle "$NEW/servers/1" --from "$BACKUP"
 tollgate: ... already holds a replica: ...
 [exit 1]
 `)
+	// That cluster's register is empty, so ten generations are skipped.
 	restored := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 1, Limits: &limits, Restore: provision.Restore{Backup: backup, Replaces: next}})
 	localtest.Enrol(t, restored, "1.1")
 	sh = newShell(t, "TOLLGATE_CLUSTER="+restored.Dir, "BACKUP="+backup)
 	sh.play(`
 $ tollgate lock --as 1.1 door -- printenv TOLLGATE_TOKEN 2>/dev/null
-20000000000001
+120000000000001
 $ tollgate backup "$BACKUP-2" --json | grep -o '"generation":[0-9]*'
-"generation":2
+"generation":12
 $ tollgate budget | tail -n 1; tollgate inviters --as 1.1
 7 100* ...
 only these members may invite 1.1: 2
@@ -128,12 +129,20 @@ $ tollgate activate --dir "$TOLLGATE_CLUSTER" --as 1.1
 tollgate: ...not_permitted...
 [exit 1]
 $ tollgate activate --dir "$TOLLGATE_CLUSTER"
-The cluster is at generation 3, whose fencing tokens are above 30000000000000.
-...
+tollgate: cluster ... may have served, ... run tollgate recover --replaces ... add --from ...
+[exit 1]
+$ tollgate lock --as 1.1 door -- printenv TOLLGATE_TOKEN
+tollgate: ... an operator must run tollgate activate
+[exit 1]
+`)
+	restored.Kill(restored.Servers()...)
+	third := localtest.Start(t, localcluster.Options{Shards: 2, Replicas: 1, Limits: &limits, Restore: provision.Restore{Backup: backup, Replaces: restored.Dir}})
+	localtest.Enrol(t, third, "1.1")
+	newShell(t, "TOLLGATE_CLUSTER="+third.Dir).play(`
 $ tollgate lock --as 1.1 door -- printenv TOLLGATE_TOKEN 2>/dev/null
-30000000000001
-$ tollgate acts | grep -o '0.1 .*generation=3' | head -1
-0.1 activate ...generation=3
+130000000000001
+$ tollgate acts | grep -o '0.1 .*generation=13' | head -1
+0.1 activate ...generation=13
 `)
 }
 

@@ -18,7 +18,7 @@ $ kill -HUP $pid; eventually 'grep "all of it is in force" $log'
 $ echo "reserve_megabyte: 10" >>$file; says 'could not start again.*field reserve_megabyte not found'
 $ eventually 'grep "WARN.*reserve_megabyte not found" $log'; tollgate account open 7 --owner 1 --currency EUR
 account 7 is open
-$ edit 's/max_vote_timeout: .*/max_vote_timeout: 59m/; s/data: .*/data: elsewhere/'; says 'wait for a restart (limits.shard.max_vote_timeout, its own data)'
+$ edit 's/^pace: .*/pace: 7ms/; s/data: .*/data: elsewhere/'; says 'wait for a restart (pace, its own data)'
 $ edit 's/^id: .*/id: another/'; says 'could not start again.*another cluster'
 $ edit 's,address: .*,address: s4://ledger,'; says 'could not start again.*s4://ledger'
 $ edit 's/^servers:/reserve_megabytes: 10\nservers:/'; eventually 'tollgate status'

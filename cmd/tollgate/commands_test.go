@@ -49,6 +49,8 @@ func TestStepsAcceptOnlyWhatTheySay(t *testing.T) {
 		{"...", "a\n[exit 1]", false},
 		{"a", "a\n[exit 1]", false},
 		{"", "a", false},
+		{"a", "5s: shard 0: adding up\n1m5s: shard 12: checking segment 3 of 40\na", true},
+		{"a", "5s: shard 0: failed\na", false},
 	} {
 		if got := (step{want: strings.Split(test.want, "\n")}).accepts(strings.Split(test.got, "\n")); got != test.accepts {
 			t.Errorf("%+v: got %v", test, got)

@@ -37,6 +37,7 @@ The drills:`,
 	cmd.Flags().Float64Var(&options.Rate, "rate", 0, "payments a second, in place of the drill's own")
 	machineFlags(cmd, &options.Machines, &options.Doors)
 	cmd.Flags().DurationVar(&options.Window, "window", 0, windowUsage)
+	cmd.Flags().DurationVar(&options.Apart, "apart", 0, "add this to each round trip between the cluster's sites")
 	cmd.Flags().StringVar(&options.Dir, "dir", "", "a new folder in which to keep data, logs and history")
 	cmd.Flags().StringVar(&options.OldBinary, "old-binary", "", "for upgrade: an earlier release's `program`, to upgrade from")
 	cmd.Flags().StringSliceVar(&options.Attacks, "attacks", nil, "for hostile: make only the attacks with these `names`")

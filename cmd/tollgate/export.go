@@ -62,6 +62,10 @@ Each segment is verified first. Those that TO has already are skipped, so run it
 		if err != nil {
 			return fmt.Errorf("%s: %w", from, err)
 		}
+		err = export.MendNulls(args[1], func(path string) { fmt.Fprintf(cmd.ErrOrStderr(), "%s is written again, with exact nulls\n", path) })
+		if err != nil {
+			return err
+		}
 		fresh := 0
 		err = export.All(cmd.Context(), parts, from, args[1], func(part export.Part) {
 			fresh++

@@ -96,8 +96,8 @@ func makeFlagsStrict(cmd *cobra.Command) {
 		} else if slices.Contains(seemsAList, flag.Name) || flag.Name == "from" && flag.Value.Type() == "uint64" {
 			flag.Value = &single{Value: flag.Value}
 		}
-		if check := pathCheck(flag.Usage); check != nil && strings.HasPrefix(flag.Value.Type(), "string") {
-			flag.Value = pathFlag{flag.Value, check}
+		if strings.HasPrefix(flag.Value.Type(), "string") {
+			flag.Value = pathFlag{flag.Value, flag.Usage}
 		}
 		switch kind := flag.Value.Type(); {
 		case strings.HasPrefix(kind, "int") || strings.HasPrefix(kind, "uint"):

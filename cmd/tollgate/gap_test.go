@@ -13,7 +13,6 @@ import (
 	"filippo.io/age"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
@@ -24,9 +23,7 @@ import (
 // A cluster with sealed history is backed up, commits more, and is replaced while it still runs.
 func TestARestoreWithHistoryAndAGap(t *testing.T) {
 	t.Parallel()
-	limits := domain.DefaultLimits()
-	limits.Shard.Window = 2 * time.Second
-	limits.Shard.SegmentRows = 4
+	limits := localtest.QuickSealing()
 	old := localtest.Start(t, localcluster.Options{Limits: &limits, Archive: &clusterfile.Archive{}}) // it keeps nothing that is archived
 	localtest.Open(t, old, client.AccountRun{First: 1, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: 1_000_000})
 	credentials, err := client.LoadCredentials(localtest.Enrol(t, old, "1.1"))
@@ -94,6 +91,7 @@ Backup ... is in ...
 
 	old.Kill(old.Servers()...)
 	restored := localtest.Start(t, localcluster.Options{Limits: &limits, Restore: provision.Restore{Backup: backup, Key: keyFile, Replaces: old.Dir}})
+	localtest.Admit(t, restored)
 	noError(t, old.Restart(old.Servers()...))
 	payer = dial(client.Config{Servers: restored.Config.Doors()}) // with the credentials that it had
 	time.Sleep(2 * limits.Shard.Window)

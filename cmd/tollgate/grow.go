@@ -16,14 +16,14 @@ to keep them even. They are placed on the servers that hold least, so run "tollg
 A new shard copies its parent while that works. The parent then pauses for a moment, and calls wait. Clients need
 do nothing, unless they fix the number of shards or are reading a list. Shards cannot be merged again.
 
-It changes cluster.yaml twice, which must then reach every server's bundle. If it is cut short, run it again.`,
-		Example: "  tollgate grow --shards 16 --plan\n  tollgate grow --shards 16 --copy ./push-cluster-file",
+If it is cut short, run it again.`,
+		Example: "  tollgate grow --shards 16 --plan\n  tollgate grow --shards 16",
 		Args:    cobra.NoArgs,
 	}
 	newSpread, onlyPlan := spreadFlags(cmd)
 	shards := cmd.Flags().Int("shards", 0, "how many the cluster is to have in all")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		s, connect, err := newSpread()
+		s, unenrolled, err := newSpread()
 		if err != nil {
 			return err
 		}
@@ -33,8 +33,8 @@ It changes cluster.yaml twice, which must then reach every server's bundle. If i
 		if err := s.PlanGrowth(*shards); err != nil || *onlyPlan {
 			return err
 		}
-		if err := connect(); err != nil {
-			return err
+		if unenrolled != nil {
+			return unenrolled
 		}
 		return s.Grow(cmd.Context(), *shards)
 	}

@@ -9,8 +9,12 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 )
 
+// fromFiles keeps commands from publishing through shard 0, so that a transcript decides which servers hear of a change, and when.
+const fromFiles = `
+$ grep -q from_files $C/cluster.yaml || echo 'from_files: true' >>$C/cluster.yaml`
+
 // publishing gives a transcript a folder that no server reads, and a command that takes its file to some of them.
-const publishing = `
+const publishing = fromFiles + `
 $ cp -r $C draft 2>/dev/null; echo 'for n; do cp draft/cluster.yaml $C/servers/$n/new; mv $C/servers/$n/new $C/servers/$n/cluster.yaml; done' >publish
 `
 

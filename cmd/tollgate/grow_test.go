@@ -15,7 +15,7 @@ func TestGrowthOutlivesAServerThatIsLostBeforeItsChildIsFounded(t *testing.T) {
 	sh.play(fmt.Sprintf("\n$ tollgate machine add 127.0.0.1 --port %d --dir $C >/dev/null\n", sparePort(t)))
 	runServer(t, c, c.Bundle(7))
 	// The servers do not read this folder, so the first run waits for its file to be copied, and is stopped there.
-	sh.play(`
+	sh.play(fromFiles + `
 $ cp -r $C draft 2>/dev/null; grow() { tollgate grow --dir draft "$@"; }
 $ copy='for dir in $C $C/servers/*; do cp draft/cluster.yaml $dir/new; mv $dir/new $dir/cluster.yaml; done'
 $ grow --shards 2

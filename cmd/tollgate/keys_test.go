@@ -99,6 +99,7 @@ Backup ...
 	old.Kill(old.Servers()...)
 	restored := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1,
 		Restore: provision.Restore{Backup: filepath.Join(sh.dir, "monday"), Replaces: old.Dir}})
+	localtest.Admit(t, restored)
 	restored.HangUp()
 	sh.run(step{command: "export NEW=" + restored.Dir + " TOLLGATE_CLUSTER=" + restored.Dir})
 	sh.play(`
@@ -111,7 +112,7 @@ $ tollgate enrol 0.2 --dir "$NEW"
 tollgate: 0.2 is enrolled as operator-read, ...
 [exit 1]
 
-# The four steps of docs/deployment.md.
+# The four steps of docs/security.md.
 $ tollgate authority rotate --dir "$NEW" >/dev/null && tollgate keys --until copied >/dev/null
 $ tollgate renew --terminals --dir "$NEW"
 Renewed 3. ...

@@ -7,7 +7,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 )
 
-// As in docs/deployment.md, the authority is offline, and the operator and the servers have copies of their files.
+// As in docs/security.md, the authority is offline, and the operator and the servers have copies of their files.
 func TestTheWaitsOfARotationWaitForAnOperatorWithItsOwnFolder(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})

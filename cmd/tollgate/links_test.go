@@ -76,7 +76,7 @@ func TestTheReadmeNamesEachKnownIssueThatHasATest(t *testing.T) {
 	}
 	_, section, _ := strings.Cut(read(t, "../../README.md"), "\n## Known issues\n")
 	section, _, _ = strings.Cut(section, "\n## ")
-	listed := names(`(?m)^\| \[(\S+)\]`, section)
+	listed := names(`\[([\w-]+)\]\(journal/bugs/`, section)
 	slices.Sort(tested)
 	slices.Sort(listed)
 	if !slices.Equal(slices.Compact(tested), listed) {

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -30,25 +29,24 @@ func init() {
 	}
 }
 
-// stubbornJob writes down its processes: itself, a child, and a daemon that has
-// left the job's session, lost its parent and ignores polite signals.
+// stubbornJob has three processes: itself, a child, and a daemon that has left the job's session, lost its parent and
+// ignores polite signals. Their ids mean nothing outside it, so they share a lock on a file, which lasts until the last has ended.
 const stubbornJob = `
-echo $$ >>pids
+exec 9>alive; flock 9
 echo $TOLLGATE_TOKEN >token
 sleep 300 &
-echo $! >>pids
-(setsid sh -c 'trap "" HUP INT QUIT TERM; echo $$ >>pids; echo $0 >parent; exec sleep 300' $PPID &)
+(setsid sh -c 'trap "" HUP INT QUIT TERM; echo >started; exec sleep 300' &)
 wait
 `
 
 // nextHolder fails if any of those processes is there, unless as a zombie.
-const nextHolder = `for pid in $(cat pids); do grep -s ") [^Z]" /proc/$pid/stat && exit 9; done; true`
+const nextHolder = `test -e alive && flock -n -E 9 alive true`
 
 // A holder is a `tollgate lock` that runs stubbornJob, in a session of its own.
 type holder struct {
 	*shell
 	lock       *exec.Cmd
-	supervisor int      // the job's parent
+	supervisor int      // the lock's child
 	keyboard   *os.File // nil without a terminal
 }
 
@@ -58,42 +56,79 @@ func signalLock(s syscall.Signal) func(*holder) {
 	return func(h *holder) { h.signal(h.lock.Process.Pid, s) }
 }
 
+func signalBoth(signals ...syscall.Signal) func(*holder) {
+	return func(h *holder) {
+		for _, s := range signals {
+			for _, pid := range []int{h.lock.Process.Pid, h.supervisor} { // the lock first, or it would wake its supervisor
+				syscall.Kill(pid, s) // the supervisor may have gone
+				awaitStateOrEnd(pid, "TZ")
+			}
+		}
+	}
+}
+
 func signalGroup(s syscall.Signal) func(*holder) {
 	return func(h *holder) { h.signal(-h.lock.Process.Pid, s) }
 }
 
 func TestLockLeavesNothingRunningUnderTheNextHolder(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
+	t.Run("in a namespace", func(t *testing.T) {
+		needNamespaces(t)
+		leaveNothingRunning(t, true)
+	})
+	t.Run("in none", func(t *testing.T) { leaveNothingRunning(t, false) })
+}
+
+func leaveNothingRunning(t *testing.T, inNamespace bool) {
+	// Each holder has a session. In the test's, the server would split one holder's share of the processors with all the shells.
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1, OwnSessions: true})
 	localtest.Enrol(t, c, "1.1-2")
 	const killed = -1
 	var cases sync.WaitGroup // they mostly sleep, so they need not take turns on a small machine
 	defer cases.Wait()
-	for name, test := range map[string]struct {
+	tests := map[string]struct {
 		fault func(*holder)
 		exit  int
+		// onlyKernel is set if it takes a namespace.
+		onlyKernel bool
 	}{
-		"SIGTERM":            {signalLock(syscall.SIGTERM), 143},
-		"SIGHUP":             {signalLock(syscall.SIGHUP), 143},
-		"SIGQUIT":            {signalLock(syscall.SIGQUIT), 143},
-		"SIGKILL":            {signalLock(syscall.SIGKILL), killed},
-		"SIGSTOP":            {signalLock(syscall.SIGSTOP), 5},
-		"group-SIGKILL":      {signalGroup(syscall.SIGKILL), killed},
-		"group-SIGSTOP":      {signalGroup(syscall.SIGSTOP), 5},
-		"supervisor-SIGKILL": {func(h *holder) { h.signal(h.supervisor, syscall.SIGKILL) }, 1},
+		"SIGTERM":            {signalLock(syscall.SIGTERM), 143, false},
+		"SIGHUP":             {signalLock(syscall.SIGHUP), 143, false},
+		"SIGQUIT":            {signalLock(syscall.SIGQUIT), 143, false},
+		"SIGKILL":            {signalLock(syscall.SIGKILL), killed, false},
+		"SIGSTOP":            {signalLock(syscall.SIGSTOP), 5, false},
+		"group-SIGKILL":      {signalGroup(syscall.SIGKILL), killed, false},
+		"group-SIGSTOP":      {signalGroup(syscall.SIGSTOP), 5, false},
+		"supervisor-SIGKILL": {func(h *holder) { h.signal(h.supervisor, syscall.SIGKILL) }, 1, false},
 		"supervisor-SIGSTOP": {func(h *holder) {
 			h.signal(h.supervisor, syscall.SIGSTOP)
 			h.signal(h.lock.Process.Pid, syscall.SIGTERM)
-		}, 143},
+		}, 143, false},
 		"lease-ended": {func(h *holder) {
 			h.play("$ tollgate end-lease 1/$LOCK $(cat token) >/dev/null")
 			h.lock.Wait() // an operator does not wait for the holder to hear
-		}, 5},
-	} {
+		}, 5, false},
+		"both-SIGKILL": {signalBoth(syscall.SIGSTOP, syscall.SIGKILL), killed, true},
+		"both-SIGSTOP": {signalBoth(syscall.SIGSTOP), 5, true},
+		"all-three-SIGSTOP": {func(h *holder) {
+			h.signal(descendantNamed(h.t, h.supervisor, "lock-init"), syscall.SIGSTOP)
+			signalBoth(syscall.SIGSTOP)(h)
+		}, 5, true},
+		"init-SIGKILL": {func(h *holder) { h.signal(descendantNamed(h.t, h.supervisor, "lock-init"), syscall.SIGKILL) }, 1, true},
+	}
+	for name, test := range tests {
+		if test.onlyKernel && !inNamespace {
+			continue
+		}
 		for _, input := range []string{"file", "terminal"} {
 			cases.Go(func() {
 				t.Run(name+"/"+input, func(t *testing.T) {
-					h := startHolder(newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "LOCK="+name+"-"+input), input == "terminal")
+					env := []string{"TOLLGATE_CLUSTER=" + c.Dir, "LOCK=" + name + "-" + input}
+					if !inNamespace {
+						env = append(env, "TOLLGATE_NO_NAMESPACE=1")
+					}
+					h := startHolder(newShell(t, env...), input == "terminal")
 					test.fault(h)
 					h.play("$ tollgate lock --as 1.2 $LOCK --wait 30s -- sh -c '" + nextHolder + "' 2>/dev/null")
 					syscall.Kill(-h.lock.Process.Pid, syscall.SIGCONT)
@@ -162,7 +197,8 @@ func startHolder(sh *shell, onTerminal bool) *holder {
 		h.lock.Process.Kill()
 		h.lock.Wait()
 	})
-	h.supervisor = awaitJob(sh)
+	awaitJob(sh, h.lock.Process.Pid)
+	h.supervisor = descendantNamed(sh.t, h.lock.Process.Pid, "lock-supervisor")
 	return h
 }
 
@@ -175,30 +211,63 @@ func startOnTerminal(t *testing.T, cmd *exec.Cmd) *os.File {
 	return keyboard
 }
 
-// awaitJob waits until stubbornJob has started all its processes, and returns its parent.
-func awaitJob(sh *shell) int {
-	sh.play("$ eventually 'test -s parent'")
-	var processes []*os.Process
-	for _, pid := range readPids(sh, "pids") {
+// awaitJob waits until stubbornJob has started all its processes, below an ancestor.
+func awaitJob(sh *shell, ancestor int) {
+	sh.play("$ eventually 'test -s started'")
+	for _, pid := range descendantsOf(ancestor) {
 		process, err := os.FindProcess(pid)
 		noError(sh.t, err)
-		processes = append(processes, process)
+		sh.t.Cleanup(func() { process.Kill() })
 	}
-	sh.t.Cleanup(func() {
-		for _, process := range processes {
-			process.Kill()
-		}
-	})
-	return readPids(sh, "parent")[0]
 }
 
-func readPids(sh *shell, file string) (pids []int) {
-	for _, field := range strings.Fields(read(sh.t, filepath.Join(sh.dir, file))) {
-		pid, err := strconv.Atoi(field)
-		noError(sh.t, err)
-		pids = append(pids, pid)
+// descendantsOf gives parents before their children.
+func descendantsOf(ancestor int) []int {
+	found := childrenOf(ancestor)
+	for i := 0; i < len(found); i++ {
+		found = append(found, childrenOf(found[i])...)
 	}
-	return pids
+	return found
+}
+
+// childrenOf reads the kernel's lists, if it keeps them. To read every process of a busy machine takes a processor from the holders.
+func childrenOf(parent int) (children []int) {
+	if _, err := os.Stat("/proc/thread-self/children"); err != nil {
+		all, _ := procfs.AllProcs()
+		for _, process := range all {
+			if stat, err := process.Stat(); err == nil && stat.PPID == parent {
+				children = append(children, stat.PID)
+			}
+		}
+		return children
+	}
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", parent))
+	for _, thread := range threads {
+		list, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/children", parent, thread.Name()))
+		for field := range strings.FieldsSeq(string(list)) {
+			pid, _ := strconv.Atoi(field)
+			children = append(children, pid)
+		}
+	}
+	return children
+}
+
+// findDescendant goes by a process's first argument. It returns 0 if there is none.
+func findDescendant(ancestor int, name string) int {
+	for _, pid := range descendantsOf(ancestor) {
+		if line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); strings.HasPrefix(string(line), name+"\x00") {
+			return pid
+		}
+	}
+	return 0
+}
+
+func descendantNamed(t *testing.T, ancestor int, name string) int {
+	pid := findDescendant(ancestor, name)
+	if pid == 0 {
+		t.Fatalf("process %d has no descendant called %s", ancestor, name)
+	}
+	return pid
 }
 
 func awaitStopped(t *testing.T, pid int) {
@@ -215,6 +284,19 @@ func awaitStopped(t *testing.T, pid int) {
 	t.Fatalf("process %d did not stop", pid)
 }
 
+// logIn starts an interactive shell on a terminal of its own.
+func logIn(t *testing.T, sh *shell) (*exec.Cmd, *os.File) {
+	bash := exec.Command("bash", "--norc", "--noediting", "-i")
+	bash.Dir = sh.dir
+	bash.Env = sh.env
+	keyboard := startOnTerminal(t, bash)
+	t.Cleanup(func() {
+		bash.Process.Signal(syscall.SIGHUP)
+		bash.Wait()
+	})
+	return bash, keyboard
+}
+
 func TestLockUnderAnInteractiveShell(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1})
@@ -222,14 +304,7 @@ func TestLockUnderAnInteractiveShell(t *testing.T) {
 	login := func(t *testing.T, lock string) (*shell, *exec.Cmd, *os.File) {
 		t.Parallel()
 		sh := newShell(t, "TOLLGATE_CLUSTER="+c.Dir, "LOCK="+lock, "JOB="+stubbornJob, "HISTFILE=")
-		bash := exec.Command("bash", "--norc", "--noediting", "-i")
-		bash.Dir = sh.dir
-		bash.Env = sh.env
-		keyboard := startOnTerminal(t, bash)
-		t.Cleanup(func() {
-			bash.Process.Signal(syscall.SIGHUP)
-			bash.Wait()
-		})
+		bash, keyboard := logIn(t, sh)
 		return sh, bash, keyboard
 	}
 	const hold = `tollgate lock --as 1.1 $LOCK --ttl 3s -- sh -c "$JOB"`
@@ -237,9 +312,9 @@ func TestLockUnderAnInteractiveShell(t *testing.T) {
 
 	for name, key := range map[string]string{"interrupt": "\x03", "quit": "\x1c"} {
 		t.Run(name, func(t *testing.T) {
-			sh, _, keyboard := login(t, name)
+			sh, bash, keyboard := login(t, name)
 			fmt.Fprintln(keyboard, hold)
-			awaitJob(sh)
+			awaitJob(sh, bash.Process.Pid)
 			fmt.Fprint(keyboard, key)
 			sh.play(follow)
 		})
@@ -247,25 +322,32 @@ func TestLockUnderAnInteractiveShell(t *testing.T) {
 	t.Run("hang up", func(t *testing.T) {
 		sh, bash, keyboard := login(t, "hang-up")
 		fmt.Fprintln(keyboard, hold)
-		awaitJob(sh)
+		awaitJob(sh, bash.Process.Pid)
 		noError(t, bash.Process.Signal(syscall.SIGHUP))
 		sh.play(follow)
 	})
 	t.Run("suspend for longer than the lease", func(t *testing.T) {
-		sh, _, keyboard := login(t, "long")
+		sh, bash, keyboard := login(t, "long")
 		fmt.Fprintln(keyboard, hold)
-		awaitJob(sh)
+		awaitJob(sh, bash.Process.Pid)
 		fmt.Fprint(keyboard, "\x1a")
 		sh.play(follow)
 		fmt.Fprintln(keyboard, "fg; echo $? >code")
 		sh.play("$ eventually 'test -s code' && cat code\n5")
 	})
+	t.Run("type to a lock within a lock", func(t *testing.T) {
+		sh, _, keyboard := login(t, "outer")
+		fmt.Fprintln(keyboard, `tollgate lock --as 1.1 $LOCK --ttl 1m -- tollgate lock inner --ttl 1m -- sh -c 'echo >started; read line; echo $line >typed'`)
+		sh.play("$ eventually 'test -s started'")
+		fmt.Fprintln(keyboard, "hello")
+		sh.play("$ eventually 'test -s typed' && cat typed\nhello")
+	})
 	t.Run("suspend, resume and type", func(t *testing.T) {
-		sh, _, keyboard := login(t, "short")
+		sh, bash, keyboard := login(t, "short")
 		fmt.Fprintln(keyboard, `tollgate lock --as 1.1 $LOCK --ttl 1m -- sh -c 'echo $$ >pids; read line; echo $line >typed'`)
 		sh.play("$ eventually 'test -s pids'")
 		fmt.Fprint(keyboard, "\x1a")
-		awaitStopped(t, readPids(sh, "pids")[0])
+		awaitStopped(t, descendantNamed(t, bash.Process.Pid, "sh"))
 		fmt.Fprintln(keyboard, "fg; echo $? >code\nhello")
 		sh.play("$ eventually 'test -s code' && cat typed code\nhello\n0")
 	})
@@ -291,7 +373,7 @@ tollgate: ... ./file: exec format error
 [exit 1]
 
 # What a finished job left behind is gone before the lease is.
-$ tollgate lock --as 1.1 job -- sh -c 'setsid sleep 300 >/dev/null 2>&1 & echo $! >pids'; ` + nextHolder + `
+$ tollgate lock --as 1.1 job -- sh -c 'exec 9>alive; flock 9; setsid sleep 300 >/dev/null 2>&1 &'; ` + nextHolder + `
 
 # A job has time to clean up, under its lease.
 $ tollgate lock --as 1.1 job -- sh -c 'trap "tollgate put job tidy; exit 0" TERM; touch ready; while :; do sleep 0.1; done' >said 2>/dev/null &
@@ -304,14 +386,14 @@ $ eventually 'test -e held' && kill -HUP $! && sleep 0.3 && touch go && wait $! 
 alive
 
 # A child that the lock inherited from a shell is not the job's.
-$ bash -c 'sleep 300 >/dev/null 2>&1 & echo $! >other; exec tollgate lock --as 1.1 job -- sh -c "kill -KILL \$PPID; sleep 300"'
+$ bash -c 'sleep 300 >/dev/null 2>&1 & echo $! >other; exec tollgate lock --no-namespace --as 1.1 job -- sh -c "kill -KILL \$PPID; sleep 300"'
 tollgate: the command's supervisor ended (signal: killed), so the command was stopped
 [exit 1]
 $ grep -c ') S' /proc/$(cat other)/stat && kill $(cat other)
 1
 
-# With the lock and the supervisor both killed, the kernel still kills the job's first process.
-$ tollgate lock --as 1.1 last -- sh -c 'echo $PPID >parent; echo $$ >first; exec sleep 300' & disown
+# With the lock and the supervisor both killed, the kernel still kills the first process of a job that has no namespace.
+$ tollgate lock --no-namespace --as 1.1 last -- sh -c 'echo $PPID >parent; echo $$ >first; exec sleep 300' & disown
 $ eventually 'test -s first' && kill -STOP $! && kill -KILL $(cat parent) $! && eventually '! grep ") [^Z]" /proc/$(cat first)/stat'
 `)
 }
@@ -418,7 +500,7 @@ type pause struct {
 // The exit code means something only if all went fast enough for the job to have ended well within the lease.
 func finishWhilePaused(sh *shell, ttl time.Duration, p pause) (exit int, inTime bool) {
 	t, began := sh.t, time.Now()
-	lock := exec.Command("bash", "-c", `exec tollgate lock --as 1.1 $LOCK --ttl $0 -- sh -c 'echo $$ $PPID $TOLLGATE_TOKEN; read line; exit 7'`, ttl.String())
+	lock := exec.Command("bash", "-c", `exec tollgate lock --as 1.1 $LOCK --ttl $0 -- sh -c 'echo $TOLLGATE_TOKEN; read line; exit 7'`, ttl.String())
 	lock.Env = sh.env
 	lock.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	in, err := lock.StdinPipe()
@@ -428,8 +510,10 @@ func finishWhilePaused(sh *shell, ttl time.Duration, p pause) (exit int, inTime 
 	noError(t, lock.Start())
 	defer lock.Wait()
 	defer lock.Process.Kill()
-	var job, supervisor, token int
-	if _, err := fmt.Fscan(out, &job, &supervisor, &token); err != nil {
+	var token int
+	_, err = fmt.Fscan(out, &token)
+	job, supervisor := findDescendant(lock.Process.Pid, "sh"), findDescendant(lock.Process.Pid, "lock-supervisor")
+	if err != nil || job == 0 || supervisor == 0 {
 		if time.Since(began) < ttl/3 {
 			t.Fatalf("the job did not start: %v", err)
 		}

@@ -187,7 +187,7 @@ true
 $ tollgate slow --for 0 --json | jq '[.stages[] | select(.stage == "door" or .stage == "log") | .count > 0] | all'
 true
 $ tollgate audit --full >/dev/null && tollgate backup b >/dev/null && tollgate backup verify b >/dev/null && tollgate upgrade finish
-every server is at version 3, ...
+every server is at version 4, ...
 `)
 	tr.check()
 }
@@ -315,7 +315,7 @@ Server 7 is added, at ...
 tollgate: nothing was moved: start the server that is to have it: ...
 `, sparePort(t)))
 	added := runServer(t, c, c.Bundle(7))
-	sh.play(`
+	sh.play(fromFiles + `
 $ well() { tollgate status --json | jq -e '.up == 7 and .serving and ([.servers[] | .health_problems[]?, .replicas[]?.health_problems[]?] == [])'; }
 $ eventually well; eventually 'tollgate move --dir $C 1 --shard 0 --to 7'
 $ eventually 'tollgate status --json | jq -e ".servers[6] | .role == \"follower\" or .role == \"leader\""'; eventually well
@@ -352,15 +352,16 @@ $ eventually well; eventually 'tollgate audit'
 	c.Kill(c.Servers()...)
 	added.Kill()
 	sh.play(`
-$ tollgate salvage $C/servers/*/data --to salvaged | grep -o 'Nothing is lost'
-Nothing is lost
+$ tollgate salvage $C/servers/*/data --to $C/salvaged | grep -o 'not kept: .*'
+not kept: 0 payments and 0 acts.
 `)
+	tr.checkBackup(filepath.Join(c.Dir, "salvaged"))
 }
 
 func TestStatusNamesTheServersThatHaveNotFollowedAMove(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, localcluster.Options{Shards: 2, Spread: localcluster.Spread{Machines: 9}})
-	newShell(t, "C="+c.Dir).play(`
+	newShell(t, "C="+c.Dir).play(fromFiles + `
 $ behind() { tollgate status --cluster $1 | grep 'yet to follow' | cut -d: -f1 | xargs; }
 $ cp -r $C draft 2>/dev/null; eventually 'tollgate move --dir draft 1 --shard 0 --to 7'
 $ eventually 'behind draft | grep "^server 1 .* server 9$"'
@@ -373,7 +374,7 @@ $ publish $C/servers/8; eventually 'test -z "$(behind draft)"'
 func TestAMoveDoesNotCountOnAReplicaThatAnEarlierMoveWillEmpty(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, localcluster.Options{Shards: 2, Spread: localcluster.Spread{Machines: 9}})
-	newShell(t, "C="+c.Dir).play(`
+	newShell(t, "C="+c.Dir).play(fromFiles + `
 $ move() { tollgate move --dir draft --shard 0 "$@"; }
 $ cp -r $C draft 2>/dev/null; eventually 'move 1 --to 7'; eventually 'move 7 --to 1'
 $ move 2 --to 7
@@ -476,14 +477,15 @@ func TestSharedMachinesAreRecoveredFromTheirDisksIntoAnotherLayout(t *testing.T)
 	t.Parallel()
 	old, sh, next := lostCluster(t, localcluster.Options{Spread: localcluster.Spread{Machines: 9, Doors: 1}})
 	old.Kill(old.Servers()...)
-	// Shard 1 is on servers 4 to 6. Its one disk proves nothing without its witnesses, on servers that have no replica.
+	// Shard 1 is on servers 4 to 6. It is left with one disk, and with witnesses on servers that have no replica.
 	sh.play(`
 $ disks() { for n; do echo --disk "$OLD/servers/$n/data"; done; }
-$ tollgate recover --replaces "$OLD" --dir "$NEXT" $(disks 1 2 4 7 8 10) --machines 3 --doors 2 2>&1 | grep -o 'Nothing is lost\|step . of 5'
-Nothing is lost
+$ tollgate recover --replaces "$OLD" --dir "$NEXT" $(disks 1 2 4 7 8 10) --machines 3 --doors 2 2>&1 | grep -o 'not kept: .*\|step . of 5'
+not kept: 0 payments and 0 acts.
 step 2 of 5
 $ for bundle in "$NEXT"/servers/*; do tollgate restore --bundle "$bundle" >/dev/null 2>&1 || echo failed; done
 `)
+	expectPaymentSalvaged(t, next)
 	path := filepath.Join(next, clusterfile.FileName)
 	config, err := clusterfile.LoadAsWritten(path)
 	noError(t, err)

@@ -63,9 +63,9 @@ func rootCommand() *cobra.Command {
 	group("Start here", append(demoCommands(), upCommand(), cli.VersionCommand())...)
 	group("Payments", cli.PaymentCommands()...)
 	group("Leases", cli.LeaseCommands()...)
-	group("Deploying", initCommand(), formatCommand(), serverCommand(), requestCommand(), enrolCommand(), renewCommand(), authorityCommand(), moveCommand(), machineCommand(), growCommand(), advertiseCommand())
+	group("Deploying", initCommand(), formatCommand(), serverCommand(), requestCommand(), enrolCommand(), renewCommand(), authorityCommand(), moveCommand(), machineCommand(), growCommand(), publishCommand(), advertiseCommand())
 	group("After a disaster", cli.RecoverCommand(), cli.SalvageCommand(), cli.MirrorCommand(), restoreCommand(), activateCommand())
-	group("Operating", append(cli.OperatorCommands(), exportCommand())...)
+	group("Operating", append(cli.OperatorCommands(), cli.ChangesCommand(), exportCommand())...)
 	group("Testing", testingCommands()...)
 	makeFlagsStrict(root)
 	return root

@@ -117,6 +117,25 @@ $ ` + witnesses)
 	sh.play("\n$ " + witnesses + "$ ! tollgate status | grep 'does not witness'\n")
 }
 
+// Witness 7 may begin on its predecessor's word, but no leader is left to prove it.
+func TestAMovedWitnessIsNotShownInServiceWhileItIsBlank(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, localcluster.Options{Shards: 2, Spread: localcluster.Spread{Machines: 9}})
+	sh := newShell(t, "C="+c.Dir, "TOLLGATE_CLUSTER="+c.Dir)
+	sh.play(publishing + "$ eventually 'tollgate move 4 --shard 0 --to 7 --dir draft'\n")
+	c.Kill(1, 2, 3)
+	sh.play(`
+$ seven() { tollgate status --json 2>/dev/null | jq -e ".servers[6] | $1"; }
+$ sh publish $(seq 9); eventually 'seven "any(.health_problems[]?; test(\"its record is blank\")) and (.witnessed // [] | index(0) | not)"'
+`)
+	noError(t, c.Restart(1, 2, 3))
+	sh.play(`
+$ eventually 'seven "(.witnessed // [] | index(0)) and .health_problems == null"'; eventually 'tollgate status --whole'
+`)
+	c.Kill(2, 5)
+	localtest.Open(t, c, client.AccountRun{First: 1, Count: 20, Owner: 1, Currency: "EUR"})
+}
+
 func TestASpreadGivesWitnessesThoughAReplicaDiesMeanwhile(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, localcluster.Options{})
@@ -185,6 +204,11 @@ func TestTheLeftoverOfAMoveThatHasEndedHidesNoLoss(t *testing.T) {
 			sh.play(publishing + "$ eventually 'tollgate move --dir draft 2 --shard 0 --to $NEW'\n")
 			if len(test.down) > 1 { // so that none of those who hear of the new replica will remember it
 				c.Kill(test.down...)
+				sh.play(`
+$ sh publish $(seq $NEW); eventually 'tollgate status 2>&1 | grep "^server $NEW.*run: tollgate vouch 1"'
+$ eventually 'test -e $C/servers/2/data/MOVED'
+$ eventually 'tollgate status --json | jq -e ".servers[0].role == \"candidate\""'; eventually 'tollgate vouch 1'
+`)
 			}
 			sh.play(`
 $ sh publish $(seq $NEW); eventually 'tollgate status --json | jq -e ".servers[] | select(.server == $NEW).role | . == \"follower\" or . == \"leader\""'

@@ -171,13 +171,7 @@ $ tollgate acts | awk '/vouch|drain/ { print $2, $3, $5 }' | sort
 
 func TestAnActIsRecordedThoughItsServerStopsFirst(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
-	noError(t, c.WaitReady(t.Context()))
-	c.Kill(1, 2, 3)
-	noError(t, errors.Join(c.DropSyncMarker(2), c.Restart(2, 3)))
-	stateOf(t, c, 2, rejoining)
-	line := serverLine(t, c, 2, 1)
-	localtest.Eventually(t, func(ctx context.Context) error { return line.Drain(ctx, true) })
+	c, line := drainWithNoLeader(t)
 	if line.HandOver(t.Context(), 0) == nil {
 		t.Fatal("a server that does not lead has handed over")
 	}
@@ -211,13 +205,7 @@ func TestARevokedOperatorCannotReadACutFromAServerThatMissedIt(t *testing.T) {
 }
 
 func TestAnActIsRecordedThoughItsServerLosesItsDiskFirst(t *testing.T) {
-	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
-	noError(t, c.WaitReady(t.Context()))
-	c.Kill(1, 2, 3)
-	noError(t, errors.Join(c.DropSyncMarker(2), c.Restart(2, 3)))
-	stateOf(t, c, 2, rejoining)
-	line := serverLine(t, c, 2, 1)
-	localtest.Eventually(t, func(ctx context.Context) error { return line.Drain(ctx, true) })
+	c, _ := drainWithNoLeader(t)
 	c.Kill(2)
 	noError(t, errors.Join(c.WipeDisk(2), c.Restart(1, 2), c.WaitReady(t.Context())))
 	newShell(t, "TOLLGATE_CLUSTER="+c.Dir).play(`
@@ -244,4 +232,16 @@ $ eventually 'tollgate acts | grep drain'
 $ tollgate acts | grep -c drain
 1
 `)
+}
+
+// drainWithNoLeader drains server 2 while no shard can record that.
+func drainWithNoLeader(t *testing.T) (*localcluster.Cluster, *client.Server) {
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
+	noError(t, c.WaitReady(t.Context()))
+	c.Kill(1, 2, 3)
+	noError(t, errors.Join(c.DropSyncMarker(2), c.Restart(2, 3)))
+	stateOf(t, c, 2, rejoining)
+	line := serverLine(t, c, 2, 1)
+	localtest.Eventually(t, func(ctx context.Context) error { return line.Drain(ctx, true) })
+	return c, line
 }

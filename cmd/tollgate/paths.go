@@ -17,13 +17,13 @@ var (
 	placeWord = regexp.MustCompile("`place`|PLACE|s3://")
 )
 
-// pathCheck returns the check for a flag or an argument that has this help, or nil if it is no path.
-func pathCheck(help string) func(string) error {
+// checkPath checks the value of a flag or an argument, if its help says that it is a path.
+func checkPath(help, value string) error {
 	switch {
 	case placeWord.MatchString(help):
-		return localpath.CheckPlace
+		return localpath.CheckPlace(value)
 	case pathWord.MatchString(help):
-		return localpath.Check
+		return localpath.Check(value)
 	}
 	return nil
 }
@@ -31,13 +31,13 @@ func pathCheck(help string) func(string) error {
 // A pathFlag refuses a URL that would be taken for a local path.
 type pathFlag struct {
 	pflag.Value
-	check func(string) error
+	help string // read only if the flag is given: reading every flag's would slow each start
 }
 
 type errNotLocal struct{ error }
 
 func (p pathFlag) Set(text string) error {
-	if err := p.check(text); err != nil {
+	if err := checkPath(p.help, text); err != nil {
 		return errNotLocal{err}
 	}
 	return p.Value.Set(text)
@@ -56,10 +56,8 @@ func checkPathArguments(cmd *cobra.Command) {
 	cmd.Args = cobra.MatchAll(checkOthers, func(_ *cobra.Command, args []string) error {
 		for i, arg := range args {
 			name := names[min(i, len(names)-1)] // the last may stand for several
-			if check := pathCheck(name); check != nil {
-				if err := check(arg); err != nil {
-					return fmt.Errorf("%s: %w", strings.Trim(name, "[.]"), err)
-				}
+			if err := checkPath(name, arg); err != nil {
+				return fmt.Errorf("%s: %w", strings.Trim(name, "[.]"), err)
 			}
 		}
 		return nil

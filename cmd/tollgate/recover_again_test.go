@@ -7,12 +7,10 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"filippo.io/age"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
@@ -47,8 +45,11 @@ $ tollgate backup "$NEXT-backup" >/dev/null 2>&1
 `)
 	old.Kill(old.Servers()...)
 	sh.play(`
-$ tollgate recover --replaces "$OLD" --dir "$NEXT-first" $(printf -- '--disk %s ' "$OLD"/servers/*/data) 2>&1 | grep -o 'Nothing is lost'
-Nothing is lost
+$ tollgate recover --replaces "$OLD" --dir "$NEXT-first" $(printf -- '--disk %s ' "$OLD"/servers/*/data) 2>&1 | grep -o 'not kept: .*'
+not kept: 0 payments and 0 acts.
+`)
+	expectPaymentSalvaged(t, next+"-first")
+	sh.play(`
 $ tollgate recover --replaces "$NEXT-first" --dir "$NEXT" --from "$NEXT-backup" 2>&1 | grep -o 'step . of 5'
 step 2 of 5
 $ for bundle in "$NEXT"/servers/*; do tollgate restore --bundle "$bundle" >/dev/null 2>&1 || echo failed; done
@@ -123,9 +124,7 @@ $ tollgate init --dir "$NEXT-again" --shards 2 --restore "$NEXT-backup" --replac
 
 func TestRecoverFromDisksCopiesArchivedHistoryOnRequest(t *testing.T) {
 	t.Parallel()
-	limits := domain.DefaultLimits()
-	limits.Shard.Window = 2 * time.Second
-	limits.Shard.SegmentRows = 4
+	limits := localtest.QuickSealing()
 	old := localtest.Start(t, localcluster.Options{Limits: &limits, Archive: &clusterfile.Archive{Places: []clusterfile.Place{{Name: "far", Address: t.TempDir(), Replicated: true}}}})
 	localtest.Open(t, old, client.AccountRun{First: 1, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: 1_000_000})
 	payer, terms := localtest.Dial(t, old, "1.1", client.Config{}), client.Transfer(1, 2, 1, "EUR")

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
-	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
@@ -99,18 +98,19 @@ and not of cluster
 
 func TestRecoverSaysHowToGoOnWithOnlyTheDisks(t *testing.T) {
 	t.Parallel()
-	old, sh, _ := lostCluster(t, localcluster.Options{Backups: clusterfile.Backups{Address: t.TempDir()}})
+	old, sh, next := lostCluster(t, localcluster.Options{Backups: clusterfile.Backups{Address: t.TempDir()}})
 	old.Kill(old.Servers()...)
 	noError(t, os.RemoveAll(old.Config.Backups.Address))
 	sh.play(`
 $ tollgate recover --replaces "$OLD" --dir "$NEXT" $(printf -- '--disk %s ' "$OLD"/servers/*/data) 2>&1 | grep -o 'give --from none'
 give --from none
-$ tollgate recover --replaces "$OLD" --dir "$NEXT" $(printf -- '--disk %s ' "$OLD"/servers/*/data) --from none 2>&1 | grep -o 'Nothing is lost\|step . of 5'
-Nothing is lost
+$ tollgate recover --replaces "$OLD" --dir "$NEXT" $(printf -- '--disk %s ' "$OLD"/servers/*/data) --from none 2>&1 | grep -o 'not kept: .*\|step . of 5'
+not kept: 0 payments and 0 acts.
 step 2 of 5
 $ tollgate restore --bundle "$NEXT/servers/1" --data "$OLD/servers/1/data" 2>&1 | grep -o 'move it aside'
 move it aside
 `)
+	expectPaymentSalvaged(t, next)
 }
 
 func TestATakeoverWithADiskBacksUpToTheMirror(t *testing.T) {
@@ -145,9 +145,7 @@ step 2 of 5
 
 func TestADiskOfAReplacedClusterExportsOnlyOnRequest(t *testing.T) {
 	t.Parallel()
-	limits := domain.DefaultLimits()
-	limits.Shard.Window = 2 * time.Second
-	limits.Shard.SegmentRows = 4
+	limits := localtest.QuickSealing()
 	old := localtest.Start(t, localcluster.Options{Limits: &limits})
 	localtest.Open(t, old, client.AccountRun{First: 1, Count: 2, Owner: 1, Currency: "EUR", OpeningBalance: 1_000_000})
 	sh := newShell(t, "TOLLGATE_CLUSTER="+old.Dir, "OLD="+old.Dir, "WORK="+t.TempDir())

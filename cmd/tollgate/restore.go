@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -23,6 +22,7 @@ func restoreFlags(cmd *cobra.Command, r *provision.Restore) {
 	cmd.Flags().StringVar(&r.Replaces, "replaces", "", "with --restore: the `folder` of the cluster that ran last, which must have stopped, and cannot be started again")
 	cmd.Flags().Uint32Var((*uint32)(&r.Generation), "generation", 0, "with --restore, if that folder is lost: a `number` above that of every cluster restored so far")
 	cmd.Flags().StringVar(&r.Authority, "authority", "", "with --generation: a copy of the old cluster's authority `folder`, so that terminals need not be enrolled again")
+	cli.StoppedFlag(cmd, &r.Stopped)
 	// With this, a thief of the old authority's key cannot enter the restored cluster; there is nothing to measure. It is off because every
 	// terminal must then be enrolled again. Give it when that key may be stolen. See journal/authorities.md.
 	cmd.Flags().BoolVar(&r.NewAuthority, "new-authority", false, "with --replaces: shut out every old certificate, as after the theft of the authority's key")
@@ -85,13 +85,16 @@ func activateCommand() *cobra.Command {
 		Short: "Let a restored cluster serve, with a new generation of fencing tokens",
 		Long: `A restored cluster serves only recent outcomes until it is activated. Activating takes the next generation
 from the cluster's folder, records that there, and then gives it to every shard. So no fencing
-token is issued twice, however often the servers are restored.
+token is issued twice. Once the cluster has served, its servers cannot be restored and activated again:
+replace it with tollgate recover.
 
 It first revokes again everyone who is known to have been revoked, from the register that the
 servers kept with the backups or the archive. Each server also lists them in revoked.txt in its data
 folder. Name copies of all that survive with --revoked, or an empty file. Until you do, terminals that
-were enrolled before the restore are kept out, unless init found the register whole, and either
-nothing was lost, or it found those files and no act to repeat.
+were enrolled before the restore are kept out.
+
+The aborts and paid orders in later.jsonl bind the cluster. If there are any, one that was restored to a
+point before version 4 is upgraded to that, for good, and every server must be up.
 
 Leases are granted only once those from before the restore must have ended, which takes max_lease.
 
@@ -103,7 +106,10 @@ Use the folder itself, and never an older copy of it.`,
 	dir := folderFlag(cmd)
 	as := cmd.Flags().String("as", "0.1", "an `operator` enrolled in the folder")
 	revoked := cmd.Flags().StringArray("revoked", nil, "a `file` that lists who had been revoked when the last cluster stopped, one to a line; may be repeated")
-	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to keep trying")
+	// This is off by default, since an id that was told "aborted" could then commit. It keeps the way back to an earlier
+	// release, and lets such a point be activated with a server down. See journal/recorded-answers.md.
+	keep := cmd.Flags().Bool("keep-version", false, "upgrade nothing, and let no answer in later.jsonl bind")
+	timeout := cmd.Flags().Duration("timeout", 30*time.Second, "how long to keep trying each step")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		operators, err := provision.ParseTerminals([]string{*as})
 		if err != nil {
@@ -119,9 +125,9 @@ Use the folder itself, and never an older copy of it.`,
 				}
 			}
 			admits := folder.Admits()
-			ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
-			defer cancel()
-			generation, err := folder.Activate(ctx, operators[0])
+			folder.StepTimeout = max(*timeout, time.Nanosecond)
+			folder.KeepsVersion = *keep
+			generation, err := folder.Activate(cmd.Context(), operators[0])
 			if err != nil {
 				return err
 			}

@@ -165,6 +165,7 @@ $ tollgate account show 1 2 3 4 --json | grep '"balance' >balances
 `)
 	old.Kill(old.Servers()...)
 	restored := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1, Restore: provision.Restore{Backup: backup, Replaces: old.Dir}})
+	localtest.Admit(t, restored)
 	sh.play(`
 $ export TOLLGATE_CLUSTER=` + restored.Dir + `
 

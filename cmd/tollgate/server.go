@@ -20,8 +20,9 @@ func formatCommand() *cobra.Command {
 		Use:   "format --bundle DIR",
 		Short: "Create a server's data folder, once, for a new cluster",
 		Long: `Format creates a server's replicas of new, empty shards. Run it once on each
-server of a new cluster. A server that replaces a lost one needs no format: start
-it on an empty folder, and it copies from the others.`,
+server of a new cluster. If the server has been started already, stop it first.
+A server that replaces a lost one needs no format: start it on an empty folder,
+and it copies from the others.`,
 		Example: "  tollgate format --bundle /etc/tollgate",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/client"
@@ -23,7 +24,7 @@ func TestShardsSpreadToNewServersAndLeaveOldOnesUnderLoad(t *testing.T) {
 		added = append(added, runServer(t, c, c.Bundle(id)))
 	}
 	// The servers do not read this folder, so the first run waits for its file to be copied, and is stopped there.
-	sh.play(`
+	sh.play(fromFiles + `
 $ cp -r $C draft 2>/dev/null; machine() { tollgate machine --dir draft "$@" 2>errors; }
 $ copy='for dir in $C $C/servers/*; do cp draft/cluster.yaml $dir/new; mv $dir/new $dir/cluster.yaml; done'
 $ holdings() { tollgate status --json | jq -c '[.servers[] | [(.replicas // [.])[].shard]]'; }
@@ -62,7 +63,8 @@ $ eventually 'tollgate audit --full'
 		server.Kill()
 	}
 	sh.play(`
-$ tollgate salvage $C/servers/[4-9]/data --dir $C --to salvaged | grep -o 'Nothing is lost'
-Nothing is lost
+$ tollgate salvage $C/servers/[4-9]/data --dir $C --to $C/salvaged | grep -o 'not kept: .*'
+not kept: 0 payments and 0 acts.
 `)
+	tr.checkBackup(filepath.Join(c.Dir, "salvaged"))
 }

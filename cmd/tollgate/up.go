@@ -25,11 +25,12 @@ The first run makes the cluster's folder. Later runs restart from it, with all i
 If the first is cut short, the next finishes its work.
 
 With --restore alone it is a rehearsal, which grants no leases. With --replaces
-or --generation too, the restored cluster is activated.`,
+or --generation too, the restored cluster is activated. After --replaces the earlier terminals
+are let in too, if a register shows who was revoked, and no lost act is listed.`,
 		Example: "  tollgate up\n  tollgate up --dir big --shards 16 --machines 6 --port 8100",
 		Args:    cobra.NoArgs,
 	}
-	var options localcluster.Options
+	options := localcluster.Options{Admits: true}
 	dir := folderFlag(cmd)
 	cmd.Flags().IntVar(&options.Shards, "shards", 4, "how many shards")
 	cmd.Flags().IntVar(&options.Replicas, "replicas", 3, "servers for each shard: 1, 3 or 5")
@@ -39,7 +40,7 @@ or --generation too, the restored cluster is activated.`,
 	restoreFlags(cmd, &options.Restore)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		options.Dir = *dir
-		for _, flag := range []string{"shards", "replicas", "machines", "doors", "port", "backups", "encrypt-to", "restore", "replaces", "generation", "authority", "new-authority", "until", "cluster-id", "copy-history"} {
+		for _, flag := range []string{"shards", "replicas", "machines", "doors", "port", "backups", "encrypt-to", "restore", "replaces", "generation", "authority", "new-authority", "until", "cluster-id", "copy-history", "stopped"} {
 			if cmd.Flags().Changed(flag) && provision.Exists(*dir) && !localcluster.Unfinished(*dir) {
 				return fmt.Errorf("%s holds a cluster already: leave out --%s to restart it, or name another --dir", *dir, flag)
 			}

@@ -36,6 +36,7 @@ $ eventually 'tollgate payment why $id | grep "terminal 3.1 to vote" | grep -v "
 	old.Kill(old.Servers()...)
 
 	restored := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 1, Restore: provision.Restore{Backup: backup, Replaces: old.Dir}})
+	localtest.Admit(t, restored)
 	localtest.Enrol(t, restored, "1.2")
 	sh.play(`
 $ TOLLGATE_CLUSTER="` + restored.Dir + `" tollgate pay --as 1.2 --id $id --from 1 --to 2 --amount 0.01 --currency EUR

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -57,12 +58,15 @@ import javax.net.ssl.TrustManagerFactory;
  *
  * <p>A shop names the bank as the signer of a customer's debit, and the customer's order as the reference.
  * The gateway says yes only to an order that the bank has approved, and to one payment for each.
+ * It also insists on voting on credits to the accounts in its records, and gives each no a code of ISO 20022.
  * Run several, and the bank votes while any of them lives. gateway.py is the same program.
  *
  * <p>RECORDS is a folder that stands for the bank's database, which all its gateways share:
  *
  * <pre>
  * orders/REFERENCE    what the bank has approved: "PAYER PAYEE AMOUNT CURRENCY"
+ * fees/ACCOUNT        the most that this account of the network's may take out of an order: "FIXED BASIS_POINTS"
+ * accounts/ACCOUNT    "open", or the code with which credits to it are declined, such as "AC04"
  * claims/REFERENCE    the id of the one payment that may use the order
  * doubts/DIGEST       a payment that may have a yes, until its outcome is recorded
  * outcomes/REFERENCE  "committed" or "aborted"
@@ -71,7 +75,11 @@ import javax.net.ssl.TrustManagerFactory;
 public final class Gateway {
     private static final int WORKERS = 16;
     private static final Duration ANSWER_WITHIN = Duration.ofSeconds(3); // a door answers every call within 2 s
+    private static final long PREVIEW_LASTS_MS = 2000;
     private static final long PAUSE_MS = 100; // after a failure
+    private static final String UNKNOWN_ACCOUNT = "AC01";
+    private static final String FORBIDDEN = "AG01";
+    private static final String UNSPECIFIED = "MS03";
     private static final Logger LOG = Logger.getLogger("gateway");
 
     private final ThreadLocal<Door> door;
@@ -98,6 +106,7 @@ public final class Gateway {
             LOG.info("listening for member " + member);
             var gateway = new Gateway(door, new Bank(Path.of(args[1]), member));
             new Thread(gateway::recover).start();
+            new Thread(gateway::insist).start();
             gateway.listen();
         } catch (IOException | InterruptedException error) {
             throw new IllegalStateException(error);
@@ -108,19 +117,32 @@ public final class Gateway {
         return System.nanoTime() / 1_000_000;
     }
 
+    /** When some terms were previewed, and what their look-up found. */
+    private record Previewed(long at, CompletableFuture<Boolean> found) {}
+
     /** Polls for ever. This thread makes no other call, so its connection is always listening. */
     private void listen() throws IOException, InterruptedException {
         var workers = Executors.newFixedThreadPool(WORKERS);
         var freeWorkers = new Semaphore(WORKERS);
+        var previewed = new HashMap<String, Previewed>(); // by terms
         while (true) {
-            var mail = door.get().call("Poll", "{\"for_member\":true}", Long.MAX_VALUE);
+            var mail = door.get().call("Poll", "{\"for_member\":true,\"previews\":true}", Long.MAX_VALUE);
             long received = nowMs();
+            previewed.values().removeIf(kept -> kept.at() <= received - PREVIEW_LASTS_MS);
             for (var invitation : mail.get("invitations").items()) {
                 freeWorkers.acquire();
+                var early = previewed.remove(invitation.get("terms").source());
                 workers.execute(() -> {
-                    vote(invitation, received + invitation.get("remaining_ms").number());
+                    vote(invitation, early, received + invitation.get("remaining_ms").number());
                     freeWorkers.release();
                 });
+            }
+            for (var preview : mail.get("previews").items()) {
+                if (freeWorkers.tryAcquire()) { // a busy gateway does without
+                    var found = CompletableFuture.supplyAsync(() -> lookUpEarly(preview.get("terms")), workers);
+                    found.whenComplete((result, error) -> freeWorkers.release());
+                    previewed.put(preview.get("terms").source(), new Previewed(received, found));
+                }
             }
             for (var payment : mail.get("outcomes").items()) {
                 if (payment.has("digest")) {
@@ -134,16 +156,45 @@ public final class Gateway {
         }
     }
 
-    private void vote(Json invitation, long deadline) {
+    private boolean lookUpEarly(Json terms) {
+        try {
+            return bank.lookUp(terms);
+        } catch (IOException error) {
+            return false; // the vote looks again
+        }
+    }
+
+    /** Uses the look-up of a preview that had the very same terms, if there was one and it found the order. */
+    private void vote(Json invitation, Previewed early, long deadline) {
         try {
             if (nowMs() < deadline) {
                 boolean forMember = invitation.has("for_member");
-                boolean yes = forMember && bank.prepare(invitation);
-                door.get().call("Vote", "{\"id\":%s,\"digest\":%s,\"yes\":%b,\"for_member\":%b}"
-                        .formatted(invitation.get("id"), invitation.get("digest"), yes, forMember), deadline);
+                var terms = invitation.get("terms");
+                var code = forMember ? bank.screen(terms) : FORBIDDEN;
+                if (code.isEmpty() && bank.signs(terms)) { // otherwise it only receives, and books the credit from its feed
+                    boolean foundEarly = early != null && early.found().join();
+                    code = (foundEarly || bank.lookUp(terms)) && bank.prepare(invitation) ? "" : FORBIDDEN;
+                }
+                door.get().call("Vote", "{\"id\":%s,\"digest\":%s,\"yes\":%b,\"decline_code\":\"%s\",\"for_member\":%b}"
+                        .formatted(invitation.get("id"), invitation.get("digest"), code.isEmpty(), code, forMember), deadline);
             }
         } catch (IOException | InterruptedException error) {
             LOG.warning("no vote on " + invitation.get("id") + ": " + error);
+        }
+    }
+
+    /** Has the cluster ask the bank about every credit to its accounts. Gateways that start together make the same change. */
+    private void insist() {
+        for (var name : bank.accounts()) {
+            try {
+                var account = door.get().call("GetAccount", "{\"account\":\"%s\"}".formatted(name), Long.MAX_VALUE);
+                if (!account.has("screened")) {
+                    door.get().call("SetScreening", "{\"account\":\"%s\",\"screened\":true,\"replaces\":%d}"
+                            .formatted(name, account.get("screening_version").number()), Long.MAX_VALUE);
+                }
+            } catch (IOException | InterruptedException error) {
+                LOG.severe("credits to account " + name + " are not screened: " + error);
+            }
         }
     }
 
@@ -168,7 +219,7 @@ public final class Gateway {
     /** The bank's own rules and records. Replace this class with yours. */
     private record Bank(Path records, String member) {
         Bank {
-            for (var table : List.of("orders", "claims", "doubts", "outcomes")) {
+            for (var table : List.of("orders", "fees", "accounts", "claims", "doubts", "outcomes")) {
                 var folder = records.resolve(table).toFile();
                 if (!folder.mkdirs() && !folder.isDirectory()) {
                     throw new IllegalArgumentException("cannot make " + folder);
@@ -176,13 +227,36 @@ public final class Gateway {
             }
         }
 
-        /** Says yes only once that is on disk. Any gateway that is asked again gives the same answer. */
-        boolean prepare(Json invitation) throws IOException {
-            var terms = invitation.get("terms");
-            var reference = terms.get("reference").text();
-            if (!reference.matches("[A-Za-z0-9-]+") || !approved(reference, terms)) {
-                return false;
+        String[] accounts() {
+            return records.resolve("accounts").toFile().list();
+        }
+
+        boolean signs(Json terms) {
+            return terms.get("legs").items().stream().map(leg -> leg.get("signer")).anyMatch(signer -> signer.get("member").text().equals(member) && !signer.has("number"));
+        }
+
+        /** Returns the code that declines a payment's credits, or nothing. A real bank checks the customer that the details name here. */
+        String screen(Json terms) throws IOException {
+            boolean known = signs(terms);
+            for (var leg : terms.get("legs").items()) {
+                var state = leg.get("amount").number() > 0 ? read("accounts", leg.get("account").text()).strip() : "";
+                if (!state.isEmpty() && !state.equals("open")) {
+                    return state.matches("[A-Za-z0-9]{1,6}") ? state : UNSPECIFIED;
+                }
+                known |= state.equals("open");
             }
+            return known ? "" : UNKNOWN_ACCOUNT;
+        }
+
+        /** Changes nothing, since it also serves a preview, which may have no outcome. */
+        boolean lookUp(Json terms) throws IOException {
+            var reference = terms.get("reference").text();
+            return reference.matches("[A-Za-z0-9-]+") && approved(reference, terms);
+        }
+
+        /** Says yes only once that is on disk. Any gateway that is asked again gives the same answer. The terms must have passed lookUp. */
+        boolean prepare(Json invitation) throws IOException {
+            var reference = invitation.get("terms").get("reference").text();
             if (read("outcomes", reference).equals("aborted")) { // a restore may lose an abort, and the payment may then come again
                 return false;
             }
@@ -203,18 +277,33 @@ public final class Gateway {
             if (order.length != 4 || terms.has("capture_within_ms") || terms.has("refunds") || terms.has("draws_on")) { // an order is a plain sale
                 return false;
             }
-            var signed = new ArrayList<List<String>>();
+            boolean signed = false;
             boolean paid = false;
             for (var leg : terms.get("legs").items()) {
                 var signer = leg.get("signer");
                 var moves = List.of(leg.get("account").text(), leg.get("amount").text(), leg.get("currency").text());
-                if (signer.get("member").text().equals(member) && !signer.has("number")) {
-                    signed.add(moves);
+                if (moves.equals(List.of(order[0], "-" + order[2], order[3]))) {
+                    signed = signer.get("member").text().equals(member) && !signer.has("number");
+                } else if (leg.get("amount").number() < 0) { // another bank could take the same credit for its own customer's debit
+                    return false;
+                } else if (leg.get("account").text().equals(order[1])) { // the legs sum to zero, so the payee gets all but the fees
+                    paid = true;
+                } else if (!allowedFee(leg, Long.parseLong(order[2]))) {
+                    return false;
                 }
-                paid |= moves.equals(List.of(order[1], order[2], order[3]));
             }
-            // With a further debit, another bank could take the same credit for its own customer's.
-            return terms.get("legs").items().size() == 2 && signed.equals(List.of(List.of(order[0], "-" + order[2], order[3]))) && paid;
+            return signed && paid;
+        }
+
+        /** A credit to any other account could be a thief's. */
+        boolean allowedFee(Json leg, long price) throws IOException {
+            var fee = read("fees", leg.get("account").text()).strip().split("\\s+");
+            long most = fee.length == 2 ? Long.parseLong(fee[0]) + (price * Long.parseLong(fee[1]) + 9999) / 10000 : 0;
+            boolean allowed = leg.get("amount").number() <= most;
+            if (!allowed) {
+                LOG.warning("fees/" + leg.get("account").text() + " does not allow a fee of " + leg.get("amount").text());
+            }
+            return allowed;
         }
 
         /** Goes by the outcome and never by the vote, since another gateway's may have counted. */

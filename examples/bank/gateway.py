@@ -4,11 +4,14 @@
 
 A shop names the bank as the signer of a customer's debit, and the customer's order as the reference.
 The gateway says yes only to an order that the bank has approved, and to one payment for each.
+It also insists on voting on credits to the accounts in its records, and gives each no a code of ISO 20022.
 Run several, and the bank votes while any of them lives. Gateway.java is the same program.
 
 RECORDS is a folder that stands for the bank's database, which all its gateways share:
 
     orders/REFERENCE    what the bank has approved: "PAYER PAYEE AMOUNT CURRENCY"
+    fees/ACCOUNT        the most that this account of the network's may take out of an order: "FIXED BASIS_POINTS"
+    accounts/ACCOUNT    "open", or the code with which credits to it are declined, such as "AC04"
     claims/REFERENCE    the id of the one payment that may use the order
     doubts/DIGEST       a payment that may have a yes, until its outcome is recorded
     outcomes/REFERENCE  "committed" or "aborted"
@@ -27,7 +30,7 @@ import sys
 import tempfile
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -35,6 +38,8 @@ Json = dict[str, Any]
 
 WORKERS = 16
 ANSWER_WITHIN = 3  # seconds; a door answers every call within 2
+PREVIEW_LASTS = 2  # seconds
+UNKNOWN_ACCOUNT, FORBIDDEN, UNSPECIFIED = "AC01", "AG01", "MS03"
 PAUSE = 0.1  # seconds, after a failure
 
 
@@ -108,15 +113,28 @@ class Bank:
     def __init__(self, records: Path, member: int) -> None:
         self.records = records
         self.member = member
-        for table in ("orders", "claims", "doubts", "outcomes"):
+        for table in ("orders", "fees", "accounts", "claims", "doubts", "outcomes"):
             (records / table).mkdir(parents=True, exist_ok=True)
 
-    def prepare(self, invitation: Json) -> bool:
-        """Says yes only once that is on disk. Any gateway that is asked again gives the same answer."""
-        terms = invitation["terms"]
+    def signs(self, terms: Json) -> bool:
+        return any(leg.get("signer") == {"member": self.member} for leg in terms["legs"])
+
+    def screen(self, terms: Json) -> str:
+        """Returns the code that declines a payment's credits, or nothing. A real bank checks the customer that the details name here."""
+        states = [self.read("accounts", leg["account"]).strip() for leg in terms["legs"] if int(leg["amount"]) > 0]
+        barred = [state for state in states if state not in ("", "open")]
+        if barred:
+            return barred[0] if re.fullmatch(r"[A-Za-z0-9]{1,6}", barred[0]) else UNSPECIFIED
+        return "" if "open" in states or self.signs(terms) else UNKNOWN_ACCOUNT
+
+    def look_up(self, terms: Json) -> bool:
+        """Changes nothing, since it also serves a preview, which may have no outcome."""
         reference = terms.get("reference", "")
-        if not re.fullmatch(r"[A-Za-z0-9-]+", reference) or not self.approved(reference, terms):
-            return False
+        return bool(re.fullmatch(r"[A-Za-z0-9-]+", reference)) and self.approved(reference, terms)
+
+    def prepare(self, invitation: Json) -> bool:
+        """Says yes only once that is on disk. Any gateway that is asked again gives the same answer. The terms must have passed look_up."""
+        reference = invitation["terms"]["reference"]
         if self.read("outcomes", reference) == "aborted":  # a restore may lose an abort, and the payment may then come again
             return False
         digest = base64.b64decode(invitation["digest"]).hex()
@@ -134,11 +152,22 @@ class Bank:
         if len(order) != 4 or terms.keys() & {"capture_within_ms", "refunds", "draws_on"}:  # an order is a plain sale
             return False
         payer, payee, amount, currency = order
-        legs = terms["legs"]
-        signed = [(leg["account"], leg["amount"], leg["currency"]) for leg in legs if leg.get("signer") == {"member": self.member}]
-        paid = any((leg["account"], leg["amount"], leg["currency"]) == (payee, amount, currency) for leg in legs)
+        debits = [leg for leg in terms["legs"] if int(leg["amount"]) < 0]
+        credits = [leg for leg in terms["legs"] if int(leg["amount"]) > 0]
         # With a further debit, another bank could take the same credit for its own customer's.
-        return len(legs) == 2 and signed == [(payer, f"-{amount}", currency)] and paid
+        if debits != [{"account": payer, "amount": f"-{amount}", "currency": currency, "signer": {"member": self.member}}]:
+            return False
+        # The legs sum to zero, so the payee gets all but the fees.
+        fees = [leg for leg in credits if leg["account"] != payee]
+        return len(fees) < len(credits) and all(self.allowed_fee(leg, int(amount)) for leg in fees)
+
+    def allowed_fee(self, leg: Json, price: int) -> bool:
+        """A credit to any other account could be a thief's."""
+        fixed, basis_points = map(int, self.read("fees", leg["account"]).split() or (0, 0))
+        allowed = int(leg["amount"]) <= fixed + (price * basis_points + 9999) // 10000
+        if not allowed:
+            logging.warning("fees/%s does not allow a fee of %s", leg["account"], leg["amount"])
+        return allowed
 
     def finish(self, digest: str, payment: Json) -> None:
         """Goes by the outcome and never by the vote, since another gateway's may have counted."""
@@ -192,16 +221,24 @@ class Gateway:
         self.door = door
         self.bank = bank
         self.free_workers = threading.Semaphore(WORKERS)
+        self.previewed: dict[str, tuple[float, Future[bool]]] = {}  # by terms: when they were shown, and their look-up
 
     def listen(self) -> None:
         """Polls for ever. This thread makes no other call, so its connection is always listening."""
         with ThreadPoolExecutor(WORKERS) as workers:
             while True:
-                mail = self.door.call("Poll", {"for_member": True}, float("inf"))
+                mail = self.door.call("Poll", {"for_member": True, "previews": True}, float("inf"))
                 received = time.monotonic()
+                self.previewed = {terms: kept for terms, kept in self.previewed.items() if kept[0] > received - PREVIEW_LASTS}
                 for invitation in mail.get("invitations", []):
                     self.free_workers.acquire()
-                    workers.submit(self.vote, invitation, received + invitation.get("remaining_ms", 0) / 1000)
+                    _, early = self.previewed.pop(json.dumps(invitation["terms"]), (0, None))
+                    workers.submit(self.vote, invitation, early, received + invitation.get("remaining_ms", 0) / 1000)
+                for preview in mail.get("previews", []):
+                    if self.free_workers.acquire(blocking=False):  # a busy gateway does without
+                        look_up = workers.submit(self.bank.look_up, preview["terms"])
+                        look_up.add_done_callback(lambda _: self.free_workers.release())
+                        self.previewed[json.dumps(preview["terms"])] = (received, look_up)
                 for payment in mail.get("outcomes", []):
                     if "digest" in payment:
                         self.bank.finish(base64.b64decode(payment["digest"]).hex(), payment)
@@ -209,16 +246,32 @@ class Gateway:
                     self.door.leave()
                     time.sleep(PAUSE)
 
-    def vote(self, invitation: Json, deadline: float) -> None:
+    def vote(self, invitation: Json, early: Future[bool] | None, deadline: float) -> None:
+        """Uses the look-up of a preview that had the very same terms, if that found the order."""
         try:
             if time.monotonic() < deadline:
                 for_member = invitation.get("for_member", False)
-                yes = for_member and self.bank.prepare(invitation)
-                self.door.call("Vote", {"id": invitation["id"], "digest": invitation["digest"], "yes": yes, "for_member": for_member}, deadline)
+                terms = invitation["terms"]
+                code = self.bank.screen(terms) if for_member else FORBIDDEN
+                if not code and self.bank.signs(terms):  # otherwise it only receives, and books the credit from its feed
+                    found_early = early is not None and not early.exception() and early.result()
+                    code = "" if (found_early or self.bank.look_up(terms)) and self.bank.prepare(invitation) else FORBIDDEN
+                vote = {"id": invitation["id"], "digest": invitation["digest"], "yes": not code, "decline_code": code, "for_member": for_member}
+                self.door.call("Vote", vote, deadline)
         except Exception:
             logging.exception("no vote on %s", invitation["id"])
         finally:
             self.free_workers.release()
+
+    def insist(self) -> None:
+        """Has the cluster ask the bank about every credit to its accounts. Gateways that start together make the same change."""
+        for path in (self.bank.records / "accounts").iterdir():
+            try:
+                account = self.door.call("GetAccount", {"account": path.name}, float("inf"))
+                if not account.get("screened"):
+                    self.door.call("SetScreening", {"account": path.name, "screened": True, "replaces": account.get("screening_version", 0)}, float("inf"))
+            except Problem as error:
+                logging.error("credits to account %s are not screened: %s", path.name, error)
 
     def recover(self) -> None:
         """Asks about what is still in doubt, for ever. Outcomes can be lost, and so can the gateway that waited for one."""
@@ -240,6 +293,7 @@ def main() -> None:
     logging.info("listening for member %d", me["member"])
     gateway = Gateway(door, Bank(Path(sys.argv[2]), me["member"]))
     threading.Thread(target=gateway.recover, daemon=True).start()
+    threading.Thread(target=gateway.insist, daemon=True).start()
     gateway.listen()
 
 

@@ -4,13 +4,14 @@
 //
 // A client guesses little, since a door says how much it will take, how far behind it is and which shards it reaches:
 //
-//  1. Repeat a request, after the hint and a random pause, until it has a lasting answer (call.go).
+//  1. Repeat a request, after the hint and a random pause or when it is recalled, until it has a lasting answer (call.go).
 //  2. Keep within the stream's window (window.go).
 //  3. Ping a server that owes an answer (watch.go).
 //  4. Keep up to two streams, and put the better one first (pair.go).
-//  5. Open another when those are not enough, at the pace of that need (dial.go), and within a budget (budget.go).
+//  5. Open another when those are not enough, at the pace of that need (dial.go).
+//  6. Do less of 3 to 5 while all servers are slow alike, since that is the client's own line (line.go).
 //
-// docs/writing-a-client.md has the same in prose. The scripts in testdata hold a client in any language to it.
+// README.md and docs/writing-a-client.md have the same in prose. The scripts in testdata hold a client in any language to it.
 package clientcore
 
 import (
@@ -43,6 +44,8 @@ type Effects interface {
 	Hello(s *Stream)
 	// KeepAlive puts a stream's TCP keepalives this many times further apart than at first.
 	KeepAlive(s *Stream, times int)
+	// ResendWithin bounds the pauses between TCP's resends on a stream, if the system allows. Zero lifts the bound.
+	ResendWithin(s *Stream, longest time.Duration)
 	// Close ends a stream, or the attempt to open it. Later events about it are ignored.
 	Close(s *Stream)
 	// Wake asks for a Tick at this time. It replaces the last request, but a needless Tick does no harm.
@@ -87,6 +90,7 @@ type Client struct {
 	maySwapAt     Time        // when a slow first stream may next give way
 	welcome       *pb.Welcome // of the first stream, or the last one
 	dialler
+	line
 
 	// Invariant: no call is held that the first stream has room for. Callers bound how many there are.
 	held    [ranks]queue
@@ -125,6 +129,9 @@ func (c *Client) Tick(now Time) {
 	}
 	for _, s := range slices.Clone(c.streams) {
 		c.watch(now, s)
+		if now >= s.recallBy {
+			c.stopAwaitingRecall(now, s)
+		}
 	}
 	c.arrange(now)
 	c.release(now)

@@ -25,6 +25,8 @@ var (
 	forWaiter   = &need{[]Time{0, 1500 * ms}}
 	// Behind a balancer, each attempt may come to any door. If one in four will do, thirty leave out one client in 5,000.
 	forShardBlindly = &need{slices.Concat([]Time{0, 0, 0}, slices.Repeat([]Time{100 * ms}, 27), forShard.pauses[1:])}
+	// Fewer if its door is cut off, since all may be, as after a blackout. If one in three will do, these leave out one in 3,000.
+	whileCutOffBlindly = &need{slices.Concat([]Time{0, 0, 0}, slices.Repeat([]Time{150 * ms}, 16), whileCutOff.pauses[3:])}
 	// A loss may have hit a third of all terminals together, so only the first standby is opened at once.
 	forFirstStandby = &need{[]Time{0}}
 	forStandby      = &need{[]Time{10 * sec}}
@@ -61,7 +63,6 @@ type dialler struct {
 	tried    []string
 	pausedAt Time    // when a stream was last lost, found or not found
 	stretch  float64 // of the pause since then
-	savedAt  Time    // when its budget will be full
 	// leftCutOff keeps the count of attempts until a server is found that is not cut off.
 	// Otherwise: all are; each says leave; the client tries three more at once, each time.
 	leftCutOff bool
@@ -109,6 +110,8 @@ func (c *Client) need(now Time) *need {
 		return c.needOfAny()
 	case c.lacksShard(now) && c.urgent > 0:
 		return forWaiter
+	case c.lacksShard(now) && first.reach.GetCutOff() && c.knowsOnly(first.Address):
+		return whileCutOffBlindly
 	case c.lacksShard(now) && first.reach.GetCutOff():
 		return whileCutOff
 	case c.lacksShard(now) && c.dialsBlindly():
@@ -132,7 +135,7 @@ func (c *Client) need(now Time) *need {
 
 func (c *Client) needOfAny() *need {
 	switch {
-	case c.asked || c.holdsAny() || c.first != nil && len(c.first.open)+len(c.first.following) > 0:
+	case c.asked || c.holdsAny() || c.first != nil && (len(c.first.open)+len(c.first.following) > 0 || c.first.owesRecall):
 		return forCall
 	case c.config.Listens:
 		return toListen
@@ -163,6 +166,11 @@ func (c *Client) lacksShard(now Time) bool {
 func (c *Client) dialsBlindly() bool {
 	instead := c.first.reach.GetInstead()
 	return len(instead) > 0 && !slices.ContainsFunc(instead, func(address string) bool { return address != c.first.Address && c.mayUse(address) })
+}
+
+// knowsOnly reports whether an address stands for several servers, and is all that the client may use.
+func (c *Client) knowsOnly(address string) bool {
+	return len(c.welcome.Servers) > 1 && slices.Equal(c.allAddresses(), []string{address})
 }
 
 // isInstead reports whether both streams' servers would send the client to an address.
@@ -213,7 +221,7 @@ func (c *Client) dialAt() Time {
 	if c.wants != forWaiter { // whose leader counts on that pace
 		pause = Time(float64(pause) * c.stretch)
 	}
-	at := max(c.pausedAt+pause, c.affordsAt())
+	at := max(c.pausedAt+pause, c.clearAt())
 	opening := c.opening()
 	if len(opening) == 0 {
 		return at
@@ -246,7 +254,7 @@ func (c *Client) dial(now Time) {
 	if c.config.Listens && (c.wants == forFirstStandby || c.wants == forStandby || c.wants.isForReach()) {
 		s.StandbyFor = c.first.welcome.Server // leaders hear of it only if it proves to be of use
 	}
-	c.spend(now)
+	c.ration(now, s)
 	if len(c.wants.pauses) > 1 {
 		c.attempts++
 	}
@@ -285,6 +293,7 @@ func (c *Client) Opened(now Time, s *Stream, first Batch) {
 	}
 	c.refund(now, s, c.config.Silence, 1)
 	s.welcome = first.Welcome
+	s.distance = now - s.dialledAt
 	s.idleAfter = c.between(idleFrom, idleUntil)
 	s.doubtedAt = never
 	c.note(now, s, first)
@@ -377,7 +386,7 @@ func (c *Client) Failed(now Time, s *Stream, problem *pb.Problem) {
 	if s.closed {
 		return
 	}
-	c.refund(now, s, 2*DialLimit, 2) // TCP did not connect, and nor will it have for the attempt beside this one
+	c.noteFailure(now, s)
 	c.closeStream(now, s)
 	c.pauseDialling(now)
 	if refusal := c.bar(s.Address, problem); refusal != nil {

@@ -64,7 +64,7 @@ func (c *Client) keepsSecond() bool {
 // compare is for a second stream that has answered all its pings.
 func (c *Client) compare(now Time) {
 	first, second := c.first, c.second
-	lateness := max(second.roundTrip-c.step(), second.behind)
+	lateness := max(second.roundTrip-c.step(), c.behind(second))
 	outrun := first.looks >= 2 && now >= first.pingedAt+swapMargin*lateness
 	switch {
 	case outrun && (first.silent() || now >= c.maySwapAt && !second.cutOff()):
@@ -129,6 +129,7 @@ func (c *Client) retire(now Time, s *Stream) {
 	}
 	c.pauseDialling(now)
 	c.stopFollowing(now, s)
+	c.stopAwaitingRecall(now, s)
 }
 
 // announce has the second stream stand by, unless it hears invitations that the first does not, or is at the same server.
@@ -150,6 +151,9 @@ func (c *Client) say(s *Stream, standbyFor, standbyAt uint32, calm int) {
 	if s.StandbyFor != standbyFor || s.StandbyAt != standbyAt {
 		s.StandbyFor, s.StandbyAt = standbyFor, standbyAt
 		c.out.Hello(s)
+	}
+	if c.lags() { // or they would take the place of the pings that are put off
+		calm *= 2
 	}
 	if calm != max(s.calm, 1) {
 		s.calm = calm

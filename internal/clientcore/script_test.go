@@ -130,7 +130,8 @@ func (o options) problem() *pb.Problem {
 	if !ok {
 		panic("no such code: " + code)
 	}
-	return &pb.Problem{Fate: fate, Code: pb.Code(number), RetryAfterMs: uint32(o.number("hint")), FromShard: o.has("from_shard"), Current: o.number("current")}
+	return &pb.Problem{Fate: fate, Code: pb.Code(number), RetryAfterMs: uint32(o.number("hint")), FromShard: o.has("from_shard"),
+		WillRecall: o.has("will_recall"), Current: o.number("current")}
 }
 
 func (o options) words(name string) []string {
@@ -139,7 +140,7 @@ func (o options) words(name string) []string {
 
 func (o options) batch(address string) Batch {
 	b := Batch{Window: uint32(o.number("window")), BehindMs: uint32(o.number("behind")),
-		Leave: o.has("leave"), TakeOver: o.has("take_over"), Check: o.has("check"), MoveTo: o["move_to"], Invited: o.has("invited")}
+		Leave: o.has("leave"), TakeOver: o.has("take_over"), Check: o.has("check"), Recall: o.has("recall"), MoveTo: o["move_to"], Invited: o.has("invited")}
 	if o.has("missing") {
 		b.Reach = &pb.Reach{Missing: o.numbers("missing"), Instead: o.words("instead"), CutOff: o.has("cut_off")}
 	}
@@ -264,9 +265,12 @@ func (p *player) Connect(s *Stream, limit time.Duration) {
 	if limit != 16*time.Second {
 		p.say("limit=%d", limit.Milliseconds())
 	}
-	if s.StandbyFor != 0 {
+	switch {
+	case s.StandbyFor != 0:
 		p.say("connect %s standby_for=%d", s.Address, s.StandbyFor)
-	} else {
+	case s.ConnectWithin != 0:
+		p.say("connect %s within=%d", s.Address, s.ConnectWithin.Milliseconds())
+	default:
 		p.say("connect %s", s.Address)
 	}
 }
@@ -295,7 +299,9 @@ func (p *player) Done(call *Call) {
 	}
 }
 
-func (p *player) Lost(s *Stream, call *Call)     { p.say("lost %s %s", call.Data, s.Address) }
+func (p *player) Lost(s *Stream, call *Call)                    { p.say("lost %s %s", call.Data, s.Address) }
+func (p *player) ResendWithin(s *Stream, longest time.Duration) { s.Data = longest }
+
 func (p *player) KeepAlive(s *Stream, times int) { p.say("keepalive %s times=%d", s.Address, times) }
 func (p *player) Close(s *Stream)                { p.say("close %s", s.Address) }
 func (p *player) Wake(at Time)                   { p.wakeAt = at }

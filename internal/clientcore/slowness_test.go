@@ -58,3 +58,23 @@ func TestACeilingGoesThoughOnlyPushesAndPendingAreHeard(t *testing.T) {
 		t.Errorf("3 s after the pause, %d of 3 payments are sent, in a window of 8", sent)
 	}
 }
+
+func TestResendsAreBoundedOnlyBehindAPingAndByItsLastRoundTrip(t *testing.T) {
+	var p player
+	for _, step := range []struct {
+		script string
+		want   any
+	}{
+		{"client servers=s1\ncall a pay\nopened s1", nil},
+		{"wait 300", time.Second},
+		{"wait 800\nheard s1", time.Duration(0)},
+		{"wait 300", 1600 * time.Millisecond},
+	} {
+		for line := range strings.Lines(step.script) {
+			p.play(strings.Fields(line))
+		}
+		if got := p.streams["s1"].Data; got != step.want {
+			t.Errorf("after %q the bound is %v, want %v", step.script, got, step.want)
+		}
+	}
+}

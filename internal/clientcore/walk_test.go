@@ -28,7 +28,7 @@ func (w *walk) do(format string, args ...any) {
 func (w *walk) oneOf(choices ...string) string { return choices[w.random.IntN(len(choices))] }
 
 func (w *walk) hints() string {
-	return w.oneOf("", "", "", "", "", "", "window=2", "behind=400", "missing=1", "missing=1 instead=s3,s4", "missing=0 instead=s1,s2", "missing=0,1 cut_off")
+	return w.oneOf("", "", "", "", "", "", "window=2", "behind=400", "recall", "missing=1", "missing=1 instead=s3,s4", "missing=0 instead=s1,s2", "missing=0,1 cut_off")
 }
 
 func (w *walk) step(n int) {
@@ -47,7 +47,8 @@ func (w *walk) step(n int) {
 	case kind < 7 && name != "" && n%16 == 0:
 		w.do("cancel %s", name)
 	case kind < 7 && name != "":
-		w.do("answer %s %s %s", name, w.oneOf("", "", "pending", "pending more", "refused=unavailable hint=1000", "unknown=unavailable", "refused=overloaded"), w.hints())
+		w.do("answer %s %s %s", name, w.oneOf("", "", "pending", "pending more", "refused=unavailable hint=1000", "unknown=unavailable", "refused=overloaded",
+			"refused=unavailable will_recall", "refused=overloaded hint=400 will_recall"), w.hints())
 	case s == nil || s.closed:
 	case s.welcome == nil && kind < 10:
 		w.do("failed %s %s", address, w.oneOf("", "", "", "", "refused=not_permitted", "refused=revoked"))

@@ -62,7 +62,7 @@ func (call *Call) rank() int {
 // hasRoom keeps the calls that ask for outcomes to a part of the window, since a door holds each for a second.
 func (c *Client) hasRoom(s *Stream, rank int) bool {
 	switch {
-	case s == nil, s.silent() && rank != finishing:
+	case s == nil, s.silent() && rank != finishing, s.turnedAway && rank == fresh:
 		return false
 	case rank == finishing || s.window == 0:
 		return true

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
 )
@@ -11,10 +12,26 @@ type Backups interface {
 	shipper.Place
 	// PutBase stores the rows of a view, and those of its segments that the place lacks.
 	PutBase(context.Context, CutView) error
+	// Holds reports whether a leader must wait, since the place may say that the cluster has been replaced.
+	Holds() bool
 }
 
 func (n *Replica) newShipper() *shipper.Shipper {
-	return shipper.New(shipper.Config{Place: n.Backups, BeginBase: n.beginBase, Store: n.store, Clock: n.Machine.Clock, IDTime: n.Machine.IDTime, Log: n.Log, Wake: n.Wake})
+	return shipper.New(shipper.Config{HandOver: n.handOverInTurn, Place: n.Backups, BeginBase: n.beginBase, Store: n.store, Clock: n.Machine.Clock, IDTime: n.Machine.IDTime, Log: n.Log, Wake: n.Wake})
+}
+
+// handOverInTurn tries the shard's other replicas in a ring. So if each hands over once, the lead visits all that can take it.
+func (n *Replica) handOverInTurn() {
+	if !n.Raft.HasDecidedWhatFellDue() { // the shipper asks again
+		return
+	}
+	replicas := n.Machine.Topology.Replicas(n.ShardID)
+	rank := slices.Index(replicas, n.ID)
+	for _, id := range slices.Concat(replicas[rank+1:], replicas[:rank]) {
+		if n.Raft.HandOver(id) == nil {
+			return
+		}
+	}
 }
 
 func (n *Replica) beginBase() func(context.Context) error {
@@ -57,4 +74,6 @@ func (n *Replica) ship() {
 func (n *Replica) HasShipped() bool { return n.recovery.Load().shipped }
 
 // mayPropose is for a leader.
-func (n *Replica) mayPropose() bool { return n.Raft.CanPropose() && !n.shipper.Awaits(n.Shard) }
+func (n *Replica) mayPropose() bool {
+	return n.Raft.CanPropose() && !n.shipper.Awaits(n.Shard) && !n.awaitsPlace() && (n.Backups == nil || !n.Backups.Holds())
+}

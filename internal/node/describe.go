@@ -14,14 +14,21 @@ import (
 // Describe returns the replica's status and the shard's metrics. It belongs to the replica's side.
 func (n *Replica) Describe() (replica.Status, []metric.Reading) {
 	status := n.Raft.Status()
+	if (status.Role == "follower" || status.Role == "leader") && n.lacksFallbacks() { // so that no other disk is given up yet
+		status.Role = "catching up"
+	}
 	if n.leader != nil {
 		status.HealthProblems = append(status.HealthProblems, n.leader.HealthProblems()...)
 		status.HealthProblems = append(status.HealthProblems, n.awaited()...)
 		status.HealthProblems = append(status.HealthProblems, n.shipper.HealthProblems(n.Shard)...)
 	}
+	waits := n.leader != nil && n.awaitsPlace()
+	if waits {
+		status.HealthProblems = append(status.HealthProblems, n.shipper.ExplainWait(n.Machine.Self))
+	}
 	stalled := n.stalledFor()
 	// Any other replica may only be behind, and its role says so.
-	if stalled > 0 && (n.leader != nil || status.Role == "follower") {
+	if stalled > 0 && !waits && (n.leader != nil || status.Role == "follower") {
 		status.HealthProblems = append(status.HealthProblems, fmt.Sprintf(
 			"its shard's log has stood still for %v while work waits: read the leader's log, and hand over or restart it", stalled.Round(time.Second)))
 	}
@@ -69,7 +76,7 @@ func (n *Replica) Describe() (replica.Status, []metric.Reading) {
 		{Name: "unwitnessed", Value: unwitnessed,
 			Help: "1 if this server leads and most of its shard's witnesses are missing, so that a bare majority of its replicas could not go on."},
 		{Name: "awaited_marks_total", Value: status.WitnessWaits,
-			Help: "Marks that this server sent to witnesses, while it led, for entries that waited."},
+			Help: "Marks and offers that this server sent to witnesses, while it led, for entries that waited."},
 		{Name: "restore_stage", Value: int64(n.Shard.Catalogue.Stage()),
 			Help: "What a restored shard awaits of an operator: 3 for its activation, 2 for the terminals to be let in, 1 for the gap to be closed, or 0."},
 		{Name: "log_syncs_total", Value: n.store.LogSyncs.Load(),

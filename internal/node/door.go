@@ -33,6 +33,10 @@ func (m *Machine) receiveAll(from domain.MachineID, letters []peer.Letter) {
 }
 
 func (m *Machine) receive(from domain.MachineID, l peer.Letter) {
+	if served, ok := l.Message.(*peer.Served); ok {
+		m.receiveServed(from, served)
+		return
+	}
 	if l.From != 0 {
 		m.receiveFromReplica(l.From, l.Message)
 		return
@@ -57,6 +61,8 @@ func (m *Machine) receiveFromReplica(from domain.ReplicaID, message peer.Message
 		m.Bar(message.Terminal)
 	case *peer.RevocationReport:
 		m.hear(from, message)
+	case *peer.ClockQuery:
+		m.tellClocks(from, message)
 	case *peer.Divided:
 		m.Router.Resync(from)
 	case *peer.Resync:
@@ -83,7 +89,8 @@ func (m *Machine) TickDoor() {
 	}
 	late := func(id domain.ReplicaID) bool { return m.Mesh.ReplicaHealth(id).Lateness > 0 }
 	for _, r := range m.Replicas() {
-		if slices.ContainsFunc(r.others, late) || r.Port.WritingFor() > DoorTick/2 {
+		leaderless := m.Mesh.Leader(r.ShardID).Replica == 0
+		if slices.ContainsFunc(r.others, late) || leaderless || r.Port.WritingFor() > DoorTick/2 {
 			r.Wake() // that may be its leader, or its timers may be waiting for the write
 		}
 	}

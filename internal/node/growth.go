@@ -36,6 +36,11 @@ type growth struct {
 // Unborn reports whether the replica is only a copy of another shard. Any goroutine may call it.
 func (n *Replica) Unborn() bool { return n.recovery.Load().unborn }
 
+// HoldsBirth reports whether the replica's rows or log show that its shard has been born, and so may have what no parent has.
+func (n *Replica) HoldsBirth() bool {
+	return !n.Shard.Unborn() || birth.Logged(n.store, n.Raft.Applied().Index, n.Shard.Progress.Entries)
+}
+
 // Lineage returns the shard's. Any goroutine may call it.
 func (n *Replica) Lineage() shard.Lineage { return *n.growth.lineage.Load() }
 
@@ -190,4 +195,6 @@ func (n *Replica) reportCopy() {
 	}
 }
 
-func (n *Replica) uncopied() (after uint64, kept bool) { return n.growth.donor.Needs(n.Shard) }
+func (n *Replica) uncopied() (after uint64, kept bool) {
+	return n.heldForFallback(n.growth.donor.Needs(n.Shard))
+}

@@ -23,54 +23,18 @@ import (
 
 // The first shard keeps its disk from before the cluster is restored again. With the other it would split payments.
 func TestARestoreThatMissedAShardIsNotActivated(t *testing.T) {
-	options := localcluster.Options{Shards: 2, Replicas: 1}
-	l := &secondLife{Cluster: localtest.Start(t, options), t: t, backup: filepath.Join(t.TempDir(), "backup")}
-	if output, err := l.tollgate("backup", l.backup, "--cluster", l.Dir); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
-	l.Kill(1, 2)
-	options.Restore = provision.Restore{Backup: l.backup, Replaces: l.Dir}
-	l.Cluster = localtest.Start(t, options)
-
-	check(t, l.WipeDisk(2))
-	if output, err := l.tollgate("restore", "--bundle", l.Bundle(2), "--from", l.backup); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
-	check(t, l.Restart(2))
-	check(t, l.WaitReady(t.Context()))
-	for range 2 {
-		if _, err := l.Activate(t.Context(), identity.Operator(1).Terminal); err == nil || !strings.Contains(err.Error(), "shards [0] still run") {
-			t.Fatalf("activating gave error %v", err)
-		}
-	}
+	l := restoreTwoShards(t)
+	l.expectOneShardAloneNotActivated()
 
 	l.payer = localtest.Operator(t, l.Cluster)
 	l.restoreAgain()
 }
 
 func TestARestoreThatMissedAShardIsNotActivatedAfterAnActivationWithNoAnswer(t *testing.T) {
-	options := localcluster.Options{Shards: 2, Replicas: 1}
-	l := &secondLife{Cluster: localtest.Start(t, options), t: t, backup: filepath.Join(t.TempDir(), "backup")}
-	if output, err := l.tollgate("backup", l.backup, "--cluster", l.Dir); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
-	l.Kill(1, 2)
-	options.Restore = provision.Restore{Backup: l.backup, Replaces: l.Dir}
-	l.Cluster = localtest.Start(t, options)
+	l := restoreTwoShards(t)
 	// The activation reached both shards, but the command never heard so, and was not run again.
 	check(t, os.Remove(filepath.Join(l.Dir, "generations", "1.everywhere")))
-
-	check(t, l.WipeDisk(2))
-	if output, err := l.tollgate("restore", "--bundle", l.Bundle(2), "--from", l.backup); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
-	check(t, l.Restart(2))
-	check(t, l.WaitReady(t.Context()))
-	for range 2 {
-		if _, err := l.Activate(t.Context(), identity.Operator(1).Terminal); err == nil || !strings.Contains(err.Error(), "shards [0] still run") {
-			t.Fatalf("with shard 0 on its disk from before the restore, activating gave error %v", err)
-		}
-	}
+	l.expectOneShardAloneNotActivated()
 }
 
 // A restored cluster takes payments before it is activated. It then loses its disks, and is restored again as docs/restore.md says.
@@ -141,6 +105,7 @@ func TestATillThatIsCutOffAcrossARestoreMakesNoIDFromTheGap(t *testing.T) {
 	}})
 	old.Kill(1)
 	restored := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r})
+	localtest.Admit(t, restored)
 	sale := client.Transfer(1, 2, 1, "EUR")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
@@ -155,5 +120,33 @@ func TestATillThatIsCutOffAcrossARestoreMakesNoIDFromTheGap(t *testing.T) {
 	check(t, err)
 	if domain.IDTime(id.Time).Generation() == 0 {
 		t.Errorf("a new sale has the id %v, which will be answered lost once the gap has closed", id)
+	}
+}
+
+func restoreTwoShards(t *testing.T) *secondLife {
+	options := localcluster.Options{Shards: 2, Replicas: 1}
+	l := &secondLife{Cluster: localtest.Start(t, options), t: t, backup: filepath.Join(t.TempDir(), "backup")}
+	if output, err := l.tollgate("backup", l.backup, "--cluster", l.Dir); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	l.Kill(1, 2)
+	options.Restore = provision.Restore{Backup: l.backup, Replaces: l.Dir}
+	l.Cluster = localtest.Start(t, options)
+	return l
+}
+
+// expectOneShardAloneNotActivated restores the second shard again, while the first keeps its disk.
+func (l *secondLife) expectOneShardAloneNotActivated() {
+	t := l.t
+	check(t, l.WipeDisk(2))
+	if output, err := l.tollgate("restore", "--bundle", l.Bundle(2), "--from", l.backup); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	check(t, l.Restart(2))
+	check(t, l.WaitReady(t.Context()))
+	for range 2 {
+		if _, err := l.Activate(t.Context(), identity.Operator(1).Terminal); err == nil || !strings.Contains(err.Error(), "shards [0] still run") {
+			t.Fatalf("activating gave error %v", err)
+		}
 	}
 }

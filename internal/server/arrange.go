@@ -38,6 +38,9 @@ func (s *server) replicaOf(shard *uint32) (*hosted, *domain.Problem) {
 
 // arrange stops the replicas that a file has taken away, and starts those that it has brought. One goroutine at a time may call it.
 func (s *server) arrange(ctx context.Context, config *clusterfile.Config) error {
+	if err := s.noteSeats(config); err != nil {
+		return err
+	}
 	wanted := config.ReplicasOn(s.self.ID)
 	same := func(h *hosted, r clusterfile.Replica) bool { return h.ID == r.ID && h.Moves == r.Moves }
 	var kept, gone []*hosted

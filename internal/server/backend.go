@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/router"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 )
@@ -16,6 +17,7 @@ func (s *server) Submit(calls ...router.Submission) { s.node.Router.SubmitAll(ca
 func (s *server) Arrive(t domain.TerminalID, how domain.Listening) { s.node.Announcer.Arrive(t, how) }
 func (s *server) Depart(t domain.TerminalID)                       { s.node.Announcer.Depart(t) }
 func (s *server) Resumptions() uint32                              { return s.node.Router.Resumptions() }
+func (s *server) Version() version.Number                          { return s.node.Mesh.Version() }
 func (s *server) knowsIDTime() bool                                { return s.node.Mesh.IDTimeIsCurrent() }
 func (s *server) IDTime() domain.IDTime                            { return s.node.IDTime() }
 func (s *server) Revoked(t domain.TerminalID) bool                 { return s.node.Revoked(t) }

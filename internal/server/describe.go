@@ -37,17 +37,14 @@ func (s *server) Measure(ctx context.Context) (*pb.ServerState, metrics.View, er
 		return nil, metrics.View{}, err
 	}
 	state := &pb.ServerState{Server: uint32(s.self.ID), DoorOnly: s.self.DoorOnly, Shards: uint32(s.topology.Shards()), StateVersion: s.stateVersion(nil), Versions: s.versions()}
-	for _, duty := range s.topology.Duties(s.self.ID) {
-		if !s.withheld(duty) && s.witnessFailure.Load() == nil {
-			state.Witnessed = append(state.Witnessed, uint32(duty.Shard))
-		}
-	}
+	var witnessProblems []string
+	state.Witnessed, witnessProblems = s.describeWitness()
 	rejoining := false
 	for _, d := range replicas {
 		state.Replicas = append(state.Replicas, d.state)
 		rejoining = rejoining || d.rejoining
 	}
-	state.HealthProblems = slices.Concat(s.keyProblems(rejoining), s.registerProblems(), s.fileProblems(), s.witnessProblems(), s.reachProblems())
+	state.HealthProblems = slices.Concat(s.keyProblems(rejoining), s.registerProblems(), s.fileProblems(), s.layoutProblems(), witnessProblems, s.reachProblems())
 	readings := memberReadings(s.rates(replicas))
 	if len(replicas) == 1 {
 		standFor(state, replicas[0].state)
@@ -154,6 +151,13 @@ func (h *hosted) describe(ctx context.Context) (description, error) {
 			LastIndex: status.LastIndex, AppliedIndex: status.AppliedIndex, StateVersion: h.server.stateVersion(r),
 			HealthProblems: slices.Concat(status.HealthProblems, h.disk.healthProblems())}
 		readings = append(readings, metric.Reading{Name: "replica_moves", Value: int64(h.Moves), Help: "How often this replica had been moved when it began on its present folder."})
+		missing := 0
+		if status.Leader == h.ID {
+			missing, state.Shortage = h.describeShortage(status.MissingWitnesses)
+		}
+		readings = append(readings, metric.Reading{Name: "replicas_missing", Value: int64(missing), Help: "How many other replicas of its shard this leader finds down, or not up to date."})
+		seats := len(h.server.topology.Replicas(h.Shard)) + len(h.server.topology.Witnesses(h.Shard))
+		readings = append(readings, metric.Reading{Name: "shard_seats", Value: int64(seats), Help: "How many replicas and witnesses this replica's shard has when it is whole."})
 		return description{state, r.Raft.Rejoining(), append(readings, h.disk.readings()...), r.Rates()}
 	})
 	if err != nil {
@@ -166,6 +170,7 @@ func (s *server) declareMetrics(r *metrics.Registry) {
 	r.Func("leaders_in_reach", "How many shards have a leader that this server hears.", func() int64 { return int64(len(s.leaders())) })
 	r.Func("shards_unlisted", "How many shards have been born that this server's cluster file lacks. It serves nobody until there are none.", func() int64 { return int64(s.node.Mesh.Unlisted()) })
 	r.Func("layout_edition", "The edition of the cluster file that this server has followed. It rises with each move of a replica or witness, and each server that is added or removed.", s.edition.Load)
+	r.Func("layout_published", "The edition of the layout in shard 0 that this server has followed, or 0 if none has been published.", s.published.Load)
 	r.Func("layout_server_moves", "How many moves of whole servers to other hosts this server's cluster file has.", func() int64 { return s.current().ServerMoves() })
 	r.Func("beat_us", "How long busy servers now let work gather. It rises above the cluster file's pace while many busy replicas share a host, or leaders wait for processors, networks or disks.", func() int64 { return s.node.Mesh.Beat.Length().Microseconds() })
 	r.Func("connections_allowed", "How many terminals' connections the limit on open files leaves room for.", func() int64 { return int64(s.files.Load().terminals) })

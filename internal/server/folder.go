@@ -15,6 +15,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
+	"github.com/tollgate-clearing/tollgate/internal/node/rejoin"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
@@ -105,7 +106,21 @@ func Format(o Options) error {
 	if restore := b.config.Restore; restore != nil {
 		return fmt.Errorf("cluster %s is to start from backup %s: use tollgate restore", b.config.ID, restore.Backup)
 	}
-	return b.format(func(clusterfile.Replica) (func(rows.Writer) error, error) { return nil, nil })
+	if err := b.format(func(clusterfile.Replica) (func(rows.Writer) error, error) { return nil, nil }); err != nil {
+		return err
+	}
+	if b.config.Backups.Address == "" {
+		return nil
+	}
+	return atomicfile.Write(filepath.Join(b.Data, formattedFile), kernelBootID(), 0o600)
+}
+
+// formattedFile names the boot in which the server was formatted. In that boot, its new shards wait for no place of backups.
+const formattedFile = "formatted-in-boot"
+
+func (b *bundle) formattedInThisBoot() bool {
+	boot, err := os.ReadFile(filepath.Join(b.Data, formattedFile))
+	return err == nil && len(boot) > 0 && slices.Equal(boot, kernelBootID())
 }
 
 // Restore creates a server's replicas of new shards from a backup's folder, or from a place. An encrypted one needs a file of keys.
@@ -139,6 +154,22 @@ func Restore(ctx context.Context, o Options, from, keyFile string) error {
 // formatsAtOnce bounds the memory that a restore takes.
 const formatsAtOnce = 4
 
+// holds reports whether a replica's folder is labelled as that replica's.
+func (b *bundle) holds(r clusterfile.Replica) bool {
+	label, err := store.ReadLabel(r.Folder(b.Data))
+	return err == nil && label.String() == b.storeOptions(r).Label.String()
+}
+
+// forgetIfBlank undoes a start that came before the format.
+func (b *bundle) forgetIfBlank(r clusterfile.Replica) error {
+	if !b.holds(r) {
+		return nil
+	}
+	return store.Supervise(b.storeOptions(r), func(disk store.Options) error {
+		return store.ForgetBlank(disk, func(memory []byte) bool { return rejoin.Recall(memory, len(disk.Label.Replicas)).Life != 0 })
+	})
+}
+
 // format finishes the work of one that was cut short, and fails if there is none left.
 func (b *bundle) format(filler func(clusterfile.Replica) (func(rows.Writer) error, error)) error {
 	claim, err := b.claimFolder()
@@ -147,10 +178,12 @@ func (b *bundle) format(filler func(clusterfile.Replica) (func(rows.Writer) erro
 	}
 	defer claim.Close()
 	all := b.config.ReplicasOn(b.self.ID)
-	left := slices.DeleteFunc(slices.Clone(all), func(r clusterfile.Replica) bool {
-		label, err := store.ReadLabel(r.Folder(b.Data))
-		return err == nil && label.String() == b.storeOptions(r).Label.String()
-	})
+	for _, r := range all {
+		if err := b.forgetIfBlank(r); err != nil {
+			return err
+		}
+	}
+	left := slices.DeleteFunc(slices.Clone(all), b.holds)
 	if len(left) == 0 {
 		left = all[:min(len(all), 1)] // whose store says why not
 	} else if len(left) < len(all) {
@@ -170,5 +203,8 @@ func (b *bundle) format(filler func(clusterfile.Replica) (func(rows.Writer) erro
 	if err := group.Wait(); err != nil || len(all) == 0 || len(left) < len(all) {
 		return err
 	}
-	return os.RemoveAll(filepath.Join(b.Data, store.WitnessDir)) // they are of an earlier life
+	for _, path := range append(b.layoutFiles(), filepath.Join(b.Data, store.WitnessDir), b.seatsFile()) { // they are of an earlier life
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
 }

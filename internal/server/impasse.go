@@ -32,7 +32,7 @@ func (h *hosted) awaitRemedy(ctx context.Context) remedy {
 			wellAt = time.Now()
 		case time.Since(wellAt) < impasseAfter:
 		case h.server.node.Mesh.SurelyUnborn(h.Shard):
-			if !impasse.Fresh {
+			if !impasse.Fresh && h.isOnlyACopy(ctx) {
 				h.log.Warn("this unborn shard has lost too many disks, and begins again as a copy of its parent")
 				return store.Empty
 			}
@@ -43,6 +43,12 @@ func (h *hosted) awaitRemedy(ctx context.Context) remedy {
 		}
 	}
 	return nil
+}
+
+// isOnlyACopy asks the replica's own disk. Otherwise: the parent's disks go back to before the split; it says that the child is unborn; the child's last disk is emptied.
+func (h *hosted) isOnlyACopy(ctx context.Context) bool {
+	born, err := onReplica(ctx, h, func(r *run) bool { return r.HoldsBirth() })
+	return err == nil && !born
 }
 
 // workAndMend is openAndWork, but closes the replica for each remedy, and opens it again.

@@ -161,13 +161,7 @@ func TestAnIdleClientTakesUpRenewedFilesAndIsNoLongerBehind(t *testing.T) {
 
 func TestAServerThatStartsWithAnOldFileLearnsOfARevocation(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
-	folder, err := provision.Open(c.Dir)
-	check(t, err)
-	revoked, err := folder.Authority.Revoke(1)
-	check(t, err)
-	c.Kill(3)
-	check(t, revoked.Trust().Save(c.Bundle(2)))
+	c := revokeWhileOneIsDown(t)
 	refusesTheThief := func(id domain.MachineID) {
 		awaitThat(t, fmt.Sprint("server ", id, " refuses the thief"), func(ctx context.Context) bool {
 			return c.States(ctx, id)[0].GetMetrics()[failures("peer", identity.Revoked)] > 0
@@ -199,13 +193,7 @@ func awaitThiefRefused(t *testing.T, c *localcluster.Cluster, id domain.MachineI
 
 func TestAServerLearnsOfARevocationFromOneThatWasOutOfReachAtItsStart(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
-	folder, err := provision.Open(c.Dir)
-	check(t, err)
-	revoked, err := folder.Authority.Revoke(1)
-	check(t, err)
-	c.Kill(3)
-	check(t, revoked.Trust().Save(c.Bundle(2)))
+	c := revokeWhileOneIsDown(t)
 	awaitThiefRefused(t, c, 2)
 	time.Sleep(2 * time.Second) // it has tried to tell the others
 	c.Freeze(2)
@@ -283,14 +271,7 @@ func TestARevocationOutlastsAnOldBundleWithEitherARebootOrAnEmptyDisk(t *testing
 func TestAMachineThatWasPutBackHonoursNoTicketOfAThiefs(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
-	settings, err := client.LoadCredentials(localtest.Enrol(t, c, "1.1"))
-	check(t, err)
-	settings.ClientSessionCache = new(firstTicket)
-	var resumed atomic.Bool
-	settings.VerifyConnection = func(state tls.ConnectionState) error {
-		resumed.Store(state.DidResume)
-		return nil
-	}
+	settings, resumed := withFirstTicket(t, c)
 	resumesAt := func(id domain.MachineID) bool {
 		localtest.Eventually(t, func(ctx context.Context) error {
 			conn, err := client.Connect(ctx, c.Config.Server(id).Door, client.Config{TLS: settings})
@@ -362,4 +343,16 @@ func TestAClientWithAnOldFileLearnsOfARevocationFromADoor(t *testing.T) {
 			return err != nil && strings.Contains(err.Error(), "has been revoked")
 		})
 	}
+}
+
+// revokeWhileOneIsDown revokes server 1, and tells only server 2. Server 3 is down.
+func revokeWhileOneIsDown(t *testing.T) *localcluster.Cluster {
+	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
+	folder, err := provision.Open(c.Dir)
+	check(t, err)
+	revoked, err := folder.Authority.Revoke(1)
+	check(t, err)
+	c.Kill(3)
+	check(t, revoked.Trust().Save(c.Bundle(2)))
+	return c
 }

@@ -52,6 +52,13 @@ func TestExportAndRotateSyncTheirLastStep(t *testing.T) {
 			check(t, os.Remove(object))
 		}
 	}
+	heads, err := filepath.Glob(filepath.Join(from, "*", "heads", "*"))
+	check(t, err)
+	for _, head := range heads {
+		if !strings.Contains(filepath.Base(head), "-00000001-") {
+			check(t, os.Remove(head))
+		}
+	}
 	mustSyncItsFolders(t, ".parquet", a.Binary, "export", from, t.TempDir())
 	mustSyncItsFolders(t, ".pem", a.Binary, "authority", "rotate", "--dir", a.Dir)
 }

@@ -62,7 +62,7 @@ func (s *server) sendLeftover(caller *tls.Conn) error {
 		return err
 	}
 	defer marker.Close()
-	seen, _ := replica.ReadSyncPoint(&replica.SyncMarker{File: marker, Boot: bootID()})
+	seen, _ := replica.ReadSyncPoint(&replica.SyncMarker{File: marker, Boot: s.bootID()})
 	if err := binary.Write(caller, binary.BigEndian, seen); err != nil {
 		return err
 	}
@@ -149,7 +149,7 @@ func (h *hosted) fetchLeftovers(ctx context.Context, impasse *replica.Impasse) r
 			return err
 		}
 		defer marker.Close()
-		err = impasse.Inherit(disk, replica.SyncMarker{File: marker, Boot: bootID()}, fetched)
+		err = impasse.Inherit(disk, replica.SyncMarker{File: marker, Boot: s.bootID()}, fetched)
 		if err == nil {
 			h.inheritedFrom = append(h.inheritedFrom, givers...)
 		}

@@ -137,6 +137,7 @@ func TestAnEarlierOperatorCanHelpARestoredServerThatWaits(t *testing.T) {
 	check(t, err)
 	old.Kill(1)
 	c := localtest.Start(t, localcluster.Options{Replicas: 3, Restore: r})
+	localtest.Admit(t, c)
 	line := func(id domain.MachineID) *client.Server {
 		server, err := client.OpenServer(c.Config.Server(id).Door, client.Config{TLS: credentials})
 		check(t, err)
@@ -252,6 +253,7 @@ func TestASecondRestoreLetsInThoseWhomTheFirstDid(t *testing.T) {
 		c.Kill(1)
 		r.Replaces = c.Dir
 		c = localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r})
+		localtest.Admit(t, c)
 		localtest.Eventually(t, func(ctx context.Context) error { return readsAccount(ctx, c, honest) })
 	}
 }
@@ -399,6 +401,7 @@ func TestAVoterLeavesADoorThatCannotLetItListen(t *testing.T) {
 	check(t, err)
 	old.Kill(1)
 	c := localtest.Start(t, localcluster.Options{Replicas: 3, Restore: r})
+	localtest.Admit(t, c)
 	dial := func(config client.Config, doors ...domain.MachineID) (*client.Client, error) {
 		config.TLS, config.OnlyThese, config.NoStandby = credentials, true, true
 		config.First = c.Config.Server(doors[0]).Door
@@ -436,5 +439,6 @@ func TestALocalClusterIsRestoredAlthoughItsFirstOperatorIsRevoked(t *testing.T) 
 	}
 	old.Kill(1)
 	c := localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r})
+	localtest.Admit(t, c)
 	localtest.Eventually(t, func(ctx context.Context) error { return readsAccount(ctx, c, honest) })
 }

@@ -204,7 +204,7 @@ func versionConflict(id domain.MachineID) *domain.Problem {
 func (s *server) carryOut(r *run, act call.ServerAct) (handing bool, _ *domain.Problem) {
 	switch act := act.(type) {
 	case *call.Vouch:
-		problem := r.Raft.Vouch()
+		problem := r.Vouch()
 		if problem == nil { // the true disk has all the withdrawals that the server ever had
 			s.becomeSure()
 		}

@@ -15,8 +15,12 @@ import (
 
 func (s *server) peerAddress(id domain.MachineID) string { return s.current().Server(id).Peer }
 
-func (s *server) isMate(id domain.MachineID) bool {
-	return slices.Contains(s.topology.Mates(s.self.ID), id)
+// sharesRounds reports whether entries wait for the packets between this server and another: they are mates, or one witnesses a shard of the other.
+func (s *server) sharesRounds(id domain.MachineID) bool {
+	witnesses := func(a, b domain.MachineID) bool {
+		return slices.ContainsFunc(s.topology.Duties(a), func(d domain.Duty) bool { return s.topology.ReplicaOn(b, d.Shard) != 0 })
+	}
+	return slices.Contains(s.topology.Mates(s.self.ID), id) || witnesses(id, s.self.ID) || witnesses(s.self.ID, id)
 }
 
 // identify returns the server at the other end of a connection, if that may be one of this cluster's now.

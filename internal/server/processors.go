@@ -95,3 +95,25 @@ func (s *server) reportProcessors(ctx context.Context) {
 		}
 	}
 }
+
+// An exertionMeter times the door's ticks.
+type exertionMeter struct {
+	poller *netpoll.Poller
+	// These are as of the last.
+	at                 time.Time
+	reading, computing time.Duration
+}
+
+func (s *server) newExertionMeter() *exertionMeter {
+	return &exertionMeter{s.poller, time.Now(), s.poller.Worked(), processorTime()}
+}
+
+// sleep waits for the next tick, and returns what the server has done since the last.
+func (m *exertionMeter) sleep(planned time.Duration) peer.Exertion {
+	time.Sleep(planned)
+	last := *m
+	*m = exertionMeter{m.poller, time.Now(), m.poller.Worked(), processorTime()}
+	elapsed := m.at.Sub(last.at)
+	return peer.Exertion{Elapsed: elapsed, Late: elapsed - planned, Reading: m.reading - last.reading,
+		Computing: (m.computing - last.computing) / time.Duration(netpoll.Threads())}
+}

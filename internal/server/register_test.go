@@ -58,6 +58,7 @@ func TestARevocationInTheLastMomentOutlastsTheWholeCluster(t *testing.T) {
 		check(t, old.WipeDisk(1))
 		if folderIsLost {
 			r.Replaces, r.Generation, r.Authority = "", 5, old.AuthorityDir()
+			r.Stopped = true
 		}
 		l := secondLife{t: t, Cluster: localtest.Start(t, localcluster.Options{Replicas: 1, Restore: r, Backups: old.Config.Backups})}
 		if l.KnowsRevoked() == folderIsLost {
@@ -125,7 +126,7 @@ func TestServersThatAreRestoredAgainKnowWhomTheyRevoked(t *testing.T) {
 	check(t, os.Rename(register, register+"-away"))
 	l.refill()
 	time.Sleep(time.Second) // in which they must not begin a register that seems whole
-	if output, err := l.tollgate("activate", "--dir", l.Dir); err == nil || !strings.Contains(output, "nothing shows whom they revoked") {
+	if output, err := l.tollgate("activate", "--dir", l.Dir); err == nil || !strings.Contains(output, "only once") {
 		t.Fatalf("with no register, the activation gave %v: %s", err, output)
 	}
 	check(t, os.Rename(register+"-away", register))

@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/archive"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
+	"github.com/tollgate-clearing/tollgate/internal/server/layout"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 
@@ -19,9 +20,8 @@ const reloadEvery = 2 * time.Second
 // A reading is what a server last made of its cluster file.
 type reading struct {
 	config  *clusterfile.Config // the last that could be used
+	of      *layout.Holding     // which that was made from, unless the server has yet to read it again
 	problem string              // for an operator to see to, or empty
-
-	sharingHosts []domain.ShardID
 
 	// These follow from the file, and are needed for each welcome.
 	doors, standbys            []domain.MachineID
@@ -33,7 +33,7 @@ type reading struct {
 func newReading(config *clusterfile.Config, self domain.MachineID) *reading {
 	terminals := config.Serving(false)
 	r := &reading{config: config, standbys: config.Standbys(self), forTerminals: config.Listed(terminals, false), forOperators: config.Listed(config.Serving(true), true),
-		withoutDoors: config.Listed(config.Holders(), false), proxies: config.ProxyList(), sharingHosts: config.SharingHosts()}
+		withoutDoors: config.Listed(config.Holders(), false), proxies: config.ProxyList()}
 	for _, s := range terminals {
 		if s.DoorOnly {
 			r.doors = append(r.doors, s.ID)
@@ -60,6 +60,8 @@ func (s *server) keepReloading(ctx, running context.Context) {
 			return
 		case <-ticks:
 			s.reload(running, false)
+		case d := <-s.deliveries:
+			d.followed <- s.receiveNews(running, d.News)
 		case <-s.Reload:
 			s.reload(running, true)
 			for _, h := range s.replicas() {
@@ -74,8 +76,7 @@ func (s *server) reload(running context.Context, asked bool) {
 	b, before := s.bundle, s.read.Load()
 	config, waiting, err := b.readChanges()
 	if err == nil && config.Server(s.self.ID).Removed {
-		s.Log.Info("this server has been removed from the cluster")
-		s.fail(nil)
+		s.leaveAsRemoved()
 		return
 	}
 	now := new(*before)
@@ -85,6 +86,7 @@ func (s *server) reload(running context.Context, asked bool) {
 	}
 	if err == nil && awaited == nil && config != before.config {
 		now = newReading(config, s.self.ID)
+		now.of = b.Holding()
 		b.read.Store(new(*now)) // first, since the transport asks it for the addresses of new servers
 		if !config.ArrangedLike(before.config) {
 			if err := s.arrange(running, config); err != nil { // readChanges has ruled out all that is known to fail
@@ -94,6 +96,11 @@ func (s *server) reload(running context.Context, asked bool) {
 				go s.keepCalling(running, added.ID)
 			}
 		}
+		if config.Limits != before.config.Limits {
+			s.door.SetLimits(config.Limits)
+			s.node.SetLimits(config.Limits)
+		}
+		s.published.Store(int64(config.Published.Edition))
 	}
 	switch {
 	case err != nil:
@@ -115,21 +122,26 @@ func (s *server) reload(running context.Context, asked bool) {
 	}
 }
 
+func (s *server) leaveAsRemoved() {
+	s.Log.Info("this server has been removed from the cluster")
+	s.fail(nil)
+}
+
 // readChanges fails wherever a start would, so that a mistake shows while the server still runs.
 func (b *bundle) readChanges() (_ *clusterfile.Config, waiting []string, _ error) {
-	config, _, err := b.readBundle()
+	filed, _, err := b.readBundle()
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, place := range config.Archive.Places {
-		if slices.Contains(b.current().Archive.Places, place) {
-			continue
-		}
-		if _, err := archive.Open(place.Address); err != nil {
-			return nil, nil, err
-		}
+	held, err := b.Holding().Refile(filed)
+	if err != nil {
+		return nil, nil, err
 	}
-	if err := backup.CheckSettings(config.Backups); err != nil {
+	config := b.current()
+	if held != b.read.Load().of {
+		config = held.Config.From(b.base)
+	}
+	if err := b.checkPlaces(config); err != nil {
 		return nil, nil, err
 	}
 	waiting, err = config.ChangesSince(b.config, b.self.ID)
@@ -139,5 +151,21 @@ func (b *bundle) readChanges() (_ *clusterfile.Config, waiting []string, _ error
 	if err == nil {
 		_, err = shareFiles(netpoll.MaxFiles(), len(config.Present()), len(config.ReplicasOn(b.self.ID)))
 	}
+	if err == nil {
+		b.holding.Store(held)
+	}
 	return config, waiting, err
+}
+
+// checkPlaces fails unless a server could start with a file's archive and backups.
+func (b *bundle) checkPlaces(config *clusterfile.Config) error {
+	for _, place := range config.Archive.Places {
+		if slices.Contains(b.current().Archive.Places, place) {
+			continue
+		}
+		if _, err := archive.Open(place.Address); err != nil {
+			return err
+		}
+	}
+	return backup.CheckSettings(config.Backups)
 }

@@ -14,6 +14,7 @@ import (
 
 // A witness that has been moved answers only once no replica can count any predecessor in its place: those have read the cluster file, or all the shard's
 // replicas have. Otherwise: the files arrive in a bad order; both answer; two majorities of the shard's witnesses have no member in common.
+// Once the layout is published, a predecessor's word is not enough, since its layout goes back with its disk.
 // A shard's first witnesses wait for most of its replicas, which then elect no leader that does without them.
 
 const (
@@ -73,7 +74,7 @@ func (s *server) mayBegin(ctx context.Context, duty domain.Duty) bool {
 	lagging := len(slices.DeleteFunc(slices.Clone(replicas), func(id domain.MachineID) bool { return !lags(id) }))
 	return lagging == 0 ||
 		move.From == 0 && lagging <= len(replicas)/2 ||
-		move.From != 0 && !lags(move.From) && s.mayBegin(ctx, predecessor) ||
+		move.From != 0 && s.current().Published.Edition == 0 && !lags(move.From) && s.mayBegin(ctx, predecessor) ||
 		hasSeen(move.To) || slices.ContainsFunc(replicas, hasSeen)
 }
 

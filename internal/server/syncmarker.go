@@ -10,6 +10,24 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
+const sharedMemory = "/dev/shm"
+
+// keepMarkersInMemory replaces a folder of sync markers that is on a disk. That keeps only a link to one in memory, so emptying it still voids them.
+// Otherwise: a volume with the markers and the data goes back to a snapshot; they agree, and the old data passes for true.
+func (b *bundle) keepMarkersInMemory() {
+	if os.MkdirAll(b.SyncMarker, 0o700) != nil || !onDisk(b.SyncMarker) { // opening a marker reports the error
+		return
+	}
+	link := filepath.Join(b.SyncMarker, fmt.Sprintf("tollgate-%s-%d", b.keeper.Cluster(), b.self.ID))
+	_ = os.Symlink(filepath.Join(sharedMemory, "tollgate-"+b.processID), link) // it fails if an earlier start has made one
+	folder, err := os.Readlink(link)
+	if err != nil || onDisk(filepath.Dir(folder)) || os.MkdirAll(folder, 0o700) != nil {
+		b.Log.Warn("the sync marker's folder is not memory-backed, so each start counts as a reboot: choose another with --sync-marker", "folder", b.SyncMarker)
+		return
+	}
+	b.SyncMarker = folder
+}
+
 // openMarker opens the server's own file of sync markers, in a memory-backed folder.
 func (b *bundle) openMarker() (*os.File, error) { return b.openSyncMarker(fmt.Sprint(b.self.ID)) }
 
@@ -34,10 +52,20 @@ func (b *bundle) openSyncMarker(name string) (*os.File, error) {
 	return f, nil
 }
 
+func kernelBootID() []byte {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // some systems have none
+	return id
+}
+
 // bootID names this boot of the machine. On a system that has no boot id, the
 // sync marker's folder must really not outlast a reboot.
-func bootID() [16]byte {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+//
+// If that folder is on a disk after all, it names this process instead, so each start counts as a reboot.
+func (b *bundle) bootID() [16]byte {
+	id := kernelBootID()
+	if onDisk(b.SyncMarker) {
+		id = []byte(b.processID)
+	}
 	sum := sha256.Sum256(id)
 	return [16]byte(sum[:])
 }

@@ -30,14 +30,7 @@ func (f *firstTicket) Get(string) (*tls.ClientSessionState, bool) {
 
 func TestOneTicketOpensEveryDoorAfterABlackoutButNotToTheRevoked(t *testing.T) {
 	c := localtest.Start(t, localcluster.Options{Shards: 1, Replicas: 3})
-	settings, err := client.LoadCredentials(localtest.Enrol(t, c, "1.1"))
-	check(t, err)
-	settings.ClientSessionCache = new(firstTicket)
-	var resumed atomic.Bool
-	settings.VerifyConnection = func(state tls.ConnectionState) error {
-		resumed.Store(state.DidResume)
-		return nil
-	}
+	settings, resumed := withFirstTicket(t, c)
 	resumeEverywhere := func(want error) {
 		t.Helper()
 		for _, door := range c.Config.Doors() {
@@ -92,4 +85,17 @@ func TestAClientKeepsItsTicketThroughABrokenHandshake(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// withFirstTicket returns the settings of a terminal that keeps its first ticket, and whether its last handshake was resumed.
+func withFirstTicket(t *testing.T, c *localcluster.Cluster) (*tls.Config, *atomic.Bool) {
+	settings, err := client.LoadCredentials(localtest.Enrol(t, c, "1.1"))
+	check(t, err)
+	settings.ClientSessionCache = new(firstTicket)
+	var resumed atomic.Bool
+	settings.VerifyConnection = func(state tls.ConnectionState) error {
+		resumed.Store(state.DidResume)
+		return nil
+	}
+	return settings, &resumed
 }

@@ -46,7 +46,7 @@ func (a *acts) next(list call.ActList) uint64 { return a.count[list] + 1 }
 
 func isAct(c call.Call) bool {
 	switch c.Request.(type) {
-	case *call.SetDelegates, *call.SetGuard, *call.SetDailyLimit, *call.SetConfinement:
+	case *call.SetDelegates, *call.SetGuard, *call.SetScreening, *call.SetDailyLimit, *call.SetConfinement:
 		return true
 	}
 	return c.Caller.Operator()
@@ -60,6 +60,14 @@ func (a *acts) record(c call.Call, changedRows bool, at domain.WallTime) {
 			a.append(call.ByMembers, c, at)
 		}
 		return
+	}
+	if r, is := c.Request.(*call.Activate); is && r.Recorded != nil { // those are members' payments, and may be millions
+		bare := *r
+		bare.Recorded = nil
+		c.Request = &bare
+	}
+	if r, is := c.Request.(*call.SetLayout); is { // its Changes say enough
+		c.Request = &call.SetLayout{Layout: call.Layout{Edition: r.Edition}, Changes: r.Changes}
 	}
 	digest := sha256.Sum256(codec.Append(nil, &c))
 	key := append(rows.ActDigests.Key(), digest[:]...)

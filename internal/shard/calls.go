@@ -83,10 +83,13 @@ func (s *Shard) InHistory(r call.Request) bool {
 
 func (s *Shard) carryOut(c call.Call) Result {
 	if s.InHistory(c.Request) {
-		return Result{Answer: &call.InHistory{}}
+		return Result{Answer: s.LeftToHistory(c.Request)}
 	}
 	if s.Version < version.Second && call.NeedsSecondVersion(c.Request) {
 		return Result{Answer: call.NotYetUpgraded()}
+	}
+	if s.Version < version.Fourth && call.NeedsFourthVersion(c.Request) {
+		return Result{Answer: call.NotYetFourth()}
 	}
 	switch r := c.Request.(type) {
 	case *call.Pay:
@@ -103,11 +106,11 @@ func (s *Shard) carryOut(c call.Call) Result {
 		if problem := s.checkLeasesFrom(r); problem != nil {
 			return Result{Answer: problem}
 		}
-		return answer(s.Leases.Acquire(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket}, r.Serial, r.TTL, r.WaitLimit, c.Gateway))
+		return answer(s.Leases.Acquire(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket}, r.Serial, s.underCeiling(r.TTL), r.WaitLimit, c.Gateway))
 	case *call.Await: // which is logged only to accept a lease
 		return answer(s.Leases.Accept(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket}))
 	case *call.Renew:
-		return answer(s.Leases.Renew(domain.Fence{Resource: r.Resource, Token: r.Token, Holder: c.Caller}, r.TTL))
+		return answer(s.Leases.Renew(domain.Fence{Resource: r.Resource, Token: r.Token, Holder: c.Caller}, s.underCeiling(r.TTL)))
 	case *call.Release:
 		if r.Ticket != 0 {
 			ended, problem := s.Leases.Withdraw(lease.Key{Resource: r.Resource, Terminal: c.Caller, Ticket: r.Ticket}, r.Serial)
@@ -129,6 +132,8 @@ func (s *Shard) carryOut(c call.Call) Result {
 		return answer(s.setDelegates(c.Caller, r))
 	case *call.SetGuard:
 		return answer(s.setGuard(c.Caller, r))
+	case *call.SetScreening:
+		return answer(s.setScreening(c.Caller, r))
 	case *call.SetDailyLimit:
 		return answer(s.setDailyLimit(c.Caller, r))
 	case *call.SetRequirement:
@@ -157,6 +162,12 @@ func (s *Shard) carryOut(c call.Call) Result {
 		return Result{Answer: &domain.Done{}}
 	case call.ServerAct, *call.Upgrade: // the leader has raised the entry's version
 		return Result{Answer: &domain.Done{}}
+	case *call.SetLayout:
+		return answer(&domain.Done{}, s.setLayout(r))
+	case *call.ConsentToRepair:
+		return answer(&domain.Done{}, s.consentToRepair(r))
+	case *call.PassOrders:
+		return answer(&domain.Done{}, s.passOrders(r))
 	case *call.Split: // only recorded, since the leader does the rest
 		return Result{Answer: &domain.Done{}}
 	case *call.Cut:

@@ -9,9 +9,9 @@ import (
 )
 
 // keepCalendar is called for each entry from version 3. For the first, it also works out what version 2 did not keep.
-func (s *Shard) keepCalendar() {
+func (s *Shard) keepCalendar(lastEntry domain.LeaseTime) {
 	first := !s.Ledger.HasCalendar()
-	s.Ledger.KeepCalendar(s.Coordinator.Clock())
+	s.Ledger.KeepCalendar(s.Coordinator.Clock(), lastEntry)
 	if first {
 		s.Participant.CarryOver()
 		s.recallFormerFees()

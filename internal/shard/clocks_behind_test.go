@@ -16,7 +16,7 @@ func TestClocksThatWereBehindBeginNoDayWhenTheyArePutRight(t *testing.T) {
 func TestNoLeapFromAnEarlierDateEndsTheDay(t *testing.T) {
 	for _, steps := range [][]string{{"jump -29h", "advance 2h", "election 29h"}, {"jump -48h", "election 24h", "election 24h"}} {
 		s := storyOfVersion(t, version.This.Newest)
-		s.play("election 100h", "daily 1.1 a1 limit=100", "pay 1.1 all legs=(a1:-100,b1:100) now")
+		s.play("outage 100h", "daily 1.1 a1 limit=100", "pay 1.1 all legs=(a1:-100,b1:100) now")
 		s.play(steps...)
 		s.play("pay 1.1 again legs=(a1:-100,b1:100) now => over_limit", "advance 20h", "pay 1.1 morn legs=(a1:-100,b1:100) now => pending")
 	}

@@ -37,7 +37,8 @@ func (r *EntryReader) Read(data []byte) (*Entry, error) {
 
 func newMessageReader() *codec.Coder {
 	return codec.ReaderIn(codec.SlabOf[commit.Decision](commit.WarmAtOnce), codec.SlabOf[domain.Leg](mostReused),
-		codec.SlabOf[commit.Prepare](commit.WarmAtOnce), codec.SlabOf[commit.Prepared](commit.WarmAtOnce))
+		codec.SlabOf[commit.Prepare](commit.WarmAtOnce), codec.SlabOf[commit.Prepared](commit.WarmAtOnce),
+		codec.SlabOf[commit.Credits](commit.WarmAtOnce), codec.SlabOf[commit.Run](mostReused))
 }
 
 // Decode reads a link's message.

@@ -50,10 +50,9 @@ func (s *Shard) Postable(messages [][]byte) ([][]byte, *domain.Leg) {
 		read := s.readMessages(bodies)
 		s.Participant.WarmCredits(read)
 		for _, m := range read {
-			if decision, ok := m.(*commit.Decision); ok {
-				if i := slices.IndexFunc(decision.Credits, lost); i >= 0 {
-					return messages[:passed], new(decision.Credits[i])
-				}
+			s.credited = commit.AppendUnprepared(s.credited[:0], m)
+			if i := slices.IndexFunc(s.credited, lost); i >= 0 {
+				return messages[:passed], new(s.credited[i])
 			}
 			passed++
 		}

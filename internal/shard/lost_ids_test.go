@@ -20,6 +20,7 @@ func suspendedTillTriesToKill(t *testing.T, restored bool) {
 		disks := c.Rows()
 		shard.RestoreHistory(disks[0], disks[0], shard.Restoration{First: 1})
 		c = shardtest.Load(t, disks)
+		c.Call(call.Call{Caller: shardtest.Operator, Request: &call.Activate{Generation: 1}})
 	}
 	c.Call(call.Call{Caller: till, Request: &call.Cancel{ID: shardtest.Transfer(till, 1, 1, 2, 5).Request.(*call.Pay).ID}})
 	c.Call(shardtest.Transfer(till, 2, 1, 2, 5))
@@ -62,6 +63,7 @@ func TestASuspendedMembersTerminalsCannotKillItsLostPayments(t *testing.T) {
 	disks := c.Rows()
 	shard.RestoreHistory(disks[0], disks[0], shard.Restoration{First: 1})
 	c = shardtest.Load(t, disks)
+	c.Call(call.Call{Caller: shardtest.Operator, Request: &call.Activate{Generation: 1}})
 	suspension := &call.SetConfinement{Terminal: domain.Terminal(1, 0), Restrictions: domain.Restrictions{Suspended: true}}
 	c.Call(call.Call{Caller: shardtest.Operator, Request: suspension})
 	c.Call(call.Call{Caller: till, Request: &call.Cancel{ID: shardtest.Transfer(till, 1, 1, 2, 5).Request.(*call.Pay).ID}})

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
+// No log or disk has either answer.
 func TestALostOrderWithAnEarlyIDFollowsOneThatWasLostToo(t *testing.T) {
 	s := storyOfVersion(t, version.This.Newest)
 	s.play("advance 1m", "status 1.1 tea anchor=a1 now => not_found")

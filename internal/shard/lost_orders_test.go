@@ -3,14 +3,21 @@ package shard_test
 import (
 	"testing"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
 
-// restore goes back to a backup, at the present date.
+// restore goes back to a backup of which no later answer is recorded, and activates it.
 func (s *story) restore(backup []rows.Memory) {
+	s.goBack(backup)
+	s.activate(call.Recorded{})
+}
+
+// goBack restores a backup, at the present date.
+func (s *story) goBack(backup []rows.Memory) {
 	for _, disk := range backup {
 		shard.RestoreHistory(disk, disk, shard.Restoration{First: 1})
 	}

@@ -33,6 +33,7 @@ type cent struct{ day, limit int }
 
 // A modelHold is any debit that is held, if only for a moment.
 type modelHold struct {
+	asksNetwork                 bool // to vote
 	name, signer, anchor, order string
 	left, fee                   int
 	cents                       map[string][]cent // by spender, oldest first

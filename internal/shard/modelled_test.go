@@ -17,12 +17,16 @@ import (
 func TestRandomBusinessAgreesWithAModel(t *testing.T) {
 	t.Parallel()
 	seen := map[string]bool{}
-	for seed := range uint64(25) {
+	for seed := range uint64(40) {
 		b := &business{story: storyOfVersion(t, version.This.Newest), Rand: rand.New(rand.NewPCG(seed, 0)), seen: seen,
-			model: model{payer: 1000, limits: map[string]int{}, spent: map[spending]int{}, orders: map[string]*modelOrder{}}, revisions: map[string]int{}}
+			model: model{payer: 1000, limits: map[string]int{}, spent: map[spending]int{}, orders: map[string]*modelOrder{}}, revisions: map[string]int{}, screened: map[string]bool{}}
 		b.wait()
 		steps := []func(){b.sell, b.authorise, b.authorise, b.reserve, b.draw, b.draw, b.raise, b.raise, b.answerRaise, b.answerRaise,
 			b.capture, b.void, b.refund, b.setLimit, b.wait, b.sellUnderWrongClocks}
+		if seed >= 25 { // among banks
+			b.interbank = true
+			steps = append(steps, b.screen)
+		}
 		for range 250 {
 			steps[b.IntN(len(steps))]()
 			b.compare()
@@ -31,7 +35,8 @@ func TestRandomBusinessAgreesWithAModel(t *testing.T) {
 			}
 		}
 	}
-	for _, outcome := range []string{"committed", "authorised", "drawn", "over_limit", "insufficient_funds", "duplicate_reference", "not_held", "bad_amount", "busy", "id_reused", "excess_refund"} {
+	for _, outcome := range []string{"committed", "authorised", "drawn", "over_limit", "insufficient_funds", "duplicate_reference", "not_held", "bad_amount", "busy", "id_reused", "excess_refund",
+		"requirement_unmet", "code=AC04"} {
 		if !seen[outcome] {
 			t.Errorf("nothing was %s", outcome)
 		}
@@ -48,6 +53,10 @@ type business struct {
 	revisions map[string]int
 	told      []string
 	seen      map[string]bool
+
+	// Only interbank business has details, and screens the payer's account and the fee's.
+	interbank bool
+	screened  map[string]bool
 }
 
 func (b *business) do(want, format string, args ...any) {
@@ -77,6 +86,12 @@ func (b *business) propose(want, proposer string, h *modelHold, rest string) {
 	if h.fee != 0 {
 		legs += fmt.Sprint(",c1:", h.fee)
 	}
+	if h.asksNetwork {
+		rest += " voters=3.0"
+	}
+	if b.interbank {
+		rest += fmt.Sprint(" details=", b.IntN(3)*1024)
+	}
 	b.do(want, "pay %s %s legs=(%s) anchor=%s timeout=5m now %s", proposer, h.name, legs, h.anchor, rest)
 }
 
@@ -87,13 +102,48 @@ func (b *business) charge(h *modelHold, rest, success string) bool {
 	if h.order != "" {
 		rest += fmt.Sprintf(" ref=%s once=%v", h.order, orderLasts)
 	}
+	h.asksNetwork = b.interbank && b.IntN(3) > 0
 	b.propose("", "2.1", h, rest)
+	if !b.passesScreening(h, b.holder(h.order) == "") {
+		return false
+	}
 	b.do("", "vote %s %s yes", h.signer, h.name)
 	if b.holder(h.order) != "" {
 		b.expect(h, "duplicate_reference")
 		return false
 	}
 	return b.goesThrough(h, new(modelHold), success)
+}
+
+func (b *business) lacksNetwork(h *modelHold) bool {
+	return h.fee != 0 && b.screened["c1"] && !h.asksNetwork
+}
+
+// passesScreening has the network vote, if it was asked. A payment that is not sure to get so far may have aborted for another reason.
+func (b *business) passesScreening(h *modelHold, sure bool) bool {
+	unmet := b.lacksNetwork(h)
+	switch {
+	case unmet && sure:
+		b.expect(h, "requirement_unmet")
+	case unmet:
+		b.expect(h, "aborted")
+	case !h.asksNetwork:
+		return true
+	case sure && b.IntN(5) == 0:
+		b.do("code=AC04", "vote 3.1 %s no gateway for-member code=AC04", h.name)
+	default:
+		b.do("", "vote 3.1 %s yes gateway for-member", h.name)
+		return true
+	}
+	return false
+}
+
+func (b *business) screen() {
+	account := b.oneOf("a1", "c1", "c1")
+	off := map[bool]string{true: "off"}[b.screened[account]]
+	b.do("balance", "screen 0.1 %s replaces=%d %s", account, b.revisions["screening of "+account], off)
+	b.revisions["screening of "+account]++
+	b.screened[account] = !b.screened[account]
 }
 
 func (b *business) goesThrough(h, from *modelHold, success string) bool {
@@ -154,6 +204,7 @@ func (b *business) draw() {
 		if !h.reservation {
 			draw.signer = h.signer
 			draw.fee = h.fee
+			draw.asksNetwork = h.asksNetwork
 		}
 		b.propose("", proposer, draw, "draws="+h.name)
 		switch {
@@ -177,6 +228,7 @@ func (b *business) raise() {
 		raise.reservation = h.reservation
 		raise.order = h.order
 		raise.fee = h.fee
+		raise.asksNetwork = h.asksNetwork
 		terms := "within=720h draws=" + h.name
 		switch {
 		case h.reservation:
@@ -189,9 +241,14 @@ func (b *business) raise() {
 			}
 		case h.raise != nil:
 			b.propose("not_held", proposer, raise, terms)
+		case b.lacksNetwork(raise):
+			b.propose("", proposer, raise, terms)
+			b.expect(raise, "requirement_unmet")
 		default:
 			b.propose("pending", proposer, raise, terms)
-			h.raise = raise
+			if b.passesScreening(raise, true) {
+				h.raise = raise
+			}
 		}
 	})
 }
@@ -260,9 +317,20 @@ func (b *business) refund() {
 		return
 	}
 	sale := b.sales[b.IntN(len(b.sales))]
-	b.do("", "pay 2.1 %s legs=(b1:-%d,a1:%[2]d) anchor=%s refunds=%s now", back.name, back.left, back.anchor, sale.name)
+	voters := ""
+	if b.screened["a1"] {
+		voters = b.oneOf("", "voters=1.0")
+	}
+	b.do("", "pay 2.1 %s legs=(b1:-%d,a1:%[2]d) anchor=%s refunds=%s now %s", back.name, back.left, back.anchor, sale.name, voters)
+	if voters != "" {
+		b.do("", "vote 1.1 %s yes gateway for-member", back.name)
+	}
 	if back.left > sale.left {
 		b.expect(back, "excess_refund")
+		return
+	}
+	if b.screened["a1"] && voters == "" {
+		b.expect(back, "requirement_unmet")
 		return
 	}
 	b.expect(back, "committed")

@@ -46,6 +46,7 @@ func (s *Shard) notePeriodClosed(m *commit.PeriodClosed) {
 	if m.Period == s.Ledger.OpenPeriod() {
 		s.noteOldCommits()
 		s.Ledger.ClosePeriod(s.Now.Wall)
+		s.decidedByClose = append(s.decidedByClose, len(s.Coordinator.Decided))
 		s.closedBy[s.Self] = m.Period
 		s.tellOthers(&commit.PeriodClosed{By: s.Self, Period: m.Period})
 	}

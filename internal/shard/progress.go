@@ -49,8 +49,9 @@ func (p *progress) compare(leader Progress) {
 	}
 }
 
-// advance adds what an entry did to the checksum.
+// advance ends an entry, and adds what it did to the checksum.
 func (s *Shard) advance(results []Result) {
+	s.sendBlocks()
 	b := s.summed[:0]
 	for _, n := range [...]uint64{s.Progress.Checksum, s.sent, s.dirty.Checksum} {
 		b = binary.LittleEndian.AppendUint64(b, n)

@@ -17,7 +17,7 @@ import (
 // entry applied was stamped after the call arrived.
 func (s *Shard) Read(c call.Call) Result {
 	if s.InHistory(c.Request) {
-		return Result{Answer: &call.InHistory{}}
+		return Result{Answer: s.LeftToHistory(c.Request)}
 	}
 	switch r := c.Request.(type) {
 	case *call.Status:
@@ -35,7 +35,7 @@ func (s *Shard) Read(c call.Call) Result {
 		if problem := s.mayRead(c.Caller, r.Account); problem != nil && (r.RefundsOf == nil || s.Ledger.Account(r.Account) == nil) {
 			return Result{Answer: problem}
 		}
-		return answer(&call.InHistory{Through: s.Ledger.LastPosting(r.Account), Life: s.Catalogue.Lives.Current()}, s.checkCursor(r.Cursor))
+		return answer(&call.InHistory{Through: s.Ledger.LastPosting(r.Account), Life: s.Catalogue.Lives.Current()}, cmp.Or(s.checkCursor(r.Cursor), s.checkRecount(r)))
 	case *call.Feed:
 		return answer(s.readFeed(r), s.checkCursor(r.Cursor))
 	case *call.GetSettlement:
@@ -84,6 +84,8 @@ func (s *Shard) Read(c call.Call) Result {
 		return Result{Answer: domain.Refuse(domain.NotFound, "no payment of yours has %q to be paid once to account %d: one may be on its way, so pay it once to be sure", r.Reference, r.Account)}
 	case *call.ListHolds:
 		return Result{Answer: s.listHolds(r)}
+	case *call.ListOlderRaises:
+		return Result{Answer: &domain.Holds{Holds: s.viewsOf(s.Coordinator.OlderRaises())}}
 	case *call.GetBudgets:
 		return Result{Answer: &call.Budgets{Overrides: s.Budgets.All()}}
 	case *call.ListActs:
@@ -102,11 +104,7 @@ func (s *Shard) Read(c call.Call) Result {
 		if r.AuthorisedBy != 0 {
 			open = s.Coordinator.AuthorisedBy(r.AuthorisedBy, r.After, r.Limit)
 		}
-		for _, p := range open {
-			view := p.View()
-			view.Detail = p.Detail(s.Ends.Trimmed)
-			survey.Open = append(survey.Open, *view)
-		}
+		survey.Open = s.viewsOf(open)
 		return Result{Answer: survey}
 	}
 	panic(fmt.Sprintf("shard: a %T is not a read", c.Request))
@@ -153,12 +151,17 @@ func (s *Shard) listHolds(r *call.ListHolds) *domain.Holds {
 		page.Shard++
 		page.More = int(page.Shard) < sharding.Count
 	}
-	for _, p := range holds {
+	page.Holds = s.viewsOf(holds)
+	return page
+}
+
+func (s *Shard) viewsOf(payments []*commit.Payment) (views []domain.Payment) {
+	for _, p := range payments {
 		view := p.View()
 		view.Detail = p.Detail(s.Ends.Trimmed)
-		page.Holds = append(page.Holds, *view)
+		views = append(views, *view)
 	}
-	return page
+	return views
 }
 
 func (s *Shard) findReadable(caller domain.TerminalID, r *call.FindReadable) *call.Readable {

@@ -103,6 +103,8 @@ func RestoreHistory(backup rows.Disk, w rows.Writer, r Restoration) {
 	k.KeepsOut = true
 	k.marks = nil
 	k.Shipped = Shipment{}
+	k.ceiling = leaseCeiling{}
+	k.Seats = domain.Seats{}
 	k.Losses = Losses{}
 	// So no new id is in the gap, and no lost one is refused for being ahead, even before the activation.
 	k.IDClock = max(k.IDClock, start)
@@ -156,7 +158,7 @@ func (s *Shard) Withholds(c call.Call) *domain.Problem {
 		return nil
 	}
 	switch r := c.Request.(type) {
-	case *call.Activate, *call.Survey, *call.GetBudgets, *call.CloseGap, call.ServerAct:
+	case *call.Activate, *call.Upgrade, *call.Survey, *call.GetBudgets, *call.CloseGap, call.ServerAct:
 		return nil
 	case *call.Status: // an outcome that the backup has is the same in every life that begins with it
 		if p := s.Coordinator.Find(r.ID); p != nil && p.Final() && r.ID.Member() == c.Caller.Member() {
@@ -170,10 +172,16 @@ func (s *Shard) Withholds(c call.Call) *domain.Problem {
 	return problem
 }
 
+// parks reports whether the shard may yet be told of recorded answers.
+func (s *Shard) parks() bool { return s.Version >= version.Fourth && s.Catalogue.Dormant() }
+
 // activate makes no gap on a cluster that has not been restored since it was last activated.
 func (s *Shard) activate(r *call.Activate) *domain.Problem {
 	for _, terminal := range r.Revoked {
 		s.revoke(terminal)
+	}
+	if r.Recorded != nil && s.parks() {
+		s.Coordinator.Bind(r.Recorded)
 	}
 	if r.OnlyRevokes {
 		s.Catalogue.ActivationBegun = true
@@ -188,6 +196,7 @@ func (s *Shard) activate(r *call.Activate) *domain.Problem {
 		k.AwaitsActivation = false
 		k.Lives[len(k.Lives)-1].Generation = r.Generation
 		k.LeasesFrom = s.Now.Lease.Add(r.LongestLease)
+		s.Coordinator.Unpark()
 	}
 	k.KeepsOut = k.KeepsOut && !r.Admits
 	return nil
@@ -223,9 +232,12 @@ func (s *Shard) checkCursor(cursor uint64) *domain.Problem {
 		"go back to a cursor from before that time, or to none, and discard what you have read since")
 }
 
-// announceGapPassed tells every shard, once, that no lost payment can start here any more.
+// announceGapPassed tells every shard, once, that no lost payment can start here any more. Once all have, it forgets the recorded answers.
 func (s *Shard) announceGapPassed() {
 	k := &s.Catalogue
+	if s.Version >= version.Fourth && len(k.PastGap) >= s.Topology.Shards() {
+		s.Coordinator.ForgetRecorded(storedSlice)
+	}
 	if len(k.Gaps) == 0 || k.FloorWaits || k.Floor < k.Gaps[len(k.Gaps)-1].To || slices.Contains(k.PastGap, s.Self) {
 		return
 	}

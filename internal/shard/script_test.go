@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/lease"
 	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
@@ -83,6 +84,21 @@ func (s *story) run() string {
 		for id := range domain.ShardID(s.Topology.Shards()) {
 			s.Apply(id, shard.Entry{NewLeader: true})
 		}
+	case "outage": // DURATION [wall=], as monotonic clocks have measured it, and as the wall clocks have if they differ
+		gap := commit.Gap{Least: s.duration(s.word(0)), Slack: time.Millisecond}
+		s.Now.Wall += domain.WallTime(gap.Least)
+		if s.line.HasArg("wall") {
+			arg, _ := s.line.Arg("wall")
+			s.Now.Wall += domain.WallTime(s.duration(arg.Vals[0]) - gap.Least)
+		}
+		for id := range domain.ShardID(s.Topology.Shards()) {
+			s.Apply(id, shard.Entry{NewLeader: true, Gap: gap})
+		}
+	case "doubt": // DURATION, by which a new leader's stamps may be behind, or no longer are
+		s.Doubt = commit.Doubt{Most: s.duration(s.word(0))}
+		for id := range domain.ShardID(s.Topology.Shards()) {
+			s.Apply(id, shard.Entry{NewLeader: s.Doubt.Most > 0})
+		}
 	case "jump": // DURATION, of the wall clock under one leader
 		s.Now.Wall += domain.WallTime(s.duration(s.word(0)))
 		s.Advance(0)
@@ -90,9 +106,9 @@ func (s *story) run() string {
 		s.Delayed[s.link()] = s.line.Cmd == "delay"
 	case "deliver": // FROM TO, once
 		s.Deliver(s.link())
-	case "silent": // TERMINAL RESOURCE [ticket=], as its leader would find
+	case "silent": // TERMINAL RESOURCE [ticket= cut-off], as its leader would find
 		waiter := lease.Key{Terminal: s.terminal(s.word(0)), Resource: s.resource(s.word(1)), Ticket: s.ticket()}
-		s.Apply(s.Topology.ShardOfResource(waiter.Resource), shard.Entry{Silent: []lease.Key{waiter}})
+		s.Apply(s.Topology.ShardOfResource(waiter.Resource), shard.Entry{Silent: []lease.Key{waiter}, CutOff: s.line.HasArg("cut-off")})
 	case "revoke": // TERMINAL
 		for id := range domain.ShardID(s.Topology.Shards()) {
 			s.Call(call.Call{Caller: shardtest.Operator, Request: &call.Revoke{OnShard: call.OnShard{To: id}, Terminal: s.terminal(s.word(0))}})
@@ -139,6 +155,8 @@ func (s *story) request(caller domain.TerminalID, subject string) call.Request {
 		return &call.SetDelegates{OnAccount: account(), Delegates: s.members("to"), Replaces: number[domain.Revision](s, "replaces")}
 	case "guard":
 		return &call.SetGuard{OnAccount: account(), Guarded: !s.line.HasArg("off"), Replaces: number[domain.Revision](s, "replaces")}
+	case "screen":
+		return &call.SetScreening{OnAccount: account(), Screened: !s.line.HasArg("off"), Replaces: number[domain.Revision](s, "replaces")}
 	case "daily":
 		return &call.SetDailyLimit{OnAccount: account(), Limit: int64(limit), Replaces: number[domain.Revision](s, "replaces")}
 	case "refunded":
@@ -244,6 +262,7 @@ func (s *story) everywhere(request func(call.OnShard) call.Request) string {
 
 func (s *story) terms() domain.Terms {
 	terms := domain.Terms{VoteTimeout: s.duration(s.value("timeout")), VoteLater: s.line.HasArg("later"), CaptureWithin: s.duration(s.value("within"))}
+	terms.Details = strings.Repeat("d", number[int](s, "details"))
 	for _, leg := range s.values("legs") {
 		f := strings.Split(leg+":", ":")
 		terms.Legs = append(terms.Legs, domain.Leg{Account: s.account(f[0]), Amount: s.integer(f[1]), Signer: s.terminal(f[2]), Currency: s.currency()})
@@ -293,6 +312,7 @@ func (s *story) payment(proposer domain.TerminalID, name string, anchor domain.A
 // vote uses the digest that an invitation would have brought, unless it is forged or bare.
 func (s *story) vote(id domain.PaymentID) *call.Vote {
 	vote := &call.Vote{ID: id, Yes: s.word(2) == "yes", Digest: domain.Digest{1}, ForMember: s.line.HasArg("for-member")}
+	copy(vote.DeclineCode[:], s.value("code"))
 	p, found := s.Call(call.Call{Caller: shardtest.Operator, Request: &call.Status{ID: id}}).(*domain.Payment)
 	if s.line.HasArg("bare") {
 		vote.Digest = domain.Digest{}

@@ -109,6 +109,9 @@ type Catalogue struct {
 	// Archived is the number through which a replica may drop its files.
 	Archived uint64
 	Shipped  Shipment
+	ceiling  leaseCeiling
+	// Seats are those of the last consent. Their lists are never changed in place.
+	Seats domain.Seats
 	Recovery
 	Losses
 
@@ -162,6 +165,10 @@ func (k *Catalogue) Fields(c *codec.Coder) {
 	k.Losses.Fields(c)
 	if c.Version >= version.Second {
 		k.Shipped.Fields(c)
+	}
+	if c.Version >= version.Fourth {
+		k.ceiling.Fields(c)
+		k.Seats.Fields(c)
 	}
 }
 
@@ -374,6 +381,7 @@ func (s *Shard) tellCoordinator() {
 	s.IDClock, s.Floor = k.IDClock, k.Floor
 	s.Sealed = k.Begun.Below
 	s.LostBefore = s.lostBefore()
+	s.Parks = s.parks()
 }
 
 // noteHistory comes after an entry's calls.

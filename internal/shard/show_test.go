@@ -47,7 +47,7 @@ func (s *story) show(answer call.Answer) string {
 		return s.showPayment(*a)
 	case *domain.Account:
 		return fmt.Sprintf("balance=%s", a.Balance) + field("held", a.Held) + field("incoming", a.Incoming) + list("delegates", a.Delegates, text) +
-			field("frozen", a.Frozen) + field("closing", a.Closing && !a.Closed) + field("closed", a.Closed) + field("guarded", a.Guarded) +
+			field("frozen", a.Frozen) + field("closing", a.Closing && !a.Closed) + field("closed", a.Closed) + field("guarded", a.Guarded) + field("screened", a.Screened) +
 			field("daily-limit", a.DailyLimits.InEffect()) + field("spent-today", a.SpentToday)
 	case *domain.Refunded:
 		return fmt.Sprintf("refunded=%d", a.Committed) + field("reserved", a.Reserved) + list("by", a.Latest, func(r domain.Refund) string { return paymentName(r.ID) })
@@ -143,7 +143,7 @@ func (s *story) showPayment(p domain.Payment) string {
 
 func (s *story) showOutcome(id domain.PaymentID, o domain.Outcome) string {
 	return paymentName(id) + " " + o.State.String() + field("reason", o.Reason) + field("culprit", o.Culprit) + field("account", s.accountName(o.Account)) +
-		field("captured", o.Captured)
+		field("captured", o.Captured) + field("code", o.DeclineCode.String())
 }
 
 // showMemory sums what all the shards keep of open work.

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
@@ -93,24 +94,34 @@ func benchmarkPayment(b *testing.B, confined uint32) {
 
 // BenchmarkRemoteCredit is what the leader of a fee account's shard does for each credit from another: it checks it, logs it and applies it.
 func BenchmarkRemoteCredit(b *testing.B) {
-	const fees, batch = 1, 256
+	for _, size := range []int{1, 8, 128} {
+		b.Run(fmt.Sprint("blocks of ", size), func(b *testing.B) { benchmarkRemoteCredit(b, size) })
+	}
+}
+
+func benchmarkRemoteCredit(b *testing.B, size int) {
+	const fees, batch = 1, 1024
 	topology, euro := domain.NewTopology([]domain.ShardID{0, 1}), domain.CurrencyOf("EUR")
 	s := shard.Load(topology.ShardOfAccount(fees), topology, rows.Memory{})
 	run := domain.AccountRun{First: fees, Count: uint32(min(2*b.N, 2_500_000)), AccountSettings: domain.AccountSettings{Owner: 1, Currency: euro}}
-	s.Apply(&shard.Entry{Limits: new(domain.DefaultLimits().Shard), Calls: []call.Call{{Request: &call.OpenAccounts{Runs: []domain.AccountRun{run}}}}})
-	messages := make([][]byte, batch)
+	s.Apply(&shard.Entry{Version: version.This.Newest, Limits: new(domain.DefaultLimits().Shard), Calls: []call.Call{{Request: &call.OpenAccounts{Runs: []domain.AccountRun{run}}}}})
+	messages := make([][]byte, batch/size)
 	for i := range messages {
-		id := domain.PaymentID{Time: domain.IDTimeAt(0, 1.8e18), Maker: domain.Terminal(1, 1), Anchor: 1 + rand.N[domain.AccountID](1e7)}
+		var block commit.Credits
+		for range size {
+			id := domain.PaymentID{Time: domain.IDTimeAt(0, 1.8e18), Maker: domain.Terminal(1, 1), Anchor: 1 + rand.N[domain.AccountID](1e7)}
+			block.Add(&id, "", domain.Leg{Account: fees, Amount: 10, Currency: euro})
+		}
 		c := codec.Writer(nil)
 		c.Begin(&s.Version)
-		commit.Messages.Fields(c, new(commit.Message(&commit.Decision{ID: id, Commit: true, Credits: []domain.Leg{{Account: fees, Amount: 10, Currency: euro}}})))
+		commit.Messages.Fields(c, new(commit.Message(&block)))
 		messages[i] = c.Buffer()
 	}
 	var logged []byte
 	b.ResetTimer()
 	for done := 0; done < b.N; done += batch {
 		postable, _ := s.Postable(messages)
-		e := shard.Entry{Stamp: domain.Stamp{Wall: 1.8e18}, Batches: []link.Batch{{From: 1 - s.Self, First: uint64(done + 1), Messages: postable}}}
+		e := shard.Entry{Version: s.Version, Stamp: domain.Stamp{Wall: 1.8e18}, Batches: []link.Batch{{From: 1 - s.Self, First: uint64(done/size + 1), Messages: postable}}}
 		logged = codec.Append(logged[:0], &e)
 		s.Apply(&e)
 		if s.Pending() > 65_536 {

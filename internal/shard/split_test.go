@@ -50,24 +50,26 @@ type splitPayment struct {
 }
 
 func TestSplitsAtAnyMoment(t *testing.T) {
-	for seed := range uint64(*splitRuns) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			r := newSplitRun(t, seed)
-			for range 300 {
-				r.step()
-			}
-			r.finish()
-		})
+	for _, at := range []version.Number{version.Third, version.This.Newest} { // the third sends each credit in a decision
+		for seed := range uint64(*splitRuns) {
+			t.Run(fmt.Sprintf("%d/version %d", seed, at), func(t *testing.T) {
+				t.Parallel()
+				r := newSplitRun(t, seed, at)
+				for range 300 {
+					r.step()
+				}
+				r.finish()
+			})
+		}
 	}
 }
 
 var splitRuns = flag.Int("splits", 12, "how many random runs TestSplitsAtAnyMoment makes")
 
-func newSplitRun(t *testing.T, seed uint64) *splitRun {
+func newSplitRun(t *testing.T, seed uint64, at version.Number) *splitRun {
 	r := &splitRun{Rand: rand.New(rand.NewPCG(seed, 1)), t: t, leases: map[domain.Resource]domain.Lease{}, queues: map[domain.Resource][]domain.TerminalID{},
 		balances: map[domain.AccountID]int64{}, closed: map[domain.AccountID]bool{}, net: map[[2]uint32]domain.Sum{}, seen: map[domain.ShardID]uint64{}}
-	r.Cluster = shardtest.New(t, 1+r.IntN(3))
+	r.Cluster = shardtest.NewAt(t, 1+r.IntN(3), at)
 	r.Applied = r.check
 	for a := domain.AccountID(1); a <= splitAccounts; a++ {
 		settings := shardtest.Euros(domain.MemberID(2+a%3), 0)

@@ -58,6 +58,7 @@ func TestAStrangerCannotTellWhatExists(t *testing.T) {
 		&call.Statement{OnAccount: account, Cursor: 1},
 		&call.SetDelegates{OnAccount: account, Delegates: []domain.MemberID{9}},
 		&call.SetGuard{OnAccount: account, Guarded: true},
+		&call.SetScreening{OnAccount: account, Screened: true},
 		shardtest.Transfer(stranger, 1, theirs, own, 1).Request,
 	}
 	for i, on := range []call.OnResource{lock, pool} {

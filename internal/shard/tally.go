@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+	"github.com/tollgate-clearing/tollgate/internal/shard/packed"
 )
 
 // A Tally is what an audit or a look-up needs to know of a segment without reading it. It is taken from the
@@ -66,6 +67,21 @@ func (t *Tally) AddPosting(p *domain.Posting) {
 	t.AddToBooks(p)
 	if p.Act == 0 {
 		t.Legs -= MovementOf(p).Hash()
+	}
+}
+
+// AddRun counts a run's postings as AddPosting would or, unless its legs count, as AddToBooks would. The positions within it cancel out.
+func (t *Tally) AddRun(r *packed.Run, legsCount bool) {
+	t.Books += Position{r.Account, r.Currency, r.Last(), r.Before.Plus(r.Sum)}.Hash() - Position{r.Account, r.Currency, r.Previous, r.Before}.Hash()
+	if r.Act == 0 && !legsCount {
+		return
+	}
+	for item := range r.List.Items() {
+		if r.Act != 0 {
+			t.Books += OpeningHash(r.Account, r.Act, item.Amount)
+		} else {
+			t.Legs -= Movement{item.Payment, r.Account, item.Amount, r.Currency}.Hash()
+		}
 	}
 }
 

@@ -64,7 +64,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | Bug | State | A test |
 |---|---|---|
 | [abandoned-disk-returns](abandoned-disk-returns.md) | fixed | TestADiskThatComesBackAfterAnAcceptedLossIsSetAside (removed with `--accept-loss`) |
-| [all-disks-go-back](all-disks-go-back.md) | partly fixed | `TestAShardThatItsShippedLogShowsToBeOldAnswersNoMember` |
+| [all-disks-go-back](all-disks-go-back.md) | partly fixed | `TestAShardOfOldDisksAnswersNoMemberWhileThePlaceOfItsBackupsIsAway` |
 | [all-disks-old-serves-stale](all-disks-old-serves-stale.md) | fixed, for a shard that has witnesses | `TestAShardOfOldDisksAnswersNothingWhileTheOthersAreDown` |
 | [backup-after-a-loss-that-no-link-shows](backup-after-a-loss-that-no-link-shows.md) | partly fixed; the rest is [all-disks-go-back](all-disks-go-back.md) | `TestABackupAfterALossThatNoLinkShowsLeavesTheEarlierOne` |
 | [backup-at-a-held-link-other-currency](backup-at-a-held-link-other-currency.md) | fixed | `TestAuditsAndBackupsSeeALostAccountThatAPaymentCountsOn` |
@@ -75,13 +75,28 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [backup-saves-the-wrong-shard](backup-saves-the-wrong-shard.md) | fixed | `TestNoServerIsTakenForTheOneThatHadItsAddress` |
 | [backup-sorts-before-an-abandoned-life](backup-sorts-before-an-abandoned-life.md) | fixed | `TestAClusterThatWasEmptiedAndRestoredAgainComesBackInItsLastLife` |
 | [blank-first-witnesses-speak-for-an-old-disk](blank-first-witnesses-speak-for-an-old-disk.md) | fixed | `TestFirstWitnessesSpeakForNoDiskUntilTheyHaveBeenMarked` |
-| [busy-disks-still-cannot-be-salvaged](busy-disks-still-cannot-be-salvaged.md) | open, as part of [disks-alone-cannot-be-salvaged](disks-alone-cannot-be-salvaged.md) | see the entry |
+| [blank-witness-stands-in-for-a-late-one](blank-witness-stands-in-for-a-late-one.md) | fixed | `TestNoMixOfVotersWithinTheBudgetForgetsAConfirmedEntry` |
+| [born-child-is-emptied](born-child-is-emptied.md) | fixed | `TestABornShardsLastDiskIsKeptThoughItsParentGoesBack` |
+| [busy-disks-still-cannot-be-salvaged](busy-disks-still-cannot-be-salvaged.md) | partly fixed; the rest is part of [disks-alone-cannot-be-salvaged](disks-alone-cannot-be-salvaged.md) | `TestTheLogIsHeldForTheNewestFallbackWithinItsBound` |
 | [child-log-hole-after-birth](child-log-hole-after-birth.md) | fixed | `TestAChildWhoseLeaderDiesAtItsBirthLeavesNoHoleInItsShippedLog` |
+| [longer-side-ends-each-trial](longer-side-ends-each-trial.md) | fixed | `TestALongerLogThatLacksAFloorLetsTheShorterOneBeElected` |
+| [remembered-blank-witnesses-make-a-majority](remembered-blank-witnesses-make-a-majority.md) | fixed | `TestMostWitnessesAreBlankOnlyIfAllHaveAnsweredSinceTheLastWasFoundSo` |
+| [vouch-covers-a-later-blank-witness](vouch-covers-a-later-blank-witness.md) | fixed | `TestAVouchCoversOnlyTheBlankWitnessesThatWereKnownAtTheElection` |
+| [starved-cluster-never-elects](starved-cluster-never-elects.md) | open | none |
+| [fork-that-costs-two-logs-needs-a-vouch](fork-that-costs-two-logs-needs-a-vouch.md) | open | `TestAShardNeedsNoVouchAfterAForkThatCostsMostLogs` has the part that is fixed |
+| [copies-from-before-finish-skip-the-wait](copies-from-before-finish-skip-the-wait.md) | fixed | `TestAShardWaitsForThePlaceBeforeItsUpgradeIsFinished` |
+| [full-new-disk-leaves-a-replica-stopped](full-new-disk-leaves-a-replica-stopped.md) | open | none |
+| [copy-from-before-activation-passes](copy-from-before-activation-passes.md) | fixed | `TestACopyFromBeforeTheActivationIsRefused` |
+| [copy-over-a-folder-wipes-the-ring](copy-over-a-folder-wipes-the-ring.md) | fixed | `TestACopyOverOneShardsFoldersCostsTheOtherShardsNothing` |
+| [delete-pool-deletes-another-pool](delete-pool-deletes-another-pool.md) | fixed | see the entry |
 | [deleted-log-passes-for-a-true-disk](deleted-log-passes-for-a-true-disk.md) | fixed | `TestReplicasWhoseLogsWereDeletedCountAsLost` |
 | [disk-of-a-lost-life-wins](disk-of-a-lost-life-wins.md) | fixed | `TestTwoDisksOfAnEarlierLifeDoNotOutvoteTheThird` |
 | [disks-alone-cannot-be-salvaged](disks-alone-cannot-be-salvaged.md) | partly fixed | `TestDisksWhoseLinksDisagreeNeedNoBackup` |
 | [dormant-shards-talk](dormant-shards-talk.md) | fixed | `TestARestoredShardUsesNoLinkUntilItIsActivated` |
 | [drop-last-sound-copy](drop-last-sound-copy.md) | fixed | `TestCopiesThatHaveDecayedAreReplacedBeforeADrop` |
+| [earlier-life-disks-serve](earlier-life-disks-serve.md) | fixed | `TestDisksOfAnEarlierLifeDoNotServe` |
+| [earlier-salvage-says-nothing-is-lost](earlier-salvage-says-nothing-is-lost.md) | fixed | `TestASalvageFromBeforeTheClusterRanAgainHasAllThatPrecedesItsTime` |
+| [empty-disk-rejoins-on-a-forks-wrong-side](empty-disk-rejoins-on-a-forks-wrong-side.md) | fixed | `TestFiveReplicasElectNoForkThatTheWitnessesHaveBeaten` |
 | [failed-fsync-believed-after-restart](failed-fsync-believed-after-restart.md) | fixed | `TestAnEntryWhoseSyncFailedIsDurableOnceItIsBelieved` |
 | [fallbacks-go-before-finish](fallbacks-go-before-finish.md) | fixed | `TestAReplicaWithNoLeaderIsNotAbreast` |
 | [fence-goes-to-a-bare-mount-point](fence-goes-to-a-bare-mount-point.md) | fixed | `TestAMarkOnABareMountPointIsMadeAgain` |
@@ -99,53 +114,74 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [leftover-deletes-what-was-set-aside](leftover-deletes-what-was-set-aside.md) | fixed | `TestWhatWasSetAsideOutlastsTheNext` |
 | [lost-disk-that-answers-late-goes-uncounted](lost-disk-that-answers-late-goes-uncounted.md) | fixed | `TestASilentReplicaIsAwaitedIfABlankWitnessMayShareItsHost` |
 | [machine-restored-with-its-memory](machine-restored-with-its-memory.md) | partly fixed: for a shard whose witnesses are on other machines | `TestAPeerShowsUpAMachineThatWentBackWithItsMemory` |
-| [mirror-follows-a-fork](mirror-follows-a-fork.md) | partly fixed; the rest is [mirror-still-follows-a-fork](mirror-still-follows-a-fork.md) | `TestAMirrorStopsAtAForkWithBothSides` |
+| [mark-is-not-left-once-the-place-is-back](mark-is-not-left-once-the-place-is-back.md) | fixed | `TestTheNewServersMarkAPlaceThatComesBack` |
+| [mirror-follows-a-fork](mirror-follows-a-fork.md) | fixed, with [mirror-still-follows-a-fork](mirror-still-follows-a-fork.md) | `TestAMirrorStopsAtAForkWithBothSides` |
+| [mirror-follows-a-practice](mirror-follows-a-practice.md) | fixed | `TestAMirrorKeepsToAClusterThatIsNotMarked` |
 | [mirror-skips-late-logs-for-a-backup-by-hand](mirror-skips-late-logs-for-a-backup-by-hand.md) | fixed | `TestAMirrorCopiesLogsThatComeLongAfterABackup` |
 | [mirror-stands-still-without-logs](mirror-stands-still-without-logs.md) | fixed | `TestAMirrorCopiesBackupsWhileNoLogsCome` |
-| [mirror-still-follows-a-fork](mirror-still-follows-a-fork.md) | open | `TestAMirrorStopsAtAForkThatNoLogStraddles` |
+| [mirror-still-follows-a-fork](mirror-still-follows-a-fork.md) | fixed | `TestAMirrorStopsAtAForkThatNoLogStraddles` |
 | [moves-empty-most-of-a-shard](moves-empty-most-of-a-shard.md) | fixed | `TestAMoveDoesNotCountOnAReplicaThatAnEarlierMoveWillEmpty` |
+| [named-place-is-neither-watched-nor-marked](named-place-is-neither-watched-nor-marked.md) | fixed | `TestThePlaceThatIsNamedIsMarkedThoughTheFolderNamesNone` |
 | [newest-log-file-deleted-passes-after-a-reboot](newest-log-file-deleted-passes-after-a-reboot.md) | fixed | `TestALogThatIsBehindItsRowsSaysSoAtEveryStart` |
+| [noticed-loss-cannot-be-salvaged](noticed-loss-cannot-be-salvaged.md) | fixed | `TestDisksThatNoticedTheirLossAreSalvagedWithNoBackup` |
+| [old-cluster-file-drops-the-witnesses](old-cluster-file-drops-the-witnesses.md) | fixed | `TestAnOlderFileTakesNoWitnessesAway` |
 | [old-cluster-still-serves](old-cluster-still-serves.md) | partly fixed | `TestThePlaceShowsAnOldClusterRunningAndThenStopsIt` |
 | [old-disk-then-lost-disk](old-disk-then-lost-disk.md) | fixed | `TestWithNoWitnessesAnOldDiskAndALostOneStopTheShard` |
+| [old-disks-revive-a-moved-seat](old-disks-revive-a-moved-seat.md) | partly fixed | `TestTheLayoutOutlastsEitherOfItsFolders`, and its script |
+| [old-disks-revive-a-moved-server](old-disks-revive-a-moved-server.md) | fixed | `TestAMovedServerOutlastsEitherFolderOfTheLayout` |
 | [old-disks-splice-the-shipped-logs](old-disks-splice-the-shipped-logs.md) | fixed | `TestALogThatHasOutgrownTheLostOneIsNotJoinedToIt` |
+| [old-site-then-lost-site](old-site-then-lost-site.md) | fixed | `TestNoMixOfVotersWithinTheBudgetForgetsAConfirmedEntry` |
 | [one-late-witness-lets-old-disks-elect](one-late-witness-lets-old-disks-elect.md) | fixed | `TestOneWitnessesObjectionStandsUntilMostHaveNone` |
 | [open-order-shuts-out-its-successor](open-order-shuts-out-its-successor.md) | fixed | `TestALostOrderFollowsOneThatWaitsForItsVoter` |
+| [passed-over-cluster-is-not-listed](passed-over-cluster-is-not-listed.md) | fixed | `TestALaterClusterThatIsPassedOverIsListedWithItsCancels` |
 | [power-cut-while-a-compaction-waits](power-cut-while-a-compaction-waits.md) | refuted | `TestAPowerCutLosesNoEntryWhileACompactionIsPutOff` |
+| [practice-in-the-live-place-becomes-real](practice-in-the-live-place-becomes-real.md) | fixed | `TestAPracticeNeitherSharesNorMarksThePlaceOfAClusterThatIsDown` |
+| [recover-marks-without-looking-again](recover-marks-without-looking-again.md) | fixed | `TestWhatTheOldServersShipDuringARestoreIsKept` |
 | [recover-takes-expired-servers-for-stopped](recover-takes-expired-servers-for-stopped.md) | fixed | `TestRecoverTakesNoServerThatTakesConnectionsForStopped` |
 | [regrown-grandchild-is-a-copy-of-its-forebear](regrown-grandchild-is-a-copy-of-its-forebear.md) | fixed | `TestARestoredClusterThatHasGrownIsSentToRecover` |
+| [rejoined-old-disk-escapes-the-doubt](rejoined-old-disk-escapes-the-doubt.md) | fixed | `TestNoMixOfVotersWithinTheBudgetForgetsAConfirmedEntry` |
 | [remounted-volume-hides-confirmed-payments](remounted-volume-hides-confirmed-payments.md) | fixed | `TestAServerLeavesFilesThatOthersHaveReplaced` |
 | [replaced-before-its-successor-exists](replaced-before-its-successor-exists.md) | fixed | `TestARestoreThatCannotWriteItsFolderLeavesTheOldOneUsable` |
 | [replaced-server-forgets-its-mark](replaced-server-forgets-its-mark.md) | fixed | `TestTheMarkGoesToAnotherAddressOfThePlaceAndIsRemembered` |
-| [replayed-order-shuts-out-its-successor](replayed-order-shuts-out-its-successor.md) | partly fixed | `TestLostOrdersAreJudgedAsTheyWereTheFirstTime` |
+| [replayed-order-shuts-out-its-successor](replayed-order-shuts-out-its-successor.md) | partly fixed | `TestRecordedOrdersAreNoDuplicatesOfEachOther` |
 | [restore-by-hand-ignores-a-live-place](restore-by-hand-ignores-a-live-place.md) | fixed | `TestARestoreByHandWatchesItsPlaceAndMarksIt` |
 | [restore-cannot-undo-old-disks](restore-cannot-undo-old-disks.md) | fixed | `TestEitherHistoryInAPlaceCanBeRestoredAndTheOtherIsExported` |
 | [restore-drops-a-requested-key](restore-drops-a-requested-key.md) | fixed | `TestARestoreKeepsTheKeyOfAPendingRequestWithItsAuthority` |
-| [restore-forgets-answers](restore-forgets-answers.md) | open | its script |
+| [restore-forgets-answers](restore-forgets-answers.md) | partly fixed | `TestARecordedAbortBinds` |
 | [restore-goes-back-to-a-bad-archived-copy](restore-goes-back-to-a-bad-archived-copy.md) | fixed | `TestASoundCopyThatTheLogDoesNotNameMendsThoseThatItDoes` |
 | [restore-step-5-kills-lost-payments](restore-step-5-kills-lost-payments.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` |
 | [restore-step-6-pays-before-voids](restore-step-6-pays-before-voids.md) | fixed | `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` |
 | [restored-bit-flip-wins](restored-bit-flip-wins.md) | fixed | `TestPartOfTheRowsNeverPassesForAll` |
 | [restored-cluster-backs-up-to-a-bare-mount-point](restored-cluster-backs-up-to-a-bare-mount-point.md) | fixed | `TestServersThatHaveYetToUseThePlaceTakeNoBareMountPoint` |
 | [resumed-leader-forks-its-term](resumed-leader-forks-its-term.md) | fixed | `TestAResumedLeaderLosesNoEntry` |
-| [salvage-believes-an-old-copy](salvage-believes-an-old-copy.md) | partly fixed | `TestAnOldCopyOfADiskProvesNothing` |
+| [resumed-witness-outvotes-a-true-one](resumed-witness-outvotes-a-true-one.md) | fixed | `TestNoMixOfVotersWithinTheBudgetForgetsAConfirmedEntry` |
+| [salvage-believes-an-old-copy](salvage-believes-an-old-copy.md) | fixed | `TestAnOldCopyHasAllThatPrecedesTheReportedTime` |
+| [salvage-drops-a-confirmed-tail](salvage-drops-a-confirmed-tail.md) | fixed | `TestATailThatALaterLeaderMayHaveReplacedIsKeptOrListed` |
 | [salvage-drops-a-replica-that-never-moved](salvage-drops-a-replica-that-never-moved.md) | fixed | `TestADiskThatIsSaidToHaveMovedMayHaveTheBestLog` |
 | [salvage-drops-what-an-unborn-child-has](salvage-drops-what-an-unborn-child-has.md) | fixed | `TestWhatOnlyAnUnbornChildHasIsKeptOrListed` |
 | [salvage-keeps-the-longer-fork](salvage-keeps-the-longer-fork.md) | fixed | `TestDisksThatForkedKeepOneSideAndExportTheOther` |
 | [salvage-without-a-child-goes-back-too-far](salvage-without-a-child-goes-back-too-far.md) | fixed | `TestWithoutAChildsDisksAllBeforeItsBirthIsKept` |
+| [same-point-says-nothing-is-lost](same-point-says-nothing-is-lost.md) | fixed | `TestServersThatGoBackToTheirRestoredPointAreSentToRecover` |
 | [second-recovery-says-nothing-is-lost](second-recovery-says-nothing-is-lost.md) | fixed | `TestEachRecoveryJudgesItsOwnPoint` |
 | [second-restore-misses-its-leap](second-restore-misses-its-leap.md) | fixed | `TestASecondRestoreThatMissesADiskWithNoEntriesKeepsItsPayments` |
+| [shard-serves-on-below-its-floors](shard-serves-on-below-its-floors.md) | fixed | `TestAShardStopsOnceItsWitnessesShowALoss` |
+| [snapshot-overwrites-a-true-disk](snapshot-overwrites-a-true-disk.md) | partly fixed | `TestATrueDiskKeepsItsLogThoughTheShardHasLongRunWithoutIt` |
 | [spread-to-six-machines-gives-no-witnesses](spread-to-six-machines-gives-no-witnesses.md) | fixed | `TestASpreadGivesWitnessesThoughAReplicaDiesMeanwhile` |
 | [stale-leftover-hides-a-lost-disk](stale-leftover-hides-a-lost-disk.md) | fixed | `TestTheLeftoverOfAMoveThatHasEndedHidesNoLoss` |
+| [started-copy-passes-for-a-true-disk](started-copy-passes-for-a-true-disk.md) | fixed | `TestAnOldCopyHasAllThatPrecedesTheReportedTime` |
 | [stopped-link-restarts-at-an-election](stopped-link-restarts-at-an-election.md) | fixed | `TestALinkIsNotFooledByNumbersThatAreGivenAgain` |
 | [stray-file-deletes-live-rows](stray-file-deletes-live-rows.md) | fixed | `TestAFileBesideEachOfTheStoresChangesNothing` |
+| [sync-marker-on-a-disk](sync-marker-on-a-disk.md) | fixed | `TestAnOldDiskIsNotProvenByASyncMarkerThatWentBackWithIt` |
 | [takeover-ignores-logs-in-the-mirror](takeover-ignores-logs-in-the-mirror.md) | fixed | `TestAPracticeDoesNotEndTheMirrorOfARunningCluster` |
+| [takeover-ignores-the-first-place](takeover-ignores-the-first-place.md) | fixed | `TestATakeoverKeepsWhatOnlyTheFirstPlaceHas` |
+| [true-disks-brought-back-in-turn-are-overwritten](true-disks-brought-back-in-turn-are-overwritten.md) | fixed | `TestATrueDiskKeepsItsLogAndStopsAShardThatLacksIt` |
 | [two-old-disks-outrun-their-proof](two-old-disks-outrun-their-proof.md) | fixed | `TestAWitnessShowsUpTwoOldDisks` |
 | [unmounted-archive-taken-for-the-real-one](unmounted-archive-taken-for-the-real-one.md) | fixed | `TestAnEmptyPlaceIsNotTakenForTheOneThatWasUsed` |
 | [unmounted-share-swallows-the-backups](unmounted-share-swallows-the-backups.md) | fixed | `TestABareMountPointIsNotTakenForThePlaceOfTheBackups` |
 | [voids-first-kills-lost-draws](voids-first-kills-lost-draws.md) | fixed | `TestRepeatingTheLaterPaymentsInOrderRestoresEveryBalance` |
 | [vouch-for-a-damaged-last-record](vouch-for-a-damaged-last-record.md) | partly fixed; the rest is [vouch-is-believed](vouch-is-believed.md) | `TestADamagedLastRecordLosesNothingWithOrWithoutAVouch` |
 | [vouch-forgets](vouch-forgets.md) | fixed | `TestATrueVouchLosesNothing` |
-| [vouch-is-believed](vouch-is-believed.md) | open | its script |
+| [vouch-is-believed](vouch-is-believed.md) | partly fixed: a true disk that returns stops the shard | `TestATrueDiskKeepsItsLogAndStopsAShardThatLacksIt` |
 | [withdrawn-replicated-still-drops-history](withdrawn-replicated-still-drops-history.md) | fixed | `TestNoFileIsDroppedForAPlaceThatIsNoLongerCalledReplicated` |
 | [witnesses-lag-100-ms](witnesses-lag-100-ms.md) | partly fixed: while most witnesses are in reach | `TestAShardWhoseDisksAllGoBackJustAfterAPaymentRefusesToRun` |
 
@@ -161,12 +197,14 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [acts-redates-a-repeated-revocation](acts-redates-a-repeated-revocation.md) | fixed | `TestARepeatedCallKeepsTheTimeOfItsFirstRecord` |
 | [acts-skipped-after-restore](acts-skipped-after-restore.md) | fixed | `TestACursorOfTheRecordOfActsIsRefusedInAnotherLife` |
 | [admit-takes-an-unannounced-generation](admit-takes-an-unannounced-generation.md) | fixed | `TestRecoverTakesAListOfTheRevokedAfterTheTerminalsAreIn` |
+| [another-members-cursor-skips-postings](another-members-cursor-skips-postings.md) | fixed | `TestAFeedRefusesAnotherMembersCursor` |
 | [audit-passes-a-held-link](audit-passes-a-held-link.md) | fixed | `TestAuditsAndBackupsSeeALostAccountThatAPaymentCountsOn` |
 | [audit-passes-an-empty-place](audit-passes-an-empty-place.md) | fixed | `TestAFullAuditFailsUntilANewPlaceIsFilled` |
 | [backup-keeps-a-rewritten-segment](backup-keeps-a-rewritten-segment.md) | fixed | `TestABackupKeepsNoSegmentThatAnUnfinishedOneWroteAgain` |
 | [backup-layout-not-raised-again](backup-layout-not-raised-again.md) | fixed | `TestABackupFromBeforeTheLinksChangedIsRefused` |
 | [backup-stuck-on-decayed-place](backup-stuck-on-decayed-place.md) | fixed | `TestABackupGetsPastOneDecayedPlace` |
 | [bad-run-opens-other-accounts](bad-run-opens-other-accounts.md) | fixed | `TestABadRunOfAccountsOpensNothing` |
+| [balanced-till-tries-too-few-doors](balanced-till-tries-too-few-doors.md) | fixed | `TestTillsBehindABalancerSoonFindTheOneDoorThatServes` |
 | [bank-books-a-commit-as-aborted](bank-books-a-commit-as-aborted.md) | fixed | `TestABanksRecordsAgreeWithARestoredCluster` |
 | [bank-declines-a-restored-payment](bank-declines-a-restored-payment.md) | fixed | `TestABanksRecordsAgreeWithARestoredCluster` |
 | [bank-reads-terms-it-never-asked-for](bank-reads-terms-it-never-asked-for.md) | fixed | `TestABankBooksACommitThatItHadInDoubtUnderAnotherDigest` |
@@ -202,9 +240,10 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [export-drops-a-shard-after-second-activate](export-drops-a-shard-after-second-activate.md) | fixed | `TestAnExportHasEveryShardAfterAnActivationThatMissedOne` |
 | [export-folder-keeps-lost-history](export-folder-keeps-lost-history.md) | fixed | `TestAnExportRefusesAFolderWithSegmentsThatWereLost` |
 | [export-has-holes-after-a-split](export-has-holes-after-a-split.md) | fixed | `TestPostingsThatBothHalvesSealAreExportedOnceAndAsSoonAsEitherHas` |
+| [export-marks-ordinary-postings-as-refunds](export-marks-ordinary-postings-as-refunds.md) | fixed | `TestNullsAreExactWhateverRunsTheyComeIn` |
 | [export-of-a-child-first-drops-postings](export-of-a-child-first-drops-postings.md) | fixed | `TestPostingsThatBothHalvesSealAreExportedOnceAndAsSoonAsEitherHas` |
 | [export-of-lost-history](export-of-lost-history.md) | fixed | `TestAnExportAfterASecondRestoreHasNothingThatWasLost` |
-| [export-passes-a-missing-shard](export-passes-a-missing-shard.md) | open | `TestAnExportRefusesAPlaceThatLacksAWholeShard` |
+| [export-passes-a-missing-shard](export-passes-a-missing-shard.md) | fixed | `TestAnExportRefusesAPlaceThatLacksAWholeShard` |
 | [export-skips-missing-segment](export-skips-missing-segment.md) | fixed | `TestAnExportOfAReplicasFolderRefusesAGap` |
 | [export-takes-a-wrong-shard](export-takes-a-wrong-shard.md) | fixed | `TestAnExportRefusesTheWrongShard` |
 | [export-to-an-older-folder-drops-postings](export-to-an-older-folder-drops-postings.md) | fixed | `TestPostingsThatBothHalvesSealAreExportedOnceAndAsSoonAsEitherHas` |
@@ -228,7 +267,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [interrupted-payroll-lists-a-paid-line-as-aborted](interrupted-payroll-lists-a-paid-line-as-aborted.md) | fixed | `TestARepeatThatIsCutShortCallsNoPaidLineAborted` |
 | [job-of-many-processes-outlives-its-lease](job-of-many-processes-outlives-its-lease.md) | fixed | `TestALargeJobIsKilledEarlierOnceItsLeaseIsOverdue` |
 | [keys-wait-passes-at-once](keys-wait-passes-at-once.md) | fixed | `TestTheWaitsOfARotationWaitForAnOperatorWithItsOwnFolder` |
-| [kill-waits-for-threads](kill-waits-for-threads.md) | partly fixed; the rest is [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md) | `TestAProcessIsKilledBeforeItsThreadsAreRead` |
+| [kill-waits-for-threads](kill-waits-for-threads.md) | fixed, the last of it with [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md) | `TestAProcessIsKilledBeforeItsThreadsAreRead` |
+| [known-abort-commits-after-a-restore](known-abort-commits-after-a-restore.md) | fixed | `TestARecordedAbortBinds` |
 | [last-drain-exits-as-refused](last-drain-exits-as-refused.md) | fixed | `TestADrainThatTookEffectIsNoRefusalThoughNobodyTakesOver` |
 | [late-capture-after-restore](late-capture-after-restore.md) | fixed | `TestALateCaptureOfAnAuthorisationFromTheBackupMarksItsPeriod` |
 | [late-replica-keeps-its-term](late-replica-keeps-its-term.md) | fixed | `TestAReplicaThatIsRestoredLateTakesTheOthersLifeAndTerm` |
@@ -241,10 +281,10 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [lists-stop-at-200-in-silence](lists-stop-at-200-in-silence.md) | fixed | `TestAListOfAuthorisationsIsWhole` |
 | [lock-exits-0-after-its-lease-was-ended](lock-exits-0-after-its-lease-was-ended.md) | fixed | `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` |
 | [lock-exits-0-after-its-right-was-taken](lock-exits-0-after-its-right-was-taken.md) | fixed | `TestALockThatHasLostItsRightStillLearnsWhetherItsLeaseHeld` |
-| [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md) | open | its script |
+| [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md) | fixed | `TestLockLeavesNothingRunningUnderTheNextHolder` |
 | [lock-job-outlives-process-limit](lock-job-outlives-process-limit.md) | fixed | `TestASupervisorNeedsNoNewThreadOnceItsJobHasStarted` |
 | [lock-job-outruns-the-kill](lock-job-outruns-the-kill.md) | fixed | `TestLockKillsAJobThatKeepsChangingItsProcess` |
-| [lock-misses-hidden-daemons](lock-misses-hidden-daemons.md) | partly fixed; the rest is [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md) | `TestAChildThatProcHidesIsStillFound` |
+| [lock-misses-hidden-daemons](lock-misses-hidden-daemons.md) | fixed, the last of it with [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md) | `TestAChildThatProcHidesIsStillFound` |
 | [lock-reads-another-namespaces-proc](lock-reads-another-namespaces-proc.md) | fixed | `TestAnotherNamespacesProcIsRefused` |
 | [lock-says-stopped-of-a-finished-job](lock-says-stopped-of-a-finished-job.md) | fixed, if the cluster can be asked in time | `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` |
 | [loss-in-a-rehearsal-begins-no-life](loss-in-a-rehearsal-begins-no-life.md) | fixed | `TestALossThatIsAcceptedInARehearsalBeginsALife` |
@@ -255,36 +295,40 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [merchant-agrees-with-an-order-it-never-got](merchant-agrees-with-an-order-it-never-got.md) | fixed | `TestMerchantReconcilesItsOrdersWithASettlement` |
 | [merchant-keeps-a-refused-price](merchant-keeps-a-refused-price.md) | fixed | `TestMerchantReconcilesItsOrdersWithASettlement` |
 | [missed-shard-after-a-failed-activation](missed-shard-after-a-failed-activation.md) | fixed | `TestARestoreThatMissedAShardIsNotActivatedAfterAnActivationWithNoAnswer` |
+| [negative-transfer-pays-the-other-way](negative-transfer-pays-the-other-way.md) | fixed | `TestANegativeAmountMovesNothing` |
 | [node-consent-bypassed-by-strings](node-consent-bypassed-by-strings.md) | fixed | See the entry |
 | [node-drops-a-fence-that-is-no-list](node-drops-a-fence-that-is-no-list.md) | fixed | See the entry |
 | [node-drops-unknown-fields](node-drops-unknown-fields.md) | fixed | see the entry |
 | [node-lease-after-suspension](node-lease-after-suspension.md) | fixed | See the entry |
 | [node-lease-follows-a-reused-object](node-lease-follows-a-reused-object.md) | fixed | see the entry |
 | [null-amount-captures-the-whole-hold](null-amount-captures-the-whole-hold.md) | fixed | see the entry |
+| [null-pays-outright](null-pays-outright.md) | fixed | `TestNoCallThatChangesAnythingTakesANullOrAnUnknownKey` |
 | [old-command-backs-up-an-upgraded-cluster](old-command-backs-up-an-upgraded-cluster.md) | fixed | `TestTheOldReleaseTakesNoBackupOfAnUpgradedCluster` |
-| [old-copy-passes-for-ninety-seconds](old-copy-passes-for-ninety-seconds.md) | open, as part of [salvage-believes-an-old-copy](salvage-believes-an-old-copy.md) | `TestACopyThatNoSurvivorCanShowUpProvesNothing` |
+| [old-copy-passes-for-ninety-seconds](old-copy-passes-for-ninety-seconds.md) | fixed, with [salvage-believes-an-old-copy](salvage-believes-an-old-copy.md) | `TestAnOldCopyHasAllThatPrecedesTheReportedTime` |
 | [old-payroll-calls-a-paid-line-lost](old-payroll-calls-a-paid-line-lost.md) | fixed | `TestTheSecondReleasesRecordGoesOn` |
 | [older-raise-takes-a-paid-order](older-raise-takes-a-paid-order.md) | fixed | `TestARaiseFromVersion2TakesNoOrderThatAnotherPaymentHasPaid` |
 | [one-bad-server-refuses-new-clients](one-bad-server-refuses-new-clients.md) | fixed | See the entry |
-| [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | partly fixed | `TestOneWrongClockMovesNoDeadlineAcrossAnOutage` |
+| [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | partly fixed | `TestOneWrongClockMovesNoDeadlineWhileAReplicaStaysDown` |
 | [one-vote-is-kept-as-two](one-vote-is-kept-as-two.md) | fixed | see the entry |
 | [open-period-read-too-soon](open-period-read-too-soon.md) | fixed | `TestNoPeriodIsSaidToBeOpenUntilItIsOnEveryShard` |
 | [outage-exits-as-an-answer](outage-exits-as-an-answer.md) | fixed | `TestAnOutageDoesNotExitAsAnAnswer` |
 | [paid-into-a-closed-period](paid-into-a-closed-period.md) | fixed | `TestAPeriodIsSaidToBeClosedOnlyWhenEveryShardHasClosedIt` |
 | [pause-at-an-election-pays-an-order-twice](pause-at-an-election-pays-an-order-twice.md) | fixed | `TestAStampThatLagsTakesTheIDClockNoFurther` |
+| [paused-cluster-pays-before-its-mark](paused-cluster-pays-before-its-mark.md) | fixed, as far as the place answers within 3 s | `TestLeadersWaitForAFreshLookAfterAStartOrAPause` |
 | [pay-all-sends-terms-changed-after-the-call](pay-all-sends-terms-changed-after-the-call.md) | fixed | see the entry |
 | [payroll-paid-twice-after-a-restore](payroll-paid-twice-after-a-restore.md) | fixed | `TestAfterARestoreARoundThatLackedFundsPaysNobody` |
 | [payroll-rewrites-references](payroll-rewrites-references.md) | fixed | `TestAReferenceIsPaidAsItIsWritten` |
 | [payroll-saved-again-is-paid-twice](payroll-saved-again-is-paid-twice.md) | fixed | `TestRunsThatOverlapSendTheSameIDs` |
+| [payroll-takes-a-currency-for-a-reference](payroll-takes-a-currency-for-a-reference.md) | fixed | `TestAColumnIsUsedForWhatItIsOrRefusedByName` |
 | [payrolls-of-two-releases-pay-twice](payrolls-of-two-releases-pay-twice.md) | fixed | `TestAPayrollOfTheSecondReleaseIsNeitherJoinedNorRefused` |
 | [pending-call-told-of-other-terms](pending-call-told-of-other-terms.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestAPendingPayIsNotToldTheOutcomeOfOtherTerms` |
 | [proposers-vote-ignores-its-consent](proposers-vote-ignores-its-consent.md) | fixed | `TestASlipOnTheCommandLineMovesNoMoney` |
 | [raise-before-finish-drops-an-unpaid-credit](raise-before-finish-drops-an-unpaid-credit.md) | fixed | `TestNoAttemptAtARaiseDropsAFeeBecauseAnotherIsPending` |
 | [raise-pays-the-fee-twice](raise-pays-the-fee-twice.md) | fixed | `TestARaiseHasTheFeeOnlyUntilACaptureHasPaidIt` |
-| [raised-order-is-paid-twice](raised-order-is-paid-twice.md) | partly fixed | see the entry |
+| [raised-order-is-paid-twice](raised-order-is-paid-twice.md) | fixed | `TestARaiseFromVersion2HasItsOrder` |
 | [ready-with-an-expired-certificate](ready-with-an-expired-certificate.md) | fixed | `TestAServerWhoseCertificateHasExpiredIsNotReady` |
 | [recover-brings-an-abandoned-life-back](recover-brings-an-abandoned-life-back.md) | fixed | `TestALifeThatASecondRestoreGaveUpIsNotTakenUnasked` |
-| [refunds-before-upgrade-uncounted](refunds-before-upgrade-uncounted.md) | partly fixed | `TestRefundsFromVersion1CountAfterTheUpgrade` |
+| [refunds-before-upgrade-uncounted](refunds-before-upgrade-uncounted.md) | fixed | `TestRefundsFromVersion1CountAfterTheUpgrade` |
 | [rehearsal-takes-over-the-context](rehearsal-takes-over-the-context.md) | fixed | `TestARehearsalLeavesTheCurrentContextAlone` |
 | [rehearsals-backup-replaces-the-cluster](rehearsals-backup-replaces-the-cluster.md) | fixed | `TestARehearsalsBackupReplacesNoCluster` |
 | [remembered-yes-after-restore](remembered-yes-after-restore.md) | fixed | `TestAVoteAndItsOutcomeAreForOneDigest` |
@@ -311,6 +355,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [second-raise-dodges-a-new-fee](second-raise-dodges-a-new-fee.md) | fixed | `TestASecondRaiseOwesAFeeThatNoCaptureHasPaid` |
 | [second-restore-brings-a-mistake-back](second-restore-brings-a-mistake-back.md) | fixed | `TestASecondRestoreDoesNotBringBackWhatTheFirstUndid` |
 | [servers-role-told-to-vouch-again](servers-role-told-to-vouch-again.md) | fixed | TestARoleThatCannotRepeatRevocationsIsToldWhoCan (removed with `--accept-loss`) |
+| [settings-changed-after-the-call-are-sent](settings-changed-after-the-call-are-sent.md) | fixed | see the entry |
 | [settled-twice-after-restore](settled-twice-after-restore.md) | fixed | `TestNoPeriodClosesUntilEveryShardHasLeftTheGap` |
 | [settlement-rule-after-a-newer-backup](settlement-rule-after-a-newer-backup.md) | fixed | `TestARestoredPeriodIsMarkedInItsCSV` |
 | [stale-id-time-at-start](stale-id-time-at-start.md) | fixed | `TestDoorsGiveTheRightIDTimeFromTheMomentThatTheyRestart` |
@@ -332,7 +377,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [void-of-a-raised-hold-keeps-a-tills-allowance](void-of-a-raised-hold-keeps-a-tills-allowance.md) | fixed | `TestACaptureTakesTheOldestOfWhatHasCounted` |
 | [void-of-an-older-raise-keeps-its-order](void-of-an-older-raise-keeps-its-order.md) | fixed | `TestAVoidFreesTheOrderOfARaiseFromVersion2UnlessItsHoldHadPaid` |
 | [vote-command-told-of-other-terms](vote-command-told-of-other-terms.md) | fixed | `TestAVoteIsNotToldTheOutcomeOfOtherTerms` |
-| [wrong-clock-moves-the-day](wrong-clock-moves-the-day.md) | partly fixed | `TestOrdersAndDaysGoOnThroughTheUpgrade` |
+| [wrong-clock-moves-the-day](wrong-clock-moves-the-day.md) | partly fixed | `TestClocksThatAreAheadAtAnElectionBeginNoDay` |
 | [yes-without-consent-to-a-decided-payment](yes-without-consent-to-a-decided-payment.md) | fixed | `TestNoYesWithoutConsentIsSentForAPaymentThatIsDecided` |
 | [young-cluster-pays-any-old-id](young-cluster-pays-any-old-id.md) | fixed | `TestANewShardTakesNoIDFromBeforeItsFirstWindow` |
 
@@ -414,10 +459,13 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | Bug | State | A test |
 |---|---|---|
 | [absent-witness-keeps-an-unborn-life](absent-witness-keeps-an-unborn-life.md) | fixed | `TestAWitnessThatWasDownUntilTheBirthFollowsTheNewStart` |
+| [activation-outruns-a-slow-shard](activation-outruns-a-slow-shard.md) | fixed | `TestAnActivationRepeatsMoreAbortsThanOneCallHolds` |
 | [backup-by-hand-breaks-the-mirror](backup-by-hand-breaks-the-mirror.md) | fixed | `TestAMirrorDoesNotComeToRestOnABackupWithOtherKeys` |
 | [balanced-client-stays-on-its-side-of-a-cut](balanced-client-stays-on-its-side-of-a-cut.md) | fixed | `TestATillIsServedInACutWhileAnyDoorReachesItsShard` |
 | [blackout-and-one-disk](blackout-and-one-disk.md) | fixed | `TestReplicasThatWaitForALostLeaderGoOn` |
+| [blank-witness-passes-for-moved](blank-witness-passes-for-moved.md) | fixed | `TestAMovedWitnessIsNotShownInServiceWhileItIsBlank` |
 | [bulk-payments-choke-a-slow-line](bulk-payments-choke-a-slow-line.md) | fixed | `TestACallerIsToldThatItsBatchIsStillComingIn` |
+| [burst-makes-answers-late](burst-makes-answers-late.md) | open | none |
 | [client-names-a-door-as-its-own-standby](client-names-a-door-as-its-own-standby.md) | fixed | see the entry |
 | [client-stranded-by-moves](client-stranded-by-moves.md) | fixed | `TestADoorTellsItsTerminalsOfAMove` |
 | [clients-spin-while-all-servers-are-down](clients-spin-while-all-servers-are-down.md) | partly fixed; the rest is [late-answers-after-a-blackout](late-answers-after-a-blackout.md) | see the entry |
@@ -435,8 +483,9 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [entry-too-large-to-send](entry-too-large-to-send.md) | fixed | `TestFullLinksDoNotMakeAnEntryTooLargeToSend` |
 | [expiry-holds-every-list-of-segments](expiry-holds-every-list-of-segments.md) | fixed | `TestExpiryHoldsOnlyOneListOfSegments` |
 | [feed-never-ends-on-a-slow-line](feed-never-ends-on-a-slow-line.md) | fixed | `TestAPageThatTakesSecondsToArriveIsNotTakenForSilence` |
-| [first-witnesses-file-stops-a-shard](first-witnesses-file-stops-a-shard.md) | partly fixed | `TestAShardOutlivesAServerWhileOnlyOneHasTheFileThatAddsWitnesses` |
+| [first-witnesses-file-stops-a-shard](first-witnesses-file-stops-a-shard.md) | fixed | `TestAShardOutlivesAServerWhileOnlyOneHasTheFileThatAddsWitnesses` |
 | [five-replicas-reboot](five-replicas-reboot.md) | partly fixed; the rest is [majority-needs-its-witnesses](majority-needs-its-witnesses.md) | `TestFiveReplicasOutliveRebootsWhileOneIsDead` |
+| [flipped-edition-stops-a-cluster](flipped-edition-stops-a-cluster.md) | fixed | `TestTheLayoutOutlastsEitherOfItsFolders` |
 | [flipped-layout-digit](flipped-layout-digit.md) | fixed | `TestDamageIsSetAside` |
 | [forgotten-close-cannot-be-repeated](forgotten-close-cannot-be-repeated.md) | fixed | TestACloseThatAShardHasForgottenIsRepeatedThoughItsLinkIsStopped (removed with `--accept-loss`) |
 | [fork-and-blackout-stop-a-shard](fork-and-blackout-stop-a-shard.md) | fixed | `TestAShardWhoseLogForkedJustBeforeABlackoutGoesOn` |
@@ -444,9 +493,10 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [freeze-waits-for-a-closing](freeze-waits-for-a-closing.md) | fixed | `TestAClosingAccountCanBeFrozenWhileAShardIsCutOff` |
 | [full-disk-leaves-an-idle-server](full-disk-leaves-an-idle-server.md) | fixed, once no other replica runs | `TestAReplicaThatCannotCloseEndsItsServerOnceNoOtherRuns` |
 | [full-place-never-expires](full-place-never-expires.md) | fixed | `TestOldBackupsExpireWhileThePlaceIsFull` |
-| [full-shared-line-stays-full](full-shared-line-stays-full.md) | partly fixed | `TestTillsRecoverOnceTheirSharedUplinkDoes` |
+| [full-shared-line-stays-full](full-shared-line-stays-full.md) | partly fixed | `TestTillsRecoverOnASharedUplinkThatOnlyHadRoomForTheirPayments` |
 | [giant-segment-blocks-archive](giant-segment-blocks-archive.md) | fixed | `TestTheSegmentAfterAGapCanBeArchived` |
 | [grow-empties-the-balancer](grow-empties-the-balancer.md) | fixed | `TestShardsThatCannotServeCloseNoDoor` |
+| [grpc-that-also-offers-http1-gets-json](grpc-that-also-offers-http1-gets-json.md) | fixed | `TestGRPCServesACallerThatAlsoOffersHTTP1` |
 | [handover-after-a-pause-stops-the-shard](handover-after-a-pause-stops-the-shard.md) | fixed | `TestAHandoverThatFailsAfterAPauseDoesNotStopTheShard` |
 | [handover-outlasts-its-successor](handover-outlasts-its-successor.md) | fixed | `TestALeaderThatHasStalledSoonGivesUpAHandoverThatFails` |
 | [handshakes-wait-for-a-sync](handshakes-wait-for-a-sync.md) | fixed | The outside checker's scene `slow-syncs` |
@@ -473,10 +523,13 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [moved-replica-meets-a-leftover](moved-replica-meets-a-leftover.md) | fixed | `TestAMovedReplicaNeverGetsAFolderThatWasLeftBehind` |
 | [nested-lock-waits-after-a-move](nested-lock-waits-after-a-move.md) | fixed | `TestANestedLockIsRefusedThoughTheFirstServerHasMoved` |
 | [no-generation-to-admit](no-generation-to-admit.md) | fixed | `TestTerminalsCanBeLetInAmongTheLastGenerations` |
+| [node-calls-that-share-a-signal-lose-the-lease](node-calls-that-share-a-signal-lose-the-lease.md) | fixed | see the entry |
+| [node-waiter-that-closes-keeps-its-place](node-waiter-that-closes-keeps-its-place.md) | fixed | see the entry |
 | [old-machine-returns-after-a-move](old-machine-returns-after-a-move.md) | fixed | `TestAMovedServerCountsThoughItsOldMachineHasReturned` |
 | [old-machine-with-the-new-file](old-machine-with-the-new-file.md) | fixed | `TestAMovedServerCountsThoughItsOldMachineHasTheNewClusterFile` |
 | [one-503-ends-a-recovery](one-503-ends-a-recovery.md) | fixed | `TestARequestThatFailsOnceIsRepeated` |
 | [one-slow-sync-delays-election](one-slow-sync-delays-election.md) | fixed | `TestOneSlowSyncDoesNotHoldUpAnElection` |
+| [payment-undecided-past-its-bound](payment-undecided-past-its-bound.md) | the promise and the rule lacked a wait that is by design | `TestAPaymentThatFallsDueWhileItsShardWaitsForThePlaceIsDecidedOnceThatIsBack` |
 | [ping-merged-with-a-request](ping-merged-with-a-request.md) | fixed | `TestAPingHasABatchToItself` |
 | [plain-wait-hangs-on-an-authorisation](plain-wait-hangs-on-an-authorisation.md) | fixed | `TestPlainPayWaitsOnlyForVoters` |
 | [polling-till-never-recovers](polling-till-never-recovers.md) | fixed | See the entry |
@@ -488,6 +541,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [remove-of-a-lost-site-never-ends](remove-of-a-lost-site-never-ends.md) | fixed | `TestALostSiteIsReplacedAndNoMoveStopsAShardMeanwhile` |
 | [restore-during-a-rotation-shuts-terminals-out](restore-during-a-rotation-shuts-terminals-out.md) | fixed | `TestServersKeepToTheOldAuthorityUntilTheyAreRenewed` |
 | [restored-door-hides-from-its-operators](restored-door-hides-from-its-operators.md) | fixed | `TestAnEarlierOperatorCanHelpARestoredServerThatWaits` |
+| [resumed-leader-and-blank-witness-stop-a-shard](resumed-leader-and-blank-witness-stop-a-shard.md) | partly fixed | `TestAShardGoesOnAfterAResumedLeaderAndAWitnessesLostDisk` |
 | [right-disk-comes-too-late](right-disk-comes-too-late.md) | fixed | `TestARestoreThatMissesOneDiskWaitsForIt` |
 | [search-for-a-shard-gives-up-early](search-for-a-shard-gives-up-early.md) | fixed | `TestInRandomCutsTillsPayAndIdleVotersVoteWithinTenSeconds` |
 | [search-walks-a-dead-shard](search-walks-a-dead-shard.md) | fixed | See the entry |
@@ -570,8 +624,11 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [draining-slot-shields-holders](draining-slot-shields-holders.md) | fixed | See the entry |
 | [draws-misread-their-hold](draws-misread-their-hold.md) | fixed | `TestARepeatedDrawIsToldItsOwnOutcomeThoughItsHoldIsLost` |
 | [drills-outlast-a-packages-time](drills-outlast-a-packages-time.md) | fixed | See the entry |
+| [early-lull-takes-a-queue-for-a-pace](early-lull-takes-a-queue-for-a-pace.md) | fixed | `TestNothingTimesOutInASecondStormWheneverTheFirstBegins` |
+| [empty-lull-takes-a-queue-for-a-pace](empty-lull-takes-a-queue-for-a-pace.md) | fixed | `TestNothingTimesOutInASecondStormWheneverTheFirstBegins` |
 | [endless-wait-ends](endless-wait-ends.md) | fixed | `TestAWaitWithNoLimitOutlastsALongLivedLeader` |
 | [enrol-named-twice-gives-a-wrong-key](enrol-named-twice-gives-a-wrong-key.md) | fixed | `TestATerminalThatIsNamedTwiceIsEnrolledOnce` |
+| [example-banks-decline-fees](example-banks-decline-fees.md) | fixed | `TestABanksGatewayAllowsTheNetworksFeeAndNoMore` |
 | [export-lacks-postings-for-ever](export-lacks-postings-for-ever.md) | fixed, in the pages alone | `TestAQuietShardSealsItsPaymentsAndKeepsItsNewestPostings` |
 | [export-of-a-place-that-is-behind](export-of-a-place-that-is-behind.md) | refuted | `TestAnExportDuringAnUploadEndsBeforeItAndTheNextGoesOn` |
 | [export-refused-during-an-upload](export-refused-during-an-upload.md) | fixed | `TestAnExportDuringAnUploadEndsBeforeItAndTheNextGoesOn` |
@@ -579,8 +636,10 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [far-voter-swaps-for-nothing](far-voter-swaps-for-nothing.md) | refuted | `TestAFarVoterThatThinksKeepsItsStreams` |
 | [fee-bars-a-raise-after-a-capture](fee-bars-a-raise-after-a-capture.md) | fixed | `TestARaiseAfterACaptureOwesARequiredFeeOnlyOnWhatItAdds` |
 | [following-a-period-spins](following-a-period-spins.md) | fixed | `TestAFollowerAtTheEndOfAPeriodIsKeptWaiting` |
+| [format-refused-after-an-early-start](format-refused-after-an-early-start.md) | fixed | `TestServersThatWereStartedTooEarlyCanBeFormatted` |
 | [four-doors-stall-a-leader](four-doors-stall-a-leader.md) | fixed | `TestADoorsReportSpendsNothingOnTerminalsThatHaveNoInvitation` |
 | [full-disk-start-panics](full-disk-start-panics.md) | fixed | `TestAStartThatFailsLeavesNoCompactionRunning` |
+| [full-door-evicts-long-leases](full-door-evicts-long-leases.md) | fixed | `TestAConnectionKeepsALongLeaseUntilItEnds` |
 | [full-door-evicts-waiters-and-holders](full-door-evicts-waiters-and-holders.md) | fixed | `TestAFullDoorSparesConnectionsThatKeepALeaseOrAPlace` |
 | [further-standby-never-takes-over](further-standby-never-takes-over.md) | fixed | See the entry |
 | [grant-longer-than-max-lease](grant-longer-than-max-lease.md) | fixed | see the entry |
@@ -597,7 +656,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [interrupted-recover-cannot-go-on](interrupted-recover-cannot-go-on.md) | fixed | `TestAnInterruptedRecoveryGoesOnAndNoFlagIsDropped` |
 | [invitation-overstates-its-time](invitation-overstates-its-time.md) | fixed | `TestAnInvitationsTimeRunsWhileItWaitsForAPoll` |
 | [kept-out-terminal-not-told-why](kept-out-terminal-not-told-why.md) | fixed | `TestATerminalThatIsKeptOutIsToldWhyAndHearsNothingUntilItIsLetIn` |
-| [late-answers-after-a-blackout](late-answers-after-a-blackout.md) | partly fixed: it came back, and remains on a badly starved host | `TestACrowdComputesItsHandshakesInTurns` |
+| [late-answers-after-a-blackout](late-answers-after-a-blackout.md) | fixed in the simulation | `TestAfterABlackoutOnAStarvedHostNoAnswerIsLate` |
 | [leader-behind-a-narrow-link-stays](leader-behind-a-narrow-link-stays.md) | fixed | `TestALeaderThatHearsEverLaterIsReplaced` |
 | [limited-till-cannot-capture](limited-till-cannot-capture.md) | fixed | `TestATillCapturesItsHoldWhateverItsDailyLimitIsByThen` |
 | [list-during-a-split-leaves-out-the-child](list-during-a-split-leaves-out-the-child.md) | fixed | `TestAListThatMeetsASplitBeginsAgain` |
@@ -607,7 +666,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [lock-slips-and-negative-times](lock-slips-and-negative-times.md) | fixed | `TestNoTimeInAFlagIsNegative` |
 | [locks-of-one-terminal-evict-each-other](locks-of-one-terminal-evict-each-other.md) | fixed | `TestATerminalsWaitersDoNotEvictEachOther` |
 | [long-backup-loses-its-cut](long-backup-loses-its-cut.md) | fixed | `TestReplicasThatAreNotBeingReadKeepACutThatIsOpen` |
-| [long-pay-all-loses-its-lease](long-pay-all-loses-its-lease.md) | partly fixed | its script |
+| [long-grpc-message-gets-no-problem](long-grpc-message-gets-no-problem.md) | fixed | `TestALongOrCompressedMessageGetsAProblem` |
+| [long-pay-all-loses-its-lease](long-pay-all-loses-its-lease.md) | fixed | see the entry |
 | [lost-payment-to-a-lost-account](lost-payment-to-a-lost-account.md) | fixed | None |
 | [lowered-limit-stops-counted-draws](lowered-limit-stops-counted-draws.md) | fixed | `TestALoweredLimitLetsATillDrawThatMuchOfItsReservation` |
 | [lowered-vote-timeout-stops-further-captures](lowered-vote-timeout-stops-further-captures.md) | fixed | `TestARaiseFallsBackToTheDefaultTimeout` |
@@ -625,7 +685,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [node-acquire-refuses-a-class-with-private-fields](node-acquire-refuses-a-class-with-private-fields.md) | fixed | see the entry |
 | [node-capture-more-fails-as-not-found](node-capture-more-fails-as-not-found.md) | fixed | see the entry |
 | [node-ignores-a-repeated-invitation](node-ignores-a-repeated-invitation.md) | fixed | See the entry |
-| [node-slip-lifts-a-restriction](node-slip-lifts-a-restriction.md) | fixed | See the entry |
+| [node-slip-lifts-a-restriction](node-slip-lifts-a-restriction.md) | fixed | see the entry |
 | [null-time-pays-a-hold-outright](null-time-pays-a-hold-outright.md) | fixed | `TestANullTimeDoesNotPayOutrightOrAgain` |
 | [offered-snapshot-loses-its-log](offered-snapshot-loses-its-log.md) | fixed | `TestACopyStartsAgainIfItsDonorIsLost` |
 | [old-command-line-refuses-first-witnesses](old-command-line-refuses-first-witnesses.md) | fixed | `TestASpreadGivesWitnessesThoughAReplicaDiesMeanwhile` |
@@ -634,7 +694,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [one-hasty-till-shuts-its-members-windows](one-hasty-till-shuts-its-members-windows.md) | fixed | `TestATillThatIsOverItsRateNarrowsNoOtherWindow` |
 | [open-console-holds-up-a-rotation](open-console-holds-up-a-rotation.md) | fixed | `TestAnOpenConsoleTakesUpItsRenewedCertificate` |
 | [oracle-misplaces-a-waiter-queued-afresh](oracle-misplaces-a-waiter-queued-afresh.md) | fixed | `TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace` |
-| [order-outlasts-its-time-after-an-outage](order-outlasts-its-time-after-an-outage.md) | open | `TestAnOrdersTimeIncludesAnOutage` |
+| [order-outlasts-its-time-after-an-outage](order-outlasts-its-time-after-an-outage.md) | partly fixed | `TestAnOrdersTimeIncludesAMeasuredOutage` |
 | [owners-fee-bars-an-equal-raise](owners-fee-bars-an-equal-raise.md) | fixed | `TestADelegatesRaisePaysAnEqualFeeOnlyIfTheOwnerOwesIt` |
 | [partial-partitions-of-five-drained](partial-partitions-of-five-drained.md) | fixed | `TestALeaderThatMostDoNotHearStepsDown` |
 | [pause-forgets-a-vote](pause-forgets-a-vote.md) | fixed | `TestTheHandlerIsNotAskedAgainHoweverLateARepeatComes` |
@@ -642,24 +702,28 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [pay-exits-141-on-closed-pipe](pay-exits-141-on-closed-pipe.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
 | [paying-once-runs-out-of-deposits](paying-once-runs-out-of-deposits.md) | fixed | `TestATillWhoseOrdersAllCommitNeverLacksADeposit` |
 | [payroll-does-not-say-why](payroll-does-not-say-why.md) | fixed | `TestAPayrollThatCannotBeginSaysWhy` |
+| [payroll-refuses-ordinary-headings](payroll-refuses-ordinary-headings.md) | fixed | `TestAPayrollAsPeopleWriteItIsPaidAsACleanOne` |
 | [plain-await-keeps-dead-waiters](plain-await-keeps-dead-waiters.md) | fixed | `TestAPlainAwaitIsAskedOnce` |
-| [plain-calls-lose-their-wait-for-credit](plain-calls-lose-their-wait-for-credit.md) | fixed | `TestTheTimeThatAPlainCallWasLeftUnreadCountsTowardsItsDeadline` |
+| [plain-calls-lose-their-wait-for-credit](plain-calls-lose-their-wait-for-credit.md) | partly fixed | `TestTheTimeThatAPlainCallWasLeftUnreadCountsTowardsItsDeadline` |
 | [practice-ends-the-live-mirror](practice-ends-the-live-mirror.md) | fixed | `TestAPracticeDoesNotEndTheMirrorOfARunningCluster` |
 | [printed-id-hides-a-repeated-field](printed-id-hides-a-repeated-field.md) | fixed | `TestAFieldThatIsGivenTwiceIsRefusedBesideAPrintedID` |
 | [pushes-keep-a-ceiling](pushes-keep-a-ceiling.md) | fixed | `TestACeilingGoesThoughOnlyPushesAndPendingAreHeard` |
 | [quiet-shard-floor](quiet-shard-floor.md) | fixed | `TestTheFloorOfAQuietShardRises` |
 | [reads-stop-when-disks-stall](reads-stop-when-disks-stall.md) | fixed | `TestReadsAreAnsweredHoweverLongTheLogStalls` |
-| [rebuilt-leader-leaves-a-hole](rebuilt-leader-leaves-a-hole.md) | open | `TestAShortOutageOfThePlaceLeavesNoHoleThoughAReplicaIsRebuilt` |
+| [rebuilt-leader-leaves-a-hole](rebuilt-leader-leaves-a-hole.md) | fixed | `TestAShortOutageOfThePlaceLeavesNoHoleThoughAReplicaIsRebuilt` |
 | [recalled-invitations-crowd-out-new-ones](recalled-invitations-crowd-out-new-ones.md) | fixed | `TestAVoterWhoseInvitationsWereDroppedArrivesAgain` |
 | [recover-from-disks-cannot-copy-history](recover-from-disks-cannot-copy-history.md) | fixed | `TestRecoverFromDisksCopiesArchivedHistoryOnRequest` |
 | [recover-stops-at-a-lost-place](recover-stops-at-a-lost-place.md) | fixed | `TestRecoverSaysHowToGoOnWithOnlyTheDisks` |
 | [refused-beside-a-direct-attempt](refused-beside-a-direct-attempt.md) | refuted | `TestAClientThatSaysRefusedAnswersForEachOfItsOwnAttempts` |
+| [refused-move-blames-a-live-server](refused-move-blames-a-live-server.md) | fixed | `TestARefusalNamesFirstTheServerThatIsDown` |
 | [relays-skip-far-followers](relays-skip-far-followers.md) | fixed | `TestALeaderCutOffFromOtherShardsIsReachedThroughItsFollowers` |
 | [remove-cannot-be-run-again-at-its-end](remove-cannot-be-run-again-at-its-end.md) | fixed | `TestARemovalThatWasCutShortEndsOnlyWhenTheServersShowIt` |
 | [remove-puts-two-replicas-on-one-host](remove-puts-two-replicas-on-one-host.md) | fixed | `TestOneWeaknessExcusesNoOther` |
 | [remove-refuses-to-finish-its-own-plan](remove-refuses-to-finish-its-own-plan.md) | fixed | `TestEveryRouteIsSafeAtEachStepAndEndsFromAnyOfThem` |
 | [renewing-a-gateway-makes-it-a-till](renewing-a-gateway-makes-it-a-till.md) | fixed | `TestEnrollingAGatewayAgainDoesNotMakeItATill` |
+| [repair-needs-the-offline-key](repair-needs-the-offline-key.md) | fixed | `TestASpareTakesADeadServersPlaceWithTheAuthorityOffline` |
 | [resends-fill-a-stalled-leader](resends-fill-a-stalled-leader.md) | fixed | `TestResendsToAStalledReplicaAreBoundedInBytes` |
+| [restarted-server-hangs-up](restarted-server-hangs-up.md) | partly fixed | `TestACallerFromBeforeAResumptionReturnsWithoutWaitingForASweep` |
 | [restarted-doors-drop-waiters](restarted-doors-drop-waiters.md) | fixed | `TestAWaiterHasAWholePeriodFromItsDoorsQuickRestart` |
 | [restored-ledger-is-in-1970](restored-ledger-is-in-1970.md) | fixed | `TestTheRulesHoldBetweenARestoreAndItsActivation` |
 | [returning-voter-misses-open-invitations](returning-voter-misses-open-invitations.md) | fixed | `TestAVoterWhoseInvitationsWereDroppedArrivesAgain` |
@@ -668,15 +732,18 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [revoked-stand-ins-yes-stands](revoked-stand-ins-yes-stands.md) | fixed | See the entry |
 | [rotation-after-a-restore-locks-the-operator-out](rotation-after-a-restore-locks-the-operator-out.md) | fixed | `TestARestoreKeepsTheFirstOperatorsKey` |
 | [route-puts-a-witness-beside-a-replica](route-puts-a-witness-beside-a-replica.md) | fixed | `TestEveryRouteIsSafeAtEachStepAndEndsFromAnyOfThem` |
-| [same-point-cannot-be-restored-after-a-grow](same-point-cannot-be-restored-after-a-grow.md) | open | `TestARestoredClusterThatHasGrownIsSentToRecover` |
+| [same-point-cannot-be-restored-after-a-grow](same-point-cannot-be-restored-after-a-grow.md) | fixed | `TestAGrownClusterGoesBackToItsRestoredPointAsANewOne` |
 | [saved-up-deadlines](saved-up-deadlines.md) | fixed | `TestMembersTakeTurnsAtExpiring` |
+| [shell-under-a-lock-keeps-the-terminal](shell-under-a-lock-keeps-the-terminal.md) | fixed | `TestAShellUnderALockGivesTheTerminalBack` |
 | [short-lease-crowd-costs-two-leases](short-lease-crowd-costs-two-leases.md) | fixed | `TestADeadCrowdCostsOneGracePeriodWhateverLeasesItAskedFor` |
+| [short-lease-ends-at-a-handover](short-lease-ends-at-a-handover.md) | fixed | `TestALeaseOfASecondOutlastsAHandoverBetweenDistantSites` |
 | [short-lease-turn-told-not-waiting](short-lease-turn-told-not-waiting.md) | fixed | `TestABriefLeaseNeedsNoAcceptingOnceTheFirmTimeIsSpent` |
 | [side-streams-meet-at-one-server](side-streams-meet-at-one-server.md) | refuted | `TestConnectionsAndStreamsAreBounded` |
 | [simulator-cuts-a-missing-leader](simulator-cuts-a-missing-leader.md) | fixed | See the entry |
 | [simulator-hides-a-wait-for-the-manifest](simulator-hides-a-wait-for-the-manifest.md) | fixed | See the entry |
+| [slip-lifts-a-required-fee](slip-lifts-a-required-fee.md) | fixed | see the entry |
 | [slow-door-reconnect-storm](slow-door-reconnect-storm.md) | partly fixed | `TestABurstAtSlowDoorsFailsNoPaymentAndCausesNoHandshake` |
-| [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | partly fixed | `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` |
+| [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | fixed | `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` |
 | [slow-rounds-hold-expiry-up](slow-rounds-hold-expiry-up.md) | fixed | `TestSlowRoundsHaveMoreOverdueEntriesInFlight` |
 | [slow-supervisor-drops-the-job](slow-supervisor-drops-the-job.md) | fixed | `TestASupervisorThatStartsLateGoesByTheNewestOrder` |
 | [slower-voter-stays-behind](slower-voter-stays-behind.md) | fixed | `TestAVoterThatHasLostItsQueueIsBehindNoLonger` |
@@ -701,7 +768,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [tests-that-race-at-the-clients](tests-that-race-at-the-clients.md) | fixed | See the entry |
 | [tests-that-race-at-the-server](tests-that-race-at-the-server.md) | fixed | `TestAFailedSyncIsNotBelievedAfterARestart` |
 | [tests-that-race-in-the-drills](tests-that-race-in-the-drills.md) | fixed | `TestTheReaderDoesNotGiveUpOnAClusterThatKeepsAnswering` |
-| [true-disk-is-called-an-old-copy](true-disk-is-called-an-old-copy.md) | fixed | `TestOnlyADiskAtVersion3IsJudgedByItsFallbacks` |
+| [true-disk-is-called-an-old-copy](true-disk-is-called-an-old-copy.md) | fixed | `TestEverySetOfDisksHasAllThatPrecedesItsReportedTime` |
 | [turn-runs-out-during-a-cut](turn-runs-out-during-a-cut.md) | **partly fixed** | `TestATurnDoesNotRunOutWhileItsWaiterCannotBeHeard` |
 | [turn-runs-out-during-a-pause](turn-runs-out-during-a-pause.md) | fixed | `TestATurnDoesNotRunOutWhileItsShardIsPaused` |
 | [turn-runs-out-while-disks-stall](turn-runs-out-while-disks-stall.md) | fixed | `TestATurnDoesNotRunOutWhileDisksStall` |
@@ -710,6 +777,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [unlabelled-copy-is-trusted](unlabelled-copy-is-trusted.md) | refuted | `TestAWrongNumberForAnUnlabelledCopyStopsTheNextExport` |
 | [unread-call-gets-a-second-deadline](unread-call-gets-a-second-deadline.md) | fixed | `TestTheTimeThatACallWaitedAtItsDoorCounts` |
 | [unread-call-is-not-refunded](unread-call-is-not-refunded.md) | refuted | `TestACallThatIsGivenUpForHavingLainUnreadCostsCredit` |
+| [unread-settings-pass-for-a-change](unread-settings-pass-for-a-change.md) | fixed | see the entry |
 | [up-forgets-an-unfinished-restore](up-forgets-an-unfinished-restore.md) | fixed | `TestARestoreThatWasCutShortIsNotTakenForANewCluster` |
 | [vanished-folder-still-acknowledges](vanished-folder-still-acknowledges.md) | fixed | `TestAReplicaWhoseLogVanishesIsCopiedAgain` |
 | [void-lets-a-pending-raise-through](void-lets-a-pending-raise-through.md) | fixed | `TestARaiseThatIsPendingAtTheUpgradeBreaksNoObligation` |
@@ -719,7 +787,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [waits-outside-the-deadline](waits-outside-the-deadline.md) | fixed | `TestAPlainCallsWaitForItsTurnCountsTowardsItsDeadline` |
 | [watched-replica-never-catches-up](watched-replica-never-catches-up.md) | fixed | `TestWatchingAReplicaThatIsBehindDoesNotHoldItBack` |
 | [watchers-beyond-the-window-are-never-told](watchers-beyond-the-window-are-never-told.md) | fixed | see the entry |
-| [witness-wait-ends-short-leases](witness-wait-ends-short-leases.md) | open | `TestALeaseOfASecondCanBeKeptBetweenDistantSites` |
+| [witness-wait-ends-short-leases](witness-wait-ends-short-leases.md) | fixed | `TestALeaseIsKeptThoughItsAnswersAreSlow` |
 | [yes-by-hand-waits-for-the-window](yes-by-hand-waits-for-the-window.md) | fixed | see the entry |
 | [young-backup-loses-its-stand-ins](young-backup-loses-its-stand-ins.md) | fixed | `TestCutsThatWereReleasedGoBeforeOneThatHasYetToBeRead` |
 

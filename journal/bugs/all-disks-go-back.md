@@ -7,16 +7,20 @@
 **Cause.** A survey asked only whether the place had at least what the shard had shipped.
 
 **Fix.** Each leader first finds the end of the place's logs in its own log, by its count and its date, and likewise any backup beyond them. It writes nothing there until it has. If its log is shorter, or has another entry there, it has Raft confirm that it still leads, since a successor may have shipped those. It then logs `Forgotten`, as it does on a link's proof, and refuses what is queued, even a read that was waiting out a stall.
-For three seconds after a replica first sees a leader, it logs nothing until the place has answered or failed. So no call is served in the meantime.
+After every voter has rebooted, it [logs nothing until the place has answered](../awaiting-the-place.md), or an operator has vouched. So does a new shard that starts in a later boot than its format, since its disks look like copies from before its first entry. Copies from before an activation answer no member until an operator activates them again.
 
-**Test.** `TestAShardThatItsShippedLogShowsToBeOldAnswersNoMember`, `TestABackupShowsDisksToBeOldThoughNoShippedLogDoes`, `TestAReadThatWasQueuedInAStallIsRefusedOnceTheShardKnowsThatItWentBack` and `TestWhatASuccessorHasShippedIsNotALoss`.
+**Test.** `TestAShardOfOldDisksAnswersNoMemberWhileThePlaceOfItsBackupsIsAway`, `TestCopiesFromBeforeAShardsFirstEntryAnswerNoMemberWhileThePlaceIsAway`, `TestAShardThatItsShippedLogShowsToBeOldAnswersNoMember`, `TestABackupShowsDisksToBeOldThoughNoShippedLogDoes`, `TestAReadThatWasQueuedInAStallIsRefusedOnceTheShardKnowsThatItWentBack` and `TestWhatASuccessorHasShippedIsNotALoss`.
 
-**What is left.** If the place is away at the start, the shard serves until it is back, and stops then. Nothing shows the loss if there is no place, if the entries were never shipped, or if the place stays away until the replicas have dropped that part of their logs.
+**What is left.** Every copy goes back, and the place has nothing later: there is no place, or the entries were never shipped. That is about the last second, or all of an outage of the place. `TestAShardOfOldDisksAnswersNoMemberThoughWhatItLostWasNeverShipped` is expected to fail.
+The same goes for machines that are all resumed with their memory, while the place is away. A false vouch is [an issue of its own](vouch-is-believed.md).
 
-**Proof that it must serve.** Assume that (1) after a blackout, a cluster serves with no operator (P22); (2) no payment waits for the place (P121); and (3) a server knows only its disk, its clocks and its messages, and clients bring no proof of what they were told.
-Copy every disk at one moment, confirm a payment, and later boot the copies while the place is away. Each server has exactly the inputs of a run in which the power failed at that moment. By (1) and (2) that run serves, so by (3) this one does.
-This does not show that a loss must stay unnoticed once the replicas have dropped that part of their logs. No fix for that has been tried.
+**Proof.** Assume that (1) after a blackout, a cluster serves once its place, if it has one, has answered; (2) a running cluster confirms payments without waiting for the place; and (3) a server knows only its disk, memory, clocks and messages, and clients bring no proof of what they were told.
+Copy every disk. By (2), a payment is confirmed of which the place hears nothing. Cut the power, and boot the copies. Each server, and the place, has exactly the inputs of a run in which the power failed at the copy. By (1) that run serves, so by (3) this one does.
+Resumed machines have the inputs of a run in which all were only paused, which serves by (2).
 
-**Tried and dropped.** Waiting the three seconds after a failure of the place too. That worked, but only for so long, and broke (2) whenever the place was down. On paper: waiting for as long as it takes. After any blackout, a store in another region could then stop all payments.
+**Tried and dropped.** Waiting only three seconds for the place. A shard then served for as long as the place was away.
 
-**Cost.** Two listings for each leader. If the place hangs, a shard whose servers have all restarted serves up to three seconds later. A leader cannot read an encrypted log, so it stops even if the lost entries held nothing but the time. A cluster whose servers are all formatted again stops too, unless it is given a new id or place.
+**Cost.** Two listings for each leader. After a blackout, a place that is away stops payments until an operator vouches. A leader cannot read an encrypted log, so it stops even if the lost entries held nothing but the time. A cluster whose servers are all formatted again stops too, unless it is given a new id or place.
+
+**A second attempt on the proof,** on paper. It holds if every machine of the cluster goes back. Letting copies from before the first entry serve was only a choice, and has been undone.
+It does not cover one shard's voters going back while other machines live on. Links show that if the shard has since sent a message to one. Otherwise those machines could remember its position, as doors pass its answers on, and none does.

@@ -6,7 +6,7 @@
 
 **Cause.** That leader marked nothing, so the witnesses stayed blank. But a shard with witnesses on other hosts doubted no disk.
 
-**Fix.** Witnesses that came later count as none for [that doubt](old-disk-then-lost-disk.md), while most are blank or silent.
+**Fix.** A blank witness counts as silent, by [the rule for rejoining](../hidden-quorums.md).
 
 **Test.** `TestFirstWitnessesSpeakForNoDiskUntilTheyHaveBeenMarked`.
 

@@ -2,16 +2,18 @@
 
 **Kind:** hang. **State:** partly fixed. **Found by:** runs of the peak on 48 machines.
 
-**How it showed.** A load machine's host withheld over half of its time, and its 15,600 terminals then stalled on the way to their doors. One run failed 52,915 clean payments. With the fix below, another failed 20,017. The servers were healthy, and no answer was wrong.
+**How it showed.** A load machine's host withheld over half of its time, and its 15,600 terminals then stalled on the way to their doors. One run failed 52,915 clean payments. With a budget for handshakes, others failed 16,000 to 20,017. The servers were healthy, and no answer was wrong.
 
-**Cause.** Once the line's queue is long, every connection resends what is only late, and clients dial other servers. That traffic keeps the line full.
+**Cause.** Once a round trip took over 200 ms, each call brought a ping on both streams, and each invitation a check. Silence closed streams, and brought handshakes. TCP sent each connection's next packet four times.
+Together that was two to four times the payments' own traffic, so the line stayed full.
 
-**Fix.** Clients [ration their handshakes](../shared-uplink.md).
+**Fix.** [What clients and doors send falls as answers slow](../shared-uplink.md).
 
-**What is left.** TCP's own resends can sustain it, even with the kernel's usual timing and with far fewer pings. Terminals whose payments go through a gateway share a few connections, which TCP does slow down.
+TCP's pauses are [bounded too](../shared-uplink.md#waking-sooner), on Linux 6.15 and later.
 
-**It is worse than at `ceb0ca6`.** 3,000 terminals made the peak's mix at 480 payments a second, which takes 2.7 Mbit/s each way. They were behind a bridge in its own network namespace, whose `tbf` allowed 5 Mbit/s with 200 ms of queue, and 1 Mbit/s for 4 s.
-These ran side by side, once each, on a crowded machine whose stalls often filled the line before it was narrowed.
+**What is left.** The backlog must still cross the line, with as much again of pings, acknowledgements and copies. After a stall of 5 s, waits are normal 6 to 7 s later on a line that is a third used, and 13 s later on one that is half used, where a few payments time out. The target of 3 s is out of reach with pings as they are.
+
+**Tried and dropped.** These ran on `4b30034b`, with 3,000 terminals behind 5 Mbit/s that fell to 1 Mbit/s for 4 s: once each, side by side on a crowded machine.
 
 | Clients | Failed, of about 28,000 | Resends had died down by the end |
 |---|---|---|
@@ -23,11 +25,9 @@ These ran side by side, once each, on a crowded machine whose stalls often fille
 | All that, with every wait stretched by the last ping's round trip | 503 | Yes |
 | Never watching for silence | 43 | Yes |
 
-Once a round trip takes over 200 ms, each call brings a ping on both streams, and a lost ping brings a swap or a handshake. In a like run, pings rose from about 600 a second to 1,600, beside 1,000 calls.
-`ceb0ca6` put its pings off after a late one. [Hints](../hints.md) replaced that, but a door hints only at its own lag, and not at the line's.
+That stretch was the guess that caused [standby-late-after-slowness](standby-late-after-slowness.md). The fix stretches only after two late pings in a row.
 
-**Tried and dropped.** Each row after the second. The stretch is the guess that caused [standby-late-after-slowness](standby-late-after-slowness.md), and without it none recovered. Six simpler forms of it failed 1,375 to 3,914, under worse stalls. In the model, only the last row passes.
-On a line of 4 Mbit/s, keeping both silent streams for 30 s or more failed 3,844 against 3,963, and with TCP's usual timing and more patient keepalives too, 3,626.
-Not tried: a door could read a socket's queueing delay from the kernel, and tell the client to be patient for some seconds.
+**Test.** `TestTillsRecoverOnASharedUplinkThatOnlyHadRoomForTheirPayments` and `TestTillsRecoverOnceTheirSharedUplinkDoes`, whose line is a model; `line.txt` in `internal/clientcore/testdata`; `TestTerminalsAreCheckedLaterWhileManyAtTheirAddressSpeakLate`.
+`TestWaitsAreNormalWithinThreeSecondsOfALinesStall` is expected to fail.
 
-**Test.** `TestTillsRecoverOnceTheirSharedUplinkDoes` passes. `TestTillsRecoverOnASharedUplinkThatOnlyHadRoomForTheirPayments` is expected to fail. Its line is a model, in which handshakes matter more than they do on a real one.
+**Cost.** While a line lags, and until the next prompt answer, a dark path to a door takes up to 4 s to notice. A lost packet costs a terminal 200 ms, and not 50.

@@ -1,6 +1,6 @@
 # `tollgate lock` read every thread of a job before it killed it
 
-**Kind:** wrong answer (minor). **State:** partly fixed; the rest is [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md). **Found by:** a tester of the clients.
+**Kind:** wrong answer (minor). **State:** fixed, the last of it with [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md). **Found by:** a tester of the clients.
 
 **How it showed.** A job with 5,000 threads, under `--ttl 500ms`, wrote 19 ms into the next lease. So did such a process's child, by up to 34 ms, on a crowded machine.
 

@@ -15,14 +15,14 @@ At `62de3b6` the manual, the journal and the recorded runs admitted these faults
 | With no witnesses, an operator vouches for an old or decayed disk | **Open:** [vouch-is-believed](vouch-is-believed.md) | vouch-for-a-damaged-last-record, format-bundle-or-false-vouch |
 | Servers that a restore did not stop go on confirming | **Open:** [old-cluster-still-serves](old-cluster-still-serves.md) | old-cluster-still-serves, terminal-uses-the-replaced-cluster, renewal-admits-the-kept-out, restore-misses-a-shard |
 | A cluster with no sound backup yet cannot be restored | **Open:** [disks-alone-cannot-be-salvaged](disks-alone-cannot-be-salvaged.md) | young-or-damaged-backup |
-| A copy of a disk is taken for the disk | **Open:** [salvage-believes-an-old-copy](salvage-believes-an-old-copy.md) | salvage-believes-an-old-copy |
+| A copy of a disk is taken for the disk | **[Fixed](salvage-believes-an-old-copy.md):** `TestAnOldCopyHasAllThatPrecedesTheReportedTime` | salvage-believes-an-old-copy |
 | A disk is lost during a move | **Open:** [move-leaves-a-replica-short](move-leaves-a-replica-short.md) | move-leaves-a-replica-short, move-spends-the-spare-replica |
 | A running mirror removes a takeover's point | **[Fixed](mirror-removes-a-takeovers-point.md):** `TestATakeoverThatCannotEndItsMirrorKeepsItsPoint` | mirror-removes-a-takeovers-point, mirror-removes-takeover-point |
 | A revocation is confirmed into a bare mount point | **[Fixed](unmounted-share-swallows-the-backups.md):** `TestAClusterOnOneHostTakesNoBackupIntoABareMountPoint` | L5 |
 | With no witnesses, one disk is old and another lost | **[Fixed](old-disk-then-lost-disk.md):** `TestWithNoWitnessesAnOldDiskAndALostOneStopTheShard` | old-disk-then-lost-disk |
 | A mirror ignores backups while no logs come | **[Fixed](mirror-stands-still-without-logs.md):** `TestAMirrorCopiesBackupsWhileNoLogsCome` | mirror-stands-still-without-logs, mirror-stands-still |
 | A lagging mirror skips logs that a dead shard needs, or believes a false 404 | **[Fixed](mirror-stands-still-without-logs.md):** `TestAMirrorSkipsNoLogThatTheNewestCutNeeds`. **[Fixed](gateways-404-restores-an-older-backup.md):** `TestARequestThatFailsOnceIsRepeated` | L6 |
-| A rebuilt leader, or a child's second, leaves a hole in the shipped log | **Open:** [rebuilt-leader-leaves-a-hole](rebuilt-leader-leaves-a-hole.md). **[Fixed](child-log-hole-after-birth.md):** `TestAChildWhoseLeaderDiesAtItsBirthLeavesNoHoleInItsShippedLog` | child-log-hole-after-birth, L7 |
+| A rebuilt leader, or a child's second, leaves a hole in the shipped log | **[Fixed](rebuilt-leader-leaves-a-hole.md):** `TestAShortOutageOfThePlaceLeavesNoHoleThoughAReplicaIsRebuilt`. **[Fixed](child-log-hole-after-birth.md):** `TestAChildWhoseLeaderDiesAtItsBirthLeavesNoHoleInItsShippedLog` | child-log-hole-after-birth, L7 |
 | A salvage drops one side of a fork unlisted | **[Fixed](salvage-keeps-the-longer-fork.md):** `TestDisksThatForkedKeepOneSideAndExportTheOther` | salvage-keeps-the-longer-fork |
 | A log that lacks its last record reaches its sync marker | **[Fixed](deleted-log-passes-for-a-true-disk.md):** `TestALogThatLacksItsLastRecordKeepsItsOldSerial` | L1 |
 | A bad `OPTIONS` file costs a sound log | **[Fixed](damaged-options-file-costs-a-replica.md):** `TestADamagedNoteOfPebblesOptionsCostsNothing`. **No bug** for the lack of a scrub of rows, since every read checks them | L3 |
@@ -39,7 +39,7 @@ At `62de3b6` the manual, the journal and the recorded runs admitted these faults
 | A resumed door carries out a call that it refused, which the seeds excuse | **Open:** [resumed-door-repeats-a-refused-call](resumed-door-repeats-a-refused-call.md) | resumed-door-repeats-a-refused-call, seeds-excuse-resumed-refusals |
 | An old folder or a low `--generation` repeats tokens | **Open:** [generation-given-twice](generation-given-twice.md) | generation-given-twice, tokens-repeat-after-a-restore |
 | Refunds from version 1 are not counted | **Open:** [refunds-before-upgrade-uncounted](refunds-before-upgrade-uncounted.md) | refunds-before-upgrade-uncounted, older-refunds-uncounted |
-| Wrong clocks end a day early | **Open:** [wrong-clock-moves-the-day](wrong-clock-moves-the-day.md) | wrong-clock-moves-the-day |
+| After a blackout, a limit renews late | **Open:** [wrong-clock-moves-the-day](wrong-clock-moves-the-day.md) | wrong-clock-moves-the-day |
 | An outage that the clocks do not agree on extends deadlines | **Open:** [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | one-clock-behind-moves-deadlines, suspended-shard-stretches-deadlines, deadlines-follow-a-wrong-clock, election-stretches-a-deadline |
 | A job runs on under the next holder | **Open:** [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md) | lock-job-outlives-both-processes, lock-job-outlives-its-lease, kill-waits-for-threads, lock-misses-hidden-daemons |
 | `lock` exits with 0 though its lease was ended | **[Fixed](lock-says-stopped-of-a-finished-job.md),** if the cluster can be asked in time: `TestALockWhoseLeaseWasEndedBeforeItsNextRenewalSaysSo` | lock-says-stopped-of-a-finished-job |
@@ -109,13 +109,13 @@ At `62de3b6` the manual, the journal and the recorded runs admitted these faults
 
 | Fault | Verdict | Reported as |
 |---|---|---|
-| Answers are late, and payments fail, while terminals return from a blackout | **Open:** [late-answers-after-a-blackout](late-answers-after-a-blackout.md) | late-answers-after-a-blackout, L47, blackout-fails-payments, blackout-fails-open-payments |
+| Answers are late, and payments fail, while terminals return from a blackout | [late-answers-after-a-blackout](late-answers-after-a-blackout.md): answers are in time, in the simulation | late-answers-after-a-blackout, L47, blackout-fails-payments, blackout-fails-open-payments |
 | Slowness feeds itself on a full machine | **Open:** [slow-door-reconnect-storm](slow-door-reconnect-storm.md) | slow-door-reconnect-storm, peak-collapses-on-one-machine, many-shards-fall-behind, starved-server-misses-5-s |
-| Resends keep a shared line full | **Open:** [full-shared-line-stays-full](full-shared-line-stays-full.md) | full-shared-line-stays-full |
-| With very slow paths or disks, a decision is over 5 s late | **Open:** [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | slow-election-misses-the-deadline, slow-syncs-endless-elections |
+| Resends keep a shared line full | **Open:** [full-shared-line-stays-full](full-shared-line-stays-full.md), which now clears, but slowly | full-shared-line-stays-full |
+| With very slow paths or disks, a decision is over 5 s late | **[Fixed](slow-election-misses-the-deadline.md):** `TestAShardThatChangesItsLeaderAsItsPathsTurnSlowDecidesInTime` | slow-election-misses-the-deadline, slow-syncs-endless-elections |
 | With slow rounds, a great many deadlines at once are met late | **[Fixed](slow-rounds-hold-expiry-up.md):** `TestAFullRoomExpiresInTimeThoughRoundsAreSlow` | slow-rounds-hold-expiry-up |
 | So they are on a slow machine, or behind over 1,024 hoarders | **Not reached** | pile-up-overruns-on-a-slow-machine, saved-up-deadlines |
-| In a cut, a dead waiter keeps a lock, or a live one loses its turn | **Open:** [dead-waiter-keeps-a-lock-for-an-outage](dead-waiter-keeps-a-lock-for-an-outage.md) | dead-waiter-keeps-a-lock-for-an-outage, dead-waiter-keeps-a-lock, turn-runs-out-during-a-cut, waiters-dropped-on-crowded-cores |
+| In a cut, a dead waiter keeps a lock, or a live one is overtaken | **Open:** [dead-waiter-keeps-a-lock-for-an-outage](dead-waiter-keeps-a-lock-for-an-outage.md) | dead-waiter-keeps-a-lock-for-an-outage, dead-waiter-keeps-a-lock, turn-runs-out-during-a-cut, waiters-dropped-on-crowded-cores |
 | A live majority waits for its witnesses, or for another replica | **Open:** [majority-needs-its-witnesses](majority-needs-its-witnesses.md) | majority-without-witnesses-stops, majority-stops-without-witnesses, reboot-while-another-is-down, site-down-and-another-reboots, site-down-and-reboot, five-replicas-reboot, forked-followers-wait-for-a-dead-leader |
 | A fork and a blackout leave no leader | **[Fixed](fork-and-blackout-stop-a-shard.md):** `TestAShardWhoseLogForkedJustBeforeABlackoutGoesOn` | fork-and-blackout-stop-a-shard |
 | Doors send terminals round when no shard has a leader | **[Fixed](doors-blame-themselves.md):** `TestDoorsThatAllFareTheSameSendNobodyAway` | doors-blame-themselves |

@@ -1,6 +1,6 @@
 # Answers take over 2 s after a blackout
 
-**Kind:** broken promise (Termination), and a fault of the load. **State:** partly fixed: it came back, and remains on a badly starved host. **Found by:** `drill blackout --full`.
+**Kind:** broken promise (Termination), and a fault of the load. **State:** fixed in the simulation, and not yet run at full size on a starved host. **Found by:** `drill blackout --full`.
 
 **How it showed.** `drill blackout --full` counted 60 to 3,811 answers over 2 s in six runs. The load ran late too. Once it kept time, there were still up to 1,626, on 32 cores that ran nothing else.
 
@@ -84,9 +84,9 @@ A pass of the poller took 0.4 to 2 s, of which it often read terminals for 25 ms
 [The fixes and their runs](../blackout.md#taking-on-only-what-can-be-answered) have their own entry. The tests are `TestAfterABlackoutSlowDoorsAreGivenOnlyWhatTheyCanAnswer`,
 `TestHandshakesBeginMoreSlowlyTheLongerCallsWaitAndNeverStop` and `TestAConnectionThatGoesFirstForItsAgeHasALongTurn`.
 
-**Still open.** No window is less than one call, and a pass writes all that it owes before it reads again. So a door that is starved enough falls seconds behind its own terminals, and its leaders' answers wait too.
+**It stayed on a starved host.** No window is less than one call, and a pass writes all that it owes before it reads again. So a door that is starved enough falls seconds behind its own terminals, and its leaders' answers wait too.
 Calls then time out and are repeated. Beside other programs that took much of the machine, six runs at full size had 2, 299, 978, 3,093, 20,992 and over two million late answers. Four did not recover, and in the last two the load itself was late or was stopped.
-`TestAfterABlackoutOnAStarvedHostNoAnswerIsLate` is expected to fail.
+`TestAfterABlackoutOnAStarvedHostNoAnswerIsLate` is that case.
 
 In that test, tills send 10,500 calls in the first second of the starving, before most have been told of it. Their pings and 2,000 handshakes then take most of the doors' time. These were tried in the model, and dropped:
 
@@ -101,3 +101,9 @@ In that test, tills send 10,500 calls in the first second of the starving, befor
 | Both, with clients that never ping or move | 1.8 | 282 |
 
 Only the last is in time, and it serves almost nothing.
+
+## The last cause
+
+10. **Repeats.** Of those 10,500 calls, about 8,500 were repeats of payments that had been refused while there was no leader.
+
+Now [a door recalls what it has refused](../recalls.md), at its own pace. The test's slowest answer is 1.54 s, and 6,990 payments end in it. Clients of the third release still repeat, and a door that cannot even refuse one call from each of its tills in 2 s is still late.

@@ -1,6 +1,6 @@
 # `tollgate lock` left a daemon running where /proc hides processes
 
-**Kind:** wrong answer. **State:** partly fixed; the rest is [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md). **Found by:** a tester of the clients.
+**Kind:** wrong answer. **State:** fixed, the last of it with [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md). **Found by:** a tester of the clients.
 
 **How it showed.** With `hidepid=2`, a daemon that had forbidden core dumps outlived the release of its lease.
 

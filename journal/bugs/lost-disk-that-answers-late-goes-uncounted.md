@@ -6,7 +6,7 @@
 
 **Cause.** From the logs and the code: the empty host's witness answered before its replica. That passed for a blackout from which one machine does not return, and [the doubt](old-disk-then-lost-disk.md) counted only disks that were known to be lost.
 
-**Fix.** On shared hosts, a silent replica is awaited while a witness is blank and most are not proven.
+**Fix.** A silent replica is awaited while a witness is blank and another is unproven, by [the rule for rejoining](../hidden-quorums.md).
 
 **Test.** `TestASilentReplicaIsAwaitedIfABlankWitnessMayShareItsHost`. The failure was not repeated on real processes.
 

@@ -1,6 +1,6 @@
 # A mirror followed a fork in silence
 
-**Kind:** lost data. **State:** partly fixed; the rest is [mirror-still-follows-a-fork](mirror-still-follows-a-fork.md). **Found by:** a reading of the code.
+**Kind:** lost data. **State:** fixed, with [mirror-still-follows-a-fork](mirror-still-follows-a-fork.md). **Found by:** a reading of the code.
 
 **How it showed.** Given a place with two histories of a shard, a mirror went on with the later, and reported nothing. Its next rounds would remove the earlier, whose payments a takeover could then not list.
 

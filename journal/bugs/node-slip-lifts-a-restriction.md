@@ -13,4 +13,4 @@
 **Tried and dropped.** On paper: the same in Go. There an empty slice or a zero is how a field is left out, and `Restrictions` says so.
 
 **Cost.** A caller that wrote `accounts: []` or `limit: 0n` for "any" must leave the field out.
-Restrictions that were read are sent as they are, so emptying their `accounts` still means "any", as in Go and the API.
+Restrictions that were read can be sent back unchanged. A changed copy is refused if an empty field in it would lift what the terminal has now.

@@ -6,7 +6,7 @@
 
 **Cause.** That looked like a blackout which had killed one disk. Only the lost disk had known that the other was old.
 
-**Fix.** Once a shard with no witnesses has lost a disk, its unproven disks count against it too. If those and the lost ones are a majority, each unproven one waits for `tollgate vouch`, and `status` says so. The same holds if its witnesses share its replicas' hosts, one of them is blank or silent, and most are not proven.
+**Fix.** Once a shard with no witnesses has lost a disk, its unproven disks count against it too. If those and the lost ones are a majority, each unproven one waits for `tollgate vouch`, and `status` says so. That is now a case of [one rule](../hidden-quorums.md).
 
 **Test.** `TestWithNoWitnessesAnOldDiskAndALostOneStopTheShard`, `TestWitnessesThatGoBackWithTheirHostsSpeakForNoDisk`, and the scripts of `rejoin`. Seven stories and the simulator's operator now vouch where they are advised to.
 

@@ -1,6 +1,6 @@
 # A plain call's deadline left out the time for which the door would not read it
 
-**Kind:** other promise (late answers). **State:** fixed. **Found by:** a tester of the doors.
+**Kind:** other promise (late answers). **State:** partly fixed. **Found by:** a tester of the doors.
 
 **How it showed.** Three gateways each opened 1,900 waiting `Feed` calls over gRPC. Nearly half took over 2 s.
 
@@ -9,5 +9,9 @@
 **Fix.** A connection adds up its pauses since its socket was last empty. Calls over gRPC and JSON, streams included, begin with that much of their deadline used. The last wait for a payment's outcome is within the deadline too.
 
 **Test.** `TestTheTimeThatAPlainCallWasLeftUnreadCountsTowardsItsDeadline`.
+
+**What is left.** On four cores of a busy machine, [the same burst](../final-reproductions.md) had late answers in 5 runs of 15: up to 777 calls, and 2.8 s. So had 71c58930, in 3 of 8. It has no test in CI.
+In two such runs with a trace, some calls ended over 2 s after the time at which the door reckoned that they had come. So the pauses are counted, and probably add up to more than the whole deadline. That is not proved.
+A wrong guess was that a short read clears the count while TCP's window still holds calls back. In eight runs, no count above 3 ms was cleared before the burst's end.
 
 **Cost.** Two readings of the clock for each read of such a socket.

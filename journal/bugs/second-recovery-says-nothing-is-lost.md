@@ -6,7 +6,7 @@
 
 **Cause.** The salvage's report was copied as it was.
 
-**Fix.** That line is kept only if the point is [of the last life that served](changed-point-admits-the-suspended.md). Otherwise the report names the cluster whose payments are lost.
+**Fix.** A report gives [only a time for each shard](../salvage.md#what-is-claimed). It also names the cluster whose payments are lost.
 
 **Test.** `TestEachRecoveryJudgesItsOwnPoint`.
 

@@ -41,7 +41,9 @@ With busy loops, runs there vary too much to rank the two designs. All but the f
 | 8 | 10 | 627 |
 | 8, with the cores exchanged, and hints by the mean wait | 2,052, in 154,922 attempts | 1,649, in 100,298 |
 
-**Test.** `TestABurstAtSlowDoorsFailsNoPaymentAndCausesNoHandshake` in the simulation, `slowness.txt` in `internal/clientcore/testdata`, which both clients run, and `TestAPauseOfThePollerIsNotChargedToTheOwnerThatItWasReading`.
+**And since then** a door that is behind [turns tills' payments away, and recalls them](../recalls.md). In the simulated burst no answer is late any more, and the longest wait is 7 s. On real servers, before tills held back their new work, with three busy loops on their core, the burst then failed one run of two, and the one run without the change. How many payments failed was not kept. It passed one run with no loop.
+
+**Test.** `TestABurstOfTillsAtSlowDoorsIsAnsweredInTime` and `TestABurstAtSlowDoorsFailsNoPaymentAndCausesNoHandshake` in the simulation, `slowness.txt` in `internal/clientcore/testdata`, which both clients run, and `TestAPauseOfThePollerIsNotChargedToTheOwnerThatItWasReading`.
 `TestABriefBurstFailsNoPayment` is the burst itself, and is expected to fail.
 
 **Still open.** Three runs with no busy loop, on that crowded machine, failed 0, 0 and 137. The last had a median wait of 2.6 s ten seconds later.

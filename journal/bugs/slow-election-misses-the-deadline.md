@@ -1,6 +1,6 @@
 # An election among slow disks misses the 5 s
 
-**Kind:** broken promise (Termination). **State:** partly fixed. **Found by:** the simulator, once it held payments to the 5 s while faults last. A tester then showed it on real processes, in two runs of two, by killing the leader of a shard whose syncs took 950 ms.
+**Kind:** broken promise (Termination). **State:** fixed. **Found by:** the simulator, once it held payments to the 5 s while faults last. A tester then showed it on real processes, in two runs of two, by killing the leader of a shard whose syncs took 950 ms.
 
 **How it showed.** A shard's syncs began to take 0.72 to 0.80 s, its leader was replaced, and a payment was still open 5 s after its deadline. Nobody had died. That was 3 of 583 seeds that were all given such a spell, or slow round trips.
 One in 1,351 missed them in an election with round trips of 0.9 s, and one in 2,785 under a leader that stayed, with syncs of 0.97 s. Those seeds were not kept.
@@ -31,14 +31,20 @@ Seven fit in 5 s only up to 0.7 s each. If the leader's disk hangs, its follower
 
 **Fix.** [Writes beside Raft](../asynchronous-writes.md) and [three rules](../elections.md) replaced most of that. A change of leader takes four writes, and a leader whose disk hangs goes on serving until it has handed over.
 
-**What is left.** In 300 random stories, syncs or round trips took 0.7 to 0.995 s, and the leader was left alone, killed, drained or given a hung disk. None with slow disks missed the 5 s.
-Seven did in which the leader was killed and round trips took 0.87 s or more. A death is then known after half a round trip and 700 ms, and four more follow.
-`TestAShardWithVerySlowPathsWhoseLeaderDiesDecidesInTime` is expected to fail.
-A handover can miss them too. In seed 2000944248000658 at `b4823e64`, one began just as round trips rose to 0.89 s. The successor was deposed 22 ms after it began to lead, and the shard still had no leader 3.4 s later.
+**Third fix.** Seven of 300 random stories still missed the 5 s, all with a killed leader and round trips of 0.87 s or more. So did a seed with a handover. There were three causes:
+
+1. A death is known after half a round trip and 700 ms, and four more round trips followed. The trial now runs during that wait, once the leader has missed two heartbeats. A message from the leader ends it, and a voter agrees only if it misses the leader too.
+2. When paths turn slow, followers begin trials, and the one with the shorter log is refused. That refusal arrived during its next trial, and Raft counts only a voter's first answer. A refusal is now ignored if the log has since caught up with the voter's.
+3. Two followers send each other little, so the mesh had not got used to their slow path. One voted for the successor of a handover, found it dark at once, and deposed it. A leader or a candidate is now not late unless it takes twice as long as a quorum does.
+
+With only the first mended, over 30 of 600 random changes of leader at round trips of 0.85 to 0.995 s missed the 5 s. With all three, none of 2,000 did:
+`go test ./internal/lab/sim -run AsItsPathsTurnSlow -slow-changes 2000`.
+No system meets 5 s at every speed, since a durable decision takes a round trip. A shard whose round trips take over a second counts as having no majority.
 
 **Test.** `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` fails without 1 or 2, `TestASlowShardWhoseLeaderDiesDecidesInTime` without 4, `TestASlowReplicaCompactsItsLogWithNoSyncOfItsOwn` without 5, and `TestASuccessorThatCatchesUpAtTheLastMomentWins` without 6.
 3 has no test of its own: without it, 4 of 156 random deaths among slow disks took a second election, and with it none of 162.
 `TestASlowShardThatChangesItsLeaderDecidesInTime` and `TestASlowShardWhoseLeadersDiskHangsDecidesInTime` failed until the second fix.
+`TestAShardWithVerySlowPathsWhoseLeaderDiesDecidesInTime` and `TestAShardThatChangesItsLeaderAsItsPathsTurnSlowDecidesInTime` failed until the third, and `TestARefusalOfAnEarlierTrialDoesNotSpoilTheNext` fails without its 2.
 
 The seeds used to excuse a crawling shard whenever it elected, and also whenever its writes took over 0.7 s. They no longer excuse it at all.
 With no excuse at all, and before 6, 1 of 2,052 spells of 0.6 to 0.99 s that followed other faults failed, by cause 6. Five more came within a second of the limit, and the three of them that were traced were handovers.

@@ -6,6 +6,6 @@
 
 **Cause.** An earlier release makes no fallbacks, and the last one was taken for the disk's age.
 
-**Fix.** The check applies only to a disk at version 3, which no earlier release can have run on.
+**Fix.** No disk is judged any more. A report gives [only a time for each shard](../salvage.md#what-is-claimed).
 
-**Test.** `TestOnlyADiskAtVersion3IsJudgedByItsFallbacks`.
+**Test.** `TestEverySetOfDisksHasAllThatPrecedesItsReportedTime`.

@@ -6,7 +6,7 @@
 
 **Cause.** Version 2 kept no note of whether a replaced hold had been captured, so the upgrade took each for captured.
 
-**Fix.** A raise that took over all of its first hold shows that none of that was captured. If the hold is in history, or was a raise itself, a void frees the order only if version 2 had freed it by the upgrade. What that gets wrong is part of [the known issue](raised-order-is-paid-twice.md).
+**Fix.** A raise that took over all of its first hold shows that none of that was captured. If the hold is in history, or was a raise itself, a void frees the order only if version 2 had freed it by the upgrade. From version 4, [the payer's postings say](raised-order-is-paid-twice.md).
 
 **Test.** `TestAVoidFreesTheOrderOfARaiseFromVersion2UnlessItsHoldHadPaid`.
 

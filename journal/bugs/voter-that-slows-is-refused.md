@@ -8,6 +8,11 @@
 
 **Fix.** None yet. The voter would have to report its queue.
 
+**Which half of P133 gives.** One half refuses a voter that is behind in time, and the other refuses nothing to one that only thinks. The two voters cast the same votes, so until then the second half gives.
+A wrong refusal is certain, prompt and soon over, and the payment can be sent again. A missed queue makes every payment wait out its time to vote, and then abort.
+
 **Test.** `TestAVoterThatComesToThinkSixSecondsLongerIsRefusedNothing`, which is expected to fail.
 
 **Cost.** None.
+
+**It has widened.** Since a swamped voter gets two seconds' work, one that comes to think 1.5 s longer is refused more often, if that is quick or its load then triples. [A second reading](../second-reading.md#what-the-new-rule-for-voters-costs) has the counts. It also found that more payments time out when a voter slows to a fifth in a storm.

@@ -11,3 +11,6 @@
 **Test.** `TestABusyShardSplitsThoughItsServersAreFarApart`, with round trips of 100 to 190 ms. Beyond 200 ms no entry waits for witnesses.
 
 **Cost.** Calls to such a parent wait longer than P448's 400 ms. On a crowded machine, the tester's `grow` took 31 s at 130 ms, and 36 s at 180 ms.
+
+**It came back with [offers](../offers.md),** before any release: the same test failed at 190 ms. The parent pauses only for a child that is under 300 to 600 ms behind,
+and at that distance one that keeps up is about that far behind. The allowance now grows by the parent's quickest round. The test is unchanged.

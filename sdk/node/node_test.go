@@ -40,6 +40,8 @@ func TestTypeScriptClient(t *testing.T) {
 	run(t, "node", "--test-reporter=spec", "dist/test/scripts.test.js")
 	run(t, "node", "--test-reporter=spec", "dist/test/offline.test.js")
 	run(t, "node", "--test-reporter=spec", "dist/test/slips.test.js")
+	run(t, "node", "--test-reporter=spec", "dist/test/arguments.test.js")
+	run(t, "node", "--test-reporter=spec", "dist/test/leases.test.js")
 
 	limits := domain.DefaultLimits()
 	limits.Shard.Window = 15 * time.Second // so that an id can expire
@@ -47,6 +49,7 @@ func TestTypeScriptClient(t *testing.T) {
 	localtest.Enrol(t, c, "1.1", "1.2", "2.1", "2.2", "9.9")
 	localtest.EnrolGateway(t, c, "1.7")
 	localtest.EnrolGateway(t, c, "1.8")
+	localtest.EnrolGateway(t, c, "2.7")
 	localtest.Open(t, c,
 		client.AccountRun{First: 1, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: 1_000_000},
 		client.AccountRun{First: 2, Count: 1, Owner: 2, Currency: "EUR"},

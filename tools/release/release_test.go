@@ -74,6 +74,7 @@ func TestARelease(t *testing.T) {
 		run(t, root, "mkdir", "-p", "etc", "var/lib/dpkg", "usr/lib/systemd")
 		run(t, root, "cp", "-r", "/lib/systemd/system", "usr/lib/systemd")
 		run(t, root, "install", "-D", "/bin/true", "bin/kill")
+		run(t, root, "install", "-D", "/bin/true", "usr/bin/install") // of coreutils, which every Debian has
 		run(t, root, "dpkg", "--root", root, "--force-script-chrootless", "--force-depends", "--force-not-root", "--log", "/dev/null", "--install", own.deb())
 		wantMatch(t, run(t, root, "cat", "etc/passwd"), `(?m)^tollgate:`)
 		wantMatch(t, run(t, root, "usr/bin/tollgate", "version"), `^tollgate 2\.0\.0-test,`)

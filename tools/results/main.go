@@ -20,7 +20,7 @@ import (
 )
 
 // pages are the files that hold tables, as paths from docs.
-var pages = []string{"../README.md", "performance.md", "promises.md", "results/checks.md", "results/runs.md", "../journal/costs-of-features.md"}
+var pages = []string{"../README.md", "performance.md", "promises.md", "results/checks.md", "results/runs.md", "../journal/costs-of-features.md", "../journal/older-figures.md"}
 
 //go:embed tables
 var tables embed.FS
@@ -100,6 +100,13 @@ func functions(docs string) template.FuncMap {
 	drill := func(name string, conditions ...string) (runs, error) {
 		return newest("drills", append(conditions, "drill="+name, "full=true")...)
 	}
+	beside := func(commit string, ours runs) (runs, error) {
+		r, err := all(ours.File)
+		if err != nil {
+			return runs{}, err
+		}
+		return r.controls(commit, ours)
+	}
 	promises := func() ([]section, error) { return readPromises(docs) }
-	return template.FuncMap{"all": all, "newest": newest, "drill": drill, "promises": promises}
+	return template.FuncMap{"all": all, "newest": newest, "drill": drill, "beside": beside, "promises": promises}
 }

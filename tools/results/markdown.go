@@ -42,6 +42,31 @@ func (rs runs) Range(key string) (string, error) {
 	return least + " to " + greatest, nil
 }
 
+// Wait is Range for a wait, with its unit. Runs in which it never ended are counted apart.
+func (rs runs) Wait(key string) (string, error) {
+	ended := slices.DeleteFunc(slices.Clone(rs.List), func(r record) bool { return r[key] == never })
+	if len(ended) == 0 {
+		return "endless", nil
+	}
+	span, err := runs{rs.File, ended}.Range(key)
+	if endless := len(rs.List) - len(ended); endless > 0 {
+		return fmt.Sprintf("%s ms, but endless in %d of %d runs", span, endless, len(rs.List)), err
+	}
+	return span + " ms", err
+}
+
+// Count is Range for a number of things, with their noun, which is given in the singular.
+func (rs runs) Count(key, noun string) (string, error) {
+	span, err := rs.Range(key)
+	switch span {
+	case "0":
+		return "no " + noun, err
+	case "1":
+		return "one " + noun, err
+	}
+	return span + " " + noun + "s", err
+}
+
 // Meets says how many of the runs meet a target, which is a list of conditions.
 func (rs runs) Meets(target ...string) (string, error) {
 	met, err := rs.matching(target)

@@ -74,6 +74,48 @@ func TestARowShowsEveryRunOfTheNewestCommit(t *testing.T) {
 	}
 }
 
+func TestFiguresReadAsPlainSentences(t *testing.T) {
+	for _, c := range []struct {
+		values      []float64
+		wait, count string
+	}{
+		{[]float64{0, 0}, "0 ms", "no payment"},
+		{[]float64{1}, "1 ms", "one payment"},
+		{[]float64{1200, 0}, "0 to 1,200 ms", "0 to 1,200 payments"},
+		{[]float64{never, 117, never}, "117 ms, but endless in 2 of 3 runs", ""},
+		{[]float64{never}, "endless", ""},
+	} {
+		var rs runs
+		for _, v := range c.values {
+			rs.List = append(rs.List, record{"n": v})
+		}
+		if got, err := rs.Wait("n"); err != nil || got != c.wait {
+			t.Errorf("%v as a wait: got %q, %v, want %q", c.values, got, err, c.wait)
+		}
+		if got, err := rs.Count("n", "payment"); c.count != "" && (err != nil || got != c.count) {
+			t.Errorf("%v as a count: got %q, %v, want %q", c.values, got, err, c.count)
+		}
+	}
+}
+
+func TestOnlyRunsThatTookTurnsAreCompared(t *testing.T) {
+	all := runs{List: []record{
+		{"commit": "old", "beside": "earlier", "command": "a", "p99_ms": 1.0},
+		{"commit": "old", "beside": "new", "command": "b", "p99_ms": 2.0},
+		{"commit": "first", "beside": "new", "command": "a", "p99_ms": 4.0},
+		{"commit": "old", "beside": "new", "command": "a", "p99_ms": 80.0},
+		{"commit": "new", "command": "a", "p99_ms": 20.0},
+	}}
+	ours := all.Newest()
+	theirs, err := all.controls("old", ours)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, _ := ours.Ratio("p99_ms", theirs); got != "0.25" {
+		t.Errorf("the ratio is %s, want 0.25", got)
+	}
+}
+
 func TestAClaimWithoutRunsIsAnError(t *testing.T) {
 	all := runs{List: []record{{"group": "peak", "p99_ms": 10.0}}}
 	if _, err := all.Where("group=lone"); err == nil {
@@ -133,7 +175,7 @@ func TestEachPromiseHasARowThatNamesACheck(t *testing.T) {
 		t.Fatal(err)
 	}
 	rows := regexp.MustCompile(`(?m)^\| P\d+ \|.*$`).FindAllString(page, -1)
-	if len(rows) != 159 {
+	if len(rows) != 168 {
 		t.Errorf("there are %d rows", len(rows))
 	}
 	for _, row := range rows {

@@ -129,6 +129,16 @@ func (rs runs) Newest() runs {
 	return runs{rs.File, kept}
 }
 
+// controls keeps the runs of an older commit that took turns with ours, under the same command. Their "beside" names our commit.
+func (rs runs) controls(commit string, ours runs) (runs, error) {
+	last := ours.List[len(ours.List)-1]
+	conditions := []string{"commit=" + commit, fmt.Sprint("beside=", last["commit"])}
+	for _, key := range []string{"group", "command", "flags"} {
+		conditions = append(conditions, fmt.Sprint(key, "=", last[key]))
+	}
+	return rs.Where(conditions...)
+}
+
 // Groups splits the runs by group, in alphabetical order.
 func (rs runs) Groups() []runs {
 	byName := map[string][]record{}

@@ -37,7 +37,7 @@ var numbersWith = map[Mark]*regexp.Regexp{
 	Comma: regexp.MustCompile(`^([-+]?)(\d+|[1-9]\d{0,2}(?:[.'’\pZ]\d{3})+)(?:,(\d+))?$`),
 }
 
-var notDigit = regexp.MustCompile(`\D`)
+func notDigit(r rune) bool { return r < '0' || r > '9' }
 
 // plain rewrites a number that has this mark as Parse takes it. It returns nothing for any other text.
 func (m Mark) plain(text string) string {
@@ -45,7 +45,7 @@ func (m Mark) plain(text string) string {
 	if parts == nil {
 		return ""
 	}
-	return strings.TrimSuffix(parts[1]+notDigit.ReplaceAllString(parts[2], "")+"."+parts[3], ".")
+	return strings.TrimSuffix(parts[1]+strings.Join(strings.FieldsFunc(parts[2], notDigit), "")+"."+parts[3], ".")
 }
 
 // A Notation is what has been said about how a file writes its amounts.
@@ -57,10 +57,23 @@ type Notation struct {
 // accountantsMinus matches a negative amount that is written (50.00) or 50.00-.
 var accountantsMinus = regexp.MustCompile(`^\((\d.*)\)$|^(\d.*)-$`)
 
-// ParseCell is Parse for a spreadsheet's cell, which may have a decimal comma, grouped thousands or spare zeros.
+// ParseCell is Parse for a spreadsheet's cell, which may have a decimal comma, grouped thousands, spare zeros or an exponent.
 func (n Notation) ParseCell(text, currency string) (int64, error) {
 	text = strings.Replace(text, "\u2212", "-", 1) // the minus sign of Nordic spreadsheets
-	plain, err := n.Mark.read(accountantsMinus.ReplaceAllString(text, "-$1$2"))
+	if strings.HasSuffix(text, ")") || strings.HasSuffix(text, "-") {
+		text = accountantsMinus.ReplaceAllString(text, "-$1$2")
+	}
+	if n.Unit == Minor && scientific.MatchString(text) {
+		whole, err := n.Mark.Whole(text)
+		if err != nil {
+			return 0, err
+		}
+		return Parse(whole, currency, n.Unit)
+	}
+	plain, err := n.Mark.read(text, decimals[currency])
+	if err != nil && scientific.MatchString(text) {
+		return 0, fmt.Errorf("this is not an amount: %w", err)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -69,7 +82,7 @@ func (n Notation) ParseCell(text, currency string) (int64, error) {
 
 // Whole rewrites a whole number that a spreadsheet has formatted, such as 100.0 or 20 000, as bare digits. It leaves other text as it is.
 func (m Mark) Whole(text string) (string, error) {
-	plain, err := m.read(text)
+	plain, err := m.read(text, 0)
 	if whole, fraction, _ := strings.Cut(plain, "."); strings.Trim(fraction, "0") == "" {
 		return whole, err
 	}
@@ -77,7 +90,14 @@ func (m Mark) Whole(text string) (string, error) {
 }
 
 // read is plain for a mark that may not be known. It then refuses a number that the two marks would read differently.
-func (m Mark) read(text string) (string, error) {
+// The number is to be exact to so many places.
+func (m Mark) read(text string, places int) (string, error) {
+	if text != "" && !strings.ContainsFunc(text, notDigit) {
+		return text, nil
+	}
+	if plain, err := m.withoutExponent(text, places); plain != "" || err != nil {
+		return plain, err
+	}
 	if m != "" {
 		plain := m.plain(text)
 		if plain == "" {

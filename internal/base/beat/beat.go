@@ -23,16 +23,16 @@ const (
 	// DoorCalls and MachineCalls are likewise for its packets of calls. The first lets them leave in the pass that read them.
 	DoorCalls    Gap = 25
 	MachineCalls Gap = 60
-	// Log is for a leader's entries.
+	// Log is for a leader's entries. A machine's leaders make theirs in step.
 	Log Gap = 100
 	// Link is for the packets in which leaders tell each other things.
 	Link Gap = 12
-	// Settle is for taking in other shards' acknowledgements.
-	Settle Gap = 25
+	// Linger is no gap, but the most that a packet or a sync waits for the machine's other replicas to add to it.
+	Linger Gap = 25
 	// Answer is for the packets that take answers and invitations to a door.
-	Answer Gap = 60
+	Answer Gap = 25
 	// Deliver is for a door's writes to a gateway.
-	Deliver Gap = 90
+	Deliver Gap = 40
 	// Heartbeat is for packets that have only Raft's heartbeats.
 	Heartbeat Gap = 100
 )
@@ -84,6 +84,15 @@ func (t *Turn) Wait(b *Beat, gap Gap, now time.Duration) time.Duration {
 		return 0
 	}
 	return max(t.last+b.Of(gap)-now, 0)
+}
+
+// WaitInStep is Wait for stages that act together, at the whole multiples of their gap on the clock.
+func (t *Turn) WaitInStep(b *Beat, gap Gap, now time.Duration) time.Duration {
+	if t.Quiet(b, now) {
+		return 0
+	}
+	length := max(b.Of(gap), 1)
+	return max(t.last.Truncate(length)+length-now, 0)
 }
 
 // Take notes that the stage has acted. Acting out of turn runs up no debt.

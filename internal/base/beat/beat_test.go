@@ -60,3 +60,20 @@ func TestTheLeastTimeIsForgottenWithinTwoSpans(t *testing.T) {
 		t.Errorf("got %d", got)
 	}
 }
+
+func TestStagesInStepActTogetherWheneverEachBegan(t *testing.T) {
+	b := New(nil, 32*ms)
+	for _, began := range []time.Duration{0, 5 * ms, 20 * ms} {
+		var turn Turn
+		var at []time.Duration
+		for now := began; now < 100*ms; now += ms {
+			if turn.WaitInStep(b, Log, now) == 0 {
+				turn.Take(b, now)
+				at = append(at, now/ms)
+			}
+		}
+		if !slices.Equal(at[Burst:], []time.Duration{32, 64, 96}) {
+			t.Errorf("it acted at %d ms", at)
+		}
+	}
+}

@@ -57,6 +57,12 @@ type (
 		Guarded  bool
 		Replaces domain.Revision
 	}
+	// SetScreening says whether an account's owner insists on voting on its credits. It is answered with a *domain.Account.
+	SetScreening struct {
+		OnAccount
+		Screened bool
+		Replaces domain.Revision
+	}
 	// Statement is answered with *domain.Postings, newest first.
 	Statement struct {
 		OnAccount
@@ -68,6 +74,7 @@ type (
 		// Reference, unless it is empty, leaves out the postings that have another. They still count towards Limit.
 		Reference string
 		// RefundsOf, if set, leaves only the credits that refund a sale, and ends at that sale's posting.
+		// With From, from version 4, that posting is listed and ends only its page.
 		// It needs no right to the account, so only a router sets it, and never gives the answer to its caller.
 		RefundsOf *domain.PaymentID
 	}
@@ -144,6 +151,12 @@ func (r *SetDelegates) Fields(c *codec.Coder) {
 func (r *SetGuard) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.Account)
 	c.Bool(&r.Guarded)
+	codec.Uint(c, &r.Replaces)
+}
+
+func (r *SetScreening) Fields(c *codec.Coder) {
+	codec.Uint(c, &r.Account)
+	c.Bool(&r.Screened)
 	codec.Uint(c, &r.Replaces)
 }
 

@@ -63,6 +63,10 @@ var Requests = codec.NewUnion[Request](
 	&GetRefunded{}, &SetDailyLimit{}, &GetRequirement{}, &SetRequirement{}, &ListHolds{},
 	&Split{},
 	&FindOrder{},
+	&ListOlderRaises{}, &PassOrders{},
+	&SetLayout{},
+	&SetScreening{},
+	&ConsentToRepair{},
 )
 
 // Answers codes any answer.
@@ -91,7 +95,7 @@ func Reads(r Request) bool {
 	switch r := r.(type) {
 	case *Status, *GetAccount, *ListAccounts, *Statement, *Feed, *Await, *Inspect, *Watch, *Get, *CheckToken, *Survey, *ListActs, *LastCut, *GetBudgets, *GetInviters:
 		return true
-	case *GetConfinement, *GetSettlement, *FindReadable, *GetRefunded, *FindOrder, *GetRequirement, *ListHolds:
+	case *GetConfinement, *GetSettlement, *FindReadable, *GetRefunded, *FindOrder, *GetRequirement, *ListHolds, *ListOlderRaises:
 		return true
 	case *OpenAccounts:
 		return r.CheckOnly

@@ -3,6 +3,7 @@ package call
 import (
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 // InHistory is a shard's answer to a call that it permits, but that only history can answer. Any of
@@ -14,10 +15,15 @@ type InHistory struct {
 	Acts uint64
 	// Life is for the cursor of a page of postings. A replica's saved rows may not know it yet.
 	Life domain.Generation
+	// Uncounted says that the payment may have refunds from version 1.
+	Uncounted bool
 }
 
 func (h *InHistory) Fields(c *codec.Coder) {
 	codec.Uint(c, &h.Through)
 	codec.Uint(c, &h.Acts)
 	codec.Uint(c, &h.Life)
+	if c.Version >= version.Fourth {
+		c.Bool(&h.Uncounted)
+	}
 }

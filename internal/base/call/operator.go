@@ -66,6 +66,8 @@ type (
 		OnlyRevokes bool
 		// Admits lets in those whom the folders of earlier clusters enrolled.
 		Admits bool
+		// Recorded, from version 4, binds a shard that awaits its activation. It too comes in the earlier calls.
+		Recorded *Recorded
 	}
 	// CloseGap ends the time in which a restored shard's members may propose their lost payments
 	// again. It goes to every shard, and is answered with a *domain.Done.
@@ -224,4 +226,7 @@ func (r *Activate) Fields(c *codec.Coder) {
 	codec.Slice(c, &r.Revoked)
 	c.Bool(&r.OnlyRevokes)
 	c.Bool(&r.Admits)
+	if c.Version >= version.Fourth {
+		codec.Optional(c, &r.Recorded)
+	}
 }

@@ -28,6 +28,8 @@ type (
 		Yes, Wait bool
 		// Amount is what the yes that captures an authorisation charges its payer. Zero means all that is held.
 		Amount int64
+		// DeclineCode is zero in a yes.
+		DeclineCode domain.DeclineCode
 		// ForMember makes it the vote of the caller's member, and not the caller's own.
 		ForMember bool
 		// Checked says that the digest is the payment's, whose terms can no longer change. Only the leader sets it.
@@ -64,7 +66,8 @@ func (r *Pay) Check(caller domain.TerminalID) *domain.Problem {
 func (r *Vote) Check(caller domain.TerminalID) *domain.Problem {
 	return cmp.Or(terminalsOnly(caller), checkID(&r.ID, caller),
 		refuseIf(r.Amount < 0, domain.BadAmount, "the amount to capture is negative: give what the payer is to be charged"),
-		refuseIf(r.Amount > 0 && !r.Yes, domain.Malformed, "a no has an amount: say yes to capture that, or leave it out"))
+		refuseIf(r.Amount > 0 && !r.Yes, domain.Malformed, "a no has an amount: say yes to capture that, or leave it out"),
+		refuseIf(r.Yes && r.DeclineCode != domain.DeclineCode{}, domain.Malformed, "a yes has a decline code: say no, or leave it out"))
 }
 
 // Party returns whose vote it is: the caller's, or its member's.
@@ -124,6 +127,9 @@ func (r *Vote) Fields(c *codec.Coder) {
 	c.Bool(&r.Wait)
 	if c.Version >= version.Second {
 		c.Bool(&r.ForMember)
+	}
+	if !r.Yes && c.Version >= version.Fourth {
+		r.DeclineCode.Fields(c)
 	}
 }
 

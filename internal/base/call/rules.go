@@ -1,6 +1,8 @@
 package call
 
 import (
+	"time"
+
 	"cmp"
 	"slices"
 
@@ -15,6 +17,8 @@ type (
 		Sale domain.PaymentID
 		// Recount has the router add up the postings too, for a sale from version 1. No shard sees it.
 		Recount bool
+		// OpenFor is for how long that sale was open.
+		OpenFor time.Duration
 	}
 
 	// FindOrder is answered with the *domain.PaymentID that has a reference which the caller's member is to pay once to an account.
@@ -140,4 +144,21 @@ func NeedsSecondVersion(request Request) bool {
 // NotYetUpgraded is the answer to such a request in version 1.
 func NotYetUpgraded() *domain.Problem {
 	return domain.Refuse(domain.NotPermitted, "version 1 has no daily limits, requirements, draws on holds or references that are paid once: ask an operator to run tollgate upgrade finish")
+}
+
+// NeedsFourthVersion reports whether a request asks for what earlier versions have no rules for, and cannot encode.
+// A no is never refused, so until then it only loses its code.
+func NeedsFourthVersion(request Request) bool {
+	switch r := request.(type) {
+	case *Pay:
+		return r.Terms.Details != ""
+	case *SetScreening:
+		return true
+	}
+	return false
+}
+
+// NotYetFourth is the answer to such a request.
+func NotYetFourth() *domain.Problem {
+	return domain.Refuse(domain.NotPermitted, "before version 4 terms have no details, and accounts no screening: ask an operator to run tollgate upgrade finish")
 }

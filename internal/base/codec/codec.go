@@ -179,6 +179,17 @@ func Int[T ~int | ~int64](c *Coder, v *T) {
 	}
 }
 
+// Since codes a number as its difference from another, which both sides know by then.
+func Since[T ~int64 | ~uint64](c *Coder, v *T, base T) {
+	if !c.reading {
+		if u := zigzag(int64(*v - base)); !c.writeSmall(u) {
+			c.writeLong(u)
+		}
+		return
+	}
+	*v = base + T(unzigzag(c.readUint()))
+}
+
 // Bool codes a boolean.
 func (c *Coder) Bool(v *bool) {
 	switch {
@@ -307,11 +318,17 @@ func Slice[T any, P pointerTo[T]](c *Coder, v *[]T) {
 	}
 }
 
+// Resize codes a slice's length, as Slice does. Reading leaves so many zero values, in the slice's own memory if that has room.
+func Resize[T any](c *Coder, v *[]T) {
+	if n := c.length(len(*v)); c.reading {
+		*v = slices.Grow((*v)[:0], n)[:n]
+		clear(*v)
+	}
+}
+
 // Refill reads what Slice wrote, into the memory of v if that has room.
 func Refill[T any, P pointerTo[T]](c *Coder, v []T) []T {
-	n := c.length(0)
-	v = slices.Grow(v[:0], n)[:n]
-	clear(v)
+	Resize(c, &v)
 	for i := range v {
 		P(&v[i]).Fields(c)
 	}

@@ -51,8 +51,28 @@ func (t *Terms) Fields(c *codec.Coder) {
 	codec.Int(c, &t.VoteTimeout)
 	c.String(&t.Memo)
 	t.Remittance.Fields(c)
-	c.Bool(&t.VoteLater)
+	t.flagsAndDetails(c)
 	codec.Int(c, &t.CaptureWithin)
+}
+
+// flagsAndDetails gives terms without details the bytes that they had before version 4.
+func (t *Terms) flagsAndDetails(c *codec.Coder) {
+	const votesLater, hasDetails = 1, 2
+	var flags uint8
+	if t.VoteLater {
+		flags |= votesLater
+	}
+	if t.Details != "" && c.Version >= version.Fourth {
+		flags |= hasDetails
+	}
+	codec.Uint(c, &flags)
+	if c.Reading() {
+		t.VoteLater = flags&votesLater != 0
+		t.Details = ""
+	}
+	if flags&hasDetails != 0 {
+		c.String(&t.Details)
+	}
 }
 
 func (o *Outcome) Fields(c *codec.Coder) {
@@ -61,6 +81,11 @@ func (o *Outcome) Fields(c *codec.Coder) {
 	o.Culprit.Fields(c)
 	codec.Uint(c, &o.Account)
 	codec.Int(c, &o.Captured)
+	if o.Reason == Declined && c.Version >= version.Fourth {
+		o.DeclineCode.Fields(c)
+	} else if c.Reading() {
+		o.DeclineCode = DeclineCode{}
+	}
 }
 
 func (p *Payment) Fields(c *codec.Coder) {
@@ -94,6 +119,12 @@ func (d *PaymentDetail) Fields(c *codec.Coder) {
 
 func (t *PaymentTimes) Fields(c *codec.Coder) {
 	codec.Int(c, &t.Proposed)
+	if c.Version >= version.Fourth { // a time takes nine bytes, and these are close together
+		codec.Since(c, &t.Deadline, t.Proposed)
+		codec.Since(c, &t.Decided, t.Proposed)
+		codec.Since(c, &t.Settled, t.Decided)
+		return
+	}
 	codec.Int(c, &t.Deadline)
 	codec.Int(c, &t.Decided)
 	codec.Int(c, &t.Settled)
@@ -149,6 +180,10 @@ func (a *Account) Fields(c *codec.Coder) {
 		codec.Uint(c, &a.GuardVersion)
 		a.DailyLimits.Fields(c)
 		codec.Int(c, &a.SpentToday)
+	}
+	if c.Version >= version.Fourth {
+		c.Bool(&a.Screened)
+		codec.Uint(c, &a.ScreeningVersion)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 )
@@ -14,6 +15,8 @@ type Layout struct {
 	// Doors are those of the machines that may never hold anything, and are believed only about their own callers.
 	Doors    []MachineID
 	Replicas []Place // by replica - 1
+	// ReplicaMoves says how often replicas have been moved.
+	ReplicaMoves map[ReplicaID]uint32
 	// Witnesses has, by shard, the machines that witnessed it when it was founded. It may end early, and a shard may have none.
 	Witnesses    [][]MachineID
 	WitnessMoves []WitnessMove // all since then, in order
@@ -80,6 +83,7 @@ type places struct {
 	machineOf         []MachineID // by replica - 1
 	shardOf           []ShardID   // likewise
 	on                []holdings  // by machine
+	moves             map[ReplicaID]uint32
 	// These are by shard.
 	machinesOf, founding, witnesses [][]MachineID
 	replicas                        [][]ReplicaID
@@ -119,6 +123,7 @@ func (l Layout) index() (*places, error) {
 	if err := p.placeReplicas(l.Replicas); err != nil {
 		return nil, err
 	}
+	p.moves = maps.Clone(l.ReplicaMoves)
 	p.prefer(l)
 	p.born = Sharding{cmp.Or(l.Founded, len(p.replicas)), len(p.replicas) - l.Unborn}
 	if err := p.checkGrowth(); err != nil {

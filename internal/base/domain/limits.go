@@ -11,6 +11,7 @@ const (
 	MaxVoters     = 8 // besides signers and holders
 	MaxFences     = 4
 	MaxMemo       = 140
+	MaxDetails    = 2048
 	MaxReference  = 64
 	MaxName       = 128
 	MaxValue      = 4096

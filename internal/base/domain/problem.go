@@ -71,6 +71,16 @@ var codeNames = [...]string{
 
 func (c Code) String() string { return codeNames[c] }
 
+// ParseCode undoes String.
+func ParseCode(name string) (Code, error) {
+	for c, known := range codeNames {
+		if known == name {
+			return Code(c), nil
+		}
+	}
+	return OK, fmt.Errorf("%q is no reason", name)
+}
+
 // A Problem is the answer to a request that has no result.
 type Problem struct {
 	// Unknown means that the attempt may have had effect. Otherwise it certainly had none.
@@ -80,6 +90,8 @@ type Problem struct {
 	RetryAfter time.Duration
 	// FromShard is set at the door, on an Unavailable that a shard's leader gave.
 	FromShard bool
+	// WillRecall is set at the door, on an Unavailable whose stream will be told when to ask again.
+	WillRecall bool
 	// Current is the present version, or the highest serial that is refused.
 	Current uint64
 	// Unless is set on a NotFound for a payment that has committed. It lists the payment's accounts, since whoever

@@ -81,6 +81,12 @@ func (r Remittance) Refund() bool { return len(r.ids()) > 1 && r.ids()[0] != 0 }
 // Draw reports whether the remittance names a hold, and no sale.
 func (r Remittance) Draw() bool { return r.marked(drawMark) }
 
+// Hold returns the id that a draw names. It decodes nothing else, since each step of a draw asks.
+func (r Remittance) Hold() (id PaymentID) {
+	id.Fields(codec.Reader([]byte(r.ids()[2:])))
+	return id
+}
+
 // Once reports whether its reference is to be paid only once.
 func (r Remittance) Once() bool { return r.marked(onceMark) }
 

@@ -19,8 +19,10 @@ type Terms struct {
 	Voters      []TerminalID // besides signers and holders
 	VoteTimeout time.Duration
 	Memo        string
-	Remittance  Remittance
-	VoteLater   bool // proposing is not the proposer's yes
+	// Details are any bytes. Unlike the remittance, no posting has them.
+	Details    string
+	Remittance Remittance
+	VoteLater  bool // proposing is not the proposer's yes
 	// CaptureWithin, unless it is zero, makes the payment an authorisation. It counts from when that is authorised.
 	CaptureWithin time.Duration
 }
@@ -55,6 +57,9 @@ func (t *Terms) Digest(id PaymentID) Digest {
 	c.Reset(c.Buffer()[:0])
 	id.Fields(c)
 	t.Fields(c)
+	if t.Details != "" { // which a coder with no version leaves out, so that other terms keep the digests of version 1
+		c.String(&t.Details)
+	}
 	return sha256.Sum256(c.Buffer())
 }
 
@@ -128,6 +133,8 @@ func (t *Terms) Check(proposer TerminalID) *Problem {
 		return Refuse(TooLarge, "%d fences: use at most %d", len(t.Fences), MaxFences)
 	case len(t.Memo) > MaxMemo:
 		return Refuse(TooLarge, "a memo of %d bytes: shorten it to %d", len(t.Memo), MaxMemo)
+	case len(t.Details) > MaxDetails:
+		return Refuse(TooLarge, "details of %d bytes: shorten them to %d", len(t.Details), MaxDetails)
 	}
 	t.Proposer = proposer
 	if t.VoteTimeout <= 0 {

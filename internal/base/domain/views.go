@@ -25,10 +25,12 @@ func (s State) Final() bool { return s == Committed || s == Aborted }
 
 // An Outcome is a payment's state and, if it aborted, why.
 type Outcome struct {
-	State   State
-	Reason  Code
-	Culprit TerminalID
-	Account AccountID
+	State  State
+	Reason Code
+	// DeclineCode is zero unless the reason is Declined.
+	DeclineCode DeclineCode
+	Culprit     TerminalID
+	Account     AccountID
 	// Captured is what the payer of a committed authorisation was charged. For any other payment it is zero.
 	Captured int64
 }
@@ -60,13 +62,18 @@ type PaymentDetail struct {
 	PaymentTimes
 	// Undrawn is how much an authorisation has left for draws, while it is authorised.
 	Undrawn int64
-	// FromVersion1 says that it was settled when nothing counted its refunds.
+	// FromVersion1 says that it may have refunds from version 1, which nothing counted.
 	FromVersion1 bool
 }
 
 // PaymentTimes are for people; the zero time has not come.
 type PaymentTimes struct {
 	Proposed, Deadline, Decided, Settled WallTime
+}
+
+// OpenFor returns the time from a committed payment's proposal to its last posting.
+func (t PaymentTimes) OpenFor() time.Duration {
+	return time.Duration(max(t.Decided, t.Settled, t.Proposed) - t.Proposed)
 }
 
 // An Invitation asks a voter for its vote.
@@ -124,6 +131,9 @@ type Account struct {
 	// Guarded means that only its owner's and delegates' authorisations may credit it.
 	Guarded      bool
 	GuardVersion Revision
+	// Screened means that its owner must propose, or vote on, any payment that credits it.
+	Screened         bool
+	ScreeningVersion Revision
 
 	DailyLimits DailyLimits
 	// SpentToday is what has counted towards them. It is zero while there are none.

@@ -129,12 +129,12 @@ func (m *Map[K, V]) Clear() {
 	m.count = 0
 }
 
-// Warm reads where a key would be, so that the cache misses of many keys overlap. What it returns means nothing.
-func (m *Map[K, V]) Warm(key K) uint64 {
+// Home returns where the search for a key begins, or nil, without reading it. Many can then be read in a row, so that their cache misses overlap.
+func (m *Map[K, V]) Home(key K) *K {
 	if len(m.slots) == 0 {
-		return 0
+		return nil
 	}
-	return uint64(m.slots[m.home(key)].key)
+	return &m.slots[m.home(key)].key
 }
 
 // All visits the keys in an order that differs between processes. None may be added or deleted meanwhile.

@@ -52,6 +52,11 @@ func (w *writer) escape(p []byte) []byte {
 	defer w.mu.Unlock()
 	escaped, rest := make([]byte, 0, len(p)), append(w.unfinished, p...)
 	for utf8.FullRune(rest) {
+		if plain := countPlain(rest); plain > 0 {
+			escaped = append(escaped, rest[:plain]...)
+			rest = rest[plain:]
+			continue
+		}
 		r, size := utf8.DecodeRune(rest)
 		switch {
 		case r == utf8.RuneError && size == 1:
@@ -67,4 +72,14 @@ func (w *writer) escape(p []byte) []byte {
 	}
 	w.unfinished = rest
 	return escaped
+}
+
+// countPlain returns how many bytes at the start are printable ASCII, as nearly all of a long result are.
+func countPlain(text []byte) int {
+	for i, b := range text {
+		if b < ' ' || b > '~' {
+			return i
+		}
+	}
+	return len(text)
 }

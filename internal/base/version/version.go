@@ -21,10 +21,12 @@ const (
 	First Number = 1
 	// Second is the version of the release after that.
 	Second Number = 2
-	// Third is the version of this release.
+	// Third is the version of the third release.
 	Third Number = 3
+	// Fourth is the version of this release.
+	Fourth Number = 4
 	// Released is the newest version that has been released. A later one may still change.
-	Released = Second
+	Released = Third
 	// Trial is a version that only tests and drills run, as a stand-in for the next.
 	// It has one other rule, in package commit, and one other encoding, in package domain.
 	Trial Number = 255
@@ -48,7 +50,7 @@ type Release struct {
 var name string
 
 // This is the running release.
-var This = Release{Name: buildName(), Oldest: First, Newest: Third}
+var This = Release{Name: buildName(), Oldest: First, Newest: Fourth}
 
 // Next returns a stand-in for the release after r, whose newest version is Trial.
 func (r Release) Next() Release {
@@ -57,7 +59,7 @@ func (r Release) Next() Release {
 
 // Applies reports whether the release has a version's rules.
 func (r Release) Applies(n Number) bool {
-	return r.Oldest <= n && n <= r.Newest && (n <= Third || n == Trial)
+	return r.Oldest <= n && n <= r.Newest && (n <= Fourth || n == Trial)
 }
 
 // Versions returns the versions whose rules the release has, oldest first.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/proto/frame"
@@ -285,12 +286,12 @@ func unread(c *caller) {
 	})
 }
 
-var zeros = frame.Append(nil, frame.Batch, make([]byte, maxFrame))
+var zeros = sync.OnceValue(func() []byte { return frame.Append(nil, frame.Batch, make([]byte, maxFrame)) })
 
 // halfFrames sends all but the last byte of the longest frame, on all the streams that it may have.
 func halfFrames(c *caller) {
 	c.atEveryDoor(c.mostStreams(), &pb.Hello{}, func(conn *tls.Conn) {
-		c.send(conn, zeros[:len(zeros)-1], 1)
+		c.send(conn, zeros()[:len(zeros())-1], 1)
 		discard(conn)
 	})
 }

@@ -41,6 +41,7 @@ type Figures struct {
 
 	OfferedPerS      float64 `json:"offered_per_s"`
 	CommittedPerS    float64 `json:"committed_per_s"`
+	TimelyPerS       float64 `json:"timely_per_s"`
 	CleanCommitShare float64 `json:"clean_commit_share"`
 	Waits
 	Worst10sP99MS     float64 `json:"worst_10s_p99_ms"`
@@ -98,13 +99,14 @@ type Second struct {
 	Next10sP999MS float64 `json:"next_10s_p999_ms"`
 	// These are about the second itself, whenever the payments were due.
 	Committed      int     `json:"committed"`
+	Timely         int     `json:"timely"`
 	ServerCores    float64 `json:"server_cores"`
 	ServerRSSMaxMB float64 `json:"server_rss_max_mb"`
 }
 
 func newResult(t *tally, m *meter, report *check.Report) *Result {
 	r := &Result{Seconds: t.seconds, Report: report}
-	var offered, committed, messages float64
+	var offered, committed, inTime, messages float64
 	var servers usage
 	for i := range r.Seconds {
 		s := &r.Seconds[i]
@@ -119,6 +121,7 @@ func newResult(t *tally, m *meter, report *check.Report) *Result {
 		s.ServerCores = ratio(used.cpuUS, 1e6)
 		offered += float64(s.Offered)
 		committed += float64(s.Committed)
+		inTime += float64(s.Timely)
 		servers = servers.plus(1, used)
 		r.Clean += s.Clean
 		r.CleanFailed += s.Failed
@@ -137,6 +140,7 @@ func newResult(t *tally, m *meter, report *check.Report) *Result {
 	r.DurationS = t.end.Seconds()
 	r.OfferedPerS = ratio(offered, r.DurationS)
 	r.CommittedPerS = ratio(committed, r.DurationS)
+	r.TimelyPerS = ratio(inTime, r.DurationS)
 	r.CleanCommitShare = float64(r.Clean-r.CleanFailed) / float64(max(r.Clean, 1))
 	r.Waits = waitsOf(t.waits...)
 	r.Worst10sP99MS = worstP99(t.waits)
@@ -176,6 +180,9 @@ func (f *Figures) String() string {
 	}
 	count := func(n int) string { return fmt.Sprint(n) }
 	line("payments", "%.0f/s offered, %.0f/s committed, over %.4g s after %.4g s of warm-up", f.OfferedPerS, f.CommittedPerS, f.DurationS, f.WarmupS)
+	if f.TimelyPerS < f.CommittedPerS {
+		line("timely", "%.0f/s committed within %v of being due, less thinking", f.TimelyPerS, timely)
+	}
 	if f.Previews {
 		line("previews", "voters asked for them, so these are not the waits of default clients")
 	}

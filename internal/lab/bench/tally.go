@@ -10,6 +10,9 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 )
 
+// timely is the longest wait of a commit that counts as goodput.
+const timely = time.Second
+
 // Timed is one payment that was due after the warm-up.
 type Timed struct {
 	Payment workload.Payment
@@ -100,7 +103,11 @@ func (t *tally) payment(r load.Record) {
 	}
 	// A backlog that clears after the end does not count as throughput.
 	if committed && t.timed(r.Done) {
-		t.seconds[r.Done/time.Second].Committed++
+		second := &t.seconds[r.Done/time.Second]
+		second.Committed++
+		if think, _ := t.plan.Think(&pay); r.Done-r.Due-think <= timely {
+			second.Timely++
+		}
 	}
 	if !t.timed(r.Due) {
 		return

@@ -97,6 +97,21 @@ func TestABacklogIsNotThroughput(t *testing.T) {
 	}
 }
 
+func TestOnlyCommitsWithinASecondAreTimely(t *testing.T) {
+	// Everyone thinks for 2 s. The payments of ten seconds wait 0.9 s more, and those of another ten 1.1 s.
+	r := pretend(t, steady+"warmup: 5s\nvoters: {shares: [0, 1], think: {median: 2s, sigma: 0, max: 2s}, timeout: 10s}", func(r *load.Record) bool {
+		if within(r, 0, 10*time.Second) {
+			r.Done += 900 * milli
+		} else if within(r, 10*time.Second, 20*time.Second) {
+			r.Done += 1100 * milli
+		}
+		return true
+	})
+	if late := 30 * (r.CommittedPerS - r.TimelyPerS); r.CommittedPerS != 100 || late < 999 || late > 1001 {
+		t.Errorf("want 100 commits a second, and 1,000 that were not timely:\n%s", &r.Figures)
+	}
+}
+
 func TestALeaseExcusesOnlyThePaymentsThatItMeets(t *testing.T) {
 	// One payment leases the only payer from 1 s to 1.5 s. It meets those due from 0.9 s to 1.5 s.
 	r := pretend(t, "duration: 3s\nsize: {businesses: 1}\npayments: {rate: 100, arrivals: even, from_business: 1}", func(r *load.Record) bool {

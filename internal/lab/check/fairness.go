@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
 // checkFairness follows each waiter from its first answer to its first grant.
@@ -23,6 +25,8 @@ func (w *worker) checkWaiter(r *resource, t *ticket, later arrivals) {
 	// joined is the first answer to show the waiter in its present place, front
 	// the first to show it at the head of the queue, and last the one before this.
 	var joined, front, last *event
+	// If it has been passed over since, first is the answer that showed it in its old place.
+	var first *event
 	slices.SortFunc(t.answers, func(a, b *event) int { return cmp.Compare(a.End, b.End) })
 	for _, e := range t.answers {
 		if last != nil && e.Start < last.End && e.Response.GetStanding().GetLease() == nil {
@@ -42,12 +46,20 @@ func (w *worker) checkWaiter(r *resource, t *ticket, later arrivals) {
 		}
 		// Only a further Acquire can put a waiter that has left back in the queue.
 		if joined == nil || mayHaveLeft && len(t.acquires) > 1 {
+			first = nil
+			joined, front = e, nil
+		} else if r.mayHavePassedOver(last, e) {
+			first = cmp.Or(first, joined)
 			joined, front = e, nil
 		}
 		last = e
 
 		standing := e.Response.GetStanding()
-		if l := later.overtaker(joined.End, e); l != nil {
+		l := later.overtaker(joined.End, e)
+		if l == nil && first != nil && standing.GetLease() != nil {
+			l = r.overtakerOnReturn(first.End, joined.End, standing.GetLease().Token)
+		}
+		if l != nil {
 			w.report.FIFOInversions++
 			if len(t.leases) == 0 {
 				w.report.StarvedWaiters++
@@ -82,6 +94,30 @@ func (t *ticket) mayHaveLeft(earlier, later *event) bool {
 			limit := time.Duration(request.WaitLimitMs) * time.Millisecond
 			return gap >= lessDrift(orDefault(request.TtlMs)) || later.End.Sub(e.Start) >= lessDrift(limit)
 		})
+}
+
+// mayHavePassedOver reports whether a waiter had no answer for a grace period, in which some call failed as it would in a cut.
+func (r *resource) mayHavePassedOver(earlier, later *event) bool {
+	return later.End.Sub(earlier.Start) >= lessDrift(waiterGrace) && slices.ContainsFunc(r.events, func(e *event) bool {
+		failed := !e.succeeded() && !e.refused() || e.refusedAs(pb.Code_CODE_UNAVAILABLE)
+		return failed && e.Start < later.End && e.End > earlier.Start
+	})
+}
+
+// overtakerOnReturn returns a lease below a token, whose holder asked after a waiter had joined, and still waited after that one had come back.
+func (r *resource) overtakerOnReturn(joined, cameBack instant, token uint64) *lease {
+	for _, t := range r.tickets {
+		if len(t.leases) != 1 || t.leases[0].token >= token || t.leases[0].askedAt == never || t.leases[0].askedAt <= joined {
+			continue
+		}
+		stillWaited := func(e *event) bool {
+			return e.Start > cameBack && e.End < t.leases[0].seenAt && e.Response.GetStanding().GetPosition() > 0
+		}
+		if slices.ContainsFunc(t.answers, stillWaited) {
+			return t.leases[0]
+		}
+	}
+	return nil
 }
 
 // mayHaveReleased reports whether a waiter can have ended a lease that its ticket

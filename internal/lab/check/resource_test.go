@@ -242,6 +242,35 @@ func TestFairness(t *testing.T) {
 			s.do(bob, s.acquire(1), granted(1))
 			s.do(alice, s.await(1), either(s, refusal(pb.Code_CODE_NOT_WAITING), queued(1)))
 		}},
+		{"a waiter in a cut is passed over, before its grace period has ended", FirstCome, func(s *story) {
+			s.do(alice, s.acquire(1), queued(1))
+			s.do(alice, s.await(1), unknown)
+			s.wait(either(s, 7*time.Second, 4*time.Second))
+			s.do(bob, s.acquire(1), granted(1))
+			s.do(alice, s.await(1), queued(1))
+		}},
+		{"a waiter that is back from a cut is passed over again", FirstCome, func(s *story) {
+			s.do(alice, s.acquire(1), queued(1))
+			s.do(alice, s.await(1), unknown)
+			s.wait(7 * time.Second)
+			if s.planted {
+				s.do(alice, s.await(1), queued(1))
+			}
+			s.do(bob, s.acquire(1), granted(1))
+			s.do(alice, s.await(1), queued(1))
+		}},
+		{"a waiter that is back from a cut goes behind one that asked later", FirstCome, func(s *story) {
+			s.do(alice, s.acquire(1), queued(1))
+			s.do(alice, s.await(1), unknown)
+			s.wait(7 * time.Second)
+			s.do(bob, s.acquire(1), queued(1))
+			s.do(alice, s.await(1), queued(either[uint32](s, 1, 2)))
+			s.do(bob, s.await(1), queued(either[uint32](s, 2, 1)))
+			first, second := either(s, alice, bob), either(s, bob, alice)
+			s.do(first, s.await(1), granted(1))
+			s.do(first, s.release(1), released)
+			s.do(second, s.await(1), granted(2))
+		}},
 		{"a retry goes to the back, unless it had been silent", FirstCome, func(s *story) {
 			s.do(alice, s.acquire(1), queued(1))
 			s.do(bob, s.acquire(1), queued(2))

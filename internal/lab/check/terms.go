@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -46,7 +47,7 @@ func (t terms) standsIn(vote *event) bool {
 // same reports whether two sets of terms mean the same. It ignores the timeout, and which terminal of a member sent them.
 func (t terms) same(u terms) bool {
 	sameRole := func(a, b terminal) bool { return a == b || a == t.proposer && b == u.proposer }
-	return t.Terms == u.Terms || t.GetMemo() == u.GetMemo() && t.votesLater() == u.votesLater() && t.captureWithin() == u.captureWithin() && t.GetOnceWithinMs() == u.GetOnceWithinMs() &&
+	return t.Terms == u.Terms || t.GetMemo() == u.GetMemo() && bytes.Equal(t.GetDetails(), u.GetDetails()) && t.votesLater() == u.votesLater() && t.captureWithin() == u.captureWithin() && t.GetOnceWithinMs() == u.GetOnceWithinMs() &&
 		t.GetReference() == u.GetReference() && proto.Equal(t.GetRefunds(), u.GetRefunds()) && proto.Equal(t.GetDrawsOn(), u.GetDrawsOn()) &&
 		slices.EqualFunc(t.GetLegs(), u.GetLegs(), func(a, b *pb.Leg) bool {
 			return a.Account == b.Account && a.Amount == b.Amount && a.Currency == b.Currency && sameRole(t.signer(a), u.signer(b))

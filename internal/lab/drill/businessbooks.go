@@ -238,9 +238,11 @@ func (d *day) checkReport(period uint32, feed []entry) {
 	}
 }
 
+// accountant is the number of a terminal that is in no workload.
+const accountant = 1 << 20
+
 // readAs reads a member's feed and settlements, and has the client check one against the other.
 func (d *day) readAs(member domain.MemberID) (feed []entry, shown []client.Settlement) {
-	const accountant = 1 << 20 // a terminal that is in no workload
 	ctx, cancel := context.WithTimeout(d.ctx, patience)
 	defer cancel()
 	c := d.connect(identity.Gateway(domain.Terminal(member, accountant)))

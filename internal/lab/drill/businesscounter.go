@@ -41,6 +41,7 @@ var counterStories = []func(*counter){
 	(*counter).sellAndRefund, (*counter).captureAll, (*counter).captureTwice, (*counter).voidOrCapture,
 	(*counter).captureAtTheDeadline, (*counter).freeze, (*counter).confine, (*counter).closeAnAccount, (*counter).prove,
 	(*counter).sellThroughTheBank, (*counter).refundTooMuch, (*counter).spendTooMuch, (*counter).captureInParts, (*counter).drawOnAReservation, (*counter).payTwice,
+	(*counter).payAScreenedAccount,
 }
 
 func (d *day) newCounter(i int, currency string, fees uint64) *counter {

@@ -29,7 +29,8 @@ const (
 )
 
 // businessDay has banks and shops do all that a clearing network is for, beside the load and its liars, under the
-// faults of chaos. It settles twice while they trade, and once more when all have stopped. Then it reconciles the books.
+// faults of chaos. It settles twice while they trade, and once more when all have stopped. Then it reconciles the books,
+// and rebuilds them from the stream of changes.
 // Last, the cluster is restored from its logs, and they do it all again.
 func businessDay(r *run) {
 	w := r.workload()
@@ -43,6 +44,7 @@ func businessDay(r *run) {
 	d := &day{run: r, enroller: r.cluster.Folder, done: map[deed]int{}, books: books{owners: map[uint64]uint32{}, committed: map[client.PaymentID]booking{}}}
 	d.operator = d.enrol(identity.Operator(2))
 	d.setUpShops(sized(r, 6, 48))
+	d.followChanges()
 	closeShops := d.openShops()
 
 	d.trade(func() {})
@@ -64,6 +66,7 @@ func businessDay(r *run) {
 	d.reconnect()
 	d.settle()
 	d.reconcile(w.Size.Members, result.Committed)
+	d.rebuildFromChanges(result.Committed)
 	r.auditHealed()
 
 	d.throughARestore()
@@ -71,6 +74,7 @@ func businessDay(r *run) {
 	closeShops = d.openShops()
 	d.awaitEveryDeed(before)
 	closeShops()
+	d.rebuildFromChanges(0)
 	d.reconcileRestored()
 	r.auditHealed()
 
@@ -111,6 +115,9 @@ const (
 	furtherCapture       deed = "further_captures"
 	excessDrawRefused    deed = "excess_draws_refused"
 	secondPaymentRefused deed = "second_payments_refused"
+	unaskedCreditRefused deed = "unasked_credits_refused"
+	declineWithACode     deed = "declines_with_codes"
+	screenedCredit       deed = "screened_credits"
 	// failedByLostGateway must never be done.
 	failedByLostGateway deed = "failed_by_lost_gateway"
 
@@ -124,7 +131,8 @@ const (
 var (
 	// Each of these is done in every period.
 	counterDeeds = []deed{sale, refund, authorisation, fullCapture, partialCapture, void, lapse, withdrawalRefused, freeze, confinement, closing, receiptVerified, forgeryRefused,
-		saleThroughABank, gatewayKilled, excessRefundRefused, strayRefundRefused, overLimitRefused, tillOverLimitRefused, missingFeeRefused, raise, furtherCapture, excessDrawRefused, secondPaymentRefused}
+		saleThroughABank, gatewayKilled, excessRefundRefused, strayRefundRefused, overLimitRefused, tillOverLimitRefused, missingFeeRefused, raise, furtherCapture, excessDrawRefused, secondPaymentRefused,
+		unaskedCreditRefused, declineWithACode, screenedCredit}
 	wholeDayDeeds = []deed{settlement, rotation, ruleRestored, lie, oldReceiptVerified}
 )
 
@@ -138,6 +146,9 @@ type day struct {
 	// enroller has the terminals' credentials, which outlast a restore.
 	enroller   *provision.Folder
 	unrecorded bool
+	// changes is the file of the stream, and killReader is nil until something adds to it.
+	changes    string
+	killReader func()
 
 	doneMu sync.Mutex
 	done   map[deed]int
@@ -173,6 +184,7 @@ func (d *day) trade(meanwhile func()) {
 	finished := d.spawn(meanwhile)
 	d.strikeFor(sized(d.run, 6*time.Second, 40*time.Second), sized(d.run, 2, 4))
 	finished()
+	d.followChanges()
 	d.awaitEveryDeed(before)
 }
 

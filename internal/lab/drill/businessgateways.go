@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -28,6 +29,7 @@ type bankOffice struct {
 // A bankOrder is what a customer has approved.
 type bankOrder struct {
 	consent client.Consent
+	details []byte
 	// The first gateway that is asked about a fatal order sends itself here, and never votes.
 	fatal chan int
 	asked sync.Once
@@ -64,7 +66,10 @@ func (o *bankOffice) order(i client.Invitation) *bankOrder {
 func (o *bankOffice) vote(ctx context.Context, gateway int, i client.Invitation) (bool, error) {
 	order, dies := o.order(i), false
 	if order == nil {
-		return false, nil
+		return false, client.Decline(unknownOrder)
+	}
+	if !bytes.Equal(i.Terms.Details, order.details) {
+		o.violate("the invitation to %s has other details than it was proposed with", i.ID)
 	}
 	order.asked.Do(func() { dies = order.fatal != nil })
 	if dies {

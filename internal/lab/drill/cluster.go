@@ -18,6 +18,7 @@ func (r *run) startCluster(options localcluster.Options) {
 	r.must(nil)
 	options.Binary = cmp.Or(options.Binary, r.Binary)
 	options.Spread = r.Spread
+	options.Apart = r.Apart
 	if r.Window != 0 {
 		options.Limits = bench.Sealing(options.Limits, r.Window, r.workload())
 	}

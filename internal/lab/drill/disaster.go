@@ -191,7 +191,7 @@ func (d *disasters) loseEachLeader() {
 	report, dir := d.salvage()
 	d.figure("salvage_s", time.Since(began).Seconds())
 	d.restore(dir, time.Time{})
-	if lost := d.book.settle(); len(lost) > 0 || !report.NothingLost {
+	if lost := d.book.settle(); len(lost) > 0 || report.LaterPayments > 0 {
 		d.violate("most of each shard's disks survived, and yet %d payments are lost, and the salvage says:\n%s", len(lost), &report)
 	}
 }
@@ -206,16 +206,16 @@ func (d *disasters) loseOneShard() {
 		return slices.DeleteFunc(d.cluster.Servers(), func(id domain.MachineID) bool { return id == leader || id == second })
 	})
 	report, dir := d.salvage()
-	if report.NothingLost || report.Shards[0].MayBeLost == nil {
-		d.violate("too few disks survived, and the salvage says:\n%s", &report)
-	}
 	exported, err := os.ReadFile(filepath.Join(dir, salvage.LaterFile))
 	d.must(err)
 	d.figure("payments_exported", float64(report.LaterPayments))
 	d.restore(dir, time.Time{})
 	for _, p := range d.book.settle() {
-		doubt := report.Shards[d.cluster.Topology.ShardOfAccount(domain.AccountID(p.id.Anchor))].MayBeLost
-		if !bytes.Contains(exported, []byte(p.id.String())) && (doubt == nil || p.confirmed.Before(doubt.From)) {
+		of := report.Shards[d.cluster.Topology.ShardOfAccount(domain.AccountID(p.id.Anchor))]
+		if p.confirmed.Before(of.KeptThrough) {
+			d.violate("payment %v is lost, and its shard is said to be kept through %v", p.id, of.KeptThrough)
+		}
+		if !bytes.Contains(exported, []byte(p.id.String())) && p.confirmed.Before(of.KnownThrough) {
 			d.violate("payment %v is lost, and is neither exported nor from a time that is said to be in doubt", p.id)
 		}
 	}

@@ -34,6 +34,7 @@ var All = []Drill{
 	{"lost-machine", "the server that leads most shards freezes", lostMachine},
 	{"lost-site", "a whole site freezes, with and without standbys", lostSite},
 	{"slow-disk", "every sync of a follower takes 200 ms, and then every sync of a leader", slowDisk},
+	{"slow-machines", "a tenth of the servers lose half their processor time, in bursts of 50 ms", slowMachines},
 	{"flaky", "one server or path at a time goes dark for a moment, or loses packets", flaky},
 	{"blackout", "every server is killed at once, and every terminal connects again", blackout},
 	{"no-majority", "a shard loses its majority in four ways", noMajority},
@@ -51,6 +52,7 @@ var All = []Drill{
 	{"late-calls", "abandoned attempts of every call arrive after their clients have moved on", lateCalls},
 	{"upgrade", "a loaded cluster rolls to a release with other rules, back, and forward, and finishes", upgrade},
 	{"grow", "a loaded cluster doubles its shards, first in peace and then as the command and servers are killed", grow},
+	{"repair", "one of nine servers is destroyed, the cluster rebuilds what it held, and then a second is", repair},
 	{"chaos", "every fault, at random", chaos},
 	{"hot-account", "thousands wait for one account, which is being paid, while its leader is killed", hotAccount},
 	{"dead-waiters", "a holder and 5,000 waiters die or freeze ahead of a live one", deadWaiters},
@@ -76,6 +78,8 @@ type Options struct {
 	Window time.Duration
 	// Spread is for the drills that can share machines.
 	localcluster.Spread
+	// Apart is added to each round trip between the cluster's sites.
+	Apart time.Duration
 	// Untimed leaves out the promises about time, for a machine too busy to keep time.
 	Untimed bool
 	// Dir is a new folder in which to keep data, logs and history. If empty, nothing is kept.
@@ -112,7 +116,7 @@ type Result struct {
 var ownWindow = []string{"backup-restore", "grow", "long-life"}
 
 // Sharing names the drills that take a Spread. The rest count on a server's being one replica, or on its being where terminals connect.
-var Sharing = []string{"liars", "failover", "drained", "lost-machine", "lost-site", "slow-disk", "blackout", "cut-site", "old-disk", "empty-disk", "lost-disks", "disaster",
+var Sharing = []string{"liars", "failover", "drained", "lost-machine", "lost-site", "slow-disk", "slow-machines", "blackout", "cut-site", "old-disk", "empty-disk", "lost-disks", "disaster",
 	"grow", "chaos", "hot-account", "paused-holder", "pools", "melee", "business-day"}
 
 // needWitnesses names the drills whose shards must have witnesses, and so a second group of machines.

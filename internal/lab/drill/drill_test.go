@@ -14,7 +14,7 @@ import (
 )
 
 // tagged are the longest drills, which need the tag alldrills. With them, this package outlasts Go's ten minutes on two cores.
-var tagged = []string{"backup-restore", "empty-disk", "melee", "pile-up", "business-day", "upgrade", "grow", "lock-churn", "failover", "lost-site", "slow-disk", "lost-machine"}
+var tagged = []string{"backup-restore", "empty-disk", "melee", "pile-up", "business-day", "upgrade", "grow", "repair", "lock-churn", "failover", "lost-site", "slow-disk", "slow-machines", "lost-machine"}
 
 // TestDrills asserts safety, and progress in the end. It never asserts speed. Package greedy runs the rest.
 func TestDrills(t *testing.T) {

@@ -30,6 +30,8 @@ func storm(r *run) {
 	r.figure("goodput_per_s", goodput)
 	r.atLeast("goodput_ratio", goodput/best, 0.8)
 	r.atLeast("sustained_goodput_ratio", goodput/sustained, 0.9)
+	r.figure("storm_timely_per_s", timelyRate(result, storm))
+	r.figure("timely_ratio", timelyRate(result, storm)/sustained)
 	r.figure("p99_before_ms", ms(r.load.clean.dueIn(span{0, calm / 2}).wait(0.99)))
 	r.figure("p99_at_end_ms", ms(r.load.clean.dueIn(span{after.to - 3*time.Second, after.to}).wait(0.99)))
 	r.atMost("recovery_s", r.load.clean.recovery(after, 100*time.Millisecond).Seconds(), 10)
@@ -42,6 +44,7 @@ func storm(r *run) {
 	w.Impolite = 1
 	result, elections = r.weather(w, best, storm, storm.to)
 	r.atLeast("impolite_goodput_ratio", commitRate(result, storm)/sustained, 0.8)
+	r.figure("impolite_timely_ratio", timelyRate(result, storm)/sustained)
 	r.atMost("impolite_server_rss_max_mb", result.ServerRSSMaxMB, 1024)
 	r.atMost("impolite_elections", float64(elections), 0)
 	r.auditHealed() // once, since each audit reads all that the earlier loads left
@@ -73,9 +76,18 @@ func (r *run) weather(w *workload.Workload, best float64, storm span, end time.D
 }
 
 // commitRate returns the commits a second in a span of whole seconds.
-func commitRate(result *bench.Result, s span) (rate float64) {
+func commitRate(result *bench.Result, s span) float64 {
+	return meanOf(result, s, func(second bench.Second) int { return second.Committed })
+}
+
+// timelyRate counts only the commits that came within a second of being due.
+func timelyRate(result *bench.Result, s span) float64 {
+	return meanOf(result, s, func(second bench.Second) int { return second.Timely })
+}
+
+func meanOf(result *bench.Result, s span, count func(bench.Second) int) (rate float64) {
 	for _, second := range result.Seconds[s.from/time.Second : s.to/time.Second] {
-		rate += float64(second.Committed) / (s.to - s.from).Seconds()
+		rate += float64(count(second)) / (s.to - s.from).Seconds()
 	}
 	return rate
 }

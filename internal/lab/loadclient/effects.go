@@ -53,6 +53,10 @@ func (l effects) KeepAlive(s *clientcore.Stream, times int) {
 	sessionOf(s).stream.keepAlive(time.Duration(times) * l.config.KeepAlive)
 }
 
+func (l effects) ResendWithin(s *clientcore.Stream, longest time.Duration) {
+	sessionOf(s).stream.resendWithin(longest)
+}
+
 func (l effects) Close(state *clientcore.Stream) {
 	s := sessionOf(state)
 	s.closed = true

@@ -1,6 +1,7 @@
 package loadclient
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/clientcore"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 	"github.com/tollgate-clearing/tollgate/proto/frame"
+	"github.com/tollgate-clearing/tollgate/proto/tcp"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 
@@ -29,6 +31,8 @@ type stream interface {
 	close()
 	// keepAlive sets the time between TCP keepalives.
 	keepAlive(time.Duration)
+	// resendWithin is as in package tcp.
+	resendWithin(time.Duration)
 }
 
 // A secured connection is what both kinds of stream run over.
@@ -40,16 +44,20 @@ type secured struct {
 func (s secured) close()                       { s.tcp.Close() }
 func (s secured) keepAlive(idle time.Duration) { s.tcp.SetKeepAliveIdle(idle) }
 
+func (s secured) resendWithin(longest time.Duration) {
+	s.tcp.Control(func(fd uintptr) { tcp.ResendWithinOnFile(fd, longest) })
+}
+
 func (s secured) watch(poller *netpoll.Driven, read func(*netpoll.Task) bool) error {
 	return poller.Watch(s.tcp, netpoll.Trusted, read)
 }
 
 // dialStream uses frames if the server offers them, unless told to use gRPC.
-func dialStream(ctx context.Context, address string, config *Config, ticket tls.ClientSessionCache, h *handshake) (stream, error) {
-	dialer := net.Dialer{Timeout: clientcore.DialLimit, Control: useAllPorts, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: config.KeepAlive, Interval: time.Second, Count: 3}}
+func dialStream(ctx context.Context, state *clientcore.Stream, config *Config, ticket tls.ClientSessionCache, h *handshake) (stream, error) {
+	dialer := net.Dialer{Timeout: cmp.Or(state.ConnectWithin, clientcore.DialLimit), Control: useAllPorts, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: config.KeepAlive, Interval: time.Second, Count: 3}}
 	var tcp net.Conn
 	var err error
-	h.await(func() { tcp, err = dialer.DialContext(ctx, "tcp", address) })
+	h.await(func() { tcp, err = dialer.DialContext(ctx, "tcp", state.Address) })
 	if err != nil {
 		return nil, err
 	}

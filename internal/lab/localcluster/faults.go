@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/outside/syncs"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/server/layout"
 )
 
 // A release build keeps this package for `tollgate up`, and leaves this file out.
@@ -44,7 +45,7 @@ func (p *Process) Freeze() {
 // PartitionOneWay stops what one server sends from reaching the others. It still hears
 // them, until either end gives up on their connection: a new one needs both ways.
 func (c *Cluster) PartitionOneWay(from domain.MachineID, to ...domain.MachineID) {
-	if c.proxies == nil {
+	if !c.options.Partitionable {
 		panic("localcluster: partitioning a cluster that was not started as Partitionable")
 	}
 	for _, other := range to {
@@ -104,7 +105,12 @@ func (c *Cluster) CopyDisk(id domain.MachineID) error {
 // RollBackDisk kills a server and puts back the data that CopyDisk kept.
 func (c *Cluster) RollBackDisk(id domain.MachineID) error {
 	c.Kill(id)
-	return replaceFolder(c.DataDir(id), c.copyDir(id))
+	return errors.Join(replaceFolder(c.DataDir(id), c.copyDir(id)), c.forgetLayout(id))
+}
+
+// forgetLayout takes the worse case, in which a bundle is on the disk that goes back or is lost.
+func (c *Cluster) forgetLayout(id domain.MachineID) error {
+	return os.RemoveAll(filepath.Join(c.Bundle(id), layout.InBundle))
 }
 
 func replaceFolder(to, from string) error {
@@ -117,7 +123,7 @@ func replaceFolder(to, from string) error {
 // WipeDisk kills a server and empties its data folder.
 func (c *Cluster) WipeDisk(id domain.MachineID) error {
 	c.Kill(id)
-	return errors.Join(os.RemoveAll(c.DataDir(id)), os.Mkdir(c.DataDir(id), 0o700))
+	return errors.Join(os.RemoveAll(c.DataDir(id)), os.Mkdir(c.DataDir(id), 0o700), c.forgetLayout(id))
 }
 
 // CorruptDisk kills a server and inverts a byte in every 4 KiB of its larger

@@ -35,6 +35,8 @@ type Options struct {
 	Spread
 	Pace   time.Duration  // 0 for the default
 	Limits *domain.Limits // nil for the defaults
+	// RepairAfter is zero for a cluster that does not repair itself.
+	RepairAfter time.Duration
 	// Archive, if set, replaces the default settings. Without places it keeps the default one, a folder in the cluster's.
 	Archive *clusterfile.Archive
 	// Backups, if it has an address, is where a new cluster keeps its backups and ships its logs. A folder must exist.
@@ -49,6 +51,8 @@ type Options struct {
 	Fill func(*Cluster) error
 	// Restore, if set, has a new cluster start from a backup. Unless it is a rehearsal, it is activated too.
 	Restore provision.Restore
+	// Admits has that restore let the earlier terminals in, if nothing is known to wait for an operator.
+	Admits bool
 	// Port is the first of the servers' ports; zero for any that are free.
 	Port int
 	// Binary is the tollgate program; empty for the one that is running.
@@ -59,8 +63,12 @@ type Options struct {
 	EnvOf func(domain.MachineID) []string
 	// OneCore keeps each server to one core.
 	OneCore bool
+	// OwnSessions starts each server in a session of its own, as a service is. Linux may share the processors out by session.
+	OwnSessions bool
 	// Partitionable sends traffic between servers through proxies, which Partition needs.
 	Partitionable bool
+	// Apart is added to each round trip between servers of different sites, by such proxies. Terminals are near every server.
+	Apart time.Duration
 	// NewDisk, if set, makes one for each server.
 	NewDisk func() Disk
 }
@@ -129,7 +137,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.addServers(); err != nil {
 		return err
 	}
-	if c.options.Partitionable {
+	if c.options.Partitionable || c.options.Apart > 0 {
 		if err := c.addProxies(); err != nil {
 			return err
 		}
@@ -153,6 +161,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	}
 	if !first {
 		return nil
+	}
+	if err := c.waitWitnesses(ctx); err != nil {
+		return err
 	}
 	if c.Config.Restore != nil && !c.Config.Rehearsal() {
 		if err := c.activateAs(ctx, operator); err != nil {
@@ -199,8 +210,10 @@ func (c *Cluster) activateAs(ctx context.Context, operator identity.Identity) er
 				return err
 			}
 		}
-		_, err := folder.Activate(ctx, operator.Terminal)
-		return err
+		if _, err := folder.Activate(ctx, operator.Terminal); err != nil || !c.options.Admits {
+			return err
+		}
+		return folder.AdmitIfNothingWaits(ctx, operator.Terminal)
 	})
 }
 
@@ -231,6 +244,7 @@ func (c *Cluster) newConfig() (*clusterfile.Config, error) {
 	}
 	config.Pace = cmp.Or(c.options.Pace, config.Pace)
 	config.Backups = c.options.Backups
+	config.RepairAfter = c.options.RepairAfter
 	if c.options.Limits != nil {
 		config.Limits = *c.options.Limits
 	}

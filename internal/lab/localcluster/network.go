@@ -3,12 +3,13 @@ package localcluster
 import (
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
-// addProxies puts a proxy between each pair of servers. The lower id dials, so
+// addProxies puts a proxy between each pair of servers that needs one. The lower id dials, so
 // its own copy of the cluster file names the proxy in place of the other server.
 func (c *Cluster) addProxies() error {
 	c.proxies = map[[2]domain.MachineID]*proxy{}
@@ -17,7 +18,14 @@ func (c *Cluster) addProxies() error {
 		view.Servers = slices.Clone(view.Servers)
 		for i := int(low); i < len(view.Servers); i++ {
 			high := &view.Servers[i]
-			p, err := newProxy(high.Peer)
+			var delay time.Duration
+			if high.Site != c.Config.Server(low).Site {
+				delay = c.options.Apart / 2
+			}
+			if delay == 0 && !c.options.Partitionable {
+				continue
+			}
+			p, err := newProxy(high.Peer, delay)
 			if err != nil {
 				return err
 			}

@@ -14,6 +14,12 @@ func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
+// giveOwnSession changes childAttributes. A session begins with a group of its own.
+func giveOwnSession(cmd *exec.Cmd) {
+	cmd.SysProcAttr.Setpgid = false
+	cmd.SysProcAttr.Setsid = true
+}
+
 // startOnOneCore keeps the nth of so many children to a core of its own, as far as there are cores.
 // A child inherits the cores of the thread that starts it.
 func startOnOneCore(cmd *exec.Cmd, nth, of int) error {

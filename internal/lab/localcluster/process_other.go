@@ -11,5 +11,7 @@ import (
 // the parent's process group, so that Ctrl-C and a closed terminal reach them.
 func childAttributes() *syscall.SysProcAttr { return nil }
 
+func giveOwnSession(*exec.Cmd) {}
+
 // Only Linux can keep a child to one core.
 func startOnOneCore(cmd *exec.Cmd, _, _ int) error { return cmd.Start() }

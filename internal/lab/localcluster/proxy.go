@@ -1,8 +1,11 @@
 package localcluster
 
 import (
+	"bytes"
+	"io"
 	"net"
 	"sync"
+	"time"
 )
 
 // A proxy forwards connections to one address. While a direction is shut it is
@@ -10,15 +13,16 @@ import (
 // held back arrives late, if the connection is still there.
 type proxy struct {
 	listener  net.Listener
-	out, back gate // from the dialler, and to it
+	out, back gate          // from the dialler, and to it
+	delay     time.Duration // each way
 }
 
-func newProxy(target string) (*proxy, error) {
+func newProxy(target string, delay time.Duration) (*proxy, error) {
 	listener, err := net.Listen("tcp", net.JoinHostPort(loopback, "0"))
 	if err != nil {
 		return nil, err
 	}
-	p := &proxy{listener: listener}
+	p := &proxy{listener: listener, delay: delay}
 	go func() {
 		for {
 			conn, err := listener.Accept()
@@ -38,12 +42,55 @@ func (p *proxy) forward(dialler net.Conn, target string) {
 	if err != nil {
 		return
 	}
-	go pump(callee, dialler, &p.out)
-	pump(dialler, callee, &p.back)
+	go pump(p.delayed(callee), dialler, &p.out)
+	pump(p.delayed(dialler), callee, &p.back)
+}
+
+func (p *proxy) delayed(to net.Conn) io.WriteCloser {
+	if p.delay == 0 {
+		return to
+	}
+	const writesInFlight = 4096 // and then the writer waits, as for a full window
+	l := &longLine{delay: p.delay, inFlight: make(chan delayedWrite, writesInFlight), drained: make(chan struct{}), to: to}
+	go l.deliver()
+	return l
+}
+
+// A longLine delays each write, and keeps their order.
+type longLine struct {
+	to       net.Conn
+	delay    time.Duration
+	inFlight chan delayedWrite
+	drained  chan struct{}
+}
+
+type delayedWrite struct {
+	due  time.Time
+	data []byte
+}
+
+func (l *longLine) Write(data []byte) (int, error) {
+	l.inFlight <- delayedWrite{time.Now().Add(l.delay), bytes.Clone(data)}
+	return len(data), nil
+}
+
+func (l *longLine) deliver() {
+	defer close(l.drained)
+	for w := range l.inFlight {
+		time.Sleep(time.Until(w.due))
+		_, _ = l.to.Write(w.data) // as in pump
+	}
+}
+
+// Close hangs up once all that was written has arrived.
+func (l *longLine) Close() error {
+	close(l.inFlight)
+	<-l.drained
+	return l.to.Close()
 }
 
 // pump copies one direction, and then passes on the hang-up.
-func pump(to, from net.Conn, g *gate) {
+func pump(to io.WriteCloser, from net.Conn, g *gate) {
 	defer to.Close()
 	buffer := make([]byte, 32<<10)
 	for {

@@ -136,6 +136,9 @@ func (c *Cluster) spawn(id domain.MachineID) (*Process, error) {
 		start = func() error { return startOnOneCore(cmd, int(id)-1, len(c.servers)) }
 	}
 	process, err := spawn(cmd, func() error {
+		if c.options.OwnSessions {
+			giveOwnSession(cmd)
+		}
 		if disk := c.servers[id-1].disk; disk != nil {
 			if err := disk.Trap(); err != nil {
 				return err

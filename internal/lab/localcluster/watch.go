@@ -190,6 +190,18 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 	})
 }
 
+// waitWitnesses waits until no witness is blank. Before that, the loss of a site may stop a new shard.
+func (c *Cluster) waitWitnesses(ctx context.Context) error {
+	return c.await(ctx, c.Servers(), func(states map[domain.MachineID]*pb.ServerState) error {
+		for id, state := range states {
+			if due := c.Topology.Witnessed(id); len(state.Witnessed) < len(due) {
+				return fmt.Errorf("server %d witnesses only %v of shards %v: %q", id, state.Witnessed, due, state.HealthProblems)
+			}
+		}
+		return nil
+	})
+}
+
 // WaitShard waits until each shard has had a leader, while each of its replicas that is awake
 // led or followed. It gives up at once if one's server has crashed.
 func (c *Cluster) WaitShard(ctx context.Context, shards ...domain.ShardID) error {

@@ -38,12 +38,13 @@ type value struct {
 	members         []uint32
 	limits          *pb.Restrictions
 	guarded         bool
+	screened        bool
 	daily           int64
 	demands         *pb.Requirement
 }
 
 func (v value) String() string {
-	return fmt.Sprint(v.frozen, v.closing, v.floor, v.members, v.guarded, v.daily, strings.Trim(text(v.limits)+text(v.demands), "{}"))
+	return fmt.Sprint(v.frozen, v.closing, v.floor, v.members, v.guarded, v.screened, v.daily, strings.Trim(text(v.limits)+text(v.demands), "{}"))
 }
 
 func (v value) suspended() bool { return v.limits.GetSuspended() }
@@ -175,6 +176,8 @@ func (c *checker) gatherSettings() {
 			attempt(c.inviters(e.Who), uint64(r.Replaces), value{members: r.Members})
 		} else if r := e.Request.GetSetGuard(); r != nil {
 			attempt(c.guard(r.Account), uint64(r.Replaces), value{guarded: r.Guarded})
+		} else if r := e.Request.GetSetScreening(); r != nil {
+			attempt(c.screening(r.Account), uint64(r.Replaces), value{screened: r.Screened})
 		} else if r := e.Request.GetSetDailyLimit(); r != nil && e.Promise == 0 {
 			attempt(c.dailyLimit(r.Account, e.Who.Member == 0), uint64(r.Replaces), value{daily: r.Limit})
 		} else if r := e.Request.GetSetRequirement(); r != nil {
@@ -184,6 +187,9 @@ func (c *checker) gatherSettings() {
 			c.controls(a.Id).saw(change{e, uint64(a.ControlsVersion), value{frozen: a.Frozen, closing: a.Closing, floor: a.Floor}}, true)
 			c.delegates(a.Id).saw(change{e, uint64(a.DelegatesVersion), value{members: a.Delegates}}, true)
 			c.guard(a.Id).saw(change{e, uint64(a.GuardVersion), value{guarded: a.Guarded}}, true)
+			if ownerOf(a.Id) == bank {
+				c.screening(a.Id).saw(change{e, uint64(a.ScreeningVersion), value{screened: a.Screened}}, true)
+			}
 			if a.Id >= firstLimited {
 				c.dailyLimit(a.Id, false).saw(change{e, uint64(a.DailyLimitVersion), value{daily: a.DailyLimit}}, true)
 				c.dailyLimit(a.Id, true).saw(change{e, uint64(a.OperatorDailyLimitVersion), value{daily: a.OperatorDailyLimit}}, true)
@@ -352,7 +358,7 @@ func (c *checker) checkRecords() {
 			} else if t := e.Request.GetPay().GetTerms(); t != nil {
 				// A client may guess twice whether a further capture pays the fee. That must be no evidence, but our replay of its wrong guess is.
 				replayedGuess := e.Tag == tagDirect && t.DrawsOn != nil && len(t.Legs) != len(p.terms.GetLegs())
-				said[e.Who][fmt.Sprint("terms ", t.Memo, replayedGuess)] = true
+				said[e.Who][fmt.Sprint("terms ", t.Memo, t.Details, replayedGuess)] = true
 			}
 		}
 		for who, s := range said {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tollgate-clearing/tollgate/client"
@@ -62,6 +63,58 @@ func (s *script) pay(amount int64, voters ...terminal) {
 	s.post(id.Proto(), 3, amount)
 }
 
+// remit has the shop pay a bank's customer, with details. If there is a code, a gateway declines with it.
+func (s *script) remit(code string) {
+	who, terms := term(shop, 1), client.Transfer(remitter, firstScreened, 5, "EUR")
+	terms.Details = []byte("invoice 7")
+	id := client.PaymentID{Proposer: who, Anchor: remitter, Time: uint64(s.Began.Add(s.now).UnixMilli())}
+	outcome := &pb.Payment{Id: id.Proto(), State: committed}
+	if code != "" {
+		terms.Voters = []terminal{term(bank, 1)}
+		outcome.State, outcome.Reason, outcome.Culprit, outcome.DeclineCode = aborted, pb.Code_CODE_DECLINED, term(bank, 1).Proto(), code
+		s.call(who, "", payRequest(id, terms, false), paymentResponse(&pb.Payment{Id: id.Proto(), State: pending}))
+		no := voteRequest(id.Proto(), nil, false, 0)
+		no.GetVote().DeclineCode = code
+		s.call(term(bank, 1), "", no, paymentResponse(outcome))
+	} else {
+		s.call(who, "", payRequest(id, terms, true), paymentResponse(outcome))
+		s.post(id.Proto(), remitter, -5)
+		s.post(id.Proto(), firstScreened, 5)
+	}
+	outcome = proto.CloneOf(outcome)
+	outcome.Detail = &pb.PaymentDetail{Terms: filled(terms.Proto(), who)}
+	s.call(who, "", statusRequest(id.Proto(), true), paymentResponse(outcome))
+}
+
+// stream adds what a feed with terms and `tollgate changes` should have given.
+func (s *script) stream() {
+	c, page := check(&s.Record), &pb.PostingPage{}
+	add := func(l Line) { l.Cursor = fmt.Sprintf("%04d", len(s.Stream)); s.Stream = append(s.Stream, l) }
+	for _, m := range s.postings {
+		if m.Payment == nil {
+			add(Line{Kind: "account", Posted: []LineLeg{{m.Account, m.Amount}}})
+			continue
+		}
+		m = proto.CloneOf(m)
+		m.Terms, page.Postings = c.payment(m.Payment).terms, append(page.Postings, m)
+	}
+	for _, p := range c.inOrder {
+		l := Line{Kind: "payment", ID: idOf(p.id).String(), State: nameOf(p.outcome.State), Reason: nameOf(p.outcome.Reason), DeclineCode: p.outcome.DeclineCode, Period: 1}
+		l.Terms.Details = p.terms.Details
+		for _, leg := range p.terms.Legs {
+			l.Terms.Legs = append(l.Terms.Legs, LineLeg{leg.Account, leg.Amount})
+		}
+		if p.committed() {
+			l.Posted = l.Terms.Legs
+		}
+		add(l)
+	}
+	request := feedRequest("", 0)
+	request.GetFeed().Terms = true
+	s.call(operator, "", request, &pb.Response{Body: &pb.Response_Postings{Postings: page}})
+	s.Ops = append(s.Ops, Op{Kind: "stream-through-now", OK: true})
+}
+
 // queue has some terminals wait for the lock, and hold it in turn.
 func (s *script) queue(waiters ...terminal) {
 	standing := func(s *pb.Standing) *pb.Response { return &pb.Response{Body: &pb.Response_Standing{Standing: s}} }
@@ -93,7 +146,7 @@ func (s *script) list(kind string) {
 func soundRecord() *Record {
 	s := &script{balances: map[uint64]int64{}}
 	s.Record = Record{Began: time.Unix(1_800_000_000, 0), Window: 2 * time.Second, Accounts: map[uint64]Opening{}, Finished: true}
-	accounts := []uint64{2, 3}
+	accounts := []uint64{2, 3, firstScreened, remitter}
 	for _, a := range accounts {
 		s.Accounts[a] = Opening{Owner: ownerOf(a), Currency: "EUR", Balance: 1000}
 		s.post(nil, a, 1000)
@@ -103,6 +156,8 @@ func soundRecord() *Record {
 	}
 	s.pay(31, term(3, 1))
 	s.pay(32, client.Member(patchyBank))
+	s.remit("")
+	s.remit("AC04")
 	s.queue(term(1, 1), term(1, 2))
 	for _, kind := range []string{"feed", "follow", "statement"} {
 		s.list(kind)
@@ -115,6 +170,7 @@ func soundRecord() *Record {
 		s.call(operator, tagFinal, accountRequest(a), &pb.Response{Body: &pb.Response_Account{Account: &pb.Account{Id: a, Currency: "EUR", Balance: balance, Available: balance}}})
 	}
 	s.Ops = []Op{{Kind: "process", OK: true}, {Kind: "audit", OK: true}}
+	s.stream()
 	return &s.Record
 }
 
@@ -130,7 +186,7 @@ func TestASoundRecordBreaksNoPromise(t *testing.T) {
 func TestPlantedBreachesAreCaught(t *testing.T) {
 	record := soundRecord()
 	truth := check(record)
-	needed := []int{1, 2, 3, 4, 5, 7, 8, 9, 10, 11, 12, 13, 14}
+	needed := []int{1, 2, 3, 4, 5, 7, 8, 9, 10, 11, 12, 13, 14, 160, 161, 162, 163, 165, 166, 167, 168}
 	for _, b := range breaches {
 		verdict := b.try(record, truth)
 		if verdict == missed || verdict == noPlace && slices.Contains(needed, b.promise) {

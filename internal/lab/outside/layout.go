@@ -17,7 +17,7 @@ type layout struct {
 	witnesses          map[uint32][]uint32 // by shard, unless they are just the next shard's servers
 }
 
-// readLayout takes up the cluster file, in either of the forms of docs/deployment.md.
+// readLayout takes up the cluster file, in either of the forms of docs/cluster.md.
 func (c *cluster) readLayout() {
 	c.reading.Lock()
 	defer c.reading.Unlock()
@@ -30,6 +30,7 @@ func (c *cluster) readLayout() {
 		Replicas  []struct{ Shard, Machine uint32 }
 		Servers   []struct{ ID, Shard uint32 }
 		Witnesses map[uint32][]uint32
+		Moves     []struct{ Shard, From, To uint32 } `yaml:"witness_moves"`
 	}
 	text, err := os.ReadFile(filepath.Join(c.dir, "cluster.yaml"))
 	must(err)
@@ -47,6 +48,11 @@ func (c *cluster) readLayout() {
 	}
 	for _, s := range file.Servers {
 		l.holders, l.replicas[s.Shard] = append(l.holders, s.ID), append(l.replicas[s.Shard], s.ID)
+	}
+	for _, m := range file.Moves {
+		if i := slices.Index(l.witnesses[m.Shard], m.From); i >= 0 {
+			l.witnesses[m.Shard][i] = m.To
+		}
 	}
 	c.layout.Store(l)
 }

@@ -24,6 +24,7 @@ import (
 type scene struct {
 	shards   int    // if not the flag's
 	replicas uint32 // likewise
+	machines int    // likewise
 	window   time.Duration
 	settings map[string]string
 	load     time.Duration // about how long it plays, if the usual load goes on meanwhile
@@ -43,6 +44,8 @@ var scenes = map[string]scene{
 	"two-frozen":      {shards: 2, replicas: 5, window: time.Hour, play: (*world).playTwoFrozen},
 	"closing":         {shards: 2, play: (*world).playClosing},
 	"voter-behind":    {shards: 2, window: time.Hour, play: (*world).playVoterBehind},
+	"repair":          {shards: 3, machines: 9, settings: map[string]string{"repair_after": repairAfter.String()}, load: 45 * time.Second, play: (*world).playRepair},
+	"burst":           {shards: 2, window: 15 * time.Second, settings: map[string]string{"segment_rows": "5000"}, load: 30 * time.Second, play: (*world).playBurst},
 	"quiet":           {play: (*world).playQuiet},
 	"clock-behind":    {shards: 2, load: 50 * time.Second, clocks: true, play: (*world).playClockBehind},
 	"clocks-jump":     {shards: 2, window: time.Hour, clocks: true, play: (*world).playClocksJump},

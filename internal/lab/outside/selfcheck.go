@@ -199,7 +199,7 @@ type breach struct {
 	plant   func(*forgery) bool // reports whether the record had a place for it
 }
 
-var breaches = slices.Concat(firstBreaches, schemeBreaches, strictBreaches)
+var breaches = slices.Concat(firstBreaches, schemeBreaches, strictBreaches, fourthBreaches)
 
 var firstBreaches = []breach{
 	{1, "a committed payment is reported as aborted", afterwards(isPlain, statusSays(aborted))},
@@ -351,7 +351,8 @@ var firstBreaches = []breach{
 	}},
 	{107, "an audit finds differences", failed("audit", "the audit found differences")},
 	{108, "a backup lacks a payment", inPayment(isPlain, func(f *forgery, p *payment) bool {
-		return f.editAll(func(e *Event) bool { return e.Tag == tagRestored && keyOf(idIn(e.Request)) == keyOf(p.id) }, func(e *Event) { e.Response = refusal(pb.Code_CODE_LOST) })
+		promise, _ := f.truth.restoredUntil()
+		return promise == 108 && f.editAll(func(e *Event) bool { return e.Tag == tagRestored && keyOf(idIn(e.Request)) == keyOf(p.id) }, func(e *Event) { e.Response = refusal(pb.Code_CODE_LOST) })
 	})},
 	{111, "lost payments are called expired", func(f *forgery) bool {
 		return f.editAll(func(e *Event) bool { return e.code() == pb.Code_CODE_LOST }, func(e *Event) {

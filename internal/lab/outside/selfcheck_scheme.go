@@ -135,7 +135,11 @@ var schemeBreaches = []breach{
 			a.Held = fmt.Sprint(number(a.Held) + 1)
 		})
 	}},
-	{120, "status says that the shipped logs are newer than they are", inOp(func(o Op) bool { return o.Kind == "restorable" }, func(o *Op) { o.Start = time.Hour })},
+	{120, "status says that the shipped logs are newer than they are", func(f *forgery) bool {
+		taken := slices.ContainsFunc(f.Ops, func(o Op) bool { return o.Kind == "place-taken" })
+		return taken && f.onOp("restorable", func(o *Op) { o.Start = time.Hour })
+	}},
+	{120, "a restore to a time lacks what came before it", inOp(func(o Op) bool { return o.Kind == "time-chosen" }, func(o *Op) { o.Start = time.Hour })},
 	{121, "a payment waits for the place", func(f *forgery) bool {
 		f.Faults = append(slices.Clone(f.Faults), Fault{Kinds: []string{"place-down"}, Start: -time.Minute})
 		return inOp(func(o Op) bool { return o.Kind == "clean" }, func(o *Op) { o.OK, o.Start, o.End = false, -time.Minute, -time.Second })(f)

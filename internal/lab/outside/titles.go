@@ -163,4 +163,13 @@ where leaders and terminals are
 one slow disk
 fresh ids
 operators' mistakes
-a mirror`, "\n")
+a mirror
+screening
+decline codes
+details
+a feed's terms
+the stream of changes
+no file is copied
+published limits
+repair
+bursts`, "\n")

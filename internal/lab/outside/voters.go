@@ -68,6 +68,9 @@ func (w *world) think(ctx context.Context, who terminal, i client.Invitation) (b
 	if n > 80 || i.Terms.Reference == "slow" {
 		sleep(ctx, time.Duration(hash(i.ID.Key, who)%1500)*time.Millisecond)
 	}
+	if n == 5 {
+		return false, client.Decline("AM04")
+	}
 	return n >= 6, nil
 }
 

@@ -74,9 +74,9 @@ func ownerOf(account uint64) uint32 {
 	switch {
 	case account >= firstClean && account < firstClean+6:
 		return bystander
-	case account == bankAccount:
+	case account == bankAccount || account >= firstScreened && account < firstScreened+customers:
 		return bank
-	case account == shopAccount || account == feeAccount:
+	case account == shopAccount || account == feeAccount || account == remitter || account >= firstBursting && account < firstBursting+bursting:
 		return shop
 	case account == firmAccount || account >= firstLimited:
 		return firm
@@ -96,6 +96,9 @@ type world struct {
 	passing   atomic.Uint64
 	doomed    atomic.Uint32 // how many have been revoked
 	limited   atomic.Uint64 // how many accounts have had daily limits
+	lowered   atomic.Int64  // how many limits have been published, or tried
+	editing   sync.Mutex    // held while the cluster's folder is changed
+	rewindTo  Time
 	busy      sync.WaitGroup
 	placeAway sync.Mutex // held while the place of the backups is hidden
 
@@ -217,6 +220,7 @@ func (w *world) connectOthers() (disconnect func()) {
 		}
 	}
 	w.setUpScheme()
+	w.setUpInterbank()
 	return func() {
 		stopPolling()
 		polls.Wait()
@@ -322,7 +326,7 @@ func (w *world) describe(n uint32) {
 			return
 		}
 		for _, s := range state.ByReplica() {
-			if !*growing && !slices.Contains(w.ofShard(s.Shard), n) {
+			if !*growing && *sceneName != "repair" && !slices.Contains(w.ofShard(s.Shard), n) {
 				must(fmt.Errorf("shard %d is on server %d, and the cluster file says %v", s.Shard, n, w.ofShard(s.Shard)))
 			}
 			if s.Role == "leader" {

@@ -46,7 +46,7 @@ func (c *client) start(door domain.MachineID) {
 		return [2]domain.AccountID{c.openAccount(on, c.crowd.Member), c.openAccount(on, c.crowd.Member)}
 	}
 	c.accounts = map[bool][2]domain.AccountID{false: open(c.crowd.Shard)}
-	if c.crowd.Aside > 0 {
+	if c.crowd.Aside > 0 || c.crowd.Fee {
 		c.accounts[true] = open(domain.ShardID(len(c.shards) - 1))
 	}
 	config := clientcore.Config{Servers: c.addresses, First: c.addresses[door-1], Listens: true, Standby: c.crowd.Standby, Random: c.random.Float64}
@@ -88,6 +88,10 @@ func (c *client) newPayment(accounts [2]domain.AccountID) *pb.Request {
 		amount = 1 << 41
 	}
 	terms := &pb.Terms{Legs: []*pb.Leg{{Account: uint64(accounts[0]), Amount: -amount, Currency: "EUR"}, {Account: uint64(accounts[1]), Amount: amount, Currency: "EUR"}}}
+	if c.crowd.Fee {
+		terms.Legs[0].Amount--
+		terms.Legs = append(terms.Legs, &pb.Leg{Account: uint64(c.accounts[true][1]), Amount: 1, Currency: "EUR"})
+	}
 	if (c.keys%4 == 0 || c.crowd.Think > 0) && c.voter != c.identity.Terminal {
 		terms.Voters = []*pb.Terminal{api.TerminalOut(c.voter)}
 	}
@@ -145,6 +149,7 @@ func (c *client) answer(s stream, r *pb.Response) {
 		c.seen.Refusals++
 		if c.crowd.Impolite {
 			problem.RetryAfterMs = 0
+			problem.WillRecall = false
 		}
 	}
 	c.core.Answered(c.now, s, r.Tag, clientcore.Answer{Problem: problem, Pending: e.outcome == domain.Pending, More: r.More})
@@ -169,6 +174,24 @@ func (c *client) Connect(s stream, limit time.Duration) {
 	server := c.servers[id-1]
 	conn := &connection{server: server, client: c, stream: s}
 	s.Data = conn
+	if s.ConnectWithin == 0 {
+		c.greet(conn, limit)
+		return
+	}
+	at := c.knock(id)
+	c.at(min(at, c.now+s.ConnectWithin), func() {
+		switch {
+		case conn.closed:
+		case at == c.now:
+			c.greet(conn, limit)
+		default:
+			c.ended(conn)
+		}
+	})
+}
+
+func (c *client) greet(conn *connection, limit time.Duration) {
+	server := conn.server
 	if c.scene.lightAgain(server.id, c.now) > c.now+clientcore.DialLimit {
 		limit = clientcore.DialLimit
 	}
@@ -186,7 +209,7 @@ func (c *client) Connect(s stream, limit time.Duration) {
 		server.strangers = append(server.strangers, conn)
 		server.greeter.wake()
 	})
-	c.Hello(s)
+	c.Hello(conn.stream)
 }
 
 func (c *client) Send(s stream, tag uint64, attempt *clientcore.Call) {
@@ -221,3 +244,7 @@ func (c *client) Lost(stream, *clientcore.Call) { c.seen.Unanswered++ }
 func (c *client) Close(s stream)                { connectionOf(s).hangUp() }
 func (c *client) Wake(at time.Duration)         { c.at(at, func() { c.core.Tick(c.now) }) }
 func (c *client) KeepAlive(stream, int)         {}
+
+func (c *client) ResendWithin(s stream, longest time.Duration) {
+	connectionOf(s).up.longestPause = longest
+}

@@ -30,7 +30,7 @@ type connection struct {
 	down                     flow
 	hungUp                   bool // the client has
 	queued                   bool // it is due to be read, or resting
-	nap                      time.Duration
+	nap, dueSince            time.Duration
 	toldOfWait, toldOfHangUp bool
 }
 
@@ -78,6 +78,7 @@ func (c *connection) write(batch *pb.ClientBatch) {
 func (c *connection) hangUp() {
 	c.closed = true
 	c.up.closed = true
+	c.up.longestPause = 0
 	if !c.connected {
 		c.up.unsent = nil
 		return
@@ -92,6 +93,7 @@ func (c *connection) hangUp() {
 func (c *connection) queue() {
 	if !c.queued && c.attached != nil && (len(c.unread) > 0 || c.hungUp) {
 		c.queued = true
+		c.dueSince = c.server.world.now
 		c.server.due = append(c.server.due, c)
 		c.server.poller.wake()
 	}
@@ -107,6 +109,7 @@ func (c *connection) rest(wait time.Duration) {
 
 func (c *connection) attach() {
 	s := c.server
+	c.down.longestPause = doorsLongestPause
 	c.down.send(s.world, segment{greetingBytes, func(time.Duration) {}})
 	var pause time.Duration
 	c.attached, pause = s.door.Attach(c.client.identity, func(bytes []byte) {

@@ -57,6 +57,16 @@ func TestATillIsServedInACutWhileAnyDoorReachesItsShard(t *testing.T) {
 	}
 }
 
+// Only chance takes a till to the one door that is not cut off.
+func TestTillsBehindABalancerSoonFindTheOneDoorThatServes(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			wantServedInACut(t, Scene{Seed: seed, Doors: 3, Balanced: true, Faults: []Fault{{Kind: Isolated, Servers: servers(8, 9)}}})
+		})
+	}
+}
+
 // Any path may be cut, but for those within a group, and one from some door to each group.
 func TestATillIsServedWhateverPathsAreCut(t *testing.T) {
 	for seed := range uint64(24) {

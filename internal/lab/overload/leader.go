@@ -44,7 +44,8 @@ func startReplica(s *server, id domain.ReplicaID, election time.Duration) {
 		l.leader = leader.New(leader.Config{
 			Clock: s, Network: l, Presence: l.standIn.Presence(), Limits: w.scene.Limits, Newest: version.This.Newest, Beat: s.machine.Mesh.Beat, NoteQueueing: s.machine.Mesh.NoteQueueing,
 			OtherClocks: func(clocks []domain.WallTime) []domain.WallTime { return clocks },
-			Tally:       &l.tally, Log: discard,
+			Swamped:     l.Swamped, SteadyIDTime: s.machine.Router.SteadyIDTime,
+			Tally: &l.tally, Log: discard,
 		}, l.shard, w.term)
 		l.standIn.Lead(w.term)
 		l.task.wake()
@@ -82,6 +83,11 @@ func (l *leaderLoop) turn() {
 		l.replicated = l.replicated[1:]
 		entry := l.leader.Oldest()
 		s.spend(entryCost + time.Duration(len(entry.Calls))*applyCost)
+		for _, batch := range entry.Batches {
+			for _, message := range batch.Messages {
+				s.spend(time.Duration(len(message)) * linkByteCost)
+			}
+		}
 		l.leader.Applied(l.shard.Apply(entry))
 	}
 	l.leader.Tend()
@@ -119,6 +125,9 @@ func (l *leaderLoop) propose() {
 		at := now
 		if stalled.holds(at) {
 			at = stalled.To
+		}
+		if slow := l.server.world.scene.SlowLog; slow.During.holds(at) {
+			at += slow.By
 		}
 		l.replicated = append(l.replicated, at+replication)
 	}

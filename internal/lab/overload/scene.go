@@ -39,6 +39,11 @@ type Scene struct {
 	Crowds []Crowd
 	// Stalled is when the log replicates nothing.
 	Stalled Span
+	// SlowLog adds to the time that each entry takes, as slow disks or distant replicas do.
+	SlowLog struct {
+		During Span
+		By     time.Duration
+	}
 }
 
 // A Crowd is some clients of one member, spread over the doors. They start payments
@@ -53,6 +58,8 @@ type Crowd struct {
 	Doors []domain.MachineID
 	// Aside is the share of its payments that are on the last shard instead. Seen has none of their waits.
 	Aside float64
+	// With a Fee, its payments also credit an account on the last shard.
+	Fee bool
 	// Patience, if set, is how long a payment may wait to be sent.
 	Patience time.Duration
 	// In a crowd with IdleVoters, every second client only votes.
@@ -226,6 +233,17 @@ func (s *Seen) Rate(outcome domain.State, during Span) float64 {
 	n := 0
 	for _, p := range s.payments {
 		if p.outcome == outcome && during.holds(p.done) {
+			n++
+		}
+	}
+	return float64(n) / (during.To - during.From).Seconds()
+}
+
+// Timely returns how many payments a second committed within a second of being due, during a span.
+func (s *Seen) Timely(during Span) float64 {
+	n := 0
+	for _, p := range s.payments {
+		if p.outcome == domain.Committed && during.holds(p.done) && p.done-p.due <= time.Second {
 			n++
 		}
 	}

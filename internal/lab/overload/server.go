@@ -82,15 +82,20 @@ func (w *world) boot(id domain.MachineID, election time.Duration) {
 			return !slices.Contains(w.doors, id) && slices.ContainsFunc(w.doors, s.machine.Mesh.Alive)
 		},
 		Gate: accept.NewGate(func() int { return 1 }, discard)}, s)
+	s.door.SimulateLag(s.lag)
 	s.machine = node.NewMachine(node.Config{Self: id, Release: version.This, Topology: w.topology, Limits: w.scene.Limits, Pace: pace, Wire: wire{s},
 		Terminals: s.door, Clock: s, Rand: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Log: discard, WakeMesh: s.poller.wake})
+	s.machine.Mesh.Raise(version.This.Newest)
 	for _, replica := range w.topology.ReplicasOn(id) {
 		startReplica(s, replica, election)
 	}
 
 	lookout := s.door.NewLookout(s.machine.Mesh, s.machine.Router)
 	var ticker *task
+	tickedAt, spent := s.now, s.spent
 	ticker = s.newTask(func() {
+		s.machine.Mesh.NoteExertion(peer.Exertion{Elapsed: s.now - tickedAt, Computing: s.spent - spent})
+		tickedAt, spent = s.now, s.spent
 		s.door.Hold()
 		s.machine.TickDoor()
 		s.door.Release()
@@ -150,6 +155,14 @@ func (s *server) pass() {
 	}
 }
 
+// lag is the wait of the connection that is to be read next.
+func (s *server) lag() time.Duration {
+	if len(s.due) == 0 {
+		return 0
+	}
+	return s.now - s.due[0].dueSince
+}
+
 // tellWaiting takes the connections to be due in the order that they have waited.
 func (s *server) tellWaiting() {
 	left := toldEachPass
@@ -193,6 +206,7 @@ func (s *server) Arrive(t domain.TerminalID, how domain.Listening) {
 func (s *server) Depart(t domain.TerminalID)     { s.machine.Announcer.Depart(t) }
 func (s *server) Flush()                         { s.poller.wake() }
 func (s *server) IDTime() domain.IDTime          { return idTime(s.now) }
+func (s *server) Version() version.Number        { return version.This.Newest }
 func (s *server) Resumptions() uint32            { return 0 }
 func (s *server) Revoked(domain.TerminalID) bool { return false }
 

@@ -1,8 +1,10 @@
 package overload
 
 import (
+	"math"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/ratelimit"
 )
 
@@ -22,6 +24,8 @@ const (
 	greetingBytes = 2000
 	// TCP sends a lost segment again after a pause, which doubles each time.
 	firstResend, firstResendOfSYN = 200 * time.Millisecond, time.Second
+	// A door bounds that pause, on a line as short as this.
+	doorsLongestPause = 2 * time.Second
 	// A socket that has been closed is forgotten when that pause is over lastResendOfOrphan.
 	lastResendOfOrphan = 30 * time.Second
 )
@@ -40,11 +44,22 @@ func (w *world) cross(bytes int) (at time.Duration, lost bool) {
 	return w.now + w.uplink.Used(w.now), false
 }
 
+// knock returns when a SYN that is sent now, and only once, is answered. Its answer waits in the line as long as it did.
+func (w *world) knock(id domain.MachineID) time.Duration {
+	there, lost := w.cross(0)
+	if lost || w.scene.lightAgain(id, there) > there {
+		return math.MaxInt64
+	}
+	return there + (there - w.now) + 2*latency
+}
+
 // A flow is one direction of a connection over the uplink. It delivers in order, also after its sender has closed it.
 type flow struct {
 	unsent []segment
 	closed bool
 	pause  time.Duration // before the first of those is sent again
+	// longestPause, unless zero, bounds that.
+	longestPause time.Duration
 }
 
 type segment struct {
@@ -67,6 +82,9 @@ func (f *flow) transmit(w *world) {
 		}
 		if lost {
 			f.pause = max(f.pause, firstResend+w.uplink.Used(w.now))
+			if f.longestPause != 0 {
+				f.pause = min(f.pause, f.longestPause)
+			}
 			w.at(w.now+f.pause, func() { f.transmit(w) })
 			f.pause *= 2
 			return

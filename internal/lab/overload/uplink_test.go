@@ -16,6 +16,11 @@ func TestTillsRecoverOnceTheirSharedUplinkDoes(t *testing.T) {
 	}
 }
 
+func TestTillsRecoverOnASharedUplinkThatOnlyHadRoomForTheirPayments(t *testing.T) {
+	t.Parallel()
+	wantRecoveryOnALine(t, 120_000, true)
+}
+
 // wantRecoveryOnALine narrows one for 15 s. It carries so many bytes a second before and after.
 func wantRecoveryOnALine(t *testing.T, usual int, standby bool) {
 	paying, narrow := Span{second, 90 * second}, Span{10 * second, 25 * second}

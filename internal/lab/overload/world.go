@@ -25,6 +25,7 @@ const (
 	refusalCost   = 3 * time.Microsecond // more, at a door or at a leader
 	askCost       = 4 * time.Microsecond // at a leader, to take a call and to answer it
 	applyCost     = 30 * time.Microsecond
+	linkByteCost  = 2 * time.Microsecond // to apply another shard's messages
 	entryCost     = 100 * time.Microsecond
 )
 
@@ -109,7 +110,7 @@ func (w *world) runUntil(end time.Duration) {
 type processor struct {
 	world *world
 	// now is the server's clock. While a task runs, it is ahead of the world's by what that has cost.
-	now                 time.Duration
+	now, spent          time.Duration
 	door, replica       thread
 	running, slow, dead bool
 }
@@ -139,6 +140,7 @@ func (p *processor) spend(cost time.Duration) {
 		cost *= slowBy
 	}
 	p.now += cost
+	p.spent += cost
 }
 
 func (p *processor) Now() time.Duration    { return head + p.now }

@@ -2,6 +2,7 @@ package released
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
@@ -49,4 +50,30 @@ func TestRefundsFromVersion1CountAfterTheUpgrade(t *testing.T) {
 	refund(sale, 10, 0)
 	refund(sale, 1, client.ExcessRefund)
 	expect(30, 3)
+}
+
+func TestARefundFromBeforeItsSaleWasCapturedCounts(t *testing.T) {
+	const customer, till = 9001, 9002
+	ctx, c := t.Context(), unpack(t, version.First, "stopped").start(t)
+	localtest.Open(t, c, client.AccountRun{First: customer, Count: 2, Owner: 91, Currency: "EUR", OpeningBalance: 100})
+	member := localtest.Dial(t, c, "91.1", client.Config{})
+	pay := func(terms client.Terms) client.Payment {
+		id, err := member.FreshID(ctx, terms)
+		check(t, err)
+		p, err := member.Pay(ctx, id, terms)
+		check(t, err)
+		return p
+	}
+	sale, refund := transfer(customer, till, 30), transfer(till, customer, 20)
+	sale.CaptureWithin = time.Hour
+	refund.Refunds = pay(sale).ID
+	if p := pay(refund); !p.Committed() {
+		t.Fatalf("the first refund is %+v", p)
+	}
+	run(t, c, "upgrade", "finish")
+	_, err := member.Capture(ctx, refund.Refunds)
+	check(t, err)
+	if p := pay(refund); p.Reason != client.ExcessRefund {
+		t.Errorf("the second refund is %+v", p)
+	}
 }

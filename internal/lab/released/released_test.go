@@ -34,7 +34,7 @@ import (
 
 // Each release wrote two clusters. One was stopped, after a backup, and the other was killed. Each has open authorisations,
 // a lease with waiters, sealed history of which some is only in the archive, a settled period and a revocation.
-// The first release's also have an accepted loss. The second's have orders, a refund and a raised hold, and the killed one a place of backups.
+// The first release's also have an accepted loss. The later ones have orders, a refund and a raised hold, and the killed one a place of backups.
 var endings = []string{"stopped", "killed"}
 
 // Holds and waiters run out once servers start, so this reads them from the folders.
@@ -116,7 +116,7 @@ func TestFoldersAreSalvaged(t *testing.T) {
 			Last: salvage.Last{Archive: f.config.Archive, Bundle: f.data(1)}}
 		report, err := salvage.Run(t.Context(), o)
 		check(t, err)
-		if !report.NothingLost {
+		if report.LaterPayments+report.LaterActs > 0 {
 			t.Error(report)
 		}
 		c := localtest.Start(t, localcluster.Options{Shards: shards, Restore: provision.Restore{Backup: o.To, Generation: 1, NewAuthority: true}})
@@ -126,7 +126,12 @@ func TestFoldersAreSalvaged(t *testing.T) {
 }
 
 func TestPlaceOfBackupsIsRestored(t *testing.T) {
-	f := unpack(t, version.Second, "killed")
+	for release := version.Second; release <= version.Released; release++ {
+		t.Run(release.String(), func(t *testing.T) { restorePlace(t, unpack(t, release, "killed")) })
+	}
+}
+
+func restorePlace(t *testing.T, f *fixture) {
 	o := salvage.Options{From: filepath.Join(f.dir, "place"), To: t.TempDir(), Scratch: t.TempDir(), Last: salvage.Last{Archive: f.config.Archive, Bundle: f.data(1)}}
 	_, err := salvage.Run(t.Context(), o)
 	check(t, err)

@@ -146,3 +146,6 @@ func (w *world) awaitBackups() {
 		}
 	}
 }
+
+// Holds is for the mark of a restore, which no simulated place has.
+func (backups) Holds() bool { return false }

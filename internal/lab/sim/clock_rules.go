@@ -30,6 +30,8 @@ type stamping struct {
 	behind time.Duration
 	// wrong counts the replicas whose clocks had ever jumped.
 	wrong int
+	// wrongStandIn says that a replica's clock was unheard, and most witnesses' had jumped.
+	wrongStandIn bool
 }
 
 // A clockTruth is what the oracle knows of a shard's time.
@@ -37,6 +39,9 @@ type clockTruth struct {
 	stamping                  // of the last entry
 	ledSince domain.LeaseTime // the present leader's first entry
 	doubt    time.Duration    // in the last entry
+	// unmeasured says that the last entry may have gone by wall clocks alone. owed is the time that was then still in doubt for deadlines.
+	unmeasured bool
+	owed       time.Duration
 	// excused is how much time the shard may have failed to count so far, because leaders could not tell whether it had passed.
 	excused time.Duration
 	// misled says that an entry may have counted time by the wall clocks, though most of them have been wrong.
@@ -79,11 +84,28 @@ func (o *oracle) proposing(s *server, entry *shard.Entry) {
 		now.behind = o.world.now - now.at
 	}
 	for _, r := range o.world.replicasOf(s.shard) {
-		if r.clockJumped || r.skew != 0 {
+		if r.clockWasWrong() {
 			now.wrong++
 		}
 	}
+	now.wrongStandIn = now.wrong > 0 && s.hasWrongStandIn()
 	o.stamped[stampKey{s.shard, entry.Stamp}] = now
+}
+
+func (m *machine) clockWasWrong() bool { return m.clockJumped || m.skew != 0 }
+
+// hasWrongStandIn is for a leader.
+func (s *server) hasWrongStandIn() bool {
+	if s.node() == nil {
+		return false
+	}
+	witnesses, wrong := s.process.topology.Witnesses(s.shard), 0
+	for _, id := range witnesses {
+		if s.world.server(id).clockWasWrong() {
+			wrong++
+		}
+	}
+	return wrong > len(witnesses)/2 && len(s.node().Raft.OtherClocks(nil)) < s.world.replicas-1
 }
 
 // checkClocks follows each entry.
@@ -93,6 +115,15 @@ func (o *oracle) checkClocks(t *truth, entry *shard.Entry) {
 	if entry.Bare() {
 		o.checkDeadlines(t)
 		return
+	}
+	if entry.NewLeader {
+		c.unmeasured = entry.Gap.Slack == 0 || c.owed > clocksAgreeWithin
+	} else {
+		c.unmeasured = c.unmeasured && c.doubt > 0
+	}
+	c.owed = t.Coordinator.Doubt()
+	if c.unmeasured && now.wrongStandIn { // only then do the witnesses count, as one clock
+		now.wrong++
 	}
 	now.wrong = max(now.wrong, c.wrong)
 	if entry.NewLeader {

@@ -80,6 +80,15 @@ func (s *story) outage(d time.Duration, back ...*server) {
 	s.within(5*time.Second, "there is a leader", func() bool { return s.leaderOf(0) != nil })
 }
 
+// blackout is an outage that no monotonic clock lives through.
+func (s *story) blackout(d time.Duration, back ...*server) {
+	s.t.Helper()
+	for _, server := range s.servers {
+		server.restartUptime()
+	}
+	s.outage(d, back...)
+}
+
 func TestLateReadingsOfClocksMoveNoDeadline(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, calm(1, 3))
@@ -127,7 +136,7 @@ func TestOneWrongClockMovesNoDeadlineAcrossAnOutage(t *testing.T) {
 					s := newStory(t, calm(1, 3))
 					oldBegan, old := s.now, s.pending(s.servers[0], 40*time.Second)
 					s.servers[wrong].skew = skew
-					s.outage(20*time.Second, s.servers[:2]...)
+					s.blackout(20*time.Second, s.servers[:2]...)
 					youngBegan, young := s.now, s.pending(s.leaderOf(0), 30*time.Second)
 					if restarts {
 						s.servers[wrong].kill()
@@ -153,13 +162,13 @@ func TestOneWrongClockMovesNoDeadlineAcrossASecondOutage(t *testing.T) {
 			t.Run(fmt.Sprint(skew, back), func(t *testing.T) {
 				s := newStory(t, calm(1, 3))
 				s.servers[0].skew = skew
-				s.outage(40*time.Second, s.servers[:2]...)
+				s.blackout(40*time.Second, s.servers[:2]...)
 				began, vote := s.now, s.pending(s.leaderOf(0), 30*time.Second)
 				var again []*server
 				for _, i := range back {
 					again = append(again, s.servers[i])
 				}
-				s.outage(10*time.Second, again...)
+				s.blackout(10*time.Second, again...)
 				s.expectDeadline(vote.ID, began+30*time.Second)
 			})
 		}
@@ -172,11 +181,11 @@ func TestAPaymentIsGivenBackNoMoreThanWasInDoubtWhenItBegan(t *testing.T) {
 	for _, outage := range []time.Duration{20500 * time.Millisecond, 25 * time.Second} {
 		s := newStory(t, calm(1, 3))
 		s.servers[0].skew = time.Second
-		s.outage(5*time.Second, s.servers[:2]...)
+		s.blackout(5*time.Second, s.servers[:2]...)
 		began, vote := s.now, s.pending(s.leaderOf(0), 40*time.Second)
 		s.servers[0].kill()
 		s.servers[0].skew = -20 * time.Second
-		s.outage(outage, s.servers[:2]...)
+		s.blackout(outage, s.servers[:2]...)
 		s.runFor(time.Second)
 		s.servers[2].start()
 		p := s.oracle.payments.payment(vote.ID)
@@ -285,7 +294,7 @@ func TestADoorsWrongGuessGoesNoFurther(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, calm(1, 3))
 	s.servers[0].skew = time.Hour
-	s.outage(time.Second, s.servers...)
+	s.blackout(time.Second, s.servers...)
 	s.runFor(time.Second)
 	for _, door := range s.servers {
 		if got := door.node().Machine.IDTime(); got > s.idTime().Add(time.Second) {
@@ -297,7 +306,7 @@ func TestADoorsWrongGuessGoesNoFurther(t *testing.T) {
 // Seeds have outages that are short beside their deadlines. Here they are long, and the oracle judges each deadline.
 func TestDeadlinesHoldThroughLongOutagesAndAWanderingClock(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(8) {
+	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := newStory(t, calm(1, 3+2*int(seed%4/3)))
 			s.rand = rand.New(rand.NewPCG(seed, 0))
@@ -313,6 +322,9 @@ func TestDeadlinesHoldThroughLongOutagesAndAWanderingClock(t *testing.T) {
 				down := pick(s.world, append(slices.Clone(s.servers), nil)...)
 				for _, server := range s.servers {
 					server.kill()
+					if seed < 8 || s.chance(0.5) {
+						server.restartUptime()
+					}
 				}
 				s.runFor(pick(s.world, 0, 2*time.Second, 8*time.Second, 25*time.Second))
 				for _, server := range except(s.servers, down) {

@@ -164,20 +164,25 @@ func TestAPlacesFirstCopyMustBeSeenByAnotherReplica(t *testing.T) {
 	}
 }
 
+// claiming returns an empty segment of some size, whose trailer has some hash and a sound checksum.
+func claiming(hash segment.Hash, size int) []byte {
+	other := segmenttest.Rows{}.Bytes()
+	end := len(other) - 14
+	footer := end - int(binary.BigEndian.Uint16(other[end:])) - 53
+	copy(other[end-len(hash):], hash[:])
+	binary.BigEndian.PutUint32(other[len(other)-4:], crc32.Checksum(other[footer:len(other)-4], crc32.MakeTable(crc32.Castagnoli)))
+	return slices.Concat(other[:footer], make([]byte, size-len(other)), other[footer:])
+}
+
 // The forgery has no payments, so ours would look expired. It claims our hash, and its checksums are right.
 func TestAForgedCopyIsNotBelieved(t *testing.T) {
 	t.Parallel()
 	s := newArchivedSaga(t, 0, placeFaults{})
 	s.awaitDropping()
 	g := shard.SegmentOn(s.leaderOf(0).node().Raft.Store.State, 1)
-	other := segmenttest.Rows{}.Bytes()
-	end := len(other) - 14
-	footer := end - int(binary.BigEndian.Uint16(other[end:])) - 53
-	copy(other[end-len(g.Hash):], g.Hash[:])
-	binary.BigEndian.PutUint32(other[len(other)-4:], crc32.Checksum(other[footer:len(other)-4], crc32.MakeTable(crc32.Castagnoli)))
 	for _, place := range (archive{}).Places() {
 		c, _ := s.loggedCopy(1, place)
-		forged := slices.Concat(other[:footer], make([]byte, int(c.Size)-len(other)), other[footer:])
+		forged := claiming(g.Hash, int(c.Size))
 		if opened, err := segment.Open(bytes.NewReader(forged), c.Size); err != nil || opened.Hash != g.Hash {
 			t.Fatal("the forgery is no good:", err)
 		}

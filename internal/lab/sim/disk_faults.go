@@ -104,7 +104,7 @@ func (n *nemesis) vouching(s *server) func() {
 	s.start()
 	return func() {
 		if !s.forgot && !s.corrupted {
-			s.post(func(n *node.Replica) { _ = n.Raft.Vouch() }) // it may refuse, as it may refuse an operator
+			s.post(func(n *node.Replica) { _ = n.Vouch() }) // it may refuse, as it may refuse an operator
 		}
 	}
 }

@@ -18,17 +18,34 @@ func TestAResumedDoorThatNobodyHasHeardSinceDoesNotRepeatACallThatItRefused(t *t
 // The resumed door reads the call from its socket only once it has heard the time.
 func TestAResumedDoorThatNobodyHasHeardSinceDoesNotReadAgainACallThatItRefused(t *testing.T) {
 	t.Parallel()
-	resumeAnUnheardDoor(t, 3*time.Second, answerWithin, leaveUnread)
+	resumeAnUnheardDoor(t, 3*time.Second, answerWithin, leaveUnread(500*time.Millisecond, 0))
 }
 
-func leaveUnread(s *story, door *server, pay *call.Pay, answered func(call.Answer)) {
-	p, unread := door.process, &attempt{Call: call.Call{Caller: s.alice.id, Request: pay}, sentAt: s.now}
-	if problem := unread.Check(); problem != nil {
-		panic(problem)
+// The call has not expired, but the door finds that it has missed some time.
+func TestADoorThatIsResumedAtOnceDoesNotRepeatACallThatItRefused(t *testing.T) {
+	t.Parallel()
+	resumeAnUnheardDoor(t, 3*time.Second, 600*time.Millisecond, leaveUnread(500*time.Millisecond, 0))
+}
+
+func TestAResumedDoorDoesNotRepeatARefusedCallHoweverLateItReadsIt(t *testing.T) {
+	t.Parallel()
+	for _, cutBefore := range []time.Duration{0, 3 * time.Second} {
+		resumeAnUnheardDoor(t, cutBefore, 3*time.Second, leaveUnread(2800*time.Millisecond, 0))
 	}
-	s.oracle.sent(unread)
-	p.connect(unread)
-	p.after(500*time.Millisecond, func() { p.submit(unread, answered) })
+}
+
+// leaveUnread leaves a call in the door's socket for a time, of which some passes before the snapshot.
+func leaveUnread(lying, beforeSnapshot time.Duration) func(*story, *server, *call.Pay, func(call.Answer)) {
+	return func(s *story, door *server, pay *call.Pay, answered func(call.Answer)) {
+		p, unread := door.process, &attempt{Call: call.Call{Caller: s.alice.id, Request: pay}, sentAt: s.now}
+		if problem := unread.Check(); problem != nil {
+			panic(problem)
+		}
+		s.oracle.sent(unread)
+		p.connect(unread)
+		p.after(lying, func() { p.submit(unread, answered) })
+		s.runFor(beforeSnapshot)
+	}
 }
 
 // resumeAnUnheardDoor cuts a door off, and takes a snapshot of it just after send. It stays cut off until it has refused the payment and been resumed.

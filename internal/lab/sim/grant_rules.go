@@ -56,10 +56,18 @@ func (r *grantRules) overhear(_ *server, packet []byte) {
 }
 
 func (r *grantRules) note(e exchange, m *peer.WitnessRequest) {
-	if m.Purpose == peer.Mark {
+	if m.Purpose == peer.Mark || m.Purpose == peer.OfferedMark {
 		e.mark = m.At
 	}
 	if m.Purpose != peer.Read {
+		r.requests[e] = append(r.requests[e], m)
+	}
+	if m.Purpose != peer.OfferedMark {
+		return
+	}
+	for _, sum := range slices.Backward(m.Sums) { // any of its entries may become the floor
+		e.mark.Index--
+		e.mark.Sum = sum
 		r.requests[e] = append(r.requests[e], m)
 	}
 }

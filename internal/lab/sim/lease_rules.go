@@ -22,11 +22,13 @@ type leaseRules struct {
 }
 
 type resource struct {
-	name      domain.Resource
-	grants    map[domain.Token]*grant
-	current   []*grant
-	newest    domain.Token
-	queue     []waiter              // in the order of the log
+	name    domain.Resource
+	grants  map[domain.Token]*grant
+	current []*grant
+	newest  domain.Token
+	queue   []waiter // in the order of the log
+	// left are the waiters that were granted or found silent, for as long as their claims last. They may be set aside.
+	left      []waiter
 	cells     [3]cell               // its own, and those of two slots
 	settings  *domain.ResourceState // as of the last entry
 	available domain.Sum            // if it is an account
@@ -40,6 +42,8 @@ type waiter struct {
 	arrival uint64
 	// retry marks the place that a waiter takes if this entry passed it over and then queued it afresh.
 	retry bool
+	// aside says that the last entry left it set aside.
+	aside bool
 }
 
 // A grant is the life of one token.
@@ -141,7 +145,11 @@ func (r *leaseRules) applied(t *truth, entry *shard.Entry, results []shard.Resul
 		if k.Resource == r.awaited {
 			r.world.fail("fairness", "%+v kept asking, and was dropped as silent", k)
 		}
-		r.resource(k.Resource).leave(k)
+		res := r.resource(k.Resource)
+		if i := slices.IndexFunc(res.queue, func(w waiter) bool { return w.Key == k }); i >= 0 && entry.CutOff {
+			res.left = append(res.left, res.queue[i])
+		}
+		res.leave(k)
 		r.world.counts["silent waiters dropped"]++
 	}
 	for _, res := range r.all {
@@ -169,7 +177,13 @@ func (r *leaseRules) applied(t *truth, entry *shard.Entry, results []shard.Resul
 		if r.ofResource(res.name) == t {
 			state := t.Leases.Inspect(res.name)
 			r.checkMaxHold(t, res, state, entry, results)
+			back, anyReturned := r.followLeavers(t, res, entry)
+			if anyReturned { // holders are listed by arrival, and a later one may have been granted just before it returned
+				slices.SortFunc(state.Holders, func(a, b domain.Lease) int { return cmp.Compare(a.Token, b.Token) })
+			}
 			r.checkQueue(t, res, state, results)
+			res.queue = append(res.queue, back...)
+			slices.SortStableFunc(res.queue, func(a, b waiter) int { return cmp.Compare(a.arrival, b.arrival) })
 			r.checkHolders(t, res, state)
 			r.checkValues(t, res, state)
 			res.settings = state
@@ -180,7 +194,7 @@ func (r *leaseRules) applied(t *truth, entry *shard.Entry, results []shard.Resul
 
 // paused moves a resource's times on by all but half a second of a gap between two entries, or by the part of it for which the log was stuck.
 func (r *leaseRules) paused(res *resource, entry *shard.Entry) {
-	if len(res.current)+len(res.queue) == 0 {
+	if len(res.current)+len(res.queue)+len(res.left) == 0 {
 		return
 	}
 	gap := entry.Lease.Sub(res.appliedAt)
@@ -195,6 +209,9 @@ func (r *leaseRules) paused(res *resource, entry *shard.Entry) {
 	}
 	for i := range res.queue {
 		res.queue[i].until = res.queue[i].until.Add(gap)
+	}
+	for i := range res.left {
+		res.left[i].until = res.left[i].until.Add(gap)
 	}
 	for _, g := range res.current {
 		g.since = g.since.Add(gap)
@@ -281,6 +298,35 @@ func (r *leaseRules) checkToken(caller domain.TerminalID, name domain.Resource, 
 	}
 }
 
+// followLeavers returns those that an entry has put back in the queue, where they take their old places. One that returned may have a lease instead.
+func (r *leaseRules) followLeavers(t *truth, res *resource, entry *shard.Entry) (back []waiter, anyReturned bool) {
+	var left []waiter
+	for _, w := range res.left {
+		if w.arrival == 0 || t.Leases.Arrival(w.Key) != w.arrival {
+			continue
+		}
+		res.leave(w.Key) // its own Acquire did not queue it afresh
+		wasAside := w.aside
+		w.aside = t.Leases.Aside(w.Key)
+		if wasAside && !w.aside {
+			r.world.counts["waiters that came back to their places"]++
+			anyReturned = true
+		}
+		switch {
+		case t.Leases.Waits(w.Key):
+			back = append(back, w)
+			continue
+		case w.aside && !wasAside:
+			r.world.counts["waiters set aside"]++
+		case w.aside && !entry.CutOff && slices.Contains(entry.Silent, w.Key):
+			r.world.fail("fairness", "%+v was silent while it could be heard, and is still aside", w.Key)
+		}
+		left = append(left, w)
+	}
+	res.left = left
+	return back, anyReturned
+}
+
 func (r *leaseRules) checkQueue(t *truth, res *resource, state *domain.ResourceState, results []shard.Result) {
 	var waiting []waiter
 	var lastToken domain.Token
@@ -306,6 +352,7 @@ func (r *leaseRules) checkQueue(t *truth, res *resource, state *domain.ResourceS
 		default:
 			lastToken = standing.Lease.Token
 			r.world.counts["waiters granted"]++
+			res.left = append(res.left, waiter{Key: w.Key, until: w.until, arrival: arrival})
 		}
 	}
 	res.queue = waiting

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -21,13 +22,19 @@ type machine struct {
 	edition int
 
 	release     version.Release
-	boot        uint64        // how often it has lost power
+	boot        uint64 // how often it has lost power
+	uptime      bootClock
 	skew        time.Duration // of its wall clock
 	clockJumped bool
 	doorOnly    bool
 	removed     bool
 	duties      map[domain.ShardID]*duty // as a witness, now or earlier
 }
+
+// A bootClock is a machine's monotonic clock. It is named by when it began, and shows the world's time less behind.
+type bootClock struct{ began, behind time.Duration }
+
+func (m *machine) restartUptime() { m.uptime = bootClock{m.host.world.now, m.host.world.now} }
 
 // shares reports whether replicas share machines.
 func (s shape) shares() bool { return s.founding.Machines != nil }
@@ -106,7 +113,7 @@ func topologyOf(layout domain.Layout) *domain.Topology {
 
 // addMachine returns the host of a machine with the next number.
 func (w *world) addMachine() *server {
-	m := &machine{id: domain.MachineID(len(w.machines) + 1), file: w.layout, release: version.This, duties: map[domain.ShardID]*duty{}}
+	m := &machine{id: domain.MachineID(len(w.machines) + 1), file: w.layout, release: cmp.Or(w.firstRelease, version.This), duties: map[domain.ShardID]*duty{}}
 	m.doorOnly = w.topology.DoorOnly(m.id)
 	m.host = w.addPart(m)
 	w.machines = append(w.machines, m)

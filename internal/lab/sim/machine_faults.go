@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -108,7 +109,13 @@ func (s *server) moveTo(m *machine) {
 	next.replicaTruth = s.replicaTruth
 	next.spoilDisk(nil)
 	w.servers[s.replica-1] = next
-	w.rearrange(func(l *domain.Layout) { l.Replicas[s.replica-1].Machine = m.id })
+	w.rearrange(func(l *domain.Layout) {
+		l.Replicas[s.replica-1].Machine = m.id
+		moves := map[domain.ReplicaID]uint32{}
+		maps.Copy(moves, l.ReplicaMoves)
+		moves[s.replica]++
+		l.ReplicaMoves = moves
+	})
 }
 
 func (n *nemesis) moveWitness(s *server) func() {

@@ -119,6 +119,7 @@ func TestAWitnessThatMovesAwayAndBackMustBeProvedAgain(t *testing.T) {
 	s.within(5*time.Second, "it is proven", func() bool { return witness.proven(0) })
 	s.moveWitness(0, witness, spare)
 	s.awaitFiles()
+	s.within(time.Second, "it has given its record up", func() bool { return !witness.proven(0) })
 	s.expect("committed", s.payWithin(s.leaderOf(0)))
 	heal := s.network.isolate(witness)
 	s.moveWitness(0, spare, witness)

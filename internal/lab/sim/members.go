@@ -27,12 +27,22 @@ func (l *load) startBanks() {
 					l.voteForBank(t, i.ID, i.Digest)
 				}
 			}
+			if number == 0 {
+				t.previewed = func(i *domain.Invitation) { l.checkPreview(t, i) }
+			}
 			l.roam(t)
 			gateways[bank] = append(gateways[bank], t)
 		}
 	}
 	gateways[thief.Member()] = append(gateways[thief.Member()], l.terminal(thief))
 	l.repeat(200*time.Millisecond, func() { l.payThroughBank(gateways) })
+}
+
+func (l *load) checkPreview(gateway *terminal, i *domain.Invitation) {
+	l.counts["previews for members"]++
+	if !i.ForMember || !slices.Contains(i.Terms.PartiesIn(nil), gateway.id.Member().Party()) {
+		l.fail("privacy", "%v is shown %v, which does not name its member", gateway.id, i.ID)
+	}
 }
 
 func (l *load) payThroughBank(gateways map[domain.MemberID][]*terminal) {

@@ -141,7 +141,7 @@ func TestLeadersLeaveAStarvedMachineAndReturnEverMoreSeldom(t *testing.T) {
 }
 
 func TestSitesThatAre20MillisecondsApart(t *testing.T) {
-	for previews, most := range map[bool]time.Duration{false: 175 * time.Millisecond, true: 130 * time.Millisecond} {
+	for previews, most := range map[bool]time.Duration{false: 75 * time.Millisecond, true: 53 * time.Millisecond} {
 		t.Run(fmt.Sprint("previews ", previews), func(t *testing.T) {
 			t.Parallel()
 			waits := waitsBetweenDistantSites(t, previews)
@@ -221,4 +221,23 @@ func waitsBetweenDistantSites(t *testing.T, previews bool) (waits []time.Duratio
 	s.within(3*time.Second, "all have committed", func() bool { return len(waits) == payments })
 	slices.Sort(waits)
 	return waits
+}
+
+// Each host withholds a fifth on average, and drifts between none and half over some seconds.
+func TestALeadDoesNotWanderAmongHostsThatAreAllBusy(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(1, 3))
+	withheld := map[domain.MachineID]float64{}
+	s.measureProcessors(func(id domain.MachineID, _ int) peer.Processors {
+		withheld[id] += s.rand.NormFloat64()*5 - withheld[id]/10
+		return peer.Processors{Withheld: uint32(max(20+withheld[id], 0))}
+	})
+	s.runFor(time.Minute)
+	terms := s.sumOfTerms()
+	s.runFor(10 * time.Minute)
+	moves := s.sumOfTerms() - terms
+	t.Logf("it moved %d times in ten minutes", moves)
+	if moves > 2 {
+		t.Error("that is over 2")
+	}
 }

@@ -30,12 +30,32 @@ func (w *world) allTakePart() bool {
 	return w.filesOnTheWay == 0
 }
 
-// vouchAfterLoss is the operator of a shard that has lost a disk, and has no witnesses. It vouches only as advised, and only for true disks.
+// twoLossesHideAQuorum is the budget's row for two lost disks. They heal by themselves unless the rest
+// of a quorum may be old copies: most witnesses, and as many replicas as a majority still needs.
+func (w *world) twoLossesHideAQuorum(shard domain.ShardID) bool {
+	replicas := w.replicasOf(shard)
+	lost := count(replicas, func(s *server) bool { return s.forgot })
+	unproven := count(replicas, func(s *server) bool { return !s.forgot && !s.takesPart() })
+	proven := count(w.witnessesOf(shard), func(s *server) bool { return s.proven(shard) })
+	return lost >= 2 && lost+unproven >= w.majority() && proven < w.majority()
+}
+
+// vouchAfterLoss is the operator of a shard that has lost a disk, and has no witnesses or has lost one of theirs too,
+// or that has lost two while most witnesses are unproven.
+// It vouches only as advised, and only for true disks.
 func (w *world) vouchAfterLoss() {
 	advises := func(problem string) bool { return strings.Contains(problem, "has lost a disk, and has no witnesses") }
+	advised := func(s *server) bool { return slices.ContainsFunc(s.status().HealthProblems, advises) }
+	// A corrupt disk may take part for a while, and be set aside only when the bad place is read.
+	forgot := func(s *server) bool {
+		return s.forgot || s.corrupted && s.status().Role == "rejoining" && s.status().LastIndex == 0
+	}
 	for _, s := range w.servers {
-		lost := slices.ContainsFunc(w.replicasOf(s.shard), func(other *server) bool { return other.forgot })
-		if lost && !w.hasWitnesses() && !s.forgot && slices.ContainsFunc(s.status().HealthProblems, advises) {
+		lost := slices.ContainsFunc(w.replicasOf(s.shard), forgot) || w.resumed.ofShard(s.shard)
+		unwitnessed := !w.hasWitnesses() || slices.ContainsFunc(w.witnessesOf(s.shard), func(witness *server) bool { return witness.blank(s.shard) })
+		isTrue := !s.forgot || w.resumed != nil && slices.Contains(w.trueAgain, s)
+		twoLost := w.twoLossesHideAQuorum(s.shard) && slices.ContainsFunc(w.replicasOf(s.shard), advised) // a sound one is named by the others
+		if isTrue && (lost && unwitnessed && advised(s) || twoLost) {
 			s.post(func(n *node.Replica) { _ = n.Raft.Vouch() }) // if it refuses, the shard does not recover
 		}
 	}
@@ -75,7 +95,7 @@ func (l *load) awaitPayments() {
 // finish is awaitPayments, and then checks all that the cluster keeps.
 func (l *load) finish() {
 	l.awaitPayments()
-	l.oracle.payments.checkBooks(slices.Concat(l.oracle.controls.finish(), l.oracle.guards.accounts(), l.oracle.scheme.accounts(), l.accounts))
+	l.oracle.payments.checkBooks(slices.Concat(l.oracle.controls.finish(), l.oracle.guards.accounts(), l.oracle.screening.accounts(), l.oracle.scheme.accounts(), l.accounts))
 	l.oracle.periods.finish()
 	l.awaitDoors()
 	l.awaitFloors()

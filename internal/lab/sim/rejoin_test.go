@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/replica"
 )
 
 func rejoins(s *server) func() bool { return func() bool { return s.status().Role == "rejoining" } }
@@ -317,7 +318,7 @@ func TestACrashAtEveryStepOfASnapshot(t *testing.T) {
 }
 
 // All reboot, and wait for entries that only A has. A is elected, and loses its
-// disk before it has passed them on. They were never confirmed, so the others go on without them.
+// disk before it has passed them on. They were never confirmed, so the others go on without them, once vouched for.
 func TestReplicasThatWaitForALostLeaderGoOn(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, calm(1, 3))
@@ -337,6 +338,12 @@ func TestReplicasThatWaitForALostLeaderGoOn(t *testing.T) {
 		}
 	}
 	s.restartOn(a, nil)
+	s.staysLeaderless(0) // either may be an old copy, and then the entries were confirmed
+	for _, server := range others {
+		if !s.says(server, "tollgate vouch") || !s.obeys(server, (*replica.Replica).Vouch) {
+			t.Fatalf("%v is %+v", server, server.status())
+		}
+	}
 	s.within(5*time.Second, "every replica takes part", s.allTakePart)
 	s.end()
 }

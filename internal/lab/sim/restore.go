@@ -33,7 +33,15 @@ func (old *load) restore() *world {
 	if len(complete) == 0 {
 		return nil
 	}
-	number := pick(old.world, complete...)
+	l := old.restoreCut(pick(old.world, complete...))
+	if l.failure == nil {
+		l.carryOn(old)
+	}
+	return l.world
+}
+
+// restoreCut starts the new machines, which await their activation.
+func (old *load) restoreCut(number uint64) (l *load) {
 	old.note("RESTORE of cut %d", number)
 	old.counts["restores"]++
 
@@ -46,13 +54,13 @@ func (old *load) restore() *world {
 	w.counts = old.counts
 	old.close()
 	w.oracle.inherit(old.oracle, number)
+	l = old.moveTo(w)
 	defer w.survive()
 	for _, s := range w.servers {
 		s.formatWith(w.oracle.listed[s.shard].rows.Memory)
 	}
 	w.startAll()
-	old.moveTo(w).carryOn(old)
-	return w
+	return l
 }
 
 // moveTo returns a load with the same terminals, accounts and memories, in another world.
@@ -70,6 +78,7 @@ func (old *load) moveTo(w *world) *load {
 }
 
 func (l *load) carryOn(old *load) {
+	defer l.survive()
 	activate := func(shard domain.ShardID) call.Request {
 		request := &call.Activate{OnShard: call.OnShard{To: shard}, Generation: restoredGeneration, LongestLease: maxLease, Admits: true}
 		if len(old.oracle.revocations.revoked) > 0 {
@@ -104,7 +113,7 @@ func (l *load) carryOn(old *load) {
 		l.arrange(activate(shard))
 	}
 	l.awaitPayments()
-	l.oracle.payments.checkBooks(slices.Concat(l.oracle.controlledAccounts(), l.oracle.guards.accounts(), l.oracle.scheme.accounts(), l.accounts))
+	l.oracle.payments.checkBooks(slices.Concat(l.oracle.controlledAccounts(), l.oracle.guards.accounts(), l.oracle.screening.accounts(), l.oracle.scheme.accounts(), l.accounts))
 	for _, s := range l.servers {
 		s.post(l.oracle.checkRows)
 	}

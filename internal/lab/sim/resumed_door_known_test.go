@@ -9,6 +9,6 @@ import (
 	"time"
 )
 
-func TestADoorThatIsResumedAtOnceDoesNotRepeatACallThatItRefused(t *testing.T) {
-	resumeAnUnheardDoor(t, 3*time.Second, 600*time.Millisecond, leaveUnread)
+func TestADoorThatForgetsOnlyAMomentDoesNotRepeatACallThatItRefused(t *testing.T) {
+	resumeAnUnheardDoor(t, 3*time.Second, 230*time.Millisecond, leaveUnread(500*time.Millisecond, 280*time.Millisecond))
 }

@@ -27,6 +27,9 @@ const (
 // Forgetting is the first seed, of those below Sealing, that only resumes machines and spoils disks. Such a run is short, and always has witnesses.
 const Forgetting = Sealing / 2
 
+// Exceeding is the first of those seeds that goes beyond the budget of faults instead. It may have no witnesses.
+const Exceeding = Forgetting + Forgetting/2
+
 // Sealing is the first seed whose window is so short that its shards seal their history.
 const Sealing = 1_000_000_000_000_000
 
@@ -38,6 +41,9 @@ const Sharing = 4 * Sealing
 
 // Growing is the first seed whose shards split. Their replicas share machines. Two in three seal, and one of those archives.
 const Growing = 2 * Sharing
+
+// Interbank is the first of those seeds that also has a screened account, and payments with details.
+const Interbank = 9_000_000_000_000_000
 
 // A Result is what came of one seed.
 type Result struct {
@@ -77,6 +83,10 @@ func worldOf(seed uint64, trace io.Writer) *world {
 		shape.shards = 2
 		shape.replicas = [...]int{3, 3, 3, 5}[seed%4]
 	}
+	if seed >= Exceeding && seed < Sealing {
+		shape.exceedsBudget = true
+		shape.shards = 1 + rng.IntN(2)
+	}
 	if kind >= Sealing {
 		shape.limits.Window = time.Duration(300+rng.IntN(3000)) * time.Millisecond
 		shape.limits.SegmentRows = 1 << rng.IntN(9)
@@ -98,6 +108,7 @@ func worldOf(seed uint64, trace io.Writer) *world {
 		}
 		shape.founding = randomLayout(rng, shape)
 	}
+	shape.interbank = seed >= Interbank
 	w := newWorld(rng, shape, trace)
 	w.twinning.replay = func(prepare func(*world)) {
 		twin := worldOf(seed, nil)
@@ -154,9 +165,16 @@ func (w *world) play() (l *load) {
 	l.startGuards()
 	l.startControls(pick(w, 20*time.Millisecond, 200*time.Millisecond, time.Second))
 	l.startBanks()
+	if w.interbank {
+		l.startInterbank()
+	}
 	l.startSettling()
 	if w.chance(0.3) {
 		l.revokeSoon()
+	}
+	if w.exceedsBudget {
+		l.exceedTheBudget()
+		return l
 	}
 	if w.onlyForgets {
 		w.watchGrants()

@@ -27,7 +27,8 @@ type server struct {
 	process *process // nil while it is down
 	disk    disk
 	// syncMarker is the contents of the marker's file. They outlast a reboot, as they would in a folder that is not in memory.
-	syncMarker []byte
+	syncMarker   []byte
+	servedMarker []byte
 	// heavyEntry, if set, says how long the replica takes to apply an entry.
 	heavyEntry func(index uint64) time.Duration
 
@@ -130,6 +131,7 @@ func runOut(dead []*process) {
 func (s *server) powerOff() {
 	s.world.note("%v loses power", s.host)
 	s.boot++
+	s.restartUptime()
 	for _, part := range s.parts {
 		part.loseUnsynced()
 	}

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -192,6 +195,53 @@ func TestAShardWhosePathsTurnSlowDecidesInTime(t *testing.T) {
 			s.trickle(s.servers[0])
 			s.runFor(time.Duration(phase) * 50 * time.Millisecond)
 			s.slowPaths(990 * time.Millisecond)
+		})
+	}
+}
+
+// Its death is known after half a round trip and 700 ms, during which the trial runs. The vote, the first entry and the abort take three more round trips.
+func TestAShardWithVerySlowPathsWhoseLeaderDiesDecidesInTime(t *testing.T) {
+	s := crawlingStory(t, 3, func(s *story) { s.slowPaths(990 * time.Millisecond) })
+	s.soleLeader().kill()
+	s.runFor(8 * time.Second)
+}
+
+var slowChanges = flag.Uint64("slow-changes", 60, "how many random changes of leader to try on slow paths")
+
+// The leader dies or hands over shortly before the paths within its shard turn slow, or at any time after.
+func TestAShardThatChangesItsLeaderAsItsPathsTurnSlowDecidesInTime(t *testing.T) {
+	t.Parallel()
+	for seed := range *slowChanges {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			shape := calm(1+random.IntN(2), 3+2*random.IntN(2))
+			shape.logFileBytes = 1 << 20
+			s := newStory(t, shape)
+			s.rand = random
+			s.oracle.termination.start(s.oracle)
+			leader, followers := s.cast(0)
+			s.repeat(100*time.Millisecond, func() {
+				pay := s.transfer(s.alice, s.account(0, 1), s.account(0, 2))
+				needing(pay, s.bob)
+				pay.Terms.VoteTimeout = 2 * time.Second
+				s.alice.send(followers[0], pay, ignore)
+			})
+			s.runFor(3 * time.Second)
+			roundTrip, turns := s.between(850*time.Millisecond, 995*time.Millisecond), s.between(0, 200*time.Millisecond)
+			s.after(turns, func() {
+				s.note("round trips now take %v", roundTrip)
+				for _, from := range s.replicasOf(0) {
+					for _, to := range except(s.replicasOf(0), from) {
+						s.network.path(from, to).delay = roundTrip / 2
+					}
+				}
+			})
+			s.runFor(max(turns+pick(s.world, s.between(-20*time.Millisecond, 0), s.between(-200*time.Millisecond, time.Second), s.between(0, 4*time.Second)), 0))
+			pick(s.world, leader.kill, func() { leader.setDrained(true) }, func() {
+				leader.post(func(n *node.Replica) { n.Raft.HandOver(0) })
+			})()
+			s.runFor(10 * time.Second)
 		})
 	}
 }

@@ -20,6 +20,7 @@ const (
 	emptied   fate = "emptied"
 	sentBack  fate = "sent back" // to an old copy of its disk
 	shortened fate = "shortened" // the end of its log turns to zeros
+	resumed   fate = "resumed"   // with its memory
 )
 
 // A mishap gives every machine a fate.
@@ -30,10 +31,20 @@ type mishap struct {
 	copies     map[*server]backup
 	copiedEnds map[*server]domain.Position
 	trueDisks  map[*server]image
+	// incarnations are those that the mishap struck.
+	incarnations map[*server]uint64
+	// past is a snapshot of the one machine that may be resumed, or nil.
+	past      *snapshot
+	resumable *server
+}
+
+func (l *load) newMishap() *mishap {
+	return &mishap{load: l, copies: map[*server]backup{}, copiedEnds: map[*server]domain.Position{},
+		trueDisks: map[*server]image{}, incarnations: map[*server]uint64{}}
 }
 
 func (l *load) spoilDisks() {
-	m := &mishap{load: l, copies: map[*server]backup{}, copiedEnds: map[*server]domain.Position{}, trueDisks: map[*server]image{}}
+	m := l.newMishap()
 	shard := pick(l.world, l.servers...).shard
 	laggards, aware := l.divide(l.replicasOf(shard), l.replicas/2)
 	laggingWitnesses, awareWitnesses := l.divide(l.witnessesOf(shard), l.replicas/2)
@@ -47,6 +58,13 @@ func (l *load) spoilDisks() {
 	for _, s := range l.allDisks() {
 		m.copies[s] = s.backUp()
 		m.copiedEnds[s] = s.logEnd
+	}
+	if l.chance(0.3) {
+		m.resumable = pick(l.world, slices.Concat(aware, awareWitnesses)...)
+		m.past = m.resumable.snapshot()
+		if m.past == nil {
+			return
+		}
 	}
 	l.runFor(max(l.aWhile(), l.aWhile()/3))
 
@@ -66,6 +84,8 @@ func (l *load) spoilDisks() {
 		m.bringTrueDisksBack(refusing)
 	}
 	l.awaitHealth()
+	l.resumed = nil
+	l.trueAgain = nil
 }
 
 // drawFates draws until the fates leave every shard within its promises. If shards share machines there may be no such draw, and then all are spared.
@@ -77,6 +97,9 @@ func (m *mishap) drawFates(draw func()) {
 		m.deal(m.hosts, spared)
 		if draws < mostDraws {
 			draw()
+		}
+		if draws < mostDraws && m.past != nil {
+			m.fates[m.resumable.machine] = resumed
 		}
 	}
 }
@@ -115,7 +138,12 @@ func (m *mishap) losesNothing(shard domain.ShardID) bool {
 	if m.count(replicas, emptied) == 0 { // so the others need not wait for the last to answer
 		unheard = max(unheard, 1)
 	}
+	old, oldWitnesses := m.count(replicas, sentBack, shortened), m.count(witnesses, sentBack)
 	switch {
+	case m.count(slices.Concat(replicas, witnesses), resumed) > 0:
+		return old+oldWitnesses == 0 && badWitnesses < m.majority() && bad+m.count(replicas, resumed) <= m.majority()
+	case old < m.majority() && old+oldWitnesses < len(replicas) && bad <= m.majority():
+		return true // the budget in docs/protocol.md
 	case bad == 0, bad < m.majority() && badWitnesses < m.majority():
 		return true
 	case bad+badWitnesses == m.count(replicas, emptied)+m.count(witnesses, emptied):
@@ -139,6 +167,13 @@ func (m *mishap) befall(s *server) {
 	}
 	m.note("MISHAP: %v is %s", s, fate)
 	m.counts["mishap: machines "+string(fate)]++
+	if fate == resumed {
+		m.resumable.resume(m.past)
+		return
+	}
+	for _, part := range s.disks() {
+		m.incarnations[part] = part.status().Incarnation
+	}
 	if fate == rebooted || m.chance(0.7) {
 		s.powerOff()
 	}
@@ -149,7 +184,7 @@ func (m *mishap) befall(s *server) {
 	for _, part := range s.disks() {
 		m.spoil(part, fate, s.boot != boot)
 	}
-	m.soon(300*time.Millisecond, s.start)
+	m.soon(pick(m.world, 300*time.Millisecond, 300*time.Millisecond, 2*time.Second), s.start) // some are later than a rejoiner's patience
 }
 
 func (m *mishap) spoil(s *server, fate fate, rebooted bool) {
@@ -175,20 +210,49 @@ func (m *mishap) replaceDisk(s *server, files image) {
 	s.spoilDisk(files)
 }
 
-// mustGoOn is the table for rejoining, and then the quorum. It counts every bad disk as one that is known to be lost.
+// mustGoOn is the rule for rejoining, and then the quorum. It counts every bad disk as one that is known to be lost.
 func (m *mishap) mustGoOn(shard domain.ShardID) bool {
 	replicas, witnesses, majority := m.replicasOf(shard), m.witnessesOf(shard), m.majority()
-	sound, lost, silent := m.count(replicas, spared), m.count(replicas, emptied, sentBack, shortened), m.count(replicas, keptDown)
-	proven, notBlank, heard := m.count(witnesses, spared), m.count(witnesses, spared, rebooted), len(witnesses)-m.count(witnesses, keptDown)
-	heardEnough := sound >= majority-1 && proven >= majority ||
-		silent == 0 && lost < majority && heard >= majority ||
-		silent == 0 && lost == majority && notBlank >= majority ||
-		silent == 1 && lost == 0 && heard == len(witnesses) && notBlank >= majority
-	taking := sound
-	if sound >= majority || heardEnough && m.aSurvivorReachesTheFloors(shard) {
-		taking = len(replicas) - silent
+	if m.count(slices.Concat(replicas, witnesses), resumed) > 0 { // it may be found out, or not
+		return false
 	}
-	return taking > majority || taking == majority && heard >= majority
+	up, heard := len(replicas)-m.count(replicas, keptDown), len(witnesses)-m.count(witnesses, keptDown)
+	taking := m.count(replicas, spared)
+	if !m.hidesAQuorum(shard) && m.aSurvivorReachesTheFloors(shard) {
+		taking = up
+	}
+	voting := m.count(witnesses, spared, rebooted, shortened)
+	if heard == len(witnesses) {
+		voting = heard
+	}
+	return taking > majority || taking == majority && voting >= majority
+}
+
+// hidesAQuorum tries every number of replicas and witnesses that the budget lets a rejoiner suspect.
+func (m *mishap) hidesAQuorum(shard domain.ShardID) bool {
+	replicas, witnesses, majority := m.replicasOf(shard), m.witnessesOf(shard), m.majority()
+	left, leftWitnesses := m.count(replicas, spared, rebooted), m.count(witnesses, spared, rebooted, shortened)
+	mostOld := len(replicas) - 1
+	if left == len(replicas) && m.count(witnesses, keptDown) == 0 {
+		mostOld = majority - 1
+	}
+	for r := range left + 1 {
+		for w := range leftWitnesses + 1 {
+			unproven := r <= m.count(replicas, rebooted) && w <= m.count(witnesses, rebooted, shortened)
+			suspected := r+w <= 1 || unproven && r+w <= mostOld
+			if suspected && left-r < majority && leftWitnesses-w < majority {
+				return true
+			}
+			down := m.count(replicas, keptDown)
+			onlyOneIsDead := down == 1 && m.count(witnesses, keptDown) == 0
+			mayAllBeOld := r <= m.count(replicas, rebooted) && (r < majority || !onlyOneIsDead)
+			waitsForACopy := r == 0 || down > 0 && (r == 1 || mayAllBeOld)
+			if waitsForACopy && left-r < majority-1 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (m *mishap) aSurvivorReachesTheFloors(shard domain.ShardID) bool {
@@ -231,11 +295,25 @@ func (m *mishap) failToGoOn(shard domain.ShardID) {
 
 func (m *mishap) bringTrueDisksBack(shard domain.ShardID) {
 	for _, s := range m.replicasOf(shard) {
-		if files := m.trueDisks[s]; files != nil {
-			m.note("%v gets its true disk back", s)
-			pick(m.world, s.kill, s.powerOff)()
-			s.spoilDisk(files)
-			s.start()
+		files := m.trueDisks[s]
+		if files == nil {
+			continue
 		}
+		m.trueAgain = append(m.trueAgain, s)
+		if m.carriedOn(s) {
+			m.note("%v keeps its disk, which lacked nothing", s)
+			continue
+		}
+		m.note("%v gets its true disk back", s)
+		pick(m.world, s.kill, s.powerOff)()
+		s.spoilDisk(files)
+		s.start()
 	}
+}
+
+// carriedOn reports whether a spoilt disk had every sync of the true one, so that its replica did not rejoin.
+// It has then made promises of its own, and the disk that was taken out is an old copy.
+func (m *mishap) carriedOn(s *server) bool {
+	status := s.status()
+	return status.Incarnation == m.incarnations[s] && slices.Contains([]string{"candidate", "follower", "leader"}, status.Role)
 }

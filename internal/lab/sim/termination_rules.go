@@ -24,7 +24,14 @@ type terminationRules struct {
 	pathTroubledAt map[[2]domain.MachineID]time.Duration
 	// A witness answers whatever its server's replica is doing, so it has fewer troubles.
 	witnessTroubledAt map[*server]time.Duration
-	seen              map[*server]*process
+	// blankAt is when a witness was last blank beside one that could not answer. It then elects nobody.
+	blankAt map[witnessOf]time.Duration
+	seen    map[*server]*process
+}
+
+type witnessOf struct {
+	*server
+	shard domain.ShardID
 }
 
 func (r *terminationRules) start(o *oracle) {
@@ -32,6 +39,7 @@ func (r *terminationRules) start(o *oracle) {
 	r.troubledAt = map[[2]*server]time.Duration{}
 	r.pathTroubledAt = map[[2]domain.MachineID]time.Duration{}
 	r.witnessTroubledAt = map[*server]time.Duration{}
+	r.blankAt = map[witnessOf]time.Duration{}
 	r.seen = map[*server]*process{}
 	r.look()
 }
@@ -40,11 +48,16 @@ func (r *terminationRules) look() {
 	w := r.world
 	w.after(lookEvery, r.look)
 	for _, s := range w.allDisks() {
-		if r.seen[s] != s.process || !s.sound() {
+		if r.seen[s] != s.process || !s.sound() || s.awaitsWhatItForgot() || s.awaitsThePlace() {
 			r.troubledAt[[2]*server{s, s}] = w.now
 		}
 		if r.seen[s] != s.process || !s.works() || w.filesOnTheWay > 0 {
 			r.witnessTroubledAt[s] = w.now
+		}
+		for _, shard := range s.witnessed() {
+			if s.blank(shard) && count(w.witnessesOf(shard), (*server).works) < w.replicas {
+				r.blankAt[witnessOf{s, shard}] = w.now
+			}
 		}
 		r.seen[s] = s.process
 		for _, other := range except(w.replicasOf(s.shard), s) {
@@ -77,6 +90,24 @@ func (s *server) works() bool {
 // sound reports whether a server can do its share for a majority.
 func (s *server) sound() bool {
 	return s.works() && s.status().Role != "opening" && s.status().Role != "rejoining" && !s.forgot && !s.corrupted && s.heavyEntry == nil && s.rowsLag == 0
+}
+
+// awaitsWhatItForgot reports whether a resumed replica lacks entries that no sound replica has, and too few witnesses are left that
+// know nothing of them. Its disk is then an old one, and the shard must wait for a true one.
+func (s *server) awaitsWhatItForgot() bool {
+	w := s.world
+	if !w.resumed.hasReplica(s) || s.status().Leader != 0 {
+		return false
+	}
+	objects := func(witness *server) bool {
+		floor := witness.duties[s.shard].lastFloor
+		return !slices.ContainsFunc(w.replicasOf(s.shard), func(r *server) bool { return r.sound() && !r.logEnd.Behind(floor) })
+	}
+	mayVote := func(witness *server) bool {
+		return witness.works() && !witness.duties[s.shard].forgot && !objects(witness)
+	}
+	witnesses := w.witnessesOf(s.shard)
+	return slices.ContainsFunc(witnesses, objects) && count(witnesses, mayVote) < w.majority()
 }
 
 // cannotElect reports whether a leaderless server has not caught up since it rejoined, and another lacks the entry that it waits for too.
@@ -137,7 +168,7 @@ func (r *terminationRules) quorumSince(shard domain.ShardID) time.Duration {
 	for _, replicas := range subsets(w.replicasOf(shard), w.majority()) {
 		var reached []time.Duration
 		for _, witness := range w.witnessesOf(shard) {
-			since := r.witnessTroubledAt[witness]
+			since := max(r.witnessTroubledAt[witness], r.blankAt[witnessOf{witness, shard}])
 			for _, s := range replicas {
 				since = max(since, r.troubled(s, witness), r.troubled(witness, s))
 			}

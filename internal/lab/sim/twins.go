@@ -24,7 +24,7 @@ type twinning struct {
 	replay func(prepare func(twin *world))
 	// taken counts the snapshots so far. A twin ends when it has taken the wanted one, which it keeps.
 	taken, wanted int
-	kept          *snapshot
+	kept          []*snapshot
 }
 
 // A snapshot is a machine with its memory, stopped at some moment.
@@ -32,6 +32,7 @@ type snapshot struct {
 	program *program
 	parts   []server
 	boot    uint64
+	uptime  bootClock
 	duties  map[domain.ShardID]*duty
 	terms   map[domain.ShardID]uint64 // of its replicas
 	timers  []event
@@ -49,21 +50,37 @@ func (s *snapshot) ofShard(shard domain.ShardID) bool {
 	return has
 }
 
+// hasReplica reports whether a server is one of its replicas. It is false for no snapshot.
+func (s *snapshot) hasReplica(r *server) bool {
+	return s.ofShard(r.shard) && r.replica != 0 && s.parts[0].id == r.id
+}
+
 // snapshot copies a machine whose process runs and is not paused. If it returns nil, the world has ended.
 func (s *server) snapshot() *snapshot {
-	w := s.world
-	if w.failure != nil {
+	if taken := s.world.snapshots(s); taken != nil {
+		return taken[0]
+	}
+	return nil
+}
+
+// snapshots copies several at one moment.
+func (w *world) snapshots(servers ...*server) []*snapshot {
+	if w.failure != nil || len(servers) == 0 {
 		return nil
 	}
 	w.twinning.taken++
-	w.twinning.lastOf = s.host
+	w.twinning.lastOf = servers[0].host
 	w.twinning.lastAt = w.now
 	if w.twinning.taken == w.twinning.wanted {
-		w.twinning.kept = s.takeOut()
+		for _, s := range servers {
+			w.twinning.kept = append(w.twinning.kept, s.takeOut())
+		}
 		w.failure = errTwinIsDone
 		return nil
 	}
-	w.note("%v is copied with its memory, as a %s", s, s.status().Role)
+	for _, s := range servers {
+		w.note("%v is copied with its memory, as a %s", s, s.status().Role)
+	}
 	var twin *world
 	w.twinning.replay(func(made *world) {
 		twin = made
@@ -81,7 +98,7 @@ func (s *server) snapshot() *snapshot {
 
 // takeOut removes a machine from a world that will run no further.
 func (s *server) takeOut() *snapshot {
-	taken := &snapshot{program: s.host.process.program, boot: s.boot, duties: s.duties, terms: map[domain.ShardID]uint64{}, at: s.world.now}
+	taken := &snapshot{program: s.host.process.program, boot: s.boot, uptime: s.uptime, duties: s.duties, terms: map[domain.ShardID]uint64{}, at: s.world.now}
 	taken.timers = slices.DeleteFunc(slices.Clone(s.world.events), func(e event) bool { return e.owner == nil || e.owner.program != taken.program })
 	slices.SortFunc(taken.timers, func(a, b event) int { return cmp.Compare(a.order, b.order) })
 	for _, part := range s.parts {
@@ -102,6 +119,7 @@ func (s *server) resume(from *snapshot) {
 	s.kill()
 	w.resumed = from
 	s.boot = from.boot
+	s.uptime = bootClock{from.uptime.began, from.uptime.behind + from.forgotten}
 	for shard, d := range from.duties {
 		s.duties[shard].memory = d.memory
 	}

@@ -64,3 +64,47 @@ func TestWaitersThatKeepAskingOutlastAPauseOfTheirShard(t *testing.T) {
 	s.runFor(spellFor + 5*time.Second)
 	over()
 }
+
+// Half of the servers are cut off for long, with the waiters at their doors. The oracle judges every queue.
+func TestWaitersKeepTheirPlacesThroughLongCuts(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(2, 3))
+	lock, far := on(s.resources[len(s.resources)-2]), s.replicasOf(1)
+	if s.oracle.ofResource(lock.Resource).Self == 1 {
+		far = s.replicasOf(0)
+	}
+	waiting := 0
+	wait := func(who *terminal, door *server) {
+		ticket := domain.Ticket(s.number())
+		var follow func(call.Answer)
+		follow = func(answer call.Answer) {
+			problem, _ := answer.(*domain.Problem)
+			standing, _ := answer.(*domain.Standing)
+			switch {
+			case problem != nil && problem.Reason == domain.NotWaiting:
+				t.Errorf("at %v, ticket %d has lost its place", s.now, ticket)
+			case standing != nil && standing.Lease != nil:
+				waiting--
+				s.after(s.between(0, time.Second), func() { who.insist(&call.Release{OnResource: lock, Token: standing.Lease.Token}, 100, ignore) })
+			default:
+				s.after(100*time.Millisecond, func() { who.send(door, &call.Await{OnResource: lock, Ticket: ticket, Wait: true}, follow) })
+			}
+		}
+		waiting++
+		follow(s.once(who, door, &call.Acquire{OnResource: lock, Ticket: ticket, TTL: maxLease, WaitLimit: time.Hour}))
+	}
+	for range 4 {
+		for range 8 {
+			wait(pick(s.world, s.alice, s.bob, s.carol), pick(s.world, s.servers...))
+		}
+		s.runFor(s.between(0, time.Second))
+		heal := s.network.isolate(far...)
+		s.runFor(s.between(40*time.Second, 60*time.Second))
+		heal()
+		s.runFor(2 * time.Second) // until then a door may refuse the next round's first call
+		s.within(time.Minute, "all have been served", func() bool { return waiting == 0 })
+	}
+	if s.counts["waiters set aside"] == 0 || s.counts["waiters that came back to their places"] == 0 {
+		t.Errorf("nobody was passed over: %v", s.counts)
+	}
+}

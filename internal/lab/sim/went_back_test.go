@@ -55,6 +55,7 @@ func TestALogThatHasOutgrownTheLostOneIsNotJoinedToIt(t *testing.T) {
 	held := *s.backupsOf(0)
 	s.place(backupPlace).down = true
 	s.startShard(0)
+	s.vouchOnceLed(s.servers[0])
 	s.payAcrossShards(200 * time.Millisecond)
 	s.runFor(6 * time.Second)
 	if s.leaderOf(0).node().Shard.Progress.Entries <= held.endOfRun(held.newest()).Entries {

@@ -214,3 +214,22 @@ func TestAShardThatIsFormattedAgainAloneDoesNotStartAfresh(t *testing.T) {
 		t.Errorf("server 1 is %+v", s.servers[0].status())
 	}
 }
+
+func TestABlankWitnessWhileASiteIsDownNeedsAVouch(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(2, 3))
+	leader, followers := s.cast(0)
+	witnesses := s.witnessesOf(0)
+	followers[0].kill()
+	witnesses[0].kill()
+	s.restartOn(witnesses[1], nil)
+	s.runFor(5 * time.Second)
+	s.staysLeaderless(0)
+	for _, server := range []*server{leader, followers[1]} {
+		if !s.obeys(server, (*replica.Replica).Vouch) {
+			t.Fatalf("the vouch was refused: %+v", server.status())
+		}
+	}
+	s.within(5*time.Second, "there is a leader", func() bool { return s.leaderOf(0) != nil })
+	s.expect("committed", s.payWithin(s.leaderOf(0)))
+}

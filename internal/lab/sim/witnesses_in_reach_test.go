@@ -54,5 +54,6 @@ func TestTwoOldDisksDoNotRejoinOnTheWordOfMostWitnessesAlone(t *testing.T) {
 	forEach(followers, (*server).start)
 	s.throughout(5*time.Second, "neither leads", func() bool { return s.leaderOf(0) == nil || s.leaderOf(0) == leader })
 	heal()
+	s.witnessesOf(0)[0].start() // two disks are lost, and one of the two witnesses may have been resumed
 	s.expect("committed", s.alice.await(&call.Status{ID: pay.ID}))
 }

@@ -4,12 +4,16 @@
 // A leader has one Queue, which serves members in turn and holds each to its budget. So a member
 // that sends too much delays mostly itself. The Queue marks the calls that were delayed.
 //
+// Before that, a new payment passes a Valve for each shard that it needs. Those narrow while a Gauge finds the shard
+// overloaded, so the excess waits before it has cost anything, and what has begun is finished quickly.
+//
 // A door has a Window for each caller, which shrinks when that caller's calls are marked. So
 // the excess waits at the client, where it costs the servers nothing. A caller that ignores
 // its window soon uses up its member's Credit at that door, and is then left unread.
 package admission
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -62,5 +66,15 @@ func (f *fifo[T]) pop() T {
 			f.items = nil
 		}
 	}
+	return item
+}
+
+func (f *fifo[T]) popLast() T {
+	if f.len() == 1 {
+		return f.pop()
+	}
+	last := len(f.items) - 1
+	item := f.items[last]
+	f.items = slices.Delete(f.items, last, last+1)
 	return item
 }

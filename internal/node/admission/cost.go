@@ -23,12 +23,12 @@ func VotersAtMost(t *domain.Terms) int {
 
 // PaymentCost is the Cost of a proposal, and of each invitation that is sent again.
 func PaymentCost(t *domain.Terms) int {
-	return 1 + (len(t.Legs)+len(t.Fences))/4 + VotersAtMost(t)/2
+	return 1 + (len(t.Legs)+len(t.Fences))/4 + VotersAtMost(t)/2 + len(t.Details)/256
 }
 
 // InvitationsCost is what a proposal costs the doors, which write out its terms for each voter.
 func InvitationsCost(t *domain.Terms) int {
-	return (1 + (len(t.Legs)+len(t.Fences))/4) * VotersAtMost(t)
+	return (1 + (len(t.Legs)+len(t.Fences))/4 + len(t.Details)/1024) * VotersAtMost(t)
 }
 
 // Cost returns roughly what a request costs a leader, counted in small payments.
@@ -54,6 +54,8 @@ func Cost(request call.Request) int {
 		return 32
 	case *call.ListAccounts, *call.ListHolds, *call.Survey:
 		return 128
+	case *call.SetScreening: // every shard looks at all its open payments
+		return 512
 	case *call.Statement:
 		return 1 + r.Limit/2
 	}

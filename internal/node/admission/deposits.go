@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -28,6 +29,14 @@ type Budgets interface {
 	Of(domain.MemberID) domain.Budget
 	Total() domain.TotalBudget
 }
+
+// Unlimited is for a queue that comes before the one with the budgets.
+type Unlimited struct{}
+
+func (Unlimited) Of(domain.MemberID) domain.Budget {
+	return domain.Budget{Payments: math.MaxInt32, OtherWork: math.MaxInt32}
+}
+func (Unlimited) Total() domain.TotalBudget { return domain.TotalBudget{OtherWork: math.MaxInt32} }
 
 // A Ledger keeps the accounts that deposits are paid from.
 type Ledger struct {

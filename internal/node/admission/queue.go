@@ -50,6 +50,8 @@ type Queue[T any] struct {
 	// Reprice, if set, says what a member's call costs when its turn comes. It is charged that, if it is more than it was queued with.
 	Reprice func(T) int
 
+	newestFirst bool // once a member's oldest call has waited newestFirstAfter
+
 	control fifo[queued[T]]
 	members intmap.Map[domain.MemberID, *lanes[T]] // only operators can add members
 	readers map[domain.TerminalID]*lanes[T]        // operators, likewise
@@ -208,11 +210,22 @@ func (q *Queue[T]) takeTurns(now time.Duration, limit int, do func(T, Verdict)) 
 	return limit
 }
 
+// dropAllOld drops the calls that have waited too long, and serves none.
+func (q *Queue[T]) dropAllOld(now time.Duration, do func(T, Verdict)) {
+	for range q.turns.len() {
+		m := q.turns.pop()
+		q.dropOld(m, now, do)
+		if m.length > 0 {
+			q.turns.push(m)
+		}
+	}
+}
+
 // dropOld spares finishing work, which was paid for when its payment or its lease was admitted.
 func (q *Queue[T]) dropOld(m *lanes[T], now time.Duration, do func(T, Verdict)) {
 	for _, class := range [...]call.Class{call.Proposal, call.Other} {
 		for lane := &m.lane[class]; lane.len() > 0 && now-lane.first().arrived >= dropAfter; {
-			do(q.remove(m, class).item, Dropped)
+			do(q.remove(m, class, false).item, Dropped)
 		}
 	}
 }
@@ -224,7 +237,8 @@ func (q *Queue[T]) takeTurn(m *lanes[T], now time.Duration, do func(T, Verdict))
 		if !ready {
 			break
 		}
-		next := q.remove(m, class)
+		standing := now - m.lane[class].first().arrived
+		next := q.remove(m, class, q.newestFirst && standing > newestFirstAfter)
 		if q.Reprice != nil {
 			next.cost = max(next.cost, q.Reprice(next.item))
 		}
@@ -233,7 +247,7 @@ func (q *Queue[T]) takeTurn(m *lanes[T], now time.Duration, do func(T, Verdict))
 		if class != call.Finishing {
 			m.spent[class].Charge(now, ratelimit.Cost(next.cost, q.rate(m, class)))
 		}
-		if now-next.arrived > markAfter && !q.light(m) {
+		if standing > markAfter && !q.light(m) {
 			do(next.item, Marked)
 		} else {
 			do(next.item, Served)
@@ -260,8 +274,12 @@ func (m *lanes[T]) next(now time.Duration) (_ call.Class, ready bool) {
 	}
 }
 
-func (q *Queue[T]) remove(m *lanes[T], class call.Class) queued[T] {
-	next := m.lane[class].pop()
+func (q *Queue[T]) remove(m *lanes[T], class call.Class, newest bool) (next queued[T]) {
+	if newest {
+		next = m.lane[class].popLast()
+	} else {
+		next = m.lane[class].pop()
+	}
 	m.length--
 	q.length--
 	if class != call.Other {

@@ -187,7 +187,7 @@ func (t *tidying) replaceCopies(g shard.Segment, logged shard.Archival, places [
 	if err != nil {
 		return err
 	}
-	fresh, _, err := t.upload(t.state, g, previous, last, places, 0)
+	fresh, _, err := t.upload(t.state, g, previous, last, places, nil, 0)
 	if len(fresh) == 0 {
 		return err
 	}

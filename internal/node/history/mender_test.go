@@ -18,6 +18,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/packed"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
@@ -74,11 +75,11 @@ func newCopyRig(t *testing.T) *copyRig {
 	r := &copyRig{t: t}
 	r.wanter, r.donor = r.replica(2), r.replica(1)
 	var file bytes.Buffer
-	summary, err := segment.Write(&file, version.First, func(yield func(domain.Posting, error) bool) {
+	summary, err := segment.Write(&file, version.First, packed.Pages(func(yield func(domain.Posting, error) bool) {
 		for n := uint64(1); n <= 20_000 && yield(domain.Posting{Number: n, Account: domain.AccountID(n * n), Owner: 1, Amount: int64(n)}, nil); {
 			n++
 		}
-	}, func(func(segment.Payment, error) bool) {})
+	}), func(func(segment.Payment, error) bool) {})
 	r.check(err)
 	r.seal, r.contents = shard.Seal{Number: 1, Hash: summary.Hash}, file.Bytes()
 	r.check(r.wanter.Gather(codec.Append(nil, &Manifest{r.seal})))

@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/packed"
 )
 
 // Writing a segment takes a core for about a second, and every replica of every shard begins one at nearly the same time.
@@ -25,14 +26,17 @@ const (
 // turnOf returns how long each replica may take over the segment that follows another. It is
 // zero once the floor has passed as many ids again, so that pacing never lets a backlog grow.
 func turnOf(g, last shard.Segment, floor domain.IDTime, replicas int) time.Duration {
-	rows := g.Postings - last.Postings + last.Tally.Payments // its own payments are not counted yet
-	turn := time.Duration(rows) * timePerRow
 	spanned, passed := g.Below-last.Below, floor-g.Below
 	if passed >= spanned {
 		return 0
 	}
 	spare := time.Duration(min(spanned-passed, domain.IDTime(time.Hour.Milliseconds()))) * time.Millisecond
-	return min(turn, spare/time.Duration(replicas+1))
+	return min(longestTurn(g, last), spare/time.Duration(replicas+1))
+}
+
+func longestTurn(g, last shard.Segment) time.Duration {
+	rows := g.Postings - last.Postings + last.Tally.Payments // its own payments may not be counted yet
+	return time.Duration(rows) * timePerRow
 }
 
 // A pacer spreads one job over some time. The zero pacer never rests.
@@ -59,18 +63,16 @@ func (p pacer) reached(share float64) {
 // spread returns the rows of the segment that follows another. Postings, payments and then the indexes take about such shares of the work.
 func (p pacer) spread(last, g shard.Segment, postings Postings, payments Payments) (Postings, Payments) {
 	const postingsShare, paymentsShare = 0.5, 0.4
-	var count int
-	stepEnds := func() bool {
-		count++
-		return count%rowsPerStep == 0
-	}
-	postings = watched(postings, func(posting domain.Posting) {
-		if stepEnds() {
-			p.reached(postingsShare * shareOf(posting.Number, last.Postings, g.Postings))
+	posted, paid := last.Postings, 0
+	postings = watched(postings, func(packed.Page) {
+		posted += packed.PageSize
+		if posted%rowsPerStep < packed.PageSize {
+			p.reached(postingsShare * shareOf(posted, last.Postings, g.Postings))
 		}
 	})
 	payments = watched(payments, func(payment segment.Payment) {
-		if stepEnds() && !shard.IsSealedAct(payment.Key) {
+		paid++
+		if paid%rowsPerStep == 0 && !shard.IsSealedAct(payment.Key) {
 			time := domain.IDTime(binary.BigEndian.Uint64(payment.Key))
 			p.reached(postingsShare + paymentsShare*shareOf(time, last.Below, g.Below))
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
+	"github.com/tollgate-clearing/tollgate/internal/shard/packed"
 )
 
 // busyCatalogue has just begun a segment of a million rows, which took 20 s to fill.
@@ -52,11 +53,11 @@ func TestASegmentsRowsAreSpreadOverItsTurn(t *testing.T) {
 	const turn, count = 2500 * time.Millisecond, 300_000
 	clock, k := new(copyRig), busyCatalogue()
 	postings, payments := pacer{now: clock.Now, sleep: clock.Sleep, over: turn}.spread(k.Sealed, k.Begun,
-		func(yield func(domain.Posting, error) bool) {
+		packed.Pages(func(yield func(domain.Posting, error) bool) {
 			for n := k.Sealed.Postings + 1; n <= k.Begun.Postings; n++ {
 				yield(domain.Posting{Number: n}, nil)
 			}
-		},
+		}),
 		func(yield func(segment.Payment, error) bool) {
 			var key []byte
 			for n := range domain.IDTime(count) {
@@ -65,7 +66,7 @@ func TestASegmentsRowsAreSpreadOverItsTurn(t *testing.T) {
 			}
 		})
 	var rowsByTenth [11]int
-	for range postings {
+	for range packed.Postings(postings) {
 		rowsByTenth[min(10, 10*clock.now/turn)]++
 	}
 	for range payments {

@@ -74,7 +74,7 @@ func PostingsAfter(cursor uint64, s *shard.Shard) *peer.PostingsReport {
 		report.After = report.Through
 	}
 	for number := report.After + 1; number <= report.Through; number++ {
-		report.Owners = append(report.Owners, recent.At(number).Owner)
+		report.Owners = append(report.Owners, recent.Owner(number))
 	}
 	report.After = domain.CursorAt(life, report.After)
 	report.Through = domain.CursorAt(life, report.Through)

@@ -9,12 +9,13 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+	"github.com/tollgate-clearing/tollgate/internal/shard/packed"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // Postings and Payments are a segment's rows, in order.
 type (
-	Postings = iter.Seq2[domain.Posting, error]
+	Postings = iter.Seq2[packed.Page, error]
 	Payments = iter.Seq2[segment.Payment, error]
 )
 
@@ -28,11 +29,11 @@ func RowsOf(disk rows.RangeDisk, its shard.SegmentRows) (Postings, Payments) {
 func Tallied(tally *shard.Tally, lineage shard.Lineage, postings Postings, payments Payments) (Postings, Payments) {
 	var record commit.Record
 	reader := rows.NewDecoder(codec.SlabOf[domain.Leg](domain.MaxLegs), codec.SlabOf[domain.TerminalID](domain.MaxVoters))
-	addPosting := func(p domain.Posting) {
-		if lineage.Counts(p.Account) {
-			tally.AddPosting(&p)
-		} else {
-			tally.AddToBooks(&p)
+	addPage := func(page packed.Page) {
+		for run, err := range page.Runs() {
+			if err == nil { // whoever takes the page finds that too
+				tally.AddRun(run, lineage.Counts(run.Account))
+			}
 		}
 	}
 	addPayment := func(p segment.Payment) {
@@ -49,7 +50,7 @@ func Tallied(tally *shard.Tally, lineage shard.Lineage, postings Postings, payme
 			tally.AddPayment(&record)
 		}
 	}
-	return watched(postings, addPosting), watched(payments, addPayment)
+	return watched(postings, addPage), watched(payments, addPayment)
 }
 
 func watched[Row any](all iter.Seq2[Row, error], see func(Row)) iter.Seq2[Row, error] {

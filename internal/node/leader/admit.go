@@ -124,7 +124,7 @@ const rowBytes = 64
 
 // paymentBytes counts the terms once for each party, since each voter is sent them.
 func paymentBytes(t *domain.Terms) int {
-	bytes := rowBytes + 14*len(t.Legs) + 6*len(t.Voters) + len(t.Memo) + len(t.Remittance)
+	bytes := rowBytes + 14*len(t.Legs) + 6*len(t.Voters) + len(t.Memo) + len(t.Details) + len(t.Remittance)
 	for _, fence := range t.Fences {
 		bytes += 16 + len(fence.Resource.Name)
 	}

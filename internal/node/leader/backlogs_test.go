@@ -21,6 +21,8 @@ type market struct {
 	// The voter works on one invitation at a time, for so long, and then thinks about it without working.
 	work  time.Duration
 	think func(*domain.Invitation) time.Duration
+	// slowness multiplies the work, by when the voter comes to it.
+	slowness func(time.Duration) time.Duration
 	// It sends what votes it has only so often, as one that is short of processor time does.
 	sendsEvery time.Duration
 
@@ -36,6 +38,7 @@ var shopsVoter = domain.Terminal(900, 1)
 func newMarket(seed uint64) *market {
 	m := &market{rig: newRig(), random: rand.New(rand.NewPCG(seed, 1)), sendsEvery: step, voteTimeout: 10 * time.Second}
 	m.think = func(*domain.Invitation) time.Duration { return 0 }
+	m.slowness = func(time.Duration) time.Duration { return 1 }
 	m.Limits.Budget.KeptBytes = math.MaxInt32
 	m.Limits.Total.KeptBytes = math.MaxInt32
 	m.Limits.Budget.TerminalKeptBytes = math.MaxInt32
@@ -44,7 +47,8 @@ func newMarket(seed uint64) *market {
 	}
 	m.invited = func(invite *peer.Invite) {
 		i := &invite.Invitation
-		m.busyUntil = max(m.busyUntil, m.time) + m.work
+		begins := max(m.busyUntil, m.time)
+		m.busyUntil = begins + m.work*m.slowness(begins)
 		heap.Push(&m.votes, dueVote{m.busyUntil + m.think(i), &call.Vote{ID: i.ID, Digest: i.Digest, Yes: true}})
 	}
 	m.hear(2, &peer.Presence{Arrived: []domain.TerminalID{shopsVoter}})

@@ -9,7 +9,7 @@ import (
 
 // Another shard credits an account without asking until it has heard of its closing. So no answer shows an account
 // as closing until every shard has answered: not that to the change, nor to its repeat, nor to a read.
-// The same wait holds for an account that has been opened again meanwhile.
+// The same wait holds for an account that has been opened again meanwhile, and for one that has just been screened.
 // The exception is a read that says it is only for a change. Otherwise nobody could freeze the account while any shard is down.
 
 // A heldClosing is such an answer, and who waits for it.
@@ -84,7 +84,7 @@ func (l *Leader) closingUnconfirmed(a *ask) {
 	if len(l.onClosing[account]) == 0 {
 		delete(l.onClosing, account)
 	}
-	problem := domain.Refuse(domain.Unavailable, "account %d has new controls, but a shard has yet to hear of its closing: ask again", account)
+	problem := domain.Refuse(domain.Unavailable, "account %d has new controls, but a shard has yet to hear of its closing or screening: ask again", account)
 	if !a.read {
 		problem = problem.InDoubt()
 	}

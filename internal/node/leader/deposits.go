@@ -54,7 +54,7 @@ func depositFor(c call.Call) int {
 	switch r := c.Request.(type) {
 	case *call.Pay:
 		return paymentDeposit(&r.Terms)
-	case *call.Cancel, *call.DeletePool, *call.SetGuard, *call.SetDailyLimit:
+	case *call.Cancel, *call.DeletePool, *call.SetGuard, *call.SetScreening, *call.SetDailyLimit:
 		return rowBytes
 	case *call.Put:
 		return lease.RowSize(r.Resource, len(r.Data))

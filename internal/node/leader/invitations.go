@@ -41,6 +41,7 @@ func (l *Leader) tendVoters(now domain.LeaseTime) {
 	if now >= l.lookAt {
 		l.lookAt = now.Add(tickEvery)
 		l.followSilence()
+		l.members.previewed.age(now)
 		l.reviewBacklogs(now)
 	}
 }

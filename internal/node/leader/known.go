@@ -9,7 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
-// A credit can be refused only if its account does not exist in its currency, or is closing.
+// A credit can be refused only if its account does not exist in its currency, or is closing or screened.
 // Once the owning shard has said that an account takes credits, it goes on taking ours until we
 // have answered its commit.Closing, whoever leads. A credit known to be good is not prepared:
 // it travels with the commit. That saves the common payment two log rounds of four, and half its messages.
@@ -32,7 +32,7 @@ type fact struct {
 	block    bool
 }
 
-// knowledge has, for each block, those of its accounts that are closing or closed, in rising order.
+// knowledge has, for each block, those of its accounts that are closing, closed or screened, in rising order.
 type knowledge struct{ newer, older map[fact][]domain.AccountID }
 
 func (k *knowledge) learn(f fact, except []domain.AccountID) {
@@ -107,7 +107,7 @@ func (l *Leader) answerLookup(from domain.ReplicaID, m *peer.AccountLookup) {
 }
 
 func (l *Leader) checkCredit(account domain.AccountID, currency domain.Currency) domain.Code {
-	return l.shard.Ledger.Check(domain.Leg{Account: account, Amount: 1, Currency: currency})
+	return l.shard.Ledger.CheckUnprepared(domain.Leg{Account: account, Amount: 1, Currency: currency})
 }
 
 // hasBlock reports whether all of this shard's accounts in a block exist. It caches a yes: a new leader
@@ -125,7 +125,7 @@ func (l *Leader) hasBlock(around domain.AccountID, currency domain.Currency) boo
 		}
 		switch l.checkCredit(account, currency) {
 		case domain.OK:
-		case domain.AccountClosed:
+		case domain.AccountClosed, domain.RequirementUnmet:
 			closing = append(closing, account)
 		default:
 			return false

@@ -35,3 +35,28 @@ func TestAVoterRecoversInFiveSecondsWheneverItsStormEnds(t *testing.T) {
 		}
 	}
 }
+
+// A lull that follows the first storm must not take what is left of its queue for the voter's pace, or the second would not be noticed in time.
+func TestNothingTimesOutInASecondStormWheneverTheFirstBegins(t *testing.T) {
+	for name, between := range map[string]struct {
+		storm, calm time.Duration
+		rate        float64
+	}{"a lull holds nothing back": {5 * time.Second, 10 * time.Second, 46}, "a lull follows the first refusal": {4 * time.Second, 5 * time.Second, 47}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for begins := time.Second; begins < time.Second+lullEvery; begins += 100 * time.Millisecond {
+				m := newMarket(0)
+				m.Network = runningIDClock{m.Network, m.rig}
+				m.work = time.Second / 50
+				m.run(begins, 25)
+				m.run(between.storm, 150)
+				m.run(between.calm, between.rate)
+				m.run(8*time.Second, 200)
+				m.run(10*time.Second, 25)
+				if m.Tally.Aborted > 0 {
+					t.Errorf("after a storm from %v on, %d payments timed out", begins, m.Tally.Aborted)
+				}
+			}
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -47,7 +48,7 @@ func TestVotesAndFencesPayForAFullLink(t *testing.T) {
 
 // A member saves up open payments, and ends them all at once. Their calls are queued while the link is still empty.
 func TestABurstPaysForTheLinkThatItFills(t *testing.T) {
-	const burst = 8 * window
+	const burst = 16 * window
 	for name, ending := range map[string]func(*call.Pay) call.Call{
 		"votes": func(pay *call.Pay) call.Call {
 			return call.Call{Caller: pay.Terms.Voters[0], Request: &call.Vote{ID: pay.ID, Digest: pay.Terms.Digest(pay.ID), Yes: true}}
@@ -60,7 +61,8 @@ func TestABurstPaysForTheLinkThatItFills(t *testing.T) {
 			k := shardtest.Transfer(hostile, n, on[0][0], on[1][0], 1, domain.Terminal(9, uint32(n+1)))
 			pay := k.Request.(*call.Pay)
 			if name == "votes" {
-				pay.Certain = 1 << 1 // so that the vote commits it; a cancel is sent only where a leg was prepared
+				pay.Certain = 1 << 1                                                                                    // so that the vote commits it; a cancel is sent only where a leg was prepared
+				pay.Terms.Remittance = domain.Purpose{Reference: strings.Repeat("x", domain.MaxReference)}.Remittance() // so that its blocks can fill the link
 			}
 			pile.Calls = append(pile.Calls, k)
 			endings = append(endings, ending(pay))
@@ -72,7 +74,7 @@ func TestABurstPaysForTheLinkThatItFills(t *testing.T) {
 			r.ask(k, time.Second)
 		}
 		var last int
-		for r.shard.Ends.Last(1)-r.links[1].acked < 4*window {
+		for r.unacknowledged(1) < 4*window {
 			r.time += time.Millisecond
 			if e := r.Propose(); e != nil {
 				last = len(e.Calls)

@@ -31,6 +31,8 @@ type memberVoters struct {
 	askings  map[seat]*asking // until the payment is authorised or has an outcome
 	overdue  timers.Queue[*asking]
 	gateways map[domain.TerminalID]*gateway // that have been asked
+
+	previewed previewed
 }
 
 // A seat is a member's place among a payment's parties.
@@ -88,6 +90,10 @@ func (l *Leader) inviteMember(s seat) int {
 		}
 		return 0
 	}
+	shown := l.members.previewed.take(previewedSeat{s.payment.ID, s.party})
+	if shown != 0 && l.choose(s, func(id domain.TerminalID) bool { return id == shown }) != 0 {
+		return l.askGateway(a, shown)
+	}
 	return l.askGateway(a, l.choose(s, func(domain.TerminalID) bool { return true }))
 }
 
@@ -122,11 +128,7 @@ func (l *Leader) askGateway(a *asking, id domain.TerminalID) (copies int) {
 	if id == 0 {
 		return 0
 	}
-	g := l.members.gateways[id]
-	if g == nil {
-		g = &gateway{id: id}
-		l.members.gateways[id] = g
-	}
+	g := l.gateway(id)
 	g.open++
 	a.awaited = g
 	a.at = l.now()
@@ -139,6 +141,15 @@ func (l *Leader) askGateway(a *asking, id domain.TerminalID) (copies int) {
 	}
 	l.awaitVote(a)
 	return l.sendInvitation(a.payment, id, true)
+}
+
+func (l *Leader) gateway(id domain.TerminalID) *gateway {
+	g := l.members.gateways[id]
+	if g == nil {
+		g = &gateway{id: id}
+		l.members.gateways[id] = g
+	}
+	return g
 }
 
 // hasInvitation reports whether a gateway has been asked, and has not moved since.

@@ -18,7 +18,8 @@ import (
 const (
 	// wantedFor is how long after an operator's last call a copy may be begun.
 	wantedFor = 10 * time.Second
-	// A child is near if each of its replicas has applied what the parent had between one and two nearWithin ago.
+	// A child is near if each of its replicas has applied what the parent had between one and two marks ago.
+	// Marks are nearWithin and a round apart: a distant child is some round trips behind, however well it keeps up.
 	nearWithin = 300 * time.Millisecond
 	// firstPause is how long the shard waits for its child, and restAfterPause how long it then works before it tries again.
 	firstPause, restAfterPause = 400 * time.Millisecond, 2 * time.Second
@@ -89,7 +90,7 @@ func (l *Leader) NoteCopy(from domain.ReplicaID, m *peer.CopyReport) {
 	s, now := &l.splitting, l.Clock.Now()
 	wall := l.calendar.at.Wall + domain.WallTime(l.now().Sub(l.calendar.at.Lease))
 	s.copies[from] = heardCopy{*m, now, time.Duration(m.Wall - wall)}
-	if now-s.markedAt >= nearWithin {
+	if now-s.markedAt >= nearWithin+l.pace.quickest.Get() {
 		s.earlier = cmp.Or(s.marked, l.shard.Progress.Entries)
 		s.marked = l.shard.Progress.Entries
 		s.markedAt = now

@@ -118,15 +118,20 @@ func (r *rig) hasClaim(ticket domain.Ticket) bool {
 	return r.shard.Leases.Arrival(lease.Key{Resource: onAccount.Resource, Terminal: honest, Ticket: ticket}) != 0
 }
 
+// isInTheWay reports whether such a ticket holds, or is in the queue.
+func (r *rig) isInTheWay(ticket domain.Ticket) bool {
+	return r.hasClaim(ticket) && !r.shard.Leases.Aside(lease.Key{Resource: onAccount.Resource, Terminal: honest, Ticket: ticket})
+}
+
 func TestADeadCrowdSharesOneBoundOnItsTurns(t *testing.T) {
 	for _, ttl := range []time.Duration{time.Second, 2 * time.Second, 10 * time.Second} {
 		r := rigAtATurnInACut(ttl, mostDoors)
 		r.passInSteps(37 * time.Second)
-		if r.hasClaim(2) {
+		if r.isInTheWay(2) {
 			t.Errorf("%v: a dead waiter's lease has outlasted the bound", ttl)
 		}
 		r.passInSteps(2*ttl + time.Second)
-		if r.hasClaim(3) || r.hasClaim(4) {
+		if r.isInTheWay(3) || r.isInTheWay(4) {
 			t.Errorf("%v: those behind it had that long too", ttl)
 		}
 	}

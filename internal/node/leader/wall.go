@@ -6,13 +6,18 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/node/clocks"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
 // closeEnough is how far clocks may differ and still agree. A leader whose own clock agrees uses
 // that, since the others' readings come late by varying times, and stamps made from them would wobble.
-const closeEnough = 250 * time.Millisecond
+const closeEnough = clocks.Agree
+
+// uptimesEvery is how often an entry has the voters' uptimes.
+const uptimesEvery = time.Second
 
 const margin = domain.WallTime(closeEnough)
 
@@ -27,6 +32,11 @@ type calendar struct {
 	idClockBy domain.WallTime
 	// causes is the highest id clock of other shards' entries on which the next may depend.
 	causes domain.IDTime
+	// uptimesAt is the stamp of the last entry that had them. They are too low once the machine has had more resumptions.
+	uptimesAt   domain.LeaseTime
+	resumptions uint64
+	// unmeasured says that the stamps may lack time without a leader that no monotonic clocks have bounded.
+	unmeasured bool
 
 	least, most [5]domain.WallTime // scratch space
 }
@@ -39,11 +49,15 @@ func newCalendar(s *shard.Shard) calendar {
 func (l *Leader) date(e *shard.Entry) {
 	c := &l.calendar
 	suspended := l.suspended()
-	if !e.NewLeader { // the wall clocks measure all the time before that entry
+	if !e.NewLeader { // its gap has all the time before that entry
 		e.Suspended = suspended - c.suspended
 	}
+	l.logUptimes(e)
+	if e.NewLeader {
+		c.unmeasured = e.Gap.Slack == 0 || l.shard.Coordinator.Doubt() > closeEnough
+	}
 	own := l.Clock.Wall()
-	counted := c.at.Wall + domain.WallTime(e.Lease.Sub(c.at.Lease)+e.Suspended)
+	counted := c.at.Wall + domain.WallTime(e.Lease.Sub(c.at.Lease)+e.Suspended+e.Gap.Least)
 	estimate, latest, blur := l.estimate(own, counted)
 	e.Wall = estimate
 	if time.Duration(own-estimate).Abs() <= closeEnough {
@@ -77,6 +91,45 @@ func (l *Leader) date(e *shard.Entry) {
 	c.at = domain.Stamp{Lease: e.Lease, Wall: estimate}
 	c.suspended = suspended
 	c.doubt = e.Doubt.Most
+	c.unmeasured = c.unmeasured && c.doubt > 0
+}
+
+// logUptimes gives an entry the voters' uptimes if they are due, and measures the gap before a leader's first.
+func (l *Leader) logUptimes(e *shard.Entry) {
+	c := &l.calendar
+	if l.Uptimes == nil || l.version < version.Fourth {
+		return
+	}
+	resumptions := l.Resumptions()
+	if !e.NewLeader && e.Lease.Sub(c.uptimesAt) < uptimesEvery && resumptions == c.resumptions {
+		return
+	}
+	c.resumptions = resumptions
+	c.uptimesAt = e.Lease
+	e.Uptimes = l.Uptimes()
+	sinceStamp := l.now().Sub(e.Lease) // this process may have been paused
+	for i := range e.Uptimes {
+		e.Uptimes[i].Least -= sinceStamp
+	}
+	if e.NewLeader {
+		e.Gap = l.measureGap(e)
+	}
+}
+
+// measureGap is sure of no time from before this replica had the last entry. Otherwise: the last leader's
+// clock stands still for an hour; an order is paid; that leader dies before it has logged the uptimes again.
+func (l *Leader) measureGap(first *shard.Entry) commit.Gap {
+	then, age := l.shard.Uptimes()
+	majority := len(l.shard.Topology.Replicas(l.shard.Self))/2 + 1
+	gap := clocks.Measure(then, first.Uptimes, age+first.Lease.Sub(l.shard.Now.Lease), majority)
+	since, known := l.SinceLastEntry()
+	if sure := max(since-l.now().Sub(l.shard.Now.Lease), 0); known && sure < gap.Least {
+		if gap.Slack > 0 {
+			gap.Slack += gap.Least - sure
+		}
+		gap.Least = sure
+	}
+	return gap
 }
 
 func (l *Leader) suspended() time.Duration {
@@ -94,6 +147,14 @@ func (l *Leader) estimate(own, counted domain.WallTime) (earliest, latest domain
 	most := append(c.most[:0], least...)
 	if l.OtherClocksAtMost != nil {
 		most = l.OtherClocksAtMost(append(most[:0], own))
+	}
+	// Witnesses stand in for one replica, as in a quorum, but only for time that was not measured. Otherwise:
+	// a follower is slow to answer; wrong witnesses side with the one wrong replica; and the stamps leave the truth.
+	if c.unmeasured && len(least) < replicas && l.WitnessesWall != nil {
+		if theirLeast, theirMost, agreed := l.WitnessesWall(); agreed {
+			least = append(least, theirLeast)
+			most = append(most, theirMost)
+		}
 	}
 	slices.Sort(least)
 	slices.Sort(most)

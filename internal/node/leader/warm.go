@@ -53,7 +53,7 @@ func (l *Leader) warmResults(asks []*ask, results []shard.Result) {
 	}
 	for _, a := range asks {
 		if a.claimed != 0 {
-			l.following.warmed += l.claims.Warm(a.claimed)
+			l.following.warmed += uint64(*l.claims.Home(a.claimed))
 		}
 	}
 	l.following.warmFree(len(payments))

@@ -8,8 +8,11 @@ import (
 )
 
 // NoteWentBack says that the place of the backups has entries which the shard lacks, and that this replica has since been confirmed as its leader.
-func (l *Leader) NoteWentBack() {
-	l.noteForgotten("its shipped log")
+func (l *Leader) NoteWentBack() { l.NoteLoss("its shipped log") }
+
+// NoteLoss stops the shard, since something has proved that it lacks what it once confirmed.
+func (l *Leader) NoteLoss(proof string) {
+	l.noteForgotten(proof)
 	if !l.forgotten() {
 		return
 	}

@@ -18,6 +18,8 @@ type (
 	CopiesSeen struct{ Name string }
 	// CopiesMended asks whichever replica leads to log a later edition.
 	CopiesMended struct{ shard.Archival }
+	// SegmentWritten says that the sender has made a file with this SHA-256 out of its own rows, which have this hash. It is of version 4.
+	SegmentWritten struct{ Hash, File [sha256.Size]byte }
 )
 
 func (m *CopiesQuery) Fields(c *codec.Coder) {
@@ -26,3 +28,8 @@ func (m *CopiesQuery) Fields(c *codec.Coder) {
 }
 
 func (m *CopiesSeen) Fields(c *codec.Coder) { c.String(&m.Name) }
+
+func (m *SegmentWritten) Fields(c *codec.Coder) {
+	c.Fixed(m.Hash[:])
+	c.Fixed(m.File[:])
+}

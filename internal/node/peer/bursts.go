@@ -35,6 +35,9 @@ type Item struct {
 	Index, View uint64
 }
 
+// Fallbacks is the item that stands for a replica's fallbacks, from version 4. No snapshot has its index.
+var Fallbacks = Item{}
+
 // IsSegment tells which.
 func (i Item) IsSegment() bool { return i.Segment != 0 }
 

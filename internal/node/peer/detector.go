@@ -33,8 +33,9 @@ func NewFailureDetector(m *Mesh) *FailureDetector {
 func (d *FailureDetector) Silent() (silent []domain.MachineID) {
 	m := d.mesh
 	now := m.clock.Now()
+	accusations := m.accusations()
 	for _, id := range m.topology.Machines() {
-		if id != m.self && (m.quiet(id, now) >= silence || m.saidToBeDark(id) || m.doorSaidToBeDark(id)) {
+		if id != m.self && (m.quiet(id, now) >= silence || m.saidToBeDark(id) || m.doorSaidToBeDark(id, accusations)) {
 			silent = append(silent, id)
 		}
 	}
@@ -76,11 +77,21 @@ func (m *Mesh) findDarkDoors(now time.Duration) reach {
 	return reach(dark)
 }
 
-// doorSaidToBeDark wants the word of two machines, unless one has all the leaders.
-func (m *Mesh) doorSaidToBeDark(door domain.MachineID) bool {
-	accusers := 0
+// accusations returns the reports that find some door dark, of the living. There are usually none.
+func (m *Mesh) accusations() (reports []*Report) {
 	for _, id := range m.topology.Holders() {
-		if r := m.path(id).report.Load(); r.DarkDoors.has(door) && m.Alive(id) {
+		if r := m.path(id).report.Load(); r.DarkDoors != "" && m.Alive(id) {
+			reports = append(reports, r)
+		}
+	}
+	return reports
+}
+
+// doorSaidToBeDark wants the word of two machines, unless one has all the leaders.
+func (m *Mesh) doorSaidToBeDark(door domain.MachineID, accusations []*Report) bool {
+	accusers := 0
+	for _, r := range accusations {
+		if r.DarkDoors.has(door) {
 			accusers++
 			if accusers == 2 || int(r.Leads) == m.topology.Shards() {
 				return true

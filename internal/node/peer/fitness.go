@@ -10,6 +10,8 @@ import (
 const (
 	// A remembered time rises towards what is measured within about riseIn, and falls within fallIn, because trouble comes back.
 	riseIn, fallIn = 5 * time.Second, 30 * time.Second
+	// A Reputation does so more slowly.
+	reputationRisesIn, reputationFallsIn = 20 * time.Second, 5 * time.Minute
 	// untried is where the memory of a round trip starts. A machine that has just started was lately down.
 	untried = 10 * time.Millisecond
 	margin  = 5 * time.Millisecond
@@ -24,7 +26,8 @@ type Fitness struct {
 	// Distance is the least round trip to the nearest majority of its machine's mates.
 	Distance time.Duration
 	// RoundTrip is the median, over the machines that lead and its machine's mates, of how much later than at best they acknowledge its
-	// packets. One of them that is in trouble does not raise it. It rises when this machine goes dark, loses packets or is short of processor time.
+	// packets. One of them that is in trouble does not raise it. It rises when this machine goes dark, loses packets or is kept from its
+	// processors. Neither it nor Sync rises while the machine is swamped by its own work.
 	RoundTrip time.Duration
 	Sync      time.Duration // of its disk
 	Withheld  uint32        // as in Processors
@@ -49,14 +52,29 @@ func (f Fitness) AsFit(other Fitness) bool {
 	return f.Distance+f.Delay() <= other.Distance+other.Delay()*5/4+margin/2
 }
 
-// usualRoundTrip moves a machine's Fitness.RoundTrip on. It reorders the paths' round trips.
-func usualRoundTrip(old time.Duration, roundTrips []time.Duration, elapsed time.Duration) time.Duration {
-	if len(roundTrips) == 0 {
-		return old
-	}
+// usualOf returns the median of the paths' round trips, which it reorders. Of two it takes the better, since the other may be its far end's fault.
+func usualOf(roundTrips []time.Duration) time.Duration {
 	slices.Sort(roundTrips)
-	// Of two paths it takes the better, since the other may be its far end's fault.
-	return remember(old, roundTrips[(len(roundTrips)-1)/2], elapsed)
+	return roundTrips[(len(roundTrips)-1)/2]
+}
+
+// A Reputation is how much a machine's host has withheld over the last minutes. Its zero value is spotless.
+// Otherwise: all hosts are busy; each has a good few seconds now and then; the lead follows those round and round.
+type Reputation struct{ withheld float64 }
+
+// Note takes the machine's present fitness.
+func (r *Reputation) Note(f Fitness, elapsed time.Duration) {
+	within := reputationRisesIn
+	if float64(f.Withheld) < r.withheld {
+		within = reputationFallsIn
+	}
+	r.withheld += (float64(f.Withheld) - r.withheld) * float64(elapsed) / float64(within)
+}
+
+// Expect returns the fitness that the machine can be counted on to have.
+func (r *Reputation) Expect(f Fitness) Fitness {
+	f.Withheld = max(f.Withheld, uint32(r.withheld))
+	return f
 }
 
 func remember(old, measured, elapsed time.Duration) time.Duration {

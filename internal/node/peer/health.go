@@ -16,6 +16,8 @@ const Dark = 2
 type Health struct {
 	// Alive means that it runs, and that its machine has been heard from lately.
 	Alive bool
+	// DeadIn is how long it has left to be heard from, and Quiet is for how long it has not been.
+	DeadIn, Quiet time.Duration
 	// Answers means that it runs, and that its machine has lately acknowledged something new, as one does however slow the path.
 	// Alive would not do. Otherwise: a leader hears its followers, and most do not hear it; the longer it waits,
 	// the slower they seem; so its timeout never runs out, and those that do hear it vote for nobody else.
@@ -81,6 +83,8 @@ func (m *Mesh) health(id domain.MachineID, now time.Duration) (Health, *Report) 
 		return h, report
 	}
 	h.Alive = counts(&p.alive, now)
+	h.Quiet = m.quiet(id, now)
+	h.DeadIn = silence - h.Quiet
 	h.Direct = p.prompt(now)
 	h.Lateness = int(p.lateness.Load())
 	p.sending.Lock()
@@ -123,6 +127,12 @@ func (m *Mesh) reportOf(id domain.ReplicaID) *ReplicaReport {
 // a replica whose disk is nearly full. A replica stops when its disk is full, so it is no worse than one that is down.
 func (m *Mesh) ShortOfRoom(shard domain.ShardID) bool {
 	return m.needsOneThat(shard, func(r *ReplicaReport) bool { return r.ShortOfRoom })
+}
+
+// ReplicaShortOfRoom reports whether one replica's disk is nearly full.
+func (m *Mesh) ReplicaShortOfRoom(id domain.ReplicaID) bool {
+	r := m.reportOf(id)
+	return r != nil && r.ShortOfRoom
 }
 
 func (m *Mesh) needsOneThat(shard domain.ShardID, reports func(*ReplicaReport) bool) bool {

@@ -14,7 +14,12 @@ type idClock struct {
 	// current is set once it has been raised by a leader, or by a machine whose own is current. Until
 	// then it has only what disks remember, which lacks the time since, and may even be below the floor.
 	current atomic.Bool
+	// missed is how many milliseconds it has gained over broken paths, since it last gained any over a whole one.
+	missed atomic.Int64
 }
+
+// leastMissed is more than the clocks of successive leaders should differ by.
+const leastMissed = 250 * time.Millisecond
 
 type reading struct {
 	time domain.IDTime
@@ -35,6 +40,22 @@ func (c *idClock) raise(to domain.IDTime, now time.Duration) {
 	for last := c.last.Load(); to > last.read(now); last = c.last.Load() {
 		c.last.CompareAndSwap(last, &reading{to, now})
 	}
+}
+
+// hear takes a packet's time, and reports whether this machine has missed some. A step of the wall clocks is a gain too, but it
+// comes over paths that are whole. Gains add up, since the packets of the missed time may still be queued.
+func (c *idClock) hear(heard domain.IDTime, now time.Duration, broken bool) (missedTime bool) {
+	own := c.read(now)
+	if heard <= own {
+		return false
+	}
+	c.raise(heard, now)
+	counts := broken && c.current.Load()
+	if counts && c.missed.Add(int64(heard-own)) < leastMissed.Milliseconds() {
+		return false
+	}
+	c.missed.Store(0)
+	return counts
 }
 
 // IDTime returns the id clock, or 0 if this machine has yet to hear of it.

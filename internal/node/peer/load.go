@@ -15,6 +15,7 @@ type Processors struct {
 	// Used is what its process took, with the network's work for it, and Spare how much more it could have had.
 	Used, Spare Millicores
 	// Withheld is the percentage of the time in which they had work that a virtual machine's host ran something else.
+	// A report has the percentage of all time for which the process stalled, if that is more.
 	Withheld uint32
 }
 
@@ -28,7 +29,7 @@ func (p *Processors) Fields(c *codec.Coder) {
 func (m *Mesh) SetProcessors(p Processors) {
 	m.reporting.Lock()
 	defer m.reporting.Unlock()
-	m.own.Processors = p
+	m.processors = p
 }
 
 // These are percentages of the processor time that a machine could have. It gives terminals away above crowdedAt, and takes them up to roomUpTo.

@@ -47,7 +47,7 @@ func (l *local) take() (bodies []localBody, dropped bool) {
 // Work flushes the paths that are due, and passes on what this machine has sent to itself.
 // It reports whether messages are left to gather, and so whether it must soon be called again.
 func (m *Mesh) Work(deliver func(Delivery)) (left bool) {
-	left, _ = m.flush(m.order(), poller)
+	left, _ = m.flush(m.order(), poller, nil)
 	p := m.path(m.self)
 	p.receiving.Lock()
 	defer p.receiving.Unlock()

@@ -97,23 +97,66 @@ func TestRaftDoesNotWaitForThePace(t *testing.T) {
 	}
 }
 
-func TestReplicasShareRaftsPacketsOnlyWhileTheBeatIsSlowed(t *testing.T) {
-	for slowing, want := range map[time.Duration]int{0: 3, time.Millisecond: 2} {
-		n := newSharedNetwork(t)
-		m, woken := n.meshes[1], false
-		m.Wake = func() { woken = true }
-		m.LogBeat.Set(slowing)
-		for _, from := range []domain.ReplicaID{1, 4, 1} {
-			n.replicas[from].SendToReplica(from+1, &Rejoin{})
-			n.replicas[from].HurryToReplica(from + 1)
-		}
-		if woken {
-			m.Work(func(Delivery) {})
-		}
-		if len(n.inFlight) != want {
-			t.Errorf("slowed by %v, it sent %d packets, want %d", slowing, len(n.inFlight), want)
+func TestReplicasThatAreAtWorkTogetherShareEvenRaftsPackets(t *testing.T) {
+	const length = 4 * time.Millisecond
+	n := newSharedNetwork(t)
+	m, first, second := n.meshes[1], n.replicas[1], n.replicas[4]
+	m.LogBeat.Set(length)
+	hurry := func(from *Port) {
+		from.SendToReplica(from.id+1, &Rejoin{})
+		from.HurryToReplica(from.id + 1)
+	}
+	finish := func(p *Port) {
+		p.DueIn(time.Second)
+		p.Flush()
+	}
+	expect := func(packets int, when string) {
+		t.Helper()
+		if sent := len(n.take()); sent != packets {
+			t.Errorf("it sent %d packets %s, want %d", sent, when, packets)
 		}
 	}
+
+	second.DueIn(time.Second)
+	first.DueIn(0)
+	hurry(first)
+	expect(1, "for a replica that works alone")
+
+	woken := false
+	m.Wake = func() { woken = true }
+	second.DueIn(0)
+	hurry(first)
+	if !woken {
+		t.Error("a packet was held back, and nobody was woken to send it")
+	}
+	finish(first)
+	if left := m.Work(func(Delivery) {}); !left {
+		t.Error("the poller was not told to look again")
+	}
+	expect(0, "while another is at work")
+	hurry(second)
+	finish(second)
+	expect(1, "for both")
+
+	first.DueIn(0)
+	second.DueIn(0)
+	hurry(first)
+	finish(first)
+	n.now += m.LogBeat.Of(beat.Linger)
+	second.DueIn(0)
+	m.Work(func(Delivery) {})
+	expect(1, "when the other is never done")
+
+	n.now += length
+	hurry(first)
+	expect(1, "when the other is stuck")
+
+	m.LogBeat.Set(0)
+	second.DueIn(0)
+	for _, from := range []*Port{first, second, first} {
+		hurry(from)
+	}
+	expect(3, "with no beat")
 }
 
 func TestAReplicaStopsAndStartsWithoutItsMachine(t *testing.T) {

@@ -91,6 +91,8 @@ type Delivery struct {
 	Lost bool
 	// Resumed means that the sender has had packets that this machine does not remember sending.
 	Resumed bool
+	// MissedTime means that time has passed which this machine did not count, as if it had been resumed.
+	MissedTime bool
 	// NewLeaders are the sender's replicas that have just become known as their shards' leaders.
 	NewLeaders []domain.ReplicaID
 }
@@ -133,15 +135,18 @@ type Mesh struct {
 	claimed   table[atomic.Int64]           // by shard: when that leader last said so
 	stoppedAt table[atomic.Int64]           // by replica: when its machine last stopped listing it
 
-	reporting sync.Mutex
-	own       Report  // without the replicas, whose parts are in their ports
-	ports     []*Port // in order; replaced, never changed
-	edition   atomic.Pointer[edition]
-	admission atomic.Uint64
-	ownTaken  *Report // the last that Work has seen
+	reporting  sync.Mutex
+	processors Processors
+	own        Report                  // without the replicas, whose parts are in their ports
+	ports      []*Port                 // in order; replaced, never changed
+	open       atomic.Pointer[[]*Port] // the same, for those without the lock
+	edition    atomic.Pointer[edition]
+	admission  atomic.Uint64
+	ownTaken   *Report // the last that Work has seen
 
 	// These belong to Tick. It has been called on time ever since awakeSince.
 	tickedAt, awakeSince time.Duration
+	exertion             exertion
 	probeAt              time.Duration   // the soonest that doors may be probed again
 	pings                time.Duration   // how often pingEvery had passed in the phase
 	delays               []time.Duration // scratch space
@@ -157,8 +162,8 @@ type path struct {
 	queued             atomic.Bool  // messages are in body
 	written            atomic.Bool  // packets are with the wire
 
-	urgent atomic.Bool  // some of either must not wait for its turn
-	spaced atomic.Int64 // until when only the poller flushes it
+	urgent       atomic.Bool  // some of either must not wait for its turn
+	lingersUntil atomic.Int64 // until when its messages may wait for the replicas that are at work, or 0
 
 	newest   atomic.Uint32 // the version that its release last said it has
 	report   atomic.Pointer[Report]
@@ -294,7 +299,7 @@ func (m *Mesh) Receive(via domain.MachineID, packet []byte, deliver func(Deliver
 		p.lateUntil = now + silence
 	}
 	p.sending.Unlock()
-	m.idClock.raise(h.Time, now)
+	missedTime := m.idClock.hear(h.Time, now, lost || !h.Hears)
 	if h.Current && !m.IDTimeIsCurrent() {
 		m.idClock.current.Store(true)
 	}
@@ -303,7 +308,7 @@ func (m *Mesh) Receive(via domain.MachineID, packet []byte, deliver func(Deliver
 	if h.Hears {
 		p.hearsUs.Store(int64(now + silence))
 	}
-	d := Delivery{From: h.From, At: now, Size: len(packet), Lost: lost, Resumed: resumed, Letters: m.readLetters(h.From, c)}
+	d := Delivery{From: h.From, At: now, Size: len(packet), Lost: lost, Resumed: resumed, MissedTime: missedTime, Letters: m.readLetters(h.From, c)}
 	err := c.Err()
 	if err == nil && len(h.Report) > 0 {
 		d.NewLeaders, err = m.readReport(&h, wary, now)

@@ -35,8 +35,12 @@ type Port struct {
 
 	abreastUntil atomic.Int64 // is 0 for a replica that keeps no fallbacks
 
+	dueAt atomic.Int64 // when the replica will work next, or began to
+
 	writing Stopwatch
 	writes  writes
+	working float64 // its share of recent time; under the mesh's reporting
+	swamped atomic.Bool
 	sync    atomic.Int64 // how long the disk takes, smoothed
 }
 
@@ -54,6 +58,7 @@ func (p *Port) Open() {
 	p.announce(func() {
 		p.ports = append(slices.Clip(p.ports), p)
 		slices.SortFunc(p.ports, func(a, b *Port) int { return cmp.Compare(a.id, b.id) })
+		p.open.Store(new(p.ports))
 	})
 }
 
@@ -63,6 +68,7 @@ func (p *Port) Close() {
 	p.post()
 	p.announce(func() {
 		p.ports = slices.DeleteFunc(slices.Clone(p.ports), func(other *Port) bool { return other == p })
+		p.open.Store(new(p.ports))
 	})
 	p.Wake()
 }
@@ -115,14 +121,18 @@ func (p *Port) WriteBegan() {
 // WriteEnded follows WriteBegan.
 func (p *Port) WriteEnded() { p.sync.Add((int64(p.writing.Stop()) - p.sync.Load()) / 4) }
 
+// SyncTakes returns how long its writes have lately taken.
+func (p *Port) SyncTakes() time.Duration { return time.Duration(p.sync.Load()) }
+
 // WritingFor returns how long the write under way has taken, or 0.
 func (p *Port) WritingFor() time.Duration { return p.writing.present(p.clock.Now()) }
 
 // measure brings the replica's report up to date, and says whether it has found another machine dark. The caller has locked the mesh's reporting.
 func (p *Port) measure(now, elapsed time.Duration) (darker bool) {
 	r, before := &p.report, p.report.DarkReplicas
-	r.Sync = remember(r.Sync, time.Duration(p.sync.Load()), elapsed)
+	r.Sync = remember(r.Sync, p.exertion.blame(time.Duration(p.sync.Load()), now), elapsed)
 	p.writes.measure(elapsed)
+	p.measureWork(now, elapsed)
 	r.Round = p.Working.read(now)
 	r.Writing = p.writing.read(now)
 	if mates := p.topology.Mates(p.self); elapsed >= silence || len(mates) > 1 && !slices.ContainsFunc(mates, func(id domain.MachineID) bool { return counts(&p.path(id).good, now) }) {

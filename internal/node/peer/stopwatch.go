@@ -17,6 +17,8 @@ type Stopwatch struct {
 	mu       sync.Mutex
 	underWay bool
 	began    time.Duration
+	counted  time.Duration // of all its spells, by the last lap
+	total    time.Duration // of those that have ended
 	// The last spell outlasts the longest, so that a steady series of them never seems to end.
 	longest, last memory
 }
@@ -46,6 +48,7 @@ func (s *Stopwatch) Stop() time.Duration {
 	s.underWay = false
 	now := s.clock.Now()
 	took := now - s.began
+	s.total += took
 	s.last = memory{took, now + min(2*took, maxRemembered)}
 	if took >= s.longest.at(now) {
 		s.longest = s.last
@@ -69,4 +72,16 @@ func (s *Stopwatch) present(now time.Duration) time.Duration {
 		return 0
 	}
 	return now - s.began
+}
+
+// lap returns for how long it has run since the last lap.
+func (s *Stopwatch) lap(now time.Duration) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before := s.counted
+	s.counted = s.total
+	if s.underWay {
+		s.counted += now - s.began
+	}
+	return s.counted - before
 }

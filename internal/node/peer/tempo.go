@@ -36,6 +36,8 @@ const (
 const (
 	// A beat lasts at least beatPerSync for each of a host's replicas that writes in it.
 	beatPerSync = 140 * time.Microsecond
+	// Replicas of one machine share their syncs and packets, and each then costs only beatPerSharer.
+	beatPerSharer = 100 * time.Microsecond
 	// Beyond tightFrom per cent of the processors' time, each tightStep adds as much again.
 	tightFrom, tightStep = 80, 10
 	// How often replicas write is an average over about writingSpan. That is short, so that a sudden load leaves no backlog.
@@ -75,9 +77,6 @@ func (m *Mesh) Busy() int { return int(m.tempo.busy.Load()) }
 // ShareHostWith says how many replicas the machine's host has, its own included.
 func (m *Mesh) ShareHostWith(replicas int) { m.tempo.sharers.Store(int64(replicas)) }
 
-// Slowing returns how much longer the beat is than its least.
-func (m *Mesh) Slowing() time.Duration { return m.LogBeat.Length() - m.tempo.least }
-
 // affordable returns Report.Affordable. The host's other replicas are taken to write as often as this machine's.
 func (t *tempo) affordable(ports []*Port) time.Duration {
 	writers := 0.0
@@ -85,7 +84,11 @@ func (t *tempo) affordable(ports []*Port) time.Duration {
 		writers += p.writes.share * float64(t.sharers.Load()) / float64(len(ports))
 	}
 	tightness := 1 + float64(max(t.busy.Load()-tightFrom, 0))/tightStep
-	return time.Duration(writers * tightness * float64(beatPerSync))
+	each := beatPerSync
+	if len(ports) > 1 {
+		each = beatPerSharer
+	}
+	return time.Duration(writers * tightness * float64(each))
 }
 
 // writes is how often a replica writes its log.
@@ -100,7 +103,7 @@ func (w *writes) note(now, beat time.Duration) {
 }
 
 func (w *writes) measure(elapsed time.Duration) {
-	w.share += (float64(w.covered.Swap(0)) - w.share*float64(elapsed)) / float64(max(elapsed, writingSpan))
+	average(&w.share, time.Duration(w.covered.Swap(0)), elapsed, writingSpan)
 }
 
 func (t *tempo) harmless() time.Duration {
@@ -108,10 +111,14 @@ func (t *tempo) harmless() time.Duration {
 	return mostJitter - (mostJitter-leastJitter)*time.Duration(beyond)/(crowdedFrom-roomyUpTo)
 }
 
-// measure returns Report.Queueing.
-func (t *tempo) measure(elapsed time.Duration) time.Duration {
+// measure returns Report.Queueing. A machine that has a host to itself, and processors to spare, is short of nothing that a slower beat
+// would give it: however long its disk takes, it makes one shared sync at a time.
+func (t *tempo) measure(elapsed time.Duration, replicas int) time.Duration {
 	mean := time.Duration(t.queued.Swap(0) / max(t.entries.Swap(0), 1))
 	t.usual += (mean - t.usual) * min(elapsed, queueingSpan/8) / queueingSpan
+	if alone := t.sharers.Load() == int64(replicas); alone && t.busy.Load() <= roomyUpTo {
+		return 0
+	}
 	return max(t.usual-t.harmless(), 0)
 }
 

@@ -42,6 +42,27 @@ func TestTheBeatSlowsEverywhereWhileMostLeadersQueue(t *testing.T) {
 	}
 }
 
+func TestTheBeatDoesNotSlowForMachinesThatAreShortOfNothing(t *testing.T) {
+	const least = 2 * time.Millisecond
+	for _, c := range []struct {
+		sharers, busy int
+		want          time.Duration
+	}{{1, 12, least}, {1, 90, maxBeat}, {3, 12, maxBeat}} {
+		n := newNetwork(t)
+		m := n.meshes[1]
+		m.SetLeastBeat(least)
+		m.ShareHostWith(c.sharers)
+		m.NoteBusy(c.busy)
+		n.replicas[1].Lead(1)
+		for end := n.now + 5*queueingSpan; n.now < end; n.run(time.Millisecond) {
+			m.NoteQueueing(time.Second)
+		}
+		if got := m.Beat.Length(); got != c.want {
+			t.Errorf("with slow rounds, %d replicas on the host and %d%% busy, the beat is %v, want %v", c.sharers, c.busy, got, c.want)
+		}
+	}
+}
+
 func TestReplicasThatShareAHostShareABudgetOfSyncs(t *testing.T) {
 	const ms, least = time.Millisecond, 2 * time.Millisecond
 	n := newNetwork(t)

@@ -92,8 +92,10 @@ func (p *Port) post() {
 }
 
 func (p *Port) postLocked() {
+	now := p.clock.Now()
 	for _, to := range p.filled {
 		t := &p.trays[to]
+		p.beginLinger(p.path(to), now)
 		p.fill(to, t.body.Version, func(shared *tray) { shared.takeFrom(t) })
 	}
 	p.filled = p.filled[:0]
@@ -102,13 +104,13 @@ func (p *Port) postLocked() {
 // Flush is the mesh's, but leaves other replicas' letters to them.
 func (p *Port) Flush() {
 	p.post()
-	p.flushPaths()
+	p.flushPaths(p)
 }
 
 // Hurry is the mesh's, with the replica's letters.
 func (p *Port) Hurry(to domain.MachineID) {
 	p.post()
-	p.Mesh.Hurry(to)
+	p.hurry(to, p)
 }
 
 // HurryToReplica is Hurry for a replica's machine.

@@ -32,13 +32,17 @@ func (v *versions) Raise(to version.Number) {
 // Lacking returns the machines that are silent, or whose release does not have a version.
 func (m *Mesh) Lacking(v version.Number) (machines []domain.MachineID) {
 	for _, id := range m.topology.Machines() {
-		newest := version.Number(m.path(id).newest.Load())
-		if id == m.self {
-			newest = m.Release.Newest
-		}
-		if !m.Alive(id) || newest != v {
+		if !m.Alive(id) || m.newestOf(id) != v {
 			machines = append(machines, id)
 		}
 	}
 	return machines
+}
+
+// newestOf returns the newest version that a machine's release last said it has, or zero if it has not been heard.
+func (m *Mesh) newestOf(id domain.MachineID) version.Number {
+	if id == m.self {
+		return m.Release.Newest
+	}
+	return version.Number(m.path(id).newest.Load())
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
+	"github.com/tollgate-clearing/tollgate/internal/node/rejoin"
 )
 
 func TestAnElectionIsWonByAQuorumAndNoLess(t *testing.T) {
@@ -74,13 +76,15 @@ func TestAllTheReplicasDoNotElectALogBelowMostFloors(t *testing.T) {
 	s.expect("two do", !s.Won() && s.BelowFloor() && !s.LostFork())
 }
 
+func lacking(entries ...domain.SummedPosition) Ballot { return Ballot{Lacked: entries} }
+
 func TestAForkedVoteCountsOnlyIfTheFloorsArePastIt(t *testing.T) {
 	for floor, wins := range map[uint64]bool{3: false, 4: true, 5: true} {
 		s := newScript(t, 3, 3)
 		s.Become(Campaigning, 2, s.now)
 		s.requests()
-		s.Vote(1, domain.Position{Term: 1, Index: 4})
-		s.Vote(2, domain.Position{Term: 1, Index: 4})
+		s.Vote(1, lacking(forkedAt(1, 4)))
+		s.Vote(2, lacking(forkedAt(1, 4)))
 		s.grants(0, proven(at(1, 5)))
 		s.grants(1, proven(at(1, floor)))
 		if s.Won() != wins {
@@ -127,4 +131,71 @@ func TestOneWitnessesObjectionStandsUntilMostHaveNone(t *testing.T) {
 	s.expect("the silent witness may have made a quorum with the first", !s.Won() && s.BelowFloor())
 	s.says(2, proven(at(1, 5)))
 	s.expect("it did not", s.Won())
+}
+
+func TestABlankWitnessStandsInForNoOther(t *testing.T) {
+	campaign := func() *script {
+		s := newScript(t, 3, 3)
+		s.Become(Campaigning, 2, s.now)
+		s.requests()
+		s.votes(1)
+		s.grants(0, peer.Testimony{Standing: peer.Blank})
+		s.grants(1, proven(at(1, 5)))
+		s.expect("it waits for the silent witness", !s.Won())
+		return s
+	}
+	s := campaign()
+	s.says(2, proven(at(1, 6)))
+	s.expect("the blank one does not outvote it", !s.Won() && s.BelowFloor())
+
+	s = campaign()
+	s.says(2, proven(at(1, 5)))
+	s.expect("it counts once all have answered", s.Won())
+
+	s = campaign()
+	s.Vouched = true
+	s.expect("or after a vouch", s.Won())
+	s.says(1, peer.Testimony{Standing: peer.Blank})
+	s.expect("which covers no disk that is lost later", !s.Won())
+}
+
+func TestAVoteForTheOtherSideCountsOnceThatSideCannotHaveBeenConfirmed(t *testing.T) {
+	other, denies := forkedAt(1, 5), Ballot{Denies: true}
+	standIn := lacking(other)
+	disowns := func(kept domain.SummedPosition, sums ...uint64) Ballot {
+		return Ballot{Disowned: rejoin.Disowned{Kept: kept, Term: 1, Sums: sums}}
+	}
+	for name, c := range map[string]struct {
+		ballots []Ballot // the candidate's own comes first
+		blank   bool     // one of the three witnesses that vote is
+		wins    bool
+	}{
+		"one denies it":                 {[]Ballot{denies, {}, standIn}, false, false},
+		"two deny it":                   {[]Ballot{denies, denies, standIn}, false, true},
+		"a witness cannot deny it":      {[]Ballot{denies, denies, standIn}, true, false},
+		"the candidate stands for it":   {[]Ballot{standIn, {}, {}, {}}, false, false},
+		"it is disowned":                {[]Ballot{{}, disowns(at(1, 3), 0, 1), standIn}, false, true},
+		"this side is disowned":         {[]Ballot{{}, disowns(at(1, 3), 0, 0), standIn}, false, false},
+		"its leader kept that side":     {[]Ballot{{}, disowns(forkedAt(1, 4), 1), standIn}, false, false},
+		"this side is committed there":  {[]Ballot{{}, {Committed: at(1, 5)}, standIn}, false, true},
+		"it is committed only up to it": {[]Ballot{{}, {Committed: at(1, 4)}, standIn}, false, false},
+	} {
+		s := newScript(t, 5, 5)
+		s.Become(Campaigning, 2, s.now)
+		s.requests()
+		for rank, ballot := range c.ballots {
+			s.Vote(rank, ballot)
+		}
+		for w := range 3 {
+			s.grants(w, proven(at(1, 3)))
+		}
+		if c.blank {
+			s.grants(0, peer.Testimony{Standing: peer.Blank})
+		}
+		s.says(3, proven(at(1, 3)))
+		s.says(4, proven(at(1, 3)))
+		if s.Won() != c.wins {
+			t.Errorf("%s: won is %v", name, s.Won())
+		}
+	}
 }

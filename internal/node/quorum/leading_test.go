@@ -3,6 +3,8 @@ package quorum
 import (
 	"math/bits"
 	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/node/peer"
 )
 
 // mixes visits every set of other replicas and of witnesses, in shards of every size, and says whether it is a quorum.
@@ -220,8 +222,26 @@ func TestALeaderThatLacksMostFloorsSaysSo(t *testing.T) {
 	s.says(1, proven(at(1, 5)))
 	s.expect("one floor may have been rightly dropped", !s.LostFloor())
 	s.says(2, proven(at(1, 8)))
-	s.grants(2, proven(at(2, 6)))
 	s.expect("two were not", s.LostFloor())
+}
+
+func TestNoMarkReplacesAFloorThatMayShowALoss(t *testing.T) {
+	for third, want := range map[uint64]string{5: "mark", 8: "read"} {
+		s := newScript(t, 3, 3)
+		s.append()
+		s.Become(Leading, 2, s.now)
+		s.Acknowledge(0, 6)
+		s.Acknowledge(1, 6)
+		purpose := func() string {
+			request, _ := s.mark(&s.witnesses[0])
+			return map[peer.Purpose]string{peer.Mark: "mark", peer.Read: "read"}[request.Purpose]
+		}
+		s.says(0, proven(at(1, 9)))
+		s.says(1, proven(at(1, 5)))
+		s.expect("the floor stays while the third witness is silent", purpose() == "read")
+		s.says(2, proven(at(1, third)))
+		s.expect("the third decides", purpose() == want)
+	}
 }
 
 func TestALeaderCountsItsOwnCopyOnlyOnceThatIsSynced(t *testing.T) {
@@ -266,4 +286,73 @@ func TestAReadWaitsOnlyForEntriesThatMayHaveBeenSettled(t *testing.T) {
 			t.Errorf("with %v synced and the floor at %d, a read should wait for just %d", c.synced, c.floor, c.through)
 		}
 	}
+}
+
+func TestABlankWitnessIsProvedOnlyByAQuorumWithoutIt(t *testing.T) {
+	s := newScript(t, 3, 3)
+	s.append()
+	s.Become(Leading, 2, s.now)
+	s.says(0, peer.Testimony{Standing: peer.Blank, Nonce: 55})
+	s.says(1, proven(at(1, 5)))
+	s.append()
+	marks := func() bool {
+		request, _ := s.mark(&s.witnesses[0])
+		return request.Purpose == peer.Mark
+	}
+	s.Acknowledge(0, 7)
+	s.Acknowledge(1, 7)
+	s.expect("a majority and one witness are too few", !marks())
+	s.Acknowledge(2, 7)
+	s.expect("all the replicas are enough", marks())
+}
+
+func TestMostWitnessesAreBlankOnlyIfAllHaveAnsweredSinceTheLastWasFoundSo(t *testing.T) {
+	s := newScript(t, 3, 3)
+	s.append()
+	s.Become(Leading, 2, s.now)
+	long := peer.Testimony{Standing: peer.Blank, Nonce: 11}
+	s.says(0, long)
+	s.says(1, proven(at(1, 5)))
+	s.says(2, proven(at(1, 5)))
+	s.requests()
+
+	lately := peer.Testimony{Standing: peer.Blank, Nonce: 55}
+	marks := func() bool {
+		request, _ := s.mark(&s.witnesses[2])
+		return request.Purpose == peer.Mark
+	}
+	s.says(2, lately)
+	s.append()
+	s.Acknowledge(0, 7)
+	s.Acknowledge(1, 7)
+	s.expect("what the others said earlier does not count", !marks())
+	s.says(0, long)
+	s.says(1, proven(at(1, 5)))
+	s.says(2, lately)
+	s.expect("nor do their answers to earlier requests", !marks())
+	s.requests()
+	s.says(0, long)
+	s.says(2, lately)
+	s.expect("one is still silent", !marks())
+	s.says(1, proven(at(1, 5)))
+	s.expect("all have answered", marks())
+}
+
+func TestAVouchCoversOnlyTheBlankWitnessesThatWereKnownAtTheElection(t *testing.T) {
+	s := newScript(t, 3, 3)
+	s.says(0, peer.Testimony{Standing: peer.Blank, Nonce: 55})
+	s.says(1, proven(at(1, 5)))
+	s.Vouched = true
+	s.append()
+	s.Become(Leading, 2, s.now)
+	marksAfterAnEntry := func() bool {
+		s.append()
+		s.Acknowledge(0, s.Log.SummedEnd().Index)
+		s.Acknowledge(1, s.Log.SummedEnd().Index)
+		request, _ := s.mark(&s.witnesses[0])
+		return request.Purpose == peer.Mark
+	}
+	s.expect("it is marked on the operator's word", marksAfterAnEntry())
+	s.says(0, peer.Testimony{Standing: peer.Blank, Nonce: 77})
+	s.expect("but not once it has lost another disk", !marksAfterAnEntry())
 }

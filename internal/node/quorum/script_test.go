@@ -100,7 +100,7 @@ func (s *script) append() {
 
 func (s *script) appendInMemory()             { s.log = append(s.log, 2) }
 func (s *script) acks(rank int, index uint64) { s.Acknowledge(rank, index) }
-func (s *script) votes(rank int)              { s.Vote(rank, domain.Position{}) }
+func (s *script) votes(rank int)              { s.Vote(rank, Ballot{}) }
 
 func (s *script) says(witness int, said peer.Testimony) {
 	s.Hear(witness, life, &peer.WitnessAnswer{Tag: s.tags[witness], Testimony: said})
@@ -114,7 +114,8 @@ func (s *script) requests() string {
 	var sent []string
 	s.due = s.Ask(s.now, func(witness int, r peer.WitnessRequest, _ bool) {
 		s.tags[witness] = r.Tag
-		text := [...]string{"read", "vote", fmt.Sprintf("mark %d-%d", r.Replaces.Index, r.At.Index)}[r.Purpose]
+		span := fmt.Sprintf("%d-%d", r.Replaces.Index, r.At.Index)
+		text := [...]string{"read", "vote", "mark " + span, "offer " + span}[r.Purpose]
 		if r.Nonce != 0 {
 			text += fmt.Sprint(" nonce ", r.Nonce)
 		}

@@ -19,7 +19,7 @@ const (
 func (v *Verdict) CheckVouch(m *Memory) *domain.Problem {
 	self := v.ownMachine()
 	switch {
-	case v.Finding > GoOn, m.Phase() == CatchingUp, m.Lost:
+	case v.Finding > GoOn, m.Lost:
 		return domain.Refuse(domain.NotPermitted, "vouching for server %d's disk cannot help: %s", self, v.Advice(m))
 	case m.Phase() == Asking && !v.mayVouch():
 		return domain.Refuse(domain.Unavailable, "server %d cannot be vouched for yet: %s", self, v.Advice(m))
@@ -31,6 +31,11 @@ func (v *Verdict) ownMachine() domain.MachineID { return v.Machines(v.Replicas[v
 
 func (v *Verdict) mayVouch() bool {
 	return v.life != 0 && !v.isLost(v.Self) && !v.Abandoned() && !v.best.Behind(v.floor) && v.widelyKnown()
+}
+
+// needsVouches reports whether only suspicion hides a quorum, so that an operator's word would let the shard go on.
+func (v *Verdict) needsVouches() bool {
+	return v.life != 0 && v.hidesAQuorum() && !v.hidesFromAll(v.tallies()) && v.reachesFloors()
 }
 
 // widelyKnown reports whether any later rejoin of this replica must meet a server that has accepted this incarnation, and so will supersede it.
@@ -56,18 +61,34 @@ func (v *Verdict) Advice(m *Memory) string {
 		return fmt.Sprintf("none of this shard's disks has %s, which most of them once had, %s", entryAt(later(v.floor, v.replicated)), bringBack)
 	case m.Phase() == Sound:
 		return ""
+	case v.needsVouches() && (v.awaited() == "" || m.Lost):
+		return v.explainDoubt()
 	case m.Phase() == CatchingUp && v.awaited() == "":
 		return "it waits for a leader that has " + entryAt(m.RecoveryPoint)
 	case m.Phase() == CatchingUp:
 		return fmt.Sprintf("it waits for a leader that has %s, or to hear from %s: %s", entryAt(m.RecoveryPoint), v.awaited(), startThem)
-	case v.awaited() == "" && v.inDoubt() != nil:
-		unproven := v.Machines(v.inDoubt()...)
-		return fmt.Sprintf("this shard has lost a disk, and has no witnesses that can show that those of servers %v are current. "+
-			"Bring their true disks back or, for each that has certainly not been restored, copied or replaced since it last took part, run: tollgate vouch %d", unproven, unproven[0])
 	case v.Finding == GoOn, v.awaited() == "": // it is about to go on
 		return ""
 	}
 	return v.explainAsking(m)
+}
+
+// explainDoubt names the unproven disks first, since a word for those is mostly enough.
+func (v *Verdict) explainDoubt() string {
+	doubted := v.Machines(v.left(Phase.unproven)...)
+	if len(doubted) == 0 {
+		doubted = v.Machines(v.unvouched()...)
+	}
+	remedy := "Bring their true disks back"
+	if v.awaited() != "" {
+		remedy = fmt.Sprintf("It must hear from %s: %s,", v.awaited(), startThem)
+	}
+	advice := fmt.Sprintf("this shard has lost a disk, and has no witnesses that can show that those of servers %v are current. "+
+		"%s or, for each that has certainly not been restored, copied or replaced since it last took part, run: tollgate vouch %d", doubted, remedy, doubted[0])
+	if len(v.Witnesses) > 0 {
+		advice += fmt.Sprintf(". Vouch only if that is also so of the witnesses that have kept their disks, among servers %v", v.Witnesses)
+	}
+	return advice
 }
 
 func (v *Verdict) explainAsking(m *Memory) string {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 const (
@@ -33,6 +34,15 @@ type Report struct {
 	Term       uint64
 	LogEnd     domain.Position
 	Replicated domain.Position // is known to have been on a majority
+	// From version 4, these are the sum at LogEnd, and as in Stand.
+	Sum      uint64
+	Disowned Disowned
+	// LedIn is the last term in which the running process has led, or 0. No disk has it, so no old copy can claim it. It too is from version 4.
+	LedIn uint64
+}
+
+func (r *Report) end() domain.SummedPosition {
+	return domain.SummedPosition{Position: r.LogEnd, Sum: r.Sum}
 }
 
 func (r *Report) Fields(c *codec.Coder) {
@@ -49,12 +59,17 @@ func (r *Report) Fields(c *codec.Coder) {
 	codec.Uint(c, &r.Term)
 	r.LogEnd.Fields(c)
 	r.Replicated.Fields(c)
+	if c.Version >= version.Fourth {
+		codec.Uint(c, &r.Sum)
+		r.Disowned.Fields(c)
+		codec.Uint(c, &r.LedIn)
+	}
 }
 
 // Report returns the replica's account of itself. It shares the memory's lists.
 func (m *Memory) Report(log Log) *Report {
 	report := &Report{Phase: m.Phase(), Lost: m.Lost, BeatenIn: m.BeatenIn, Life: m.Life, Founders: m.Founders, Activated: m.Activated, Known: m.Known, Heard: m.Heard,
-		Serial: log.Serial, LogEnd: log.End, Replicated: later(log.Applied, m.Replicated)}
+		Serial: log.Serial, LogEnd: log.End, Replicated: later(log.Applied, later(m.Committed, m.Replicated)), Sum: log.Sum, Disowned: m.Disowned}
 	if m.Rejoining {
 		report.Serial = m.Serial
 	}
@@ -78,7 +93,7 @@ type Testimony struct {
 	Term  uint64
 	Known []Incarnation
 	// Floor is the last position that a leader marked at this witness.
-	Floor    domain.Position
+	Floor    domain.SummedPosition
 	Standing Standing
 }
 
@@ -101,10 +116,6 @@ type Shard struct {
 	Self      int // the replica's place in Replicas
 	Replicas  []domain.ReplicaID
 	Witnesses []domain.MachineID
-	// SharesHosts means that some witness is on the host of a replica, and so may go back or be lost with it.
-	SharesHosts bool
-	// WitnessesCameLater means that the shard was founded without them, so a leader may never have told them anything.
-	WitnessesCameLater bool
 	// MachineOf is for advice, since operators know only machines. If it is nil, each has its replica's number.
 	MachineOf func(domain.ReplicaID) domain.MachineID
 }

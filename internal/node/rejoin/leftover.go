@@ -1,5 +1,7 @@
 package rejoin
 
+import "slices"
+
 // A replica that has been moved begins on an empty folder, which counts as a lost disk. If another disk is lost before it has
 // caught up, the shard has too few. But the folder that the move left behind has all that the replica promised before it.
 
@@ -11,7 +13,7 @@ type Disk struct {
 
 // Stuck reports whether every replica has answered, and too few of their disks can be believed.
 func (v *Verdict) Stuck() bool {
-	return v.Finding == MostLost || v.Finding == BelowFloor || v.Finding == Wait && len(v.silent()) == 0 && v.inDoubt() != nil
+	return v.Finding == MostLost || v.Finding == BelowFloor || v.Finding == Wait && len(v.silent()) == 0 && v.lost > 0 && v.needsVouches()
 }
 
 // KnowsEveryIncarnation reports whether any incarnation of this replica that ever took part was accepted by a sound replica that has answered.
@@ -36,6 +38,7 @@ func Unite(self int, own, left Disk, seen SyncPoint, allKnown bool) Disk {
 		united.BeatenIn = max(own.BeatenIn, left.BeatenIn)
 		united.RecoveryPoint = later(own.RecoveryPoint, left.RecoveryPoint)
 		united.Replicated = later(own.Replicated, left.Replicated)
+		united.Sides = slices.Concat(own.Sides, left.Sides)
 	}
 	if tookPart := own.Life != 0; tookPart {
 		united.Log.Serial = max(own.Log.Serial, left.Log.Serial)

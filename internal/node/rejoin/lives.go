@@ -41,7 +41,7 @@ func (v *Verdict) parties() (parties []*party) {
 		if !report.Lost {
 			p.good++
 		}
-		if report.Phase == Sound {
+		if !report.Phase.unproven() {
 			p.sound++
 		}
 	}

@@ -30,7 +30,12 @@ const (
 	Asking     Phase = iota // it runs no Raft until it has heard enough
 	CatchingUp              // it runs Raft, and its log is behind its recovery point
 	Sound                   // it has every confirmed entry that it helped to replicate
+	// Vouched is only in reports. It is either of the last two, from an operator's word for the disk until the next leader.
+	Vouched
 )
+
+// unproven reports whether the disk may be an old copy. Rejoining does not prove it: only catching up does.
+func (p Phase) unproven() bool { return p == Asking || p == CatchingUp }
 
 // Memory is saved with every sync of the log. Its lists are in the order of the shard's replicas.
 type Memory struct {
@@ -50,17 +55,23 @@ type Memory struct {
 	Serial uint64
 	// Rejoining is set until enough others have accepted this incarnation.
 	Rejoining bool
-	// Lost means that the disk is known to have forgotten, not just unproven. It lasts until the replica has caught up.
+	// Lost means that the disk is known to have forgotten, not just unproven. It lasts until the replica has caught up, on every side.
 	Lost bool
 	// BeatenIn is the term in which its log forked from most witnesses' floors, if that is why it is lost.
 	BeatenIn uint64
 	// Invariant (durability): every confirmed entry that an earlier incarnation helped to
-	// replicate is in any log that is not behind RecoveryPoint. Until its own is one, this
+	// replicate is in any log that is not behind RecoveryPoint, unless that has forked. Until its own is one, this
 	// replica neither campaigns nor votes for a log behind it.
 	RecoveryPoint domain.Position
 	// Replicated is as much of the way to RecoveryPoint as is known to have been on a majority.
 	// The rest may be a tail that was never confirmed, and may be lost with one disk.
 	Replicated domain.Position
+	// Committed is the last entry of its own log that it knew to be committed. It is zero before version 4.
+	// Invariant (durability): no entry at or below it is ever replaced.
+	Committed domain.Position
+	// Retired is a term that it has stopped leading, and of which it confirmed nothing beyond Committed. It too is zero before version 4.
+	Retired uint64
+	Stand
 }
 
 func (m *Memory) Fields(c *codec.Coder) {
@@ -82,6 +93,11 @@ func (m *Memory) Fields(c *codec.Coder) {
 	}
 	m.RecoveryPoint.Fields(c)
 	m.Replicated.Fields(c)
+	if c.Version >= version.Fourth {
+		m.Committed.Fields(c)
+		codec.Uint(c, &m.Retired)
+		m.Stand.Fields(c)
+	}
 }
 
 // Recall reads what Encode wrote. A new or empty disk has nothing saved. Damage panics with a rows.Failure.
@@ -94,7 +110,12 @@ func Recall(saved []byte, replicas int) Memory {
 }
 
 // Encode returns what is saved with the log.
-func (m *Memory) Encode() []byte { return rows.Encode(version.Second, m) }
+func (m *Memory) Encode() []byte {
+	if m.Committed == (domain.Position{}) && m.Stand.isEmpty() { // so an earlier release can read it
+		return rows.Encode(version.Second, m)
+	}
+	return rows.Encode(version.Fourth, m)
+}
 
 // Phase returns how far the replica has come.
 func (m *Memory) Phase() Phase {
@@ -113,15 +134,16 @@ type Log struct {
 	Format       uint64 // the nonce that a format or a restore gave it
 	Term         uint64
 	End, Applied domain.Position
-	Decayed      bool // its last record was written whole, and is damaged now
+	Sum          uint64 // at End
+	Decayed      bool   // its last record was written whole, and is damaged now
 }
 
 // A SyncPoint is what a sync marker says of the log's last sync in this boot of the machine. It is zero if there was none.
 type SyncPoint struct {
 	// Nonce is that of the incarnation that made the sync.
 	Nonce, Serial uint64
-	// TookPart is the serial of the last sync that was not made while rejoining. Only a disk that is behind
-	// that has lost anything: one that stood in for it, and never rejoined, gave no vote and took no entry.
+	// TookPart is the serial of the last sync that may have held a vote or an entry. Only a disk that is behind that has lost
+	// anything: one that stood in for it, and never rejoined or stayed empty in one term, gave no vote and took no entry.
 	TookPart uint64
 	Format   uint64 // of the log
 }
@@ -157,8 +179,10 @@ func (m *Memory) Finish(log Log, v *Verdict) (term uint64) {
 	if v.Finding == GoOn {
 		m.RecoveryPoint = v.best
 		m.Replicated = v.replicated
+		m.Sides = v.sides()
 	} else { // a vouch says nothing about what the others have, and may be untrue
 		m.RecoveryPoint = later(m.RecoveryPoint, v.floor)
+		m.Sides = v.withFloors(m.Sides)
 	}
 	term = v.best.Term
 	for rank, report := range v.present {
@@ -198,6 +222,7 @@ func (m *Memory) Lower(v *Verdict) bool {
 	}
 	m.RecoveryPoint = point
 	m.Replicated = v.replicated
+	m.Sides = v.sides()
 	return true
 }
 
@@ -206,7 +231,9 @@ func (m *Memory) Reach(end domain.Position) bool {
 	if m.Phase() != CatchingUp || end.Behind(m.RecoveryPoint) {
 		return false
 	}
-	*m = Memory{Known: m.Known, Life: m.Life, Founders: m.Founders, Activated: m.Activated, Led: m.Led, Heard: m.Heard}
+	m.Serial = 0
+	m.RecoveryPoint = domain.Position{}
+	m.Replicated = domain.Position{}
 	return true
 }
 

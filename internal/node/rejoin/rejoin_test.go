@@ -16,7 +16,7 @@ import (
 
 // TestScripts runs the files in testdata. Each command describes what replica 1 has heard, with a line for each server:
 //
-//	replica N [sound | waits=TERM.INDEX] [lost] [empty] [unborn=NONCE] [end=TERM.INDEX] ...
+//	replica N [sound | vouched | waits=TERM.INDEX] [lost] [empty] [unborn=NONCE] [end=TERM.INDEX] ...
 //	witness N proven|unproven|blank [floor=TERM.INDEX] ...
 //
 // Unless a line says otherwise, a replica is asking, all are of life 1 and term 2, and logs and floors end at 2.10.
@@ -42,6 +42,7 @@ type scene struct {
 	Hearing
 	memory Memory
 	log    Log
+	ledIn  uint64
 }
 
 func newScene(replicas, witnesses, rounds int) *scene {
@@ -83,9 +84,10 @@ func (s *scene) add(line string) {
 	m, log, standing := Recall(nil, len(s.Replicas)), Log{Term: 2, End: position("2.10")}, Blank
 	m.Life = 1
 	m.Rejoining = true
+	var ledIn uint64
 	for _, word := range words[2:] {
 		switch key, value, _ := strings.Cut(word, "="); key {
-		case "sound":
+		case "sound", "vouched":
 			m.Rejoining = false
 		case "waits":
 			m.Rejoining = false
@@ -95,6 +97,8 @@ func (s *scene) add(line string) {
 		case "beaten":
 			m.Lost = true
 			m.BeatenIn = number(value)
+		case "led":
+			ledIn = number(value)
 		case "empty":
 			m.Lost = true
 			m.Life = 0
@@ -122,6 +126,10 @@ func (s *scene) add(line string) {
 			log.Term = number(value)
 		case "end", "floor":
 			log.End = position(value)
+		case "sum":
+			log.Sum = number(value)
+		case "disowned": // the sums of what followed the log's end
+			m.Disowned = Disowned{Kept: domain.SummedPosition{Position: log.End, Sum: log.Sum}, Term: log.Term, Sums: numbers(value, ",")}
 		case "applied":
 			log.Applied = position(value)
 		case "proven":
@@ -137,16 +145,26 @@ func (s *scene) add(line string) {
 	}
 	switch id := domain.ReplicaID(number(words[1])); {
 	case words[0] == "witness":
-		s.HearWitness(domain.MachineID(id), Testimony{Standing: standing, Life: m.Life, Term: log.Term, Known: m.Known, Floor: log.End})
+		s.HearWitness(domain.MachineID(id), Testimony{Standing: standing, Life: m.Life, Term: log.Term, Known: m.Known, Floor: domain.SummedPosition{Position: log.End, Sum: log.Sum}})
 	case id == 1:
 		s.memory = m
 		s.log = log
+		s.ledIn = ledIn
 	default:
-		s.Hear(id, m.Report(log))
+		report := m.Report(log)
+		report.LedIn = ledIn
+		if slices.Contains(words, "vouched") {
+			report.Phase = Vouched
+		}
+		s.Hear(id, report)
 	}
 }
 
-func (s *scene) verdict() *Verdict { return s.Judge(s.Shard, s.memory.Report(s.log)) }
+func (s *scene) verdict() *Verdict {
+	own := s.memory.Report(s.log)
+	own.LedIn = s.ledIn
+	return s.Judge(s.Shard, own)
+}
 
 func (s *scene) outcome(vouch, advice bool) string {
 	v, m := s.verdict(), &s.memory
@@ -167,6 +185,9 @@ func (s *scene) outcome(vouch, advice bool) string {
 		}
 		if m.Lost {
 			out += ", as lost"
+		}
+		for _, side := range m.Sides {
+			out += fmt.Sprintf("\nstands for %s, with the sum %d", entryAt(side.Position), side.Sum)
 		}
 	case m.Lower(v):
 		out += "\nnow need reach only " + entryAt(m.RecoveryPoint)

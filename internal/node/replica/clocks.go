@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -36,7 +37,16 @@ func inItsTerm(m *raftpb.Message) bool {
 	return m.GetType() != raftpb.MsgPreVote && m.GetType() != raftpb.MsgPreVoteResp
 }
 
+// SinceLastEntry returns how long ago this process last made or received an entry that is not empty, if it has.
+func (r *Replica) SinceLastEntry() (_ time.Duration, known bool) {
+	return r.uptime() - r.entryAt, r.entryAt != 0
+}
+
 func (r *Replica) noteClocks(o *other, envelope *peer.Raft) {
+	hasData := func(e *raftpb.Entry) bool { return len(e.Data) > 0 }
+	if m := envelope.Message; m.GetType() == raftpb.MsgApp && slices.ContainsFunc(m.Entries, hasData) {
+		r.entryAt = r.uptime()
+	}
 	if m := envelope.Message; inItsTerm(m) && m.GetTerm() >= o.clocks.term {
 		now := r.uptime()
 		o.clocks = reading{term: m.GetTerm(), wall: envelope.Wall, uptime: envelope.Uptime, from: min(envelope.YourUptime, now), by: now}

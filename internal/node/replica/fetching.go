@@ -124,6 +124,7 @@ func (r *Replica) finishFetching(f *fetching) {
 // that only from within finishFetching, so there is an arrival, and it is whole.
 func (r *Replica) installSnapshot() {
 	arrival := r.snapshots.fetching.arrival
+	r.keepUncompared(r.snapshots.fetching.taken.envelope.Landmarks)
 	r.snapshots.fetching = nil
 	r.dropSnapshots() // any that it offered while it led are of the rows that are about to go
 	arrival.Install()

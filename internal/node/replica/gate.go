@@ -33,6 +33,7 @@ func (r *Replica) alignGate(status raft.BasicStatus, sent []*raftpb.Message) {
 	triesAgain := slices.ContainsFunc(sent, func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgPreVote })
 	if triesAgain || !r.gate.Is(role, term) {
 		r.gate.Become(role, term, r.Clock.Now())
+		r.objector = 0
 		if role == quorum.Leading {
 			r.readiness.electedAt = r.Clock.Now()
 		}
@@ -40,6 +41,7 @@ func (r *Replica) alignGate(status raft.BasicStatus, sent []*raftpb.Message) {
 }
 
 func (r *Replica) tickGate() {
+	r.gate.Offers = r.makesOffers()
 	r.gate.Tick(tick)
 	r.passVotes()
 	r.passAcknowledgements()
@@ -88,7 +90,7 @@ func (r *Replica) countOwn(m *raftpb.Message) {
 	case kind == raftpb.MsgAppResp && r.gate.Is(quorum.Leading, term):
 		r.countAcknowledgement(self, m)
 	case kind == raftpb.MsgPreVoteResp && r.gate.Is(quorum.Trying, term), kind == raftpb.MsgVoteResp && r.gate.Is(quorum.Campaigning, term):
-		r.gate.Vote(self, domain.Position{})
+		r.gate.Vote(self, r.ownBallot())
 		r.passVotes()
 	}
 }
@@ -115,13 +117,11 @@ func (r *Replica) countVote(role quorum.Role, rank int, envelope *peer.Raft) {
 	if !r.gate.Is(role, envelope.Message.GetTerm()) {
 		return
 	}
-	var fork domain.Position
-	// The voter took the longer log of a term for one that has all of its own.
-	if envelope.End.Term >= r.Store.Log.End().Term && r.forksAt(envelope.End) {
-		fork = envelope.End.Position
-		r.showFork(rank, fork.Index)
+	ballot := r.ballot(envelope)
+	if slices.Contains(ballot.Lacked, envelope.End) {
+		r.showFork(rank, envelope.End.Index)
 	}
-	r.gate.Vote(rank, fork)
+	r.gate.Vote(rank, ballot)
 	r.passVotes()
 }
 

@@ -22,6 +22,8 @@ func (r *Replica) health(id domain.ReplicaID) peer.Health { return r.Network.Rep
 // withWrite is how long a replica may take over an answer that needs a write.
 func withWrite(h peer.Health) time.Duration { return h.Slowness() + h.Writing }
 
+func roundTrip(h peer.Health) time.Duration { return h.RoundTrip }
+
 // mayAnswer allows for a path that has just turned slow: its packets still come, but acknowledge nothing new for a round trip.
 func mayAnswer(h peer.Health) bool {
 	return h.Answers || h.Alive && h.RoundTrip < distantRoundTrip+heartbeatEvery

@@ -104,6 +104,7 @@ func (r *Replica) unbroken(from domain.ReplicaID, m *peer.Raft) bool {
 		r.noteOldDisk(from, m.Heard[self])
 		r.beginRejoining(r.incarnation().Number + 1)
 		return false
+	case m.Serial == 0: // it only stands in for a disk that may yet return, and has promised nothing
 	case m.Serial < heard[r.rank(from)]: // or the message is merely late
 		r.sendEnvelope(from)
 		return false
@@ -113,7 +114,7 @@ func (r *Replica) unbroken(from domain.ReplicaID, m *peer.Raft) bool {
 			heard[i] = max(heard[i], serial)
 		}
 	}
-	heard[r.rank(from)] = m.Serial
+	heard[r.rank(from)] = max(heard[r.rank(from)], m.Serial)
 	return true
 }
 
@@ -122,7 +123,7 @@ func (r *Replica) unbroken(from domain.ReplicaID, m *peer.Raft) bool {
 func (r *Replica) saveWhatWasHeard(now time.Duration) {
 	w := &r.writing
 	idle := w.marked.Number == r.Store.Log.NextRecord()
-	if idle && r.commitIndex() > w.stagedCommit && now-w.markedAt >= saveHeardAfter+4*r.health(r.Self).Writing {
+	if idle && r.commitIndex() > w.stagedCommit && now-w.markedAt >= saveHeardAfter+4*r.health(r.Self).Writing || r.hasJustRetired() {
 		r.stage(nil)
 	}
 }

@@ -20,6 +20,18 @@ const placingRound = 4 * time.Second
 type placing struct {
 	round   time.Duration // the number of the last placingRound in which its moment came
 	absence peer.Absence
+	// reputations are those of the replicas' machines, by rank.
+	reputations []peer.Reputation
+}
+
+// noteReputations is for each tick, in any role.
+func (r *Replica) noteReputations() {
+	if r.placing.reputations == nil {
+		r.placing.reputations = make([]peer.Reputation, len(r.Replicas))
+	}
+	for rank, id := range r.Replicas {
+		r.placing.reputations[rank].Note(r.health(id).Fitness, r.elections.tickSpan)
+	}
 }
 
 // leadOrder returns all the replicas in the order in which they should campaign. Those that
@@ -76,11 +88,11 @@ func (r *Replica) momentHasCome() bool {
 	return r.placing.round != last && at%placingRound < placingRound/16 // or else it was not leading then
 }
 
-// fitterReplica returns one that is much fitter than this one, or 0. A slow follower costs
+// fitterReplica returns one that can be counted on to be much fitter than this one, or 0. A slow follower costs
 // little, since a majority need not include it. A slow leader slows every payment on its shard.
 func (r *Replica) fitterReplica(own peer.Health) domain.ReplicaID {
 	fitter := func(id domain.ReplicaID) bool {
-		return r.health(id).Fitness.Fitter(own.Fitness) && r.isSoundSuccessor(id)
+		return r.placing.reputations[r.rank(id)].Expect(r.health(id).Fitness).Fitter(own.Fitness) && r.isSoundSuccessor(id)
 	}
 	if !slices.ContainsFunc(r.Replicas, fitter) {
 		return 0

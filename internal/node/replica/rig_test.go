@@ -163,8 +163,9 @@ func (m *machine) work() {
 	m.Work()
 }
 
-func (*machine) WriteBegan() {}
-func (*machine) WriteEnded() {}
+func (*machine) MayShare() bool { return false }
+func (*machine) WriteBegan()    {}
+func (*machine) WriteEnded()    {}
 
 func (m *machine) WriteDue() {
 	if !m.stalled {

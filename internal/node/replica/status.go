@@ -41,6 +41,7 @@ func (r *Replica) Status() Status {
 		s.HealthProblems = append(s.HealthProblems, fmt.Sprintf("a write to its log has taken %v: check its disk", waited.Truncate(time.Second)))
 	}
 	r.describeWitnesses(&s)
+	r.describeObjection(&s)
 	if r.raft == nil {
 		return s
 	}

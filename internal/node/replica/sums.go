@@ -21,6 +21,8 @@ import (
 func (r *Replica) withSums(envelope *peer.Raft) bool {
 	m, log := envelope.Message, r.Store.Log
 	envelope.End = log.SummedEnd()
+	envelope.Stand = r.memory.Stand
+	envelope.Intact = r.intact()
 	switch m.GetType() {
 	case raftpb.MsgApp:
 		for _, p := range appended(m) {
@@ -34,9 +36,12 @@ func (r *Replica) withSums(envelope *peer.Raft) bool {
 		envelope.At, _ = log.At(m.GetIndex())
 	case raftpb.MsgHeartbeat:
 		envelope.At, _ = log.At(m.GetCommit())
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		envelope.At = r.summedCommitted()
 	case raftpb.MsgSnap:
 		view := r.snapshots.sending[domain.ReplicaID(m.GetTo())].view
 		envelope.At = domain.SummedPosition{Position: view.Applied, Sum: view.Sum}
+		envelope.Landmarks = r.Store.State.Landmarks()
 	}
 	return true
 }
@@ -53,15 +58,14 @@ func appended(m *raftpb.Message) []domain.Position {
 // sumsAgree reports whether Raft may be shown a message. It may make the replica rejoin, or stop it.
 func (r *Replica) sumsAgree(from domain.ReplicaID, envelope *peer.Raft) bool {
 	m, log, term := envelope.Message, r.Store.Log, r.raft.BasicStatus().GetTerm()
-	if r.ledTerm == term && envelope.End.Term == term && !log.Has(envelope.End) {
-		r.Log.Error("this replica made an entry that it does not remember: its machine has been resumed from a snapshot", "shown_by", from, "entry", envelope.End)
+	if r.provesResumption(envelope, term) {
+		r.Log.Error("this replica made an entry that it does not remember: its machine has been resumed from a snapshot", "shown_by", from, "its_end", envelope.End)
 		r.startOver()
 		return false
 	}
-	if r.madeFork(envelope.End) {
-		r.Log.Error("this replica made two entries with one index: its machine has been resumed from a snapshot", "shown_by", from, "entry", envelope.End)
-		r.drain()
-		r.startOver()
+	if r.isOverruled(envelope) {
+		r.Log.Error("another replica has committed the other side of a fork: a leader has been resumed from a snapshot", "shown_by", from, "entry", envelope.At)
+		r.giveUpSide(envelope.At.Term)
 		return false
 	}
 	if m.GetTerm() < term { // Raft only tells the sender so
@@ -135,6 +139,13 @@ func (r *Replica) fitsLeader(leader domain.ReplicaID, m *raftpb.Message, positio
 	switch {
 	case fork < 0:
 		return true
+	case positions[fork].Term < m.GetTerm() && positions[fork].Index <= r.committed().Index:
+		r.object(leader, m.GetTerm())
+		return false
+	case positions[fork].Term < m.GetTerm() && len(r.Witnesses) > 0: // they have confirmed none of this side
+		r.Log.Error("a leader that was resumed from a snapshot made two entries with one index, and the shard has gone on with the other", "entry", positions[fork].Position)
+		r.giveUpSide(positions[fork].Term)
+		return false
 	case positions[fork].Term < m.GetTerm():
 		setAside("a leader that was resumed from a snapshot of its memory made two entries with one index, and the shard has gone on with the other")
 	}
@@ -157,21 +168,11 @@ func (r *Replica) hasWhatItAcknowledged(heartbeat *peer.Raft) bool {
 	return false
 }
 
-// startOver rejoins as a replica that has lost entries. It drops those that it has not applied, which may be
-// one side of a fork. Otherwise: its log is the longest, so a rejoiner votes for no other; and it can win no election.
-func (r *Replica) startOver() {
-	r.ledTerm = 0
-	r.memory.Led = 0
-	r.memory.Lost = true
-	r.beginRejoining(r.incarnation().Number + 1)
-	r.Store.Log.Truncate(r.applied)
-	r.awaitWrites()
-}
-
 // noteOwnTerm comes before a leader's entries are staged or sent.
 func (r *Replica) noteOwnTerm(status raft.BasicStatus) {
 	if status.RaftState == raft.StateLeader {
 		r.ledTerm = status.GetTerm()
+		r.ledIn = r.ledTerm
 		r.memory.Led = r.ledTerm
 	}
 }

@@ -204,5 +204,12 @@ func TestAResumedLeaderThatRestartsWithTheLongestLogGivesItUp(t *testing.T) {
 	}
 	g.isolate()
 	g.run(5 * time.Second)
+	// That is a lost disk beside two unproven ones, which might both be old copies.
+	for _, m := range g.machines {
+		if problem := m.Vouch(); (problem != nil) != (m.id == leader.id) {
+			t.Fatalf("the vouch for server %d: %v", m.id, problem)
+		}
+	}
+	g.run(5 * time.Second)
 	g.expect(g.machines, "confirmed")
 }

@@ -15,8 +15,15 @@ func ReadSyncPoint(marker *SyncMarker) (seen rejoin.SyncPoint, marked bool) {
 	return seen, marked
 }
 
+// onlyStandsIn reports whether an empty disk has rejoined, and has since taken no entry and given no vote, which needs a later term.
+// Otherwise: it rejoins on the losing side of a fork; that side is dropped; the true disk returns, and counts as old; no disk is left.
+func (r *Replica) onlyStandsIn() bool {
+	log := r.Store.Log
+	return log.End().Index == 0 && log.Head.Term == r.rejoinedIn
+}
+
 func (r *Replica) writeSyncMarker(serial uint64) {
-	if !r.memory.Rejoining {
+	if !r.memory.Rejoining && !r.onlyStandsIn() {
 		r.tookPart = serial
 	}
 	if err := r.SyncMarker.Write(r.incarnation().Nonce, serial, r.tookPart, r.Store.Log.Format); err != nil {

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 )
 
@@ -38,7 +39,16 @@ type promise struct {
 // stage gives the log the rejoin.Memory and any entries, for its next write.
 func (r *Replica) stage(entries []*raftpb.Entry) {
 	log := r.Store.Log
+	if r.Network.Version() >= version.Fourth {
+		r.memory.Committed = r.committed()
+		if r.hasJustRetired() {
+			r.memory.Retired = r.ledTerm
+		}
+	}
 	log.Rejoin = r.memory.Encode()
+	if len(entries) > 0 {
+		r.keepTail(entries[0].GetIndex())
+	}
 	log.Stage(entries)
 	r.writing.stagedCommit = r.commitIndex()
 }
@@ -124,6 +134,7 @@ func (r *Replica) deliver(responses []*raftpb.Message) {
 		if to := domain.ReplicaID(m.GetTo()); to == r.Self {
 			r.countOwn(m)
 		} else {
+			r.endorse(m) // first, since it has further to go
 			r.send(responses[i : i+1])
 			r.Network.HurryToReplica(to)
 		}

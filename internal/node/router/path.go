@@ -1,7 +1,6 @@
 package router
 
 import (
-	"math"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -28,14 +27,6 @@ type path struct {
 
 func (p *path) room() int { return maxInTransit - int(p.sent-p.received) }
 
-// unlimited leaves budgets to the leader.
-type unlimited struct{}
-
-func (unlimited) Of(domain.MemberID) domain.Budget {
-	return domain.Budget{Payments: math.MaxInt32, OtherWork: math.MaxInt32}
-}
-func (unlimited) Total() domain.TotalBudget { return domain.TotalBudget{OtherWork: math.MaxInt32} }
-
 // offer sends a call to its leader, now or in its member's turn.
 func (r *Router) offer(p *pending, now time.Duration) {
 	s, class := &r.shards[p.shard], p.call.Class()
@@ -49,7 +40,7 @@ func (r *Router) offer(p *pending, now time.Duration) {
 		return
 	}
 	if s.waiting == nil {
-		s.waiting = admission.NewQueue[*pending](unlimited{})
+		s.waiting = admission.NewQueue[*pending](admission.Unlimited{})
 	}
 	var queued bool
 	if cost := admission.Cost(p.call.Request); class == call.Control {

@@ -8,22 +8,28 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 )
 
-// Version 1 kept no totals of refunds. So those of its sales are added up from the payer's postings, from the newest back to the sale's own.
+// Version 1 kept no totals of refunds. So those of its sales are added up from the payer's postings, from the newest back to the sale's proposal.
+// It may have been refunded before it committed, since version 1 looked no sale up.
 
 const (
 	// maxRecounts bounds those that are remembered. When it is reached, they are all forgotten.
 	maxRecounts = 4096
 	// recountLasts is for how long one is remembered, so that a repeat goes on where a call ran out of time.
 	recountLasts = time.Minute
+	// postingSlack allows for a sale that was posted after the last time that its record shows.
+	postingSlack = time.Minute
 )
 
 type recount struct {
 	domain.Refunded
 	cursor uint64
+	from   domain.WallTime // zero until the sale's own posting has dated it
 	whole  bool
+	exact  bool // it began in version 4, so it goes back far enough and has waited for every shard
 	at     time.Duration
 }
 
@@ -50,8 +56,12 @@ func (r *recounts) put(p ledger.Purchase, k recount) {
 	r.all[p] = k
 }
 
-func (k *recount) add(page *domain.Postings) {
+func (k *recount) add(page *domain.Postings, openFor time.Duration) {
 	for _, p := range page.Postings {
+		if p.Amount < 0 { // the sale
+			k.from = p.At - domain.WallTime(openFor+postingSlack)
+			continue
+		}
 		k.Committed = min(k.Committed, math.MaxInt64-p.Amount) + p.Amount
 		k.Count++
 		if len(k.Latest) < domain.MaxListedRefunds {
@@ -79,8 +89,11 @@ func (c *chain) ask(request call.Request, done Done) {
 }
 
 // recount goes on with a purchase's total, or else answers the submission with a refusal.
-func (c *chain) recount(p ledger.Purchase, then func(domain.Refunded)) {
+func (c *chain) recount(p ledger.Purchase, openFor time.Duration, then func(domain.Refunded)) {
 	k := c.recounts.get(p, c.clock.Now())
+	if !k.exact && c.mesh.Version() >= version.Fourth {
+		k = recount{exact: true}
+	}
 	if k.whole {
 		then(k.Refunded)
 		return
@@ -89,16 +102,20 @@ func (c *chain) recount(p ledger.Purchase, then func(domain.Refunded)) {
 		c.Done(domain.Refuse(domain.Unavailable, "the earlier refunds of payment %s are still being added up: ask again", p.Sale).After(retryAfter), false)
 		return
 	}
-	c.ask(&call.Statement{OnAccount: call.OnAccount{Account: p.Account}, Cursor: k.cursor, RefundsOf: &p.Sale}, func(answer call.Answer, marked bool) {
+	request := &call.Statement{OnAccount: call.OnAccount{Account: p.Account}, Cursor: k.cursor, RefundsOf: &p.Sale}
+	if k.exact {
+		request.From = max(k.from, 1)
+	}
+	c.ask(request, func(answer call.Answer, marked bool) {
 		page, read := answer.(*domain.Postings)
 		if !read {
 			c.Done(answer, marked)
 			return
 		}
-		k.add(page)
+		k.add(page, openFor)
 		k.at = c.clock.Now()
 		c.recounts.put(p, k)
-		c.recount(p, then)
+		c.recount(p, openFor, then)
 	})
 }
 
@@ -111,7 +128,7 @@ func (c *chain) withRecount(r *call.GetRefunded) Submission {
 			c.Done(answer, marked)
 			return
 		}
-		c.recount(ledger.Purchase{Account: r.Account, Sale: r.Sale}, func(found domain.Refunded) {
+		c.recount(ledger.Purchase{Account: r.Account, Sale: r.Sale}, r.OpenFor, func(found domain.Refunded) {
 			total.Include(&found)
 			c.Done(total, marked)
 		})

@@ -37,3 +37,30 @@ func TestARecountThatRanOutOfTimeGoesOnWhereItStopped(t *testing.T) {
 		t.Errorf("the total is %+v", answer)
 	}
 }
+
+// Version 3 stops at the sale's own posting, so it may add up too little.
+func TestARecountFromVersion3IsNotUsedAfterTheUpgrade(t *testing.T) {
+	r := newRig(t)
+	r.meshes[2].Raise(version.Third)
+	r.elect(2, 1)
+	total := func(found ...domain.Posting) int64 {
+		var answer call.Answer
+		r.Submit(call.Call{Caller: alice, Request: &call.GetRefunded{OnAccount: call.OnAccount{Account: 1}, Sale: domain.PaymentID{Time: 1, Maker: alice, Anchor: 1}, Recount: true}},
+			func(a call.Answer, _ bool) { answer = a })
+		r.run(tick)
+		r.answer(2, len(r.asks)-1, new(domain.Refunded))
+		if answer == nil {
+			r.answer(2, len(r.asks)-1, &domain.Postings{Postings: found})
+		}
+		return answer.(*domain.Refunded).Committed
+	}
+	total()
+	r.meshes[2].Raise(version.Fourth)
+	r.run(time.Second)
+	if got := total(domain.Posting{Amount: 20}); got != 20 {
+		t.Errorf("after the upgrade the total is %d", got)
+	}
+	if got := total(); got != 20 {
+		t.Errorf("a recount of version 4 is not remembered: the total is %d", got)
+	}
+}

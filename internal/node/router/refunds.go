@@ -1,6 +1,8 @@
 package router
 
 import (
+	"time"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
@@ -17,10 +19,12 @@ func (c *chain) beforeRefund(refund call.Pay) Submission {
 	question.Request = &call.Status{ID: *refund.Terms.Remittance.Purpose().Refunds, Detail: true, Via: refund.Terms.Payer().Account}
 	return Submission{Call: question, Waited: c.Waited, Done: func(answer call.Answer, marked bool) {
 		var uncounted []ledger.Purchase
+		var openFor time.Duration
 		switch a := answer.(type) {
 		case *domain.Payment:
 			refund.Sale = commit.SaleOf(a, refund.Terms.Legs)
 			if a.Detail.FromVersion1 && refund.Sale.ReversedBy(refund.Terms.Legs) {
+				openFor = a.Detail.OpenFor()
 				for _, credit := range refund.Terms.Credits() {
 					uncounted = append(uncounted, ledger.Purchase{Account: credit.Account, Sale: a.ID})
 				}
@@ -32,18 +36,18 @@ func (c *chain) beforeRefund(refund call.Pay) Submission {
 			}
 			refund.Sale = new(domain.Sale)
 		}
-		c.refund(&refund, uncounted)
+		c.refund(&refund, uncounted, openFor)
 	}}
 }
 
 // refund submits one, once the totals of some purchases have been added up.
-func (c *chain) refund(refund *call.Pay, uncounted []ledger.Purchase) {
+func (c *chain) refund(refund *call.Pay, uncounted []ledger.Purchase, openFor time.Duration) {
 	if len(uncounted) == 0 {
 		c.ask(refund, c.Done)
 		return
 	}
-	c.recount(uncounted[0], func(found domain.Refunded) {
+	c.recount(uncounted[0], openFor, func(found domain.Refunded) {
 		refund.Sale.Recounts = append(refund.Sale.Recounts, domain.Recount{Account: uncounted[0].Account, Total: found})
-		c.refund(refund, uncounted[1:])
+		c.refund(refund, uncounted[1:], openFor)
 	})
 }

@@ -13,6 +13,8 @@ const (
 	maxPiece = 16 << 20
 	// maxRead bounds what one Work reads of a backlog, so that payments do not wait for it.
 	maxRead = 256 << 10
+	// giveWayWithin allows for a second try at a handover.
+	giveWayWithin = 5 * time.Second
 )
 
 // logs are the entries on their way from the log to the place.
@@ -22,6 +24,9 @@ type logs struct {
 	gathered [][]byte
 	bytes    int
 	read     uint64 // the index at which gathered ends
+	begun    bool   // to read, in this term
+	// givesWayUntil is when a leader that lacks what comes next stops trying to hand over.
+	givesWayUntil time.Duration
 
 	dueAt   time.Duration
 	failure error // of the last upload
@@ -41,11 +46,12 @@ func (s *Shipper) gather(t *term, state *shard.Shard, applied uint64) {
 	}
 	entries, err := s.Store.Log.Entries(l.read+1, applied+1, maxRead)
 	if err != nil {
-		if l.sending == nil && len(l.gathered) == 0 {
+		if l.sending == nil && len(l.gathered) == 0 && !s.givesWay(t, state) {
 			s.skipTo(t, state.Point(), applied)
 		}
 		return
 	}
+	l.begun = true
 	for _, e := range entries {
 		if len(e.Data) > 0 {
 			l.gathered = append(l.gathered, e.Data)
@@ -58,13 +64,29 @@ func (s *Shipper) gather(t *term, state *shard.Shard, applied uint64) {
 	}
 }
 
+// givesWay reports whether a new leader, whose log lacks what comes next, is trying to hand over. It may have come from a snapshot,
+// while the others kept those entries. A replica does so once for each hole, so the lead cannot circle if none has them.
+func (s *Shipper) givesWay(t *term, state *shard.Shard) bool {
+	l, now := &t.logs, s.Clock.Now()
+	if !l.begun && l.read > s.gaveWayAt && !state.Unborn() {
+		s.gaveWayAt = l.read
+		l.givesWayUntil = now + giveWayWithin
+	}
+	if now >= l.givesWayUntil {
+		return false
+	}
+	s.HandOver()
+	return true
+}
+
 // skipTo leaves a hole, which the next base mends. The log lacks what comes next if nothing was ever shipped,
-// if the place was down for longer than the log could wait, or if this replica has just come from a snapshot.
+// if the place was down for longer than the log could wait, or if no replica that kept it could take over.
 func (s *Shipper) skipTo(t *term, present shard.Point, applied uint64) {
 	if t.shipped.Index != 0 {
 		s.Log.Warn("the log no longer has entries that were not shipped, so a new backup is needed", "entries", present.Entries-t.shipped.To.Entries)
 	}
 	t.logs.read = applied
+	t.logs.begun = true
 	t.shipped.Index = applied
 	t.shipped.To = present
 	t.bases = bases{holes: t.bases.holes + 1}

@@ -39,6 +39,8 @@ type Config struct {
 	Log       *slog.Logger
 	// Wake asks for Work to be called soon. It must not block.
 	Wake func()
+	// HandOver tries to pass the lead to another replica. It must not block.
+	HandOver func()
 }
 
 // A Shipper belongs to the replica's goroutine, which none of its methods holds up, except Close.
@@ -47,6 +49,9 @@ type Shipper struct {
 	term *term // nil unless the replica leads
 	// awaitUntil is 0 until the replica has seen a leader.
 	awaitUntil time.Duration
+
+	// gaveWayAt is the last index after which it lacked the log, and handed over for that.
+	gaveWayAt uint64
 
 	// The jobs outlast a term, so that elections cannot pile them up while the place hangs.
 	uploading, basing job

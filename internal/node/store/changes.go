@@ -10,13 +10,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/spare"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // changes gathers one atomic write. It is a rows.Borrower.
 type changes struct {
 	list  []change
-	bytes []byte // of those that were copied
+	bytes spare.Chunks // of those that were copied
 
 	// These are for sorting.
 	heads, spare []head
@@ -33,16 +34,14 @@ func (c change) key() []byte   { return c.row[:c.keyLength] }
 func (c change) value() []byte { return c.row[c.keyLength:] }
 
 func (c *changes) reset() {
-	c.bytes = c.bytes[:0]
+	c.bytes.Reset()
 	clear(c.list) // what was borrowed must not be kept from the collector
 	clear(c.sorted)
 	c.list = c.list[:0]
 }
 
 func (c *changes) Set(key, value []byte) {
-	at := len(c.bytes)
-	c.bytes = append(append(rows.Room(c.bytes, len(key)+len(value)), key...), value...)
-	c.Borrow(c.bytes[at:], len(key))
+	c.Borrow(c.bytes.Join(key, value), len(key))
 }
 
 func (c *changes) Borrow(row []byte, keyLength int) {

@@ -38,6 +38,15 @@ type Fallback struct {
 	Abreast map[domain.ReplicaID]domain.IDTime `json:"abreast"`
 	// Awaited says since when each of the others has been looked for.
 	Awaited map[domain.ReplicaID]domain.IDTime `json:"awaited"`
+	// Gap, unless it is 0, ends a time of which the replica may yet have to copy the fallbacks.
+	Gap  domain.IDTime `json:"gap,omitempty"`
+	Held Hold          `json:"held,omitzero"`
+}
+
+// A Hold keeps a fallback for some replicas that may have fallen behind before a time, until they are seen to keep up.
+type Hold struct {
+	Before domain.IDTime      `json:"before"`
+	For    []domain.ReplicaID `json:"for"`
 }
 
 func (f Fallback) path(dir string, names ...string) string {
@@ -151,6 +160,20 @@ func (t Stretch) from(after uint64) Stretch {
 	return Stretch{t.Abreast, t.after + skipped, t.places[skipped:]}
 }
 
+// End returns the index of its last entry.
+func (t Stretch) End() uint64 { return t.after + uint64(len(t.places)) }
+
+// Join adds the stretch that follows, unless entries are missing between them.
+func (t Stretch) Join(next Stretch) Stretch {
+	switch {
+	case len(t.places) == 0:
+		return next
+	case next.after != t.End():
+		return t
+	}
+	return Stretch{next.Abreast, t.after, slices.Concat(t.places, next.places)}
+}
+
 // Stretch returns those of the entries after one index and through another that are on the disk. Any goroutine may use it.
 func (l *Log) Stretch(after, through uint64) Stretch {
 	count := max(min(through, l.syncedThrough, l.end.Index), l.start.Index) - l.start.Index
@@ -166,13 +189,33 @@ func (s *Store) EndFallback(f Fallback, t Stretch) (err error) {
 		return nil
 	}
 	t = t.from(f.After)
-	for i, p := range t.places {
-		if i == 0 || p.segment != t.places[i-1].segment {
-			s.link(f, logDir, fmt.Sprintf(segmentName, p.segment.number, p.segment.marker))
-		}
+	if err := s.LinkStretch(f, t); err != nil {
+		return err
 	}
 	s.addToFallback(f, stretchFile, codec.Append(nil, &t))
 	return nil
+}
+
+// LinkStretch gives a fallback the files of some entries, so that the log may drop them before it is ended. Any goroutine may call it.
+func (s *Store) LinkStretch(f Fallback, t Stretch) (err error) {
+	defer Recover(&err)
+	for i, p := range t.places {
+		if i == 0 || p.segment != t.places[i-1].segment {
+			s.linkSegment(f, p.segment)
+		}
+	}
+	return nil
+}
+
+// linkSegment syncs it too. Its last records may be durable only in a Ring, which a fallback lacks.
+func (s *Store) linkSegment(f Fallback, linked *segment) {
+	name := fmt.Sprintf(segmentName, linked.number, linked.marker)
+	s.link(f, logDir, name)
+	file, err := s.FS.Open(f.path(s.Dir, linksDir, name))
+	if !errors.Is(err, fs.ErrNotExist) {
+		s.check("open "+name, err)
+		s.check("sync "+name, errors.Join(file.SyncData(), file.Close()))
+	}
 }
 
 func (f Fallback) stretch(dir string) (t Stretch, _ error) {

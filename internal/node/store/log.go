@@ -38,6 +38,8 @@ type Log struct {
 	Head
 	// Writer may be set before the first change. Without one, BeginWrite waits for the disk.
 	Writer Writer
+	// Ring may be set with it, and must be on the same file system to be of use.
+	Ring *Ring
 	writes
 	files   segments
 	records uint64 // ever written, so that a missing file is noticed

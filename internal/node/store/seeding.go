@@ -23,7 +23,9 @@ func (s *State) Clear() {
 }
 
 // IsPosition reports whether a row of a view says where in its own log that was taken.
-func IsPosition(key []byte) bool { return bytes.Equal(key, appliedKey) || bytes.Equal(key, sumKey) }
+func IsPosition(key []byte) bool {
+	return bytes.Equal(key, appliedKey) || bytes.Equal(key, sumKey) || bytes.Equal(key, landmarksKey)
+}
 
 // Back returns the index that is followed by so many entries with data, through another. It reports false if the log lacks some.
 func (l *Log) Back(through, entries uint64) (index uint64, kept bool) {

@@ -170,7 +170,8 @@ func (s *Store) Receive() *Arrival { return &Arrival{store: s, rows: newAppender
 
 // Add writes the next rows.
 func (a *Arrival) Add(chunk []byte) {
-	arrived := changes{bytes: make([]byte, 0, len(chunk))}
+	var arrived changes
+	defer arrived.reset()
 	EachRow(chunk, func(key, value []byte) {
 		if bytes.Equal(key, appliedKey) {
 			a.position = bytes.Clone(value)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"sync/atomic"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
@@ -21,6 +22,8 @@ const maxUnsynced = 32 << 20
 type Writer interface {
 	// WriteDue asks for Write to be called, and for the owner to call Synced after it. It must not block.
 	WriteDue()
+	// MayShare reports whether the next record may wait for Ring.Write.
+	MayShare() bool
 	// WriteBegan and WriteEnded are called by whichever goroutine writes, just before and after it.
 	WriteBegan()
 	WriteEnded()
@@ -33,10 +36,14 @@ type Record struct {
 	End          domain.Position
 }
 
-// The stages of a write.
+// A Stage is how far a write has come.
+type Stage = int32
+
+// A record that is DueInRing may be written either way.
 const (
-	noWrite int32 = iota
-	writeDue
+	NotDue Stage = iota
+	DueAlone
+	DueInRing
 	writeTaken // by a goroutine, which will send its result
 )
 
@@ -81,7 +88,7 @@ func (l *Log) Full() bool { return l.Bytes(l.syncedThrough, l.end.Index) >= maxU
 
 // BeginWrite makes a record of the changes, and has it written. It does nothing if there are none, or a write is under way.
 func (l *Log) BeginWrite() {
-	if !l.changed || l.stage.Load() != noWrite {
+	if l.stage.Load() != NotDue || !l.changed && !l.Ring.waitsFor(&l.files) {
 		return
 	}
 	l.makeRecord()
@@ -115,30 +122,56 @@ func (l *Log) makeRecord() {
 		p.offset = int64(len(c.Buffer()) - len(e.Data))
 	}
 	l.recordedThrough = l.end.Index
-	l.stage.Store(writeDue)
+	if l.Ring.suits(&l.files, len(c.Buffer())) && l.Writer.MayShare() {
+		l.stage.Store(DueInRing)
+	} else {
+		l.stage.Store(DueAlone)
+	}
 }
 
 // Write writes and syncs the record that is due, if there is one. Any goroutine may call it, even after the store has been closed.
 func (l *Log) Write() {
-	taken := l.stage.CompareAndSwap(writeDue, writeTaken)
-	if !taken {
-		return
+	if l.take(DueAlone) || l.take(DueInRing) {
+		l.endWrite(l.syncRecord(l.appendRecord()))
 	}
-	writer := l.Writer
-	if writer == nil {
-		l.ended <- l.writeRecord()
-		return
-	}
-	writer.WriteBegan()
-	result := l.writeRecord()
-	writer.WriteEnded()
-	l.ended <- result
 }
 
-func (l *Log) writeRecord() (w written) {
+// Due says whether a record waits to be written. Any goroutine may call it.
+func (l *Log) Due() Stage {
+	if stage := l.stage.Load(); stage != writeTaken {
+		return stage
+	}
+	return NotDue
+}
+
+func (l *Log) take(due Stage) bool {
+	taken := l.stage.CompareAndSwap(due, writeTaken)
+	if taken && l.Writer != nil {
+		l.Writer.WriteBegan()
+	}
+	return taken
+}
+
+func (l *Log) appendRecord() (w written) {
 	defer Recover(&w.err)
 	w.in, w.at = l.files.write(l.coder.Buffer())
 	return w
+}
+
+func (l *Log) syncRecord(appended written) (w written) {
+	w = appended
+	if w.err == nil {
+		defer Recover(&w.err)
+		l.files.sync(w.in)
+	}
+	return w
+}
+
+func (l *Log) endWrite(w written) {
+	if l.Writer != nil {
+		l.Writer.WriteEnded()
+	}
+	l.ended <- w
 }
 
 // Synced returns the last record that is on the disk. It never waits.
@@ -163,7 +196,7 @@ func (l *Log) finishWrite() {
 	}
 	l.syncedThrough = l.recordedThrough
 	l.synced = l.record
-	l.stage.Store(noWrite)
+	l.stage.Store(NotDue)
 	l.trimRecent()
 	if l.compacts {
 		l.files.removeBefore(cmp.Or(l.needed, w.in))
@@ -183,7 +216,7 @@ func (l *Log) awaitResult() written {
 // Sync returns when the disk has every change.
 func (l *Log) Sync() {
 	for l.synced.Number < l.NextRecord() {
-		if l.stage.Load() == noWrite {
+		if l.stage.Load() == NotDue {
 			l.makeRecord()
 		}
 		l.Write()
@@ -193,9 +226,8 @@ func (l *Log) Sync() {
 
 // close loses the changes that no goroutine has begun to write, as a crash would.
 func (l *Log) close() error {
-	l.stage.CompareAndSwap(writeDue, noWrite)
-	if l.stage.Load() == writeTaken {
-		l.awaitResult()
-	}
-	return l.files.close()
+	l.stage.CompareAndSwap(DueAlone, NotDue)
+	l.stage.CompareAndSwap(DueInRing, NotDue)
+	sound := l.stage.Load() != writeTaken || l.awaitResult().err == nil
+	return errors.Join(l.Ring.leave(&l.files, sound), l.files.close())
 }

@@ -18,9 +18,10 @@ import (
 // byHand is a Writer that leaves each write to the test.
 type byHand struct{}
 
-func (byHand) WriteDue()   {}
-func (byHand) WriteBegan() {}
-func (byHand) WriteEnded() {}
+func (byHand) WriteDue()      {}
+func (byHand) MayShare() bool { return true }
+func (byHand) WriteBegan()    {}
+func (byHand) WriteEnded()    {}
 
 // hasEntries reports whether a log has just these, from its start through an index. The first of them has index 1.
 func hasEntries(l *Log, want []*raftpb.Entry, through uint64) bool {

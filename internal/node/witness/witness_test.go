@@ -344,6 +344,27 @@ func TestItsShardsShareASync(t *testing.T) {
 	}
 }
 
+func TestADutyIsBlankUntilAMarkOfItsOwnIsSynced(t *testing.T) {
+	m := provenMachine(t)
+	isBlank := func(want bool) {
+		t.Helper()
+		if duty := m.Topology.Duties(m.Self)[0]; m.Blank(duty) != want {
+			t.Fatalf("for %+v, blank is %v", duty, !want)
+		}
+	}
+	isBlank(false)
+	m.moves = []domain.WitnessMove{{From: 4, To: 7}, {From: 7, To: 4}}
+	m.check(m.Topology.Rearrange(m.layout()))
+	isBlank(true) // though it still has the proven record from before
+	m.check(m.Work())
+	m.grants(1, m.withNonce(vote(3, at(2, 10))))
+	isBlank(true)
+	m.grants(1, m.withNonce(mark(at(3, 11), at(0, 0))))
+	isBlank(false)
+	m.rebootOn(m.disk)
+	isBlank(false)
+}
+
 func TestAWitnessThatMovesAwayAndBackIsBlank(t *testing.T) {
 	away, back := domain.WitnessMove{From: 4, To: 7}, domain.WitnessMove{From: 7, To: 4}
 	m := provenMachine(t)

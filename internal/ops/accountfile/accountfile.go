@@ -60,12 +60,15 @@ func parse(data []byte, notation amount.Notation) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	file := File{Ignored: l.ignored, Skipped: l.skipped}
-	var spans []span
+	if err := l.checkIgnored(); err != nil {
+		return File{}, err
+	}
+	file := File{Runs: make([]client.AccountRun, 0, len(rows)), Ignored: l.ignored, Skipped: l.skipped}
+	spans := make([]span, 0, len(rows))
 	for _, row := range rows {
 		run, err := l.run(row.cells)
 		if err != nil {
-			return File{}, lineError{row.line, err}
+			return File{}, l.refuse(row, rows, err)
 		}
 		if run.Count > 0 {
 			file.Runs = append(file.Runs, run)
@@ -85,7 +88,7 @@ type span struct {
 }
 
 func checkApart(spans []span) error {
-	slices.SortStableFunc(spans, func(a, b span) int { return cmp.Compare(a.first, b.first) })
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Or(cmp.Compare(a.first, b.first), a.line-b.line) })
 	for i, s := range spans[1:] {
 		if before := spans[i]; s.first < before.end {
 			return lineError{s.line, fmt.Errorf("account %d is also on line %d: give each account once", s.first, before.line)}

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -31,14 +33,14 @@ type row struct {
 var (
 	lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 	// failedFormula is what a spreadsheet writes for a cell that it cannot compute. It would pass for a comment.
-	failedFormula = regexp.MustCompile(`(?m)^"?(#N/A|#NV|#[A-Z/0]+[!?])"?[,;\t]`)
+	failedFormula = regexp.MustCompile(`^"?(#N/A|#NV|#[A-Z/0]+[!?])"?[,;\t]`)
 	// numberedRows begins a row of headings whose first is #. If that passed for a comment, the rows' numbers would pass for accounts.
-	numberedRows = regexp.MustCompile(`(?m)^#([,;\t])`)
+	numberedRows = regexp.MustCompile(`^#([,;\t])`)
 	title        = regexp.MustCompile(`^\pL`)
-	digits       = regexp.MustCompile(`^\d+([.,]0+)?$`)
+	digits       = regexp.MustCompile(`^(\d+([.,]0+)?|\d[.,]\d+[eE]\+\d+)$`)
 )
 
-// readSheet splits a file at the first separator that gives it a heading or an item.
+// readSheet splits a file at the first separator that gives it headings, or else at the first that gives it an item.
 func (f *form) readSheet(data []byte) (sheet, error) {
 	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	if err != nil {
@@ -48,22 +50,54 @@ func (f *form) readSheet(data []byte) (sheet, error) {
 	if strings.ContainsRune(text, 0) {
 		return sheet{}, errors.New("it is not text: save it as CSV")
 	}
-	if at := failedFormula.FindStringSubmatchIndex(text); at != nil {
-		return sheet{}, lineError{1 + strings.Count(text[:at[0]], "\n"), fmt.Errorf("%s is a formula that failed: mend it in the spreadsheet", text[at[2]:at[3]])}
+	text, err = readHashes(text)
+	if err != nil {
+		return sheet{}, err
 	}
-	text = numberedRows.ReplaceAllString(text, `"#"$1`)
+	hasHeadings := func(s sheet) bool {
+		at := f.findHeadings(s.rows)
+		return at >= 0 && f.isHeading(s.rows[at])
+	}
+	hasItem := func(s sheet) bool {
+		return slices.ContainsFunc(s.rows, func(r row) bool { return f.isItem(r) && r.count(hasSeparator) == 0 })
+	}
+	var splits []func() (sheet, error)
 	for _, separator := range ",;\t" {
-		s, err := f.split(text, separator)
-		if slices.ContainsFunc(s.rows, func(r row) bool { return f.isItem(r) && r.count(hasSeparator) == 0 || f.isHeading(r) }) {
-			return s, err
+		if separator == ',' || strings.ContainsRune(text, separator) {
+			splits = append(splits, sync.OnceValues(func() (sheet, error) { return f.split(text, separator) }))
 		}
 	}
-	return f.split(text, ',')
+	for _, fits := range []func(sheet) bool{hasHeadings, hasItem} {
+		for _, split := range splits {
+			if s, err := split(); fits(s) {
+				return s, err
+			}
+		}
+	}
+	return splits[0]()
+}
+
+// readHashes sees to the lines that begin with # and are no comments.
+func readHashes(text string) (string, error) {
+	var quoted strings.Builder
+	quoted.Grow(len(text))
+	number := 0
+	for line := range strings.Lines(text) {
+		number++
+		if strings.Contains(line, "#") {
+			if found := failedFormula.FindStringSubmatch(line); found != nil {
+				return "", lineError{number, fmt.Errorf("%s is a formula that failed: mend it in the spreadsheet", found[1])}
+			}
+			line = numberedRows.ReplaceAllString(line, `"#"$1`)
+		}
+		quoted.WriteString(line)
+	}
+	return quoted.String(), nil
 }
 
 // split returns the rows before a mistake too.
 func (f *form) split(text string, separator rune) (sheet, error) {
-	s := sheet{separator: separator, text: text}
+	s := sheet{separator: separator, text: text, rows: make([]row, 0, strings.Count(text, "\n")+1)}
 	lines := cellReader(text, separator)
 	lines.Comment = '#'
 	for {
@@ -93,7 +127,10 @@ func newRow(line int, cells []string) row {
 	r := row{line: line, last: line, cells: make([]string, len(cells)), written: cells}
 	for i, cell := range cells {
 		r.last += strings.Count(cell, "\n")
-		r.cells[i] = strings.TrimSpace(width.Fold.String(cell))
+		if strings.ContainsFunc(cell, func(r rune) bool { return r >= utf8.RuneSelf }) {
+			cell = width.Fold.String(cell)
+		}
+		r.cells[i] = strings.TrimSpace(cell)
 	}
 	return r
 }
@@ -115,10 +152,6 @@ func hasSeparator(cell string) bool { return strings.ContainsAny(cell, ";\t") }
 // isAccount tells an account, even one with a mistake in it, from a title.
 func (r row) isAccount() bool {
 	return r.count(isFilled) >= len(required) && r.count(digits.MatchString) >= 2
-}
-
-func (f *form) isHeading(r row) bool {
-	return r.count(func(cell string) bool { return f.columnOf(cell).field != ignored }) >= 2
 }
 
 // isComment finds those that have quotes round them, as a spreadsheet may save them.

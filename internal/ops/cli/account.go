@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"iter"
@@ -103,7 +104,7 @@ func (r *run) printAccounts(accounts ...client.Account) error {
 			a.ID, a.Owner, a.Currency, money(a.Balance), money(a.Held), money(a.Available), money(a.Incoming), money(a.Floor), list(a.Delegates))
 	})
 	for _, a := range accounts {
-		if err == nil && !r.json && (a.Frozen || a.Closing || a.Guarded) {
+		if err == nil && !r.json && (a.Frozen || a.Closing || a.Guarded || a.Screened) {
 			err = r.say(nil, "account %d is %s", a.ID, condition(a))
 		}
 		if err == nil && !r.json && max(a.DailyLimit, a.OperatorDailyLimit) != 0 {
@@ -199,8 +200,8 @@ func parseDate(text string) (time.Time, error) {
 
 func feedCommand() *cobra.Command {
 	var (
-		cursor string
-		follow bool
+		cursor        string
+		follow, terms bool
 	)
 	cmd := connected(&cobra.Command{
 		Use:   "feed",
@@ -212,12 +213,19 @@ cursor. Store the cursor with what you read: only a restore can make it void.`,
   tollgate account feed --follow`,
 		Args: cobra.NoArgs,
 	}, func(r *run) error {
+		read, followed := r.Feed, r.Follow
+		if terms {
+			read = func(ctx context.Context, cursor string, _ uint32) (client.Page, error) {
+				return r.FeedWithTerms(ctx, cursor)
+			}
+			followed = r.FollowWithTerms
+		}
 		if follow {
-			return r.follow(cursor)
+			return r.follow(followed(r.cmd.Context(), cursor))
 		}
 		for limit := uint32(0); ; {
 			ctx, cancel := r.step()
-			page, err := r.Feed(ctx, cursor, limit)
+			page, err := read(ctx, cursor, limit)
 			cancel()
 			if err != nil {
 				return err
@@ -238,11 +246,12 @@ cursor. Store the cursor with what you read: only a restore can make it void.`,
 	})
 	cmd.Flags().StringVar(&cursor, "cursor", "", "where the last reading ended; by default the beginning")
 	cmd.Flags().BoolVar(&follow, "follow", false, "print postings as they are made, until interrupted")
+	cmd.Flags().BoolVar(&terms, "terms", false, "show each payment's terms too, such as its other legs and its memo")
 	return cmd
 }
 
-func (r *run) follow(cursor string) error {
-	for page, err := range r.Follow(r.cmd.Context(), cursor) {
+func (r *run) follow(pages iter.Seq2[client.Page, error]) error {
+	for page, err := range pages {
 		if err == nil {
 			err = r.printPage(page)
 		}
@@ -270,6 +279,9 @@ func (r *run) printPage(page client.Page) error {
 			}
 			if p.DrawsOn != (client.PaymentID{}) {
 				cause += " draws on " + p.DrawsOn.String()
+			}
+			if p.Terms != nil {
+				cause += ": " + summary(*p.Terms)
 			}
 			fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\n",
 				timestamp(p.Posted), p.Account, amount.Change(p.Amount, p.Currency), amount.Format(p.Balance, p.Currency), cause)

@@ -17,7 +17,7 @@ func PaymentCommands() []*cobra.Command {
 
 // LeaseCommands returns the commands that take leases and write under them.
 func LeaseCommands() []*cobra.Command {
-	return []*cobra.Command{lockCommand(), holdersCommand(), poolCommand(), maxHoldCommand(), deletePoolCommand(), putCommand(), getCommand(), deleteCommand(), checkTokenCommand(), superviseCommand()}
+	return []*cobra.Command{lockCommand(), holdersCommand(), poolCommand(), maxHoldCommand(), deletePoolCommand(), putCommand(), getCommand(), deleteCommand(), checkTokenCommand()}
 }
 
 // OperatorCommands returns the commands that watch and mend a running cluster.

@@ -27,6 +27,10 @@ arrive. It is closing until its money has been paid out, and then closed for goo
 stranger can keep it from closing for weeks. Anyone can still pay it outright. This is for the owner
 and operators. Do not guard an account that takes fees from other members' authorisations.`, (*client.Client).Guard),
 		controlCommand("unguard", "Let any member's authorisations credit an account again", "", (*client.Client).Unguard),
+		controlCommand("screen", "Insist on voting on every credit to an account",
+			`Let a new payment credit an account only if its owner proposes it or, as a whole member, is a voter
+or a signer. Have a gateway listen for the member first. This is for the owner and operators.`, (*client.Client).Screen),
+		controlCommand("unscreen", "Let payments credit an account without its owner's vote again", "", (*client.Client).Unscreen),
 		floorCommand(),
 		limitCommand(),
 	}
@@ -49,10 +53,14 @@ func controlCommand(name, short, long string, change func(*client.Client, contex
 }
 
 func condition(a client.Account) string {
+	words := controlsInWords(a)
 	if a.Guarded && !a.Closed {
-		return controlsInWords(a) + ", and guarded"
+		words += ", and guarded"
 	}
-	return controlsInWords(a)
+	if a.Screened && !a.Closed {
+		words += ", and screened"
+	}
+	return words
 }
 
 func controlsInWords(a client.Account) string {

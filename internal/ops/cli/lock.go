@@ -23,8 +23,9 @@ const resourceHelp = `A resource is a name of the caller's member, MEMBER/NAME f
 
 func lockCommand() *cobra.Command {
 	var (
-		options client.LeaseOptions
-		wait    time.Duration
+		options     client.LeaseOptions
+		wait        time.Duration
+		noNamespace bool
 	)
 	cmd := connected(&cobra.Command{
 		Use:   "lock RESOURCE -- COMMAND [ARG...]",
@@ -39,7 +40,10 @@ A lock inside it on the same resource is refused, since it would wait for itself
 Nothing that the command starts outlives the lease. It is all killed when the command ends,
 when the lease is lost (the exit code is then 5), and when this program is killed or stays
 suspended. SIGINT, SIGTERM, SIGHUP and SIGQUIT send it SIGTERM, and the lease is kept until it ends.
-A frozen machine can kill nothing, so pass the token with every write that matters.`,
+A frozen machine can kill nothing, so pass the token with every write that matters.
+
+The command has process ids of its own, so that the kernel can kill all of it. It cannot see or
+signal other processes and, unless you are root, sudo fails in it. --no-namespace lifts that.`,
 		Example: `  tollgate lock end-of-day -- ./settle.sh
   tollgate lock --try settings -- tollgate put settings "fee=5"
   tollgate lock account:7 -- sh -c 'tollgate pay --from 7 --to 8 --amount 1.00 --currency EUR \
@@ -68,11 +72,13 @@ A frozen machine can kill nothing, so pass the token with every write that matte
 		if err := r.refuseNesting(resource); err != nil {
 			return err
 		}
-		return r.lock(resource, options, wait, path)
+		return r.lock(resource, options, wait, job.Command{Path: path, Args: r.args[1:], InNamespace: !noNamespace})
 	})
 	cmd.Flags().DurationVar(&options.TTL, "ttl", 10*time.Second, "how long the lease outlasts a holder that dies")
 	cmd.Flags().BoolVar(&options.Try, "try", false, "fail if the resource is taken")
 	cmd.Flags().DurationVar(&wait, "wait", 0, "the longest to wait in the queue; 0s is --try (default: for ever)")
+	cmd.Flags().BoolVar(&noNamespace, "no-namespace", os.Getenv("TOLLGATE_NO_NAMESPACE") == "1",
+		"run the command among the machine's processes, where it may outlive this program (or set TOLLGATE_NO_NAMESPACE=1)")
 	cmd.MarkFlagsMutuallyExclusive("try", "wait")
 	return cmd
 }
@@ -81,7 +87,7 @@ A frozen machine can kill nothing, so pass the token with every write that matte
 const maxGrants = 3
 
 // lock runs the command under a lease. If a stall uses a lease up before the command has started, it asks for another.
-func (r *run) lock(resource client.Resource, options client.LeaseOptions, wait time.Duration, path string) error {
+func (r *run) lock(resource client.Resource, options client.LeaseOptions, wait time.Duration, command job.Command) error {
 	// The command's context already ends at SIGINT and SIGTERM.
 	interrupts := []os.Signal{syscall.SIGQUIT}
 	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
@@ -100,7 +106,7 @@ func (r *run) lock(resource client.Resource, options client.LeaseOptions, wait t
 		if err != nil {
 			return err
 		}
-		err = r.runUnder(ctx, lease, path)
+		err = r.runUnder(ctx, lease, command)
 		r.release(lease)
 		if err != job.ErrNotStarted {
 			return err
@@ -141,7 +147,7 @@ func (r *run) release(lease *client.Lease) {
 	}
 }
 
-func (r *run) runUnder(ctx context.Context, lease *client.Lease, path string) error {
+func (r *run) runUnder(ctx context.Context, lease *client.Lease, command job.Command) error {
 	if r.json {
 		if err := r.write(object{"resource": lease.Resource, "token": lease.Token, "slot": lease.Slot}, nil); err != nil {
 			return err
@@ -159,7 +165,8 @@ func (r *run) runUnder(ctx context.Context, lease *client.Lease, path string) er
 		enclosingVariable+"="+os.Getenv(enclosingVariable)+r.leaseEntry(lease.Resource, r.Self(), lease.Token),
 		"TOLLGATE_SERVERS="+strings.Join(r.chosen.Servers, ","),
 		"TOLLGATE_CREDENTIALS="+credentials)}
-	status, err := job.Run(ctx, lease, job.Command{Path: path, Args: r.args[1:], Env: child.Environ()})
+	command.Env = child.Environ()
+	status, err := job.Run(ctx, lease, command)
 	if err == job.ErrNotStarted {
 		return err
 	}
@@ -230,15 +237,4 @@ func (r *run) leaseLost(err error) error {
 	}
 	r.printError(&client.Error{Code: client.StaleToken, Message: err.Error(), Unknown: true}) // the command may have had its effect
 	return exit{exitLost, err}
-}
-
-// superviseCommand is the second process of `tollgate lock`.
-func superviseCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:    job.SupervisorCommand + " DESCRIPTOR",
-		Short:  "Kill a lock's command when its lease or its holder ends",
-		Hidden: true,
-		Args:   cobra.ExactArgs(1),
-		RunE:   func(_ *cobra.Command, args []string) error { return job.Supervise(args[0]) },
-	}
 }

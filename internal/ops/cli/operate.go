@@ -165,6 +165,16 @@ func (r *run) drain(server *client.Server, on bool) error {
 	return other.DrainDoor(r.ctx, server, on)
 }
 
+// asksForAVouch reports whether a replica names that remedy, as a leader does that waits for the place of the backups.
+func asksForAVouch(replica client.ReplicaState) bool {
+	return slices.ContainsFunc(replica.HealthProblems, func(problem string) bool { return strings.Contains(problem, "tollgate vouch") })
+}
+
+// awaitsOthers reports whether a replica runs, and knows of no leader.
+func awaitsOthers(replica client.ReplicaState) bool {
+	return replica.Leader == 0 && slices.Contains([]string{"rejoining", "catching up", "candidate"}, replica.Role)
+}
+
 func vouchCommand() *cobra.Command {
 	var acceptLoss bool
 	cmd := &cobra.Command{
@@ -172,6 +182,8 @@ func vouchCommand() *cobra.Command {
 		Short: "Tell a replica that waits to rejoin that its disk is the true one",
 		Long: `After a reboot, a replica waits to hear from the others of its shard, because it
 cannot tell its disk from an old copy. If one of them is gone, vouch for it.
+After a lost disk, tollgate status may ask for a vouch for each disk that is left.
+After a blackout, a vouch also ends a shard's wait for the place of the backups.
 
 Vouch only if the disk has not been restored, copied or replaced since the server last
 took part in its shard. Otherwise payments that were confirmed can be lost.
@@ -186,7 +198,9 @@ payments. For that, see tollgate salvage.`,
 		if err != nil {
 			return err
 		}
-		waiting := slices.DeleteFunc(state.Replicas, func(replica client.ReplicaState) bool { return len(lines) > 1 && replica.Role != "rejoining" })
+		waiting := slices.DeleteFunc(state.Replicas, func(replica client.ReplicaState) bool {
+			return len(lines) > 1 && !awaitsOthers(replica) && !asksForAVouch(replica)
+		})
 		if len(waiting) == 0 {
 			return fmt.Errorf("no replica of server %d waits to rejoin: see tollgate status", state.Server)
 		}

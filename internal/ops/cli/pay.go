@@ -3,12 +3,15 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/amount"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
 // termFlags describe a payment.
@@ -98,6 +101,10 @@ with "tollgate payment new-id", and store all of it.
 	f.StringSliceVar(&t.voters, "voter", nil, "a further `terminal` or member that must vote yes")
 	f.StringArrayVar(&t.fences, "fence", nil, "a `lease` that the payment depends on: RESOURCE=TOKEN")
 	f.StringVar(&t.terms.Memo, "memo", "", "up to 140 bytes")
+	f.Func("details", "a `file` of up to 2,048 bytes, which every party sees and the servers do not read", func(path string) (err error) {
+		t.terms.Details, err = readDetails(path)
+		return err
+	})
 	f.StringVar(&t.terms.Reference, "reference", "", "up to 64 bytes that every posting carries, such as an order's number")
 	f.DurationVar(&t.terms.OnceWithin, "once-within", 0, "pay the reference only once to the first account that is credited, for so long; at most 720h")
 	f.StringVar(&t.refunds, "refunds", "", "the `id` of the payment that this one gives back")
@@ -109,13 +116,27 @@ with "tollgate payment new-id", and store all of it.
 	f.BoolVar(&noWait, "no-wait", false, "return once the payment is logged")
 	f.StringVar(&t.file, "file", "", "a CSV `file` of accounts to pay")
 	f.Var(&t.mark, "decimal-mark", "point or comma: what comes before the decimals in the file, if it has amounts such as 1,250")
-	for _, other := range []string{"to", "amount", "signer", "leg", "fence", "refunds", "draws-on", "once-within", "capture-within", "vote-later", "id", "no-wait"} {
+	for _, other := range []string{"to", "amount", "signer", "leg", "fence", "refunds", "draws-on", "details", "once-within", "capture-within", "vote-later", "id", "no-wait"} {
 		cmd.MarkFlagsMutuallyExclusive("file", other)
 	}
 	cmd.MarkFlagsOneRequired("from", "leg")
 	cmd.MarkFlagsMutuallyExclusive("from", "leg")
 	cmd.MarkFlagsMutuallyExclusive("signer", "leg")
 	return cmd
+}
+
+// readDetails stops early, since the file may be a pipe that never ends.
+func readDetails(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	details, err := io.ReadAll(io.LimitReader(file, domain.MaxDetails+1))
+	if err == nil && (len(details) == 0 || len(details) > domain.MaxDetails) {
+		return nil, fmt.Errorf("give a file of 1 to %d bytes", domain.MaxDetails)
+	}
+	return details, err
 }
 
 // paymentID reads the id that was given, or makes one. It prints a new one before anything

@@ -259,7 +259,12 @@ func reason(p client.Payment) string {
 		return account + " would get back more than it was charged: see `tollgate payment why` of the sale"
 	case client.OverLimit:
 		return "it would pass the daily limit of " + account + ", or of its signer: pay less, or after midnight UTC"
+	case client.Unavailable:
+		return "it fits the daily limit of " + account + " only if a day has begun, and the date is in doubt after a blackout: pay less, or later"
 	case client.RequirementUnmet:
+		if p.CulpritAccount != 0 && p.Culprit != (client.Terminal{}) {
+			return fmt.Sprintf("%s insists on voting on credits to %s: pay under a new id, with --voter %d", voter, account, p.Culprit.Member)
+		}
 		lack := "it is in a currency that has no fee"
 		if p.CulpritAccount != 0 {
 			lack = "it lacks the required fee for " + account
@@ -274,6 +279,9 @@ func reason(p client.Payment) string {
 	case client.Drawn:
 		return "the payments that drew on it have taken all of it, or have replaced it"
 	case client.Declined:
+		if p.DeclineCode != "" {
+			return voter + " voted no, with the code " + p.DeclineCode
+		}
 		return voter + " voted no"
 	case client.TimedOut:
 		if p.Culprit == (client.Terminal{}) {
@@ -366,6 +374,9 @@ func writeTerms(w io.Writer, t client.Terms) {
 	}
 	if t.Memo != "" {
 		fmt.Fprintf(w, "  memo\t%q\n", t.Memo) // quoted, because a stranger wrote it
+	}
+	if len(t.Details) > 0 {
+		fmt.Fprintf(w, "  details\t%q\n", t.Details)
 	}
 }
 

@@ -76,14 +76,15 @@ func (r *run) readOrder(t *termFlags) (payroll.Order, error) {
 	if err != nil {
 		return order, err
 	}
-	if file.Doubt != nil && !begun(t.file) {
-		return order, fmt.Errorf("%s: %w", t.file, file.Doubt)
+	if doubt := cmp.Or(file.Doubt, file.CheckPayer(t.from)); doubt != nil && !begun(t.file) {
+		return order, fmt.Errorf("%s: %w", t.file, doubt)
 	}
 	if len(file.Ignored) > 0 {
 		r.note("these columns are ignored: %q", file.Ignored)
 	}
 	r.noteSkipped(t.file, file.Skipped)
 	order.Lines = file.Lines
+	order.EarlierLines = file.EarlierLines
 	order.Shared.Voters, err = parseAll(t.voters, client.ParseParty)
 	return order, err
 }

@@ -59,8 +59,8 @@ func SalvageCommand() *cobra.Command {
 Every shard is taken as far as anything knows its log. If those ends do not belong together, all shards
 go back to the newest time that they share. The payments and acts after it are then listed, in order, in later.jsonl.
 
-It says that nothing is lost only if the replicas and witnesses that survive prove it. Otherwise it gives,
-for each shard, the time that may be lost. So name every folder that is left, as its server left it, and no older copy.
+It gives the time through which each shard is kept. Whatever that shard confirmed later may be lost, since no disk
+can show that it is the last. So name every folder that is left.
 
 It needs room beside --to for copies of those folders, without their history, and a few times that if shards must go back.`,
 		Example: `  tollgate salvage /mnt/disks/* --from s3://ledger/backups --dir prod --to salvaged

@@ -147,14 +147,14 @@ func completeContexts(*cobra.Command, []string, string) ([]string, cobra.ShellCo
 	return slices.Sorted(maps.Keys(f.Contexts)), cobra.ShellCompDirectiveNoFileComp
 }
 
-// layout returns the number of shards and the edition that the cluster's folder has, or zeros.
-func (c *Context) layout() (shards int, _ edition) {
+// clusterFile returns the one in the cluster's folder, or nil if that is not at hand.
+func (c *Context) clusterFile() *clusterfile.Config {
 	if c.Cluster == "" {
-		return 0, edition{}
+		return nil
 	}
 	config, err := clusterfile.Load(filepath.Join(c.Cluster, clusterfile.FileName))
 	if err != nil {
-		return 0, edition{}
+		return nil
 	}
-	return config.Shards() - config.Unborn, edition{config.Edition(), config.ServerMoves()}
+	return config
 }

@@ -19,6 +19,7 @@ func voteCommand() *cobra.Command {
 	var (
 		named             consentFlags
 		noWait, forMember bool
+		code              string
 	)
 	cmd := connected(&cobra.Command{
 		Use:   "vote ID yes|no",
@@ -49,6 +50,9 @@ cannot be taken back. If the proposer merely votes later, a yes does not wait fo
 		if err != nil {
 			return err
 		}
+		if yes && code != "" {
+			return errors.New("--code goes only with a no: leave it out")
+		}
 		consent, err := named.parse()
 		if err != nil {
 			return err
@@ -58,18 +62,19 @@ cannot be taken back. If the proposer merely votes later, a yes does not wait fo
 			return err
 		}
 		if forMember {
-			return r.voteForMember(id, p.Detail, client.MemberVote{Digest: p.Detail.Digest, Yes: yes, Consent: consent, Wait: !noWait})
+			return r.voteForMember(id, p.Detail, client.MemberVote{Digest: p.Detail.Digest, Yes: yes, DeclineCode: code, Consent: consent, Wait: !noWait})
 		}
 		if yes {
 			return r.voteYes(id, p.Detail, consent, !noWait)
 		}
-		p, err = r.Cast(r.ctx, id, p.Detail.Digest, false) // a no decides the payment, so there is nothing to wait for
+		p, err = r.Decline(r.ctx, id, p.Detail.Digest, code) // a no decides the payment, so there is nothing to wait for
 		if err != nil {
 			return err
 		}
 		return r.printWanting(p, client.Aborted)
 	})
 	named.addFlags(cmd)
+	cmd.Flags().StringVar(&code, "code", "", "the reason for a no: up to six letters and digits, such as AC04")
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the vote is logged")
 	cmd.Flags().BoolVar(&forMember, "for-member", false, "cast the vote of this gateway's member, unless another gateway has")
 	return cmd

@@ -138,6 +138,10 @@ func TestRestoredClusterFinishesWhatWasOpen(t *testing.T) {
 		t.Fatalf("as restored:\n%s", r)
 	}
 	c.Flow()
+	if problem := activate(c, 1); problem != nil {
+		t.Fatal(problem)
+	}
+	c.Flow()
 	if r := cuttest.Audit(c.Rows()); !r.Passed() || r.Committed != 20 || r.Postings != 41 {
 		t.Fatalf("once the links have delivered:\n%s", r)
 	}

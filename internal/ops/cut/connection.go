@@ -4,7 +4,8 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // A connection leads to one server.
@@ -13,17 +14,17 @@ type connection struct {
 	dial func() (*grpc.ClientConn, error)
 }
 
-// Invoke dials afresh if the last try failed. Until its next, up to two minutes later, gRPC would give
-// that try's error, though the server may be back.
+// Invoke tries once more, on a new connection, if the server is unavailable. gRPC gives its last try's error for up
+// to two minutes, though the server may be back. And one that has just started may hang up once. Every call here may be repeated.
 func (c connection) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	conn := c.ClientConn
-	if conn.GetState() == connectivity.TransientFailure {
-		fresh, err := c.dial()
-		if err != nil {
-			return err
-		}
-		defer fresh.Close()
-		conn = fresh
+	err := c.ClientConn.Invoke(ctx, method, request, reply, options...)
+	if status.Code(err) != codes.Unavailable || ctx.Err() != nil {
+		return err
 	}
-	return conn.Invoke(ctx, method, request, reply, options...)
+	fresh, err := c.dial()
+	if err != nil {
+		return err
+	}
+	defer fresh.Close()
+	return fresh.Invoke(ctx, method, request, reply, options...)
 }

@@ -34,7 +34,24 @@ func TestAServerThatWasDownIsReadAsSoonAsItIsBack(t *testing.T) {
 	for state := failed.GetState(); state != connectivity.TransientFailure; state = failed.GetState() {
 		failed.WaitForStateChange(t.Context(), state)
 	}
+	readsAfter(t, failed)
+}
 
+func TestAServerThatHangsUpOnceIsRead(t *testing.T) {
+	shorttest.Skip(t)
+	hungUp, err := grpc.NewClient("passthrough:///starting", grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			return near, far.Close()
+		}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	readsAfter(t, hungUp)
+}
+
+// readsAfter reads a sound server, whose first connection is of no use.
+func readsAfter(t *testing.T, failed *grpc.ClientConn) {
 	service := grpc.NewServer()
 	pb.RegisterOperatorServer(service, emptyShard{})
 	server := httptest.NewUnstartedServer(service)

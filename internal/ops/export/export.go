@@ -3,6 +3,7 @@
 package export
 
 import (
+	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,55 +22,58 @@ import (
 
 // These types are the columns. Amounts are in a currency's smallest unit, and times are in UTC,
 // to the microsecond, which is the finest unit that Spark has.
-// An optional column is null where the value is zero.
+// An optional column is null where the value is zero. Its field is a pointer, since the library can lose the nulls of any other.
 
 type posting struct {
-	Shard    uint32 `parquet:"shard,dict"`
-	Number   uint64 `parquet:"number,delta"`
-	Previous uint64 `parquet:"previous,optional"` // the number of the account's posting before this one
-	Payment  string `parquet:"payment,optional"`  // null for an opening balance
-	Act      uint64 `parquet:"act,optional"`      // null for any other posting
-	Period   uint32 `parquet:"period,optional"`   // of settlement; null for an opening balance
-	Account  uint64 `parquet:"account"`
-	Owner    uint32 `parquet:"owner,dict"`
-	Amount   int64  `parquet:"amount"`
-	Currency string `parquet:"currency,dict"`
+	Shard    uint32  `parquet:"shard,dict"`
+	Number   uint64  `parquet:"number,delta"`
+	Previous *uint64 `parquet:"previous,optional"` // the number of the account's posting before this one
+	Payment  *string `parquet:"payment,optional"`  // null for an opening balance
+	Act      *uint64 `parquet:"act,optional"`      // null for any other posting
+	Period   *uint32 `parquet:"period,optional"`   // of settlement; null for an opening balance
+	Account  uint64  `parquet:"account"`
+	Owner    uint32  `parquet:"owner,dict"`
+	Amount   int64   `parquet:"amount"`
+	Currency string  `parquet:"currency,dict"`
 
-	Reference string `parquet:"reference,optional"`
-	Refunds   string `parquet:"refunds,optional"`
+	Reference *string `parquet:"reference,optional"`
+	Refunds   *string `parquet:"refunds,optional"`
 
 	Balance  [16]byte `parquet:"balance,decimal(0:38)"` // after this posting
 	PostedAt int64    `parquet:"posted_at,timestamp(microsecond)"`
 }
 
 type payment struct {
-	Shard          uint32 `parquet:"shard,dict"`
-	ID             string `parquet:"id"`
-	State          string `parquet:"state,dict"`
-	Reason         string `parquet:"reason,optional,dict"`
-	Culprit        string `parquet:"culprit,optional"`
-	CulpritAccount uint64 `parquet:"culprit_account,optional"`
+	Shard          uint32  `parquet:"shard,dict"`
+	ID             string  `parquet:"id"`
+	State          string  `parquet:"state,dict"`
+	Reason         *string `parquet:"reason,optional,dict"`
+	Culprit        *string `parquet:"culprit,optional"`
+	CulpritAccount *uint64 `parquet:"culprit_account,optional"`
 
 	Legs   []leg    `parquet:"legs,list"` // as captured, and none if the id was cancelled before it was proposed
 	Fences []fence  `parquet:"fences,list"`
 	Voters []string `parquet:"voters,list"`
-	Memo   string   `parquet:"memo,optional"`
+	Memo   *string  `parquet:"memo,optional"`
 
-	Proposer  string `parquet:"proposer"`
-	Reference string `parquet:"reference,optional"`
-	Refunds   string `parquet:"refunds,optional"`
+	Proposer  string  `parquet:"proposer"`
+	Reference *string `parquet:"reference,optional"`
+	Refunds   *string `parquet:"refunds,optional"`
 
-	ProposedAt int64 `parquet:"proposed_at,optional,timestamp(microsecond)"`
-	Deadline   int64 `parquet:"deadline,optional,timestamp(microsecond)"`
-	DecidedAt  int64 `parquet:"decided_at,optional,timestamp(microsecond)"`
-	SettledAt  int64 `parquet:"settled_at,optional,timestamp(microsecond)"`
+	ProposedAt *int64 `parquet:"proposed_at,optional,timestamp(microsecond)"`
+	Deadline   *int64 `parquet:"deadline,optional,timestamp(microsecond)"`
+	DecidedAt  *int64 `parquet:"decided_at,optional,timestamp(microsecond)"`
+	SettledAt  *int64 `parquet:"settled_at,optional,timestamp(microsecond)"`
+
+	Details     *string `parquet:"details,optional"` // in base64
+	DeclineCode *string `parquet:"decline_code,optional"`
 }
 
 type leg struct {
-	Account  uint64 `parquet:"account"`
-	Amount   int64  `parquet:"amount"`
-	Currency string `parquet:"currency,dict"`
-	Signer   string `parquet:"signer,optional"`
+	Account  uint64  `parquet:"account"`
+	Amount   int64   `parquet:"amount"`
+	Currency string  `parquet:"currency,dict"`
+	Signer   *string `parquet:"signer,optional"`
 }
 
 type fence struct {
@@ -97,7 +101,8 @@ func (e exported) writeRest(w io.Writer, shard domain.ShardID, s *segment.Segmen
 		}
 	}
 	return write(w, postings, func(p segment.Posting) (posting, error) {
-		row := posting{Shard: uint32(lineage.Maker(shard, p.Number)), Number: p.Number, Previous: p.Previous, Payment: unlessZero(p.Payment), Act: p.Act, Period: uint32(p.Period),
+		row := posting{Shard: uint32(lineage.Maker(shard, p.Number)), Number: p.Number,
+			Previous: orNull(p.Previous), Payment: textOrNull(p.Payment), Act: orNull(p.Act), Period: orNull(uint32(p.Period)),
 			Account: uint64(p.Account), Owner: uint32(p.Owner), Amount: p.Amount, Currency: p.Currency.String(), PostedAt: micros(p.At)}
 		row.Reference, row.Refunds = purpose(p.Remittance)
 		high, low := p.Balance.Halves()
@@ -131,13 +136,16 @@ func Payments(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
 		}
 	}
 	return write(w, payments, func(r *commit.Record) (payment, error) {
-		row := payment{Shard: uint32(shard), ID: r.ID.String(), State: r.Outcome.Word(), Reason: unlessZero(r.Reason),
-			Culprit: unlessZero(r.Culprit), CulpritAccount: uint64(r.Account), Memo: r.Terms.Memo,
-			ProposedAt: micros(r.Proposed), Deadline: micros(r.Deadline), DecidedAt: micros(r.Decided), SettledAt: micros(r.Settled)}
+		row := payment{Shard: uint32(shard), ID: r.ID.String(), State: r.Outcome.Word(), Reason: textOrNull(r.Reason),
+			Culprit: textOrNull(r.Culprit), CulpritAccount: orNull(uint64(r.Account)), Memo: orNull(r.Terms.Memo),
+			ProposedAt: orNull(micros(r.Proposed)), Deadline: orNull(micros(r.Deadline)),
+			DecidedAt: orNull(micros(r.Decided)), SettledAt: orNull(micros(r.Settled))}
+		row.DeclineCode = textOrNull(r.DeclineCode)
+		row.Details = orNull(base64.StdEncoding.EncodeToString([]byte(r.Terms.Details)))
 		row.Proposer = r.Terms.Proposer.String()
 		row.Reference, row.Refunds = purpose(r.Terms.Remittance)
 		for _, l := range r.Posted() {
-			row.Legs = append(row.Legs, leg{uint64(l.Account), l.Amount, l.Currency.String(), unlessZero(l.Signer)})
+			row.Legs = append(row.Legs, leg{uint64(l.Account), l.Amount, l.Currency.String(), textOrNull(l.Signer)})
 		}
 		for _, f := range r.Terms.Fences {
 			row.Fences = append(row.Fences, fence{f.Resource.String(), uint64(f.Token), f.Holder.String()})
@@ -151,30 +159,42 @@ func Payments(w io.Writer, shard domain.ShardID, s *segment.Segment) error {
 
 func micros(t domain.WallTime) int64 { return time.Duration(t).Microseconds() }
 
-func purpose(r domain.Remittance) (reference, refunds string) {
+func purpose(r domain.Remittance) (reference, refunds *string) {
 	p := r.Purpose()
 	if p.Refunds != nil {
-		refunds = p.Refunds.String()
+		refunds = new(p.Refunds.String())
 	}
-	return p.Reference, refunds
+	return orNull(p.Reference), refunds
 }
 
-func unlessZero[T interface {
-	comparable
-	fmt.Stringer
-}](v T) string {
+func orNull[T comparable](v T) *T {
 	var zero T
 	if v == zero {
-		return ""
+		return nil
 	}
-	return v.String()
+	return new(v)
+}
+
+func textOrNull[T interface {
+	comparable
+	fmt.Stringer
+}](v T) *string {
+	var zero T
+	if v == zero {
+		return nil
+	}
+	return new(v.String())
 }
 
 // rowsPerGroup bounds the memory that an export takes. The library is much quicker with rowsPerWrite at a time than with one.
 const rowsPerGroup, rowsPerWrite = 128 << 10, 256
 
+func fileOptions() []parquet.WriterOption {
+	return []parquet.WriterOption{parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowsPerGroup), parquet.KeyValueMetadata(nullsKey, "exact")}
+}
+
 func write[From, To any](w io.Writer, source iter.Seq2[From, error], convert func(From) (To, error)) error {
-	file := parquet.NewGenericWriter[To](w, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowsPerGroup))
+	file := parquet.NewGenericWriter[To](w, fileOptions()...)
 	batch := make([]To, 0, rowsPerWrite)
 	for from, err := range source {
 		var row To

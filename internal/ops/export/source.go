@@ -40,6 +40,7 @@ type Part struct {
 
 // InArchive returns a cluster's segments among an archive's objects. cluster may be empty if there is only one. It follows
 // the links back from each shard's last in its newest life, so after a restore or an accepted loss it gets those that it inherited, and none that it lost.
+// A head names a segment that must be there, so a shard cannot lose its last ones, or all of them, unnoticed.
 func InArchive(objects []archive.Object, cluster string) ([]Part, error) {
 	type link struct {
 		shard domain.ShardID
@@ -56,7 +57,7 @@ func InArchive(objects []archive.Object, cluster string) ([]Part, error) {
 			sealers[l.Link] = l.Shard
 			holders[at] = append(holders[at], o)
 		} else {
-			l, ok = archive.ParseLife(o.Name)
+			l, ok = archive.ParseMark(o.Name)
 		}
 		if !ok {
 			continue

@@ -45,7 +45,7 @@ func TestALargeJobIsHaltedBeforeAnyOfItIsKilled(t *testing.T) {
 	}()
 	defer killDescendants(nil)
 	script := `for i in $(seq 150); do sleep 600 & done; : >"$0"; wait`
-	if r, err := watch(Command{Path: "/bin/sh", Args: []string{"sh", "-c", script, started}, Env: os.Environ()}, orders); !r.OutOfTime {
+	if r, err := new(supervisor).watch(Command{Path: "/bin/sh", Args: []string{"sh", "-c", script, started}, Env: os.Environ()}, orders); !r.OutOfTime {
 		t.Fatalf("the job ends with %+v: %v", r, err)
 	}
 	pids, err := descendants()

@@ -4,15 +4,17 @@
 // A holder that is killed or stopped can kill nothing, so a second process, the
 // supervisor, stands between the holder and the command:
 //
-//	holder (Run) ── supervisor (Supervise) ── command ── its descendants
+//	holder (Run) ── supervisor (beHelper) ── first process of a namespace ── command ── its descendants
 //
 // The holder keeps telling the supervisor how long the lease is good for. The
 // supervisor kills the job when that time passes, when the holder is gone, and
 // when the command ends. If the supervisor dies, the holder kills the job.
+// If both are dead or stopped, the kernel does, unless the job has no namespace.
 //
 // The command stays in the holder's process group, so the keyboard, Ctrl-C and
-// Ctrl-Z work as they would without a lock. The supervisor has a group of its
-// own, so that nothing sent to that group reaches it.
+// Ctrl-Z work as they would without a lock. The supervisor then leaves
+// it, so that nothing sent to that group reaches it. At a terminal, a job with a
+// namespace has a group of its own instead: see keyboard_linux.go.
 package job
 
 import (
@@ -31,9 +33,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// SupervisorCommand is the first argument with which Run starts this program
-// again. The program must then call Supervise with the second.
-const SupervisorCommand = "supervise-job"
+// supervisorCommand is the first argument with which Run starts this program again.
+const supervisorCommand = "supervise-job"
 
 // ErrOutOfTime means that the job was killed because its lease was about to end.
 var ErrOutOfTime = errors.New("it was about to run out")
@@ -67,25 +68,32 @@ type Command struct {
 	Path string
 	Args []string // with the program's name first
 	Env  []string
+	// InNamespace gives the job process ids of its own, so that the kernel can kill all of it.
+	InNamespace bool
 }
 
-// The holder sends its supervisor one Command and then orders. The supervisor sends one report.
+// The holder sends its supervisor one Command and then orders. The supervisor sends one report, after any that have a Signal.
 type (
 	order struct {
 		// KillAt is a reading of the machine's clock. It is not a duration, which
 		// would grow by however long either process was stopped.
 		KillAt time.Duration
+		// Grace is how long after that the kernel kills a job that has a namespace. It is still before the expiry.
+		Grace time.Duration
 		// DoubtAt is half a lease before the expiry. A holder that runs has renewed by then, or heard that its lease was ended.
 		DoubtAt   time.Duration
 		Terminate bool // the job is to be sent SIGTERM, once
 	}
-	// Invariant (exclusion): a report is sent only when no process of the job is left.
+	// Invariant (exclusion): the last report is sent only when no process of the job is left.
 	report struct {
 		Status      syscall.WaitStatus
 		Late        bool // the command was found to have ended only after DoubtAt
 		OutOfTime   bool
 		NotStarted  bool // the lease was lost first
 		CannotStart string
+		// Signal, unless it is 0, has been sent to the job's own Group, and the job may be going on.
+		Signal syscall.Signal
+		Group  int
 	}
 )
 
@@ -103,8 +111,12 @@ func Run(ctx context.Context, lease Lease, command Command) (syscall.WaitStatus,
 	if err != nil {
 		return 0, err
 	}
+	if command.InNamespace && hasKeyboard() {
+		defer takeKeyboardBack()
+	}
 	reserveThreads()
-	supervisor, socket, err := startSupervisor()
+	// It has another name, so that killing every tollgate by name spares it.
+	supervisor, socket, err := startAgain("lock-supervisor", nil)
 	if err != nil {
 		return 0, fmt.Errorf("start the command's supervisor: %w", err)
 	}
@@ -113,14 +125,17 @@ func Run(ctx context.Context, lease Lease, command Command) (syscall.WaitStatus,
 	reported, stopOrders := context.WithCancel(lease.Context())
 	defer stopOrders()
 	go sendOrders(reported, ctx, socket, supervisor.Process, lease, command)
-	var r report
-	unreported := gob.NewDecoder(socket).Decode(&r)
+	r, unreported := awaitReport(socket)
 	stopOrders()
 	ended := supervisor.Wait()
 
 	switch {
 	case unreported != nil:
+		overdue := time.Until(lease.Expiry()) < maxKillLead // so its timer may have ended it
 		killDescendants(inherited)
+		if overdue {
+			return 0, ErrOutOfTime
+		}
 		return 0, fmt.Errorf("the command's supervisor ended (%w), so the command was stopped", ended)
 	case r.CannotStart != "":
 		return 0, errors.New(r.CannotStart)
@@ -133,6 +148,17 @@ func Run(ctx context.Context, lease Lease, command Command) (syscall.WaitStatus,
 		return r.Status, ErrMayHaveOutlasted
 	}
 	return r.Status, nil
+}
+
+func awaitReport(socket *os.File) (report, error) {
+	reports := gob.NewDecoder(socket)
+	for {
+		var r report
+		if err := reports.Decode(&r); err != nil || r.Signal == 0 {
+			return r, err
+		}
+		repeatSignal(r.Signal, r.Group)
+	}
 }
 
 // reserveThreads makes now every thread that this process may come to need. A job can reach the limit
@@ -152,7 +178,8 @@ func reserveThreads() {
 	done.Wait()
 }
 
-func startSupervisor() (*exec.Cmd, *os.File, error) {
+// startAgain starts this program under a name, to call beHelper, and returns a socket to it.
+func startAgain(name string, attributes *syscall.SysProcAttr) (*exec.Cmd, *os.File, error) {
 	program, err := thisProgram()
 	if err != nil {
 		return nil, nil, err
@@ -161,23 +188,27 @@ func startSupervisor() (*exec.Cmd, *os.File, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	// The supervisor inherits its end under the number that it has here.
+	// The child inherits its end under the number that it has here.
 	// ExtraFiles would put it at 3, over a file that may be meant for the command.
 	defer func() { _ = syscall.Close(ends[1]) }() // only a socket
 	syscall.CloseOnExec(ends[0])
-	socket := os.NewFile(uintptr(ends[0]), "supervisor")
-	supervisor := &exec.Cmd{
-		Path: program,
-		// It has another name, so that killing every tollgate by name spares it.
-		Args:  []string{"lock-supervisor", SupervisorCommand, strconv.Itoa(ends[1])},
+	socket := os.NewFile(uintptr(ends[0]), name)
+	child := &exec.Cmd{
+		Path:  program,
+		Args:  []string{name, supervisorCommand, strconv.Itoa(ends[1])},
 		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr,
-		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
+		SysProcAttr: attributes,
 	}
-	if err := supervisor.Start(); err != nil {
+	if err := child.Start(); err != nil {
 		socket.Close()
 		return nil, nil, err
 	}
-	return supervisor, socket, nil
+	return child, socket, nil
+}
+
+func noNamespace(why error) error {
+	return fmt.Errorf("the command cannot have a namespace of processes (%w), so it could outlive its lease if this program were killed: "+
+		"allow namespaces, or give --no-namespace and pass the token with every write", why)
 }
 
 // sendOrders keeps the supervisor up to date until `until` ends, and then has it kill the job.
@@ -199,7 +230,7 @@ func sendOrders(until, interrupt context.Context, socket *os.File, supervisor *o
 		longest = max(longest, left)
 		doubtAt := now + left - longest/2
 		left -= lead
-		send(order{KillAt: now + left, DoubtAt: doubtAt, Terminate: interrupt.Err() != nil})
+		send(order{KillAt: now + left, Grace: lead / 2, DoubtAt: doubtAt, Terminate: interrupt.Err() != nil})
 		select {
 		case <-time.After(max(left/8, minOrderGap)):
 		case <-interrupted:

@@ -127,7 +127,7 @@ func supervise(t *testing.T, orders ...order) {
 func TestASupervisorThatStartsLateGoesByTheNewestOrder(t *testing.T) {
 	if os.Getenv(insideSupervisor) == "" {
 		supervise(t, order{KillAt: machineClock()}, order{KillAt: machineClock() + time.Hour})
-	} else if err := Supervise("3"); err != nil {
+	} else if err := beHelper("3"); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -138,7 +138,7 @@ func TestASupervisorNeedsNoNewThreadOnceItsJobHasStarted(t *testing.T) {
 		supervise(t, order{KillAt: machineClock() + time.Hour})
 		return
 	}
-	if err := Supervise("3"); err != nil {
+	if err := beHelper("3"); err != nil {
 		t.Fatal(err)
 	}
 	threads := pprof.Lookup("threadcreate")

@@ -11,27 +11,56 @@ import (
 	"time"
 )
 
-// Supervise is all that the supervisor does. Its argument comes from Run.
-func Supervise(descriptor string) error {
+// A job's two helpers begin here, and not in main. Setting up the rest of the program would be most of their work,
+// and is done under the lease: see journal/starting-up.md.
+func init() {
+	if len(os.Args) != 3 || os.Args[1] != supervisorCommand {
+		return
+	}
+	// These are meant for the holder. They are not ignored, since the command would inherit that.
+	signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM, syscall.SIGPIPE)
+	if err := beHelper(os.Args[2]); err != nil {
+		fmt.Fprintln(os.Stderr, "tollgate:", err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+// beHelper is all that the supervisor does, and the first process of its namespace too. Its argument comes from Run.
+func beHelper(descriptor string) error {
 	fd, err := strconv.Atoi(descriptor)
 	if err != nil {
 		return err
 	}
 	syscall.CloseOnExec(fd)
 	socket := os.NewFile(uintptr(fd), "holder")
+	if os.Getpid() == 1 {
+		return beFirst(socket)
+	}
 	decoder := gob.NewDecoder(socket)
 	var command Command
 	if err := decoder.Decode(&command); err != nil {
 		return fmt.Errorf("read the command to supervise: %w", err)
 	}
 
-	r, err := watch(command, readOrders(decoder))
+	encoder := gob.NewEncoder(socket)
+	s := supervisor{tell: func(r report) { _ = encoder.Encode(r) }} // which fails if the holder has gone
+	r, err := s.watch(command, readOrders(decoder))
 	if err != nil {
 		r.CannotStart = err.Error()
 	}
 	killDescendants(nil)
-	_ = gob.NewEncoder(socket).Encode(r) // which fails if the holder has gone
+	if s.endLoan != nil {
+		s.endLoan()
+	}
+	s.tell(r)
 	return nil
+}
+
+type supervisor struct {
+	tell func(report)
+	// endLoan is set if the job has been lent the keyboard.
+	endLoan func()
 }
 
 // readOrders returns a channel that keeps only the newest order, and is closed when the
@@ -56,10 +85,19 @@ func readOrders(decoder *gob.Decoder) <-chan order {
 }
 
 // watch starts the command, and returns when it has ended or its time is up.
-func watch(command Command, orders <-chan order) (report, error) {
+func (s *supervisor) watch(command Command, orders <-chan order) (report, error) {
 	childEnded := make(chan os.Signal, 1)
 	signal.Notify(childEnded, syscall.SIGCHLD)
 	reserveThreads()
+	var keeper keeper = bare{}
+	if command.InNamespace {
+		own, err := s.newNamespace()
+		if err != nil {
+			return report{}, err
+		}
+		defer own.end()
+		keeper = own
+	}
 	// This process may have been slow to start, while the lease was renewed. With no job yet, it can safely wait to hear.
 	current := <-orders
 	for current.KillAt <= machineClock() {
@@ -68,7 +106,8 @@ func watch(command Command, orders <-chan order) (report, error) {
 		}
 		current = <-orders
 	}
-	pid, err := start(command)
+	keeper.dieAt(current.KillAt + current.Grace)
+	pid, err := keeper.start(command)
 	if err != nil {
 		return report{}, err
 	}
@@ -77,7 +116,8 @@ func watch(command Command, orders <-chan order) (report, error) {
 	for {
 		status, ended := reapChildren(pid)
 		if ended {
-			return report{Status: status, Late: machineClock() >= current.DoubtAt}, nil
+			status, err = keeper.commandsStatus(status)
+			return report{Status: status, Late: machineClock() >= current.DoubtAt}, err
 		}
 		select {
 		case current = <-orders: // it came while this process was busy or kept waiting
@@ -86,9 +126,12 @@ func watch(command Command, orders <-chan order) (report, error) {
 		now := machineClock()
 		left := size.killAt(current) - now
 		if left <= 0 {
-			size.halt()
+			if !command.InNamespace { // or else the kernel kills all of it at once
+				size.halt()
+			}
 			return report{OutOfTime: true}, nil
 		}
+		keeper.dieAt(current.KillAt + current.Grace)
 		untilCensus := size.dueAt(current) - now
 		if untilCensus <= 0 {
 			size = takeCensus()
@@ -107,16 +150,33 @@ func watch(command Command, orders <-chan order) (report, error) {
 	}
 }
 
-// start starts the command in the holder's process group.
-func start(command Command) (pid int, err error) {
+// A keeper starts a job.
+type keeper interface {
+	// start returns the child whose end is the command's.
+	start(Command) (pid int, _ error)
+	// commandsStatus is given how that child ended.
+	commandsStatus(syscall.WaitStatus) (syscall.WaitStatus, error)
+	// dieAt has the kernel end the job at a reading of the machine's clock, if it can.
+	dieAt(time.Duration)
+}
+
+func (n *namespace) commandsStatus(syscall.WaitStatus) (syscall.WaitStatus, error) {
+	r, err := n.hear()
+	return r.Status, err
+}
+
+// bare keeps a job that has no namespace, so only the supervisor and the holder can kill it.
+type bare struct{}
+
+func (bare) commandsStatus(status syscall.WaitStatus) (syscall.WaitStatus, error) { return status, nil }
+
+func (bare) dieAt(time.Duration) {}
+
+func (bare) start(command Command) (pid int, err error) {
 	if err := adoptOrphans(); err != nil {
 		return 0, err
 	}
-	group, err := syscall.Getpgid(os.Getppid())
-	if err != nil {
-		return 0, fmt.Errorf("find the lock's process group: %w", err)
-	}
-	attributes := &syscall.SysProcAttr{Setpgid: true, Pgid: group}
+	attributes := new(syscall.SysProcAttr)
 	dieWithParent(attributes)
 	runtime.LockOSThread() // the parent, to the kernel, is this thread
 	process, err := os.StartProcess(command.Path, command.Args,
@@ -124,19 +184,15 @@ func start(command Command) (pid int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	leaveSession(group)
+	leaveSession()
 	return process.Pid, nil
 }
 
-// leaveSession goes by way of the holder's group, since a group's leader cannot leave. While the command has a parent in another group of its
-// session, its group is not orphaned. So otherwise, under cron, its end would orphan the group, and the kernel would hang up on the members if any is stopped.
-func leaveSession(holdersGroup int) {
-	if syscall.Setpgid(0, holdersGroup) != nil {
-		return
-	}
-	if _, err := syscall.Setsid(); err != nil {
-		_ = syscall.Setpgid(0, 0) // which it could do before
-	}
+// leaveSession is for a process whose child has inherited the holder's group. That is the only way into it, since within a namespace it has no number.
+// Leaving just the group would not do. While the command has a parent in another group of its session, its group is not orphaned.
+// So under cron its end would orphan the group, and the kernel would hang up on the members if any is stopped.
+func leaveSession() {
+	_, _ = syscall.Setsid() // it leads no group, so this cannot fail
 }
 
 // reapChildren collects the children that have ended, adopted ones too, until it meets the command.

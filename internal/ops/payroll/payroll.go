@@ -40,6 +40,8 @@ type Order struct {
 	From     uint64
 	Currency string
 	Lines    []Line
+	// EarlierLines, if set, are the same lines as an earlier release read them from the file.
+	EarlierLines []Line
 	// Shared has the voters, timeout and memo of every payment, and the reference of those that have none.
 	Shared client.Terms
 }
@@ -110,13 +112,18 @@ var (
 // lost reports whether the line may have been paid in a time that a restore lost. No run pays it under a new id.
 func (r *Result) lost() bool { return errors.Is(r.Err, client.Lost) }
 
-func (p *Payer) openRecord() error {
-	p.record = record{path: p.RecordPath, order: p.hash(p.Self().Member)}
-	err := p.record.load()
-	if errors.Is(err, errOtherOrder) { // the stored ids may have been sent with these terms instead
-		p.Order = p.narrowed()
-		p.record.order = p.hash(p.Self().Member)
-		return p.record.load()
+func (p *Payer) openRecord() (err error) {
+	earlier := p.Order
+	if earlier.EarlierLines != nil {
+		earlier.Lines = earlier.EarlierLines
+	}
+	for _, order := range []Order{p.Order, earlier, earlier.narrowed()} { // the stored ids may have been sent with any of these terms
+		p.record = record{path: p.RecordPath, order: order.hash(p.Self().Member)}
+		err = p.record.load()
+		if !errors.Is(err, errOtherOrder) {
+			p.Order = order
+			break
+		}
 	}
 	return err
 }

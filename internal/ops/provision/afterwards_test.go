@@ -40,16 +40,15 @@ func TestARestoredClusterThatHasGrownIsSentToRecover(t *testing.T) {
 }
 
 func TestAServerThatMissedARotationHonoursItsFence(t *testing.T) {
-	old, next := newTiny(t), newTiny(t)
+	old := newTiny(t)
 	bundle := t.TempDir()
 	do(t, copyFiles(old.Bundle(1), bundle))
 	server := must(identity.Keep(bundle))
 	do(t, old.Rotate(nil))
 	old.Folder = must(Open(old.Dir))
 	old.Config.Backups.Address = t.TempDir()
-	do(t, next.prepareFence(old.Folder))
-	var fences []fence
-	do(t, next.readNote(fenceFile, &fences))
+	places := must(Restore{}.listPlaces(old.Config.ID, old.Folder, tinyConfig()))
+	fences := must(places.marksFor(places.find(oldBackups), old.Authority))
 	for _, f := range fences {
 		if _, signed := server.Warranted(f.Warrant); signed {
 			return

@@ -1,6 +1,8 @@
 package provision
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -74,10 +76,10 @@ func (f *Folder) publishAfter(err error) error {
 	return f.Publish()
 }
 
-// bundled returns the servers that have bundles. A removed one's may have been deleted.
+// bundled returns the servers that have bundles. One may have been deleted, or made in another copy of the folder.
 func (f *Folder) bundled() (servers []clusterfile.Server) {
 	for _, s := range f.Config.Servers {
-		if _, err := os.Stat(f.Bundle(s.ID)); err == nil || !s.Removed {
+		if _, err := os.Stat(f.Bundle(s.ID)); !errors.Is(err, fs.ErrNotExist) {
 			servers = append(servers, s)
 		}
 	}

@@ -20,32 +20,19 @@ import (
 
 // This is what a restored cluster's folder takes over besides the authority: who is enrolled, and who is revoked.
 
-const (
-	// admitsFile says that the folder's list of the revoked is up to date, so the next activation may let the terminals of
-	// earlier clusters in. That activation takes it away, since the life that it begins may revoke more and then be lost.
-	admitsFile = "ADMITS"
-	// admittedFile is what that activation renames it to.
-	admittedFile = "ADMITTED"
-	// registeredFile says that a register has shown the folder's list to have every revocation of the earlier clusters.
-	registeredFile = "REGISTERED"
-	// unlistedFile says that the authority has enrolled terminals that the folder does not have.
-	unlistedFile = "UNLISTED"
-)
+// unlistedFile says that the authority has enrolled terminals that the folder does not have. An operator deletes it.
+const unlistedFile = "UNLISTED"
 
 func (f *Folder) has(name string) bool {
 	_, err := os.Stat(filepath.Join(f.Dir, name))
 	return err == nil
 }
 
-func (f *Folder) mark(name string) error {
-	return atomicfile.Write(filepath.Join(f.Dir, name), nil, 0o644)
-}
-
 // keptAuthority reports whether credentials of an earlier cluster pass in this one.
 func (f *Folder) keptAuthority() bool { return f.Config.AuthorityID() != f.Config.ID }
 
 // Admits reports whether the next activation lets in everyone who has credentials.
-func (f *Folder) Admits() bool { return !f.keptAuthority() || f.has(admitsFile) }
+func (f *Folder) Admits() bool { return !f.keptAuthority() || f.recorded().Revocations == admitting }
 
 // CheckListed fails if some terminals are enrolled that the folder does not know of.
 func (f *Folder) CheckListed() error {
@@ -64,7 +51,11 @@ func (f *Folder) inherit(ctx context.Context, old *Folder, s source) (err error)
 	} else if f.Config.FirstGeneration() == s.Generation+1 {
 		last.Cluster = s.Cluster
 	}
-	if err := errors.Join(err, f.noteLosses(s, last), f.writeNote(askedFile, s.asked)); err != nil {
+	s.record.Follows = last
+	if s.Salvage != nil {
+		s.record.LaterActs = s.Salvage.LaterActs
+	}
+	if err := errors.Join(err, f.noteLosses(s, last), f.changeRecord(func(r *record) { *r = s.record })); err != nil {
 		return err
 	}
 	if s.Salvage != nil { // its logs and disks may know of revocations after its cut
@@ -73,7 +64,7 @@ func (f *Folder) inherit(ctx context.Context, old *Folder, s source) (err error)
 		}
 	}
 	if f.keptAuthority() && (old == nil || old.has(unlistedFile)) {
-		if err := f.mark(unlistedFile); err != nil {
+		if err := atomicfile.Write(filepath.Join(f.Dir, unlistedFile), nil, 0o644); err != nil {
 			return err
 		}
 	}
@@ -81,7 +72,7 @@ func (f *Folder) inherit(ctx context.Context, old *Folder, s source) (err error)
 		_, err := f.copyRegisters(ctx, f)
 		return err
 	}
-	if err := f.inheritRevoked(ctx, old, s, last); err != nil || !f.keptAuthority() {
+	if err := f.inheritRevoked(ctx, old); err != nil || !f.keptAuthority() {
 		return err
 	}
 	if err := f.Authority.CopyRequest(old.AuthorityDir(), f.AuthorityDir()); err != nil {
@@ -140,9 +131,8 @@ func copyFiles(from, to string) error {
 
 // inheritRevoked joins the old folder's list with its registers, and with the lists of the old servers whose data folders are on this machine.
 // Only a register can show that the result is whole, since a disk that has gone back looks as it did before a revocation.
-// Even then the first activation lets terminals in only after a salvage that lost nothing, or, by hand, if all of some shard's lists are here.
-// Otherwise the operator has lost acts to repeat first.
-func (f *Folder) inheritRevoked(ctx context.Context, old *Folder, s source, last Life) error {
+// Even then only an operator lets the terminals in, since there may be lost acts to repeat first.
+func (f *Folder) inheritRevoked(ctx context.Context, old *Folder) error {
 	revoked, err := old.revoked()
 	if err != nil {
 		return err
@@ -158,30 +148,17 @@ func (f *Folder) inheritRevoked(ctx context.Context, old *Folder, s source, last
 			return err
 		}
 	}
-	admits := false
-	lists := map[domain.ShardID]int{}
 	for _, r := range old.Config.Replicas {
 		list, err := old.revokedAt(r)
 		if err != nil || list.Cluster != old.Config.ID {
 			continue // its disk is lost, or elsewhere
 		}
 		revoked = append(revoked, list.Terminals...)
-		if list.Complete {
-			lists[r.Shard]++
-		}
-		admits = admits || s.asked == "" && lists[r.Shard] == len(old.Config.MachinesOf(r.Shard))
-	}
-	if found := s.Salvage; found != nil {
-		proven := found.AllRevoked && last.has(s.Manifest)
-		admits = (admits || proven) && found.LaterActs == 0 // one of those may be a suspension
 	}
 	if err := f.noteRevoked(revoked); err != nil || doubt != nil || !old.KnowsRevoked() {
 		return err
 	}
-	if err := f.mark(registeredFile); err != nil || !admits {
-		return err
-	}
-	return f.mark(admitsFile)
+	return f.changeRecord(func(r *record) { r.Revocations = registered })
 }
 
 // SpareOperator returns the first operator or, if the lists on this machine have that one as revoked, a number that nobody has.
@@ -213,7 +190,7 @@ func (f *Folder) AddRevoked(paths ...string) error {
 	if err := f.NoteLists(paths...); err != nil {
 		return err
 	}
-	return f.mark(admitsFile)
+	return f.changeRecord(func(r *record) { r.Revocations = admitting })
 }
 
 // NoteLists is AddRevoked, but leaves the terminals kept out.
@@ -234,7 +211,6 @@ func (f *Folder) NoteLists(paths ...string) error {
 			return err
 		}
 	}
-	f.revokedByWord = f.revokedByWord || len(paths) > 0
 	return nil
 }
 
@@ -248,7 +224,7 @@ func NoteRevoked(dir string, terminal domain.TerminalID) error {
 	return changeRevoked(dir, func() error { return backup.AppendRevoked(dir, terminal) })
 }
 
-// changeRevoked changes a folder's list, and copies it to the bundles. A server that is restored again has no other way
+// changeRevoked changes a folder's list, and copies it to the bundles. A restored server has no other way
 // to learn of it before its activation. Commands take turns, or the slower of two would write its older list last.
 func changeRevoked(dir string, change func() error) error {
 	turn, err := os.Open(dir)

@@ -1,14 +1,12 @@
 package provision
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,9 +15,6 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 )
-
-// followsFile has the life that served last before a restored cluster.
-const followsFile = "FOLLOWS"
 
 // A Life is a cluster, from its founding or one of its restores on. It is zero if it is not known.
 //
@@ -43,29 +38,8 @@ func (f *Folder) LastLife() (life Life, _ error) {
 		restored, err := f.lastTaken(endsGap)
 		return Life{f.Config.ID, restored}, err
 	}
-	err := f.readNote(followsFile, &life)
-	return life, err
-}
-
-// readNote leaves the value as it is if there is no such file.
-func (f *Folder) readNote(name string, value any) error {
-	path := filepath.Join(f.Dir, name)
-	text, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(text, value)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("read %s: %w", path, err)
-	}
-	return nil
-}
-
-func (f *Folder) writeNote(name string, value any) error {
-	text, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	return atomicfile.Write(filepath.Join(f.Dir, name), append(text, '\n'), 0o600)
+	r, err := f.record()
+	return r.Follows, err
 }
 
 // noteLosses gives a new folder what a salvage or a replay exported, and as much of its report as still holds.
@@ -86,7 +60,7 @@ func (f *Folder) noteLosses(s source, last Life) error {
 	}
 	var text strings.Builder
 	for line := range strings.Lines(string(report)) {
-		if last.has(s.Manifest) || !strings.HasPrefix(line, salvage.NothingLost) {
+		if !strings.HasPrefix(line, "Nothing is lost") { // as a salvage by an earlier release may say
 			text.WriteString(line)
 		}
 	}
@@ -98,11 +72,9 @@ func (f *Folder) noteLosses(s source, last Life) error {
 		if last.Restored > s.Generation+1 {
 			fmt.Fprintf(&text, "So is all that any other cluster confirmed after generation %d.\n", s.Generation)
 		}
-	case s.Salvage != nil && s.Salvage.AllRevoked:
-		fmt.Fprintf(&text, "That was found at %s, and holds only if no server has run since.\n", s.Taken.Format(time.RFC3339))
 	}
 	text.WriteString(s.warnings)
-	return errors.Join(atomicfile.Write(filepath.Join(f.Dir, salvage.ReportFile), []byte(text.String()), 0o600), f.writeNote(followsFile, last))
+	return atomicfile.Write(filepath.Join(f.Dir, salvage.ReportFile), []byte(text.String()), 0o600)
 }
 
 const allIsLost = "Everything after the backup is lost.\n"
@@ -117,8 +89,8 @@ func (f *Folder) DescribeRestore() string {
 	if f.Config.Restore.Archived != nil {
 		history = "Archived history stays where it is: never delete the old cluster's objects from the archive.\n"
 	}
-	if f.has(fenceFile) {
-		history += "The old cluster's place could not be marked, so nothing would stop an old server that still runs.\n"
+	if len(f.recorded().Marks) > 0 {
+		history += "The old cluster's place could not be marked, so nothing would stop an old server that still runs. The new servers keep trying.\n"
 	}
 	return string(losses) + history
 }

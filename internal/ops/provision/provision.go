@@ -9,9 +9,7 @@
 //	generations/N    present once generation N has been taken, to activate the cluster; N.everywhere, once no shard awaits that
 //	revoked.txt      who is known to have been revoked, for the next restore
 //	losses.txt       what its restore from logs or disks may have lost, and later.jsonl what that did not keep
-//	FOLLOWS, ASKED   the life that served last before that restore, and the flags that `tollgate recover` was given
-//	FENCE            present until the place of the cluster before it has the mark that stops that one's servers
-//	ADMITS           present while that list is up to date, and no activation has used it
+//	recovery.json    what that restore was asked, the marks that it still owes, and how far it has come
 //	UNLISTED         present while terminals/ lacks those of a lost folder
 //	FIRST-RUN        present until `tollgate up` has filled and activated the servers
 //	PENDING          present until the folder that this one replaces has been marked
@@ -29,6 +27,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,9 +46,12 @@ type Folder struct {
 	Dir       string
 	Config    *clusterfile.Config
 	Authority *identity.Authority
-
-	// revokedByWord is set once this command has been given lists of the revoked.
-	revokedByWord bool
+	// Submit, if set, is given the chance to refuse or amend the Config before Publish writes it.
+	Submit func() error
+	// StepTimeout, unless it is zero, bounds each step of an activation.
+	StepTimeout time.Duration
+	// KeepsVersion has an activation leave the recorded answers out, so that it need not upgrade a point from before version 4.
+	KeepsVersion bool
 }
 
 // FirstRunFile is for `tollgate up`, and may be in a folder before Init fills it.
@@ -119,7 +121,8 @@ func ClearForFirstRun(dir string) error {
 	data, _ := fs.Glob(folder, "servers/*/data") // only a bad pattern fails
 	if _, err := fs.Stat(folder, FirstRunFile); err == nil && len(data) == 0 {
 		left = append(left, "authority", "operator", "servers", clusterfile.LocalArchive, salvage.LaterFile, salvage.ReportFile, backup.RevokedFile,
-			pendingFile, unlistedFile, followsFile, askedFile)
+			pendingFile, unlistedFile, recordFile)
+		left = append(left, oldFiles...)
 		for _, name := range madeByRestore {
 			left = append(left, "."+name+"-*")
 		}
@@ -137,6 +140,24 @@ func ClearForFirstRun(dir string) error {
 
 // Open reads a folder that Init filled, unless its cluster has been replaced. A command that writes to it uses Change.
 func Open(dir string) (*Folder, error) {
+	f, err := OpenWithoutAuthority(dir)
+	if err != nil {
+		return nil, err
+	}
+	authority, err := identity.LoadAuthority(authorityDir(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w. This command needs the authority: bring it back to %s", err, authorityDir(dir))
+	} else if err != nil {
+		return nil, err
+	}
+	if authority.Cluster() != f.Config.AuthorityID() {
+		return nil, fmt.Errorf("%s holds the file of cluster %s but the authority of %s: restore the right one", dir, f.Config.ID, authority.Cluster())
+	}
+	return folderOf(dir, f.Config, authority), nil
+}
+
+// OpenWithoutAuthority is Open for a command that signs nothing, so that the authority may be offline. The folder's Authority is nil.
+func OpenWithoutAuthority(dir string) (*Folder, error) {
 	if err := CheckNotReplaced(dir); err != nil {
 		return nil, err
 	}
@@ -147,14 +168,11 @@ func Open(dir string) (*Folder, error) {
 	if err := takeOver(dir, config); err != nil {
 		return nil, err
 	}
-	authority, err := identity.LoadAuthority(authorityDir(dir))
-	if err != nil {
+	f := &Folder{Dir: dir, Config: config}
+	if _, err := f.record(); err != nil {
 		return nil, err
 	}
-	if authority.Cluster() != config.AuthorityID() {
-		return nil, fmt.Errorf("%s holds the file of cluster %s but the authority of %s: restore the right one", dir, config.ID, authority.Cluster())
-	}
-	return folderOf(dir, config, authority), nil
+	return f, nil
 }
 
 func authorityDir(dir string) string { return filepath.Join(dir, "authority") }
@@ -204,7 +222,7 @@ func (f *Folder) enrolledIn(dir string, key *ecdsa.PublicKey) domain.Generation 
 	switch old, err := f.Authority.HolderOf(dir); {
 	case err == nil && old.Key.Equal(key):
 		return old.EnrolledIn
-	case !f.Admits() && !f.has(admittedFile):
+	case !f.Admits() && f.recorded().Revocations != admitted:
 		return f.Config.FirstGeneration() - 1
 	}
 	return f.Config.FirstGeneration()
@@ -282,6 +300,11 @@ func (f *Folder) issueServers(by *identity.Authority, ids []domain.MachineID) er
 
 // Publish writes the cluster file, and a copy of it in every bundle.
 func (f *Folder) Publish() error {
+	if f.Submit != nil {
+		if err := f.Submit(); err != nil {
+			return err
+		}
+	}
 	if err := f.Config.Save(filepath.Join(f.Dir, clusterfile.FileName)); err != nil {
 		return err
 	}

@@ -2,11 +2,9 @@ package provision
 
 import (
 	"context"
-	"fmt"
-	"io/fs"
-	"os"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 )
 
@@ -55,29 +53,21 @@ func (f *Folder) copyRegister(ctx context.Context, r backup.Register, of *Folder
 
 // KnowsRevoked reports whether the folder lists all whom the earlier clusters revoked, by a register or by an operator's word.
 func (f *Folder) KnowsRevoked() bool {
-	return f.Admits() || f.has(admittedFile) || f.has(registeredFile)
+	return !f.keptAuthority() || f.recorded().Revocations != incomplete
 }
 
-// servedFile is made just before the step of an activation that lets shards serve.
-const servedFile = "SERVED"
-
-func (f *Folder) mayHaveServed() bool {
-	ended, _ := fs.Glob(os.DirFS(f.Dir), generationsDir+"/*.everywhere") // which is all that the first release noted
-	return f.has(servedFile) || len(ended) > 0
-}
-
-// updateRevoked reads the registers again before an activation that may let terminals in, since their place may have been away before.
-// Servers that may have served, and were restored again, let in all whom their own folder enrolled. So their list must be whole.
-func (f *Folder) updateRevoked(ctx context.Context, restoredAgain bool) error {
-	if f.Config.Restore == nil || f.has(admittedFile) && !restoredAgain {
-		return nil
-	}
-	doubt, err := f.copyRegisters(ctx, f)
-	if err != nil || doubt == nil || !restoredAgain || f.revokedByWord {
+// AdmitIfNothingWaits is for a cluster on this machine that one command has restored and started, with no step in which to repeat acts.
+// It lets the earlier terminals in if a register shows who was revoked, and the restore has listed no act.
+func (f *Folder) AdmitIfNothingWaits(ctx context.Context, operator domain.TerminalID) error {
+	r, err := f.record()
+	if err != nil || r.Revocations != registered || r.LaterActs > 0 {
 		return err
 	}
-	return fmt.Errorf("these servers may have run before, and nothing shows whom they revoked then: %w: "+
-		"run tollgate activate with --revoked and a list of those, or an empty file if there were none", doubt)
+	if err := f.AddRevoked(); err != nil {
+		return err
+	}
+	_, err = f.Admit(ctx, operator)
+	return err
 }
 
 // enterNamesWithin is how long an activation waits for the servers to enter their names in the registers.

@@ -28,8 +28,11 @@ type tiny struct {
 	shard *shardtest.Cluster
 }
 
+// tinyConfig has a door that is closed, and no register.
 func tinyConfig() *clusterfile.Config {
-	return must(clusterfile.New(clusterfile.Layout{Shards: 1, Replicas: 1, Hosts: []clusterfile.Host{{Name: "a"}}, Port: clusterfile.DefaultPort}))
+	config := must(clusterfile.New(clusterfile.Layout{Shards: 1, Replicas: 1, Hosts: []clusterfile.Host{{Name: "127.0.0.1"}}, Port: 1}))
+	config.Archive = clusterfile.Archive{}
+	return config
 }
 
 func newTiny(t *testing.T) *tiny {

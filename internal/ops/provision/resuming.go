@@ -15,12 +15,9 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
-// askedFile has Restore.Asked.
-const askedFile = "ASKED"
-
 // madeByRestore is all that a restore writes while its folder is pending.
-var madeByRestore = []string{clusterfile.FileName, "authority", "operator", "servers", "terminals", clusterfile.LocalArchive,
-	salvage.LaterFile, salvage.ReportFile, backup.RevokedFile, admitsFile, registeredFile, unlistedFile, followsFile, askedFile, fenceFile, earlierPlacesFile}
+var madeByRestore = append([]string{clusterfile.FileName, "authority", "operator", "servers", "terminals", clusterfile.LocalArchive,
+	salvage.LaterFile, salvage.ReportFile, backup.RevokedFile, unlistedFile, recordFile}, oldFiles...)
 
 // ClearCutShort empties a folder that was to replace another and never did, so that the restore can begin again.
 //
@@ -64,12 +61,12 @@ func ClearCutShort(ctx context.Context, dir string) error {
 
 // CheckAsked fails unless the folder was made with each of some flags, which are as in Restore.Asked. It reports whether it can tell.
 func (f *Folder) CheckAsked(flags string) (known bool, _ error) {
-	var asked string
-	if err := f.readNote(askedFile, &asked); err != nil || asked == "" {
+	r, err := f.record()
+	if err != nil || r.Asked == "" {
 		return false, err
 	}
 	for flag := range strings.Lines(flags) {
-		if !slices.Contains(slices.Collect(strings.Lines(asked)), flag) {
+		if !slices.Contains(slices.Collect(strings.Lines(r.Asked)), flag) {
 			return true, fmt.Errorf("%s is made already, and not with %s: leave that out or, to apply it, recover with --replaces %[1]s and a new --dir", f.Dir, strings.TrimSpace(flag))
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
@@ -23,8 +24,10 @@ const answerWithin = 5 * time.Second
 type presence int
 
 const (
-	// absent means that nothing takes the connection, or something that is plainly no server of the cluster.
+	// absent means that the connection is refused, or taken by something that is plainly no server of the cluster.
 	absent presence = iota
+	// silent means that its host is out of reach, which a cut does as well as a fire.
+	silent
 	// mute means that something takes it and shows no certificate, as a paused server does.
 	mute
 	// distrusted means that the cluster's certificate is shown, and does not pass.
@@ -35,8 +38,8 @@ const (
 // A roll has a cluster's servers by their presence, removed ones too.
 type roll map[presence][]clusterfile.Server
 
-// CheckStopped fails if a door or the place shows that some server runs. It returns those that may only be paused.
-func (f *Folder) CheckStopped(ctx context.Context) (paused []clusterfile.Server, _ error) {
+// checkDoors fails if they show that some server runs, or may only be paused. Against the second, an operator's word counts.
+func (f *Folder) checkDoors(ctx context.Context, stopped bool) (roll, error) {
 	found, err := callRoll(ctx, f.Config, f.OperatorDir())
 	if err != nil {
 		return nil, err
@@ -44,22 +47,18 @@ func (f *Folder) CheckStopped(ctx context.Context) (paused []clusterfile.Server,
 	if running := slices.Concat(found[serving], found[distrusted]); len(running) > 0 {
 		return nil, fmt.Errorf("%d of the old servers still run, such as server %d at %s: stop them all, for good, and run this again", len(running), running[0].ID, running[0].Door)
 	}
-	return found[mute], f.CheckNotShipping(ctx)
-}
-
-// checkStoppedOrFenced lets a paused server pass only if it will find the mark of the restore when it wakes.
-func (f *Folder) checkStoppedOrFenced(ctx context.Context) error {
-	paused, err := f.CheckStopped(ctx)
-	if err == nil && len(paused) > 0 && f.Config.Backups.Address == "" {
-		return fmt.Errorf("server %d at %s may only be paused, since its door takes connections: stop it for good or, if something else listens there, use tollgate recover --stopped", paused[0].ID, paused[0].Door)
+	if paused := found[mute]; len(paused) > 0 && !stopped {
+		return nil, fmt.Errorf("%d of the old servers may only be paused, since their doors take connections, such as server %d at %s: "+
+			"stop them all, for good, or give --stopped if something else listens there", len(paused), paused[0].ID, paused[0].Door)
 	}
-	return err
+	found[silent] = slices.DeleteFunc(found[silent], func(s clusterfile.Server) bool { return s.Removed })
+	return found, nil
 }
 
 // Down returns the servers whose doors an operator cannot use.
 func (f *Folder) Down(ctx context.Context, operator domain.TerminalID) ([]clusterfile.Server, error) {
 	found, err := callRoll(ctx, f.Config, f.TerminalDir(operator))
-	return slices.DeleteFunc(slices.Concat(found[absent], found[mute], found[distrusted]), func(s clusterfile.Server) bool { return s.Removed }), err
+	return slices.DeleteFunc(slices.Concat(found[absent], found[silent], found[mute], found[distrusted]), func(s clusterfile.Server) bool { return s.Removed }), err
 }
 
 func callRoll(ctx context.Context, cluster *clusterfile.Config, credentials string) (roll, error) {
@@ -84,8 +83,11 @@ func knock(ctx context.Context, door string, cluster *clusterfile.Config, settin
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", door)
-	if err != nil {
+	if errors.Is(err, syscall.ECONNREFUSED) {
 		return absent
+	}
+	if err != nil {
+		return silent
 	}
 	defer conn.Close()
 	err = tls.Client(conn, settings).HandshakeContext(ctx)

@@ -40,11 +40,10 @@ type source struct {
 	contents []backup.Contents
 	// notes is a folder that may have a salvage's report, and what it exported.
 	notes string
-	asked string // as in Restore
 	// warnings are lines for the end of that report.
 	warnings string
-	// otherAddresses may lead to the old cluster's place.
-	otherAddresses []string
+	// record is the new folder's first.
+	record record
 }
 
 // Inform tells a salvage what a cluster's folder knows, if one is named.
@@ -113,6 +112,8 @@ func (r Restore) inheritSettings(config *clusterfile.Config, old *Folder) (err e
 	if reflect.DeepEqual(config.Limits, domain.DefaultLimits()) {
 		config.Limits = was.Limits
 	}
+	config.RepairAfter = was.RepairAfter
+	config.FromFiles = was.FromFiles
 	backups := &config.Backups
 	if address := was.Backups.Address; address != "" && cmp.Or(backups.Address, address) == address {
 		backups.Address, err = clusterfile.Absolute(old.BackupsAddress())

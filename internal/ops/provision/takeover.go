@@ -26,6 +26,20 @@ func (r Restore) endMirror(ctx context.Context, mirror *backup.Place, cluster st
 	return nil
 }
 
+// catchUp gives a mirror that is to be read whatever its first place has besides, if that answers. It returns a warning if it cannot.
+func (s *survey) catchUp(ctx context.Context, r Restore) string {
+	first, mirror := s.find(oldBackups), s.find(named)
+	if first == nil || first.unread != nil || mirror == nil || !mirror.mirror || r.copyOf != nil {
+		return ""
+	}
+	err := salvage.CatchUp(ctx, first.Place, mirror.Place, r.Cluster)
+	_, _ = mirror.watch.Look(ctx) // or else those logs would pass for new ones, which costs a second reading
+	if err != nil {
+		return fmt.Sprintf("%s may have later payments, which could not be copied to the mirror: %v. To keep them, recover again from there.\n", first, err)
+	}
+	return ""
+}
+
 // initFromCopy first makes an ordinary backup of the mirror's point, beside the new folder.
 func (r Restore) initFromCopy(ctx context.Context, dir string, config *clusterfile.Config) (_ *Folder, err error) {
 	copied := filepath.Clean(dir) + "-point-" + config.ID
@@ -44,5 +58,5 @@ func (r Restore) initFromCopy(ctx context.Context, dir string, config *clusterfi
 	r.Until = time.Time{}
 	r.Cluster = ""
 	r.copyOf = report.Replay
-	return r.init(ctx, dir, config)
+	return Recover(ctx, dir, config, r, nil)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
@@ -18,12 +19,21 @@ import (
 // Invariant (revocation): a command reads the folder and writes it in one turn. Otherwise: two commands read
 // ca.pem, each revokes a server, and the second to write trusts the first's again.
 func Change(ctx context.Context, dir string, change func(*Folder) error) error {
+	return inTurn(ctx, dir, Open, change)
+}
+
+// ChangeWithoutAuthority is Change with OpenWithoutAuthority.
+func ChangeWithoutAuthority(ctx context.Context, dir string, change func(*Folder) error) error {
+	return inTurn(ctx, dir, OpenWithoutAuthority, change)
+}
+
+func inTurn(ctx context.Context, dir string, open func(string) (*Folder, error), change func(*Folder) error) error {
 	turn, err := takeTurn(ctx, dir)
 	if err != nil {
 		return err
 	}
 	defer turn.Close()
-	f, err := Open(dir)
+	f, err := open(dir)
 	if err != nil {
 		return err
 	}
@@ -31,9 +41,13 @@ func Change(ctx context.Context, dir string, change func(*Folder) error) error {
 }
 
 // takeTurn returns a file whose closing ends the turn, as the end of the process does.
-// It locks the authority's folder, since changeRevoked locks the cluster's, and may be called during a turn.
+// It locks the folder of the bundles. The authority's may be offline, and changeRevoked locks the cluster's during a turn.
 func takeTurn(ctx context.Context, dir string) (*os.File, error) {
-	turn, err := os.Open(authorityDir(dir))
+	bundles := filepath.Join(dir, "servers")
+	if Exists(dir) {
+		_ = atomicfile.MakeFolder(bundles) // if it fails, so does the opening
+	}
+	turn, err := os.Open(bundles)
 	if err != nil {
 		_, unopened := Open(dir) // which says better what is missing
 		return nil, cmp.Or(unopened, err)

@@ -20,6 +20,8 @@ import (
 type Servers struct {
 	Config   *clusterfile.Config
 	Operator *tls.Config
+
+	publisher domain.MachineID // takes changes of the layout, unless files must be copied
 }
 
 // askWithin bounds each call.
@@ -38,8 +40,9 @@ func (s Servers) ask(ctx context.Context, id domain.MachineID, call func(context
 
 // A survey has what each server said of itself, by its number.
 type survey struct {
-	config  *clusterfile.Config
-	answers []answer
+	config    *clusterfile.Config
+	answers   []answer
+	publishes bool
 }
 
 type answer struct {
@@ -60,7 +63,7 @@ func (s Servers) survey(ctx context.Context) survey {
 		})
 	}
 	all.Wait()
-	return survey{s.Config, answers}
+	return survey{s.Config, answers, s.Publishes()}
 }
 
 // inService returns the state of a replica, and fails unless its shard can count on it.
@@ -81,22 +84,26 @@ func (v survey) inService(r clusterfile.Replica) (client.ServerState, error) {
 }
 
 // leaderWithout returns the server that leads a shard, and fails unless most of its replicas are in service, not counting one server's.
+// It names first the servers that do not answer, since another replica may be out for a moment only because of those.
 func (v survey) leaderWithout(shard domain.ShardID, gone domain.MachineID) (leader domain.MachineID, _ error) {
 	inService := 0
-	var failures error
+	var silent, ailing error
 	for _, r := range v.config.Replicas {
 		if r.Shard != shard || r.Machine == gone {
 			continue
 		}
-		state, err := v.inService(r)
-		failures = errors.Join(failures, err)
-		if err == nil {
+		switch state, err := v.inService(r); {
+		case v.answers[r.Machine].err != nil:
+			silent = errors.Join(silent, err)
+		case err != nil:
+			ailing = errors.Join(ailing, err)
+		default:
 			inService++
 			leader = domain.MachineID(state.Leader)
 		}
 	}
 	if inService <= len(v.config.MachinesOf(shard))/2 {
-		return 0, fmt.Errorf("most of shard %d's replicas must stay in service meanwhile: %w", shard, failures)
+		return 0, fmt.Errorf("most of shard %d's replicas must stay in service meanwhile: %w", shard, errors.Join(silent, ailing))
 	}
 	return leader, nil
 }
@@ -166,11 +173,18 @@ func (v survey) followed() error {
 	for _, server := range v.config.Present() {
 		switch a := v.answers[server.ID]; {
 		case a.err != nil:
+		case v.publishes:
+			if a.Metrics["layout_published"] < int64(v.config.Published.Edition) {
+				behind = append(behind, server.ID)
+			}
 		case a.Metrics["layout_edition"] < v.config.Edition():
 			behind = append(behind, server.ID)
 		case a.Metrics["layout_edition"] > v.config.Edition():
 			return fmt.Errorf("server %d has a newer %s than this folder: use the folder that made it", server.ID, clusterfile.FileName)
 		}
+	}
+	if behind != nil && v.publishes {
+		return fmt.Errorf("servers %v have yet to follow edition %d of the layout: see tollgate status", behind, v.config.Published.Edition)
 	}
 	if behind != nil {
 		return fmt.Errorf("servers %v have yet to follow %s: copy it to their bundles", behind, clusterfile.FileName)
@@ -188,7 +202,7 @@ func (v survey) settled(leaving []domain.MachineID) error {
 	if err := v.followed(); err != nil {
 		return err
 	}
-	down := v.down(leaving)
+	down, topology := v.down(leaving), v.config.Topology()
 	for _, r := range v.config.Replicas {
 		state, err := v.inService(r)
 		if err != nil && !slices.Contains(leaving, r.Machine) {
@@ -196,7 +210,10 @@ func (v survey) settled(leaving []domain.MachineID) error {
 		}
 		// A witness that has been moved may be waiting for a replica that is down, which only the next move mends.
 		short := slices.ContainsFunc(v.config.MachinesOf(r.Shard), func(id domain.MachineID) bool { return slices.Contains(down[r.Shard], id) })
-		if !short && state.Metrics["witnesses_missing"] > int64(len(down[r.Shard])) {
+		awaited := func(id domain.MachineID) bool { // a new leader misses none at first
+			return !slices.Contains(v.answers[id].Witnessed, uint32(r.Shard)) && !slices.Contains(leaving, id) && !v.unfounded(r.Shard)
+		}
+		if !short && (state.Metrics["witnesses_missing"] > int64(len(down[r.Shard])) || slices.ContainsFunc(topology.Witnesses(r.Shard), awaited)) {
 			return fmt.Errorf("a witness of shard %d is not in service", r.Shard)
 		}
 	}

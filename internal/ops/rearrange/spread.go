@@ -21,7 +21,7 @@ type Spread struct {
 	Leaving []domain.MachineID
 	// AddWitnesses gives some to the shards that have none, if there is a second group. It cannot be undone.
 	AddWitnesses bool
-	// Copy takes the folder's cluster file to every server. It may do nothing, and leave that to the operator.
+	// Copy takes the folder's cluster file to every server. It may do nothing, and need not if the cluster keeps its layout.
 	Copy func(context.Context) error
 	Out  io.Writer
 }
@@ -96,14 +96,25 @@ func (s *Spread) AwaitFile(ctx context.Context) error {
 	return s.await(ctx, 0, func() error { return s.survey(ctx).followed() })
 }
 
+var errRearranged = errors.New("another command has rearranged the servers meanwhile, or a repair has: run this one again")
+
+// overtaken reports whether the cluster has published other seats than those that this command waits for.
+func (s Servers) overtaken(ctx context.Context) bool {
+	was := s.Config
+	s.CatchUp(ctx)
+	return s.Config.Published.Edition > was.Published.Edition && !s.Config.ArrangedLike(was)
+}
+
 // Change takes the folder's turn only for one change, so that certificates can be issued and revoked meanwhile. It then has the file copied.
 func (s *Spread) Change(ctx context.Context, change func(*provision.Folder) error) error {
-	err := provision.Change(ctx, s.Dir, func(folder *provision.Folder) error {
-		if !folder.Config.ArrangedLike(s.Config) {
-			return errors.New("another command has rearranged the servers meanwhile: run this one again")
-		}
-		defer func() { s.Config = folder.Config }()
-		return change(folder)
+	before := s.Config
+	err := provision.ChangeWithoutAuthority(ctx, s.Dir, func(folder *provision.Folder) error {
+		return s.Servers.Change(ctx, folder, func(folder *provision.Folder) error {
+			if !folder.Config.ArrangedLike(before) {
+				return errRearranged
+			}
+			return change(folder)
+		})
 	})
 	if err != nil {
 		return err
@@ -113,12 +124,18 @@ func (s *Spread) Change(ctx context.Context, change func(*provision.Folder) erro
 
 // await returns once a check has kept passing for a time. It says what it waits for whenever that changes.
 func (s *Spread) await(ctx context.Context, steady time.Duration, check func() error) error {
-	told, toldAt, failedAt := "", time.Now(), time.Now()
+	told, toldAt, failedAt, askedAt := "", time.Now(), time.Now(), time.Now()
 	for ticks := time.Tick(lookEvery); ; <-ticks {
 		switch err := check(); {
 		case ctx.Err() != nil:
 			return fmt.Errorf("run this again to go on: %w", context.Cause(ctx))
 		case err != nil:
+			if s.Publishes() && time.Since(askedAt) > tellAfter {
+				if s.overtaken(ctx) {
+					return errRearranged
+				}
+				askedAt = time.Now()
+			}
 			failedAt = time.Now()
 			if err.Error() != told && time.Since(toldAt) > tellAfter {
 				told, toldAt = err.Error(), failedAt

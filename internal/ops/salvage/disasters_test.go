@@ -46,9 +46,9 @@ func TestThreeDisastersKeepListOrDeclareEveryConfirmedPayment(t *testing.T) {
 				s.Kill(domain.MachineID(1 + random.IntN(6)))
 				told = append(told, s.payAtRandom(random)...)
 
-				report, dir := s.loseAtRandom(random, middle)
+				report, dir, whole := s.loseAtRandom(random, middle)
 				s = s.replace(provision.Restore{Backup: dir})
-				s.expectAccountedFor(told, report, later(t, dir, "payment"))
+				s.expectAccountedFor(told, report, later(t, dir, "payment"), whole)
 				s.reopen(stolen)
 			}
 		})
@@ -85,7 +85,8 @@ func (s *scene) payAtRandom(random *rand.Rand) (told []confirmation) {
 }
 
 // loseAtRandom loses some disks, and some of the logs from after a time. It salvages the rest, perhaps only up to that time.
-func (s *scene) loseAtRandom(random *rand.Rand, after time.Time) (*salvage.Report, string) {
+// All must be kept, and it is whole, if there is no such limit and most of each shard's replicas survive.
+func (s *scene) loseAtRandom(random *rand.Rand, after time.Time) (_ *salvage.Report, dir string, whole bool) {
 	s.Kill(s.Servers()...)
 	o := salvage.Options{From: s.Config.Backups.Address}
 	if random.IntN(3) == 0 {
@@ -100,17 +101,23 @@ func (s *scene) loseAtRandom(random *rand.Rand, after time.Time) (*salvage.Repor
 	report, dir, err := s.salvage(o, survivors...)
 	check(s.t, err)
 	s.t.Logf("servers %v, until %v:\n%s", survivors, o.Until, report)
-	return report, dir
+	whole = o.Until.IsZero()
+	topology := s.Config.Topology()
+	for id := range domain.ShardID(topology.Shards()) {
+		lost := slices.DeleteFunc(slices.Clone(topology.Replicas(id)), func(r domain.ReplicaID) bool { return slices.Contains(survivors, topology.MachineOf(r)) })
+		whole = whole && len(lost) <= 1
+	}
+	return report, dir, whole
 }
 
-func (s *scene) expectAccountedFor(told []confirmation, report *salvage.Report, lines []line) {
+func (s *scene) expectAccountedFor(told []confirmation, report *salvage.Report, lines []line, whole bool) {
 	sharding := domain.Sharding{Founded: 2, Count: len(report.Shards)}
 	for _, p := range told {
 		now, err := s.payer.Status(s.t.Context(), p.ID)
 		of := report.Shards[sharding.Owner(domain.BucketOfAccount(domain.AccountID(p.ID.Anchor)))]
 		listed := slices.ContainsFunc(lines, func(l line) bool { return l.ID == p.ID.String() && l.State == fmt.Sprint(p.State) })
-		declared := of.MayBeLost != nil && p.at.After(of.MayBeLost.From)
-		if now.State != p.State && (report.NothingLost || p.at.Before(of.KeptThrough) || !listed && !declared) {
+		declared := p.at.After(of.KnownThrough)
+		if now.State != p.State && (whole || p.at.Before(of.KeptThrough) || !listed && !declared) {
 			s.t.Errorf("%v was %v at %v, and is %v, with error %v", p.ID, p.State, p.at, now.State, err)
 		}
 	}

@@ -52,7 +52,7 @@ func TestAMajorityOfDisksLosesNothingAndIsNotChanged(t *testing.T) {
 	refuses(t, err, "must not be changed")
 	check(t, os.RemoveAll(filepath.Join(s.DataDir(3), "state")))
 	report, dir := s.mustSalvage("", 1, 2, 3, 5, 6)
-	if !report.NothingLost || len(report.Notes) != 1 {
+	if report.LaterPayments != 0 || len(report.Notes) != 1 {
 		t.Errorf("two sound disks of each shard, and a damaged one, give:\n%s", report)
 	}
 	if !maps.Equal(before, filesIn(t, s.DataDir(1))) {
@@ -61,10 +61,12 @@ func TestAMajorityOfDisksLosesNothingAndIsNotChanged(t *testing.T) {
 
 	next := s.replace(provision.Restore{Backup: dir})
 	next.expect(true, paid...)
+	refuses(t, next.connect(till), "enrolled before the restore")
+	localtest.Admit(t, next.Cluster)
 	check(t, next.connect(till))
 }
 
-func TestWhatAMoveLeftBehindIsUsedIfNothingElseIsAndProvesNothing(t *testing.T) {
+func TestWhatAMoveLeftBehindIsUsedIfNothingElseIs(t *testing.T) {
 	t.Parallel()
 	s := start(t, localcluster.Options{})
 	paid := s.pay(1, 1)
@@ -72,10 +74,7 @@ func TestWhatAMoveLeftBehindIsUsedIfNothingElseIsAndProvesNothing(t *testing.T) 
 	for _, id := range []domain.MachineID{4, 5} {
 		check(t, os.WriteFile(filepath.Join(s.DataDir(id), clusterfile.MovedFile), nil, 0o600))
 	}
-	report, dir := s.mustSalvage("", 1, 2, 3, 4, 5)
-	if report.NothingLost || report.Shards[1].MayBeLost == nil {
-		t.Errorf("two old copies of shard 1 give:\n%s", report)
-	}
+	_, dir := s.mustSalvage("", 1, 2, 3, 4, 5)
 	s.replace(provision.Restore{Backup: dir}).expect(true, paid)
 }
 
@@ -93,37 +92,19 @@ func (s *scene) connect(credentials string) error {
 }
 
 // Server 3 misses a payment within its shard, of which no link knows.
-func TestNoSetOfDisksThatLacksAPaymentIsSaidToLoseNothing(t *testing.T) {
+func TestEverySetOfDisksHasAllThatPrecedesItsReportedTime(t *testing.T) {
 	t.Parallel()
 	s := start(t, localcluster.Options{})
 	from := s.backUp()
 	s.fallBehind(3)
-	began := time.Now()
 	s.pay(0, 0)
-	for _, c := range []struct {
-		survivors []domain.MachineID
-		proven    [2]bool
-	}{
-		{nil, [2]bool{}},
-		{[]domain.MachineID{3, 4, 5, 6}, [2]bool{false, true}},
-		{[]domain.MachineID{3, 4}, [2]bool{}},
-		{[]domain.MachineID{4, 5, 6}, [2]bool{false, true}},
-		{[]domain.MachineID{1, 2, 3}, [2]bool{true, false}}, // the floors of shard 1 are reached, but may lag
-		{[]domain.MachineID{1, 4}, [2]bool{}},
-		{[]domain.MachineID{1, 4, 5, 6}, [2]bool{true, true}},
-		{[]domain.MachineID{2, 3, 5, 6}, [2]bool{true, true}},
-	} {
-		report, _ := s.mustSalvage(from, c.survivors...)
-		for i, shard := range report.Shards {
-			if (shard.MayBeLost == nil) != c.proven[i] {
-				t.Errorf("with servers %v, shard %d may have lost %+v", c.survivors, i, shard.MayBeLost)
-			}
-		}
-		if report.NothingLost != (c.proven == [2]bool{true, true}) {
-			t.Errorf("servers %v give:\n%s", c.survivors, report)
-		}
-		if first := report.Shards[0]; first.MayBeLost == nil && first.KnownThrough.Before(began) {
-			t.Errorf("servers %v lack the payment, and give:\n%s", c.survivors, report)
+	confirmed := time.Now()
+	s.payDated(3) // which show that it was applied
+	for _, survivors := range [][]domain.MachineID{nil, {3, 4, 5, 6}, {3, 4}, {4, 5, 6}, {1, 2, 3}, {1, 4}, {1, 4, 5, 6}, {2, 3, 5, 6}} {
+		report, _ := s.mustSalvage(from, survivors...)
+		has := slices.Contains(survivors, 1) || slices.Contains(survivors, 2)
+		if report.Shards[0].KeptThrough.After(confirmed) != has || report.NothingLost {
+			t.Errorf("a payment was confirmed at %v, and servers %v give:\n%s", confirmed, survivors, report)
 		}
 	}
 }
@@ -148,9 +129,6 @@ func TestASalvageReadmitsNobodyWhoWasRevokedOrSuspended(t *testing.T) {
 	check(t, s.operator.Revoke(t.Context(), client.Terminal{Member: 1, Number: 2}))
 	check(t, s.operator.Suspend(t.Context(), 2))
 
-	if report, _ := s.mustSalvage("", 3, 6); report.Manifest.Salvage.AllRevoked {
-		t.Error("disks that have missed a revocation are said to have them all")
-	}
 	_, dir := s.mustSalvage("", 3, 4, 5)
 	if acts := later(t, dir, "act"); len(acts) != 1 || acts[0].Act != "set_confinement" {
 		t.Errorf("the acts to repeat are %+v", acts)
@@ -212,6 +190,7 @@ func TestShardsWhoseLinksDisagreeGoBackTogetherAndWorkAgain(t *testing.T) {
 	kept := s.pay(0, 1)
 	from := s.backUp()
 	s.fallBehind(3)
+	began := time.Now()
 	lost := []client.PaymentID{s.pay(1, 1), s.pay(1, 0), s.pay(0, 1), s.pay(1, 1)}
 	_, err := s.operator.Settle(t.Context(), 1)
 	check(t, err)
@@ -219,9 +198,7 @@ func TestShardsWhoseLinksDisagreeGoBackTogetherAndWorkAgain(t *testing.T) {
 	check(t, err)
 
 	report, dir := s.mustSalvage(from, 3, 4, 5, 6)
-	if report.NothingLost || report.Shards[0].MayBeLost == nil || report.Shards[1].MayBeLost != nil {
-		t.Errorf("it reports:\n%s", report)
-	}
+	expectUnclaimed(t, report, began, 0, 1)
 	exported := slices.DeleteFunc(later(t, dir, "payment"), func(l line) bool { return l.State != "committed" })
 	if !slices.EqualFunc(exported, lost, func(l line, id client.PaymentID) bool { return l.ID == id.String() }) {
 		t.Fatalf("it exports %+v, and %v were lost", exported, lost)
@@ -255,15 +232,14 @@ func TestAShardThatMissedItsActivationCanBeSalvaged(t *testing.T) {
 	first.fallBehind(3)
 	from := first.backUp()
 	s := first.replace(provision.Restore{Backup: from})
+	activated := time.Now()
 	since := s.pay(1, 1)
 	s.Kill(s.Servers()...)
 	check(t, os.RemoveAll(s.DataDir(3)))
 	check(t, server.Restore(t.Context(), server.Options{Bundle: s.Bundle(3), Log: slog.Default()}, from, ""))
 
 	report, dir := s.mustSalvage("", 3, 4, 5, 6)
-	if report.Shards[0].MayBeLost == nil {
-		t.Errorf("it reports:\n%s", report)
-	}
+	expectUnclaimed(t, report, activated, 0)
 	next := s.replace(provision.Restore{Backup: dir})
 	next.expect(true, kept, since, next.pay(0, 1))
 }
@@ -289,6 +265,7 @@ func TestHistoriesThatForkedGoBackToTheBackup(t *testing.T) {
 	early := keepDisks()
 	check(t, s.Restart(s.Servers()...))
 	first := s.pay(1, 0)
+	confirmed := time.Now()
 	givenUp := keepDisks()
 	putBack(1, early)
 	putBack(2, early)
@@ -300,7 +277,8 @@ func TestHistoriesThatForkedGoBackToTheBackup(t *testing.T) {
 	s.pay(1, 1)
 
 	report, dir := s.mustSalvage(from, 1, 2)
-	if report.NothingLost || report.Shards[0].MayBeLost == nil || report.Shards[1].MayBeLost == nil || report.LaterPayments != 3 {
+	expectUnclaimed(t, report, confirmed, 0, 1)
+	if report.LaterPayments != 3 {
 		t.Errorf("it reports:\n%s", report)
 	}
 	next := s.replace(provision.Restore{Backup: dir})
@@ -313,13 +291,7 @@ func TestATailThatALaterLeaderReplacedMovesNoMoney(t *testing.T) {
 	t.Parallel()
 	s := start(t, localcluster.Options{})
 	kept := s.pay(0, 0)
-	deposed, err := s.Leader(t.Context(), 0)
-	check(t, err)
-	tls, err := client.LoadCredentials(localtest.Enrol(t, s.Cluster, "1.2"))
-	check(t, err)
-	near, err := client.Dial(t.Context(), client.Config{Servers: []string{s.Config.Server(deposed).Door}, OnlyThese: true, TLS: tls})
-	check(t, err)
-	defer near.Close()
+	deposed, near := s.dialLeader()
 	terms := client.Transfer(s.accounts[0][0], s.accounts[0][1], 1, "EUR")
 	id := near.NewID(terms)
 	others := []domain.MachineID{deposed%3 + 1, (deposed+1)%3 + 1}
@@ -334,6 +306,9 @@ func TestATailThatALaterLeaderReplacedMovesNoMoney(t *testing.T) {
 	}
 
 	_, dir := s.mustSalvage("", deposed, 4, 5, 6)
+	if slices.ContainsFunc(later(t, dir, "payment"), func(l line) bool { return l.ID == id.String() && !l.Unconfirmed }) {
+		t.Error("the payment is listed as confirmed")
+	}
 	next := s.replace(provision.Restore{Backup: dir})
 	next.expect(true, kept)
 	next.expect(false, id)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/fallback"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 )
@@ -37,12 +36,6 @@ func (s *salvage) lastAbreast(id domain.ReplicaID) (last domain.IDTime) {
 	return last
 }
 
-// outlivedBy reports whether a replica was seen at work long after it made the last of a disk's fallbacks.
-// Before version 3 an earlier release, which makes none, may have run on it since.
-func (d *disk) outlivedBy(abreast domain.IDTime) bool {
-	return d.version >= version.Third && len(d.fallbacks) > 0 && abreast.Millis() > d.fallbacks[len(d.fallbacks)-1].Made.Add(3*fallback.Every).Millis()
-}
-
 // quietUntil returns a time below which a replica that was once abreast had all of its shard's entries.
 func (s *salvage) quietUntil(abreast domain.IDTime) domain.IDTime {
 	if abreast == 0 || s.fallbacks != tryingByNotes {
@@ -51,9 +44,9 @@ func (s *salvage) quietUntil(abreast domain.IDTime) domain.IDTime {
 	return abreast.Add(-fallback.Slack)
 }
 
-// shortestReach returns the latest id clock that every shard's log may be known to.
+// shortestReach returns the latest id clock that every shard's log may be known to, and that is not refuted.
 func (s *salvage) shortestReach() domain.IDTime {
-	shortest := never
+	shortest := s.refuted
 	for _, r := range s.shards {
 		if len(r.courses) > 0 {
 			shortest = min(shortest, r.furthest().reach())
@@ -68,7 +61,7 @@ func (s *salvage) mayFallBack(below domain.IDTime) bool {
 	for _, d := range s.disks {
 		some = some || len(d.fallbacks) > 0
 	}
-	return some && s.fallbacks == untried && s.Until.IsZero() && !s.forked && below < s.shortestReach()
+	return some && s.fallbacks == untried && s.Until.IsZero() && below < s.shortestReach()
 }
 
 // addFallbacks follows all other courses, which must be sorted. Nothing says on which side of a fork a fallback is, so such a shard gets none.
@@ -89,8 +82,9 @@ func (s *salvage) addFallbacks() {
 	latest := s.shortestReach().Add(oldestFlush)
 	for _, r := range sound {
 		for _, d := range r.disks {
-			for _, f := range d.fallbacks {
-				if f.Made <= latest {
+			for i, f := range d.fallbacks {
+				afterDowntime := i > 0 && d.fallbacks[i-1].Made <= latest && f.Made > d.fallbacks[i-1].Made.Add(fallback.Every+fallback.Slack) // so its rows are older
+				if f.Made <= latest || afterDowntime {
 					s.addFallback(r, d, f)
 				}
 			}

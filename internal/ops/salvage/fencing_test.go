@@ -3,6 +3,7 @@ package salvage_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -44,15 +45,19 @@ func TestTheMarkGoesToAnotherAddressOfThePlaceAndIsRemembered(t *testing.T) {
 	}
 }
 
-// copyWithoutItsPlace returns a copy of the folder, as an operator has it who cannot reach the first place.
+// copyWithoutItsPlace returns a copy of the folder, as an operator has it who cannot reach the first place, and finds every door closed.
 func (s *scene) copyWithoutItsPlace() string {
 	dir := s.t.TempDir()
-	for _, name := range []string{"authority", "terminals"} {
+	for _, name := range []string{"authority", "operator", "terminals"} {
 		check(s.t, os.CopyFS(filepath.Join(dir, name), os.DirFS(filepath.Join(s.Dir, name))))
 	}
 	file, err := os.ReadFile(filepath.Join(s.Dir, "cluster.yaml"))
 	check(s.t, err)
-	check(s.t, os.WriteFile(filepath.Join(dir, "cluster.yaml"), []byte(strings.ReplaceAll(string(file), s.Config.Backups.Address, s.t.TempDir())), 0o600))
+	text := strings.ReplaceAll(string(file), s.Config.Backups.Address, s.t.TempDir())
+	for i, door := range s.Config.Doors() {
+		text = strings.ReplaceAll(text, door, fmt.Sprint("127.0.0.1:", i+1))
+	}
+	check(s.t, os.WriteFile(filepath.Join(dir, "cluster.yaml"), []byte(text), 0o600))
 	return dir
 }
 
@@ -68,7 +73,7 @@ func TestAPracticeDoesNotEndTheMirrorOfARunningCluster(t *testing.T) {
 	m.await(func(lag *salvage.Lag) bool { return lag.Cluster != "" })
 	localtest.Eventually(t, func(context.Context) error { // on a crowded machine, the logs may pause for long enough to pass for stopped
 		check(t, os.RemoveAll(ended))
-		for _, r := range []provision.Restore{{Generation: 11}, {Replaces: s.copyWithoutItsPlace(), Asked: "recover found no door open"}} {
+		for _, r := range []provision.Restore{{Generation: 11}, {Replaces: s.copyWithoutItsPlace()}} {
 			r.Backup = m.To
 			if err := s.prepare(r); err == nil || !strings.Contains(err.Error(), "To practise") {
 				return errors.Join(err, errors.New("it was not refused"))

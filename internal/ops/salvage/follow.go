@@ -1,7 +1,11 @@
 package salvage
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"math"
+	"path/filepath"
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -118,34 +122,88 @@ func (s *salvage) exportHoles(chosen cut) error {
 	return nil
 }
 
-// exportRivals notes as later all that the other sides of forks have, and the cut lacks.
+// exportRivals notes as later all that the other sides of forks have, and the cut lacks. That shows when each fork began to matter.
 func (s *salvage) exportRivals(chosen cut) error {
+	defer func() { s.later.onAdd = nil }()
 	for _, r := range s.shards {
+		s.later.onAdd = func(what *line) { r.forkedAt = min(r.forkedAt, domain.WallTime(what.At.UnixNano())-1) }
 		for _, rival := range r.rivals {
-			since, err := lastSharedSeal(rival.part, chosen[chosen[0].sharding().Forebear(r.id)].part)
-			if err != nil {
-				return err
-			}
-			since = min(since, rival.start.Wall)
-			for id, kept := range chosen {
-				if !related(r.id, domain.ShardID(id), chosen[0].sharding()) {
-					continue
-				}
-				if err := eachLine(r.id, kept.part, since, s.later.noteKnown); err != nil {
-					return err
-				}
-			}
-			_, end, err := s.follow(r, rival, 0, shard.Point{})
-			if err != nil {
-				return err
-			}
-			s.revoked = append(s.revoked, end.Revoked...)
-			if err := s.later.addBetween(r.id, since, rival); err != nil {
+			r.forkedAt = min(cmp.Or(r.forkedAt, rival.applied.Wall), rival.applied.Wall) // it may have gone on
+			if err := s.exportOther(r, rival, chosen); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// exportOther notes as later all that a course of another history has, and the cut lacks.
+func (s *salvage) exportOther(r *remains, other *course, chosen cut) error {
+	since, err := lastSharedSeal(other.part, chosen[chosen[0].sharding().Forebear(r.id)].part)
+	if err != nil {
+		return err
+	}
+	since = min(since, other.start.Wall)
+	for id, kept := range chosen {
+		if !related(r.id, domain.ShardID(id), chosen[0].sharding()) {
+			continue
+		}
+		if err := eachLine(r.id, kept.part, since, s.later.noteKnown); err != nil {
+			return err
+		}
+	}
+	_, end, err := s.follow(r, other, 0, shard.Point{})
+	if err != nil {
+		return err
+	}
+	s.revoked = append(s.revoked, end.Revoked...)
+	s.manifest.MaxLease = max(s.manifest.MaxLease, end.MaxLease())
+	return s.later.addBetween(r.id, since, other)
+}
+
+// exportTails comes last, so that a line is unconfirmed only if nothing else has it.
+func (s *salvage) exportTails() error {
+	s.later.onAdd = func(what *line) { what.Unconfirmed = true }
+	defer func() { s.later.onAdd = nil }()
+	for _, r := range s.shards {
+		if r.tail == nil || !r.tail.leadsOnFrom(r.end()) || r.tail.end == r.end() {
+			continue
+		}
+		_, end, err := s.follow(r, s.courseFrom(r, r.tail, r.tail), 0, r.end())
+		if err != nil {
+			return err
+		}
+		s.revoked = append(s.revoked, end.Revoked...) // an operator asked for each, whether or not it was confirmed
+	}
+	return nil
+}
+
+// listWithoutCut is for disks that give no cut. It lists all that their rows and logs have, beside the folder that is not made.
+func (s *salvage) listWithoutCut(why error) error {
+	if s.To == "" || len(s.disks) == 0 {
+		return why
+	}
+	s.later.clear()
+	for _, r := range s.shards {
+		for _, c := range slices.Concat(r.courses, r.rivals) {
+			if _, _, err := s.follow(r, c, 0, shard.Point{}); err != nil {
+				return errors.Join(why, err)
+			}
+			add := func(what line) { s.later.addUnlogged(c.start.Clock.Add(what.At.Sub(date(c.start.Wall))), what) }
+			if err := eachLineSince(r.id, c.part, 0, math.MaxInt64, add); err != nil {
+				return errors.Join(why, err)
+			}
+		}
+	}
+	path := filepath.Clean(s.To) + "-" + LaterFile
+	err := s.exportTails()
+	if err == nil {
+		err = s.later.write(path)
+	}
+	if err != nil {
+		return errors.Join(why, err)
+	}
+	return fmt.Errorf("%w. %s lists the %d payments that were read, and tollgate export reads the sealed history", why, path, s.later.count(aPayment))
 }
 
 // related reports whether two shards come from one founder.

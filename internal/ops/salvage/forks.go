@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/node/witness"
 	"github.com/tollgate-clearing/tollgate/internal/server/replay"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
 // A shard's history forks if a leader is resumed from a snapshot of its memory, or if its disks go back. Either side may
-// have confirmed payments. So one side is kept, the others are its rivals and are exported, and nothing is claimed.
+// have confirmed payments. So one side is kept, and the others are its rivals and are exported.
 
 // confirmed returns the last point that the disk or its leader is known to have applied.
 func (d *disk) confirmed() shard.Point {
@@ -47,8 +51,24 @@ func (d *disk) forksFromShipped(last *course, trail *replay.Trail) bool {
 	return confirmed.Entries >= last.end.Entries || confirmed.Clock > last.end.Clock || trail != nil && trail.Denies(replay.Moment{Life: d.life, Point: confirmed})
 }
 
+// witnessesOf returns how far each witness knows that a shard's log has come. It needs the shard to have a disk.
+func (s *salvage) witnessesOf(r *remains) (floors []domain.SummedPosition) {
+	for _, dir := range s.servers {
+		t, err := witness.Read(vfs.Default, dir, r.id)
+		if err == nil && !t.Life.Differs(r.disks[0].memory.Life) {
+			floors = append(floors, t.Floor)
+		}
+	}
+	return floors
+}
+
+// overruledBy reports whether a leader came after the log's last, and so may have replaced its tail.
+func (d *disk) overruledBy(floors []domain.SummedPosition) bool {
+	return slices.ContainsFunc(floors, func(f domain.SummedPosition) bool { return f.Term > d.store.Log.End().Term })
+}
+
 // sidesOf returns the best disk of each side, among disks that are in Raft's order. The side that most disks and witnesses are on is first.
-func sidesOf(disks []*disk, floors []floor) (sides []*disk) {
+func sidesOf(disks []*disk, floors []domain.SummedPosition) (sides []*disk) {
 	support := map[*disk]int{}
 	for _, d := range disks {
 		alone := true
@@ -64,7 +84,7 @@ func sidesOf(disks []*disk, floors []floor) (sides []*disk) {
 	}
 	for _, side := range sides {
 		for _, f := range floors {
-			if side.store.Log.Has(f.SummedPosition) {
+			if side.store.Log.Has(f) {
 				support[side]++
 			}
 		}

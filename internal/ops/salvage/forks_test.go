@@ -44,12 +44,11 @@ func (s *scene) goBack(copies map[string]string) {
 
 func expectFork(t *testing.T, report *salvage.Report, dir string, exported client.PaymentID) {
 	t.Helper()
-	if report.NothingLost || report.Shards[0].MayBeLost == nil {
-		t.Errorf("it reports:\n%s", report)
+	lines := later(t, dir, "payment")
+	if len(lines) != 1 || lines[0].ID != exported.String() {
+		t.Fatalf("it exports %+v, and only the other side has %v", lines, exported)
 	}
-	if lines := later(t, dir, "payment"); len(lines) != 1 || lines[0].ID != exported.String() {
-		t.Errorf("it exports %+v, and only the other side has %v", lines, exported)
-	}
+	expectUnclaimed(t, report, lines[0].At, 0)
 }
 
 func TestDisksThatForkedKeepOneSideAndExportTheOther(t *testing.T) {
@@ -118,21 +117,6 @@ func TestADiskThatIsSaidToHaveMovedMayHaveTheBestLog(t *testing.T) {
 	check(t, os.WriteFile(filepath.Join(s.DataDir(2), clusterfile.MovedFile), nil, 0o600))
 	_, dir := s.mustSalvage("", 2, 3, 4, 5, 6)
 	s.replace(provision.Restore{Backup: dir}).expect(true, paid)
-}
-
-func TestAnOldCopyOfADiskProvesNothing(t *testing.T) {
-	t.Parallel()
-	s := start(t, localcluster.Options{})
-	old := s.snapshots()[s.DataDir(2)]
-	check(t, errors.Join(s.DropSyncMarker(2), s.Restart(s.Servers()...), s.WaitReady(t.Context())))
-	s.pay(0, 0)
-	s.fallBehind(3)
-	s.pay(0, 0)
-	report, _, err := s.salvage(salvage.Options{Disks: []string{old, s.withoutWitness(4), s.withoutWitness(5)}}, 3)
-	check(t, err)
-	if report.NothingLost || report.Shards[0].MayBeLost == nil {
-		t.Errorf("it reports:\n%s", report)
-	}
 }
 
 // withoutWitness stops a server, and returns its data folder with only its replica left.

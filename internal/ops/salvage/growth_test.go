@@ -68,11 +68,12 @@ func TestAGrownClusterIsRestoredFromItsDisksAndThenFromItsPlace(t *testing.T) {
 	paid := slices.Concat(s.payAround(), s.growWhilePaying(3), s.payAround())
 	s.expectExported(paid)
 	report, dir := s.mustSalvage("", s.Servers()...)
-	if !report.NothingLost || len(report.Shards) != 3 {
-		t.Error("the disks should prove all three shards whole")
+	if report.LaterPayments != 0 || len(report.Shards) != 3 {
+		t.Error("the disks should keep all three shards whole")
 	}
 	s = s.replace(provision.Restore{Backup: dir})
 	check(t, s.operator.CloseGap(t.Context()))
+	localtest.Admit(t, s.Cluster)
 	paid = slices.Concat(paid, s.growWhilePaying(5), s.payAround())
 	s.awaitShipped()
 	s = s.replace(provision.Restore{Backup: s.Config.Backups.Address})
@@ -181,6 +182,7 @@ func TestWithoutAChildTheClusterGoesBackToBeforeItsBirth(t *testing.T) {
 	s.awaitShipped()
 	before := s.backUp()
 	s.grow(3)
+	born := time.Now()
 	late := s.payAround()
 
 	// One folder takes a backup from before and then one from after.
@@ -204,8 +206,9 @@ func TestWithoutAChildTheClusterGoesBackToBeforeItsBirth(t *testing.T) {
 		check(t, os.RemoveAll(dir))
 	}
 	report, dir := s.mustSalvage(place, s.Servers()...)
-	if report.NothingLost || len(report.Contents) != 2 || report.Shards[2].MayBeLost == nil {
-		t.Error("it should keep two shards, and doubt the third")
+	expectUnclaimed(t, report, born, 2)
+	if len(report.Contents) != 2 {
+		t.Error("it should keep two shards")
 	}
 	if alone, _ := s.mustSalvage(place); len(alone.Contents) != 2 {
 		t.Error("the place alone should give two shards")

@@ -29,6 +29,8 @@ type later struct {
 	db     *pebble.DB
 	shards []*remains
 	serial atomic.Uint64
+	// onAdd, unless it is nil, sees each new line first. It is set only while one shard at a time is exported.
+	onAdd func(*line)
 }
 
 // The tables of a later.
@@ -41,14 +43,9 @@ const (
 )
 
 func openLater(scratch replay.Scratch, shards []*remains) (*later, error) {
-	db, err := pebble.Open(filepath.Join(scratch.Dir, "later"), &pebble.Options{DisableWAL: true, Logger: quiet{pebble.DefaultLogger},
-		EventListener: &pebble.EventListener{BackgroundError: scratch.Failed}})
+	db, err := scratch.OpenSorter(filepath.Join(scratch.Dir, "later"))
 	return &later{db: db, shards: shards}, err
 }
-
-type quiet struct{ pebble.Logger }
-
-func (quiet) Infof(string, ...any) {}
 
 func (l *later) Close() error { return l.db.Close() }
 
@@ -83,6 +80,9 @@ func (l *later) add(at position, nth uint64, what line) {
 		must(0, must(closer, err).Close())
 		return
 	}
+	if l.onAdd != nil {
+		l.onAdd(&what)
+	}
 	l.noteKnown(what)
 	l.set(append(subjects.Key(), what.subject()...), nil)
 	l.set(append(lines.Key(uint64(at.Clock), uint64(at.Wall), at.Entries, nth), what.subject()...), must(json.Marshal(what)))
@@ -93,10 +93,13 @@ func (l *later) addUnlogged(clock domain.IDTime, what line) {
 	l.add(position{Clock: clock, Wall: domain.WallTime(what.At.UnixNano())}, l.serial.Add(1), what)
 }
 
-// isCut reports whether an act is the cut of an audit or a backup, which changes nothing.
-func isCut(act call.Act) bool {
-	_, is := act.Request.(*call.Cut)
-	return is
+// needsNoRepeat reports whether an act changes nothing in a restored cluster: it is the cut of an audit or a backup, or is about the old one's servers.
+func needsNoRepeat(act call.Act) bool {
+	switch act.Request.(type) {
+	case *call.Cut, *call.SetLayout, *call.ConsentToRepair:
+		return true
+	}
+	return false
 }
 
 // apply applies an entry that follows the cut, and notes what it did.
@@ -104,7 +107,7 @@ func (l *later) apply(s *shard.Shard, e *shard.Entry, at position) {
 	acts := s.CountActs()
 	s.Apply(e)
 	var done []line
-	for _, act := range slices.DeleteFunc(s.ActsSince(acts), isCut) {
+	for _, act := range slices.DeleteFunc(s.ActsSince(acts), needsNoRepeat) {
 		done = append(done, actLine(s.Self, act))
 	}
 	for p, state := range s.Coordinator.Changes() {
@@ -114,7 +117,7 @@ func (l *later) apply(s *shard.Shard, e *shard.Entry, at position) {
 			done = append(done, outcomeLine(s.Self, &p.Record))
 		}
 	}
-	for nth, what := range done {
+	for nth, what := range append(done, cancelsOfAbsent(s, e)...) {
 		l.add(at, uint64(nth), what)
 	}
 	for _, batch := range e.Batches {
@@ -122,9 +125,9 @@ func (l *later) apply(s *shard.Shard, e *shard.Entry, at position) {
 			continue
 		}
 		for i, body := range batch.Messages {
-			if d, ok := s.Decode(body).(*commit.Decision); ok && d.Commit {
-				key := d.ID.AppendKey(traces.Key(uint64(batch.From), uint64(s.Self), batch.First+uint64(i)))
-				l.set(key, must(json.Marshal(trace{e.IDClock, traceLine(batch.From, e.Wall, d)})))
+			for _, id := range commit.CommitsIn(s.Decode(body)) {
+				key := id.AppendKey(traces.Key(uint64(batch.From), uint64(s.Self), batch.First+uint64(i)))
+				l.set(key, must(json.Marshal(trace{e.IDClock, traceLine(batch.From, e.Wall, id)})))
 			}
 		}
 	}

@@ -24,8 +24,10 @@ type line struct {
 	State    string `json:"state,omitempty"`
 	Reason   string `json:"reason,omitempty"`
 	Captured int64  `json:"captured,omitempty,string"`
-	// Terms are as the JSON API has them. They are absent if only another shard than the coordinator knew of the payment.
+	// Terms are as the JSON API has them. They are absent if only another shard than the coordinator knew of the payment, or its id was cancelled first.
 	Terms json.RawMessage `json:"terms,omitempty"`
+	// Unconfirmed says that a later leader may have replaced its entry. Only a caller who was given that answer may repeat it.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 
 	Caller  string            `json:"caller,omitempty"`
 	Act     string            `json:"act,omitempty"`
@@ -73,11 +75,14 @@ func outcomeLine(of domain.ShardID, r *commit.Record) line {
 }
 
 func termsOf(r *commit.Record) json.RawMessage {
+	if len(r.Terms.Legs) == 0 {
+		return nil
+	}
 	return must(protojson.MarshalOptions{UseProtoNames: true}.Marshal(wire.TermsOut(&r.Terms)))
 }
 
-func traceLine(coordinator domain.ShardID, at domain.WallTime, d *commit.Decision) line {
-	return line{Kind: aPayment, Shard: coordinator, At: date(at), ID: d.ID.String(), State: domain.Committed.String()}
+func traceLine(coordinator domain.ShardID, at domain.WallTime, id domain.PaymentID) line {
+	return line{Kind: aPayment, Shard: coordinator, At: date(at), ID: id.String(), State: domain.Committed.String()}
 }
 
 func actLine(of domain.ShardID, a call.Act) line {

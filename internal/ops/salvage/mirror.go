@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ const copyEvery = 500 * time.Millisecond
 type Mirror struct {
 	From, To string
 	Keys     []age.Identity
-	// Cluster chooses one of several. By default it follows the one that ran last, through restores.
+	// Cluster chooses one of several. By default it follows a cluster until a restore has marked it, and then the next.
 	Cluster string
 	// Scratch is a folder to make and work in, which it locks. It needs room for the live state and the logs.
 	Scratch string
@@ -135,6 +136,7 @@ func (m Mirror) keepApplying(ctx context.Context, c *copying, began time.Time) e
 // apply stores the newest cut.
 //
 // Invariant (durability): it keeps the bases from which that cut has just been reached, and all that follows them.
+// It keeps whatever comes before a gap too, since that may be another history, which nothing else has.
 func (m Mirror) apply(ctx context.Context, to backup.Place, lag Lag, began time.Time) error {
 	report, err := Run(ctx, Options{From: m.To, Keys: m.Keys, Cluster: lag.Cluster, Scratch: filepath.Join(m.Scratch, "round"), Cut: InPlace, recipients: lag.recipients})
 	if err != nil {
@@ -143,8 +145,8 @@ func (m Mirror) apply(ctx context.Context, to backup.Place, lag Lag, began time.
 	if report.unstored != nil || lag.replaced {
 		return report.unstored
 	}
-	for id, start := range report.starts {
-		if err := to.Trim(ctx, backup.Source{Cluster: lag.Cluster, Shard: id}, start, began); err != nil {
+	for id, applied := range report.applied {
+		if err := to.Trim(ctx, backup.Source{Cluster: lag.Cluster, Shard: id}, applied, began); err != nil {
 			return err
 		}
 	}
@@ -161,6 +163,8 @@ type copying struct {
 	// The last survey found these bases, in this listing. The listing is nil if another survey is due.
 	bases  map[backup.Source][]*backup.Base
 	listed []backup.Object
+	// stranger says that it found a later cluster, which has not replaced the one that is followed.
+	stranger error
 
 	// stalled says that the mirror's point stands still, perhaps because it has lost what was copied.
 	stalled atomic.Bool
@@ -178,7 +182,11 @@ func (c *copying) survey(ctx context.Context) error {
 	if err != nil || listed != nil && slices.Equal(listed, c.listed) {
 		return err
 	}
-	s := &salvage{Options: Options{Cluster: c.chosen}, ctx: ctx, lessons: c.lessons}
+	cluster, err := c.choose(ctx)
+	if err != nil {
+		return err
+	}
+	s := &salvage{Options: Options{Cluster: cluster}, ctx: ctx, lessons: c.lessons}
 	bases, plan, err := s.findPlan(c.from)
 	if errors.Is(err, backup.ErrNoPlan) {
 		return fmt.Errorf("in %s %w: check the address, or wait for the cluster's first backups", c.from, backup.ErrNoPlan)
@@ -200,7 +208,7 @@ func (c *copying) survey(ctx context.Context) error {
 		}
 		c.bases[b.Source] = append(c.bases[b.Source], b)
 	}
-	if !s.passedOver { // or else only logs need come for there to be another cluster to follow
+	if len(s.passedOver) == 0 && c.stranger == nil { // or else only logs or a mark need come for there to be another cluster to follow
 		c.listed = listed
 	}
 	c.mu.Lock()
@@ -245,13 +253,15 @@ func (c *copying) round(ctx context.Context) {
 			c.damaged = append(c.damaged, base)
 			c.listed = nil
 		}
-		if problem == nil {
+		if problem == nil || errors.Is(err, backup.ErrForked) {
 			problem = err
 		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.problem = problem
+	if !errors.Is(c.problem, backup.ErrForked) { // which ends the mirror
+		c.problem = cmp.Or(problem, c.stranger)
+	}
 }
 
 func (c *copying) lag(ctx context.Context) (lag Lag, _ error) {
@@ -259,10 +269,14 @@ func (c *copying) lag(ctx context.Context) (lag Lag, _ error) {
 	lag.Cluster = c.cluster
 	lag.recipients = c.recipients
 	lag.replaced = c.replaced == c.cluster
-	if c.problem != nil {
-		lag.Problem = c.problem.Error()
-	}
+	problem := c.problem
 	c.mu.Unlock()
+	if errors.Is(problem, backup.ErrForked) {
+		return lag, problem
+	}
+	if problem != nil {
+		lag.Problem = problem.Error()
+	}
 	if err := c.to.BeginMirror(ctx, lag.Cluster); err != nil { // which fails after a takeover
 		return lag, err
 	}

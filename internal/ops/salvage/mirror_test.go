@@ -224,3 +224,12 @@ func TestTheServersApplyTheLogsIfTheCutCannotBeStored(t *testing.T) {
 		t.Error(said)
 	}
 }
+
+// dieWithAMirror stops the cluster, and a mirror that has caught up with it.
+func (s *scene) dieWithAMirror() *mirror {
+	m := s.mirror()
+	m.awaitApplied()
+	m.stop()
+	s.Kill(s.Servers()...)
+	return m
+}

@@ -55,10 +55,10 @@ func TestThreeDisastersWithMishapsRepeatNoTokenAndHideNoLoss(t *testing.T) {
 				s.Kill(s.Servers()...)
 				resume()
 
-				report, dir := s.loseAtRandom(random, middle)
+				report, dir, whole := s.loseAtRandom(random, middle)
 				expectOnce(t, later(t, dir, "payment"), nil)
 				s = s.replace(provision.Restore{Backup: dir, Replaces: s.killRecoveries(random, dir)})
-				s.expectAccountedFor(told, report, later(t, dir, "payment"))
+				s.expectAccountedFor(told, report, later(t, dir, "payment"), whole)
 				s.runAndKill(random, "activate", "--dir", s.Dir)
 				s.reopen(stolen)
 				s.expectHigherTokens(tokens)

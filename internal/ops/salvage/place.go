@@ -84,6 +84,7 @@ func (s *salvage) addRuns(r *remains, place backup.Place, bases []*backup.Base, 
 			}
 		}
 		c := s.courseOf(r, place, run)
+		c.unbrokenSince = runs[0].At.Clock
 		r.courses = append(r.courses, c)
 		if abandoned {
 			r.rivals = append(r.rivals, c)
@@ -97,7 +98,7 @@ func (s *salvage) addRuns(r *remains, place backup.Place, bases []*backup.Base, 
 
 func (s *salvage) courseOf(r *remains, place backup.Place, run backup.Run) *course {
 	c := &course{source: s.From, base: run.Base, life: run.Life, part: place.Part(s.ctx, run.Base, s.Keys), entries: replay.Shipped(s.ctx, place, run, s.Keys),
-		start: run.At, end: run.End(), growth: run.Growth()}
+		start: run.At, end: run.End(), applied: run.End(), growth: run.Growth()}
 	for _, l := range run.Logs {
 		r.encrypts = l.Sealed
 		for _, rival := range r.rivals {
@@ -146,7 +147,7 @@ func (s *salvage) findPlan(place backup.Place) ([]*backup.Base, backup.Plan, err
 		if len(s.disks) > 0 && s.Until.IsZero() {
 			return its, backup.Plan{}, nil
 		}
-		s.passedOver = true
+		s.passedOver = append(s.passedOver, its)
 		if s.Until.IsZero() {
 			s.note("Cluster %s has no point that can be restored, so an earlier cluster's is used.", last.Cluster)
 		} else {
@@ -165,7 +166,7 @@ func (s *salvage) findPlan(place backup.Place) ([]*backup.Base, backup.Plan, err
 func (s *salvage) checkRanUntil(place backup.Place, bases []*backup.Base, plan backup.Plan) error {
 	cluster := bases[0].Cluster
 	its := slices.DeleteFunc(slices.Clone(bases), func(b *backup.Base) bool { return b.Life.LaterLife(plan.Shards[0].Life) && !b.Life.FollowsLoss() })
-	replaced := s.passedOver || len(its) < len(bases) || plan.Summary().Generation < s.Last.Restored
+	replaced := len(s.passedOver) > 0 || len(its) < len(bases) || plan.Summary().Generation < s.Last.Restored
 	if s.Until.IsZero() || s.chosen || !replaced {
 		return nil
 	}
@@ -201,16 +202,13 @@ func (s *salvage) withoutOtherKeys(place backup.Place, bases []*backup.Base, pla
 }
 
 // noteUnread says what the place has after the cut, and could not be exported.
-func (s *salvage) noteUnread() (some bool) {
+func (s *salvage) noteUnread() {
 	for _, hole := range s.holes {
-		some = true
 		s.note("The log %s is damaged. It follows the cut, so it is left out.", hole.Log.Name)
 	}
 	for _, b := range s.locked {
 		if int(b.Shard) >= len(s.shards) || comparePoints(b.At, s.shards[b.Shard].end()) > 0 {
-			some = true
 			s.note("Shard %d's backup of %s is not exported, since it is encrypted to %q.", b.Shard, date(b.At.Wall).Format(dateFormat), b.Recipients)
 		}
 	}
-	return some
 }

@@ -152,6 +152,7 @@ func TestAClusterThatWasEmptiedAndRestoredAgainComesBackInItsLastLife(t *testing
 		check(t, server.Restore(t.Context(), server.Options{Bundle: s.Bundle(id), Log: slog.New(slog.DiscardHandler)}, place, ""))
 	}
 	check(t, s.Restart(s.Servers()...))
+	localtest.AllowSecondLife(t, s.Cluster)
 	check(t, provision.Change(t.Context(), s.Dir, func(f *provision.Folder) error {
 		check(t, f.AddRevoked(os.DevNull))
 		_, err := f.Activate(t.Context(), domain.Terminal(0, 1))

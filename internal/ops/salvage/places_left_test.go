@@ -27,6 +27,8 @@ func TestARestoreByHandWatchesItsPlaceAndMarksIt(t *testing.T) {
 	})
 	s.Kill(s.Servers()...)
 	r.Authority = s.AuthorityDir()
+	refuses(t, s.prepare(r), "give --stopped")
+	r.Stopped = true
 	check(t, s.prepare(r))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -38,10 +40,7 @@ func TestARestoreByHandWatchesItsPlaceAndMarksIt(t *testing.T) {
 func TestTheFirstPlaceHearsOfATakeoversGeneration(t *testing.T) {
 	t.Parallel()
 	s, copied := start(t, shipping(t)), t.TempDir()
-	m := s.mirror()
-	m.awaitApplied()
-	m.stop()
-	s.Kill(s.Servers()...)
+	m := s.dieWithAMirror()
 	check(t, os.CopyFS(copied, os.DirFS(s.Dir)))
 	s.replace(provision.Restore{Backup: m.To})
 	refuses(t, s.prepare(provision.Restore{Backup: m.From, Replaces: copied}), "used already")
@@ -94,7 +93,7 @@ func TestARestoreByHandToAnEarlierClustersPointMarksTheLast(t *testing.T) {
 	s := first.replace(provision.Restore{Backup: first.Config.Backups.Address})
 	s.awaitShipped()
 	s.Kill(s.Servers()...)
-	check(t, s.prepare(provision.Restore{Backup: s.Config.Backups.Address, Cluster: first.Config.ID, Generation: 11, Authority: s.AuthorityDir()}))
+	check(t, s.prepare(provision.Restore{Backup: s.Config.Backups.Address, Cluster: first.Config.ID, Generation: 11, Authority: s.AuthorityDir(), Stopped: true}))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	if log, err := s.RunUntilExit(ctx, 1); !strings.Contains(log, "has been replaced") {

@@ -3,7 +3,6 @@ package salvage
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -18,7 +17,7 @@ import (
 type Report struct {
 	Cluster string  `json:"cluster"`
 	Shards  []Shard `json:"shards"`
-	// NothingLost says that the cut is proven to have everything that the cluster confirmed.
+	// NothingLost is always false, since any disk may be an old copy. It stays for the programs that read it.
 	NothingLost   bool     `json:"nothing_lost"`
 	LaterPayments int      `json:"later_payments"`
 	LaterActs     int      `json:"later_acts"`
@@ -30,69 +29,49 @@ type Report struct {
 	// Replay leads from a place to the cut, if no disks were given.
 	Replay *clusterfile.Replay `json:"-"`
 
-	// starts are the points of the bases from which the backup leads to its own cut.
-	starts map[domain.ShardID]shard.Point
+	// applied has, of each shard, the stretch of unbroken logs that leads to the base of the backup's own cut.
+	applied map[domain.ShardID]backup.Stretch
 	// unstored is why the cut is not InPlace, though it should be.
 	unstored error
-	// unread says that the place has something after the cut that could not be exported.
-	unread bool
 }
 
 // A Shard is one shard's share of a Report.
 type Shard struct {
 	Shard domain.ShardID `json:"shard"`
-	// KeptThrough is the date of its last entry in the cut, and KnownThrough that of the last one that anything has.
-	KeptThrough  time.Time `json:"kept_through"`
+	// The cut has all that it confirmed before KeptThrough, and may have more.
+	KeptThrough time.Time `json:"kept_through"`
+	// KnownThrough is the date of the last of its entries that anything has.
 	KnownThrough time.Time `json:"known_through"`
-	// MayBeLost is nil if it is proven to have confirmed nothing after that.
-	MayBeLost *Interval `json:"may_be_lost"`
+	MayBeLost    Interval  `json:"may_be_lost"`
 }
 
-// An Interval is a time of which no record is left. Nothing shows when the shard stopped, so it ends with the salvage.
+// An Interval is all that follows KeptThrough. Nothing shows when the shard stopped, so it ends with the salvage.
 type Interval struct {
 	From time.Time `json:"from"`
 	To   time.Time `json:"to"`
 	Why  string    `json:"why"`
 }
 
-func (s Shard) inDoubt() bool { return s.MayBeLost != nil }
-
 func date(t domain.WallTime) time.Time { return time.Unix(0, int64(t)).UTC() }
 
 func (s *salvage) report(chosen, ends cut, disagreement error) *Report {
 	r := &Report{Cluster: s.Cluster, Manifest: &s.manifest, Contents: chosen.contents(), Replay: &clusterfile.Replay{Cluster: s.Cluster}}
-	r.starts = map[domain.ShardID]shard.Point{}
+	r.applied = map[domain.ShardID]backup.Stretch{}
 	for _, left := range s.shards {
 		if left.planned != nil {
-			r.starts[left.id] = left.planned.start
+			r.applied[left.id] = backup.Stretch{From: left.planned.unbrokenSince, To: left.planned.start.Clock}
 		}
 	}
-	// Then some disks went back, and nothing says whose, or when.
-	refuted := s.forked || disagreement != nil && !slices.ContainsFunc(s.shards[:len(ends.born())], func(r *remains) bool { return r.doubt != "" })
 	r.LaterPayments, r.LaterActs = s.later.count(aPayment), s.later.count(anAct)
-	r.unread = s.noteUnread()
+	s.noteUnread()
 	for id, end := range ends {
 		if id >= len(ends.born()) && (disagreement == nil || !end.isBorn(domain.ShardID(id))) {
 			continue
 		}
 		keeper := chosen[0].sharding().Forebear(domain.ShardID(id))
-		kept := chosen[keeper].Point().Wall
-		one := Shard{Shard: domain.ShardID(id), KeptThrough: date(kept), KnownThrough: date(cmp.Or(end.Point().Wall, kept))}
-		why, from := s.shards[id].doubt, one.KnownThrough
-		if refuted {
-			from = one.KeptThrough
-			why = disagreement.Error()
-		} else if end.Generation() < s.Last.Restored {
-			why = fmt.Sprintf("it lacks the activation of generation %d", s.Last.Restored)
-		}
-		for _, rival := range s.shards[id].rivals {
-			why = "its history forked, and only one side is kept"
-			from = date(min(domain.WallTime(from.UnixNano()), rival.end.Wall))
-		}
-		if why != "" {
-			one.MayBeLost = &Interval{from, time.Now().UTC(), why}
-		}
-		r.Shards = append(r.Shards, one)
+		kept, why := s.keptThrough(keeper, &chosen[keeper])
+		known := cmp.Or(end.Point().Wall, chosen[keeper].Point().Wall)
+		r.Shards = append(r.Shards, Shard{domain.ShardID(id), date(kept), date(known), Interval{date(kept), time.Now().UTC(), why}})
 		if id < len(chosen) {
 			r.Replay.Stops = append(r.Replay.Stops, replay.StopAt(chosen[id].life, chosen[id].logged))
 		} else {
@@ -102,8 +81,28 @@ func (s *salvage) report(chosen, ends cut, disagreement error) *Report {
 	return r
 }
 
-// NothingLost begins the line of a report that says so.
-const NothingLost = "Nothing is lost"
+// keptThrough returns a date before which a shard confirmed nothing that its part of the cut lacks, and why it is no later.
+//
+// Invariant (durability): it is the date of an entry that was applied, which is true of any disk, old or not.
+// A log's last entry will not do: a leader that is cut off logs it after its successor has confirmed a payment.
+func (s *salvage) keptThrough(id domain.ShardID, kept *state) (through domain.WallTime, why string) {
+	r := s.shards[id]
+	var applied shard.Point
+	for _, c := range r.courses {
+		applied = laterOf(applied, c.applied)
+	}
+	through, why = kept.logged.Wall, "the cut ends there"
+	if comparePoints(applied, kept.logged) < 0 {
+		through, why = applied.Wall, "nothing that was given shows that a later entry was confirmed"
+	}
+	if r.forkedAt != 0 {
+		return min(through, r.forkedAt), "its history forked, and only one side is kept"
+	}
+	if kept.Catalogue().Forgotten {
+		return 0, "it found that it had lost data, and nothing that was given shows from when"
+	}
+	return through, why
+}
 
 const dateFormat = "2006-01-02T15:04:05.000Z07:00"
 
@@ -115,18 +114,12 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "Cluster %s:\n", r.Cluster)
 	for _, s := range r.Shards {
 		fmt.Fprintf(&b, "  shard %d is kept through %s", s.Shard, s.KeptThrough.Format(dateFormat))
-		if s.KnownThrough != s.KeptThrough {
-			fmt.Fprintf(&b, ", and exported through %s", s.KnownThrough.Format(dateFormat))
+		if s.KnownThrough.After(s.KeptThrough) {
+			fmt.Fprintf(&b, ", and read through %s", s.KnownThrough.Format(dateFormat))
 		}
 		fmt.Fprintln(&b)
-		if lost := s.MayBeLost; lost != nil {
-			fmt.Fprintf(&b, "    may be lost: from %s until it stopped, since %s\n", lost.From.Format(dateFormat), lost.Why)
-		}
+		fmt.Fprintf(&b, "    may be lost: from %s until it stopped, since %s\n", s.MayBeLost.From.Format(dateFormat), s.MayBeLost.Why)
 	}
-	if r.NothingLost {
-		fmt.Fprintln(&b, NothingLost+": the disks prove that this is all that the cluster confirmed, if none of them is an older copy.")
-	} else {
-		fmt.Fprintf(&b, "%s has, in order, what is known and not kept: %d payments and %d acts.\n", LaterFile, r.LaterPayments, r.LaterActs)
-	}
+	fmt.Fprintf(&b, "%s has, in order, what is known and not kept: %d payments and %d acts.\n", LaterFile, r.LaterPayments, r.LaterActs)
 	return b.String()
 }

@@ -73,9 +73,7 @@ func shipping(t *testing.T) localcluster.Options {
 
 // sealing makes history that is sealed within seconds.
 func sealing(options localcluster.Options) localcluster.Options {
-	limits := domain.DefaultLimits()
-	limits.Shard.Window = 2 * time.Second
-	limits.Shard.SegmentRows = 4
+	limits := localtest.QuickSealing()
 	options.Limits = &limits
 	return options
 }
@@ -159,6 +157,7 @@ func (s *scene) replace(r provision.Restore) *scene {
 	r.Replaces = cmp.Or(r.Replaces, s.Dir)
 	var untouched string
 	if filepath.IsAbs(r.Backup) && backup.IsPlace(r.Backup) {
+		s.catchUp(r)
 		untouched = s.t.TempDir()
 		check(s.t, os.CopyFS(untouched, os.DirFS(r.Backup)))
 	}
@@ -196,6 +195,9 @@ func (s *scene) expectSameRows(r provision.Restore, untouched string) {
 
 type line struct {
 	Kind, ID, State, Act string
+	Reason               string
+	At                   time.Time
+	Unconfirmed          bool
 	Terms                struct {
 		Legs []struct{ Account, Amount string }
 	}
@@ -212,4 +214,16 @@ func later(t *testing.T, dir, kind string) (lines []line) {
 		}
 	}
 	return lines
+}
+
+// dialLeader returns the server that leads shard 0, and a client that uses no other.
+func (s *scene) dialLeader() (domain.MachineID, *client.Client) {
+	leader, err := s.Leader(s.t.Context(), 0)
+	check(s.t, err)
+	tls, err := client.LoadCredentials(localtest.Enrol(s.t, s.Cluster, "1.2"))
+	check(s.t, err)
+	near, err := client.Dial(s.t.Context(), client.Config{Servers: []string{s.Config.Server(leader).Door}, OnlyThese: true, TLS: tls})
+	check(s.t, err)
+	s.t.Cleanup(func() { near.Close() })
+	return leader, near
 }

@@ -88,6 +88,8 @@ func TestLogsOfTwoHistoriesAreNotJoined(t *testing.T) {
 
 func TestAMirrorStopsAtAForkWithBothSides(t *testing.T) { expectMirrorToStop(t, true) }
 
+func TestAMirrorStopsAtAForkThatNoLogStraddles(t *testing.T) { expectMirrorToStop(t, false) }
+
 func expectMirrorToStop(t *testing.T, straddles bool) {
 	shorttest.Skip(t)
 	applied := errors.New("it has applied what it has")

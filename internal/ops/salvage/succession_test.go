@@ -26,13 +26,20 @@ func (s *scene) prepare(r provision.Restore) error {
 	return err
 }
 
+func (s *scene) ships() (bool, error) {
+	watch := s.place().Watch(s.Config.Origin())
+	_, err := watch.Look(s.t.Context())
+	check(s.t, err)
+	return watch.Ships(s.t.Context())
+}
+
 func TestThePlaceShowsAnOldClusterRunningAndThenStopsIt(t *testing.T) {
 	t.Parallel()
 	s := start(t, shipping(t))
 	check(t, s.place().MarkReplaced(t.Context(), s.Config.ID, []byte("\x00This cluster has been replaced.")))
 	s.awaitShipped()
 	localtest.Eventually(t, func(ctx context.Context) error {
-		if err := s.CheckNotShipping(t.Context()); err == nil || !strings.Contains(err.Error(), "still run") {
+		if ships, err := s.ships(); !ships {
 			return errors.Join(err, errors.New("it is taken for stopped"))
 		}
 		return nil
@@ -40,7 +47,6 @@ func TestThePlaceShowsAnOldClusterRunningAndThenStopsIt(t *testing.T) {
 	refuses(t, s.prepare(provision.Restore{Backup: s.backUp(), Replaces: s.Dir}), "still run")
 	s.pay(0, 1) // since that mark is not signed
 	s.Kill(s.Servers()...)
-	check(t, s.CheckNotShipping(t.Context()))
 	check(t, s.prepare(provision.Restore{Backup: s.Config.Backups.Address, Replaces: s.Dir}))
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -64,8 +70,8 @@ func TestThePlaceRefusesAGenerationThatWasGiven(t *testing.T) {
 	next.Kill(next.Servers()...)
 	check(t, os.RemoveAll(filepath.Join(s.Config.Backups.Address, "bases", next.Config.ID)))
 	refuses(t, s.prepare(provision.Restore{Backup: from, Replaces: copied}), "used already")
-	refuses(t, s.prepare(provision.Restore{Backup: from, Generation: 1}), "used already")
-	check(t, s.prepare(provision.Restore{Backup: from, Generation: 2}))
+	refuses(t, s.prepare(provision.Restore{Backup: from, Generation: 1, Stopped: true}), "used already")
+	check(t, s.prepare(provision.Restore{Backup: from, Generation: 2, Stopped: true}))
 }
 
 func TestARunningMirrorEndsWithATakeoverByHand(t *testing.T) {
@@ -80,7 +86,7 @@ func TestARunningMirrorEndsWithATakeoverByHand(t *testing.T) {
 		rounds++
 		switch rounds {
 		case 5:
-			return s.prepare(provision.Restore{Backup: m.To, Generation: 11})
+			return s.prepare(provision.Restore{Backup: m.To, Generation: 11, Stopped: true})
 		case 6:
 			return errors.New("it runs on")
 		}
@@ -102,6 +108,7 @@ func TestALifeThatASecondRestoreGaveUpIsNotTakenUnasked(t *testing.T) {
 		check(t, s.WipeDisk(id))
 		check(t, server.Restore(t.Context(), server.Options{Bundle: s.Bundle(id), Log: slog.New(slog.DiscardHandler)}, place, ""))
 	}
+	localtest.AllowSecondLife(t, s.Cluster)
 	check(t, errors.Join(s.Restart(s.Servers()...), s.AddRevoked(os.DevNull)))
 	_, err := s.Activate(t.Context(), domain.Terminal(0, 1))
 	check(t, err)

@@ -27,11 +27,16 @@ func (l *later) addBetween(id domain.ShardID, since domain.WallTime, next *cours
 
 // eachLine visits what a part's rows and segments show to have happened after a date.
 func eachLine(id domain.ShardID, part backup.Part, since domain.WallTime, visit func(line)) error {
+	return eachLineSince(id, part, since, since, visit)
+}
+
+// eachLineSince is eachLine, but reads only the segments that were begun after another date.
+func eachLineSince(id domain.ShardID, part backup.Part, since, sealedSince domain.WallTime, visit func(line)) error {
 	note := func(isAct bool, key, value []byte) {
 		if isAct {
 			var act call.Act
 			rows.Decode(key, value, &act)
-			if act.At > since && !isCut(act) {
+			if act.At > since && !needsNoRepeat(act) {
 				visit(actLine(id, act))
 			}
 			return
@@ -41,7 +46,7 @@ func eachLine(id domain.ShardID, part backup.Part, since domain.WallTime, visit 
 		if at := authorisedAt(&record); at > since {
 			visit(holdLine(id, at, &record))
 		}
-		if record.Decided > since && len(record.Terms.Legs) > 0 {
+		if record.Decided > since {
 			visit(outcomeLine(id, &record))
 		}
 	}
@@ -52,7 +57,7 @@ func eachLine(id domain.ShardID, part backup.Part, since domain.WallTime, visit 
 		}
 	})
 	for _, g := range sealed {
-		if err == nil && g.Begun > since {
+		if err == nil && g.Begun > sealedSince {
 			err = eachSealed(part, &g, func(p segment.Payment) {
 				if !bytes.Equal(p.Key, shard.LineageKey) {
 					note(shard.IsSealedAct(p.Key), p.Key, p.Row)
@@ -108,7 +113,7 @@ func eachSealed(part backup.Part, g *shard.Segment, visit func(segment.Payment))
 // spreadWithin is how long an act may take to reach every shard that is up.
 const spreadWithin = domain.WallTime(10 * time.Second)
 
-// addPartActs notes the acts that every shard should have, that the cut has on some, and that a shard in doubt may have lost.
+// addPartActs notes the acts that every shard should have, that the cut has on some, and that another may have lost.
 // Otherwise a suspension would stay in force on only some shards, and nobody would know to repeat it.
 func (l *later) addPartActs(ends cut) {
 	has, acts := make([]map[string]bool, len(ends)), map[string]line{}
@@ -128,7 +133,7 @@ func (l *later) addPartActs(ends cut) {
 	}
 	for words, what := range acts {
 		mayHaveLost := func(r *remains) bool {
-			return r.doubt != "" && !has[r.id][words] && what.At.After(date(ends[r.id].Point().Wall-spreadWithin))
+			return !has[r.id][words] && what.At.After(date(ends[r.id].Point().Wall-spreadWithin))
 		}
 		if slices.ContainsFunc(l.shards[:len(ends)], mayHaveLost) {
 			l.addUnlogged(0, what)

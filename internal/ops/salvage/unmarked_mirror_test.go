@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 	"github.com/tollgate-clearing/tollgate/internal/server"
 )
@@ -20,8 +21,9 @@ func (s *scene) restoreAgain(from string, ids ...domain.MachineID) {
 	}
 }
 
-// activateAgain starts servers that have all been restored again.
+// activateAgain starts servers that have all been restored again, as earlier releases allowed.
 func (s *scene) activateAgain() error {
+	localtest.AllowSecondLife(s.t, s.Cluster)
 	folder, err := provision.Open(s.Dir)
 	check(s.t, err)
 	check(s.t, errors.Join(s.Restart(s.Servers()...), folder.AddRevoked(os.DevNull)))

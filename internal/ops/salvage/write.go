@@ -24,12 +24,11 @@ const chunkSize = 1 << 20
 // describe fills in what the cut's rows cannot tell the manifest.
 func (s *salvage) describe(report *Report, ends cut, shards int) {
 	found := &backup.Salvage{LaterActs: report.LaterActs, Revoked: s.revoked}
-	if report.unread {
-		found.LaterActs++ // for a suspension that may be there
-	}
 	for _, end := range ends {
 		found.Revoked = append(found.Revoked, end.Revoked...)
-		found.AllRevoked = found.AllRevoked || report.NothingLost && end.part != nil && !end.Catalogue().KeepsOut
+		if end.part != nil { // a lease from after the cut must be waited out too
+			s.manifest.MaxLease = max(s.manifest.MaxLease, end.MaxLease())
+		}
 	}
 	for _, dir := range s.Disks {
 		list, _ := backup.ReadRevoked(filepath.Join(dir, backup.RevokedFile)) // whatever can be read of it, even if the rest is damaged

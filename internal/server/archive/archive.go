@@ -138,8 +138,12 @@ func (p *Place) String() string { return p.address }
 // are durable; only Verify shows that it has them. After an error the name may hold anything, and must not be used again.
 func (p *Place) Put(ctx context.Context, name string, content io.ReaderAt, size int64) (Object, error) {
 	o := Object{Name: name, Size: size}
-	strong, weak := sha256.New(), md5.New() // S3 has the store check an upload's MD5
-	if _, err := io.CopyN(io.MultiWriter(strong, weak), io.NewSectionReader(content, 0, size), size); err != nil {
+	strong, weak := sha256.New(), md5.New()
+	hashes := io.Writer(strong)
+	if p.Folder() == "" { // S3 has the store check an upload's MD5
+		hashes = io.MultiWriter(strong, weak)
+	}
+	if _, err := io.CopyN(hashes, io.NewSectionReader(content, 0, size), size); err != nil {
 		return Object{}, fmt.Errorf("reading what is to be archived as %s: %w", name, err)
 	}
 	strong.Sum(o.SHA256[:0])

@@ -105,7 +105,7 @@ func (f folder) get(_ context.Context, name string, offset, length int64, to io.
 
 // ours matches the folders of a cluster's segments, without which a listing would mislead.
 // One of the whole place passes over any other that it cannot read, such as a volume's lost+found.
-var ours = regexp.MustCompile(`^(\.|[0-9a-f]{16}(/shard-\d+)?)$`)
+var ours = regexp.MustCompile(`^(\.|[0-9a-f]{16}(/shard-\d+|/heads)?)$`)
 
 func (f folder) list(ctx context.Context, folder, after string, visit func(Object) bool) error {
 	if _, err := os.Stat(string(f)); err != nil {

@@ -21,6 +21,9 @@ func (s *Segments) MarkLife(ctx context.Context, life domain.Generation, inherit
 	var errs []error
 	for _, p := range s.ByName {
 		_, err := p.Put(ctx, FreshName(name), strings.NewReader(text), int64(len(text)))
+		if err == nil && inherited.Number > 0 {
+			err = p.markHead(ctx, Label{Cluster: s.Cluster, Shard: s.Shard, Number: inherited.Number, Link: fmt.Sprintf("%x", inherited.Chain[:8]), Life: life})
+		}
 		errs = append(errs, err)
 	}
 	return errors.Join(errs...)

@@ -98,6 +98,9 @@ func (s *Segments) Put(ctx context.Context, place string, g, previous shard.Segm
 	if err == nil {
 		err = p.Verify(ctx, o)
 	}
+	if err == nil {
+		err = p.markHead(ctx, label)
+	}
 	if err != nil {
 		return shard.Copy{}, err
 	}

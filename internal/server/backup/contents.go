@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
@@ -115,12 +116,19 @@ func (c *Contents) has(a account) bool {
 // CheckAgreement fails if the rows show that a shard has lost data. It asks no leader, since a new one learns that late.
 // An audit makes the same checks, in package cut.
 func CheckAgreement(shards []Contents) error {
+	for id, c := range shards {
+		if c.Catalogue().Forgotten {
+			return fmt.Errorf("shard %d has lost confirmed data", id)
+		}
+	}
+	return CheckLinks(shards)
+}
+
+// CheckLinks fails unless the shards belong together. That is all that a salvage can ask, since one of them may know of a loss.
+func CheckLinks(shards []Contents) error {
 	var ends []*link.Ends
 	founded := foundedWith(shards)
 	for id, c := range shards {
-		if shard.CatalogueOf(c.kept).Forgotten {
-			return fmt.Errorf("shard %d has lost confirmed data", id)
-		}
 		if count := c.Sharding(founded).Count; count != len(shards) {
 			return fmt.Errorf("shard %d knows of %d shards, and not of %d", id, count, len(shards))
 		}
@@ -159,12 +167,15 @@ func checkCredits(shards []Contents) error {
 	return nil
 }
 
+// MaxLease returns the longest that a lease of the shard can last.
+func (c *Contents) MaxLease() time.Duration { return shard.MaxLeaseOf(c.kept, &c.leases) }
+
 // Describe sets the versions, the generation, the gaps and the ends, from every shard's contents.
 func (m *Manifest) Describe(shards []Contents) {
 	for _, c := range shards {
 		m.Generation = max(m.Generation, c.Generation())
 		m.Founded = c.Lineage().Founded
-		m.MaxLease = max(m.MaxLease, shard.MaxLeaseOf(c.kept, &c.leases))
+		m.MaxLease = max(m.MaxLease, c.MaxLease())
 		k := shard.CatalogueOf(c.kept)
 		m.Rehearsal = m.Rehearsal || k.Rehearsal
 		m.Floors = append(m.Floors, k.Floor)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
-	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
 // longestBase is how long a base may take. Rows that no base names are kept for that long.
@@ -29,7 +28,7 @@ func (k *Keeper) Expire(ctx context.Context, now shipper.Standing) error {
 	own := slices.DeleteFunc(slices.Clone(bases), func(b *Base) bool { return b.Shard != k.like.Shard })
 	kept, damaged, err := k.oldestNeeded(ctx, bases, own, k.horizon(bases, now))
 	if kept != nil {
-		err = k.place.expireBefore(ctx, k.like.Source, own, kept.At, dateOf(kept.At).Add(-longestBase))
+		err = k.place.expireWithin(ctx, k.like.Source, own, Stretch{To: kept.At.Clock}, dateOf(kept.At).Add(-longestBase))
 	}
 	if err == nil && damaged { // a segment that every later base has would keep the earlier ones for ever
 		return k.place.CheckHistory(ctx, own[len(own)-1], sharedHistory(own[0], own[len(own)-1]))
@@ -84,12 +83,17 @@ func sharedHistory(a, b *Base) (through uint64) {
 	return through
 }
 
-// expireBefore is Trim, given the shard's bases. It goes by the names of bases, so that a damaged one expires too.
-func (p Place) expireBefore(ctx context.Context, of Source, bases []*Base, oldest shard.Point, strays time.Time) error {
+// A Stretch is the id clocks from one up to another, which it lacks.
+type Stretch struct{ From, To domain.IDTime }
+
+func (s Stretch) has(t domain.IDTime) bool { return s.From <= t && t < s.To }
+
+// expireWithin is Trim, given the shard's bases. It goes by the names of bases, so that a damaged one expires too.
+func (p Place) expireWithin(ctx context.Context, of Source, bases []*Base, old Stretch, strays time.Time) error {
 	needed := map[string]bool{}
 	for _, b := range bases {
 		for _, o := range append([]Object{b.Object}, b.Rows...) {
-			if b.At.Clock >= oldest.Clock {
+			if !old.has(b.At.Clock) {
 				needed[o.Name] = true
 			} else if err := p.Remove(ctx, o.Name); err != nil {
 				return err
@@ -98,18 +102,18 @@ func (p Place) expireBefore(ctx context.Context, of Source, bases []*Base, oldes
 	}
 	isBase := func(o Object) bool {
 		_, _, ours := parseBase(o)
-		return ours
+		return ours && o.Name >= of.baseAt(old.From)
 	}
 	isLog := func(o Object) bool {
-		_, ours := of.parseLog(o)
-		return ours
+		l, ours := of.parseLog(o)
+		return ours && l.To.Clock >= old.From
 	}
 	isStray := func(o Object) bool {
 		date, err := time.Parse(rowsDate, path.Base(o.stem()))
 		return err == nil && o.stem() == of.rowsAt(date) && !needed[o.Name]
 	}
-	return errors.Join(p.removeBefore(ctx, of.folder("bases"), of.baseAt(oldest.Clock), isBase),
-		p.removeBefore(ctx, of.folder("logs"), of.logsFrom(oldest.Clock), isLog),
+	return errors.Join(p.removeBefore(ctx, of.folder("bases"), of.baseAt(old.To), isBase),
+		p.removeBefore(ctx, of.folder("logs"), of.logsFrom(old.To), isLog),
 		p.removeBefore(ctx, of.folder("rows"), of.rowsAt(strays), isStray))
 }
 

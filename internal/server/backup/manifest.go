@@ -78,7 +78,7 @@ type Manifest struct {
 // A Salvage is what those logs and disks knew beyond the backup's rows.
 type Salvage struct {
 	Revoked []domain.TerminalID `json:"revoked"`
-	// AllRevoked says that the cluster is proven to have confirmed no other revocation.
+	// AllRevoked means nothing now. The ids of earlier releases' manifests cover it.
 	AllRevoked bool `json:"all_revoked"`
 	// LaterActs counts those that an operator has to repeat.
 	LaterActs int `json:"later_acts"`

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -98,8 +99,13 @@ func (c *Copier) Forget() { c.end = shard.Point{} }
 // CatchUp copies the logs that the mirror lacks. Of some bases, oldest first, it copies those to which no logs lead.
 // The first is the one that the newest cut needs.
 func (c *Copier) CatchUp(ctx context.Context, bases []*Base) error {
-	if err := c.findEnd(ctx); err != nil {
-		return err
+	if c.end == (shard.Point{}) { // as it is whenever the mirror stands still
+		if err := c.findEnd(ctx); err != nil {
+			return err
+		}
+		if err := c.checkNotForked(ctx); err != nil {
+			return err
+		}
 	}
 	for i, b := range bases {
 		if err := c.reach(ctx, b, i == 0); err != nil {
@@ -141,7 +147,31 @@ func (c *Copier) reach(ctx context.Context, b *Base, first bool) error {
 	return nil
 }
 
+// ErrForked is the error of a mirror whose first place has gone on with another history.
+var ErrForked = errors.New("history has forked, as after its disks went back")
+
+// checkNotForked looks at the first log after the mirror's end. If that is of another history, it is copied, so that a salvage sees the fork too.
+func (c *Copier) checkNotForked(ctx context.Context) error {
+	if c.end == (shard.Point{}) {
+		return nil
+	}
+	for l, err := range c.From.Logs(ctx, c.Source, c.end.Clock+1) {
+		if err != nil || l.Life != c.start.Life || l.From.Entries > c.end.Entries || l.Continues(l.Life, c.end) {
+			return err
+		}
+		content, err := c.From.get(ctx, l.Object)
+		if err == nil {
+			_, err = c.To.putAndCheck(ctx, l.stem(), content)
+		}
+		return errors.Join(fmt.Errorf("shard %d's %w: keep %s for tollgate salvage, and mirror to an empty place", c.Shard, ErrForked, c.To), err)
+	}
+	return nil
+}
+
 func (c *Copier) startFrom(ctx context.Context, b *Base) error {
+	if err := c.checkNotForked(ctx); err != nil {
+		return err
+	}
 	if err := c.copyBase(ctx, b); err != nil {
 		return err
 	}
@@ -166,9 +196,6 @@ func (c *Copier) isBefore(b *Base) bool {
 }
 
 func (c *Copier) findEnd(ctx context.Context) error {
-	if c.end != (shard.Point{}) {
-		return nil
-	}
 	c.start = nil
 	bases, err := c.To.basesIn(ctx, c.folder("bases"))
 	if err != nil {
@@ -264,8 +291,8 @@ func (c *Copier) copyContent(ctx context.Context, from, to *Base) error {
 	return nil
 }
 
-// Trim removes from a mirror what comes before one of a shard's bases. It also removes the rows that were written before a date, and are of no base.
-func (p Place) Trim(ctx context.Context, of Source, oldest shard.Point, strays time.Time) error {
+// Trim removes from a mirror a stretch of a shard's bases and logs. It also removes the rows that were written before a date, and are of no base.
+func (p Place) Trim(ctx context.Context, of Source, old Stretch, strays time.Time) error {
 	if err := p.checkNotEnded(ctx, of.Cluster); err != nil {
 		return err
 	}
@@ -273,5 +300,5 @@ func (p Place) Trim(ctx context.Context, of Source, oldest shard.Point, strays t
 	if err != nil {
 		return err
 	}
-	return p.expireBefore(ctx, of, bases, oldest, strays)
+	return p.expireWithin(ctx, of, bases, old, strays)
 }

@@ -133,6 +133,11 @@ func (p basePart) Segment(g *shard.Segment) ([]byte, error) {
 	return content, p.base.blame(err)
 }
 
+// RunTo returns a base with the logs that follow it, up to the first that reaches an id clock.
+func (p Place) RunTo(ctx context.Context, b *Base, limit domain.IDTime) (Run, error) {
+	return p.runOf(ctx, b, limit)
+}
+
 // RunOf returns a base with every log that follows it.
 func (p Place) RunOf(ctx context.Context, b *Base) (Run, error) {
 	return p.runOf(ctx, b, endOfTime)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/exactname"
@@ -62,11 +61,11 @@ func (r Register) AddGeneration(ctx context.Context, origin string, g domain.Gen
 	return r.ofOrigin(origin).Add(ctx, Entry(fmt.Sprintf(generationFormat, g)))
 }
 
-// LastGeneration returns the highest that has been added, or that a base in the register's place has.
-func (r Register) LastGeneration(ctx context.Context, origin string) (last domain.Generation, _ error) {
+// LastEntered returns the highest generation that has been added. It takes one listing, and fails with ErrBare if that is empty.
+func (r Register) LastEntered(ctx context.Context, origin string) (last domain.Generation, _ error) {
 	entries, err := r.ofOrigin(origin).Read(ctx)
-	if err != nil {
-		return 0, err
+	if err == nil && len(entries) == 0 {
+		return 0, fmt.Errorf("%s: %w", r.place, ErrBare)
 	}
 	for e := range entries {
 		var g domain.Generation
@@ -74,9 +73,26 @@ func (r Register) LastGeneration(ctx context.Context, origin string) (last domai
 			last = max(last, g)
 		}
 	}
+	return last, err
+}
+
+// CatchUp adds a generation, unless the register has a later one, or may be a bare mount point's.
+func (r Register) CatchUp(ctx context.Context, origin string, g domain.Generation) error {
+	if last, err := r.LastEntered(ctx, origin); err != nil || last >= g {
+		return err
+	}
+	return r.AddGeneration(ctx, origin, g)
+}
+
+// LastGeneration returns the highest that has been added, or that a base in the register's place has.
+func (r Register) LastGeneration(ctx context.Context, origin string) (domain.Generation, error) {
+	last, bare := r.LastEntered(ctx, origin)
+	if bare != nil && !errors.Is(bare, ErrBare) {
+		return 0, bare
+	}
 	bases, err := Place{r.place}.Bases(ctx, "")
-	if err == nil && len(entries)+len(bases) == 0 {
-		return 0, fmt.Errorf("%s: %w", r.place, ErrBare)
+	if err == nil && len(bases) == 0 {
+		return last, bare
 	}
 	for _, b := range bases {
 		if b.Origin == origin && !b.Rehearsal {
@@ -84,40 +100,4 @@ func (r Register) LastGeneration(ctx context.Context, origin string) (last domai
 		}
 	}
 	return last, err
-}
-
-// shipsWithin is twice the time between a shard's logs.
-const shipsWithin = 2 * time.Second
-
-// Ships watches the place, and reports whether any shard of a cluster goes on adding logs. One that was on its way when a server died does not count.
-func (p Place) Ships(ctx context.Context, cluster string) (bool, error) {
-	bases, err := p.Bases(ctx, cluster)
-	if err != nil || len(bases) == 0 {
-		return false, err
-	}
-	next := map[Source]domain.IDTime{}
-	for _, b := range bases { // the id clock is never slower than time, and an hour allows for this machine's date
-		next[b.Source] = b.At.Clock.Add(max(time.Since(dateOf(b.At))-time.Hour, 0))
-	}
-	for _, wait := range []time.Duration{0, shipsWithin, shipsWithin} {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-			return false, ctx.Err()
-		}
-		added := false
-		for of, from := range next {
-			for l, err := range p.Logs(ctx, of, from) {
-				if err != nil {
-					return false, err
-				}
-				next[of] = l.To.Clock + 1
-				added = true
-			}
-		}
-		if !added {
-			return false, nil
-		}
-	}
-	return true, nil
 }

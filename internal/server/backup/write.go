@@ -221,7 +221,11 @@ func (w *Writer) create(path string, write func(io.Writer) error) (file File, er
 
 // Finish puts the backup in the place of the earlier one, or abandons it if its shards do not belong together, or do not follow from that one.
 func (w *Writer) Finish() (err error) {
-	if err := CheckAgreement(w.contents); err != nil {
+	check := CheckAgreement
+	if w.manifest.Salvage != nil {
+		check = CheckLinks
+	}
+	if err := check(w.contents); err != nil {
 		w.Abandon()
 		return fmt.Errorf("%w, so no backup was taken, and any earlier one is kept: see tollgate status", err)
 	}

@@ -11,13 +11,24 @@ import (
 )
 
 // takenAtOnce are the settings that a running server reads again. Any other waits for a restart, and so does a new one until it is listed here.
-var takenAtOnce = []string{"no_tickets", "reserve_megabytes", "machines", "replicas", "witness_moves", "witnesses", "founded", "unborn", "its own moves", "its own advertise", "names", "proxies", "leader_sites"}
+var takenAtOnce = []string{"limits", "published", "from_files", "repair_after", "no_tickets", "reserve_megabytes", "machines", "replicas", "witness_moves", "witnesses", "founded", "unborn", "its own moves", "its own advertise", "names", "proxies", "leader_sites"}
+
+// NeedRestart returns those of some settings that a running server does not read again.
+func NeedRestart(settings []string) []string {
+	return where(settings, func(name string) bool {
+		group, _, _ := strings.Cut(name, ".")
+		return !slices.Contains(takenAtOnce, group)
+	})
+}
+
+// ErrOtherCluster refuses a file in place of a cluster's own.
+var ErrOtherCluster = errors.New("the cluster file has another cluster's id")
 
 // ChangesSince compares the file with the one that a server started with, and names the settings that wait for its restart.
 // It fails if the file differs in what may never change.
 func (c *Config) ChangesSince(started *Config, self domain.MachineID) (waiting []string, _ error) {
 	if c.ID != started.ID {
-		return nil, errors.New("the cluster file has another cluster's id")
+		return nil, ErrOtherCluster
 	}
 	if err := c.Follows(started); err != nil {
 		return nil, err

@@ -37,6 +37,12 @@ func (c *Config) Check() error {
 	if c.ReserveMegabytes < 0 || c.ReserveMegabytes > 1<<40 {
 		return fmt.Errorf("reserve_megabytes is %d: give part of a disk's size, or leave it out for the default", c.ReserveMegabytes)
 	}
+	if c.FromFiles && c.Published.Edition > 0 {
+		return errors.New("from_files is set, but the cluster has published its layout, and keeps it for good: remove that line")
+	}
+	if c.RepairAfter != 0 && c.RepairAfter < time.Second {
+		return fmt.Errorf("repair_after is %s: give a time that outlasts a reboot, such as 10m, or leave it out for no repairs", c.RepairAfter)
+	}
 	if c.Pace < 0 || c.Pace > 50*time.Millisecond {
 		return fmt.Errorf("pace is %s: give 0s to 50ms", c.Pace)
 	}

@@ -16,6 +16,9 @@ const DefaultPace = 2 * time.Millisecond
 // DefaultLogMegabytes is the bound on the log of a cluster whose file gives none.
 const DefaultLogMegabytes = 2048
 
+// DefaultRepairAfter outlasts a reboot.
+const DefaultRepairAfter = 10 * time.Minute
+
 // A Config is the cluster file. Every server of a cluster has the same one,
 // except that addresses and folders may differ and may change.
 type Config struct {
@@ -43,6 +46,15 @@ type Config struct {
 	Archive          Archive       `yaml:"archive"`
 	Backups          Backups       `yaml:"backups,omitempty"`
 	Restore          *Restore      `yaml:"restore,omitempty"`
+	// RepairAfter is how long a replica or witness must be down before it is rebuilt on another server. A change needs no restart.
+	// A new cluster has DefaultRepairAfter. An upgraded one has zero, which is never, since its disks were not sized for a dead
+	// server's share. Set it once they are: a shard is then short for minutes, and not until someone wakes. See journal/repair.md.
+	RepairAfter time.Duration `yaml:"repair_after,omitempty"`
+	// FromFiles has commands change only the cluster's folder, and leave it to the operator to copy the file to every bundle. That keeps
+	// every change in files that can be reviewed, and lets seats move while shard 0 is down. It is off because a stale copy has lost payments,
+	// and a repair took 18 copies. Turn it on if another system must own the file, before anything is published. See journal/published-layout.md.
+	FromFiles bool      `yaml:"from_files,omitempty"`
+	Published Published `yaml:"published,flow,omitempty"`
 	// Founded is how many shards the cluster began with, if it has grown since. It decides where every key is, and never changes.
 	Founded int `yaml:"founded,omitempty"`
 	// Unborn is how many of the last shards tollgate grow has listed, and has yet to see born.

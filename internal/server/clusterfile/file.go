@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"go.yaml.in/yaml/v3"
 
@@ -19,7 +20,32 @@ const FileName = "cluster.yaml"
 
 // Load reads and checks a cluster file. Folders in it count from the file's own folder.
 func Load(path string) (*Config, error) {
-	return new(Loader).Load(path)
+	c, err := LoadAsWritten(path)
+	if err != nil {
+		return nil, err
+	}
+	base, err := filepath.Abs(filepath.Dir(path))
+	return c.From(base), err
+}
+
+// From returns the file with its relative folders counted from an absolute one.
+func (c *Config) From(base string) *Config {
+	c = c.clone()
+	for i := range c.Servers {
+		for _, folder := range []*string{&c.Servers[i].Data, &c.Servers[i].SyncMarker} {
+			if *folder != "" && !filepath.IsAbs(*folder) {
+				*folder = filepath.Join(base, *folder)
+			}
+		}
+	}
+	c.Archive.Places = slices.Clone(c.Archive.Places)
+	for i, place := range c.Archive.Places {
+		c.Archive.Places[i].Address = place.From(base)
+	}
+	if address := c.Backups.Address; address != "" && (Place{Address: address}).relative() {
+		c.Backups.Address = filepath.Join(base, address)
+	}
+	return c
 }
 
 // A Loader is for reading one file again and again.
@@ -28,8 +54,8 @@ type Loader struct {
 	last *Config
 }
 
-// Load returns the same Config as the last time if the file is the same.
-func (l *Loader) Load(path string) (*Config, error) {
+// LoadAsWritten returns the same Config as the last time if the file is the same.
+func (l *Loader) LoadAsWritten(path string) (*Config, error) {
 	text, err := readText(path)
 	if err != nil {
 		return nil, err
@@ -41,35 +67,15 @@ func (l *Loader) Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	base, err := filepath.Abs(filepath.Dir(path))
-	if err != nil {
-		return nil, err
-	}
-	for i := range c.Servers {
-		for _, folder := range []*string{&c.Servers[i].Data, &c.Servers[i].SyncMarker} {
-			if *folder != "" && !filepath.IsAbs(*folder) {
-				*folder = filepath.Join(base, *folder)
-			}
-		}
-	}
-	for i, place := range c.Archive.Places {
-		c.Archive.Places[i].Address = place.From(base)
-	}
-	if address := c.Backups.Address; address != "" && (Place{Address: address}).relative() {
-		c.Backups.Address = filepath.Join(base, address)
-	}
 	*l = Loader{text, c}
 	return c, nil
 }
 
 // LoadAsWritten is Load with relative folders left relative, for editing and copying.
-func LoadAsWritten(path string) (*Config, error) {
-	text, err := readText(path)
-	if err != nil {
-		return nil, err
-	}
-	return parseFile(path, text)
-}
+func LoadAsWritten(path string) (*Config, error) { return new(Loader).LoadAsWritten(path) }
+
+// Parse is LoadAsWritten for a file's text.
+func Parse(text string) (*Config, error) { return parse([]byte(text)) }
 
 func readText(path string) ([]byte, error) {
 	text, err := os.ReadFile(path)
@@ -107,16 +113,25 @@ func parse(text []byte) (*Config, error) {
 
 // Save checks the cluster file and writes it, in a way that is safe under a running server.
 func (c *Config) Save(path string) error {
-	if err := c.Check(); err != nil {
+	text, err := c.Text()
+	if err != nil {
 		return err
+	}
+	return atomicfile.Write(path, []byte(text), 0o644)
+}
+
+// Text checks the cluster file, and returns what Save would write.
+func (c *Config) Text() (string, error) {
+	if err := c.Check(); err != nil {
+		return "", err
 	}
 	text := bytes.NewBufferString("# A Tollgate cluster. Addresses, folders and limits may be edited. Ids and shards never change, and only `tollgate move` moves replicas and witnesses.\n")
 	encoder := yaml.NewEncoder(text)
 	encoder.SetIndent(2)
 	if err := errors.Join(encoder.Encode(c.shorten()), encoder.Close()); err != nil {
-		return fmt.Errorf("encode the cluster file: %w", err)
+		return "", fmt.Errorf("encode the cluster file: %w", err)
 	}
-	return atomicfile.Write(path, text.Bytes(), 0o644)
+	return text.String(), nil
 }
 
 // MarshalYAML puts a replica on one line.

@@ -123,6 +123,7 @@ func (c *Config) Successor(layout Layout) (*Config, error) {
 	next := c.clone()
 	next.ID = newID()
 	next.Restore = nil
+	next.Published = Published{}
 	if len(layout.Hosts) > 0 || len(layout.DoorHosts) > 0 || layout.Machines != 0 || layout.Doors != 0 {
 		fresh, err := New(c.complete(layout))
 		if err != nil {

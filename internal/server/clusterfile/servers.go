@@ -118,8 +118,12 @@ func (c *Config) Layout() domain.Layout {
 			l.Doors = append(l.Doors, s.ID)
 		}
 	}
+	l.ReplicaMoves = map[domain.ReplicaID]uint32{}
 	for _, r := range c.Replicas {
 		l.Replicas = append(l.Replicas, domain.Place{Shard: r.Shard, Machine: r.Machine})
+		if r.Moves > 0 {
+			l.ReplicaMoves[r.ID] = r.Moves
+		}
 	}
 	for shard, by := range c.Witnesses {
 		l.Witnesses[shard] = by

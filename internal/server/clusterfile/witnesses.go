@@ -81,17 +81,6 @@ func (c *Config) shareAHost(some, others []domain.MachineID) bool {
 	})
 }
 
-// SharingHosts returns the shards that have a witness on the same host as a replica.
-func (c *Config) SharingHosts() (shards []domain.ShardID) {
-	t := c.Topology()
-	for shard := range domain.ShardID(c.Shards()) {
-		if c.shareAHost(t.MachinesOf(shard), t.Witnesses(shard)) {
-			shards = append(shards, shard)
-		}
-	}
-	return shards
-}
-
 // NoFourthParty says why the witnesses of some replicated shard do not guard it against the fault of a whole machine. It is empty if all do.
 func (c *Config) NoFourthParty() string {
 	const risk = "so one machine that is resumed from a snapshot of its memory can lose confirmed payments"

@@ -17,6 +17,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
+	"github.com/tollgate-clearing/tollgate/internal/shard/packed"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -53,7 +54,7 @@ func (p Part) sealed(number uint64) (*shard.Segment, error) {
 
 // sealedRows are a segment's, from wherever this replica has them.
 type sealedRows struct {
-	postings iter.Seq2[domain.Posting, error]
+	postings history.Postings
 	payments iter.Seq2[segment.Payment, error]
 	file     *segment.Segment // nil if they are still in the store
 }
@@ -74,7 +75,7 @@ func (p Part) readFile(from history.Lender, g *shard.Segment, read func(sealedRo
 		if err != nil {
 			return err
 		}
-		return read(sealedRows{file.PostingsAfter(0), file.AllPayments(), file})
+		return read(sealedRows{file.AllPages(), file.AllPayments(), file})
 	})
 }
 
@@ -228,7 +229,7 @@ func scanSealed[Row any](p Part, choose func(sealedRows) iter.Seq2[Row, error], 
 // scanPostings visits the live postings in order, after the sealed ones if those are wanted.
 func (p Part) scanPostings(withSealed bool, visit func(_ domain.Posting, counts bool)) {
 	if withSealed {
-		scanSealed(p, func(r sealedRows) iter.Seq2[domain.Posting, error] { return r.postings }, func(posting domain.Posting, counts func(domain.AccountID) bool) {
+		scanSealed(p, func(r sealedRows) iter.Seq2[domain.Posting, error] { return packed.Postings(r.postings) }, func(posting domain.Posting, counts func(domain.AccountID) bool) {
 			visit(posting, counts(posting.Account))
 		})
 	}

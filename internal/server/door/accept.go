@@ -26,6 +26,7 @@ const (
 func (d *Door) greet(stranger *accept.Stranger) {
 	noticeDeath(stranger.Conn.Conn.(*net.TCPConn))
 	s := &metered{Conn: stranger.Conn, door: d, from: stranger.RemoteAddr()}
+	s.boundResends()
 	trust, resumptions := d.Keys.Trust(), d.Backend.Resumptions()
 	secure, err := stranger.Handshake(d.settings(), s)
 	if err != nil {
@@ -56,14 +57,7 @@ func (d *Door) greet(stranger *accept.Stranger) {
 	forgetCertificates(state)
 	s.alive, c.kill = context.WithCancel(context.Background())
 	c.alive = s.alive
-	if state.NegotiatedProtocol == "h2" {
-		c.http2 = newHTTP2(c)
-	}
-	if others := d.connect(who, c); c.http2 != nil && others >= freeConnections {
-		c.hold(http2Bytes)
-	} else if c.http2 != nil {
-		c.free.Store(freeCalls * callBytes)
-	}
+	others := d.connect(who, c)
 	// Asked after the connection is filed, so that a revocation is either seen here or evicts it.
 	revoked := d.Backend.Revoked(who.Terminal)
 	if revoked {
@@ -71,7 +65,7 @@ func (d *Door) greet(stranger *accept.Stranger) {
 		c.caller().restrict(c, d.now()+revokedFor)
 	}
 	if min(resumptions, c.caller().resumptions) != d.Backend.Resumptions() {
-		c.drop()
+		c.caller().hangUp() // on its other connections too, so that its next attempt begins afresh
 		return
 	}
 	d.makeRoom()
@@ -85,10 +79,22 @@ func (d *Door) greet(stranger *accept.Stranger) {
 	case frame.Protocol:
 		d.serveFrames(c)
 	case "h2":
-		d.grpcConns.Give(c.http2)
+		d.grpcConns.Give(c.carryHTTP2(others))
 	default:
-		d.httpConns.Give(&jsonConn{conn: c})
+		d.serveByFirstBytes(c, others)
 	}
+}
+
+// carryHTTP2 is told how many other connections its caller had when this one came.
+func (c *conn) carryHTTP2(others int) *http2Conn {
+	h := newHTTP2(c)
+	c.http2.Store(h)
+	if others >= freeConnections {
+		c.hold(http2Bytes)
+	} else {
+		c.free.Store(freeCalls * callBytes)
+	}
+	return h
 }
 
 // keepsOut returns the answer to every call of a caller that must wait after a restore, or an error if it is not even to be welcomed.
@@ -138,9 +144,10 @@ type conn struct {
 	free         atomic.Int64 // of those, how many are not counted
 	awaitedSince atomic.Int64 // when the last bytes of an unfinished frame came, or zero
 	claimsUntil  atomic.Int64 // until when it is taken to keep a place in a queue, or a lease
-	http2        *http2Conn   // if it carries gRPC
+	leases       atomic.Pointer[longLeases]
 
-	frames atomic.Pointer[frames] // if it carries frames
+	http2  atomic.Pointer[http2Conn] // if it carries gRPC over HTTP/2
+	frames atomic.Pointer[frames]    // if it carries frames
 
 	alive context.Context // until it is dropped
 	kill  context.CancelFunc
@@ -162,8 +169,8 @@ func (c *conn) drop() {
 		c.under.door.counts.connections.Add(-1)
 		c.recount()
 		c.kill()
-		if c.http2 != nil {
-			c.http2.endAll()
+		if h := c.http2.Load(); h != nil {
+			h.endAll()
 		}
 		if f := c.frames.Load(); f != nil {
 			go f.freeBuffer() // it waits for a read that has begun

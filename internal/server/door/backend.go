@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/router"
 	"github.com/tollgate-clearing/tollgate/internal/server/operator"
 )
@@ -28,6 +29,8 @@ type Backend interface {
 	Depart(domain.TerminalID)
 	// Resumptions is router.Router's.
 	Resumptions() uint32
+	// Version is the highest that any shard is known to have reached, so every server understands it.
+	Version() version.Number
 	// IDTime is the time for new ids, which goes out with every batch.
 	IDTime() domain.IDTime
 	// Revoked reports whether this server's replica has applied the revocation.

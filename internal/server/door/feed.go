@@ -5,6 +5,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
 )
 
@@ -16,6 +17,9 @@ const maxLongPages = 2
 //
 // A call either waits or reads, since the two together could take more than 2 s.
 func (e *errand) readFeed(f *wire.Feed) call.Answer {
+	if p := f.ReadBy(e.caller.id.Member(), e.door.Backend.Version() >= version.Fourth); p != nil {
+		return p
+	}
 	if f.Idle {
 		time.Sleep(call.HoldFor(e.waited())) // a follower at the end of a period asks again at once, and would otherwise spin
 		return f.Empty(false)
@@ -44,6 +48,9 @@ func (e *errand) readFeed(f *wire.Feed) call.Answer {
 	answers := e.askForParts(f, unread)
 	if p := f.Lost(answers); p != nil {
 		return p
+	}
+	if f.Terms != nil {
+		e.readTerms(f, answers)
 	}
 	page, moved := f.Merge(answers)
 	if p := firstProblem(answers); p != nil && !moved {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/experimental"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
@@ -43,7 +44,6 @@ func (d *Door) newGRPC() *grpc.Server {
 		// The pool's buffers are up to 32 times what is put in them, which the holdings would miss.
 		experimental.BufferPool(mem.NopBufferPool{}),
 		grpc.ConnectionTimeout(accept.Timeout),
-		grpc.MaxRecvMsgSize(maxMessage),
 		grpc.MaxConcurrentStreams(maxOpenCalls),
 		grpc.MaxHeaderListSize(8<<10),
 		// TLS has a read buffer already.
@@ -105,7 +105,7 @@ func asStream(m grpc.MethodDesc) grpc.StreamDesc {
 }
 
 func unknownCall(any, grpc.ServerStream) error {
-	return status.Error(codes.Unimplemented, "there is no such call: see the proto files")
+	return statusWith(codes.Unimplemented, domain.Refuse(domain.NotFound, "there is no such call: see the proto files"))
 }
 
 // admitted returns a call's handler, behind revocation and the limits on open calls. Every handler
@@ -118,7 +118,8 @@ func (d *Door) admitted(call grpc.StreamDesc) grpc.StreamHandler {
 			d.settle(v, true)
 			return statusOf(p)
 		}
-		counted := &countedStream{ServerStream: stream, ctx: context.WithValue(stream.Context(), visitKey{}, v),
+		source := grpc.ServerTransportStreamFromContext(stream.Context()).(transportStream)
+		counted := &countedStream{ServerStream: stream, source: source, ctx: context.WithValue(stream.Context(), visitKey{}, v),
 			held: streamOf(stream.Context()), plain: !call.ClientStreams}
 		defer counted.held.serve(vacate)()
 		err := call.Handler(impl, counted)
@@ -127,12 +128,18 @@ func (d *Door) admitted(call grpc.StreamDesc) grpc.StreamHandler {
 	}
 }
 
+type transportStream interface {
+	messageSource
+	RecvCompress() string
+}
+
 // A countedStream tells the holdings of its messages. It receives only parcels.
 type countedStream struct {
 	grpc.ServerStream
-	ctx   context.Context
-	held  *http2Stream
-	plain bool // it has one request, which is held to the end
+	source transportStream
+	ctx    context.Context
+	held   *http2Stream
+	plain  bool // it has one request, which is held to the end
 }
 
 func (s *countedStream) Context() context.Context { return s.ctx }
@@ -154,7 +161,10 @@ func (s *countedStream) RecvMsg(m any) error {
 }
 
 // receive has a plain call take its turn to be read, so that a caller's long messages do not all arrive at once.
-func (s *countedStream) receive(v *visit, message *raw) error {
+func (s *countedStream) receive(v *visit, message *raw) (err error) {
+	if name := s.source.RecvCompress(); name != "" && name != encoding.Identity { // gRPC would compress the answers too
+		return compressed()
+	}
 	if turns := s.held.conn.caller().receiving; s.plain {
 		asked := time.Now()
 		select {
@@ -167,7 +177,12 @@ func (s *countedStream) receive(v *visit, message *raw) error {
 	}
 	s.held.beginReceiving(s.plain)
 	defer s.held.endReceiving()
-	return s.ServerStream.RecvMsg(message)
+	if s.plain {
+		*message, err = readOnlyMessage(s.source)
+	} else {
+		*message, err = readMessage(s.source)
+	}
+	return err
 }
 
 // SendMsg gives gRPC one message at a time, since thousands of short ones would take far more than their bytes.
@@ -227,13 +242,7 @@ func (s chargedStream) SendMsg(m any) error {
 func (d *Door) servePlain(m method) grpc.StreamHandler {
 	return func(_ any, stream grpc.ServerStream) error {
 		c, in := connOf(stream.Context()).caller(), m.input.New().Interface()
-		request := parcel{decode: func(data []byte) *domain.Problem {
-			defer d.spendDecoding(c, len(data), 1, d.now())
-			if proto.Unmarshal(data, in) != nil {
-				return wire.Undecodable(string(m.Input().Name()))
-			}
-			return nil
-		}}
+		request := parcel{decode: d.decoderInto(c, in)}
 		if err := request.receive(stream); err != nil {
 			return asStatus(err)
 		}
@@ -242,6 +251,17 @@ func (d *Door) servePlain(m method) grpc.StreamHandler {
 			return statusOf(p)
 		}
 		return stream.SendMsg(out)
+	}
+}
+
+// decoderInto is for a plain call's message.
+func (d *Door) decoderInto(c *caller, in proto.Message) func([]byte) *domain.Problem {
+	return func(data []byte) *domain.Problem {
+		defer d.spendDecoding(c, len(data), 1, d.now())
+		if proto.Unmarshal(data, in) != nil {
+			return wire.Undecodable(string(in.ProtoReflect().Descriptor().Name()))
+		}
+		return nil
 	}
 }
 
@@ -340,9 +360,12 @@ func asStatus(err error) error {
 	return err
 }
 
-func statusOf(p *domain.Problem) error {
+func statusOf(p *domain.Problem) error { return statusWith(grpcCode(p), p) }
+
+// statusWith is for a refusal whose code gRPC's own rules give.
+func statusWith(code codes.Code, p *domain.Problem) error {
 	out := wire.ProblemOut(p)
-	s, err := status.Newf(grpcCode(p), "%s: %s", p.Reason, out.Message).WithDetails(out)
+	s, err := status.Newf(code, "%s: %s", p.Reason, out.Message).WithDetails(out)
 	if err != nil {
 		panic(err) // wire.ProblemOut makes only valid messages, and the code is never OK
 	}

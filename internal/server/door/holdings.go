@@ -130,9 +130,9 @@ func largest[K comparable, V any](in map[K]V, size func(V) int) (found K) {
 // Sessions' outboxes and net/http keep their own time.
 func (c *conn) stalled(now time.Duration) bool {
 	awaited := time.Duration(c.awaitedSince.Load())
-	if c.http2 != nil {
+	if h := c.http2.Load(); h != nil {
 		var unsent time.Duration
-		awaited, unsent = c.http2.waiting()
+		awaited, unsent = h.waiting()
 		if unsent != 0 && now-unsent > stuckAfter {
 			return true
 		}
@@ -148,7 +148,12 @@ func bytesIn[T any](list []T) int { return cap(list) * int(unsafe.Sizeof(list[0]
 // answerBytes says roughly how much memory an answer takes until it is encoded.
 func answerBytes(answer call.Answer) int {
 	switch a := answer.(type) {
-	case *domain.Payment, *domain.Standing, *domain.Lease, *domain.Released, *domain.Done:
+	case *domain.Payment:
+		if a.Detail != nil {
+			return smallBytes + len(a.Detail.Terms.Details)
+		}
+		return smallBytes
+	case *domain.Standing, *domain.Lease, *domain.Released, *domain.Done:
 		return smallBytes
 	case *domain.Account:
 		return smallBytes + bytesIn(a.Delegates)
@@ -167,5 +172,5 @@ func answerBytes(answer call.Answer) int {
 }
 
 func termsBytes(t *domain.Terms) int {
-	return smallBytes + bytesIn(t.Legs) + 2*bytesIn(t.Fences) + bytesIn(t.Voters) + len(t.Memo) // fences have names
+	return smallBytes + bytesIn(t.Legs) + 2*bytesIn(t.Fences) + bytesIn(t.Voters) + len(t.Memo) + len(t.Details) // fences have names
 }

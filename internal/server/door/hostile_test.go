@@ -333,6 +333,18 @@ func TestACertificateExpiresByTheDateAsItIsNow(t *testing.T) {
 	}
 }
 
+func TestTheDoorCountsCallersWhoseCertificatesExpireSoon(t *testing.T) {
+	var off atomic.Int64
+	r := newRig(t, func(c *Config) { c.Date = func() time.Time { return time.Now().Add(time.Duration(off.Load())) } })
+	r.connect(alice, false)
+	for days, want := range map[time.Duration]int64{31: 0, 29: 1} {
+		off.Store(int64(identity.DefaultValidity - days*24*time.Hour))
+		if got := r.door.expiring(); got != want {
+			t.Errorf("with %d days left, it counts %d", days, got)
+		}
+	}
+}
+
 func TestTheDoorSweepsByItself(t *testing.T) {
 	var off atomic.Int64
 	r := newSweepingRig(t, 10*time.Millisecond, func(c *Config) {

@@ -44,6 +44,7 @@ type http2Conn struct {
 	*conn
 
 	// These are the reader's.
+	early      earlyBytes
 	in         scanner
 	newest     uint32 // the stream of the last headers
 	configured bool   // the first settings have come
@@ -87,7 +88,7 @@ func newHTTP2(c *conn) *http2Conn {
 // Read stops at each frame, so a debt is paid before the next, and newest is right when gRPC calls begin.
 func (h *http2Conn) Read(b []byte) (int, error) {
 	h.under.repay()
-	n, err := h.conn.Read(b[:min(len(b), h.in.wanted())])
+	n, err := h.early.readBefore(h.conn, b[:min(len(b), h.in.wanted())])
 	h.in.scan(b[:n], h.arrives)
 	return n, err
 }
@@ -214,7 +215,7 @@ type streamKey struct{}
 
 // beginStream is called by gRPC's reader, when it has read a call's headers. Every call is a request, whatever becomes of it.
 func (d *Door) beginStream(ctx context.Context, info *tap.Info) (context.Context, error) {
-	h, now := connOf(ctx).http2, d.now()
+	h, now := connOf(ctx).http2.Load(), d.now()
 	text, fields := measure(info.Header)
 	text += len(info.FullMethodName)
 	// HPACK lets a few bytes stand for many headers.

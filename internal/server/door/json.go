@@ -30,6 +30,7 @@ const headBytes = 12 << 10
 // A jsonConn holds what has been read of its present request.
 type jsonConn struct {
 	*conn
+	early earlyBytes
 
 	mu   sync.Mutex
 	read int // since the last answer
@@ -39,7 +40,7 @@ type jsonConn struct {
 func requestBytes(read int) int { return 2*read + min(read, headBytes)*fieldBytes/8 }
 
 func (j *jsonConn) Read(b []byte) (int, error) {
-	n, err := j.conn.Read(b)
+	n, err := j.early.readBefore(j.conn, b)
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.hold(requestBytes(j.read+n) - requestBytes(j.read))
@@ -94,25 +95,44 @@ func (d *Door) serveHTTP(methods map[string]method, w http.ResponseWriter, r *ht
 	v := &visit{conn: from}
 	// net/http reads what remains of a body before it answers.
 	http.NewResponseController(w).SetReadDeadline(time.Now().Add(httpTimeout))
-	var out proto.Message
+	ctx := context.WithValue(r.Context(), visitKey{}, v)
+	m, known := methods[r.URL.Path]
 	vacate, p := d.admit(from, false)
 	if p == nil {
 		defer vacate()
-		if m, ok := methods[r.URL.Path]; ok && r.Method == http.MethodPost {
-			out, p = d.serveJSON(context.WithValue(r.Context(), visitKey{}, v), from, m, w, r)
+		p = checkHTTP(r, known)
+	}
+	var out proto.Message
+	if isGRPC(r) {
+		var err error
+		if p != nil {
+			err = statusOf(p)
 		} else {
-			p = domain.Refuse(domain.NotFound, "there is no such call: POST to a path like /tollgate.v1.Clearing/Pay")
+			out, err = d.serveGRPCBody(ctx, from, m, w, r)
 		}
+		d.settle(v, err != nil)
+		writeGRPC(w, from, out, err)
+		return
+	}
+	if p == nil {
+		out, p = d.serveJSON(ctx, from, m, w, r)
 	}
 	d.settle(v, p != nil)
 	writeJSON(w, from, out, p)
 }
 
-func (d *Door) serveJSON(ctx context.Context, from *conn, m method, w http.ResponseWriter, r *http.Request) (proto.Message, *domain.Problem) {
+func checkHTTP(r *http.Request, knownPath bool) *domain.Problem {
+	if !knownPath || r.Method != http.MethodPost {
+		return domain.Refuse(domain.NotFound, "there is no such call: POST to a path like /tollgate.v1.Clearing/Pay. For a stream, health or reflection, offer only h2")
+	}
 	// A browser that holds a certificate would present it for any page's request.
 	if r.Header.Get("Origin") != "" {
-		return nil, domain.Refuse(domain.NotPermitted, "web pages may not call the door: call it from a program, with no Origin header")
+		return domain.Refuse(domain.NotPermitted, "web pages may not call the door: call it from a program, with no Origin header")
 	}
+	return nil
+}
+
+func (d *Door) serveJSON(ctx context.Context, from *conn, m method, w http.ResponseWriter, r *http.Request) (proto.Message, *domain.Problem) {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxMessage))
 	if _, large := errors.AsType[*http.MaxBytesError](err); large {
 		return nil, domain.Refuse(domain.TooLarge, "the body is over 1 MiB: split the request")
@@ -121,7 +141,7 @@ func (d *Door) serveJSON(ctx context.Context, from *conn, m method, w http.Respo
 	p := visitOf(ctx).decodePlain(body, func(body []byte) (p *domain.Problem) {
 		if began := d.now(); err == nil && len(body) > 0 {
 			if err = readJSON(body, in); err == nil {
-				p = m.amounts.Check(body)
+				p = m.rules.Check(body)
 			}
 			d.spendDecoding(from.caller(), len(body), 1, began)
 		}

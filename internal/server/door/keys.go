@@ -18,8 +18,8 @@ type Keys interface {
 	SignReceipt(statement []byte, signed, decided time.Time) (signature, certificate []byte, _ error)
 }
 
-// The server's order decides. gRPC clients offer only h2, and curl offers
-// both, so the handshake alone tells gRPC from JSON.
+// The server's order decides. Most gRPC clients offer only h2, and curl offers
+// both, so JSON always comes over HTTP/1.1. See grpchttp1.go for a gRPC client that offers both.
 var protocols = []string{frame.Protocol, "http/1.1", "h2"}
 
 func (d *Door) settings() *tls.Config {
@@ -44,4 +44,20 @@ func (d *Door) Behind() (ids []domain.TerminalID) {
 	}
 	slices.Sort(ids)
 	return ids
+}
+
+// expiresSoon leaves time to reach every terminal.
+const expiresSoon = 30 * 24 * time.Hour
+
+// expiring counts the callers that are connected with a certificate that expires soon.
+func (d *Door) expiring() (callers int64) {
+	soon := d.dateAt(d.now()).Add(expiresSoon).Unix()
+	for _, c := range d.allCallers() {
+		c.mu.Lock()
+		if slices.ContainsFunc(c.conns, func(conn *conn) bool { return conn.notAfter < soon }) {
+			callers++
+		}
+		c.mu.Unlock()
+	}
+	return callers
 }

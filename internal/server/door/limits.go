@@ -1,6 +1,8 @@
 package door
 
 import (
+	"cmp"
+
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
 	"github.com/tollgate-clearing/tollgate/internal/server/identity"
@@ -9,10 +11,22 @@ import (
 // asGoodAsNoLimit caps a caller's limits, so that their multiples do not overflow.
 const asGoodAsNoLimit = 1 << 27
 
+// SetLimits replaces those of its Config, for callers that are connected too. One that has too many connections keeps them until it opens another.
+func (d *Door) SetLimits(limits domain.Limits) {
+	d.newLimits.Store(&limits)
+	for _, c := range d.allCallers() {
+		c.mu.Lock()
+		d.fitLimits(c)
+		c.mu.Unlock()
+	}
+}
+
+func (d *Door) presentLimits() *domain.Limits { return cmp.Or(d.newLimits.Load(), &d.Limits) }
+
 func (d *Door) limitsOf(role identity.Role) domain.CallerLimits {
-	limits := d.Limits.Gateway
+	limits := d.presentLimits().Gateway
 	if role == identity.RoleTerminal {
-		limits = d.Limits.Terminal
+		limits = d.presentLimits().Terminal
 	}
 	for _, limit := range []*int{&limits.RequestsPerSecond, &limits.InFlight, &limits.Connections} {
 		*limit = min(*limit, asGoodAsNoLimit)

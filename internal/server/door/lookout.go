@@ -63,6 +63,7 @@ func (l *Lookout) Tick() {
 	l.findTroubled()
 	reach, blame := l.findReach(now)
 	l.tellReach(reach)
+	d.recall()
 	l.sendAway(blame, now)
 	l.usher.tick(now)
 }

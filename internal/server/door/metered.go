@@ -31,6 +31,8 @@ type metered struct {
 	// These are for gRPC and JSON, which the poller does not time: how long the door's own pauses
 	// may have held up the bytes that are still in the socket, and those that were last read.
 	socketHeld, lastHeld atomic.Int64
+
+	longestResend atomic.Int64 // as the kernel was last told
 }
 
 func (s *metered) Read(b []byte) (int, error) {

@@ -178,3 +178,17 @@ func TestEachConnectionHasTheRoleInItsOwnCertificate(t *testing.T) {
 		}
 	}
 }
+
+func TestNewLimitsReachACallerThatIsConnected(t *testing.T) {
+	r := newRig(t)
+	r.connect(alice, false)
+	limits := domain.DefaultLimits()
+	limits.Terminal.InFlight = 7
+	r.door.SetLimits(limits)
+	if got := *r.door.caller(alice.Terminal).limits.Load(); got != limits.Terminal {
+		t.Errorf("its limits are %+v", got)
+	}
+	if window := r.connect(bob, false).welcome.Window; window != 7 {
+		t.Errorf("a new caller's window is %d", window)
+	}
+}

@@ -3,6 +3,7 @@ package door
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -15,7 +16,7 @@ import (
 
 // operate serves the Operator service, to a caller that is known to be one.
 func (d *Door) operate(ctx context.Context, from *conn, in proto.Message) (proto.Message, *domain.Problem) {
-	service := operator.Service{Topology: d.Topology, Limits: &d.Limits, Warranted: d.Warranted, Backend: d.Backend, Log: d.Log}
+	service := operator.Service{Topology: d.Topology, Limits: d.presentLimits(), Warranted: d.Warranted, Backend: d.Backend, Version: d.Backend.Version, Log: d.Log}
 	return service.Serve(ctx, operatorCaller{d, from}, in)
 }
 
@@ -42,9 +43,16 @@ type operatorCaller struct {
 
 func (o operatorCaller) ID() domain.TerminalID { return o.from.caller().id }
 
+func (o operatorCaller) Address() netip.Addr {
+	from, _ := netip.ParseAddrPort(o.from.RemoteAddr().String()) // one that is no IP address is in no list
+	return from.Addr().Unmap()
+}
+
 func (o operatorCaller) Forward(ctx context.Context, in proto.Message) (proto.Message, *domain.Problem) {
 	return o.door.forward(ctx, o.from, in)
 }
+
+func (o operatorCaller) Ask(r call.Request) call.Answer { return <-o.door.errandFor(o.from).ask(r) }
 
 func (o operatorCaller) AskAll(request func(call.OnShard) call.Request) ([]call.Answer, *domain.Problem) {
 	answers := o.door.errandFor(o.from).askAll(request)

@@ -36,8 +36,8 @@ var (
 
 type method struct {
 	protoreflect.MethodDescriptor
-	input   protoreflect.MessageType
-	amounts wire.JSONAmounts
+	input protoreflect.MessageType
+	rules wire.JSONRules
 }
 
 func methodsOf(service protoreflect.ServiceDescriptor) iter.Seq[method] {
@@ -48,7 +48,7 @@ func methodsOf(service protoreflect.ServiceDescriptor) iter.Seq[method] {
 			if err != nil {
 				panic(err)
 			}
-			if !yield(method{m, input, wire.AmountsIn(m.Input())}) {
+			if !yield(method{m, input, wire.RulesFor(m.Input())}) {
 				return
 			}
 		}
@@ -156,6 +156,7 @@ func (d *Door) forward(ctx context.Context, from *conn, in proto.Message) (proto
 	r.submit(d.now())
 	d.Backend.Flush()
 	answer := <-reply
+	v.conn.noteGrant(answer)
 	if w, ok := in.(interface{ GetWait() bool }); ok && w.GetWait() {
 		answer = d.keepWaiting(ctx, from, k, came, answer)
 	}

@@ -27,14 +27,14 @@ const (
 
 // A mailbox is the carrier of a connection's polls.
 type mailbox struct {
-	conn      *conn
-	forMember bool
-	opened    time.Duration
-	alive     context.Context
-	close     context.CancelFunc
-	idle      *time.Timer
-	polling   chan struct{} // is full while a poll is open
-	mail      chan delivery
+	conn    *conn
+	wants   domain.Listening
+	opened  time.Duration
+	alive   context.Context
+	close   context.CancelFunc
+	idle    *time.Timer
+	polling chan struct{} // is full while a poll is open
+	mail    chan delivery
 }
 
 // A delivery is a batch that waits for a poll.
@@ -51,9 +51,11 @@ func (d delivery) open(now time.Duration) *pb.Mail {
 	return d.mail
 }
 
+func hasNews(m *pb.Mail) bool { return len(m.Invitations)+len(m.Outcomes)+len(m.Previews) > 0 }
+
 // poll waits for a connection's invitations and outcomes.
 func (d *Door) poll(ctx context.Context, from *conn, request *pb.PollRequest) (proto.Message, *domain.Problem) {
-	m, p := d.mailboxOf(from, request.ForMember)
+	m, p := d.mailboxOf(from, domain.Listening{ForMember: request.ForMember, Previews: request.Previews})
 	if p != nil {
 		return nil, p
 	}
@@ -68,7 +70,7 @@ func (d *Door) poll(ctx context.Context, from *conn, request *pb.PollRequest) (p
 	select {
 	case next := <-m.mail:
 		mail := next.open(d.now())
-		if len(mail.Invitations)+len(mail.Outcomes) > 0 { // the work of reading them is paid for by whoever caused them
+		if hasNews(mail) { // the work of reading them is paid for by whoever caused them
 			visitOf(ctx).submitted = true
 		}
 		mail.Leave = mail.Leave || d.betterElsewhere(m)
@@ -86,10 +88,10 @@ func (d *Door) betterElsewhere(m *mailbox) bool {
 }
 
 // mailboxOf returns a connection's mailbox, and opens one if it has none.
-func (d *Door) mailboxOf(from *conn, forMember bool) (*mailbox, *domain.Problem) {
+func (d *Door) mailboxOf(from *conn, wants domain.Listening) (*mailbox, *domain.Problem) {
 	if open, ok := d.mailboxes.Load(from); ok {
 		m := open.(*mailbox)
-		if m.alive.Err() == nil && m.forMember == forMember {
+		if m.alive.Err() == nil && m.wants == wants {
 			return m, nil
 		}
 		m.close()
@@ -103,11 +105,11 @@ func (d *Door) mailboxOf(from *conn, forMember bool) (*mailbox, *domain.Problem)
 	if p != nil {
 		return nil, p
 	}
-	m := &mailbox{conn: from, forMember: forMember, opened: d.now(), polling: make(chan struct{}, 1), mail: make(chan delivery)}
+	m := &mailbox{conn: from, wants: wants, opened: d.now(), polling: make(chan struct{}, 1), mail: make(chan delivery)}
 	m.alive, m.close = context.WithCancel(from.alive)
 	m.idle = time.AfterFunc(pollAgainWithin, m.close)
 	s := d.newSession(from, m)
-	p = s.greet(&pb.Hello{Listen: true, ForMember: forMember})
+	p = s.greet(&pb.Hello{Listen: true, ForMember: wants.ForMember, Previews: wants.Previews})
 	context.AfterFunc(m.alive, func() {
 		d.mailboxes.CompareAndDelete(from, m)
 		s.end()
@@ -132,15 +134,16 @@ func (m *mailbox) send(e *encoder) error {
 	if err := proto.Unmarshal(e.Bytes(), batch); err != nil {
 		return err
 	}
+	mail := &pb.Mail{Invitations: batch.Invitations, Outcomes: batch.Outcomes, Previews: batch.Previews, Leave: batch.Leave}
 	// A poll at a drained door waits as usual, and only then says leave. Otherwise a poller that found no other would get no invitation.
-	if len(batch.Invitations)+len(batch.Outcomes) == 0 && (!batch.Leave || m.conn.under.door.draining.Load()) {
+	if !hasNews(mail) && (!batch.Leave || m.conn.under.door.draining.Load()) {
 		return nil
 	}
 	held := 4 * len(e.Bytes())
 	m.conn.hold(held)
 	defer m.conn.hold(-held)
 	select {
-	case m.mail <- delivery{&pb.Mail{Invitations: batch.Invitations, Outcomes: batch.Outcomes, Leave: batch.Leave}, m.conn.under.door.now()}:
+	case m.mail <- delivery{mail, m.conn.under.door.now()}:
 		return nil
 	case <-m.alive.Done():
 		return m.alive.Err()

@@ -27,6 +27,7 @@ func collect(t *testing.T, c pb.ClearingClient, request *pb.PollRequest, n int) 
 		mail := must(c.Poll(ctx, request))
 		all.Invitations = append(all.Invitations, mail.Invitations...)
 		all.Outcomes = append(all.Outcomes, mail.Outcomes...)
+		all.Previews = append(all.Previews, mail.Previews...)
 	}
 	return all
 }
@@ -48,6 +49,22 @@ func TestAPollerGetsWhatCameBetweenItsPollsAndIsMissedWhenItHangsUp(t *testing.T
 	}
 	conn.Close()
 	r.eventually("it arrives once, and departs", func() bool { return r.backend.saw("arrive", "depart") })
+}
+
+func TestOnlyAPollerThatAsksIsShownPreviews(t *testing.T) {
+	for want, asks := range []bool{false, true} {
+		r := newRig(t)
+		c, request := r.clearing(banksGateway), &pb.PollRequest{ForMember: true, Previews: asks}
+		must(c.Poll(t.Context(), request))
+		preview := membersInvitation(1)
+		preview.Digest = domain.Digest{}
+		r.door.Invite(banksGateway.Terminal, preview)
+		r.door.Notify(banksGateway.Terminal, payment(paymentID(alice, 2), domain.Committed))
+		mail := collect(t, c, request, 1)
+		if len(mail.Previews) != want || len(mail.Invitations) > 0 || asks && !mail.Previews[0].ForMember {
+			t.Errorf("a poll of {%v} got {%v}", request, mail)
+		}
+	}
 }
 
 func TestAConnectionThatStopsPollingStopsListeningAndHoldsNothing(t *testing.T) {

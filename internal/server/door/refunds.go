@@ -29,7 +29,8 @@ func (e *errand) readRefunds(status call.Status) call.Answer {
 	for _, leg := range (&commit.Record{Terms: sale.Detail.Terms, Outcome: sale.Outcome}).Posted() {
 		if leg.Debit() {
 			debits = append(debits, leg)
-			replies = append(replies, e.ask(&call.GetRefunded{OnAccount: call.OnAccount{Account: leg.Account}, Sale: sale.ID, Recount: sale.Detail.FromVersion1}))
+			read := &call.GetRefunded{OnAccount: call.OnAccount{Account: leg.Account}, Sale: sale.ID, Recount: sale.Detail.FromVersion1, OpenFor: sale.Detail.OpenFor()}
+			replies = append(replies, e.ask(read))
 		}
 	}
 	for i, reply := range replies {

@@ -107,6 +107,20 @@ func TestAConnectionFromBeforeItsMachineWasResumedIsNotBelieved(t *testing.T) {
 	}
 }
 
+func TestACallerFromBeforeAResumptionReturnsWithoutWaitingForASweep(t *testing.T) {
+	r := newSweepingRig(t, time.Hour)
+	r.backend.answerWith(commitAll)
+	r.connect(alice, false)
+	before := r.door.caller(alice.Terminal)
+	r.backend.resumptions.Add(1)
+	before.hangUp()
+	r.eventually("its connection has gone", before.unused)
+	r.connect(alice, false).do(payRequest(1))
+	if now := r.door.caller(alice.Terminal); now == before || now.resumptions != 1 {
+		t.Errorf("the caller is still as of resumption %d", now.resumptions)
+	}
+}
+
 func TestStopAnswersWhatItTook(t *testing.T) {
 	overBoth(t, func(t *testing.T, r *rig) {
 		r.backend.answerWith(hold)

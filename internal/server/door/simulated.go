@@ -21,9 +21,13 @@ type Clock interface {
 func NewSimulated(config Config, clock Clock) *Door {
 	d := newDoor(config)
 	d.clock = clock
+	d.recalls.lag = func() time.Duration { return 0 }
 	d.parking.wake = func() { clock.After(0, d.tendParked) }
 	return d
 }
+
+// SimulateLag gives the door what [netpoll.Poller.Lag] would. Without it, nothing ever waits to be read.
+func (d *Door) SimulateLag(lag func() time.Duration) { d.recalls.lag = lag }
 
 // Refusals returns how many requests the door has refused for want of room.
 func (d *Door) Refusals() int64 { return d.counts.shed.Load() + d.counts.overQuota.Load() }

@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -35,65 +34,9 @@ const renewStandbyAfter = 48 * time.Hour
 type standbys struct {
 	mu      sync.Mutex
 	waiting map[domain.MachineID]map[*session]time.Duration // by the server that they stand by for, with when each is renewed
-	// invited are the listeners with a standby elsewhere that were invited in the last checkAfter, in order.
-	invited []invitedSession
 	// untold are yet to be told to take over, slice of them at a time. While there are any, tellSlice is due.
 	untold []*session
 	slice  int
-}
-
-type invitedSession struct {
-	session *session
-	at      time.Duration
-}
-
-// checkAfter is how long a terminal with a standby may say nothing after an invitation. One that is still thinking pings sooner.
-const checkAfter = 200 * time.Millisecond
-
-func (d *Door) noteInvited(s *session) {
-	if s.standbyAt.Load() == 0 || s.invitedAt.Load() != 0 {
-		return
-	}
-	d.standbys.mu.Lock()
-	defer d.standbys.mu.Unlock()
-	now := d.now()
-	s.invitedAt.Store(int64(now))
-	d.standbys.invited = append(d.standbys.invited, invitedSession{s, now})
-}
-
-// Unheard visits the terminals that have said nothing since an invitation, each once, with the server of its standby.
-// Only the door can notice that: an idle voter whose own path has gone dark misses nothing that it knows of.
-func (d *Door) Unheard(visit func(terminal domain.TerminalID, standby domain.MachineID)) {
-	b, now := &d.standbys, d.now()
-	b.mu.Lock()
-	n := sort.Search(len(b.invited), func(i int) bool { return now-b.invited[i].at < checkAfter })
-	due := slices.Clone(b.invited[:n])
-	b.invited = slices.Delete(b.invited, 0, n)
-	b.mu.Unlock()
-	for _, i := range due {
-		// At a door that is behind, it has most likely spoken, and lies unread.
-		unheard := i.session.invitedAt.CompareAndSwap(int64(i.at), 0) && i.session.conn.caller().member.lag.Behind(now) == 0
-		if standby := i.session.standbyAt.Load(); unheard && standby != 0 {
-			visit(i.session.conn.caller().id, domain.MachineID(standby))
-		}
-	}
-}
-
-// Check asks a terminal that stands by here to ping its stream at another server.
-func (d *Door) Check(terminal domain.TerminalID, at domain.MachineID) {
-	c := d.caller(terminal)
-	if c == nil {
-		return
-	}
-	for _, s := range c.allSessions() {
-		d.standbys.mu.Lock()
-		_, standsBy := d.standbys.waiting[at][s]
-		d.standbys.mu.Unlock()
-		if standsBy {
-			d.counts.checks.Add(1)
-			s.out.post(func(m *mail) { m.check = true })
-		}
-	}
 }
 
 func (d *Door) filesOver(share float64) bool {

@@ -1,6 +1,7 @@
 package door
 
 import (
+	"net"
 	"slices"
 	"testing"
 	"time"
@@ -140,6 +141,47 @@ func TestOnlyATerminalThatSaysNothingAfterAnInvitationIsUnheard(t *testing.T) {
 		})
 		return found
 	})
+}
+
+// A setClock stands still, and has no timers.
+type setClock struct {
+	Clock
+	now time.Duration
+}
+
+func (c *setClock) Now() time.Duration { return c.now }
+
+func TestTerminalsAreCheckedLaterWhileManyAtTheirAddressSpeakLate(t *testing.T) {
+	clock := &setClock{now: time.Minute}
+	d := &Door{clock: clock}
+	at := func(ip string) *session {
+		from := &net.TCPAddr{IP: net.ParseIP(ip)}
+		s := &session{conn: &conn{under: &metered{from: from, caller: &caller{member: new(member)}}}}
+		s.standbyAt.Store(2)
+		return s
+	}
+	checkedAfter := func(s *session) time.Duration {
+		began, checked := clock.now, false
+		d.noteInvited(s)
+		for !checked {
+			clock.now += 100 * time.Millisecond
+			d.Unheard(func(domain.TerminalID, domain.MachineID) { checked = true })
+		}
+		return clock.now - began
+	}
+	var crowd []*session
+	for range 10 {
+		crowd = append(crowd, at("192.0.2.1"))
+		d.noteInvited(crowd[len(crowd)-1])
+	}
+	clock.now += 400 * time.Millisecond
+	for _, s := range crowd {
+		d.noteWord(s)
+	}
+	elsewhere, meanwhile, later := checkedAfter(at("192.0.2.2")), checkedAfter(at("192.0.2.1")), checkedAfter(at("192.0.2.1"))
+	if elsewhere != checkAfter || meanwhile != slowCheckAfter || later != checkAfter {
+		t.Errorf("checks came after %v at another address, %v at that one, and %v once it had been quiet", elsewhere, meanwhile, later)
+	}
 }
 
 func TestAStandbyMustNameAnotherServer(t *testing.T) {

@@ -3,7 +3,7 @@ package netpoll
 import "time"
 
 // A Bell wakes one goroutine, as a Notifier does, but keeps no processor for it. Each waking costs more, and
-// sleeping costs nothing. So it is for when there are more such goroutines than cores.
+// sleeping costs nothing. So it is for goroutines that are many, or that can share a thread since they are woken together.
 type Bell struct {
 	rung  chan struct{}
 	timer *time.Timer

@@ -18,6 +18,7 @@ const (
 // and flush for a fraction of the traffic, at any load. See journal/pollers.md.
 type crew struct {
 	most, extra atomic.Int32
+	total       atomic.Int64 // of the passes' lengths
 
 	// These belong to the goroutine that makes the passes.
 	shiftBegan time.Time
@@ -30,7 +31,11 @@ func (c *crew) AllowHands(n int) { c.most.Store(int32(n)) }
 // Hands returns how many goroutines share a pass now.
 func (c *crew) Hands() int { return 1 + int(c.extra.Load()) }
 
+// Worked returns how long all the passes have taken.
+func (c *crew) Worked() time.Duration { return time.Duration(c.total.Load()) }
+
 func (c *crew) notePass(began, ended time.Time) {
+	c.total.Add(int64(ended.Sub(began)))
 	c.worked += ended.Sub(began)
 	span := ended.Sub(c.shiftBegan)
 	if span < shift {

@@ -4,7 +4,6 @@ package netpoll
 
 import (
 	"math"
-	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -68,16 +67,23 @@ func (d *Driven) Close() {
 	d.close()
 }
 
-// SetKeepAliveIdle sets the time between TCP keepalives, whether or not the connection is watched.
+// SetKeepAliveIdle sets the time between TCP keepalives.
 func (c *Conn) SetKeepAliveIdle(idle time.Duration) {
+	c.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, int(math.Ceil(idle.Seconds()))) // the connection works without it
+	})
+}
+
+// Control gives set the socket, whether or not the connection is watched.
+func (c *Conn) Control(set func(fd uintptr)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	w, watched := c.watched.(*watch)
 	if !watched {
-		_ = c.Conn.(*net.TCPConn).SetKeepAlivePeriod(idle) // the connection works without it
+		c.controlUnwatched(set)
 		return
 	}
 	w.mu.RLock()
 	defer w.mu.RUnlock()
-	_ = unix.SetsockoptInt(w.fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, int(math.Ceil(idle.Seconds()))) // likewise
+	set(uintptr(w.fd))
 }

@@ -38,3 +38,6 @@ func (d *Driven) Close() { d.stop() }
 func (c *Conn) SetKeepAliveIdle(idle time.Duration) {
 	_ = c.Conn.(*net.TCPConn).SetKeepAlivePeriod(idle) // the connection works without it
 }
+
+// Control gives set the socket.
+func (c *Conn) Control(set func(fd uintptr)) { c.controlUnwatched(set) }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -150,9 +151,12 @@ func (p *Poller) Run(ctx context.Context, hold, release func()) {
 		now := time.Now()
 		p.beginPass(tasks)
 		hold()
-		p.runDue(Prompt, time.Hour)
+		prompt := p.runDue(Prompt, time.Hour)
 		p.runDue(Trusted, time.Hour)
 		release()
+		if prompt > 0 {
+			runtime.Gosched() // whom those packets have woken can run on this thread, and need not wait for another to wake
+		}
 		hold()
 		p.runDue(Untrusted, max(minSlice, p.beat.Length()/4, min(sending+time.Since(now), maxSlice)))
 		read := time.Now()
@@ -210,14 +214,14 @@ func (p *Poller) collect(events []unix.EpollEvent) (due int) {
 	return due
 }
 
-// runDue runs the tasks that are due now, in order, until the time is up.
-func (p *Poller) runDue(rank Rank, within time.Duration) {
+// runDue runs the tasks that are due now, in order, until the time is up. It returns how many it ran.
+func (p *Poller) runDue(rank Rank, within time.Duration) (ran int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	due := &p.due[rank]
 	if len(*due) == 0 {
 		p.behind = p.behind && rank != Untrusted
-		return
+		return 0
 	}
 	sharing := rank == Untrusted && p.behind
 	if sharing {
@@ -237,7 +241,7 @@ func (p *Poller) runDue(rank Rank, within time.Duration) {
 		p.runTasks()
 	}
 	p.mu.Lock()
-	ran := p.round.ran
+	ran = p.round.ran
 	if byAge {
 		p.owed = time.Since(began)
 	} else if sharing {
@@ -252,6 +256,7 @@ func (p *Poller) runDue(rank Rank, within time.Duration) {
 	if rank == Untrusted {
 		p.tellWaiting(*due)
 	}
+	return ran
 }
 
 // tellWaiting is for the connections that a pass has left unread. It lets go of the poller's lock meanwhile.

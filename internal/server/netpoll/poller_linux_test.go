@@ -18,29 +18,7 @@ type writerFunc func([]byte)
 func (f writerFunc) Write(b []byte) (int, error) { f(b); return len(b), nil }
 
 func TestACrowdOfSlowReadsDoesNotKeepATrustedOneWaiting(t *testing.T) {
-	shorttest.Skip(t)
-	p, _ := runPoller(t, time.Millisecond)
-	const crowd = 40
-	var served atomic.Int64
-	queued, after := make(chan struct{}), make(chan int64, 1)
-	trusted := newSink(t, p, Trusted, writerFunc(func([]byte) { after <- served.Load() }))
-	var sinks []*sink
-	for range crowd {
-		sinks = append(sinks, newSink(t, p, Untrusted, writerFunc(func([]byte) {
-			<-queued
-			if served.Add(1) == 3 {
-				trusted.far.Write([]byte{1})
-			}
-			time.Sleep(2 * minSlice)
-		})))
-	}
-	for _, s := range sinks {
-		s.far.Write([]byte{1})
-	}
-	close(queued)
-	if n := <-after; n > crowd/2 {
-		t.Errorf("the trusted connection spoke after 3 of the crowd, and was read after %d", n)
-	}
+	expectToPassACrowd(t, Trusted, nil)
 }
 
 func TestABusyPollerKeepsToItsInterval(t *testing.T) {
@@ -60,32 +38,7 @@ func TestABusyPollerKeepsToItsInterval(t *testing.T) {
 }
 
 func TestOneOwnersCrowdDoesNotKeepAnothersConnectionWaiting(t *testing.T) {
-	shorttest.Skip(t)
-	p, _ := runPoller(t, time.Millisecond)
-	const crowd = 40
-	var served atomic.Int64
-	queued, after := make(chan struct{}), make(chan int64, 1)
-	other := newSink(t, p, Untrusted, writerFunc(func([]byte) { after <- served.Load() }))
-	var sinks []*sink
-	owner := new(Share)
-	for range crowd {
-		s := connect(t)
-		s.Share = owner
-		sinks = append(sinks, must(s, s.watch(p, Untrusted, writerFunc(func([]byte) {
-			<-queued
-			if served.Add(1) == 3 {
-				other.far.Write([]byte{1})
-			}
-			time.Sleep(2 * minSlice)
-		}))))
-	}
-	for _, s := range sinks {
-		s.far.Write([]byte{1})
-	}
-	close(queued)
-	if n := <-after; n > crowd/2 {
-		t.Errorf("the other owner's connection spoke after 3 of the crowd, and was read after %d", n)
-	}
+	expectToPassACrowd(t, Untrusted, new(Share))
 }
 
 func TestAPauseOfThePollerIsNotChargedToTheOwnerThatItWasReading(t *testing.T) {
@@ -278,5 +231,34 @@ func TestAGlanceMakesOnlyLaterBytesYounger(t *testing.T) {
 	pass()
 	if most := time.Since(lastEmpty); unread < pause || unread > most {
 		t.Errorf("it was unread for %v, want %v to %v", unread, pause, most)
+	}
+}
+
+// expectToPassACrowd has a connection speak while a crowd of slow ones is being read. Those share an owner, unless that is nil.
+func expectToPassACrowd(t *testing.T, rank Rank, owner *Share) {
+	shorttest.Skip(t)
+	p, _ := runPoller(t, time.Millisecond)
+	const crowd = 40
+	var served atomic.Int64
+	queued, after := make(chan struct{}), make(chan int64, 1)
+	other := newSink(t, p, rank, writerFunc(func([]byte) { after <- served.Load() }))
+	var sinks []*sink
+	for range crowd {
+		s := connect(t)
+		s.Share = owner
+		sinks = append(sinks, must(s, s.watch(p, Untrusted, writerFunc(func([]byte) {
+			<-queued
+			if served.Add(1) == 3 {
+				other.far.Write([]byte{1})
+			}
+			time.Sleep(2 * minSlice)
+		}))))
+	}
+	for _, s := range sinks {
+		s.far.Write([]byte{1})
+	}
+	close(queued)
+	if n := <-after; n > crowd/2 {
+		t.Errorf("the other connection spoke after 3 of the crowd, and was read after %d", n)
 	}
 }

@@ -15,8 +15,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"github.com/tollgate-clearing/tollgate/proto/tcp"
 )
 
 // ErrWouldBlock is what a watched connection's Read returns instead of waiting. It is
@@ -57,10 +55,15 @@ type transfer struct {
 	once    bool // do not wait for room
 }
 
+func (c *Conn) controlUnwatched(set func(fd uintptr)) {
+	if raw, err := c.Conn.(*net.TCPConn).SyscallConn(); err == nil {
+		_ = raw.Control(set) // fails only if the connection is closed
+	}
+}
+
 // Wrap takes over a TCP connection.
 func Wrap(conn *net.TCPConn) *Conn {
 	raw, _ := conn.SyscallConn() // fails only for a nil connection
-	tcp.ResendSooner(conn)
 	c := &Conn{Conn: conn}
 	c.read.poll = raw.Read
 	c.read.attempt = c.read.reading

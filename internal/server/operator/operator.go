@@ -9,12 +9,12 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net/netip"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
-	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
@@ -34,13 +34,18 @@ type Backend interface {
 	// RegisterRevoked returns nil once no restore can forget a revocation.
 	RegisterRevoked(context.Context, domain.TerminalID) error
 	Cuts
+	Layouts
 }
 
 // A Caller is an operator, with the means to call shards in its name.
 type Caller interface {
 	ID() domain.TerminalID
+	// Address is the one that it calls from.
+	Address() netip.Addr
 	// Forward serves a call that one shard answers.
 	Forward(context.Context, proto.Message) (proto.Message, *domain.Problem)
+	// Ask returns the answer of the shard that a request names.
+	Ask(call.Request) call.Answer
 	// AskAll returns every shard's answer, by shard, and the gravest problem among them.
 	AskAll(func(call.OnShard) call.Request) ([]call.Answer, *domain.Problem)
 }
@@ -51,6 +56,8 @@ type Service struct {
 	Limits   *domain.Limits // of the cluster file
 	Backend  Backend
 	Log      *slog.Logger
+	// Version returns the highest that any shard is known to have reached.
+	Version func() version.Number
 	// Warranted returns what the cluster's folder has signed. It may be nil.
 	Warranted func(warrant []byte) (statement []byte, ok bool)
 }
@@ -63,7 +70,7 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 		if len(in.Runs) > 0 && len(in.RunsToCheck) > 0 {
 			return nil, domain.Refuse(domain.Malformed, "give either runs or runs_to_check")
 		}
-		return openAccounts(c, wire.RunsIn(append(in.Runs, in.RunsToCheck...)), len(in.Runs) == 0)
+		return o.openAccounts(c, wire.RunsIn(append(in.Runs, in.RunsToCheck...)), len(in.Runs) == 0)
 	case *pb.RevokeRequest:
 		target := wire.TerminalIn(in.Terminal)
 		o.Log.Info("revoking", "operator", c.ID(), "terminal", target)
@@ -77,9 +84,7 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 		if in.Version == 0 || in.Version > math.MaxUint8 {
 			return nil, domain.Refuse(domain.Malformed, "there is no version %d: see tollgate version", in.Version)
 		}
-		return done, changeAll(c, func(s call.OnShard) call.Request {
-			return &call.Upgrade{OnShard: s, Version: version.Number(in.Version)}
-		})
+		return done, upgrade(c, version.Number(in.Version))
 	case *pb.ActivateRequest:
 		return done, o.activate(c, in)
 	case *pb.CloseGapRequest:
@@ -88,6 +93,10 @@ func (o *Service) Serve(ctx context.Context, c Caller, in proto.Message) (proto.
 		return o.getBudgets(c)
 	case *pb.SetBudgetRequest:
 		return done, changeAll(c, func(s call.OnShard) call.Request { return wire.SetBudgetIn(s, in) })
+	case *pb.GetLayoutRequest:
+		return o.getLayout(ctx, c)
+	case *pb.PublishLayoutRequest:
+		return o.publishLayout(ctx, c, in)
 	case *pb.TopRequest:
 		if err := o.Backend.ConfirmOperator(ctx, c.ID()); err != nil {
 			return nil, problemOf(err)
@@ -153,14 +162,36 @@ func (o *Service) activate(c Caller, in *pb.ActivateRequest) *domain.Problem {
 	if o.Warranted != nil {
 		statement, signed = o.Warranted(in.Warrant)
 	}
-	if !signed || codec.Decode(statement, &warranted) != nil || uint32(warranted.Generation) != in.Generation {
+	if !signed || warranted.ReadStatement(statement) != nil || uint32(warranted.Generation) != in.Generation {
 		return domain.Refuse(domain.NotPermitted, "generation %d has no warrant from an authority that this server trusts: run tollgate activate, with the cluster's own folder", in.Generation)
 	}
-	return changeAll(c, func(s call.OnShard) call.Request {
+	if warranted.Recorded != nil && o.Version() < version.Fourth {
+		if problem := o.raiseToBind(c); problem != nil {
+			return problem
+		}
+	}
+	problem := changeAll(c, func(s call.OnShard) call.Request {
 		one := warranted
 		one.OnShard = s
 		return &one
 	})
+	if problem == nil && !warranted.OnlyRevokes && o.Version() >= version.Fourth {
+		_ = traceOlderRaises(c) // a dormant shard cannot. If it fails, finishing the upgrade tries again
+	}
+	return problem
+}
+
+// raiseToBind upgrades a cluster that was restored to a point before version 4, since no earlier entry can hold recorded answers.
+func (o *Service) raiseToBind(c Caller) *domain.Problem {
+	if problem := raise(c, version.Fourth); problem != nil {
+		explained := *problem
+		explained.Message = "recorded answers bind only from version 4, so activating upgrades the cluster unless you give --keep-version: " + problem.Message
+		return &explained
+	}
+	if o.Version() < version.Fourth {
+		return domain.Refuse(domain.Unavailable, "this server has yet to hear of the upgrade: ask again").InDoubt()
+	}
+	return nil
 }
 
 // confirmWithin is how long a description waits for the cluster to confirm its operator.
@@ -188,29 +219,6 @@ func RemoveNames(state *pb.ServerState) {
 	}
 }
 
-// openAccounts asks every shard first, so that a conflict on one changes none.
-func openAccounts(c Caller, runs []domain.AccountRun, checkOnly bool) (proto.Message, *domain.Problem) {
-	answers, p := c.AskAll(func(s call.OnShard) call.Request {
-		return &call.OpenAccounts{OnShard: s, Runs: runs, CheckOnly: true}
-	})
-	if p != nil {
-		refusal := *p
-		refusal.Unknown = false
-		return nil, &refusal
-	}
-	var all call.Closures
-	for _, answer := range answers {
-		if closures, ok := answer.(*call.Closures); ok {
-			all.Add(*closures)
-		}
-	}
-	out := &pb.OpenAccountsResponse{Closed: all.Count, HighestClosed: uint64(all.Highest)}
-	if checkOnly {
-		return out, nil
-	}
-	return out, changeAll(c, func(s call.OnShard) call.Request { return &call.OpenAccounts{OnShard: s, Runs: runs} })
-}
-
 // changeAll makes a change on every shard. It is refused only if every shard refused it.
 func changeAll(c Caller, request func(call.OnShard) call.Request) *domain.Problem {
 	answers, p := c.AskAll(request)
@@ -218,6 +226,26 @@ func changeAll(c Caller, request func(call.OnShard) call.Request) *domain.Proble
 		return p.InDoubt()
 	}
 	return p
+}
+
+// upgrade raises every shard, and then has each learn the orders of its raises from version 2.
+func upgrade(c Caller, to version.Number) *domain.Problem {
+	if problem := raise(c, to); problem != nil || to < version.Fourth {
+		return problem
+	}
+	return traceOlderRaises(c)
+}
+
+func raise(c Caller, to version.Number) *domain.Problem {
+	return changeAll(c, func(s call.OnShard) call.Request { return &call.Upgrade{OnShard: s, Version: to} })
+}
+
+func traceOlderRaises(c Caller) *domain.Problem {
+	_, problem := c.AskAll(func(s call.OnShard) call.Request { return &call.ListOlderRaises{OnShard: s, Trace: true} })
+	if problem != nil {
+		return problem.InDoubt()
+	}
+	return nil
 }
 
 // getBudgets makes do with the shards that answer, so that one that is down does not keep an operator from protecting the rest.

@@ -30,8 +30,9 @@ var Roles = map[string][]identity.Role{
 
 	"Vouch": servers, "HandOver": servers, "Drain": servers,
 	"Upgrade": servers, "Split": servers, "Activate": servers, "CloseGap": servers, "SetBudget": servers,
+	"GetLayout": servers, "PublishLayout": servers,
 
-	"OpenAccounts": accounts, "SetDelegates": accounts, "SetGuard": accounts, "SetControls": accounts,
+	"OpenAccounts": accounts, "SetDelegates": accounts, "SetGuard": accounts, "SetScreening": accounts, "SetControls": accounts,
 	"SetConfinement": accounts, "SetDailyLimit": accounts, "SetRequirement": accounts, "Revoke": accounts, "ClosePeriod": accounts,
 	"DeclarePool": accounts, "DeletePool": accounts,
 

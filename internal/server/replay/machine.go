@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -48,6 +49,16 @@ func (s Scratch) NewStore(label store.Label) (store.Options, error) {
 	return store.Options{FS: vfs.Default, Dir: dir, Label: label, Log: slog.New(slog.DiscardHandler), Failed: s.Failed}, err
 }
 
+// OpenSorter makes a table in one of its folders, for what is too large to sort in memory. Nothing of it outlasts a crash.
+func (s Scratch) OpenSorter(dir string) (*pebble.DB, error) {
+	return pebble.Open(dir, &pebble.Options{DisableWAL: true, MemTableSize: 32 << 20, Logger: quiet{pebble.DefaultLogger},
+		EventListener: &pebble.EventListener{BackgroundError: s.Failed}})
+}
+
+type quiet struct{ pebble.Logger }
+
+func (quiet) Infof(string, ...any) {}
+
 // Entries are consecutive entries of a shard's log, as it encodes them. An error is the last thing that they yield.
 type Entries = iter.Seq2[[]byte, error]
 
@@ -56,6 +67,8 @@ type Machine struct {
 	*shard.Shard
 	store *store.Store
 	start backup.Part
+	// forgotten is the last segment whose rows the store lacks.
+	forgotten uint64
 }
 
 // Load copies a part's rows. The number of shards counts only if they know of no split.
@@ -76,7 +89,8 @@ func (s Scratch) Load(id domain.ShardID, shards int, start backup.Part) (*Machin
 		return nil, errors.Join(err, m.Close())
 	}
 	m.Shard = shard.Load(id, domain.Unreplicated(shards), m.store.State)
-	m.store.State.Save(store.Origin, func(w rows.Writer) { store.SetCollected(w, m.Catalogue.Sealed.Number) })
+	m.forgotten = m.Catalogue.Sealed.Number
+	m.store.State.Save(store.Origin, func(w rows.Writer) { store.SetCollected(w, m.forgotten) })
 	return m, nil
 }
 
@@ -131,6 +145,22 @@ func (m *Machine) Grow(shards int) {
 }
 
 func (m *Machine) save() { m.store.State.Save(store.Origin, m.Checkpoint) }
+
+// ForgetSealed deletes the rows of the segments that it has sealed, as a replica does. Its later snapshots cannot give those segments.
+func (m *Machine) ForgetSealed() {
+	if m.forgotten == m.Catalogue.Sealed.Number {
+		return
+	}
+	for m.forgotten < m.Catalogue.Sealed.Number {
+		view := m.Snapshot().View
+		view.Collect(m.forgotten+1, shard.RowsBetween(shard.SegmentOn(view, m.forgotten), shard.SegmentOn(view, m.forgotten+1)).All())
+		view.Close()
+		m.forgotten++
+	}
+	view := m.store.State.Current()
+	defer view.Close()
+	view.Reclaim(shard.RowsBetween(shard.Segment{}, m.Catalogue.Sealed).All())
+}
 
 // Snapshot returns the shard as it is now, which later entries do not change.
 func (m *Machine) Snapshot() *Snapshot {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
@@ -33,33 +34,82 @@ type DamagedLog struct {
 func Shipped(ctx context.Context, place backup.Place, run backup.Run, keys []age.Identity) Entries {
 	return func(yield func([]byte, error) bool) {
 		at, rest := run.At.Entries, run.Logs
-		for logs := range slices.Chunk(run.Logs, readAhead) {
-			pieces, errs := make([]*shipper.Piece, len(logs)), make([]error, len(logs))
-			var fetches sync.WaitGroup
-			for i, l := range logs {
-				fetches.Go(func() { pieces[i], errs[i] = place.ReadLog(ctx, l, keys) })
+		for piece, err := range pieces(ctx, place, run.Logs, keys) {
+			if err != nil {
+				err = fmt.Errorf("%w: try again or, if that object is damaged, remove it to restore what comes before", err)
+				yield(nil, blame(err, rest[0]))
+				return
 			}
-			fetches.Wait()
-			for i, l := range logs {
-				if err := errs[i]; err != nil {
-					err = fmt.Errorf("%w: try again or, if that object is damaged, remove it to restore what comes before", err)
-					if isGone(err) {
-						err = DamagedLog{err, l}
-					}
-					yield(nil, err)
+			through := piece.To.Entries
+			rest = rest[1:]
+			if len(rest) > 0 { // what this one has beyond the next one's start may be of another history
+				through = rest[0].From.Entries
+			}
+			for _, data := range piece.Entries[at-piece.From.Entries : through-piece.From.Entries] {
+				if !yield(data, nil) {
 					return
 				}
-				through := l.To.Entries
-				rest = rest[1:]
-				if len(rest) > 0 { // what this one has beyond the next one's start may be of another history
-					through = rest[0].From.Entries
+			}
+			at = through
+		}
+	}
+}
+
+// Onward is Shipped for a run of a Plan or of RunOf. It takes each log to its end, so no log that comes later can change what it has yielded.
+func Onward(ctx context.Context, place backup.Place, run backup.Run, keys []age.Identity) Entries {
+	return func(yield func([]byte, error) bool) {
+		at, rest := run.At, run.Logs
+		for piece, err := range pieces(ctx, place, run.Logs, keys) {
+			if err == nil {
+				err = checkPasses(piece, at)
+			}
+			if err != nil {
+				yield(nil, blame(err, rest[0]))
+				return
+			}
+			for _, data := range piece.Entries[at.Entries-piece.From.Entries:] {
+				if !yield(data, nil) {
+					return
 				}
-				for _, data := range pieces[i].Entries[at-l.From.Entries : through-l.From.Entries] {
-					if !yield(data, nil) {
-						return
-					}
+			}
+			at = piece.To
+			rest = rest[1:]
+		}
+	}
+}
+
+func checkPasses(piece *shipper.Piece, p shard.Point) error {
+	if piece.From == p {
+		return nil
+	}
+	e, err := Decode(piece.Entries[p.Entries-piece.From.Entries-1])
+	if err == nil && e.Wall != p.Wall {
+		return backup.ErrForked
+	}
+	return err
+}
+
+func blame(err error, l backup.Log) error {
+	if isGone(err) || errors.Is(err, backup.ErrForked) {
+		return DamagedLog{err, l}
+	}
+	return err
+}
+
+// pieces yields the content of each log in turn, or why it could not be read.
+func pieces(ctx context.Context, place backup.Place, all []backup.Log, keys []age.Identity) iter.Seq2[*shipper.Piece, error] {
+	return func(yield func(*shipper.Piece, error) bool) {
+		for logs := range slices.Chunk(all, readAhead) {
+			read, errs := make([]*shipper.Piece, len(logs)), make([]error, len(logs))
+			var fetches sync.WaitGroup
+			for i, l := range logs {
+				fetches.Go(func() { read[i], errs[i] = place.ReadLog(ctx, l, keys) })
+			}
+			fetches.Wait()
+			for i := range logs {
+				if !yield(read[i], errs[i]) {
+					return
 				}
-				at = through
 			}
 		}
 	}

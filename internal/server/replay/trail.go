@@ -62,7 +62,7 @@ func (t *Trail) passes(l backup.Log, m Moment) bool {
 		return false
 	}
 	dates, err := t.datesOf(l)
-	if isGone(err) || isLocked(l.Sealed, t.keys, err) {
+	if isGone(err) || IsLocked(l.Sealed, t.keys, err) {
 		return true // its name must do. Nothing can be replayed through it
 	}
 	if err != nil {
@@ -94,8 +94,8 @@ func isGone(err error) bool {
 	return errors.Is(err, archive.ErrCorrupt) || errors.Is(err, archive.ErrMissing)
 }
 
-// isLocked reports whether a read failed for want of the right key.
-func isLocked(sealed bool, keys []age.Identity, err error) bool {
+// IsLocked reports whether a read failed for want of the right key.
+func IsLocked(sealed bool, keys []age.Identity, err error) bool {
 	_, unmatched := errors.AsType[*age.NoIdentityMatchError](err)
 	return sealed && (len(keys) == 0 || unmatched)
 }
@@ -106,7 +106,7 @@ func HasOtherKeys(ctx context.Context, place backup.Place, b *backup.Base, keys 
 		return false
 	}
 	_, err := place.Read(ctx, b.Rows, b.Sealed(), keys) // any other error comes again if the base is used
-	return isLocked(b.Sealed(), keys, err)
+	return IsLocked(b.Sealed(), keys, err)
 }
 
 // leadingTo returns the earliest log that has the entry which leads to a moment.

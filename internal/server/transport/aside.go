@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -24,6 +25,11 @@ func (t *Transport) CallAside(ctx context.Context, id domain.MachineID, protocol
 	settings := t.DialTLS(id).Clone()
 	settings.NextProtos = []string{protocol}
 	return talk.run(tls.Client(conn, settings))
+}
+
+// Unspoken reports whether CallAside failed because the other server's release lacks the protocol. Package tls has only a text for that.
+func Unspoken(err error) bool {
+	return err != nil && strings.HasSuffix(err.Error(), "remote error: tls: no application protocol")
 }
 
 func (talk Aside) run(conn *tls.Conn) error {

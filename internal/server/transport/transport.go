@@ -52,6 +52,8 @@ type Config struct {
 	Poller *netpoll.Poller
 	Prompt func(domain.MachineID) bool
 	Log    *slog.Logger
+	// Introduce, if set, comes before each connection that this server dials, and may prevent it.
+	Introduce func(context.Context, domain.MachineID) error
 	// Asides answer CallAside, by protocol.
 	Asides map[string]Aside
 }
@@ -153,6 +155,7 @@ func (t *Transport) Run(ctx context.Context, listener net.Listener, receive func
 }
 
 func (t *Transport) answer(ctx context.Context, s *accept.Stranger) {
+	tcp.ResendSooner(s.Conn.Conn.(*net.TCPConn))
 	queue := &corked{Queue: netpoll.NewQueue(s.Conn)}
 	secure, err := s.Handshake(t.AcceptTLS, queue)
 	switch {
@@ -173,7 +176,13 @@ func (t *Transport) keepDialling(ctx context.Context, id domain.MachineID) {
 			return
 		}
 		raw, err := tcp.Dial(ctx, &dialer, address)
+		if err == nil && t.Introduce != nil {
+			if err = t.Introduce(ctx, id); err != nil {
+				raw.Close()
+			}
+		}
 		if err == nil {
+			tcp.ResendSooner(raw)
 			queue := &corked{Queue: netpoll.NewQueue(netpoll.Wrap(raw))}
 			err = t.serve(ctx, &conn{corked: queue, secure: tls.Client(queue, t.DialTLS(id)), dialled: address})
 		}

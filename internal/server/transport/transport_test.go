@@ -69,7 +69,7 @@ func (p *pair) address(id domain.MachineID) string {
 // heartbeat is a packet that only keeps a connection from being taken for dead.
 const heartbeat = "heartbeat"
 
-func (p *pair) run(id domain.MachineID) *Transport {
+func (p *pair) run(id domain.MachineID, changes ...func(*Transport)) *Transport {
 	keeper := p.keepers[id-1]
 	poller := must(netpoll.NewPoller())
 	transport := New(Config{Poller: poller, Self: id, Prompt: func(domain.MachineID) bool { return false }, Log: slog.New(slog.NewTextHandler(p, nil)),
@@ -81,6 +81,9 @@ func (p *pair) run(id domain.MachineID) *Transport {
 			return who.Server, err
 		}})
 	transport.Expect(2)
+	for _, change := range changes {
+		change(transport)
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	go poller.Run(ctx, func() {}, func() {})
 	stopped := make(chan struct{})

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
@@ -15,12 +16,16 @@ import (
 const (
 	feedCursor   = 1
 	periodCursor = 2 // which goes on with the period, and each shard's end
+	// This kind is followed by a member, and then by a cursor of another kind. Doors give it from version 4.
+	membersCursor = 3
 )
 
 // A Feed asks for a page of every shard's postings. It never reaches the backend itself.
 type Feed struct {
 	call.Feed
-	Wait    bool
+	Wait bool
+	// Terms is nil unless the caller asked for them. The door fills it in before Merge.
+	Terms   map[domain.PaymentID]*domain.Terms
 	first   int      // the shard whose postings come first; it rotates, so that none starves
 	Cursors []uint64 // by shard
 	// behind says, by shard, whether it had more than the last page could take.
@@ -32,6 +37,9 @@ type Feed struct {
 	Idle bool
 	// tooWide says that the cursor has more shards than this server knows. Only the shards can tell whether it has missed a split, or a restore has undone one.
 	tooWide bool
+
+	// reader, if set, is the member whose postings were read as far as the cursor. Another's have been passed over.
+	reader *domain.MemberID
 
 	sharding domain.Sharding
 }
@@ -48,6 +56,10 @@ func feedIn(in *pb.FeedRequest, t *domain.Topology) (call.Request, *domain.Probl
 	if f.Limit == 0 {
 		f.Limit = domain.MaxPage
 	}
+	if in.Terms {
+		f.Terms = map[domain.PaymentID]*domain.Terms{}
+		f.Limit = min(f.Limit, domain.MaxPage)
+	}
 	f.Search = domain.Search{Reference: in.Reference, From: dateIn(in.FromUs), Until: dateIn(in.UntilUs)}
 	if p := checkDates(in.FromUs, in.UntilUs); p != nil {
 		return nil, p
@@ -60,13 +72,17 @@ func feedIn(in *pb.FeedRequest, t *domain.Topology) (call.Request, *domain.Probl
 	}
 	b, err := base64.RawURLEncoding.DecodeString(in.Cursor)
 	var numbers []uint64
-	for err == nil && len(b) > 0 && len(numbers) < 2*domain.Buckets+3 {
+	for err == nil && len(b) > 0 && len(numbers) < 2*domain.Buckets+5 {
 		number, size := binary.Uvarint(b)
 		if size <= 0 {
 			break
 		}
 		numbers = append(numbers, number)
 		b = b[size:]
+	}
+	if len(numbers) > 2 && numbers[0] == membersCursor && numbers[1] <= math.MaxUint32 {
+		f.reader = new(domain.MemberID(numbers[1]))
+		numbers = numbers[2:]
 	}
 	// A cursor from before a split lacks the later shards. Each is read from its birth, and has nothing of a period that was settled by then.
 	ofPeriod := len(numbers)%2 == 1 && numbers[0] == periodCursor
@@ -99,6 +115,18 @@ func feedIn(in *pb.FeedRequest, t *domain.Topology) (call.Request, *domain.Probl
 	return f, nil
 }
 
+// ReadBy refuses another member's cursor. If every door would understand that, the next cursor is marked as this member's.
+// A settlement's cursors name no member, and nor do those from before version 4.
+func (f *Feed) ReadBy(member domain.MemberID, mark bool) *domain.Problem {
+	if f.reader != nil && *f.reader != member {
+		return domain.Refuse(domain.Malformed, "this cursor is of another member's feed, and would pass over your postings: send your own last page's, or none to begin again")
+	}
+	if mark {
+		f.reader = &member
+	}
+	return nil
+}
+
 func badCursor() *domain.Problem {
 	return domain.Refuse(domain.Malformed, "this is not a cursor of this call and cluster: send the last page's unchanged, or none to begin again")
 }
@@ -119,6 +147,9 @@ func (f *Feed) cursor() string {
 	if f.period != 0 {
 		numbers[0] = periodCursor
 		numbers = slices.Concat(numbers, []uint64{uint64(f.period)}, f.ends)
+	}
+	if f.reader != nil {
+		numbers = slices.Concat([]uint64{membersCursor, uint64(*f.reader)}, numbers)
 	}
 	var b []byte
 	for _, number := range numbers {
@@ -195,6 +226,11 @@ func refuseTooWide(answers []call.Answer) *domain.Problem {
 		"go back to a cursor from before that time, or to none, and discard what you have read since")
 }
 
+// Wants reports whether a posting that a shard has given belongs in the page. In version 1 a shard is not told of the search.
+func (f *Feed) Wants(p *domain.Posting) bool {
+	return (f.period == 0 || p.Period == f.period) && f.Search.Wants(p)
+}
+
 // Merge makes one page of the shards' answers to their parts, and reports whether
 // any cursor moved. A shard's cursor moves only past postings that are in the page.
 func (f *Feed) Merge(answers []call.Answer) (_ call.Answer, moved bool) {
@@ -208,10 +244,13 @@ func (f *Feed) Merge(answers []call.Answer) (_ call.Answer, moved bool) {
 			continue
 		}
 		for i, posting := range postingsOut(part) {
-			// In version 1 a shard is not told of the search.
-			if (f.period == 0 || posting.Period == uint32(f.period)) && f.Search.Wants(&part.Postings[i]) {
-				page.Postings = append(page.Postings, posting)
+			if !f.Wants(&part.Postings[i]) {
+				continue
 			}
+			if terms := f.Terms[part.Postings[i].Payment]; terms != nil {
+				posting.Terms = TermsOut(terms)
+			}
+			page.Postings = append(page.Postings, posting)
 		}
 		moved = moved || part.Cursor != f.Cursors[shard]
 		f.Cursors[shard] = part.Cursor

@@ -67,6 +67,8 @@ func BodyOf(r *pb.Request) proto.Message {
 		return b.GetInviters
 	case *pb.Request_SetInviters:
 		return b.SetInviters
+	case *pb.Request_SetScreening:
+		return b.SetScreening
 	case *pb.Request_SetGuard:
 		return b.SetGuard
 	case *pb.Request_SetControls:
@@ -103,6 +105,9 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 	case *pb.VoteRequest:
 		id, p := idIn(caller, m.Id)
 		vote := &call.Vote{ID: id, Yes: m.Yes, Wait: m.Wait, Amount: m.GetAmount(), ForMember: m.ForMember}
+		if p == nil {
+			vote.DeclineCode, p = domain.ParseDeclineCode(m.DeclineCode)
+		}
 		// Behind the door, zero stands for all that is held. Only the proposer's member captures, so from any other it means nothing.
 		if p == nil && m.Amount != nil && vote.Amount == 0 && vote.Yes && id.Maker.Member() == caller.Member() {
 			p = domain.Refuse(domain.BadAmount, "an amount of 0 could mean nothing or everything: cancel the payment to take nothing, or leave the amount out to take all")
@@ -151,6 +156,8 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 		return &call.GetAccount{OnAccount: account(m.Account), ToChange: m.ToChange}, nil
 	case *pb.SetDelegatesRequest:
 		return &call.SetDelegates{OnAccount: account(m.Account), Delegates: numbers[domain.MemberID](m.Delegates), Replaces: domain.Revision(m.Replaces)}, nil
+	case *pb.SetScreeningRequest:
+		return &call.SetScreening{OnAccount: account(m.Account), Screened: m.Screened, Replaces: domain.Revision(m.Replaces)}, nil
 	case *pb.SetGuardRequest:
 		return &call.SetGuard{OnAccount: account(m.Account), Guarded: m.Guarded, Replaces: domain.Revision(m.Replaces)}, nil
 	case *pb.SetControlsRequest:
@@ -247,6 +254,7 @@ func TermsIn(caller domain.TerminalID, in *pb.Terms) domain.Terms {
 		Voters:        each(in.GetVoters(), TerminalIn),
 		VoteTimeout:   millisIn(in.GetVoteTimeoutMs()),
 		Memo:          in.GetMemo(),
+		Details:       string(in.GetDetails()),
 		Remittance:    purposeIn(in).Remittance(),
 		CaptureWithin: millisIn(in.GetCaptureWithinMs()),
 		VoteLater:     in.GetVoteLater(),

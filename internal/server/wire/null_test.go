@@ -8,10 +8,10 @@ import (
 )
 
 func TestANullTimeDoesNotPayOutrightOrAgain(t *testing.T) {
-	pay := wire.AmountsIn(new(pb.PayRequest).ProtoReflect().Descriptor())
+	pay := wire.RulesFor(new(pb.PayRequest).ProtoReflect().Descriptor())
 	for terms, refused := range map[string]bool{
 		`"capture_within_ms":null`: true, `"captureWithinMs":null`: true, `"once_within_ms":null`: true, `"onceWithinMs":null`: true,
-		`"capture_within_ms":5`: false, `"memo":"once_within_ms","refunds":null`: false,
+		`"capture_within_ms":5`: false, `"memo":"once_within_ms","reference":"null"`: false, `"memo":"once_within_ms","refunds":null`: true,
 	} {
 		if problem := pay.Check([]byte(`{"terms":{` + terms + `}}`)); (problem != nil) != refused {
 			t.Errorf("%s gave %v", terms, problem)

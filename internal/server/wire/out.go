@@ -122,7 +122,7 @@ func AnswerOut(answer call.Answer) proto.Message {
 // ProblemOut returns a message that is valid whatever bytes the problem quotes.
 func ProblemOut(p *domain.Problem) *pb.Problem {
 	out := &pb.Problem{Fate: fateOut(p), Code: pb.Code(p.Reason), Message: messageOut(p), RetryAfterMs: millisOut(p.RetryAfter),
-		FromShard: p.FromShard, Current: p.Current}
+		FromShard: p.FromShard, Current: p.Current, WillRecall: p.WillRecall}
 	return out
 }
 
@@ -145,7 +145,7 @@ func fateOut(p *domain.Problem) pb.Fate {
 
 func paymentOut(p *domain.Payment) *pb.Payment {
 	out := &pb.Payment{Id: IDOut(&p.ID), State: pb.State(p.State), Reason: pb.Code(p.Reason),
-		Culprit: TerminalOut(p.Culprit), CulpritAccount: uint64(p.Account), Captured: p.Captured}
+		Culprit: TerminalOut(p.Culprit), CulpritAccount: uint64(p.Account), Captured: p.Captured, DeclineCode: p.DeclineCode.String()}
 	if p.Digest != (domain.Digest{}) {
 		out.Digest = p.Digest[:]
 	}
@@ -183,8 +183,15 @@ func TermsOut(t *domain.Terms) *pb.Terms {
 		}),
 		Voters: each(t.Voters, TerminalOut), VoteTimeoutMs: millisOut(t.VoteTimeout), Memo: t.Memo, VoteLater: t.VoteLater,
 		Proposer: TerminalOut(t.Proposer), Reference: reference, Refunds: refunds, DrawsOn: drawsOn, CaptureWithinMs: millisOut(t.CaptureWithin),
-		OnceWithinMs: millisOut(t.Remittance.Purpose().OnceWithin),
+		OnceWithinMs: millisOut(t.Remittance.Purpose().OnceWithin), Details: detailsOut(t.Details),
 	}
+}
+
+func detailsOut(details string) []byte {
+	if details == "" {
+		return nil
+	}
+	return []byte(details)
 }
 
 func legOut(l domain.Leg) *pb.Leg {
@@ -207,7 +214,7 @@ func accountOut(a *domain.Account) *pb.Account {
 		Id: uint64(a.ID), Owner: uint32(a.Owner), Delegates: numbers[uint32](a.Delegates), Currency: a.Currency.String(), Floor: a.Floor,
 		Balance: a.Balance.String(), Held: a.Held.String(), Available: a.Available().String(), Incoming: a.Incoming.String(),
 		DelegatesVersion: uint32(a.DelegatesVersion), Frozen: a.Frozen, Closing: a.Closing, Closed: a.Closed, ControlsVersion: uint32(a.ControlsVersion),
-		Guarded: a.Guarded, GuardVersion: uint32(a.GuardVersion),
+		Guarded: a.Guarded, GuardVersion: uint32(a.GuardVersion), Screened: a.Screened, ScreeningVersion: uint32(a.ScreeningVersion),
 		DailyLimit: a.DailyLimits.Owners.Amount, DailyLimitVersion: uint32(a.DailyLimits.Owners.Version), SpentToday: a.SpentToday,
 		OperatorDailyLimit: a.DailyLimits.Operators.Amount, OperatorDailyLimitVersion: uint32(a.DailyLimits.Operators.Version),
 	}

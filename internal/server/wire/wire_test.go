@@ -111,7 +111,7 @@ func TestEncodingMatchesTheGeneratedCode(t *testing.T) {
 		want.Invitations = append(want.Invitations, invitationOut(i))
 	}
 	answers := []call.Answer{aborted, &domain.Payment{ID: id, Detail: &domain.PaymentDetail{}}, &domain.Released{}, domain.Refuse(domain.Quota, "\xff"),
-		&domain.Problem{Reason: domain.Unavailable, FromShard: true}, domain.Refuse(domain.Overloaded, "shed").After(time.Second)}
+		&domain.Problem{Reason: domain.Unavailable, FromShard: true}, &domain.Problem{Reason: domain.Unavailable, WillRecall: true}, domain.Refuse(domain.Overloaded, "shed").After(time.Second)}
 	for _, length := range []int{0, 120, 127, 128, 20_000} {
 		answers = append(answers, domain.Refuse(domain.Busy, "%s", strings.Repeat("x", length)).After(time.Second).InDoubt())
 	}

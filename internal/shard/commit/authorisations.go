@@ -36,14 +36,14 @@ func (r *rooms) equal(other *rooms) bool {
 func (c *Coordinator) Authorisations() int { return c.authorisations }
 
 // places returns how much of its room a payment takes: one for each other shard that its abort may have
-// to tell, and at least one. So the rooms bound the work that can fall due at one moment.
+// to tell, and at least one. So the rooms bound the work that can fall due at one moment. Details take one for each 512 bytes, so they bound memory too.
 func (c *Coordinator) places(p *Payment) (places int32) {
 	for i, shard := range p.shards() {
 		if shard != c.Self && !slices.Contains(p.shards()[:i], shard) {
 			places++
 		}
 	}
-	return max(places, 1)
+	return max(places, 1) + int32(len(p.Terms.Details)/512)
 }
 
 // count notes that a payment has opened, given 1, or has been settled, given -1.

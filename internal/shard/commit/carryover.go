@@ -28,6 +28,14 @@ func (m *OrderInherited) Fields(c *codec.Coder) {
 	codec.Int(c, &m.Held)
 }
 
+// Version1Ended goes from each shard to every other, once, if their cluster ever ran version 1.
+type Version1Ended struct {
+	// Until is the latest time that an id could have then.
+	Until domain.IDTime
+}
+
+func (m *Version1Ended) Fields(c *codec.Coder) { codec.Uint(c, &m.Until) }
+
 // CarryOver is called once, as version 3 begins. It gives the raises that this shard coordinates their orders.
 func (s *Participant) CarryOver() {
 	c := s.coordinator

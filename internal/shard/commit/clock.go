@@ -5,6 +5,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 const (
@@ -27,6 +28,18 @@ func (d *Doubt) Fields(c *codec.Coder) {
 	codec.Int(c, &d.Most)
 	codec.Int(c, &d.Blur)
 	codec.Int(c, &d.Skew)
+}
+
+// A Gap is the time between two leaders, as monotonic clocks have measured it. It is zero if none has.
+type Gap struct {
+	Least time.Duration
+	// Slack is how much longer it may have been. It is zero if too few clocks have lived through it to say.
+	Slack time.Duration
+}
+
+func (g *Gap) Fields(c *codec.Coder) {
+	codec.Int(c, &g.Least)
+	codec.Int(c, &g.Slack)
 }
 
 // madeUp returns how much of a leap, to a stamp that has the next doubt, may be this lag being made up, and not time that has passed since.
@@ -55,7 +68,7 @@ type gaps struct {
 	// If one gap was still in doubt at the next, at most earlier of that time passed before the clock showed earlierAt.
 	earlier   time.Duration
 	earlierAt domain.LeaseTime
-	// leapt is how much of the clock was measured by stamps, and not by a leader's monotonic clock. skew is that of the last such stamp.
+	// leapt is how much of the clock was measured between leaders, and not by a leader's monotonic clock. skew is that of the last such stamp.
 	leapt, skew time.Duration
 }
 
@@ -71,12 +84,12 @@ func (g *gaps) Fields(c *codec.Coder) {
 
 // Advance moves the deadline clock. The shard calls it before it changes Now.
 //
-// Lease time leaves out the time between leaders, so a new leader's first entry goes by the wall clock. If that
+// Lease time leaves out the time between leaders, so a new leader's first entry goes by the wall clock, within what was measured. If that
 // leader is in doubt, it stamps the earliest that the time can be, and the rest is counted when later stamps
 // show it. At any other time, a leap of the stamps means that clocks have been set, and does not count.
-func (c *Coordinator) Advance(to domain.Stamp, newLeader bool, suspended time.Duration, doubt Doubt) {
+func (c *Coordinator) Advance(to domain.Stamp, newLeader bool, suspended time.Duration, gap Gap, doubt Doubt) {
 	g := &c.gaps
-	passed := to.Lease.Sub(c.Now.Lease) + suspended
+	passed := to.Lease.Sub(c.Now.Lease) + suspended + gap.Least
 	leap := g.steady(min(time.Duration(to.Wall-c.Now.Wall), domain.LongestGap) - passed)
 	lag := g.doubt.madeUp(leap, doubt)
 	if !newLeader {
@@ -87,12 +100,19 @@ func (c *Coordinator) Advance(to domain.Stamp, newLeader bool, suspended time.Du
 		leap = lag
 		doubt.Most = min(doubt.Most, g.doubt.Most-lag)
 	}
+	if gap.Slack > 0 {
+		leap = min(leap, lag+gap.Slack)
+		if most := g.doubt.Most + gap.Slack - leap; doubt.Most > most {
+			doubt.Most = most
+			doubt.Blur = 0
+		}
+	}
 	c.clock = c.clock.Add(passed + leap)
 	if lag > 0 {
 		c.postpone(lag)
 	}
-	if leap > 0 {
-		g.leapt += leap
+	if leap+gap.Least > 0 {
+		g.leapt += leap + gap.Least
 		g.skew = doubt.Skew
 	}
 	if left := g.doubt.Most - lag; doubt.Most > left { // this gap is in doubt too
@@ -129,13 +149,9 @@ func (c *Coordinator) postpone(lag time.Duration) {
 	earlier := min(lag, g.earlier)
 	var younger, between []*Payment
 	for p := range c.deadlines.All() {
-		allowed := p.Terms.VoteTimeout
-		if p.State == domain.Authorised {
-			allowed = p.Terms.CaptureWithin
-		}
-		if p.Due >= g.doubtedAt.Add(allowed) {
+		if p.began() >= g.doubtedAt {
 			younger = append(younger, p)
-		} else if earlier > 0 && p.Due >= g.earlierAt.Add(allowed) {
+		} else if earlier > 0 && p.began() >= g.earlierAt {
 			between = append(between, p)
 		}
 	}
@@ -162,4 +178,30 @@ func (c *Coordinator) moveDeadlines(payments []*Payment, by time.Duration) {
 		c.deadlines.Set(p, p.Due.Add(by))
 		c.dirty.Touch(p)
 	}
+}
+
+// checkDeadline refuses what would make a payment, which may be nil, commit while its time may be up.
+//
+// That is so only after a blackout, while the clocks in reach disagree by more than a round trip can explain.
+func (c *Coordinator) checkDeadline(p *Payment) *domain.Problem {
+	g := &c.gaps
+	if g.doubt.Most <= maxWobble || c.Version < version.Fourth || p == nil || p.Final() || c.timedOut(p) || p.began() >= g.doubtedAt {
+		return nil
+	}
+	doubt := g.doubt.Most
+	if p.began() >= g.earlierAt {
+		doubt -= g.earlier
+	}
+	if c.timesOutAt(p) > c.clock.Add(doubt-maxWobble) {
+		return nil
+	}
+	return domain.Refuse(domain.Unavailable, "shard %d's clocks disagree, so it cannot tell whether payment %s has timed out: ask again", c.Self, p.ID).After(time.Second)
+}
+
+// began returns when an open payment's present time began to run.
+func (p *Payment) began() domain.LeaseTime {
+	if p.State == domain.Authorised {
+		return p.Due.Add(-p.Terms.CaptureWithin)
+	}
+	return p.Due.Add(-p.Terms.VoteTimeout)
 }

@@ -102,8 +102,8 @@ func (s *Participant) countDebit(p *part, account ledger.Ref, leg domain.Leg, ho
 	today, inherited := s.ledger.Today(), hold.countsFor(p.covered(leg))
 	// What a hold covers was held already, so it is nothing new to the account.
 	whole := count{Spender: ledger.Spender{Account: leg.Account}, Spent: ledger.Spent{Day: today, Amount: -leg.Amount - p.covered(leg)}, limit: accounts}
-	if accounts != 0 && whole.Amount > max(accounts-s.ledger.SpentToday(whole.Spender), 0) {
-		return domain.OverLimit
+	if code := s.ledger.CheckLimit(whole.Spender, whole.Amount, accounts); code != domain.OK {
+		return code
 	}
 	// But the signer's yes is new. It is spared only what has counted for it.
 	own := count{Spender: signer, Spent: ledger.Spent{Day: today, Amount: -leg.Amount}, limit: signers}
@@ -112,8 +112,8 @@ func (s *Participant) countDebit(p *part, account ledger.Ref, leg domain.Leg, ho
 			own.Amount -= k.Amount
 		}
 	}
-	if signers != 0 && own.Amount > max(signers-s.ledger.SpentToday(own.Spender), 0) {
-		return domain.OverLimit
+	if code := s.ledger.CheckLimit(own.Spender, own.Amount, signers); code != domain.OK {
+		return code
 	}
 
 	for _, k := range inherited {

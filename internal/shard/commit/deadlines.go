@@ -23,6 +23,11 @@ func (c *Coordinator) expireIfDue(p *Payment) {
 	if p.Final() || !c.timedOut(p) {
 		return
 	}
+	if c.parked(p) {
+		c.deadlines.Set(p, c.clock.Add(parkedFor))
+		c.dirty.Touch(p)
+		return
+	}
 	why := domain.Outcome{Reason: domain.TimedOut}
 	excused := p.Yes
 	if p.Terms.Authorisation() && p.State == domain.Pending { // its payee could not yet have captured it

@@ -27,7 +27,7 @@ func (p *Payment) undrawn() int64 {
 
 // holdOf returns the hold that some terms draw on, or nil if that is not authorised now.
 func (c *Coordinator) holdOf(draw *domain.Terms) *Payment {
-	hold := c.open.get(*draw.Remittance.Purpose().DrawsOn)
+	hold := c.open.get(draw.Remittance.Hold())
 	if hold == nil || hold.State != domain.Authorised || c.timedOut(hold) {
 		return nil
 	}
@@ -129,6 +129,7 @@ func (c *Coordinator) endDraw(p *Payment) {
 	}
 	if p.State == domain.Authorised && c.Version >= version.Third {
 		p.succeed(hold)
+		p.kin.traced = c.Version >= version.Fourth && !c.untraced(hold)
 	}
 	hold.kin.draws.remove(p)
 	hold.kin.claimed -= covered

@@ -72,8 +72,13 @@ func (x *index[T]) get(id domain.PaymentID) (item T) {
 	return item
 }
 
-// warm reads the slot at which the search for an id begins. The index must have had an item.
-func (x *index[T]) warm(hash uint32) uint64 { return uint64(x.slots[x.wrap(int(hash))].hash) }
+// warm reads the slots at which the searches for some ids begin. The index must have had an item.
+func (x *index[T]) warm(hashes []uint32) (sum uint64) {
+	for _, hash := range hashes {
+		sum += uint64(x.slots[x.wrap(int(hash))].hash)
+	}
+	return sum
+}
 
 // appendLikely appends the items that some ids probably have. It reads all their
 // slots before it depends on any, and reads no item, so its cache misses overlap.
@@ -81,11 +86,7 @@ func (x *index[T]) appendLikely(items []T, hashes []uint32) []T {
 	if x.count == 0 {
 		return items
 	}
-	var sum uint64
-	for _, hash := range hashes {
-		sum += x.warm(hash)
-	}
-	x.warmed += sum
+	x.warmed += x.warm(hashes)
 	for _, hash := range hashes {
 		i := x.wrap(int(hash))
 		for x.slots[i].hash != 0 && x.slots[i].hash != hash {

@@ -23,17 +23,17 @@ func (c *Coordinator) CheckInvariants(inOutbox func(to domain.ShardID, number ui
 	queued := map[decisionSent]*Payment{}
 	for shard, queue := range c.owed {
 		for i, o := range queue {
-			if !inOutbox(domain.ShardID(shard), o.number) || i > 0 && o.number <= queue[i-1].number {
+			if !inOutbox(domain.ShardID(shard), o.number) || i > 0 && o.compare(queue[i-1]) <= 0 {
 				return fmt.Errorf("payment %s waits for message %d to shard %d, which is gone or out of order", o.payment.ID, o.number, shard)
 			}
-			queued[decisionSent{domain.ShardID(shard), o.number}] = o.payment
+			queued[decisionSent{domain.ShardID(shard), o.place, o.number}] = o.payment
 		}
 	}
 
 	var counted rooms
 	invited := map[domain.TerminalID]*quota.Tally[domain.MemberID]{}
 	for p := range c.open.all() {
-		if err := p.checkProgress(); err != nil {
+		if err := p.checkProgress(); err != nil && !c.parked(p) {
 			return err
 		}
 		if p.Final() == timed[p] || p.Final() != (len(p.owed) > 0) {

@@ -22,6 +22,8 @@ type kin struct {
 	// A raise has its hold's order, if any, and knows whether money had moved out of that hold or an earlier one.
 	once       *Once
 	paidBefore bool
+	// traced says that those are known to be right, which they may not be after version 2.
+	traced bool
 	// It has the other credits that a capture last paid, and the totals of all such captures.
 	paidCredits []domain.Leg
 	paidOut     domain.PaidOut
@@ -43,6 +45,9 @@ func (k *kin) Fields(c *codec.Coder) {
 		k.paidOut.Fields(c)
 		k.allowance.Fields(c)
 		codec.Uints(c, &k.bound)
+	}
+	if c.Version >= version.Fourth {
+		c.Bool(&k.traced)
 	}
 }
 
@@ -70,13 +75,13 @@ func (o *Origin) Fields(c *codec.Coder) {
 
 func (p *Payment) origin() *Origin {
 	var o Origin
-	switch purpose := p.Terms.Remittance.Purpose(); {
-	case purpose.OnceWithin != 0:
+	switch remittance := p.Terms.Remittance; {
+	case remittance.Once():
 		o = Origin{Once: p.once()}
 	case p.kin.sale != nil:
-		o = Origin{ID: *purpose.Refunds, Sale: p.kin.sale}
+		o = Origin{ID: *remittance.Purpose().Refunds, Sale: p.kin.sale}
 	case p.kin.covered != 0:
-		o = Origin{ID: *purpose.DrawsOn, Covered: p.kin.covered, Once: p.once()}
+		o = Origin{ID: remittance.Hold(), Covered: p.kin.covered, Once: p.once()}
 	case p.kin.allowance.Limit == 0:
 		return nil
 	}

@@ -23,8 +23,9 @@ func (o *Once) Fields(c *codec.Coder) {
 
 // once returns the order that a payment asks for or has inherited, or nil.
 func (p *Payment) once() *Once {
-	switch purpose := p.Terms.Remittance.Purpose(); {
-	case purpose.OnceWithin != 0:
+	switch {
+	case p.Terms.Remittance.Once():
+		purpose := p.Terms.Remittance.Purpose()
 		return &Once{ledger.Order{Account: p.Terms.Credits()[0].Account, Member: p.ID.Member(), Reference: purpose.Reference}, purpose.OnceWithin}
 	case p.kin != nil:
 		return p.kin.once

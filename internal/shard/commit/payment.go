@@ -122,12 +122,16 @@ func (p *Payment) adopt(terms *domain.Terms) {
 
 type decisionSent struct {
 	to     domain.ShardID
+	place  uint16 // among the payments of a block
 	number uint64
 }
 
 func (d *decisionSent) Fields(c *codec.Coder) {
 	codec.Uint(c, &d.to)
 	codec.Uint(c, &d.number)
+	if c.Version >= version.Fourth {
+		codec.Uint(c, &d.place)
+	}
 }
 
 func (p *Payment) AppendKey(b []byte) []byte { return p.ID.AppendKey(rows.Open.AppendKey(b)) }

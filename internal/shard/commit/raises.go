@@ -41,7 +41,7 @@ func (p *Payment) drawing() bool { return p.kin != nil && p.kin.covered != 0 }
 
 // drawnOn returns a draw's hold, or nil if that has ended.
 func (c *Coordinator) drawnOn(draw *Payment) *Payment {
-	hold := c.open.get(*draw.Terms.Remittance.Purpose().DrawsOn)
+	hold := c.open.get(draw.Terms.Remittance.Hold())
 	if hold == nil || hold.Final() {
 		return nil
 	}

@@ -21,7 +21,8 @@ const (
 	ahead      = 8 // of them are in the future, for clocks that run fast
 	// These bound the memory. What a range has no room for is left to the disk.
 	maxInRange     = 98_304
-	maxScanned     = 32_768 // of a range that was filled in advance
+	maxInLargest   = 8 * maxInRange // a payroll's ids all have one time, so the last range to fill may go on
+	maxScanned     = 32_768         // of a range that was filled in advance
 	maxRecordBytes = 512 << 10
 	onDisk         = -1
 )
@@ -54,7 +55,7 @@ func (s *settled) keyOf(id domain.PaymentID) []byte {
 // note takes a settled payment's id, and its record if that is at hand.
 func (r *keyRange) note(id *domain.PaymentID, record []byte) {
 	switch {
-	case !r.whole || r.fingerprints.Len() >= maxInRange:
+	case !r.whole || r.fingerprints.Len() >= maxInLargest:
 		r.whole = false
 	case record == nil || len(r.records)+len(record) > maxRecordBytes:
 		*r.fingerprints.At(fingerprintOf(id)) = onDisk
@@ -68,17 +69,32 @@ func (s *settled) put(record *Record) {
 	value := s.dirty.Put(s.keyOf(record.ID), record)
 	n := rangeOf(record.ID)
 	s.newest = max(s.newest, n)
-	if s.recent[n%ranges].number == n {
-		s.recent[n%ranges].note(&record.ID, value)
+	r := &s.recent[n%ranges]
+	if r.number != n {
+		return
+	}
+	if r.fingerprints.Len() == maxInRange {
+		for i := range s.recent {
+			s.recent[i].dropIfLarge()
+		}
+	}
+	r.note(&record.ID, value)
+}
+
+// Invariant: at most one range has over maxInRange.
+func (r *keyRange) dropIfLarge() {
+	if r.fingerprints.Len() > maxInRange {
+		*r = keyRange{number: r.number}
 	}
 }
 
-func (s *settled) warm(id *domain.PaymentID) uint64 {
-	return s.recent[rangeOf(*id)%ranges].fingerprints.Warm(fingerprintOf(id))
+func (s *settled) home(id *domain.PaymentID) *uint64 {
+	return s.recent[rangeOf(*id)%ranges].fingerprints.Home(fingerprintOf(id))
 }
 
 // begin has a range take the place of an older one.
 func (s *settled) begin(r *keyRange, id domain.PaymentID) {
+	r.dropIfLarge()
 	if 2*cap(r.records) > 3*len(r.records) { // a burst has passed
 		r.records = nil
 	}
@@ -87,7 +103,7 @@ func (s *settled) begin(r *keyRange, id domain.PaymentID) {
 	before := &s.recent[(r.number-1)%ranges] // it will have about as many
 	r.records = slices.Grow(r.records[:0], len(before.records))
 	r.fingerprints.Clear()
-	r.fingerprints.Expect(before.fingerprints.Len())
+	r.fingerprints.Expect(min(before.fingerprints.Len(), maxInRange))
 	scan := s.dirty.Keys
 	if r.number > s.newest { // as is usual
 		scan = s.dirty.KeysOnDisk

@@ -76,3 +76,32 @@ func TestTheRecordsOfABurstAreLetGo(t *testing.T) {
 		t.Errorf("%d bytes are kept for records of %d", cap(r.records), len(r.records))
 	}
 }
+
+func TestTheNewIDsOfALongPayrollNeedNoDisk(t *testing.T) {
+	disk := &countingDisk{Memory: rows.Memory{}}
+	s := settled{dirty: rows.NewDirtySet(disk)}
+	const lines = maxInRange + 1000
+	for _, now := range []time.Duration{time.Hour, time.Hour + time.Second} {
+		for n := range uint64(lines) {
+			if s.get(idAt(now, n), domain.IDTime(0).Add(now)) != nil || disk.gets > 0 {
+				t.Fatalf("line %d was found before it was paid, or took %d reads of the disk", n, disk.gets)
+			}
+			s.put(&Record{ID: idAt(now, n)})
+		}
+	}
+	kept := 0
+	for i := range s.recent {
+		kept += s.recent[i].fingerprints.Len()
+	}
+	if kept != lines {
+		t.Errorf("%d ids are in memory, and the last payroll had %d", kept, lines)
+	}
+	s.dirty.Checkpoint(disk)
+	for _, made := range []time.Duration{time.Hour, time.Hour + time.Second} {
+		for _, n := range []uint64{0, maxInRange - 1, maxInRange, lines - 1} {
+			if s.get(idAt(made, n), domain.IDTime(0).Add(time.Hour+time.Second)) == nil {
+				t.Errorf("line %d of the payroll of %v is not found", n, made)
+			}
+		}
+	}
+}

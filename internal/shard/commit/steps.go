@@ -11,7 +11,7 @@ type step struct {
 	kind    stepKind
 	items   items
 	payment *Payment
-	answer  *stepAnswer // of a prepared or a rejected step
+	answer  *stepAnswer // of a prepared, a rejected or a screened step
 }
 
 // A stepAnswer is apart from its step, which is then small enough for registers.
@@ -31,6 +31,7 @@ const (
 	prepareStep stepKind = iota
 	preparedStep
 	rejectedStep
+	screenedStep
 	decisionStep
 	settledStep
 	drawnStep // which ends a hold that its draws have used up or replaced
@@ -52,6 +53,8 @@ func (s *Participant) TakeSteps(period domain.Period) {
 			s.coordinator.prepared(next.payment, next.items, next.answer.bound)
 		case rejectedStep:
 			s.coordinator.rejected(next.payment, next.answer.reason, next.answer.account)
+		case screenedStep:
+			s.coordinator.screened(next.payment, next.answer.account, next.answer.bound[0])
 		case decisionStep:
 			keptPins := s.finish(s.coordinator.decision(next.payment, s.Self, next.items), next.payment.parts, period)
 			if !keptPins {
@@ -88,7 +91,7 @@ func (c *Coordinator) sendDecision(p *Payment, shard domain.ShardID, part items)
 		c.steps = append(c.steps, step{kind: decisionStep, payment: p, items: part})
 		return
 	}
-	p.owed = append(p.owed, decisionSent{shard, c.Links.Send(shard, c.decision(p, shard, part))})
+	p.owed = append(p.owed, c.tell(p, shard, part))
 }
 
 func (c *Coordinator) saySettled(p *Payment, shard domain.ShardID) {

@@ -19,7 +19,8 @@ const WarmAtOnce = 32
 
 // warming is what has yet to be read. Its lists are empty between two uses.
 type warming struct {
-	hashes   []uint32 // of the ids of payments
+	hashes   []uint32  // of the ids of payments
+	cells    []*uint64 // in the tables of settled ids
 	payments []*Payment
 	parts    []*part
 	ids      []domain.AccountID
@@ -32,14 +33,34 @@ func (c *Coordinator) forEach(batch []*Payment, visit func(*Payment)) {
 	for some := range slices.Chunk(batch, WarmAtOnce) {
 		c.warm(some)
 		for _, p := range some {
-			c.warming.sum += c.open.warm(hashOf(&p.ID)) + c.settled.warm(&p.ID)
+			c.warming.hashes = append(c.warming.hashes, hashOf(&p.ID))
+			c.noteSettled(&p.ID)
 		}
+		c.warming.sum += c.open.warm(c.warming.hashes)
+		c.warming.hashes = c.warming.hashes[:0]
+		c.warming.readCells()
 		for _, p := range some {
 			visit(p)
 		}
 	}
 	clear(batch)
 	c.batch = batch
+}
+
+// noteSettled only finds where an id would be. Hashing between two reads would keep them from overlapping.
+func (c *Coordinator) noteSettled(id *domain.PaymentID) {
+	if cell := c.settled.home(id); cell != nil {
+		c.warming.cells = append(c.warming.cells, cell)
+	}
+}
+
+func (w *warming) readCells() {
+	var sum uint64
+	for _, cell := range w.cells {
+		sum += *cell
+	}
+	w.sum += sum
+	w.cells = emptied(w.cells)
 }
 
 func (c *Coordinator) warm(payments []*Payment) {
@@ -124,7 +145,7 @@ func (s *Participant) WarmCalls(calls []call.Call) {
 	for i := range calls {
 		if r, ok := calls[i].Request.(*call.Pay); ok {
 			proposals++
-			s.warming.sum += s.coordinator.settled.warm(&r.ID)
+			s.coordinator.noteSettled(&r.ID)
 			s.noteAccounts(r.Terms.Legs)
 		}
 	}
@@ -142,6 +163,8 @@ func (s *Participant) WarmMessages(messages []Message) {
 		case *Decision:
 			s.noteAccounts(m.Credits)
 			w.hashes = append(w.hashes, hashOf(&m.ID))
+		case *Credits:
+			s.noteRuns(m)
 		}
 	}
 	w.parts = s.parts.appendLikely(w.parts, w.hashes)
@@ -155,14 +178,23 @@ func (s *Participant) WarmMessages(messages []Message) {
 	s.warmRest()
 }
 
-// WarmCredits reads only the accounts that the decisions among some messages credit.
+// WarmCredits reads only the accounts that some messages credit.
 func (s *Participant) WarmCredits(messages []Message) {
 	for _, m := range messages {
-		if m, ok := m.(*Decision); ok {
+		switch m := m.(type) {
+		case *Decision:
 			s.noteAccounts(m.Credits)
+		case *Credits:
+			s.noteRuns(m)
 		}
 	}
 	s.warmRest()
+}
+
+func (s *Participant) noteRuns(m *Credits) {
+	for i := range m.Runs {
+		s.warming.ids = append(s.warming.ids, m.Runs[i].Account)
+	}
 }
 
 func (s *Participant) noteAccounts(legs []domain.Leg) {
@@ -188,7 +220,11 @@ func (s *Participant) warmRest() {
 	}
 	var sum uint64
 	for _, p := range w.payments {
-		sum += s.coordinator.settled.warm(&p.ID)
+		s.coordinator.noteSettled(&p.ID)
+	}
+	w.readCells()
+	for _, p := range w.payments { // deciding it takes it off its voter's list
+		sum += p.inline.invitations[0].warmNeighbours()
 	}
 	for _, p := range w.parts {
 		sum += spare.Warm(p)
@@ -201,7 +237,17 @@ func (s *Participant) warmRest() {
 		}
 	}
 	s.ledger.Warm(w.ids, w.refs)
-	*w = warming{w.hashes, emptied(w.payments), emptied(w.parts), w.ids[:0], w.refs[:0], w.sum + sum}
+	*w = warming{w.hashes, w.cells, emptied(w.payments), emptied(w.parts), w.ids[:0], w.refs[:0], w.sum + sum}
+}
+
+func (i *invitation) warmNeighbours() (sum uint64) {
+	if i.newer != nil {
+		sum += spare.Warm(i.newer)
+	}
+	if i.older != nil {
+		sum += spare.Warm(i.older)
+	}
+	return sum
 }
 
 func emptied[T any](list []T) []T {

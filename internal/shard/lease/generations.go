@@ -18,6 +18,7 @@ func Restore(backup rows.Disk, w rows.Writer) {
 	t.lastToken = t.Generation().LastToken()
 	for c := range t.timers.All() {
 		c.Due = 0
+		c.waitEnds = 0
 		dirty.Touch(c)
 	}
 	t.Checkpoint(w)
@@ -32,6 +33,7 @@ const tokenLeap = 10_000_000_000
 func (t *Table) AcceptLoss() {
 	for _, c := range slices.SortedFunc(t.timers.All(), byArrival) {
 		t.timers.Set(c, min(c.Due, t.clock()))
+		c.waitEnds = 0
 		c.unaccepted = false // or the same entry could prolong it
 		t.dirty.Touch(c)
 	}

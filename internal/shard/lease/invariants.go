@@ -31,6 +31,12 @@ func (t *Table) CheckInvariants(pinned []domain.Token) error {
 	if len(claims) != len(t.claims) || leases != len(t.leases) {
 		return fmt.Errorf("the pools have %d claims and %d leases, and the table %d and %d", len(claims), leases, len(t.claims), len(t.leases))
 	}
+	for k, c := range t.aside {
+		if !c.aside() || c.token != 0 || t.claims[claimKey{t.active[k.Resource], k.Terminal, k.Ticket}] != nil {
+			return fmt.Errorf("%s is aside, and also holds or waits", c)
+		}
+		claims = append(claims, c)
+	}
 	return t.checkClaims(claims)
 }
 
@@ -62,18 +68,25 @@ func (p *pool) checkSlots() error {
 func (p *pool) checkOrder() error {
 	claims := slices.Concat(p.leases, p.waiters)
 	var queued quota.Tally[domain.MemberID]
+	var last *claim // that was never passed over
 	for i, c := range claims {
 		waits := i >= len(p.leases)
-		switch {
-		case waits != (c.token == 0):
-			return fmt.Errorf("%s is on the wrong list", c)
-		case i > 0 && c.Arrival <= claims[i-1].Arrival:
-			return fmt.Errorf("%s has overtaken %s", claims[i-1], c)
-		case waits:
+		if waits {
 			queued.Add(c.terminal.Member(), 1)
-		case i > 0 && c.token <= claims[i-1].token:
-			return fmt.Errorf("%s has no higher a token than %s", c, claims[i-1])
 		}
+		switch {
+		case waits != (c.token == 0) || c.aside():
+			return fmt.Errorf("%s is on the wrong list", c)
+		case i > 0 && i != len(p.leases) && c.Arrival <= claims[i-1].Arrival:
+			return fmt.Errorf("%s is listed before %s", claims[i-1], c)
+		case c.passing == cameBack:
+			continue
+		case last != nil && c.Arrival <= last.Arrival:
+			return fmt.Errorf("%s has overtaken %s", last, c)
+		case last != nil && !waits && c.token <= last.token:
+			return fmt.Errorf("%s has no higher a token than %s", c, last)
+		}
+		last = c
 	}
 	if !queued.Equal(&p.queued) {
 		return fmt.Errorf("%s has waiters %v by member, and counts %v", p.resource, queued, p.queued)
@@ -85,7 +98,7 @@ func (p *pool) checkOrder() error {
 func (t *Table) checkClaims(claims []*claim) error {
 	timed := map[*claim]bool{}
 	for c := range t.timers.All() {
-		if t.claims[c.claimKey] != c {
+		if !t.has(c) {
 			return fmt.Errorf("%s has ended, and its timer still runs", c)
 		}
 		timed[c] = true
@@ -96,7 +109,7 @@ func (t *Table) checkClaims(claims []*claim) error {
 		switch {
 		case c.token > t.lastToken || c.Arrival > t.arrivals:
 			return fmt.Errorf("%s is beyond the last token, %d, or the last arrival, %d", c, t.lastToken, t.arrivals)
-		case t.claims[c.claimKey] != c || c.token != 0 && t.leases[c.token] != c:
+		case !t.has(c) || c.token != 0 && t.leases[c.token] != c:
 			return fmt.Errorf("%s cannot be found by its ticket or its token", c)
 		case c.unaccepted && c.token == 0:
 			return fmt.Errorf("%s has a lease to accept, and no token", c)
@@ -113,3 +126,5 @@ func (t *Table) checkClaims(claims []*claim) error {
 	}
 	return nil
 }
+
+func (t *Table) has(c *claim) bool { return t.claims[c.claimKey] == c || t.aside[c.key()] == c }

@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/quota"
 	"github.com/tollgate-clearing/tollgate/internal/base/timers"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
@@ -23,7 +24,7 @@ type pool struct {
 	// for exactly those slots. A pool that has shrunk may have more leases than
 	// slots, and grants none until it has fewer.
 	// Invariant (fairness): leases are in order of arrival, which is also the order
-	// of their tokens, and each arrived before everyone who waits.
+	// of their tokens, and each arrived before everyone who waits. Only claims that were passed over are exceptions.
 	leases   []*claim
 	taken    slotSet
 	draining []*claim // those of the leases that are, in the same order
@@ -41,15 +42,17 @@ type claim struct {
 	// Invariant (exclusion): an accepted lease's Due never moves earlier, since its holder counts on it. Only a restore or an accepted loss moves it, and no grant follows until it has passed.
 	timers.Timer
 	claimKey
-	serial  domain.Serial // the highest of its attempts
-	ttl     time.Duration
-	token   domain.Token // zero while waiting
-	granted domain.LeaseTime
-	slot    uint32
+	serial    domain.Serial // the highest of its attempts
+	ttl       time.Duration
+	token     domain.Token // zero while waiting
+	granted   domain.LeaseTime
+	firmUntil domain.LeaseTime // zero unless it was granted from the queue
+	// waitEnds is when its wait limit is over. It is zero unless it has queued, from version 4, and once its token has been used.
+	waitEnds domain.LeaseTime
+	slot     uint32
 	// A waiter may have died before its turn. So its lease is unaccepted until one of its calls has been logged since.
 	// Invariant (exclusion): nobody is told that such a lease lasts beyond Table.promised, and Drop ends none before that.
 	unaccepted bool
-	firmUntil  domain.LeaseTime // zero unless it was granted from the queue
 	// A draining lease has ended, but keeps its slot until no payment that it
 	// fenced can land any more. Otherwise: the fence is on shard F and the debit
 	// on D; the commit reaches F first; F grants the next token; its holder
@@ -57,7 +60,8 @@ type claim struct {
 	// Invariant (termination): a draining lease is pinned, so its last payment will end it.
 	draining bool
 	// Invariant: every tombstone has a lease that may write its value and that sweeps when it ends.
-	sweeps bool
+	sweeps  bool
+	passing passing
 	rows.Mark
 }
 
@@ -92,6 +96,10 @@ func (c *claim) Fields(d *codec.Coder) {
 	codec.Int(d, &c.firmUntil)
 	d.Bool(&c.draining)
 	d.Bool(&c.sweeps)
+	if d.Version >= version.Fourth {
+		codec.Int(d, &c.waitEnds)
+		codec.Uint(d, &c.passing)
+	}
 }
 
 func (p *pool) hasRoom() bool { return len(p.leases) < int(p.Slots) }
@@ -127,7 +135,7 @@ func (p *pool) lowestFreeSlot() uint32 {
 }
 
 func (p *pool) enqueue(c *claim) {
-	p.waiters = append(p.waiters, c)
+	p.waiters = inOrder(p.waiters, c)
 	p.queued.Add(c.terminal.Member(), 1)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/timers"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 const (
@@ -23,7 +24,7 @@ func (t *Table) Acquire(k Key, serial domain.Serial, ttl, waitLimit time.Duratio
 		return nil, problem
 	}
 	p, member := t.pool(k.Resource), k.Terminal.Member()
-	if c := t.claims[claimKey{p, k.Terminal, k.Ticket}]; c != nil {
+	if c := cmp.Or(t.claims[claimKey{p, k.Terminal, k.Ticket}], t.aside[k]); c != nil {
 		c.serial = max(c.serial, serial)
 		t.dirty.Touch(c)
 		return t.Accept(k)
@@ -36,7 +37,7 @@ func (t *Table) Acquire(k Key, serial domain.Serial, ttl, waitLimit time.Duratio
 		most = t.limits.ClaimsPerGateway
 	}
 	switch {
-	case t.lastToken+domain.Token(len(t.claims)) >= t.lastToken.Generation().LastToken():
+	case t.lastToken+domain.Token(len(t.claims)+len(t.aside)) >= t.lastToken.Generation().LastToken():
 		return nil, domain.Refuse(domain.NotPermitted, "this shard has no fencing tokens to grant: the cluster is a rehearsal, or an operator must run tollgate activate")
 	case t.byTerminal.Of(k.Terminal) >= most:
 		return nil, domain.Refuse(domain.Quota, "%s holds or waits for %d leases on this shard: release some", k.Terminal, most).After(retryAfter)
@@ -61,6 +62,9 @@ func (t *Table) Acquire(k Key, serial domain.Serial, ttl, waitLimit time.Duratio
 			waitLimit = endlessWait
 		}
 		t.timers.Set(c, t.clock().Add(waitLimit))
+		if t.dirty.Version >= version.Fourth {
+			c.waitEnds = c.Due
+		}
 		t.dirty.Touch(c)
 	}
 	return t.Standing(k, t.now.Lease)
@@ -103,6 +107,7 @@ func (t *Table) Renew(f domain.Fence, ttl time.Duration) (*domain.Lease, *domain
 		t.accept(c)
 	}
 	c.unaccepted = false
+	t.noteServed(c)
 	t.timers.Set(c, max(c.Due, expiry))
 	t.dirty.Touch(c)
 	return t.lease(c, t.clock()), nil
@@ -144,7 +149,11 @@ func (t *Table) Expire(limit int) {
 		if !ok || c.Due > t.clock() {
 			return
 		}
-		t.end(c)
+		if t.mayStandAside(c) {
+			t.setAside(c)
+		} else {
+			t.end(c)
+		}
 	}
 }
 
@@ -162,6 +171,9 @@ func (t *Table) end(c *claim) {
 		t.Changed = append(t.Changed, c.pool.resource)
 	}
 	switch {
+	case c.aside():
+		t.Moved = append(t.Moved, c.key())
+		t.forget(c)
 	case c.token == 0:
 		t.leaveQueue(c)
 		t.forget(c)

@@ -20,6 +20,11 @@ func (t *Table) Keep(owns func(domain.Resource) bool) {
 			t.uncount(c)
 		}
 	}
+	for k, c := range t.aside {
+		if !owns(k.Resource) {
+			t.uncount(c)
+		}
+	}
 }
 
 // FirstStored returns where SweepStored begins.

@@ -70,7 +70,8 @@ type Table struct {
 	// or draining. That is what makes a debit of its account need a token.
 	active   map[domain.Resource]*pool
 	claims   map[claimKey]*claim // the leases and waiters of those pools
-	admitted int                 // since the maps were made
+	aside    map[Key]*claim
+	admitted int // since the maps were made
 	// Invariant (exclusion): a token stays here while any payment fenced by it may yet land.
 	leases map[domain.Token]*claim
 	// Invariant (termination): every claim's timer runs, unless it is draining.
@@ -79,7 +80,7 @@ type Table struct {
 
 	declarations declarations
 
-	// Both count the claims.
+	// Both count the claims, with those that are aside.
 	byTerminal quota.Tally[domain.TerminalID]
 	byMember   quota.Tally[domain.MemberID]
 
@@ -111,12 +112,18 @@ func (t *Table) Fields(c *codec.Coder) {
 // and the confinements up to date.
 func Load(dirty *rows.DirtySet, now *domain.Stamp, limits *domain.ShardLimits, confined domain.Confinements, accounts Accounts, payments Payments) *Table {
 	t := &Table{dirty: dirty, now: now, limits: limits, confined: confined, accounts: accounts, payments: payments,
-		active: map[domain.Resource]*pool{}, claims: map[claimKey]*claim{}, leases: map[domain.Token]*claim{}}
+		active: map[domain.Resource]*pool{}, claims: map[claimKey]*claim{}, aside: map[Key]*claim{}, leases: map[domain.Token]*claim{}}
 	dirty.Get(countersKey, t)
 	t.serials = loadSerials(dirty, now)
 	t.declarations.load(dirty)
 	// Claims load in order of arrival, which within a pool is also the order of tokens.
 	rows.Load(dirty.Disk(), rows.Claims, func(c *claim) {
+		if c.aside() {
+			t.aside[c.key()] = c
+			t.charge(c)
+			t.timers.Set(c, c.Due)
+			return
+		}
 		c.pool = t.pool(c.pool.resource)
 		t.admit(c)
 		if c.token == 0 {
@@ -164,6 +171,10 @@ func (t *Table) admit(c *claim) {
 	}
 	t.active[c.pool.resource] = c.pool
 	t.claims[c.claimKey] = c
+	t.charge(c)
+}
+
+func (t *Table) charge(c *claim) {
 	t.byTerminal.Add(c.terminal, 1)
 	t.byMember.Add(c.terminal.Member(), 1)
 }
@@ -174,6 +185,9 @@ func (t *Table) forget(c *claim) {
 }
 
 func (t *Table) uncount(c *claim) {
+	if c.aside() {
+		delete(t.aside, c.key())
+	}
 	delete(t.claims, c.claimKey)
 	t.byTerminal.Add(c.terminal, -1)
 	t.byMember.Add(c.terminal.Member(), -1)
@@ -188,7 +202,7 @@ func (t *Table) seat(c *claim) {
 		panic(fmt.Sprintf("lease: %s has another lease's slot or token", c))
 	}
 	p.taken.add(c.slot)
-	p.leases = append(p.leases, c)
+	p.leases = inOrder(p.leases, c)
 	t.leases[c.token] = c
 }
 

@@ -73,6 +73,9 @@ func (t *Table) Expiry(token domain.Token) (_ domain.LeaseTime, ifAccepted time.
 // claim returns an acquisition that waits or holds, or nil.
 func (t *Table) claim(k Key) *claim {
 	c := t.claims[claimKey{t.active[k.Resource], k.Terminal, k.Ticket}]
+	if c == nil {
+		c = t.aside[k]
+	}
 	if c == nil || c.draining || c.Due <= t.clock() {
 		return nil
 	}
@@ -86,6 +89,8 @@ func (t *Table) Standing(k Key, asked domain.LeaseTime) (*domain.Standing, *doma
 	switch c := t.claim(k); {
 	case c == nil:
 		return nil, domain.Refuse(domain.NotWaiting, "ticket %d neither holds nor waits for %s: its wait or its lease is over, so acquire with a new one", k.Ticket, k.Resource)
+	case c.aside():
+		return &domain.Standing{Position: 1}, nil
 	case c.token == 0:
 		return &domain.Standing{Position: uint32(indexOf(c.pool.waiters, c) + 1)}, nil
 	default:
@@ -96,7 +101,7 @@ func (t *Table) Standing(k Key, asked domain.LeaseTime) (*domain.Standing, *doma
 // Waits reports whether an acquisition is in a queue.
 func (t *Table) Waits(k Key) bool {
 	c := t.claim(k)
-	return c != nil && c.token == 0
+	return c != nil && c.token == 0 && !c.aside()
 }
 
 // Waiters visits every waiter, with those that have yet to accept their leases.

@@ -45,6 +45,9 @@ func (t *Table) promised(c *claim) domain.LeaseTime {
 
 // Accept says where an acquisition stands. If it has been granted, its lease will now last its whole time.
 func (t *Table) Accept(k Key) (*domain.Standing, *domain.Problem) {
+	if t.Aside(k) {
+		t.takeBack(t.claim(k))
+	}
 	if t.Unaccepted(k) {
 		t.accept(t.claim(k))
 	}
@@ -74,7 +77,12 @@ func (t *Table) length(c *claim) time.Duration {
 
 // Use follows a write under a current token, which accepts its lease. Otherwise a holder could work first, and have its whole time afterwards.
 func (t *Table) Use(token domain.Token) {
-	if c := t.leases[token]; c != nil && c.unaccepted && t.dirty.Version >= version.Third {
+	c := t.leases[token]
+	if c == nil {
+		return
+	}
+	t.noteServed(c)
+	if c.unaccepted && t.dirty.Version >= version.Third {
 		t.accept(c)
 	}
 }
@@ -94,10 +102,10 @@ func (t *Table) Reconsider(r domain.Resource, holdLowered bool) {
 	}
 }
 
-// Unaccepted reports whether a waiter has been granted a lease, and has yet to accept it.
+// Unaccepted reports whether a waiter has been granted a lease, and has yet to accept it, or has been set aside. Either way its next call must be logged.
 func (t *Table) Unaccepted(k Key) bool {
 	c := t.claim(k)
-	return c != nil && c.unaccepted
+	return c != nil && (c.unaccepted || c.aside())
 }
 
 // FirmFor returns for how long a lease is sure to last. Drop would leave it until then.
@@ -111,7 +119,11 @@ func (t *Table) FirmFor(k Key) time.Duration {
 // Drop takes a silent waiter out of its queue. If it has been granted in the meantime
 // it keeps its lease for as long as anyone may have been told that it lasts.
 func (t *Table) Drop(k Key) {
-	if c := t.claim(k); c != nil && t.FirmFor(k) == 0 {
+	switch c := t.claim(k); {
+	case c == nil || t.FirmFor(k) > 0:
+	case t.CutOff && t.mayStandAside(c): // it may have left a sound door for one that the leader cannot hear
+		t.setAside(c)
+	default:
 		t.end(c)
 	}
 }

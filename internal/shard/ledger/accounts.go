@@ -43,7 +43,8 @@ const blockSize = 1024
 
 // accounts are numbered by place, from 0, in the order in which they were opened.
 type accounts struct {
-	blocks []*[blockSize]account
+	// These are slices, since Go tests a pointer to an array for nil by reading its first byte, which would be one more cache miss.
+	blocks [][]account
 	count  int
 	// An open-addressed index, at most three quarters full. Nearly every look-up
 	// misses the processor's caches, and this takes one miss where a map takes three.
@@ -142,7 +143,7 @@ func (s *accounts) add(a account) (place int) {
 // addUnindexed is for loading, which ends with buildIndex.
 func (s *accounts) addUnindexed(a account) {
 	if s.count%blockSize == 0 {
-		s.blocks = append(s.blocks, new([blockSize]account))
+		s.blocks = append(s.blocks, make([]account, blockSize))
 	}
 	*s.at(s.count) = a
 	s.count++

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
@@ -31,15 +32,18 @@ type calendar struct {
 	// While the date is earlier than the day's, these are that date and its own end. Otherwise earlierEnds is zero.
 	earlier     domain.Day
 	earlierEnds domain.LeaseTime
-	lasts       domain.LeaseTime // ends, in lease time, as of when the date fell back
+	lasts       domain.LeaseTime // ends, in measured time, as of when the date fell back
 
-	// Invariant (paying once): an order's time counts on from the calendar's first reading, by lease time alone.
+	// Invariant (paying once): an order's time counts on from the calendar's first reading, by measured time alone.
 	origin reading
 	// Invariant (refunds): the first is the origin, or is older than domain.RefundWithin. They are at least a day apart.
 	readings []reading
+
+	outages    time.Duration // that have been measured, in all
+	unmeasured unmeasured
 }
 
-// A reading is the ledger's Clock at a lease time.
+// A reading is the ledger's Clock at a measured time.
 type reading struct {
 	at    domain.LeaseTime
 	clock domain.IDTime
@@ -60,6 +64,10 @@ func (k *calendar) Fields(c *codec.Coder) {
 	codec.Int(c, &k.lasts)
 	k.origin.Fields(c)
 	codec.Slice(c, &k.readings)
+	if c.Version >= version.Fourth {
+		codec.Int(c, &k.outages)
+		k.unmeasured.Fields(c)
+	}
 }
 
 func (r *reading) Fields(c *codec.Coder) {
@@ -73,15 +81,18 @@ func (k *calendar) begun() bool { return len(k.readings) > 0 }
 func (l *Ledger) HasCalendar() bool { return l.calendar.begun() }
 
 // KeepCalendar follows each change of Now and Clock, from version 3. It takes the coordinator's deadline clock,
-// which counts the time between leaders too, and no step of the wall clocks under one leader.
-func (l *Ledger) KeepCalendar(counted domain.LeaseTime) {
-	k, now := &l.calendar, reading{l.Now.Lease, l.Clock}
+// which counts the time between leaders too, and no step of the wall clocks under one leader. lastEntry is Measured before the change.
+func (l *Ledger) KeepCalendar(counted, lastEntry domain.LeaseTime) {
+	k, now := &l.calendar, reading{l.Measured(), l.Clock}
 	if !k.begun() {
 		*k = calendar{day: l.Clock.Day(), date: l.date(), ends: l.nextMidnight(counted), origin: now, readings: []reading{now}}
 		l.dirty.Put(calendarKey, k)
 	}
+	if l.dirty.Version >= version.Fourth {
+		l.doubtDate(counted)
+	}
 	l.discountLeaps(counted)
-	l.followDate(counted)
+	l.followDate(counted, lastEntry)
 	if last := k.readings[len(k.readings)-1]; now.at.Sub(last.at) >= dayLength && now.clock > last.clock.Add(now.at.Sub(last.at)+leastLeap) {
 		k.readings = append(k.readings, now)
 		l.dirty.Put(calendarKey, k)
@@ -92,29 +103,31 @@ func (l *Ledger) KeepCalendar(counted domain.LeaseTime) {
 	}
 }
 
-// discountLeaps lets only lease time bring the day's end closer, while a date that has fallen back is no later than the day's.
+// discountLeaps lets only measured time bring the day's end closer, while a date that has fallen back is no later than the day's.
 // Otherwise: the clocks are behind; they are put right at a restart; that counts as an outage, and ends the day.
 func (l *Ledger) discountLeaps(counted domain.LeaseTime) {
 	k := &l.calendar
-	if ends := counted.Add(k.lasts.Sub(l.Now.Lease)); k.earlierEnds != 0 && l.date() <= k.date && ends > k.ends {
+	if ends := counted.Add(k.lasts.Sub(l.Measured())); k.earlierEnds != 0 && l.date() <= k.date && ends > k.ends {
 		k.ends = ends
 		l.dirty.Put(calendarKey, k)
 	}
 }
 
 // followDate begins a day at midnight. If the date has fallen back, either it or the day's was wrong, so both must have ended.
-func (l *Ledger) followDate(counted domain.LeaseTime) {
+func (l *Ledger) followDate(counted, lastEntry domain.LeaseTime) {
 	k, date, soon := &l.calendar, l.date(), counted.Add(drift)
 	over, behind := soon >= k.ends && soon < l.nextMidnight(counted), k.earlierEnds != 0
 	switch {
 	case over && behind && date > k.earlier && soon >= k.earlierEnds:
+		l.carryDay(lastEntry)
 		l.beginDay(counted, k.earlierEnds)
 	case over && date > k.date:
+		l.carryDay(lastEntry)
 		l.beginDay(counted, k.ends)
 	case date < k.date && (!behind || date < k.earlier):
 		k.earlier = date
 		k.earlierEnds = l.nextMidnight(counted)
-		k.lasts = l.Now.Lease.Add(k.ends.Sub(counted))
+		k.lasts = l.Measured().Add(k.ends.Sub(counted))
 		l.dirty.Put(calendarKey, k)
 	case date >= k.date && behind:
 		k.earlierEnds = 0
@@ -159,7 +172,7 @@ func (l *Ledger) orderTime() int64 {
 	if !l.calendar.begun() {
 		return l.Clock.Millis()
 	}
-	return l.calendar.origin.millisAt(l.Now.Lease)
+	return l.calendar.origin.millisAt(l.Measured())
 }
 
 // PastRefunding reports whether the id clock had passed a sale's time domain.RefundWithin ago.
@@ -171,5 +184,5 @@ func (l *Ledger) PastRefunding(sale domain.IDTime) bool {
 	if sale.Generation() != 0 && sold < undatedWithin.Milliseconds() {
 		sold = max(sold, l.calendar.origin.clock.Millis())
 	}
-	return sale.Generation() <= then.clock.Generation() && sold < then.millisAt(l.Now.Lease.Add(-domain.RefundWithin))
+	return sale.Generation() <= then.clock.Generation() && sold < then.millisAt(l.Measured().Add(-domain.RefundWithin))
 }

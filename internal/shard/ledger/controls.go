@@ -20,8 +20,9 @@ const (
 	// repeated says that the last closing came into force, and that only its repeat after an accepted loss is awaited.
 	// Otherwise: a link has stopped, so no answer comes; the account takes credits again, and cannot be read.
 	repeated
-	guarded // no stranger's authorisation may credit it
-	limited // it has a daily limit
+	guarded  // no stranger's authorisation may credit it
+	limited  // it has a daily limit
+	screened // its owner votes on its credits
 )
 
 // A ControlRow is written when an account's controls, guard or limits are first set, so most accounts have none.
@@ -31,8 +32,9 @@ type ControlRow struct {
 	// Awaited counts the other shards that have yet to say that they send the account no more credits unprepared.
 	Awaited uint32
 	// GuardVersion is apart from Version. Otherwise an owner could make an operator's freeze conflict, again and again.
-	GuardVersion domain.Revision
-	DailyLimits  domain.DailyLimits
+	GuardVersion     domain.Revision
+	DailyLimits      domain.DailyLimits
+	ScreeningVersion domain.Revision
 }
 
 func (r *ControlRow) Fields(c *codec.Coder) {
@@ -42,6 +44,9 @@ func (r *ControlRow) Fields(c *codec.Coder) {
 	if c.Version >= version.Second {
 		codec.Uint(c, &r.GuardVersion)
 		r.DailyLimits.Fields(c)
+	}
+	if c.Version >= version.Fourth {
+		codec.Uint(c, &r.ScreeningVersion)
 	}
 }
 
@@ -86,7 +91,7 @@ func (l *Ledger) SetControls(id domain.AccountID, controls domain.Controls, awai
 	row.Awaited += uint32(await)
 	l.dirty.Put(rows.Controls.Key(uint64(id)), &row)
 	a.Floor = controls.Floor
-	a.marks = a.marks&(repeated|guarded|limited) | controlled
+	a.marks = a.marks&(repeated|guarded|limited|screened) | controlled
 	if await > 0 {
 		a.marks &^= repeated
 	}
@@ -116,6 +121,38 @@ func (l *Ledger) SetGuard(id domain.AccountID, on bool) {
 func (l *Ledger) Guarded(id domain.AccountID) bool {
 	a := l.find(id)
 	return a != nil && a.marks&guarded != 0
+}
+
+// SetScreening is SetGuard for screening. Like SetControls, it adds to the number of Cleared calls that are awaited.
+func (l *Ledger) SetScreening(id domain.AccountID, on bool, await int) {
+	a := l.find(id)
+	row := l.controlRow(a)
+	row.ScreeningVersion = row.ScreeningVersion.Next()
+	row.Awaited += uint32(await)
+	l.dirty.Put(rows.Controls.Key(uint64(id)), &row)
+	a.marks = a.marks&^screened | controlled
+	if await > 0 {
+		a.marks &^= repeated
+	}
+	if on {
+		a.marks |= screened
+	}
+	l.noteChanged(l.placeOf(id))
+}
+
+// Screened takes an account that a leg has just been prepared on.
+func (l *Ledger) Screened(account Ref, id domain.AccountID) bool {
+	return l.again(account, id).marks&screened != 0
+}
+
+// CheckUnprepared says whether another shard may count on crediting an account without a prepare.
+func (l *Ledger) CheckUnprepared(leg domain.Leg) domain.Code {
+	a := l.find(leg.Account)
+	code := l.check(a, leg)
+	if code == domain.OK && a.marks&screened != 0 {
+		return domain.RequirementUnmet
+	}
+	return code
 }
 
 // RepeatClosings has each account that is closing, and not closed, await more Cleared calls before it can be closed. It returns those accounts.

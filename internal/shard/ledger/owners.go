@@ -37,7 +37,9 @@ func (x *SpanIndex) Fields(c *codec.Coder) { c.Bytes((*[]byte)(x)) }
 func indexSpan(owners Owners) (x SpanIndex) {
 	blocks := map[domain.MemberID]uint64{}
 	for i, owner := range owners {
-		blocks[owner] |= 1 << (i / BlockSize)
+		if i%BlockSize == 0 || owner != owners[i-1] {
+			blocks[owner] |= 1 << (i / BlockSize)
+		}
 	}
 	for _, owner := range slices.Sorted(maps.Keys(blocks)) {
 		x = binary.BigEndian.AppendUint32(x, uint32(owner))
@@ -67,9 +69,8 @@ func SpanKey(number uint64) []byte { return rows.Owners.Key((number - 1) / SpanS
 
 // indexBlock follows the last posting of each block.
 func (p *postings) indexBlock() {
-	for n := p.count - BlockSize + 1; n <= p.count; n++ {
-		p.owners = append(p.owners, p.recent.At(n).Owner)
-	}
+	last, _ := p.recent.block(p.count)
+	p.owners = append(p.owners, last.owners[:]...)
 	block := p.owners[len(p.owners)-BlockSize:]
 	p.dirty.Put(OwnersKey(p.count), &block)
 	if len(p.owners) == SpanSize {
@@ -88,14 +89,4 @@ func (p *postings) loadOwners() {
 		}
 		p.owners = append(p.owners, block...)
 	}
-}
-
-// CountAfter returns how many of the postings after a number are a member's, or anyone's if that is zero. They must all be recent.
-func (r *Recent) CountAfter(number uint64, owner domain.MemberID) (count int) {
-	for ; number < r.Count; number++ {
-		if owner == 0 || r.At(number+1).Owner == owner {
-			count++
-		}
-	}
-	return count
 }

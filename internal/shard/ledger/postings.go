@@ -7,13 +7,14 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/shard/packed"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // Postings are stored in pages of consecutive numbers, so writing them only ever appends. Each
 // points to its account's previous one.
 const (
-	pageSize = 32
+	pageSize = packed.PageSize
 	// BlockSize is how many postings a block has. Segments hold whole blocks.
 	BlockSize = 8 * pageSize
 )
@@ -21,16 +22,41 @@ const (
 // A Page is a row of postings.
 type Page []domain.Posting
 
-func (p *Page) Fields(c *codec.Coder) { codec.Slice(c, (*[]domain.Posting)(p)) }
+// Fields reads into the page's own memory.
+func (p *Page) Fields(c *codec.Coder) {
+	switch {
+	case c.Version >= version.Fourth && c.Reading():
+		var page packed.Page
+		page.Fields(c)
+		postings, err := page.Unpack((*p)[:0])
+		*p = postings
+		if err != nil {
+			c.Fail()
+		}
+	case c.Version >= version.Fourth:
+		new(packed.Pack(*p)).Fields(c)
+	case c.Reading():
+		*p = codec.Refill(c, *p)
+	default:
+		codec.Slice(c, (*[]domain.Posting)(p))
+	}
+}
 
 type postings struct {
 	dirty  *rows.DirtySet
 	count  uint64
 	sealed uint64          // the postings through this one are in segments, or on their way there
-	tail   Page            // the last page, while it is not full
+	tail   Page            // the last page if it is not full, as of the last checkpoint
 	latest domain.WallTime // of any posting
 
-	recent Recent
+	// uncounted is how many postings have brought no page of accounts nearer to being rewritten.
+	uncounted uint64
+
+	recent   Recent
+	packer   packed.Packer // of the last page
+	full     packed.Page   // the last that was
+	unpacked Page          // scratch space
+
 	// The counts at the last two checkpoints. The older is certainly readable from the disk.
 	saving, saved uint64
 	owners        Owners // of the whole blocks in the last span
@@ -38,44 +64,6 @@ type postings struct {
 	references        References
 	referencesWritten int
 }
-
-// Recent is the newest postings, as of some entry. Any goroutine may read it, since postings are only appended.
-// Invariant: the rows that a disk has now, or its segments, hold every posting that comes before these.
-type Recent struct {
-	// Count is the number of the last posting.
-	Count uint64
-	// Unindexed is how many were posted in version 1, which kept no References.
-	Unindexed uint64
-	before    uint64 // how many come before the first block
-	blocks    []*[BlockSize]domain.Posting
-}
-
-// First returns the number of the first posting.
-func (r *Recent) First() uint64 { return r.before + 1 }
-
-// At returns a posting from First to Count.
-func (r *Recent) At(number uint64) *domain.Posting {
-	i := number - r.First()
-	return &r.blocks[i/BlockSize][i%BlockSize]
-}
-
-// next adds a posting, for the caller to fill in.
-func (r *Recent) next() *domain.Posting {
-	if r.Count%BlockSize == 0 {
-		r.blocks = append(r.blocks, new([BlockSize]domain.Posting))
-	}
-	r.Count++
-	return r.At(r.Count)
-}
-
-// lastPage returns the postings that share a page with the last.
-func (r *Recent) lastPage() Page {
-	i := r.Count - r.First()
-	return r.blocks[i/BlockSize][i%BlockSize&^(pageSize-1) : i%BlockSize+1]
-}
-
-// Recent returns the newest postings.
-func (l *Ledger) Recent() Recent { return l.postings.recent }
 
 var postingsKey = rows.Globals.Key('j')
 
@@ -88,6 +76,9 @@ func (p *postings) Fields(c *codec.Coder) {
 		codec.Uint(c, &p.recent.Unindexed)
 	} else if c.Reading() {
 		p.recent.Unindexed = p.count
+	}
+	if c.Version >= version.Fourth {
+		codec.Uint(c, &p.uncounted)
 	}
 }
 
@@ -125,44 +116,81 @@ func (p *postings) load(dirty *rows.DirtySet) {
 	for number := whole / pageSize; number < p.count/pageSize; number++ {
 		newest = append(newest, p.pageOnDisk(number)...)
 	}
-	for _, posting := range append(newest, p.tail...) {
-		*p.recent.next() = posting
+	newest = append(newest, p.tail...)
+	for _, posting := range newest {
+		p.remember(&posting)
 	}
 	p.loadOwners()
-	p.loadReferences()
+	p.loadReferences(newest)
 }
 
 func (p *postings) checkpoint(w rows.Writer) {
+	p.tail = unpack(p.packer.Page(), p.tail)
 	p.dirty.Write(w, postingsKey, p)
 	p.saved = p.saving
 	p.saving = p.count
-	// Readers may hold the old list, so it is not changed. Making a new one also lets the old blocks go.
-	readable := (p.saved - p.recent.before) / BlockSize
-	p.recent.blocks = append([]*[BlockSize]domain.Posting(nil), p.recent.blocks[readable:]...)
-	p.recent.before += readable * BlockSize
+	p.recent.forgetThrough(p.saved)
 }
 
-// enter numbers the newest of the recent postings, and writes its page if that is full.
-func (p *postings) enter(posting *domain.Posting) (number uint64) {
+// enter numbers a posting and appends it.
+func (p *postings) enter(posting *domain.Posting) {
 	p.count++
 	posting.Number = p.count
-	p.noteReference(posting)
+	p.noteReference(p.count, posting.Owner, posting.Remittance)
 	p.latest = max(p.latest, posting.At)
 	posting.SetBack = time.Duration(p.latest - posting.At)
-	p.tail = p.recent.lastPage()
-	if len(p.tail) == pageSize {
-		p.dirty.Put(PageKey(p.count), &p.tail)
-		p.tail = nil
+	p.remember(posting)
+	p.writeIfFull()
+}
+
+// room returns how many postings could go on from the last, in its page.
+func (p *postings) room() uint64 { return -p.count % pageSize }
+
+// extend appends some that do.
+func (p *postings) extend(s *packed.Stretch, owner domain.MemberID) {
+	if s.Remits {
+		number := p.count
+		for item := range s.List.Items() {
+			number++
+			p.noteReference(number, owner, item.Remittance)
+		}
+	}
+	p.count += s.Count
+	p.packer.Extend(s)
+	p.notePacked(s.Count, owner)
+	p.writeIfFull()
+}
+
+// writeIfFull writes the page that the last posting has filled, and the indexes that it has completed.
+func (p *postings) writeIfFull() {
+	switch {
+	case p.count%pageSize != 0:
+		return
+	case p.dirty.Version >= version.Fourth:
+		p.dirty.Put(PageKey(p.count), &p.full)
+	default:
+		p.unpacked = unpack(p.full, p.unpacked)
+		p.dirty.Put(PageKey(p.count), &p.unpacked)
 	}
 	if p.count%BlockSize == 0 {
 		p.indexBlock()
 		p.indexReferences()
 	}
-	return p.count
 }
 
 // PageKey returns the key of the Page that has a posting.
 func PageKey(number uint64) []byte { return rows.Postings.Key((number - 1) / pageSize) }
+
+// PackedPage returns the page in a row of any version. It may share the row's memory.
+func PackedPage(key, value []byte) (page packed.Page) {
+	if rows.Reader(value).Version >= version.Fourth {
+		rows.Decode(key, value, &page)
+		return page
+	}
+	var postings Page
+	rows.Decode(key, value, &postings)
+	return packed.Pack(postings)
+}
 
 // LastPosting returns the number of an existing account's newest posting, or 0.
 func (l *Ledger) LastPosting(id domain.AccountID) uint64 { return l.find(id).lastPosting }
@@ -170,7 +198,7 @@ func (l *Ledger) LastPosting(id domain.AccountID) uint64 { return l.find(id).las
 // Sealable returns the last posting that may be sealed, of those through a number. Load needs those that
 // the accounts' pages may lack, and they stay in the live state.
 func (l *Ledger) Sealable(through uint64) uint64 {
-	through = min(through, l.postings.count-l.postings.behind(l.stalestPages(l.accountPageCount())))
+	through = min(through, l.postings.count-l.behind(l.accountPageCount()))
 	return max(through-through%BlockSize, l.postings.sealed)
 }
 

@@ -45,12 +45,12 @@ func SpanReferencesKey(number, key uint64) []byte {
 	return append(SpanKey(number), 'r', byte(rowOf(key)))
 }
 
-func (p *postings) noteReference(posting *domain.Posting) {
+func (p *postings) noteReference(number uint64, owner domain.MemberID, remittance domain.Remittance) {
 	if p.dirty.Version < version.Second {
 		p.recent.Unindexed = p.count
-	} else if reference := posting.Remittance.Reference(); reference != "" {
-		key := domain.ReferenceKey(posting.Owner, reference)
-		p.references = binary.BigEndian.AppendUint64(p.references, key-key%SpanSize+(posting.Number-1)%SpanSize)
+	} else if reference := remittance.Reference(); reference != "" {
+		key := domain.ReferenceKey(owner, reference)
+		p.references = binary.BigEndian.AppendUint64(p.references, key-key%SpanSize+(number-1)%SpanSize)
 	}
 }
 
@@ -75,14 +75,17 @@ func (p *postings) indexReferences() {
 	p.referencesWritten = len(p.references)
 }
 
-func (p *postings) loadReferences() {
+// loadReferences is given the postings after the last whole block.
+func (p *postings) loadReferences(newest Page) {
 	for last := p.count - p.count%SpanSize + BlockSize; last <= p.count; last += BlockSize {
 		var block References
 		p.dirty.Get(BlockReferencesKey(last), &block)
 		p.references = append(p.references, block...)
 	}
 	p.referencesWritten = len(p.references)
-	for number := max(p.recent.First(), p.recent.Unindexed+1); number <= p.count; number++ {
-		p.noteReference(p.recent.At(number))
+	for _, posting := range newest {
+		if posting.Number > p.recent.Unindexed {
+			p.noteReference(posting.Number, posting.Owner, posting.Remittance)
+		}
 	}
 }

@@ -43,14 +43,37 @@ func (r *SpendingRow) Fields(c *codec.Coder) {
 
 // SpentToday returns what has counted towards a spender's limit.
 func (l *Ledger) SpentToday(s Spender) (amount int64) {
+	amount, _ = l.spentBy(s)
+	return amount
+}
+
+// spentBy returns what counts today, and the most that may.
+func (l *Ledger) spentBy(s Spender) (least, most int64) {
 	var row SpendingRow
 	l.dirty.Get(s.key(), &row)
 	for _, spent := range [...]Spent{row.Latest, row.Before} {
 		if l.counts(spent.Day) {
-			amount += min(spent.Amount, math.MaxInt64-amount)
+			least += min(spent.Amount, math.MaxInt64-least)
+		}
+		if l.mayCount(spent.Day) {
+			most += min(spent.Amount, math.MaxInt64-most)
 		}
 	}
-	return amount
+	return least, most
+}
+
+// CheckLimit says whether an amount fits in a limit, which is zero for none. It is Unavailable if that depends on a date that is in doubt.
+func (l *Ledger) CheckLimit(s Spender, amount, limit int64) domain.Code {
+	if limit == 0 {
+		return domain.OK
+	}
+	switch least, most := l.spentBy(s); {
+	case amount > max(limit-least, 0):
+		return domain.OverLimit
+	case amount > max(limit-most, 0):
+		return domain.Unavailable
+	}
+	return domain.OK
 }
 
 // Spend counts an amount today, or gives a negative one back.
@@ -58,6 +81,9 @@ func (l *Ledger) Spend(s Spender, amount int64) {
 	var row SpendingRow
 	l.dirty.Get(s.key(), &row)
 	if row.Latest.Day != l.Today() {
+		if l.mayCount(row.Before.Day) && !l.counts(row.Before.Day) { // three days may be one
+			row.Latest.Amount += min(row.Before.Amount, math.MaxInt64-row.Latest.Amount)
+		}
 		row = SpendingRow{Latest: Spent{Day: l.Today()}, Before: row.Latest}
 	}
 	row.Latest.Amount = max(row.Latest.Amount+amount, 0)

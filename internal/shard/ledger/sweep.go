@@ -17,7 +17,7 @@ type sweep struct {
 	next   int // all accounts before this place stay
 	// gains counts the rows that have what the accounts which were removed had gained, until a period is closed.
 	gains uint64
-	// Until so many postings have been made, a page may be as far out of date as if there were still so many pages.
+	// Until so many postings have been counted, a page may be as far out of date as if there were still so many pages.
 	staleUntil uint64
 	pages      int
 }
@@ -48,7 +48,7 @@ func (l *Ledger) Sweeping() bool { return l.sweep.active }
 func (l *Ledger) Sweep(limit int, owns func(domain.AccountID) bool, removed func(AccountRow)) {
 	s, pages, first := &l.sweep, l.accountPageCount(), l.sweep.next/accountsPerPage
 	s.pages = l.stalestPages(pages)
-	s.staleUntil = l.postings.count + uint64(s.pages+1)*accountsPerPage
+	s.staleUntil = l.postings.counted() + uint64(s.pages+1)*accountsPerPage
 	var gains []domain.NetPosition
 	for ; limit > 0 && s.next < l.count; limit-- {
 		a := l.at(s.next)
@@ -100,7 +100,7 @@ func (l *Ledger) remove(place int) {
 
 // stalestPages returns how many pages must be reckoned with to tell how far out of date one can be.
 func (l *Ledger) stalestPages(pages int) int {
-	if l.postings.count < l.sweep.staleUntil {
+	if l.postings.counted() < l.sweep.staleUntil {
 		return max(pages, l.sweep.pages)
 	}
 	return pages

@@ -39,7 +39,7 @@ func (r *Reader) lookUp(l *lookUp, through uint64) (err error) {
 		case l.Cursor < r.lastFile.Postings:
 			err = r.lookInSegment(l)
 		case l.Cursor+1 >= r.Recent.First():
-			l.pass(r.Recent.At(l.Cursor + 1))
+			err = r.lookAtRecent(l)
 		case l.owner == 0 || l.Cursor < r.Recent.Unindexed:
 			err = r.lookAt(l, l.Cursor+1)
 		case span+ledger.SpanSize < r.Recent.First():
@@ -47,6 +47,19 @@ func (r *Reader) lookUp(l *lookUp, through uint64) (err error) {
 		default:
 			err = r.lookInRow(l, ledger.BlockReferencesKey(block+1), block+ledger.BlockSize)
 		}
+	}
+	return err
+}
+
+// lookAtRecent counts no work, since only so many postings are recent.
+func (r *Reader) lookAtRecent(l *lookUp) error {
+	l.Cursor++
+	if !l.wants(r.Recent.Owner(l.Cursor)) {
+		return nil
+	}
+	p, err := r.posting(l.Cursor)
+	if err == nil {
+		l.pass(&p)
 	}
 	return err
 }

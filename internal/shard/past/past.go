@@ -94,6 +94,9 @@ func (r *Reader) Answer(c call.Call, h *call.InHistory) (call.Answer, error) {
 		if problem, ok := answer.(*domain.Problem); ok && problem.Reason == domain.NotFound && id.Time >= r.catalogue.Floor {
 			return nil, ErrBehind // as for an absent id, or a stranger would learn that this one exists
 		}
+		if p, ok := answer.(*domain.Payment); ok && p.Detail != nil && h.Uncounted {
+			p.Detail.FromVersion1 = true
+		}
 		return answer, nil
 	}
 	absent := commit.Expired(id).Payment(r.Topology)

@@ -23,14 +23,14 @@ func (r *Reader) hurried() bool { return r.Hurried != nil && r.Hurried() }
 
 // posting returns one that exists.
 func (r *Reader) posting(number uint64) (domain.Posting, error) {
-	if number >= r.Recent.First() && number <= r.Recent.Count { // a segment may have later ones
-		return *r.Recent.At(number), nil
-	}
-	if number <= r.lastFile.Postings {
+	switch {
+	case len(r.page) > 0 && r.page[0].Number <= number && number <= r.page[len(r.page)-1].Number:
+	case number >= r.Recent.First() && number <= r.Recent.Count: // a segment may have later ones
+		r.page = r.Recent.Page(number, r.page)
+	case number <= r.lastFile.Postings:
 		r.rowsRead++
 		return r.Segments.Posting(r.segmentOf(number), number)
-	}
-	if len(r.page) == 0 || number < r.page[0].Number || number > r.page[len(r.page)-1].Number {
+	default:
 		if err := r.row(ledger.PageKey(number), &r.page); err != nil {
 			return domain.Posting{}, err
 		}
@@ -141,7 +141,7 @@ func (r *Reader) feedFromSpan(f *feed, through uint64) error {
 // feedFromBlock goes on to the end of the cursor's block.
 func (r *Reader) feedFromBlock(f *feed, through uint64) error {
 	first := f.Cursor - f.Cursor%ledger.BlockSize + 1
-	ownerOf := func(number uint64) domain.MemberID { return r.Recent.At(number).Owner }
+	ownerOf := r.Recent.Owner
 	if first < r.Recent.First() {
 		var owners ledger.Owners
 		if err := r.row(ledger.OwnersKey(first), &owners); err != nil {

@@ -27,6 +27,7 @@ type statement struct {
 	account     domain.AccountID
 	from, until domain.WallTime
 	refundsOf   *domain.PaymentID
+	metSale     bool
 
 	missed   int    // how many postings in a row were not wanted
 	segments int    // how many have been searched
@@ -47,7 +48,7 @@ func (r *Reader) statement(request *call.Statement, last uint64, life domain.Gen
 	if s.Cursor > last {
 		return notItsCursor(request.Account), nil
 	}
-	for steps := 0; s.Cursor != 0 && len(s.Postings.Postings) < request.Limit; steps++ {
+	for steps := 0; s.Cursor != 0 && !s.metSale && len(s.Postings.Postings) < request.Limit; steps++ {
 		searchedEnough := steps >= maxSeekSteps || r.rowsRead >= maxSeekRows || s.segments >= maxSegments
 		if (s.missed > 0 || s.refundsOf != nil) && searchedEnough || steps > 0 && r.hurried() {
 			break
@@ -98,8 +99,12 @@ func (s *statement) pass(p domain.Posting) {
 	case p.Account != s.account: // the last page ended during a search, so there is no chain to follow
 		s.missed = walkFirst
 		s.Cursor--
-	case s.refundsOf != nil && p.Payment.Same(*s.refundsOf):
+	case s.refundsOf != nil && p.Payment.Same(*s.refundsOf) && s.from == math.MinInt64:
 		s.Cursor = 0
+	case s.refundsOf != nil && p.Payment.Same(*s.refundsOf):
+		s.metSale = true
+		s.Cursor = p.Previous
+		s.Postings.Postings = append(s.Postings.Postings, p)
 	case s.refundsOf != nil && !p.Repays(*s.refundsOf):
 		s.Cursor = p.Previous
 	case s.mayWant(p.At, p.At):

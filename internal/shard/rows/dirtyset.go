@@ -37,9 +37,10 @@ type DirtySet struct {
 	// Checksum is a sum of the history that has been written. The shard takes it after each entry.
 	Checksum uint64
 
-	disk    Disk
-	live    []Live // nil where a row has come and gone
-	passed  int    // how many are nil
+	disk Disk
+	live []Live // nil where a row has come and gone
+	// free lists those places, from 1. They are used again, so that live is as short as what is open, and stays in the processor's caches.
+	free    []int32
 	changes uint64
 	// The keys of the dropped rows that the disk has, one after another, and where each ends.
 	dropped     []byte
@@ -66,7 +67,14 @@ func (d *DirtySet) Touch(row Live) {
 	d.changes++
 	m := row.DirtyMark()
 	m.version = d.Version
-	if m.dirty == 0 && !m.gone {
+	if m.dirty != 0 || m.gone {
+		return
+	}
+	if last := len(d.free) - 1; last >= 0 {
+		m.dirty = d.free[last]
+		d.free = d.free[:last]
+		d.live[m.dirty-1] = row
+	} else {
 		d.live = append(d.live, row)
 		m.dirty = int32(len(d.live))
 	}
@@ -78,7 +86,7 @@ func (d *DirtySet) Drop(row Live) {
 	m := row.DirtyMark()
 	if m.dirty != 0 {
 		d.live[m.dirty-1] = nil
-		d.passed++
+		d.free = append(d.free, m.dirty)
 	}
 	if m.saved {
 		d.dropped = row.AppendKey(d.dropped)
@@ -105,6 +113,24 @@ func (d *DirtySet) Delete(key []byte) {
 
 // Get reads a row of history into v, and reports whether there is one.
 func (d *DirtySet) Get(key []byte, v codec.Value) bool {
+	value := d.find(key)
+	if len(value) == 0 {
+		return false
+	}
+	Decode(key, value, v)
+	return true
+}
+
+// VersionOf returns the version at which a row of history was written, or zero if there is none.
+func (d *DirtySet) VersionOf(key []byte) version.Number {
+	value := d.find(key)
+	if len(value) == 0 {
+		return 0
+	}
+	return Reader(value).Version
+}
+
+func (d *DirtySet) find(key []byte) []byte {
 	value := d.fresh.of(key).get(key)
 	if value == nil {
 		value = d.saving.of(key).get(key)
@@ -112,11 +138,7 @@ func (d *DirtySet) Get(key []byte, v codec.Value) bool {
 	if value == nil {
 		value = d.disk.Get(key)
 	}
-	if len(value) == 0 {
-		return false
-	}
-	Decode(key, value, v)
-	return true
+	return value
 }
 
 // Keys visits the keys of history that have a prefix, in no order and some
@@ -200,7 +222,7 @@ func (d *DirtySet) Checkpoint(w Writer) {
 	}
 	clear(d.live)
 	d.live = d.live[:0]
-	d.passed = 0
+	d.free = d.free[:0]
 	for _, part := range d.saving.parts() {
 		part.reset()
 	}
@@ -214,7 +236,7 @@ const RowWeight = 4
 // since most are open work, which an earlier checkpoint would only write more often: each writes all that is open, and the next deletes it.
 func (d *DirtySet) Pending() int {
 	const bulkBytes = 256 // weigh 1
-	bulk, live := len(d.fresh.outcomes.bytes)+len(d.fresh.pages.bytes), len(d.live)-d.passed+len(d.droppedEnds)
+	bulk, live := d.fresh.outcomes.bytes.Size()+d.fresh.pages.bytes.Size(), len(d.live)-len(d.free)+len(d.droppedEnds)
 	return RowWeight*len(d.fresh.others.rows) + bulk/bulkBytes + live
 }
 

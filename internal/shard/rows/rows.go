@@ -22,6 +22,7 @@ type Table byte
 // The tables.
 const (
 	Local          Table = '~' // what a replica notes of its own, and no part of the shard
+	Recorded       Table = 'R' // answers from a time that a restore lost, until its gap has been passed
 	Accounts       Table = 'a'
 	Budgets        Table = 'b' // what operators have set
 	Claims         Table = 'c' // leases and waiters

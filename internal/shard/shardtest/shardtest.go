@@ -4,6 +4,7 @@ package shardtest
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -39,6 +40,9 @@ type Link struct{ From, To domain.ShardID }
 // loaded again from its checkpoint after every entry, and the test fails if
 // they ever differ in an answer or a row, or if an entry breaks an invariant.
 type Cluster struct {
+	// Doubt is that of each entry that has none of its own.
+	Doubt commit.Doubt
+
 	Topology *domain.Topology
 	Version  version.Number
 	Now      domain.Stamp
@@ -144,7 +148,7 @@ func (c *Cluster) Call(k call.Call) call.Answer {
 	id := k.Request.Shard(c.Topology)
 	if pay, ok := k.Request.(*call.Pay); ok && c.KnowsAccounts && !pay.Terms.VoteLater {
 		for i, leg := range pay.Terms.Legs {
-			if on := c.Topology.ShardOfAccount(leg.Account); on != id && !leg.Debit() && c.Shard(on).Ledger.Check(leg) == domain.OK {
+			if on := c.Topology.ShardOfAccount(leg.Account); on != id && !leg.Debit() && c.Shard(on).Ledger.CheckUnprepared(leg) == domain.OK {
 				pay.Certain |= 1 << i
 			}
 		}
@@ -192,6 +196,7 @@ func (c *Cluster) Apply(id domain.ShardID, e shard.Entry) (answers []call.Answer
 	r := c.shards[id]
 	e.Version = c.Version
 	e.Stamp = c.Now
+	e.Doubt = cmp.Or(e.Doubt, c.Doubt)
 	e.IDClock = domain.IDTimeAt(c.Generation, c.Now.Wall)
 	e.Leader = r.steady.Progress
 	r.log = append(r.log, codec.Append(nil, &e))
@@ -246,7 +251,7 @@ func (c *Cluster) agreed(r *replicas, steady, restless shard.Result) call.Answer
 func answerOf(s *shard.Shard, result shard.Result) call.Answer {
 	if p := result.Payment; p != nil {
 		view := p.View()
-		view.Detail = p.Detail(s.Ends.Trimmed)
+		view.Detail = s.DetailOf(p, s.Ends.Trimmed)
 		return commit.Told(view)
 	}
 	return result.Answer

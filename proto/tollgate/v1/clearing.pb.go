@@ -130,7 +130,9 @@ func (x *PayRequest) GetWait() bool {
 type PollRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in Hello.
-	ForMember     bool `protobuf:"varint,1,opt,name=for_member,json=forMember,proto3" json:"for_member,omitempty"`
+	ForMember bool `protobuf:"varint,1,opt,name=for_member,json=forMember,proto3" json:"for_member,omitempty"`
+	// Likewise. A poll then ends at a preview too.
+	Previews      bool `protobuf:"varint,50,opt,name=previews,proto3" json:"previews,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,13 +174,21 @@ func (x *PollRequest) GetForMember() bool {
 	return false
 }
 
+func (x *PollRequest) GetPreviews() bool {
+	if x != nil {
+		return x.Previews
+	}
+	return false
+}
+
 // Mail has up to 512 of each, as in ServerBatch. A connection's first polls bring every invitation that is open.
 type Mail struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Invitations []*Invitation          `protobuf:"bytes,1,rep,name=invitations,proto3" json:"invitations,omitempty"`
 	Outcomes    []*Payment             `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// The server is stopping, draining or cut off. Poll at another.
-	Leave         bool `protobuf:"varint,3,opt,name=leave,proto3" json:"leave,omitempty"`
+	Leave         bool          `protobuf:"varint,3,opt,name=leave,proto3" json:"leave,omitempty"`
+	Previews      []*Invitation `protobuf:"bytes,50,rep,name=previews,proto3" json:"previews,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +244,13 @@ func (x *Mail) GetLeave() bool {
 	return false
 }
 
+func (x *Mail) GetPreviews() []*Invitation {
+	if x != nil {
+		return x.Previews
+	}
+	return nil
+}
+
 type VoteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *PaymentId             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -247,7 +264,9 @@ type VoteRequest struct {
 	Amount *int64 `protobuf:"varint,5,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	// From the invitation. The vote is then that of the caller's member, and a yes signs every debit that
 	// has the member as its signer. Only a gateway that is not confined may cast it, and the first in the log counts.
-	ForMember     bool `protobuf:"varint,6,opt,name=for_member,json=forMember,proto3" json:"for_member,omitempty"`
+	ForMember bool `protobuf:"varint,6,opt,name=for_member,json=forMember,proto3" json:"for_member,omitempty"`
+	// Why a no is a no: up to six letters and digits, such as ISO 20022's AC04. The outcome keeps it.
+	DeclineCode   string `protobuf:"bytes,7,opt,name=decline_code,json=declineCode,proto3" json:"decline_code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +341,13 @@ func (x *VoteRequest) GetForMember() bool {
 		return x.ForMember
 	}
 	return false
+}
+
+func (x *VoteRequest) GetDeclineCode() string {
+	if x != nil {
+		return x.DeclineCode
+	}
+	return ""
 }
 
 type CancelRequest struct {
@@ -2008,6 +2034,68 @@ func (x *SetGuardRequest) GetReplaces() uint32 {
 	return 0
 }
 
+type SetScreeningRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	// As in Account.
+	Screened bool `protobuf:"varint,2,opt,name=screened,proto3" json:"screened,omitempty"`
+	// The screening_version that GetAccount gave, as in SetGuardRequest.
+	Replaces      uint32 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetScreeningRequest) Reset() {
+	*x = SetScreeningRequest{}
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetScreeningRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetScreeningRequest) ProtoMessage() {}
+
+func (x *SetScreeningRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetScreeningRequest.ProtoReflect.Descriptor instead.
+func (*SetScreeningRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *SetScreeningRequest) GetAccount() uint64 {
+	if x != nil {
+		return x.Account
+	}
+	return 0
+}
+
+func (x *SetScreeningRequest) GetScreened() bool {
+	if x != nil {
+		return x.Screened
+	}
+	return false
+}
+
+func (x *SetScreeningRequest) GetReplaces() uint32 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
 type SetDailyLimitRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -2021,7 +2109,7 @@ type SetDailyLimitRequest struct {
 
 func (x *SetDailyLimitRequest) Reset() {
 	*x = SetDailyLimitRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2121,7 @@ func (x *SetDailyLimitRequest) String() string {
 func (*SetDailyLimitRequest) ProtoMessage() {}
 
 func (x *SetDailyLimitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[33]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2134,7 @@ func (x *SetDailyLimitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDailyLimitRequest.ProtoReflect.Descriptor instead.
 func (*SetDailyLimitRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{33}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetDailyLimitRequest) GetAccount() uint64 {
@@ -2088,7 +2176,7 @@ type SetControlsRequest struct {
 
 func (x *SetControlsRequest) Reset() {
 	*x = SetControlsRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2188,7 @@ func (x *SetControlsRequest) String() string {
 func (*SetControlsRequest) ProtoMessage() {}
 
 func (x *SetControlsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[34]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2201,7 @@ func (x *SetControlsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetControlsRequest.ProtoReflect.Descriptor instead.
 func (*SetControlsRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{34}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetControlsRequest) GetAccount() uint64 {
@@ -2172,7 +2260,7 @@ type StatementRequest struct {
 
 func (x *StatementRequest) Reset() {
 	*x = StatementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2272,7 @@ func (x *StatementRequest) String() string {
 func (*StatementRequest) ProtoMessage() {}
 
 func (x *StatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[35]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2285,7 @@ func (x *StatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRequest.ProtoReflect.Descriptor instead.
 func (*StatementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{35}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StatementRequest) GetAccount() uint64 {
@@ -2254,15 +2342,17 @@ type FeedRequest struct {
 	// Unless empty, only the postings with exactly this reference are given, from an index. Send the same with every page.
 	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
 	// With a reference, a range of dates as in StatementRequest. It spares the look-up all history that is outside it.
-	FromUs        int64 `protobuf:"varint,5,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`
-	UntilUs       int64 `protobuf:"varint,6,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	FromUs  int64 `protobuf:"varint,5,opt,name=from_us,json=fromUs,proto3" json:"from_us,omitempty"`
+	UntilUs int64 `protobuf:"varint,6,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	// Gives each posting its payment's terms, as Status would. A page then has at most 200 postings, and each payment is charged as a Status.
+	Terms         bool `protobuf:"varint,7,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2364,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[36]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2377,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{36}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FeedRequest) GetCursor() string {
@@ -2332,6 +2422,13 @@ func (x *FeedRequest) GetUntilUs() int64 {
 	return 0
 }
 
+func (x *FeedRequest) GetTerms() bool {
+	if x != nil {
+		return x.Terms
+	}
+	return false
+}
+
 type PostingPage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Postings []*Posting             `protobuf:"bytes,1,rep,name=postings,proto3" json:"postings,omitempty"`
@@ -2344,7 +2441,7 @@ type PostingPage struct {
 
 func (x *PostingPage) Reset() {
 	*x = PostingPage{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2453,7 @@ func (x *PostingPage) String() string {
 func (*PostingPage) ProtoMessage() {}
 
 func (x *PostingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[37]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2466,7 @@ func (x *PostingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostingPage.ProtoReflect.Descriptor instead.
 func (*PostingPage) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{37}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PostingPage) GetPostings() []*Posting {
@@ -2407,7 +2504,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2516,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[38]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2529,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{38}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetSettlementRequest) GetPeriod() uint32 {
@@ -2484,7 +2581,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2593,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[39]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2606,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{39}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Settlement) GetPeriod() uint32 {
@@ -2595,7 +2692,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2704,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[40]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2717,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{40}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Position) GetMember() uint32 {
@@ -2666,7 +2763,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2775,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[41]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2788,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{41}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AcquireRequest) GetResource() *Resource {
@@ -2744,7 +2841,7 @@ type AwaitRequest struct {
 
 func (x *AwaitRequest) Reset() {
 	*x = AwaitRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2853,7 @@ func (x *AwaitRequest) String() string {
 func (*AwaitRequest) ProtoMessage() {}
 
 func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[42]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2866,7 @@ func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{42}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AwaitRequest) GetResource() *Resource {
@@ -2813,7 +2910,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2825,7 +2922,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[43]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2838,7 +2935,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{43}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Standing) GetLease() *Lease {
@@ -2866,7 +2963,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +2975,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[44]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +2988,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{44}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RenewRequest) GetResource() *Resource {
@@ -2931,7 +3028,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3040,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[45]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3053,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{45}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReleaseRequest) GetResource() *Resource {
@@ -2997,7 +3094,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3106,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[46]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3119,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{46}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Released) GetEnded() bool {
@@ -3041,7 +3138,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3053,7 +3150,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[47]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3066,7 +3163,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{47}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *InspectRequest) GetResource() *Resource {
@@ -3091,7 +3188,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3200,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[48]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3213,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{48}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WatchRequest) GetResource() *Resource {
@@ -3174,7 +3271,7 @@ type ResourceState struct {
 
 func (x *ResourceState) Reset() {
 	*x = ResourceState{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3186,7 +3283,7 @@ func (x *ResourceState) String() string {
 func (*ResourceState) ProtoMessage() {}
 
 func (x *ResourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[49]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3199,7 +3296,7 @@ func (x *ResourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceState.ProtoReflect.Descriptor instead.
 func (*ResourceState) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{49}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ResourceState) GetResource() *Resource {
@@ -3305,7 +3402,7 @@ type DeclarePoolRequest struct {
 
 func (x *DeclarePoolRequest) Reset() {
 	*x = DeclarePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[50]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3414,7 @@ func (x *DeclarePoolRequest) String() string {
 func (*DeclarePoolRequest) ProtoMessage() {}
 
 func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[50]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3427,7 @@ func (x *DeclarePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclarePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeclarePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{50}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DeclarePoolRequest) GetResource() *Resource {
@@ -3379,7 +3476,7 @@ type DeletePoolRequest struct {
 
 func (x *DeletePoolRequest) Reset() {
 	*x = DeletePoolRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[51]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3488,7 @@ func (x *DeletePoolRequest) String() string {
 func (*DeletePoolRequest) ProtoMessage() {}
 
 func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[51]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3501,7 @@ func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeletePoolRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{51}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *DeletePoolRequest) GetResource() *Resource {
@@ -3440,7 +3537,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[52]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3452,7 +3549,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[52]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3465,7 +3562,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{52}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *PutRequest) GetResource() *Resource {
@@ -3521,7 +3618,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[53]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3533,7 +3630,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[53]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3546,7 +3643,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{53}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetRequest) GetResource() *Resource {
@@ -3579,7 +3676,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[54]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3591,7 +3688,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[54]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3604,7 +3701,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{54}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Value) GetVersion() uint64 {
@@ -3647,7 +3744,7 @@ type CheckTokenRequest struct {
 
 func (x *CheckTokenRequest) Reset() {
 	*x = CheckTokenRequest{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[55]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3659,7 +3756,7 @@ func (x *CheckTokenRequest) String() string {
 func (*CheckTokenRequest) ProtoMessage() {}
 
 func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[55]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3672,7 +3769,7 @@ func (x *CheckTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTokenRequest.ProtoReflect.Descriptor instead.
 func (*CheckTokenRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{55}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CheckTokenRequest) GetResource() *Resource {
@@ -3708,7 +3805,7 @@ type ClientBatch struct {
 
 func (x *ClientBatch) Reset() {
 	*x = ClientBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[56]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3720,7 +3817,7 @@ func (x *ClientBatch) String() string {
 func (*ClientBatch) ProtoMessage() {}
 
 func (x *ClientBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[56]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3733,7 +3830,7 @@ func (x *ClientBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientBatch.ProtoReflect.Descriptor instead.
 func (*ClientBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{56}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ClientBatch) GetHello() *Hello {
@@ -3775,7 +3872,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[57]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3787,7 +3884,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[57]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3800,7 +3897,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{57}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Hello) GetListen() bool {
@@ -3879,6 +3976,7 @@ type Request struct {
 	//	*Request_GetConfinement
 	//	*Request_SetConfinement
 	//	*Request_SetGuard
+	//	*Request_SetScreening
 	//	*Request_GetRefunds
 	//	*Request_SetDailyLimit
 	//	*Request_GetRequirement
@@ -3892,7 +3990,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[58]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3904,7 +4002,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[58]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +4015,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{58}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -4186,6 +4284,15 @@ func (x *Request) GetSetGuard() *SetGuardRequest {
 	return nil
 }
 
+func (x *Request) GetSetScreening() *SetScreeningRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_SetScreening); ok {
+			return x.SetScreening
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetRefunds() *GetRefundsRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_GetRefunds); ok {
@@ -4356,6 +4463,10 @@ type Request_SetGuard struct {
 	SetGuard *SetGuardRequest `protobuf:"bytes,33,opt,name=set_guard,json=setGuard,proto3,oneof"`
 }
 
+type Request_SetScreening struct {
+	SetScreening *SetScreeningRequest `protobuf:"bytes,70,opt,name=set_screening,json=setScreening,proto3,oneof"`
+}
+
 type Request_GetRefunds struct {
 	GetRefunds *GetRefundsRequest `protobuf:"bytes,34,opt,name=get_refunds,json=getRefunds,proto3,oneof"`
 }
@@ -4436,6 +4547,8 @@ func (*Request_SetConfinement) isRequest_Body() {}
 
 func (*Request_SetGuard) isRequest_Body() {}
 
+func (*Request_SetScreening) isRequest_Body() {}
+
 func (*Request_GetRefunds) isRequest_Body() {}
 
 func (*Request_SetDailyLimit) isRequest_Body() {}
@@ -4491,14 +4604,17 @@ type ServerBatch struct {
 	// Proposals that name this terminal, and are being replicated. Their invitations follow a round
 	// trip between the sites later, if the payments start at all, and may then have other terms.
 	// So begin to think, but hold nothing: these have no digest, and no outcome may ever come.
-	Previews      []*Invitation `protobuf:"bytes,51,rep,name=previews,proto3" json:"previews,omitempty"`
+	// A stream that listens for its member is also sent its share of those that name the member, with for_member.
+	Previews []*Invitation `protobuf:"bytes,51,rep,name=previews,proto3" json:"previews,omitempty"`
+	// Repeat the calls that were refused with will_recall, in this batch or before.
+	Recall        bool `protobuf:"varint,60,opt,name=recall,proto3" json:"recall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerBatch) Reset() {
 	*x = ServerBatch{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[59]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4510,7 +4626,7 @@ func (x *ServerBatch) String() string {
 func (*ServerBatch) ProtoMessage() {}
 
 func (x *ServerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[59]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4523,7 +4639,7 @@ func (x *ServerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerBatch.ProtoReflect.Descriptor instead.
 func (*ServerBatch) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{59}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ServerBatch) GetWelcome() *Welcome {
@@ -4624,6 +4740,13 @@ func (x *ServerBatch) GetPreviews() []*Invitation {
 	return nil
 }
 
+func (x *ServerBatch) GetRecall() bool {
+	if x != nil {
+		return x.Recall
+	}
+	return false
+}
+
 // A Reach says which shards a server has no way to. It passes on neither calls for them nor their invitations.
 type Reach struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4639,7 +4762,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[60]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4651,7 +4774,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[60]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4664,7 +4787,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{60}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Reach) GetMissing() []uint32 {
@@ -4711,7 +4834,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[61]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4723,7 +4846,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[61]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4736,7 +4859,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{61}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Welcome) GetYou() *Terminal {
@@ -4802,7 +4925,7 @@ type Withdrawals struct {
 
 func (x *Withdrawals) Reset() {
 	*x = Withdrawals{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[62]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4814,7 +4937,7 @@ func (x *Withdrawals) String() string {
 func (*Withdrawals) ProtoMessage() {}
 
 func (x *Withdrawals) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[62]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4827,7 +4950,7 @@ func (x *Withdrawals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawals.ProtoReflect.Descriptor instead.
 func (*Withdrawals) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{62}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Withdrawals) GetText() []byte {
@@ -4877,7 +5000,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[63]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4889,7 +5012,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[63]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4902,7 +5025,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{63}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -5204,7 +5327,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[64]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5216,7 +5339,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_clearing_proto_msgTypes[64]
+	mi := &file_tollgate_v1_clearing_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5229,7 +5352,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{64}
+	return file_tollgate_v1_clearing_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Invitation) GetId() *PaymentId {
@@ -5285,14 +5408,16 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"PayRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05terms\x18\x02 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x12\n" +
-	"\x04wait\x18\x03 \x01(\bR\x04wait\",\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04wait\"H\n" +
 	"\vPollRequest\x12\x1d\n" +
 	"\n" +
-	"for_member\x18\x01 \x01(\bR\tforMember\"\x89\x01\n" +
+	"for_member\x18\x01 \x01(\bR\tforMember\x12\x1a\n" +
+	"\bpreviews\x182 \x01(\bR\bpreviews\"\xbe\x01\n" +
 	"\x04Mail\x129\n" +
 	"\vinvitations\x18\x01 \x03(\v2\x17.tollgate.v1.InvitationR\vinvitations\x120\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x14.tollgate.v1.PaymentR\boutcomes\x12\x14\n" +
-	"\x05leave\x18\x03 \x01(\bR\x05leave\"\xba\x01\n" +
+	"\x05leave\x18\x03 \x01(\bR\x05leave\x123\n" +
+	"\bpreviews\x182 \x03(\v2\x17.tollgate.v1.InvitationR\bpreviews\"\xdd\x01\n" +
 	"\vVoteRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x10\n" +
@@ -5300,7 +5425,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\x12\x1b\n" +
 	"\x06amount\x18\x05 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"for_member\x18\x06 \x01(\bR\tforMemberB\t\n" +
+	"for_member\x18\x06 \x01(\bR\tforMember\x12!\n" +
+	"\fdecline_code\x18\a \x01(\tR\vdeclineCodeB\t\n" +
 	"\a_amount\"7\n" +
 	"\rCancelRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\"c\n" +
@@ -5407,6 +5533,10 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x0fSetGuardRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x18\n" +
 	"\aguarded\x18\x02 \x01(\bR\aguarded\x12\x1a\n" +
+	"\breplaces\x18\x03 \x01(\rR\breplaces\"g\n" +
+	"\x13SetScreeningRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1a\n" +
+	"\bscreened\x18\x02 \x01(\bR\bscreened\x12\x1a\n" +
 	"\breplaces\x18\x03 \x01(\rR\breplaces\"b\n" +
 	"\x14SetDailyLimitRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
@@ -5424,14 +5554,15 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x17\n" +
 	"\afrom_us\x18\x04 \x01(\x03R\x06fromUs\x12\x19\n" +
 	"\buntil_us\x18\x05 \x01(\x03R\auntilUs\x12\x1c\n" +
-	"\treference\x18\x06 \x01(\tR\treference\"\xa1\x01\n" +
+	"\treference\x18\x06 \x01(\tR\treference\"\xb7\x01\n" +
 	"\vFeedRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x1c\n" +
 	"\treference\x18\x04 \x01(\tR\treference\x12\x17\n" +
 	"\afrom_us\x18\x05 \x01(\x03R\x06fromUs\x12\x19\n" +
-	"\buntil_us\x18\x06 \x01(\x03R\auntilUs\"k\n" +
+	"\buntil_us\x18\x06 \x01(\x03R\auntilUs\x12\x14\n" +
+	"\x05terms\x18\a \x01(\bR\x05terms\"k\n" +
 	"\vPostingPage\x120\n" +
 	"\bpostings\x18\x01 \x03(\v2\x14.tollgate.v1.PostingR\bpostings\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
@@ -5555,7 +5686,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\n" +
 	"for_member\x18\x05 \x01(\bR\tforMember\x12\x1a\n" +
 	"\bpreviews\x182 \x01(\bR\bpreviewsB\x14\n" +
-	"\x12_known_withdrawals\"\x81\x11\n" +
+	"\x12_known_withdrawals\"\xca\x11\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x03pay\x18\x02 \x01(\v2\x17.tollgate.v1.PayRequestH\x00R\x03pay\x12.\n" +
@@ -5590,7 +5721,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\fset_controls\x18\x1e \x01(\v2\x1f.tollgate.v1.SetControlsRequestH\x00R\vsetControls\x12M\n" +
 	"\x0fget_confinement\x18\x1f \x01(\v2\".tollgate.v1.GetConfinementRequestH\x00R\x0egetConfinement\x12M\n" +
 	"\x0fset_confinement\x18  \x01(\v2\".tollgate.v1.SetConfinementRequestH\x00R\x0esetConfinement\x12;\n" +
-	"\tset_guard\x18! \x01(\v2\x1c.tollgate.v1.SetGuardRequestH\x00R\bsetGuard\x12A\n" +
+	"\tset_guard\x18! \x01(\v2\x1c.tollgate.v1.SetGuardRequestH\x00R\bsetGuard\x12G\n" +
+	"\rset_screening\x18F \x01(\v2 .tollgate.v1.SetScreeningRequestH\x00R\fsetScreening\x12A\n" +
 	"\vget_refunds\x18\" \x01(\v2\x1e.tollgate.v1.GetRefundsRequestH\x00R\n" +
 	"getRefunds\x12K\n" +
 	"\x0fset_daily_limit\x18# \x01(\v2!.tollgate.v1.SetDailyLimitRequestH\x00R\rsetDailyLimit\x12M\n" +
@@ -5599,7 +5731,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\n" +
 	"list_holds\x18& \x01(\v2\x1d.tollgate.v1.ListHoldsRequestH\x00R\tlistHolds\x12;\n" +
 	"\tget_order\x18' \x01(\v2\x1c.tollgate.v1.GetOrderRequestH\x00R\bgetOrderB\x06\n" +
-	"\x04body\"\x8d\x04\n" +
+	"\x04body\"\xa5\x04\n" +
 	"\vServerBatch\x12.\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.tollgate.v1.WelcomeR\awelcome\x123\n" +
 	"\tresponses\x18\x02 \x03(\v2\x15.tollgate.v1.ResponseR\tresponses\x129\n" +
@@ -5615,7 +5747,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\tbehind_ms\x18\v \x01(\rR\bbehindMs\x12(\n" +
 	"\x05reach\x18\f \x01(\v2\x12.tollgate.v1.ReachR\x05reach\x12\x17\n" +
 	"\amove_to\x182 \x01(\tR\x06moveTo\x123\n" +
-	"\bpreviews\x183 \x03(\v2\x17.tollgate.v1.InvitationR\bpreviews\"T\n" +
+	"\bpreviews\x183 \x03(\v2\x17.tollgate.v1.InvitationR\bpreviews\x12\x16\n" +
+	"\x06recall\x18< \x01(\bR\x06recall\"T\n" +
 	"\x05Reach\x12\x18\n" +
 	"\amissing\x18\x01 \x03(\rR\amissing\x12\x18\n" +
 	"\ainstead\x18\x02 \x03(\tR\ainstead\x12\x17\n" +
@@ -5665,7 +5798,7 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\x12\x13\n" +
 	"\x05as_of\x18\x05 \x01(\x04R\x04asOf\x12\x1d\n" +
 	"\n" +
-	"for_member\x18\x06 \x01(\bR\tforMember2\xa9\x13\n" +
+	"for_member\x18\x06 \x01(\bR\tforMember2\xf1\x13\n" +
 	"\bClearing\x12A\n" +
 	"\aConnect\x12\x18.tollgate.v1.ClientBatch\x1a\x18.tollgate.v1.ServerBatch(\x010\x01\x12:\n" +
 	"\x05NewId\x12\x19.tollgate.v1.NewIdRequest\x1a\x16.tollgate.v1.PaymentId\x124\n" +
@@ -5690,7 +5823,8 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"GetAccount\x12\x1e.tollgate.v1.GetAccountRequest\x1a\x14.tollgate.v1.Account\x12J\n" +
 	"\fListAccounts\x12 .tollgate.v1.ListAccountsRequest\x1a\x18.tollgate.v1.AccountPage\x12F\n" +
 	"\fSetDelegates\x12 .tollgate.v1.SetDelegatesRequest\x1a\x14.tollgate.v1.Account\x12>\n" +
-	"\bSetGuard\x12\x1c.tollgate.v1.SetGuardRequest\x1a\x14.tollgate.v1.Account\x12H\n" +
+	"\bSetGuard\x12\x1c.tollgate.v1.SetGuardRequest\x1a\x14.tollgate.v1.Account\x12F\n" +
+	"\fSetScreening\x12 .tollgate.v1.SetScreeningRequest\x1a\x14.tollgate.v1.Account\x12H\n" +
 	"\rSetDailyLimit\x12!.tollgate.v1.SetDailyLimitRequest\x1a\x14.tollgate.v1.Account\x12D\n" +
 	"\vSetControls\x12\x1f.tollgate.v1.SetControlsRequest\x1a\x14.tollgate.v1.Account\x12D\n" +
 	"\tStatement\x12\x1d.tollgate.v1.StatementRequest\x1a\x18.tollgate.v1.PostingPage\x12:\n" +
@@ -5722,7 +5856,7 @@ func file_tollgate_v1_clearing_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_clearing_proto_rawDescData
 }
 
-var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_tollgate_v1_clearing_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*NewIdRequest)(nil),          // 0: tollgate.v1.NewIdRequest
 	(*PayRequest)(nil),            // 1: tollgate.v1.PayRequest
@@ -5757,235 +5891,240 @@ var file_tollgate_v1_clearing_proto_goTypes = []any{
 	(*AccountPage)(nil),           // 30: tollgate.v1.AccountPage
 	(*SetDelegatesRequest)(nil),   // 31: tollgate.v1.SetDelegatesRequest
 	(*SetGuardRequest)(nil),       // 32: tollgate.v1.SetGuardRequest
-	(*SetDailyLimitRequest)(nil),  // 33: tollgate.v1.SetDailyLimitRequest
-	(*SetControlsRequest)(nil),    // 34: tollgate.v1.SetControlsRequest
-	(*StatementRequest)(nil),      // 35: tollgate.v1.StatementRequest
-	(*FeedRequest)(nil),           // 36: tollgate.v1.FeedRequest
-	(*PostingPage)(nil),           // 37: tollgate.v1.PostingPage
-	(*GetSettlementRequest)(nil),  // 38: tollgate.v1.GetSettlementRequest
-	(*Settlement)(nil),            // 39: tollgate.v1.Settlement
-	(*Position)(nil),              // 40: tollgate.v1.Position
-	(*AcquireRequest)(nil),        // 41: tollgate.v1.AcquireRequest
-	(*AwaitRequest)(nil),          // 42: tollgate.v1.AwaitRequest
-	(*Standing)(nil),              // 43: tollgate.v1.Standing
-	(*RenewRequest)(nil),          // 44: tollgate.v1.RenewRequest
-	(*ReleaseRequest)(nil),        // 45: tollgate.v1.ReleaseRequest
-	(*Released)(nil),              // 46: tollgate.v1.Released
-	(*InspectRequest)(nil),        // 47: tollgate.v1.InspectRequest
-	(*WatchRequest)(nil),          // 48: tollgate.v1.WatchRequest
-	(*ResourceState)(nil),         // 49: tollgate.v1.ResourceState
-	(*DeclarePoolRequest)(nil),    // 50: tollgate.v1.DeclarePoolRequest
-	(*DeletePoolRequest)(nil),     // 51: tollgate.v1.DeletePoolRequest
-	(*PutRequest)(nil),            // 52: tollgate.v1.PutRequest
-	(*GetRequest)(nil),            // 53: tollgate.v1.GetRequest
-	(*Value)(nil),                 // 54: tollgate.v1.Value
-	(*CheckTokenRequest)(nil),     // 55: tollgate.v1.CheckTokenRequest
-	(*ClientBatch)(nil),           // 56: tollgate.v1.ClientBatch
-	(*Hello)(nil),                 // 57: tollgate.v1.Hello
-	(*Request)(nil),               // 58: tollgate.v1.Request
-	(*ServerBatch)(nil),           // 59: tollgate.v1.ServerBatch
-	(*Reach)(nil),                 // 60: tollgate.v1.Reach
-	(*Welcome)(nil),               // 61: tollgate.v1.Welcome
-	(*Withdrawals)(nil),           // 62: tollgate.v1.Withdrawals
-	(*Response)(nil),              // 63: tollgate.v1.Response
-	(*Invitation)(nil),            // 64: tollgate.v1.Invitation
-	(*PaymentId)(nil),             // 65: tollgate.v1.PaymentId
-	(*Terms)(nil),                 // 66: tollgate.v1.Terms
-	(*Payment)(nil),               // 67: tollgate.v1.Payment
-	(*Leg)(nil),                   // 68: tollgate.v1.Leg
-	(*Terminal)(nil),              // 69: tollgate.v1.Terminal
-	(*Account)(nil),               // 70: tollgate.v1.Account
-	(*Posting)(nil),               // 71: tollgate.v1.Posting
-	(*Resource)(nil),              // 72: tollgate.v1.Resource
-	(*Lease)(nil),                 // 73: tollgate.v1.Lease
-	(*Problem)(nil),               // 74: tollgate.v1.Problem
+	(*SetScreeningRequest)(nil),   // 33: tollgate.v1.SetScreeningRequest
+	(*SetDailyLimitRequest)(nil),  // 34: tollgate.v1.SetDailyLimitRequest
+	(*SetControlsRequest)(nil),    // 35: tollgate.v1.SetControlsRequest
+	(*StatementRequest)(nil),      // 36: tollgate.v1.StatementRequest
+	(*FeedRequest)(nil),           // 37: tollgate.v1.FeedRequest
+	(*PostingPage)(nil),           // 38: tollgate.v1.PostingPage
+	(*GetSettlementRequest)(nil),  // 39: tollgate.v1.GetSettlementRequest
+	(*Settlement)(nil),            // 40: tollgate.v1.Settlement
+	(*Position)(nil),              // 41: tollgate.v1.Position
+	(*AcquireRequest)(nil),        // 42: tollgate.v1.AcquireRequest
+	(*AwaitRequest)(nil),          // 43: tollgate.v1.AwaitRequest
+	(*Standing)(nil),              // 44: tollgate.v1.Standing
+	(*RenewRequest)(nil),          // 45: tollgate.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 46: tollgate.v1.ReleaseRequest
+	(*Released)(nil),              // 47: tollgate.v1.Released
+	(*InspectRequest)(nil),        // 48: tollgate.v1.InspectRequest
+	(*WatchRequest)(nil),          // 49: tollgate.v1.WatchRequest
+	(*ResourceState)(nil),         // 50: tollgate.v1.ResourceState
+	(*DeclarePoolRequest)(nil),    // 51: tollgate.v1.DeclarePoolRequest
+	(*DeletePoolRequest)(nil),     // 52: tollgate.v1.DeletePoolRequest
+	(*PutRequest)(nil),            // 53: tollgate.v1.PutRequest
+	(*GetRequest)(nil),            // 54: tollgate.v1.GetRequest
+	(*Value)(nil),                 // 55: tollgate.v1.Value
+	(*CheckTokenRequest)(nil),     // 56: tollgate.v1.CheckTokenRequest
+	(*ClientBatch)(nil),           // 57: tollgate.v1.ClientBatch
+	(*Hello)(nil),                 // 58: tollgate.v1.Hello
+	(*Request)(nil),               // 59: tollgate.v1.Request
+	(*ServerBatch)(nil),           // 60: tollgate.v1.ServerBatch
+	(*Reach)(nil),                 // 61: tollgate.v1.Reach
+	(*Welcome)(nil),               // 62: tollgate.v1.Welcome
+	(*Withdrawals)(nil),           // 63: tollgate.v1.Withdrawals
+	(*Response)(nil),              // 64: tollgate.v1.Response
+	(*Invitation)(nil),            // 65: tollgate.v1.Invitation
+	(*PaymentId)(nil),             // 66: tollgate.v1.PaymentId
+	(*Terms)(nil),                 // 67: tollgate.v1.Terms
+	(*Payment)(nil),               // 68: tollgate.v1.Payment
+	(*Leg)(nil),                   // 69: tollgate.v1.Leg
+	(*Terminal)(nil),              // 70: tollgate.v1.Terminal
+	(*Account)(nil),               // 71: tollgate.v1.Account
+	(*Posting)(nil),               // 72: tollgate.v1.Posting
+	(*Resource)(nil),              // 73: tollgate.v1.Resource
+	(*Lease)(nil),                 // 74: tollgate.v1.Lease
+	(*Problem)(nil),               // 75: tollgate.v1.Problem
 }
 var file_tollgate_v1_clearing_proto_depIdxs = []int32{
-	65,  // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
-	66,  // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
-	64,  // 2: tollgate.v1.Mail.invitations:type_name -> tollgate.v1.Invitation
-	67,  // 3: tollgate.v1.Mail.outcomes:type_name -> tollgate.v1.Payment
-	65,  // 4: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
-	65,  // 5: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
-	65,  // 6: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
-	65,  // 7: tollgate.v1.GetReceiptRequest.id:type_name -> tollgate.v1.PaymentId
-	67,  // 8: tollgate.v1.ReceiptStatement.payment:type_name -> tollgate.v1.Payment
-	68,  // 9: tollgate.v1.ReceiptStatement.posted:type_name -> tollgate.v1.Leg
-	65,  // 10: tollgate.v1.GetRefundsRequest.id:type_name -> tollgate.v1.PaymentId
-	12,  // 11: tollgate.v1.Refunds.totals:type_name -> tollgate.v1.RefundTotal
-	13,  // 12: tollgate.v1.RefundTotal.latest:type_name -> tollgate.v1.Refund
-	65,  // 13: tollgate.v1.Refund.id:type_name -> tollgate.v1.PaymentId
-	67,  // 14: tollgate.v1.HoldPage.holds:type_name -> tollgate.v1.Payment
-	69,  // 15: tollgate.v1.SetRequirementRequest.voter:type_name -> tollgate.v1.Terminal
-	20,  // 16: tollgate.v1.SetRequirementRequest.fees:type_name -> tollgate.v1.Fee
-	69,  // 17: tollgate.v1.Requirement.voter:type_name -> tollgate.v1.Terminal
-	20,  // 18: tollgate.v1.Requirement.fees:type_name -> tollgate.v1.Fee
-	69,  // 19: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
-	69,  // 20: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
-	26,  // 21: tollgate.v1.SetConfinementRequest.restrictions:type_name -> tollgate.v1.Restrictions
-	69,  // 22: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
-	26,  // 23: tollgate.v1.Confinement.restrictions:type_name -> tollgate.v1.Restrictions
-	70,  // 24: tollgate.v1.AccountPage.accounts:type_name -> tollgate.v1.Account
-	71,  // 25: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
-	40,  // 26: tollgate.v1.Settlement.positions:type_name -> tollgate.v1.Position
-	72,  // 27: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
-	72,  // 28: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
-	73,  // 29: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
-	72,  // 30: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
-	72,  // 31: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
-	72,  // 32: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
-	72,  // 33: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
-	72,  // 34: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
-	73,  // 35: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
-	69,  // 36: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
-	72,  // 37: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
-	72,  // 38: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
-	72,  // 39: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
-	72,  // 40: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
-	72,  // 41: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
-	69,  // 42: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
-	57,  // 43: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
-	58,  // 44: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
-	1,   // 45: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
-	4,   // 46: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
-	5,   // 47: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
-	6,   // 48: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
-	28,  // 49: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
-	31,  // 50: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
-	35,  // 51: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
-	36,  // 52: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
-	41,  // 53: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
-	42,  // 54: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
-	44,  // 55: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
-	45,  // 56: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
-	47,  // 57: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
-	50,  // 58: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
-	52,  // 59: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
-	53,  // 60: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
-	55,  // 61: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
-	21,  // 62: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
-	22,  // 63: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
-	29,  // 64: tollgate.v1.Request.list_accounts:type_name -> tollgate.v1.ListAccountsRequest
-	38,  // 65: tollgate.v1.Request.get_settlement:type_name -> tollgate.v1.GetSettlementRequest
-	7,   // 66: tollgate.v1.Request.get_receipt:type_name -> tollgate.v1.GetReceiptRequest
-	48,  // 67: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
-	51,  // 68: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
-	34,  // 69: tollgate.v1.Request.set_controls:type_name -> tollgate.v1.SetControlsRequest
-	24,  // 70: tollgate.v1.Request.get_confinement:type_name -> tollgate.v1.GetConfinementRequest
-	25,  // 71: tollgate.v1.Request.set_confinement:type_name -> tollgate.v1.SetConfinementRequest
-	32,  // 72: tollgate.v1.Request.set_guard:type_name -> tollgate.v1.SetGuardRequest
-	10,  // 73: tollgate.v1.Request.get_refunds:type_name -> tollgate.v1.GetRefundsRequest
-	33,  // 74: tollgate.v1.Request.set_daily_limit:type_name -> tollgate.v1.SetDailyLimitRequest
-	17,  // 75: tollgate.v1.Request.get_requirement:type_name -> tollgate.v1.GetRequirementRequest
-	18,  // 76: tollgate.v1.Request.set_requirement:type_name -> tollgate.v1.SetRequirementRequest
-	15,  // 77: tollgate.v1.Request.list_holds:type_name -> tollgate.v1.ListHoldsRequest
-	14,  // 78: tollgate.v1.Request.get_order:type_name -> tollgate.v1.GetOrderRequest
-	61,  // 79: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
-	63,  // 80: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
-	64,  // 81: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
-	67,  // 82: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
-	60,  // 83: tollgate.v1.ServerBatch.reach:type_name -> tollgate.v1.Reach
-	64,  // 84: tollgate.v1.ServerBatch.previews:type_name -> tollgate.v1.Invitation
-	69,  // 85: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
-	62,  // 86: tollgate.v1.Welcome.withdrawals:type_name -> tollgate.v1.Withdrawals
-	74,  // 87: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
-	67,  // 88: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
-	70,  // 89: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
-	37,  // 90: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
-	43,  // 91: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
-	73,  // 92: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
-	46,  // 93: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
-	49,  // 94: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
-	54,  // 95: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
-	23,  // 96: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
-	27,  // 97: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
-	30,  // 98: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
-	39,  // 99: tollgate.v1.Response.settlement:type_name -> tollgate.v1.Settlement
-	8,   // 100: tollgate.v1.Response.receipt:type_name -> tollgate.v1.Receipt
-	11,  // 101: tollgate.v1.Response.refunds:type_name -> tollgate.v1.Refunds
-	19,  // 102: tollgate.v1.Response.requirement:type_name -> tollgate.v1.Requirement
-	16,  // 103: tollgate.v1.Response.holds:type_name -> tollgate.v1.HoldPage
-	65,  // 104: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
-	66,  // 105: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
-	56,  // 106: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
-	0,   // 107: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
-	1,   // 108: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
-	2,   // 109: tollgate.v1.Clearing.Poll:input_type -> tollgate.v1.PollRequest
-	4,   // 110: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
-	5,   // 111: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
-	6,   // 112: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
-	7,   // 113: tollgate.v1.Clearing.GetReceipt:input_type -> tollgate.v1.GetReceiptRequest
-	10,  // 114: tollgate.v1.Clearing.GetRefunds:input_type -> tollgate.v1.GetRefundsRequest
-	14,  // 115: tollgate.v1.Clearing.GetOrder:input_type -> tollgate.v1.GetOrderRequest
-	15,  // 116: tollgate.v1.Clearing.ListHolds:input_type -> tollgate.v1.ListHoldsRequest
-	21,  // 117: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
-	22,  // 118: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
-	24,  // 119: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
-	25,  // 120: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
-	17,  // 121: tollgate.v1.Clearing.GetRequirement:input_type -> tollgate.v1.GetRequirementRequest
-	18,  // 122: tollgate.v1.Clearing.SetRequirement:input_type -> tollgate.v1.SetRequirementRequest
-	28,  // 123: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
-	29,  // 124: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
-	31,  // 125: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
-	32,  // 126: tollgate.v1.Clearing.SetGuard:input_type -> tollgate.v1.SetGuardRequest
-	33,  // 127: tollgate.v1.Clearing.SetDailyLimit:input_type -> tollgate.v1.SetDailyLimitRequest
-	34,  // 128: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
-	35,  // 129: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
-	36,  // 130: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
-	38,  // 131: tollgate.v1.Clearing.GetSettlement:input_type -> tollgate.v1.GetSettlementRequest
-	41,  // 132: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
-	42,  // 133: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
-	44,  // 134: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
-	45,  // 135: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
-	47,  // 136: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
-	48,  // 137: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
-	50,  // 138: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
-	51,  // 139: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
-	52,  // 140: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
-	53,  // 141: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
-	55,  // 142: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
-	59,  // 143: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
-	65,  // 144: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
-	67,  // 145: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
-	3,   // 146: tollgate.v1.Clearing.Poll:output_type -> tollgate.v1.Mail
-	67,  // 147: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
-	67,  // 148: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
-	67,  // 149: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
-	8,   // 150: tollgate.v1.Clearing.GetReceipt:output_type -> tollgate.v1.Receipt
-	11,  // 151: tollgate.v1.Clearing.GetRefunds:output_type -> tollgate.v1.Refunds
-	67,  // 152: tollgate.v1.Clearing.GetOrder:output_type -> tollgate.v1.Payment
-	16,  // 153: tollgate.v1.Clearing.ListHolds:output_type -> tollgate.v1.HoldPage
-	23,  // 154: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
-	23,  // 155: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
-	27,  // 156: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
-	27,  // 157: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
-	19,  // 158: tollgate.v1.Clearing.GetRequirement:output_type -> tollgate.v1.Requirement
-	19,  // 159: tollgate.v1.Clearing.SetRequirement:output_type -> tollgate.v1.Requirement
-	70,  // 160: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
-	30,  // 161: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
-	70,  // 162: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
-	70,  // 163: tollgate.v1.Clearing.SetGuard:output_type -> tollgate.v1.Account
-	70,  // 164: tollgate.v1.Clearing.SetDailyLimit:output_type -> tollgate.v1.Account
-	70,  // 165: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
-	37,  // 166: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
-	37,  // 167: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
-	39,  // 168: tollgate.v1.Clearing.GetSettlement:output_type -> tollgate.v1.Settlement
-	43,  // 169: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
-	43,  // 170: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
-	73,  // 171: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
-	46,  // 172: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
-	49,  // 173: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
-	49,  // 174: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
-	49,  // 175: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
-	49,  // 176: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
-	54,  // 177: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
-	54,  // 178: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
-	73,  // 179: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
-	143, // [143:180] is the sub-list for method output_type
-	106, // [106:143] is the sub-list for method input_type
-	106, // [106:106] is the sub-list for extension type_name
-	106, // [106:106] is the sub-list for extension extendee
-	0,   // [0:106] is the sub-list for field type_name
+	66,  // 0: tollgate.v1.PayRequest.id:type_name -> tollgate.v1.PaymentId
+	67,  // 1: tollgate.v1.PayRequest.terms:type_name -> tollgate.v1.Terms
+	65,  // 2: tollgate.v1.Mail.invitations:type_name -> tollgate.v1.Invitation
+	68,  // 3: tollgate.v1.Mail.outcomes:type_name -> tollgate.v1.Payment
+	65,  // 4: tollgate.v1.Mail.previews:type_name -> tollgate.v1.Invitation
+	66,  // 5: tollgate.v1.VoteRequest.id:type_name -> tollgate.v1.PaymentId
+	66,  // 6: tollgate.v1.CancelRequest.id:type_name -> tollgate.v1.PaymentId
+	66,  // 7: tollgate.v1.StatusRequest.id:type_name -> tollgate.v1.PaymentId
+	66,  // 8: tollgate.v1.GetReceiptRequest.id:type_name -> tollgate.v1.PaymentId
+	68,  // 9: tollgate.v1.ReceiptStatement.payment:type_name -> tollgate.v1.Payment
+	69,  // 10: tollgate.v1.ReceiptStatement.posted:type_name -> tollgate.v1.Leg
+	66,  // 11: tollgate.v1.GetRefundsRequest.id:type_name -> tollgate.v1.PaymentId
+	12,  // 12: tollgate.v1.Refunds.totals:type_name -> tollgate.v1.RefundTotal
+	13,  // 13: tollgate.v1.RefundTotal.latest:type_name -> tollgate.v1.Refund
+	66,  // 14: tollgate.v1.Refund.id:type_name -> tollgate.v1.PaymentId
+	68,  // 15: tollgate.v1.HoldPage.holds:type_name -> tollgate.v1.Payment
+	70,  // 16: tollgate.v1.SetRequirementRequest.voter:type_name -> tollgate.v1.Terminal
+	20,  // 17: tollgate.v1.SetRequirementRequest.fees:type_name -> tollgate.v1.Fee
+	70,  // 18: tollgate.v1.Requirement.voter:type_name -> tollgate.v1.Terminal
+	20,  // 19: tollgate.v1.Requirement.fees:type_name -> tollgate.v1.Fee
+	70,  // 20: tollgate.v1.GetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	70,  // 21: tollgate.v1.SetConfinementRequest.terminal:type_name -> tollgate.v1.Terminal
+	26,  // 22: tollgate.v1.SetConfinementRequest.restrictions:type_name -> tollgate.v1.Restrictions
+	70,  // 23: tollgate.v1.Confinement.terminal:type_name -> tollgate.v1.Terminal
+	26,  // 24: tollgate.v1.Confinement.restrictions:type_name -> tollgate.v1.Restrictions
+	71,  // 25: tollgate.v1.AccountPage.accounts:type_name -> tollgate.v1.Account
+	72,  // 26: tollgate.v1.PostingPage.postings:type_name -> tollgate.v1.Posting
+	41,  // 27: tollgate.v1.Settlement.positions:type_name -> tollgate.v1.Position
+	73,  // 28: tollgate.v1.AcquireRequest.resource:type_name -> tollgate.v1.Resource
+	73,  // 29: tollgate.v1.AwaitRequest.resource:type_name -> tollgate.v1.Resource
+	74,  // 30: tollgate.v1.Standing.lease:type_name -> tollgate.v1.Lease
+	73,  // 31: tollgate.v1.RenewRequest.resource:type_name -> tollgate.v1.Resource
+	73,  // 32: tollgate.v1.ReleaseRequest.resource:type_name -> tollgate.v1.Resource
+	73,  // 33: tollgate.v1.InspectRequest.resource:type_name -> tollgate.v1.Resource
+	73,  // 34: tollgate.v1.WatchRequest.resource:type_name -> tollgate.v1.Resource
+	73,  // 35: tollgate.v1.ResourceState.resource:type_name -> tollgate.v1.Resource
+	74,  // 36: tollgate.v1.ResourceState.holders:type_name -> tollgate.v1.Lease
+	70,  // 37: tollgate.v1.ResourceState.waiters:type_name -> tollgate.v1.Terminal
+	73,  // 38: tollgate.v1.DeclarePoolRequest.resource:type_name -> tollgate.v1.Resource
+	73,  // 39: tollgate.v1.DeletePoolRequest.resource:type_name -> tollgate.v1.Resource
+	73,  // 40: tollgate.v1.PutRequest.resource:type_name -> tollgate.v1.Resource
+	73,  // 41: tollgate.v1.GetRequest.resource:type_name -> tollgate.v1.Resource
+	73,  // 42: tollgate.v1.CheckTokenRequest.resource:type_name -> tollgate.v1.Resource
+	70,  // 43: tollgate.v1.CheckTokenRequest.holder:type_name -> tollgate.v1.Terminal
+	58,  // 44: tollgate.v1.ClientBatch.hello:type_name -> tollgate.v1.Hello
+	59,  // 45: tollgate.v1.ClientBatch.requests:type_name -> tollgate.v1.Request
+	1,   // 46: tollgate.v1.Request.pay:type_name -> tollgate.v1.PayRequest
+	4,   // 47: tollgate.v1.Request.vote:type_name -> tollgate.v1.VoteRequest
+	5,   // 48: tollgate.v1.Request.cancel:type_name -> tollgate.v1.CancelRequest
+	6,   // 49: tollgate.v1.Request.status:type_name -> tollgate.v1.StatusRequest
+	28,  // 50: tollgate.v1.Request.get_account:type_name -> tollgate.v1.GetAccountRequest
+	31,  // 51: tollgate.v1.Request.set_delegates:type_name -> tollgate.v1.SetDelegatesRequest
+	36,  // 52: tollgate.v1.Request.statement:type_name -> tollgate.v1.StatementRequest
+	37,  // 53: tollgate.v1.Request.feed:type_name -> tollgate.v1.FeedRequest
+	42,  // 54: tollgate.v1.Request.acquire:type_name -> tollgate.v1.AcquireRequest
+	43,  // 55: tollgate.v1.Request.await:type_name -> tollgate.v1.AwaitRequest
+	45,  // 56: tollgate.v1.Request.renew:type_name -> tollgate.v1.RenewRequest
+	46,  // 57: tollgate.v1.Request.release:type_name -> tollgate.v1.ReleaseRequest
+	48,  // 58: tollgate.v1.Request.inspect:type_name -> tollgate.v1.InspectRequest
+	51,  // 59: tollgate.v1.Request.declare_pool:type_name -> tollgate.v1.DeclarePoolRequest
+	53,  // 60: tollgate.v1.Request.put:type_name -> tollgate.v1.PutRequest
+	54,  // 61: tollgate.v1.Request.get:type_name -> tollgate.v1.GetRequest
+	56,  // 62: tollgate.v1.Request.check_token:type_name -> tollgate.v1.CheckTokenRequest
+	21,  // 63: tollgate.v1.Request.get_inviters:type_name -> tollgate.v1.GetInvitersRequest
+	22,  // 64: tollgate.v1.Request.set_inviters:type_name -> tollgate.v1.SetInvitersRequest
+	29,  // 65: tollgate.v1.Request.list_accounts:type_name -> tollgate.v1.ListAccountsRequest
+	39,  // 66: tollgate.v1.Request.get_settlement:type_name -> tollgate.v1.GetSettlementRequest
+	7,   // 67: tollgate.v1.Request.get_receipt:type_name -> tollgate.v1.GetReceiptRequest
+	49,  // 68: tollgate.v1.Request.watch:type_name -> tollgate.v1.WatchRequest
+	52,  // 69: tollgate.v1.Request.delete_pool:type_name -> tollgate.v1.DeletePoolRequest
+	35,  // 70: tollgate.v1.Request.set_controls:type_name -> tollgate.v1.SetControlsRequest
+	24,  // 71: tollgate.v1.Request.get_confinement:type_name -> tollgate.v1.GetConfinementRequest
+	25,  // 72: tollgate.v1.Request.set_confinement:type_name -> tollgate.v1.SetConfinementRequest
+	32,  // 73: tollgate.v1.Request.set_guard:type_name -> tollgate.v1.SetGuardRequest
+	33,  // 74: tollgate.v1.Request.set_screening:type_name -> tollgate.v1.SetScreeningRequest
+	10,  // 75: tollgate.v1.Request.get_refunds:type_name -> tollgate.v1.GetRefundsRequest
+	34,  // 76: tollgate.v1.Request.set_daily_limit:type_name -> tollgate.v1.SetDailyLimitRequest
+	17,  // 77: tollgate.v1.Request.get_requirement:type_name -> tollgate.v1.GetRequirementRequest
+	18,  // 78: tollgate.v1.Request.set_requirement:type_name -> tollgate.v1.SetRequirementRequest
+	15,  // 79: tollgate.v1.Request.list_holds:type_name -> tollgate.v1.ListHoldsRequest
+	14,  // 80: tollgate.v1.Request.get_order:type_name -> tollgate.v1.GetOrderRequest
+	62,  // 81: tollgate.v1.ServerBatch.welcome:type_name -> tollgate.v1.Welcome
+	64,  // 82: tollgate.v1.ServerBatch.responses:type_name -> tollgate.v1.Response
+	65,  // 83: tollgate.v1.ServerBatch.invitations:type_name -> tollgate.v1.Invitation
+	68,  // 84: tollgate.v1.ServerBatch.outcomes:type_name -> tollgate.v1.Payment
+	61,  // 85: tollgate.v1.ServerBatch.reach:type_name -> tollgate.v1.Reach
+	65,  // 86: tollgate.v1.ServerBatch.previews:type_name -> tollgate.v1.Invitation
+	70,  // 87: tollgate.v1.Welcome.you:type_name -> tollgate.v1.Terminal
+	63,  // 88: tollgate.v1.Welcome.withdrawals:type_name -> tollgate.v1.Withdrawals
+	75,  // 89: tollgate.v1.Response.problem:type_name -> tollgate.v1.Problem
+	68,  // 90: tollgate.v1.Response.payment:type_name -> tollgate.v1.Payment
+	71,  // 91: tollgate.v1.Response.account:type_name -> tollgate.v1.Account
+	38,  // 92: tollgate.v1.Response.postings:type_name -> tollgate.v1.PostingPage
+	44,  // 93: tollgate.v1.Response.standing:type_name -> tollgate.v1.Standing
+	74,  // 94: tollgate.v1.Response.lease:type_name -> tollgate.v1.Lease
+	47,  // 95: tollgate.v1.Response.released:type_name -> tollgate.v1.Released
+	50,  // 96: tollgate.v1.Response.resource:type_name -> tollgate.v1.ResourceState
+	55,  // 97: tollgate.v1.Response.value:type_name -> tollgate.v1.Value
+	23,  // 98: tollgate.v1.Response.inviters:type_name -> tollgate.v1.Inviters
+	27,  // 99: tollgate.v1.Response.confinement:type_name -> tollgate.v1.Confinement
+	30,  // 100: tollgate.v1.Response.accounts:type_name -> tollgate.v1.AccountPage
+	40,  // 101: tollgate.v1.Response.settlement:type_name -> tollgate.v1.Settlement
+	8,   // 102: tollgate.v1.Response.receipt:type_name -> tollgate.v1.Receipt
+	11,  // 103: tollgate.v1.Response.refunds:type_name -> tollgate.v1.Refunds
+	19,  // 104: tollgate.v1.Response.requirement:type_name -> tollgate.v1.Requirement
+	16,  // 105: tollgate.v1.Response.holds:type_name -> tollgate.v1.HoldPage
+	66,  // 106: tollgate.v1.Invitation.id:type_name -> tollgate.v1.PaymentId
+	67,  // 107: tollgate.v1.Invitation.terms:type_name -> tollgate.v1.Terms
+	57,  // 108: tollgate.v1.Clearing.Connect:input_type -> tollgate.v1.ClientBatch
+	0,   // 109: tollgate.v1.Clearing.NewId:input_type -> tollgate.v1.NewIdRequest
+	1,   // 110: tollgate.v1.Clearing.Pay:input_type -> tollgate.v1.PayRequest
+	2,   // 111: tollgate.v1.Clearing.Poll:input_type -> tollgate.v1.PollRequest
+	4,   // 112: tollgate.v1.Clearing.Vote:input_type -> tollgate.v1.VoteRequest
+	5,   // 113: tollgate.v1.Clearing.Cancel:input_type -> tollgate.v1.CancelRequest
+	6,   // 114: tollgate.v1.Clearing.Status:input_type -> tollgate.v1.StatusRequest
+	7,   // 115: tollgate.v1.Clearing.GetReceipt:input_type -> tollgate.v1.GetReceiptRequest
+	10,  // 116: tollgate.v1.Clearing.GetRefunds:input_type -> tollgate.v1.GetRefundsRequest
+	14,  // 117: tollgate.v1.Clearing.GetOrder:input_type -> tollgate.v1.GetOrderRequest
+	15,  // 118: tollgate.v1.Clearing.ListHolds:input_type -> tollgate.v1.ListHoldsRequest
+	21,  // 119: tollgate.v1.Clearing.GetInviters:input_type -> tollgate.v1.GetInvitersRequest
+	22,  // 120: tollgate.v1.Clearing.SetInviters:input_type -> tollgate.v1.SetInvitersRequest
+	24,  // 121: tollgate.v1.Clearing.GetConfinement:input_type -> tollgate.v1.GetConfinementRequest
+	25,  // 122: tollgate.v1.Clearing.SetConfinement:input_type -> tollgate.v1.SetConfinementRequest
+	17,  // 123: tollgate.v1.Clearing.GetRequirement:input_type -> tollgate.v1.GetRequirementRequest
+	18,  // 124: tollgate.v1.Clearing.SetRequirement:input_type -> tollgate.v1.SetRequirementRequest
+	28,  // 125: tollgate.v1.Clearing.GetAccount:input_type -> tollgate.v1.GetAccountRequest
+	29,  // 126: tollgate.v1.Clearing.ListAccounts:input_type -> tollgate.v1.ListAccountsRequest
+	31,  // 127: tollgate.v1.Clearing.SetDelegates:input_type -> tollgate.v1.SetDelegatesRequest
+	32,  // 128: tollgate.v1.Clearing.SetGuard:input_type -> tollgate.v1.SetGuardRequest
+	33,  // 129: tollgate.v1.Clearing.SetScreening:input_type -> tollgate.v1.SetScreeningRequest
+	34,  // 130: tollgate.v1.Clearing.SetDailyLimit:input_type -> tollgate.v1.SetDailyLimitRequest
+	35,  // 131: tollgate.v1.Clearing.SetControls:input_type -> tollgate.v1.SetControlsRequest
+	36,  // 132: tollgate.v1.Clearing.Statement:input_type -> tollgate.v1.StatementRequest
+	37,  // 133: tollgate.v1.Clearing.Feed:input_type -> tollgate.v1.FeedRequest
+	39,  // 134: tollgate.v1.Clearing.GetSettlement:input_type -> tollgate.v1.GetSettlementRequest
+	42,  // 135: tollgate.v1.Clearing.Acquire:input_type -> tollgate.v1.AcquireRequest
+	43,  // 136: tollgate.v1.Clearing.Await:input_type -> tollgate.v1.AwaitRequest
+	45,  // 137: tollgate.v1.Clearing.Renew:input_type -> tollgate.v1.RenewRequest
+	46,  // 138: tollgate.v1.Clearing.Release:input_type -> tollgate.v1.ReleaseRequest
+	48,  // 139: tollgate.v1.Clearing.Inspect:input_type -> tollgate.v1.InspectRequest
+	49,  // 140: tollgate.v1.Clearing.Watch:input_type -> tollgate.v1.WatchRequest
+	51,  // 141: tollgate.v1.Clearing.DeclarePool:input_type -> tollgate.v1.DeclarePoolRequest
+	52,  // 142: tollgate.v1.Clearing.DeletePool:input_type -> tollgate.v1.DeletePoolRequest
+	53,  // 143: tollgate.v1.Clearing.Put:input_type -> tollgate.v1.PutRequest
+	54,  // 144: tollgate.v1.Clearing.Get:input_type -> tollgate.v1.GetRequest
+	56,  // 145: tollgate.v1.Clearing.CheckToken:input_type -> tollgate.v1.CheckTokenRequest
+	60,  // 146: tollgate.v1.Clearing.Connect:output_type -> tollgate.v1.ServerBatch
+	66,  // 147: tollgate.v1.Clearing.NewId:output_type -> tollgate.v1.PaymentId
+	68,  // 148: tollgate.v1.Clearing.Pay:output_type -> tollgate.v1.Payment
+	3,   // 149: tollgate.v1.Clearing.Poll:output_type -> tollgate.v1.Mail
+	68,  // 150: tollgate.v1.Clearing.Vote:output_type -> tollgate.v1.Payment
+	68,  // 151: tollgate.v1.Clearing.Cancel:output_type -> tollgate.v1.Payment
+	68,  // 152: tollgate.v1.Clearing.Status:output_type -> tollgate.v1.Payment
+	8,   // 153: tollgate.v1.Clearing.GetReceipt:output_type -> tollgate.v1.Receipt
+	11,  // 154: tollgate.v1.Clearing.GetRefunds:output_type -> tollgate.v1.Refunds
+	68,  // 155: tollgate.v1.Clearing.GetOrder:output_type -> tollgate.v1.Payment
+	16,  // 156: tollgate.v1.Clearing.ListHolds:output_type -> tollgate.v1.HoldPage
+	23,  // 157: tollgate.v1.Clearing.GetInviters:output_type -> tollgate.v1.Inviters
+	23,  // 158: tollgate.v1.Clearing.SetInviters:output_type -> tollgate.v1.Inviters
+	27,  // 159: tollgate.v1.Clearing.GetConfinement:output_type -> tollgate.v1.Confinement
+	27,  // 160: tollgate.v1.Clearing.SetConfinement:output_type -> tollgate.v1.Confinement
+	19,  // 161: tollgate.v1.Clearing.GetRequirement:output_type -> tollgate.v1.Requirement
+	19,  // 162: tollgate.v1.Clearing.SetRequirement:output_type -> tollgate.v1.Requirement
+	71,  // 163: tollgate.v1.Clearing.GetAccount:output_type -> tollgate.v1.Account
+	30,  // 164: tollgate.v1.Clearing.ListAccounts:output_type -> tollgate.v1.AccountPage
+	71,  // 165: tollgate.v1.Clearing.SetDelegates:output_type -> tollgate.v1.Account
+	71,  // 166: tollgate.v1.Clearing.SetGuard:output_type -> tollgate.v1.Account
+	71,  // 167: tollgate.v1.Clearing.SetScreening:output_type -> tollgate.v1.Account
+	71,  // 168: tollgate.v1.Clearing.SetDailyLimit:output_type -> tollgate.v1.Account
+	71,  // 169: tollgate.v1.Clearing.SetControls:output_type -> tollgate.v1.Account
+	38,  // 170: tollgate.v1.Clearing.Statement:output_type -> tollgate.v1.PostingPage
+	38,  // 171: tollgate.v1.Clearing.Feed:output_type -> tollgate.v1.PostingPage
+	40,  // 172: tollgate.v1.Clearing.GetSettlement:output_type -> tollgate.v1.Settlement
+	44,  // 173: tollgate.v1.Clearing.Acquire:output_type -> tollgate.v1.Standing
+	44,  // 174: tollgate.v1.Clearing.Await:output_type -> tollgate.v1.Standing
+	74,  // 175: tollgate.v1.Clearing.Renew:output_type -> tollgate.v1.Lease
+	47,  // 176: tollgate.v1.Clearing.Release:output_type -> tollgate.v1.Released
+	50,  // 177: tollgate.v1.Clearing.Inspect:output_type -> tollgate.v1.ResourceState
+	50,  // 178: tollgate.v1.Clearing.Watch:output_type -> tollgate.v1.ResourceState
+	50,  // 179: tollgate.v1.Clearing.DeclarePool:output_type -> tollgate.v1.ResourceState
+	50,  // 180: tollgate.v1.Clearing.DeletePool:output_type -> tollgate.v1.ResourceState
+	55,  // 181: tollgate.v1.Clearing.Put:output_type -> tollgate.v1.Value
+	55,  // 182: tollgate.v1.Clearing.Get:output_type -> tollgate.v1.Value
+	74,  // 183: tollgate.v1.Clearing.CheckToken:output_type -> tollgate.v1.Lease
+	146, // [146:184] is the sub-list for method output_type
+	108, // [108:146] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_clearing_proto_init() }
@@ -5995,10 +6134,10 @@ func file_tollgate_v1_clearing_proto_init() {
 	}
 	file_tollgate_v1_types_proto_init()
 	file_tollgate_v1_clearing_proto_msgTypes[4].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[52].OneofWrappers = []any{}
 	file_tollgate_v1_clearing_proto_msgTypes[53].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[57].OneofWrappers = []any{}
-	file_tollgate_v1_clearing_proto_msgTypes[58].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[54].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[58].OneofWrappers = []any{}
+	file_tollgate_v1_clearing_proto_msgTypes[59].OneofWrappers = []any{
 		(*Request_Pay)(nil),
 		(*Request_Vote)(nil),
 		(*Request_Cancel)(nil),
@@ -6027,6 +6166,7 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Request_GetConfinement)(nil),
 		(*Request_SetConfinement)(nil),
 		(*Request_SetGuard)(nil),
+		(*Request_SetScreening)(nil),
 		(*Request_GetRefunds)(nil),
 		(*Request_SetDailyLimit)(nil),
 		(*Request_GetRequirement)(nil),
@@ -6034,7 +6174,7 @@ func file_tollgate_v1_clearing_proto_init() {
 		(*Request_ListHolds)(nil),
 		(*Request_GetOrder)(nil),
 	}
-	file_tollgate_v1_clearing_proto_msgTypes[63].OneofWrappers = []any{
+	file_tollgate_v1_clearing_proto_msgTypes[64].OneofWrappers = []any{
 		(*Response_Problem)(nil),
 		(*Response_Payment)(nil),
 		(*Response_Account)(nil),
@@ -6059,7 +6199,7 @@ func file_tollgate_v1_clearing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_clearing_proto_rawDesc), len(file_tollgate_v1_clearing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   65,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

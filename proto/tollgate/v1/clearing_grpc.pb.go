@@ -40,6 +40,7 @@ const (
 	Clearing_ListAccounts_FullMethodName   = "/tollgate.v1.Clearing/ListAccounts"
 	Clearing_SetDelegates_FullMethodName   = "/tollgate.v1.Clearing/SetDelegates"
 	Clearing_SetGuard_FullMethodName       = "/tollgate.v1.Clearing/SetGuard"
+	Clearing_SetScreening_FullMethodName   = "/tollgate.v1.Clearing/SetScreening"
 	Clearing_SetDailyLimit_FullMethodName  = "/tollgate.v1.Clearing/SetDailyLimit"
 	Clearing_SetControls_FullMethodName    = "/tollgate.v1.Clearing/SetControls"
 	Clearing_Statement_FullMethodName      = "/tollgate.v1.Clearing/Statement"
@@ -120,6 +121,8 @@ type ClearingClient interface {
 	SetDelegates(ctx context.Context, in *SetDelegatesRequest, opts ...grpc.CallOption) (*Account, error)
 	// SetGuard says whether other members' authorisations may credit an account. It is for the owner and operators.
 	SetGuard(ctx context.Context, in *SetGuardRequest, opts ...grpc.CallOption) (*Account, error)
+	// SetScreening says whether an account's owner insists on voting on its credits. It is for the owner and operators.
+	SetScreening(ctx context.Context, in *SetScreeningRequest, opts ...grpc.CallOption) (*Account, error)
 	// SetDailyLimit replaces the owner's limit on an account or, if an operator calls, the operators'. The lower holds.
 	SetDailyLimit(ctx context.Context, in *SetDailyLimitRequest, opts ...grpc.CallOption) (*Account, error)
 	// SetControls freezes or closes an account, or changes its floor. It is for operators.
@@ -379,6 +382,16 @@ func (c *clearingClient) SetGuard(ctx context.Context, in *SetGuardRequest, opts
 	return out, nil
 }
 
+func (c *clearingClient) SetScreening(ctx context.Context, in *SetScreeningRequest, opts ...grpc.CallOption) (*Account, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Account)
+	err := c.cc.Invoke(ctx, Clearing_SetScreening_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clearingClient) SetDailyLimit(ctx context.Context, in *SetDailyLimitRequest, opts ...grpc.CallOption) (*Account, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Account)
@@ -601,6 +614,8 @@ type ClearingServer interface {
 	SetDelegates(context.Context, *SetDelegatesRequest) (*Account, error)
 	// SetGuard says whether other members' authorisations may credit an account. It is for the owner and operators.
 	SetGuard(context.Context, *SetGuardRequest) (*Account, error)
+	// SetScreening says whether an account's owner insists on voting on its credits. It is for the owner and operators.
+	SetScreening(context.Context, *SetScreeningRequest) (*Account, error)
 	// SetDailyLimit replaces the owner's limit on an account or, if an operator calls, the operators'. The lower holds.
 	SetDailyLimit(context.Context, *SetDailyLimitRequest) (*Account, error)
 	// SetControls freezes or closes an account, or changes its floor. It is for operators.
@@ -709,6 +724,9 @@ func (UnimplementedClearingServer) SetDelegates(context.Context, *SetDelegatesRe
 }
 func (UnimplementedClearingServer) SetGuard(context.Context, *SetGuardRequest) (*Account, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetGuard not implemented")
+}
+func (UnimplementedClearingServer) SetScreening(context.Context, *SetScreeningRequest) (*Account, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetScreening not implemented")
 }
 func (UnimplementedClearingServer) SetDailyLimit(context.Context, *SetDailyLimitRequest) (*Account, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetDailyLimit not implemented")
@@ -1146,6 +1164,24 @@ func _Clearing_SetGuard_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Clearing_SetScreening_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetScreeningRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClearingServer).SetScreening(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Clearing_SetScreening_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClearingServer).SetScreening(ctx, req.(*SetScreeningRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Clearing_SetDailyLimit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetDailyLimitRequest)
 	if err := dec(in); err != nil {
@@ -1520,6 +1556,10 @@ var Clearing_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetGuard",
 			Handler:    _Clearing_SetGuard_Handler,
+		},
+		{
+			MethodName: "SetScreening",
+			Handler:    _Clearing_SetScreening_Handler,
 		},
 		{
 			MethodName: "SetDailyLimit",

@@ -1839,7 +1839,10 @@ type ReplicaState struct {
 	HealthProblems []string         `protobuf:"bytes,7,rep,name=health_problems,json=healthProblems,proto3" json:"health_problems,omitempty"`
 	Metrics        map[string]int64 `protobuf:"bytes,8,rep,name=metrics,proto3" json:"metrics,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// For Vouch and HandOver.
-	StateVersion  uint64 `protobuf:"varint,9,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	StateVersion uint64 `protobuf:"varint,9,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	// From a leader: which of its shard's replicas and witnesses have been out of
+	// service for some seconds, and what to do. Empty if the shard is whole.
+	Shortage      string `protobuf:"bytes,10,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1935,6 +1938,13 @@ func (x *ReplicaState) GetStateVersion() uint64 {
 		return x.StateVersion
 	}
 	return 0
+}
+
+func (x *ReplicaState) GetShortage() string {
+	if x != nil {
+		return x.Shortage
+	}
+	return ""
 }
 
 // Keys say where a server stands in a rotation of the authority. Authorities are numbered from 1.
@@ -2291,6 +2301,140 @@ func (x *VouchRequest) GetShard() uint32 {
 	return 0
 }
 
+type GetLayoutRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLayoutRequest) Reset() {
+	*x = GetLayoutRequest{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLayoutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLayoutRequest) ProtoMessage() {}
+
+func (x *GetLayoutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLayoutRequest.ProtoReflect.Descriptor instead.
+func (*GetLayoutRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{33}
+}
+
+type Layout struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As cluster.yaml has it.
+	File          string `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Layout) Reset() {
+	*x = Layout{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Layout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Layout) ProtoMessage() {}
+
+func (x *Layout) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Layout.ProtoReflect.Descriptor instead.
+func (*Layout) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Layout) GetFile() string {
+	if x != nil {
+		return x.File
+	}
+	return ""
+}
+
+type PublishLayoutRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	File  string                 `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	// From `tollgate publish`. Without one, the file's settings and addresses are ignored.
+	Warrants      [][]byte `protobuf:"bytes,2,rep,name=warrants,proto3" json:"warrants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublishLayoutRequest) Reset() {
+	*x = PublishLayoutRequest{}
+	mi := &file_tollgate_v1_operator_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublishLayoutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublishLayoutRequest) ProtoMessage() {}
+
+func (x *PublishLayoutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tollgate_v1_operator_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublishLayoutRequest.ProtoReflect.Descriptor instead.
+func (*PublishLayoutRequest) Descriptor() ([]byte, []int) {
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *PublishLayoutRequest) GetFile() string {
+	if x != nil {
+		return x.File
+	}
+	return ""
+}
+
+func (x *PublishLayoutRequest) GetWarrants() [][]byte {
+	if x != nil {
+		return x.Warrants
+	}
+	return nil
+}
+
 type SplitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new shard. They are born in order.
@@ -2301,7 +2445,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[33]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2457,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[33]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2470,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{33}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SplitRequest) GetChild() uint32 {
@@ -2349,7 +2493,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[34]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2505,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[34]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2518,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{34}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HandOverRequest) GetTo() uint32 {
@@ -2410,7 +2554,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tollgate_v1_operator_proto_msgTypes[35]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2566,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tollgate_v1_operator_proto_msgTypes[35]
+	mi := &file_tollgate_v1_operator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2579,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{35}
+	return file_tollgate_v1_operator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DrainRequest) GetUndo() bool {
@@ -2606,7 +2750,7 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aU\n" +
 	"\x0fHistogramsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.tollgate.v1.HistogramR\x05value:\x028\x01\"\xf4\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.tollgate.v1.HistogramR\x05value:\x028\x01\"\x90\x03\n" +
 	"\fReplicaState\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -2617,7 +2761,9 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12'\n" +
 	"\x0fhealth_problems\x18\a \x03(\tR\x0ehealthProblems\x12@\n" +
 	"\ametrics\x18\b \x03(\v2&.tollgate.v1.ReplicaState.MetricsEntryR\ametrics\x12#\n" +
-	"\rstate_version\x18\t \x01(\x04R\fstateVersion\x1a:\n" +
+	"\rstate_version\x18\t \x01(\x04R\fstateVersion\x12\x1a\n" +
+	"\bshortage\x18\n" +
+	" \x01(\tR\bshortage\x1a:\n" +
 	"\fMetricsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xce\x01\n" +
@@ -2653,7 +2799,13 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\vaccept_loss\x18\x02 \x01(\bR\n" +
 	"acceptLoss\x12\x19\n" +
 	"\x05shard\x18\x03 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
-	"\x06_shard\"$\n" +
+	"\x06_shard\"\x12\n" +
+	"\x10GetLayoutRequest\"\x1c\n" +
+	"\x06Layout\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\tR\x04file\"F\n" +
+	"\x14PublishLayoutRequest\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\tR\x04file\x12\x1a\n" +
+	"\bwarrants\x18\x02 \x03(\fR\bwarrants\"$\n" +
 	"\fSplitRequest\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\rR\x05child\"k\n" +
 	"\x0fHandOverRequest\x12\x0e\n" +
@@ -2664,7 +2816,7 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04undo\x18\x01 \x01(\bR\x04undo\x12#\n" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\x12\x12\n" +
-	"\x04door\x18\x03 \x01(\rR\x04door2\xd2\f\n" +
+	"\x04door\x18\x03 \x01(\rR\x04door2\xdc\r\n" +
 	"\bOperator\x12S\n" +
 	"\fOpenAccounts\x12 .tollgate.v1.OpenAccountsRequest\x1a!.tollgate.v1.OpenAccountsResponse\x127\n" +
 	"\x06Revoke\x12\x1a.tollgate.v1.RevokeRequest\x1a\x11.tollgate.v1.Done\x12?\n" +
@@ -2679,7 +2831,9 @@ const file_tollgate_v1_operator_proto_rawDesc = "" +
 	"\vClosePeriod\x12\x1f.tollgate.v1.ClosePeriodRequest\x1a\x11.tollgate.v1.Done\x12B\n" +
 	"\n" +
 	"GetBudgets\x12\x1e.tollgate.v1.GetBudgetsRequest\x1a\x14.tollgate.v1.Budgets\x12=\n" +
-	"\tSetBudget\x12\x1d.tollgate.v1.SetBudgetRequest\x1a\x11.tollgate.v1.Done\x12B\n" +
+	"\tSetBudget\x12\x1d.tollgate.v1.SetBudgetRequest\x1a\x11.tollgate.v1.Done\x12?\n" +
+	"\tGetLayout\x12\x1d.tollgate.v1.GetLayoutRequest\x1a\x13.tollgate.v1.Layout\x12G\n" +
+	"\rPublishLayout\x12!.tollgate.v1.PublishLayoutRequest\x1a\x13.tollgate.v1.Layout\x12B\n" +
 	"\bDescribe\x12\x1c.tollgate.v1.DescribeRequest\x1a\x18.tollgate.v1.ServerState\x122\n" +
 	"\x03Top\x12\x17.tollgate.v1.TopRequest\x1a\x12.tollgate.v1.Costs\x125\n" +
 	"\x05Vouch\x12\x19.tollgate.v1.VouchRequest\x1a\x11.tollgate.v1.Done\x12;\n" +
@@ -2706,7 +2860,7 @@ func file_tollgate_v1_operator_proto_rawDescGZIP() []byte {
 	return file_tollgate_v1_operator_proto_rawDescData
 }
 
-var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_tollgate_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*Done)(nil),                 // 0: tollgate.v1.Done
 	(*AccountRun)(nil),           // 1: tollgate.v1.AccountRun
@@ -2741,68 +2895,71 @@ var file_tollgate_v1_operator_proto_goTypes = []any{
 	(*Histogram)(nil),            // 30: tollgate.v1.Histogram
 	(*Bucket)(nil),               // 31: tollgate.v1.Bucket
 	(*VouchRequest)(nil),         // 32: tollgate.v1.VouchRequest
-	(*SplitRequest)(nil),         // 33: tollgate.v1.SplitRequest
-	(*HandOverRequest)(nil),      // 34: tollgate.v1.HandOverRequest
-	(*DrainRequest)(nil),         // 35: tollgate.v1.DrainRequest
-	nil,                          // 36: tollgate.v1.Act.DetailsEntry
-	nil,                          // 37: tollgate.v1.ServerState.MetricsEntry
-	nil,                          // 38: tollgate.v1.ServerState.HistogramsEntry
-	nil,                          // 39: tollgate.v1.ReplicaState.MetricsEntry
-	nil,                          // 40: tollgate.v1.SlowPayment.StagesUsEntry
-	(*Terminal)(nil),             // 41: tollgate.v1.Terminal
-	(*Resource)(nil),             // 42: tollgate.v1.Resource
-	(*PaymentId)(nil),            // 43: tollgate.v1.PaymentId
-	(*Payment)(nil),              // 44: tollgate.v1.Payment
-	(*ResourceState)(nil),        // 45: tollgate.v1.ResourceState
-	(*TakeCutRequest)(nil),       // 46: tollgate.v1.TakeCutRequest
-	(*ReadCutRequest)(nil),       // 47: tollgate.v1.ReadCutRequest
-	(*SummariseCutRequest)(nil),  // 48: tollgate.v1.SummariseCutRequest
-	(*SumCutRequest)(nil),        // 49: tollgate.v1.SumCutRequest
-	(*ChecksumCutRequest)(nil),   // 50: tollgate.v1.ChecksumCutRequest
-	(*CheckSegmentRequest)(nil),  // 51: tollgate.v1.CheckSegmentRequest
-	(*ReadSegmentRequest)(nil),   // 52: tollgate.v1.ReadSegmentRequest
-	(*ReleaseCutRequest)(nil),    // 53: tollgate.v1.ReleaseCutRequest
-	(*Released)(nil),             // 54: tollgate.v1.Released
-	(*Cut)(nil),                  // 55: tollgate.v1.Cut
-	(*CutChunk)(nil),             // 56: tollgate.v1.CutChunk
-	(*CutSummary)(nil),           // 57: tollgate.v1.CutSummary
-	(*CutSums)(nil),              // 58: tollgate.v1.CutSums
-	(*CutChecksums)(nil),         // 59: tollgate.v1.CutChecksums
-	(*SegmentCheck)(nil),         // 60: tollgate.v1.SegmentCheck
-	(*SegmentPiece)(nil),         // 61: tollgate.v1.SegmentPiece
+	(*GetLayoutRequest)(nil),     // 33: tollgate.v1.GetLayoutRequest
+	(*Layout)(nil),               // 34: tollgate.v1.Layout
+	(*PublishLayoutRequest)(nil), // 35: tollgate.v1.PublishLayoutRequest
+	(*SplitRequest)(nil),         // 36: tollgate.v1.SplitRequest
+	(*HandOverRequest)(nil),      // 37: tollgate.v1.HandOverRequest
+	(*DrainRequest)(nil),         // 38: tollgate.v1.DrainRequest
+	nil,                          // 39: tollgate.v1.Act.DetailsEntry
+	nil,                          // 40: tollgate.v1.ServerState.MetricsEntry
+	nil,                          // 41: tollgate.v1.ServerState.HistogramsEntry
+	nil,                          // 42: tollgate.v1.ReplicaState.MetricsEntry
+	nil,                          // 43: tollgate.v1.SlowPayment.StagesUsEntry
+	(*Terminal)(nil),             // 44: tollgate.v1.Terminal
+	(*Resource)(nil),             // 45: tollgate.v1.Resource
+	(*PaymentId)(nil),            // 46: tollgate.v1.PaymentId
+	(*Payment)(nil),              // 47: tollgate.v1.Payment
+	(*ResourceState)(nil),        // 48: tollgate.v1.ResourceState
+	(*TakeCutRequest)(nil),       // 49: tollgate.v1.TakeCutRequest
+	(*ReadCutRequest)(nil),       // 50: tollgate.v1.ReadCutRequest
+	(*SummariseCutRequest)(nil),  // 51: tollgate.v1.SummariseCutRequest
+	(*SumCutRequest)(nil),        // 52: tollgate.v1.SumCutRequest
+	(*ChecksumCutRequest)(nil),   // 53: tollgate.v1.ChecksumCutRequest
+	(*CheckSegmentRequest)(nil),  // 54: tollgate.v1.CheckSegmentRequest
+	(*ReadSegmentRequest)(nil),   // 55: tollgate.v1.ReadSegmentRequest
+	(*ReleaseCutRequest)(nil),    // 56: tollgate.v1.ReleaseCutRequest
+	(*Released)(nil),             // 57: tollgate.v1.Released
+	(*Cut)(nil),                  // 58: tollgate.v1.Cut
+	(*CutChunk)(nil),             // 59: tollgate.v1.CutChunk
+	(*CutSummary)(nil),           // 60: tollgate.v1.CutSummary
+	(*CutSums)(nil),              // 61: tollgate.v1.CutSums
+	(*CutChecksums)(nil),         // 62: tollgate.v1.CutChecksums
+	(*SegmentCheck)(nil),         // 63: tollgate.v1.SegmentCheck
+	(*SegmentPiece)(nil),         // 64: tollgate.v1.SegmentPiece
 }
 var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	1,  // 0: tollgate.v1.OpenAccountsRequest.runs:type_name -> tollgate.v1.AccountRun
 	1,  // 1: tollgate.v1.OpenAccountsRequest.runs_to_check:type_name -> tollgate.v1.AccountRun
-	41, // 2: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
-	42, // 3: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
-	41, // 4: tollgate.v1.SurveyRequest.authorised_by:type_name -> tollgate.v1.Terminal
-	43, // 5: tollgate.v1.SurveyRequest.after:type_name -> tollgate.v1.PaymentId
-	44, // 6: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
-	45, // 7: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
+	44, // 2: tollgate.v1.RevokeRequest.terminal:type_name -> tollgate.v1.Terminal
+	45, // 3: tollgate.v1.EndLeaseRequest.resource:type_name -> tollgate.v1.Resource
+	44, // 4: tollgate.v1.SurveyRequest.authorised_by:type_name -> tollgate.v1.Terminal
+	46, // 5: tollgate.v1.SurveyRequest.after:type_name -> tollgate.v1.PaymentId
+	47, // 6: tollgate.v1.ShardSurvey.open_payments:type_name -> tollgate.v1.Payment
+	48, // 7: tollgate.v1.ShardSurvey.contended:type_name -> tollgate.v1.ResourceState
 	10, // 8: tollgate.v1.ShardSurvey.evidence:type_name -> tollgate.v1.Evidence
-	41, // 9: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
-	43, // 10: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
+	44, // 9: tollgate.v1.Evidence.terminal:type_name -> tollgate.v1.Terminal
+	46, // 10: tollgate.v1.Evidence.last_payment:type_name -> tollgate.v1.PaymentId
 	13, // 11: tollgate.v1.ActPage.acts:type_name -> tollgate.v1.Act
-	41, // 12: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
-	36, // 13: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
+	44, // 12: tollgate.v1.Act.caller:type_name -> tollgate.v1.Terminal
+	39, // 13: tollgate.v1.Act.details:type_name -> tollgate.v1.Act.DetailsEntry
 	18, // 14: tollgate.v1.Budgets.budgets:type_name -> tollgate.v1.ScopedBudget
 	15, // 15: tollgate.v1.ScopedBudget.set:type_name -> tollgate.v1.Budget
 	15, // 16: tollgate.v1.ScopedBudget.in_effect:type_name -> tollgate.v1.Budget
 	15, // 17: tollgate.v1.SetBudgetRequest.budget:type_name -> tollgate.v1.Budget
 	22, // 18: tollgate.v1.Costs.members:type_name -> tollgate.v1.Cost
 	22, // 19: tollgate.v1.Costs.terminals:type_name -> tollgate.v1.Cost
-	37, // 20: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
+	40, // 20: tollgate.v1.ServerState.metrics:type_name -> tollgate.v1.ServerState.MetricsEntry
 	25, // 21: tollgate.v1.ServerState.versions:type_name -> tollgate.v1.Versions
-	38, // 22: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
+	41, // 22: tollgate.v1.ServerState.histograms:type_name -> tollgate.v1.ServerState.HistogramsEntry
 	29, // 23: tollgate.v1.ServerState.slow_payments:type_name -> tollgate.v1.SlowPayment
 	28, // 24: tollgate.v1.ServerState.keys:type_name -> tollgate.v1.Keys
 	27, // 25: tollgate.v1.ServerState.replicas:type_name -> tollgate.v1.ReplicaState
-	39, // 26: tollgate.v1.ReplicaState.metrics:type_name -> tollgate.v1.ReplicaState.MetricsEntry
-	41, // 27: tollgate.v1.Keys.behind:type_name -> tollgate.v1.Terminal
-	43, // 28: tollgate.v1.SlowPayment.id:type_name -> tollgate.v1.PaymentId
-	40, // 29: tollgate.v1.SlowPayment.stages_us:type_name -> tollgate.v1.SlowPayment.StagesUsEntry
-	41, // 30: tollgate.v1.SlowPayment.last_voter:type_name -> tollgate.v1.Terminal
+	42, // 26: tollgate.v1.ReplicaState.metrics:type_name -> tollgate.v1.ReplicaState.MetricsEntry
+	44, // 27: tollgate.v1.Keys.behind:type_name -> tollgate.v1.Terminal
+	46, // 28: tollgate.v1.SlowPayment.id:type_name -> tollgate.v1.PaymentId
+	43, // 29: tollgate.v1.SlowPayment.stages_us:type_name -> tollgate.v1.SlowPayment.StagesUsEntry
+	44, // 30: tollgate.v1.SlowPayment.last_voter:type_name -> tollgate.v1.Terminal
 	31, // 31: tollgate.v1.Histogram.buckets:type_name -> tollgate.v1.Bucket
 	30, // 32: tollgate.v1.ServerState.HistogramsEntry.value:type_name -> tollgate.v1.Histogram
 	2,  // 33: tollgate.v1.Operator.OpenAccounts:input_type -> tollgate.v1.OpenAccountsRequest
@@ -2810,53 +2967,57 @@ var file_tollgate_v1_operator_proto_depIdxs = []int32{
 	7,  // 35: tollgate.v1.Operator.EndLease:input_type -> tollgate.v1.EndLeaseRequest
 	8,  // 36: tollgate.v1.Operator.Survey:input_type -> tollgate.v1.SurveyRequest
 	11, // 37: tollgate.v1.Operator.ListActs:input_type -> tollgate.v1.ListActsRequest
-	46, // 38: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
+	49, // 38: tollgate.v1.Operator.TakeCut:input_type -> tollgate.v1.TakeCutRequest
 	14, // 39: tollgate.v1.Operator.Upgrade:input_type -> tollgate.v1.UpgradeRequest
-	33, // 40: tollgate.v1.Operator.Split:input_type -> tollgate.v1.SplitRequest
+	36, // 40: tollgate.v1.Operator.Split:input_type -> tollgate.v1.SplitRequest
 	23, // 41: tollgate.v1.Operator.Activate:input_type -> tollgate.v1.ActivateRequest
 	4,  // 42: tollgate.v1.Operator.CloseGap:input_type -> tollgate.v1.CloseGapRequest
 	5,  // 43: tollgate.v1.Operator.ClosePeriod:input_type -> tollgate.v1.ClosePeriodRequest
 	16, // 44: tollgate.v1.Operator.GetBudgets:input_type -> tollgate.v1.GetBudgetsRequest
 	19, // 45: tollgate.v1.Operator.SetBudget:input_type -> tollgate.v1.SetBudgetRequest
-	24, // 46: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
-	20, // 47: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
-	32, // 48: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
-	34, // 49: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
-	35, // 50: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
-	47, // 51: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
-	48, // 52: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
-	49, // 53: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
-	50, // 54: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
-	51, // 55: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
-	52, // 56: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
-	53, // 57: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
-	3,  // 58: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.OpenAccountsResponse
-	0,  // 59: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
-	54, // 60: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
-	9,  // 61: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
-	12, // 62: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
-	55, // 63: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
-	0,  // 64: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
-	0,  // 65: tollgate.v1.Operator.Split:output_type -> tollgate.v1.Done
-	0,  // 66: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
-	0,  // 67: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
-	0,  // 68: tollgate.v1.Operator.ClosePeriod:output_type -> tollgate.v1.Done
-	17, // 69: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
-	0,  // 70: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
-	26, // 71: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
-	21, // 72: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
-	0,  // 73: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
-	0,  // 74: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
-	0,  // 75: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
-	56, // 76: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
-	57, // 77: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
-	58, // 78: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
-	59, // 79: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
-	60, // 80: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
-	61, // 81: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
-	0,  // 82: tollgate.v1.Operator.ReleaseCut:output_type -> tollgate.v1.Done
-	58, // [58:83] is the sub-list for method output_type
-	33, // [33:58] is the sub-list for method input_type
+	33, // 46: tollgate.v1.Operator.GetLayout:input_type -> tollgate.v1.GetLayoutRequest
+	35, // 47: tollgate.v1.Operator.PublishLayout:input_type -> tollgate.v1.PublishLayoutRequest
+	24, // 48: tollgate.v1.Operator.Describe:input_type -> tollgate.v1.DescribeRequest
+	20, // 49: tollgate.v1.Operator.Top:input_type -> tollgate.v1.TopRequest
+	32, // 50: tollgate.v1.Operator.Vouch:input_type -> tollgate.v1.VouchRequest
+	37, // 51: tollgate.v1.Operator.HandOver:input_type -> tollgate.v1.HandOverRequest
+	38, // 52: tollgate.v1.Operator.Drain:input_type -> tollgate.v1.DrainRequest
+	50, // 53: tollgate.v1.Operator.ReadCut:input_type -> tollgate.v1.ReadCutRequest
+	51, // 54: tollgate.v1.Operator.SummariseCut:input_type -> tollgate.v1.SummariseCutRequest
+	52, // 55: tollgate.v1.Operator.SumCut:input_type -> tollgate.v1.SumCutRequest
+	53, // 56: tollgate.v1.Operator.ChecksumCut:input_type -> tollgate.v1.ChecksumCutRequest
+	54, // 57: tollgate.v1.Operator.CheckSegment:input_type -> tollgate.v1.CheckSegmentRequest
+	55, // 58: tollgate.v1.Operator.ReadSegment:input_type -> tollgate.v1.ReadSegmentRequest
+	56, // 59: tollgate.v1.Operator.ReleaseCut:input_type -> tollgate.v1.ReleaseCutRequest
+	3,  // 60: tollgate.v1.Operator.OpenAccounts:output_type -> tollgate.v1.OpenAccountsResponse
+	0,  // 61: tollgate.v1.Operator.Revoke:output_type -> tollgate.v1.Done
+	57, // 62: tollgate.v1.Operator.EndLease:output_type -> tollgate.v1.Released
+	9,  // 63: tollgate.v1.Operator.Survey:output_type -> tollgate.v1.ShardSurvey
+	12, // 64: tollgate.v1.Operator.ListActs:output_type -> tollgate.v1.ActPage
+	58, // 65: tollgate.v1.Operator.TakeCut:output_type -> tollgate.v1.Cut
+	0,  // 66: tollgate.v1.Operator.Upgrade:output_type -> tollgate.v1.Done
+	0,  // 67: tollgate.v1.Operator.Split:output_type -> tollgate.v1.Done
+	0,  // 68: tollgate.v1.Operator.Activate:output_type -> tollgate.v1.Done
+	0,  // 69: tollgate.v1.Operator.CloseGap:output_type -> tollgate.v1.Done
+	0,  // 70: tollgate.v1.Operator.ClosePeriod:output_type -> tollgate.v1.Done
+	17, // 71: tollgate.v1.Operator.GetBudgets:output_type -> tollgate.v1.Budgets
+	0,  // 72: tollgate.v1.Operator.SetBudget:output_type -> tollgate.v1.Done
+	34, // 73: tollgate.v1.Operator.GetLayout:output_type -> tollgate.v1.Layout
+	34, // 74: tollgate.v1.Operator.PublishLayout:output_type -> tollgate.v1.Layout
+	26, // 75: tollgate.v1.Operator.Describe:output_type -> tollgate.v1.ServerState
+	21, // 76: tollgate.v1.Operator.Top:output_type -> tollgate.v1.Costs
+	0,  // 77: tollgate.v1.Operator.Vouch:output_type -> tollgate.v1.Done
+	0,  // 78: tollgate.v1.Operator.HandOver:output_type -> tollgate.v1.Done
+	0,  // 79: tollgate.v1.Operator.Drain:output_type -> tollgate.v1.Done
+	59, // 80: tollgate.v1.Operator.ReadCut:output_type -> tollgate.v1.CutChunk
+	60, // 81: tollgate.v1.Operator.SummariseCut:output_type -> tollgate.v1.CutSummary
+	61, // 82: tollgate.v1.Operator.SumCut:output_type -> tollgate.v1.CutSums
+	62, // 83: tollgate.v1.Operator.ChecksumCut:output_type -> tollgate.v1.CutChecksums
+	63, // 84: tollgate.v1.Operator.CheckSegment:output_type -> tollgate.v1.SegmentCheck
+	64, // 85: tollgate.v1.Operator.ReadSegment:output_type -> tollgate.v1.SegmentPiece
+	0,  // 86: tollgate.v1.Operator.ReleaseCut:output_type -> tollgate.v1.Done
+	60, // [60:87] is the sub-list for method output_type
+	33, // [33:60] is the sub-list for method input_type
 	33, // [33:33] is the sub-list for extension type_name
 	33, // [33:33] is the sub-list for extension extendee
 	0,  // [0:33] is the sub-list for field type_name
@@ -2871,14 +3032,14 @@ func file_tollgate_v1_operator_proto_init() {
 	file_tollgate_v1_cut_proto_init()
 	file_tollgate_v1_types_proto_init()
 	file_tollgate_v1_operator_proto_msgTypes[32].OneofWrappers = []any{}
-	file_tollgate_v1_operator_proto_msgTypes[34].OneofWrappers = []any{}
+	file_tollgate_v1_operator_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tollgate_v1_operator_proto_rawDesc), len(file_tollgate_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,31 +19,33 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Operator_OpenAccounts_FullMethodName = "/tollgate.v1.Operator/OpenAccounts"
-	Operator_Revoke_FullMethodName       = "/tollgate.v1.Operator/Revoke"
-	Operator_EndLease_FullMethodName     = "/tollgate.v1.Operator/EndLease"
-	Operator_Survey_FullMethodName       = "/tollgate.v1.Operator/Survey"
-	Operator_ListActs_FullMethodName     = "/tollgate.v1.Operator/ListActs"
-	Operator_TakeCut_FullMethodName      = "/tollgate.v1.Operator/TakeCut"
-	Operator_Upgrade_FullMethodName      = "/tollgate.v1.Operator/Upgrade"
-	Operator_Split_FullMethodName        = "/tollgate.v1.Operator/Split"
-	Operator_Activate_FullMethodName     = "/tollgate.v1.Operator/Activate"
-	Operator_CloseGap_FullMethodName     = "/tollgate.v1.Operator/CloseGap"
-	Operator_ClosePeriod_FullMethodName  = "/tollgate.v1.Operator/ClosePeriod"
-	Operator_GetBudgets_FullMethodName   = "/tollgate.v1.Operator/GetBudgets"
-	Operator_SetBudget_FullMethodName    = "/tollgate.v1.Operator/SetBudget"
-	Operator_Describe_FullMethodName     = "/tollgate.v1.Operator/Describe"
-	Operator_Top_FullMethodName          = "/tollgate.v1.Operator/Top"
-	Operator_Vouch_FullMethodName        = "/tollgate.v1.Operator/Vouch"
-	Operator_HandOver_FullMethodName     = "/tollgate.v1.Operator/HandOver"
-	Operator_Drain_FullMethodName        = "/tollgate.v1.Operator/Drain"
-	Operator_ReadCut_FullMethodName      = "/tollgate.v1.Operator/ReadCut"
-	Operator_SummariseCut_FullMethodName = "/tollgate.v1.Operator/SummariseCut"
-	Operator_SumCut_FullMethodName       = "/tollgate.v1.Operator/SumCut"
-	Operator_ChecksumCut_FullMethodName  = "/tollgate.v1.Operator/ChecksumCut"
-	Operator_CheckSegment_FullMethodName = "/tollgate.v1.Operator/CheckSegment"
-	Operator_ReadSegment_FullMethodName  = "/tollgate.v1.Operator/ReadSegment"
-	Operator_ReleaseCut_FullMethodName   = "/tollgate.v1.Operator/ReleaseCut"
+	Operator_OpenAccounts_FullMethodName  = "/tollgate.v1.Operator/OpenAccounts"
+	Operator_Revoke_FullMethodName        = "/tollgate.v1.Operator/Revoke"
+	Operator_EndLease_FullMethodName      = "/tollgate.v1.Operator/EndLease"
+	Operator_Survey_FullMethodName        = "/tollgate.v1.Operator/Survey"
+	Operator_ListActs_FullMethodName      = "/tollgate.v1.Operator/ListActs"
+	Operator_TakeCut_FullMethodName       = "/tollgate.v1.Operator/TakeCut"
+	Operator_Upgrade_FullMethodName       = "/tollgate.v1.Operator/Upgrade"
+	Operator_Split_FullMethodName         = "/tollgate.v1.Operator/Split"
+	Operator_Activate_FullMethodName      = "/tollgate.v1.Operator/Activate"
+	Operator_CloseGap_FullMethodName      = "/tollgate.v1.Operator/CloseGap"
+	Operator_ClosePeriod_FullMethodName   = "/tollgate.v1.Operator/ClosePeriod"
+	Operator_GetBudgets_FullMethodName    = "/tollgate.v1.Operator/GetBudgets"
+	Operator_SetBudget_FullMethodName     = "/tollgate.v1.Operator/SetBudget"
+	Operator_GetLayout_FullMethodName     = "/tollgate.v1.Operator/GetLayout"
+	Operator_PublishLayout_FullMethodName = "/tollgate.v1.Operator/PublishLayout"
+	Operator_Describe_FullMethodName      = "/tollgate.v1.Operator/Describe"
+	Operator_Top_FullMethodName           = "/tollgate.v1.Operator/Top"
+	Operator_Vouch_FullMethodName         = "/tollgate.v1.Operator/Vouch"
+	Operator_HandOver_FullMethodName      = "/tollgate.v1.Operator/HandOver"
+	Operator_Drain_FullMethodName         = "/tollgate.v1.Operator/Drain"
+	Operator_ReadCut_FullMethodName       = "/tollgate.v1.Operator/ReadCut"
+	Operator_SummariseCut_FullMethodName  = "/tollgate.v1.Operator/SummariseCut"
+	Operator_SumCut_FullMethodName        = "/tollgate.v1.Operator/SumCut"
+	Operator_ChecksumCut_FullMethodName   = "/tollgate.v1.Operator/ChecksumCut"
+	Operator_CheckSegment_FullMethodName  = "/tollgate.v1.Operator/CheckSegment"
+	Operator_ReadSegment_FullMethodName   = "/tollgate.v1.Operator/ReadSegment"
+	Operator_ReleaseCut_FullMethodName    = "/tollgate.v1.Operator/ReleaseCut"
 )
 
 // OperatorClient is the client API for Operator service.
@@ -90,6 +92,12 @@ type OperatorClient interface {
 	// SetBudget replaces what is set for one scope, on every shard. If it fails
 	// with an unknown fate, it may be in effect on some of them.
 	SetBudget(ctx context.Context, in *SetBudgetRequest, opts ...grpc.CallOption) (*Done, error)
+	// GetLayout reads the cluster file, as far as the server that is called has heard.
+	GetLayout(ctx context.Context, in *GetLayoutRequest, opts ...grpc.CallOption) (*Layout, error)
+	// PublishLayout has shard 0 log the next edition of the cluster file, which
+	// every server then follows. It is refused as VERSION_CONFLICT unless the file
+	// was made from the present edition. It is for the commands that rearrange servers.
+	PublishLayout(ctx context.Context, in *PublishLayoutRequest, opts ...grpc.CallOption) (*Layout, error)
 	// Describe asks the server that is called how it is.
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*ServerState, error)
 	// Top asks it who has cost it most lately. Add up every server's answer to
@@ -250,6 +258,26 @@ func (c *operatorClient) SetBudget(ctx context.Context, in *SetBudgetRequest, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Done)
 	err := c.cc.Invoke(ctx, Operator_SetBudget_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorClient) GetLayout(ctx context.Context, in *GetLayoutRequest, opts ...grpc.CallOption) (*Layout, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Layout)
+	err := c.cc.Invoke(ctx, Operator_GetLayout_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *operatorClient) PublishLayout(ctx context.Context, in *PublishLayoutRequest, opts ...grpc.CallOption) (*Layout, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Layout)
+	err := c.cc.Invoke(ctx, Operator_PublishLayout_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -420,6 +448,12 @@ type OperatorServer interface {
 	// SetBudget replaces what is set for one scope, on every shard. If it fails
 	// with an unknown fate, it may be in effect on some of them.
 	SetBudget(context.Context, *SetBudgetRequest) (*Done, error)
+	// GetLayout reads the cluster file, as far as the server that is called has heard.
+	GetLayout(context.Context, *GetLayoutRequest) (*Layout, error)
+	// PublishLayout has shard 0 log the next edition of the cluster file, which
+	// every server then follows. It is refused as VERSION_CONFLICT unless the file
+	// was made from the present edition. It is for the commands that rearrange servers.
+	PublishLayout(context.Context, *PublishLayoutRequest) (*Layout, error)
 	// Describe asks the server that is called how it is.
 	Describe(context.Context, *DescribeRequest) (*ServerState, error)
 	// Top asks it who has cost it most lately. Add up every server's answer to
@@ -494,6 +528,12 @@ func (UnimplementedOperatorServer) GetBudgets(context.Context, *GetBudgetsReques
 }
 func (UnimplementedOperatorServer) SetBudget(context.Context, *SetBudgetRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetBudget not implemented")
+}
+func (UnimplementedOperatorServer) GetLayout(context.Context, *GetLayoutRequest) (*Layout, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLayout not implemented")
+}
+func (UnimplementedOperatorServer) PublishLayout(context.Context, *PublishLayoutRequest) (*Layout, error) {
+	return nil, status.Error(codes.Unimplemented, "method PublishLayout not implemented")
 }
 func (UnimplementedOperatorServer) Describe(context.Context, *DescribeRequest) (*ServerState, error) {
 	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
@@ -786,6 +826,42 @@ func _Operator_SetBudget_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Operator_GetLayout_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetLayoutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).GetLayout(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_GetLayout_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).GetLayout(ctx, req.(*GetLayoutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Operator_PublishLayout_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PublishLayoutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).PublishLayout(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_PublishLayout_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).PublishLayout(ctx, req.(*PublishLayoutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Operator_Describe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DescribeRequest)
 	if err := dec(in); err != nil {
@@ -1060,6 +1136,14 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetBudget",
 			Handler:    _Operator_SetBudget_Handler,
+		},
+		{
+			MethodName: "GetLayout",
+			Handler:    _Operator_GetLayout_Handler,
+		},
+		{
+			MethodName: "PublishLayout",
+			Handler:    _Operator_PublishLayout_Handler,
 		},
 		{
 			MethodName: "Describe",

@@ -689,7 +689,9 @@ type Terms struct {
 	// Unless zero, the reference is paid only once to the account of the first credit. While this payment
 	// is open, and for so long after it commits, another of the same member that asks for that aborts as
 	// DUPLICATE_REFERENCE. It is at most 30 days. A refund, a draw or a reservation cannot have it.
-	OnceWithinMs  uint32 `protobuf:"varint,12,opt,name=once_within_ms,json=onceWithinMs,proto3" json:"once_within_ms,omitempty"`
+	OnceWithinMs uint32 `protobuf:"varint,12,opt,name=once_within_ms,json=onceWithinMs,proto3" json:"once_within_ms,omitempty"`
+	// Up to 2,048 bytes that the servers do not read, such as names and invoice lines. The digest covers them, and no posting has them.
+	Details       []byte `protobuf:"bytes,13,opt,name=details,proto3" json:"details,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,6 +810,13 @@ func (x *Terms) GetOnceWithinMs() uint32 {
 	return 0
 }
 
+func (x *Terms) GetDetails() []byte {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
 // A Payment is what the coordinator knows of one.
 type Payment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -825,7 +834,9 @@ type Payment struct {
 	Captured int64 `protobuf:"varint,7,opt,name=captured,proto3" json:"captured,omitempty"`
 	// Of its terms, if it has any. After a restore or an accepted loss an id can have other terms. So compare
 	// this between a pending answer and the outcome that follows. A receipt has it only in the detail.
-	Digest        []byte `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
+	// That of the no which declined it, if that had one.
+	DeclineCode   string `protobuf:"bytes,9,opt,name=decline_code,json=declineCode,proto3" json:"decline_code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -914,6 +925,13 @@ func (x *Payment) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *Payment) GetDeclineCode() string {
+	if x != nil {
+		return x.DeclineCode
+	}
+	return ""
 }
 
 // Times are the coordinator's wall clock, in microseconds since 1970.
@@ -1080,9 +1098,13 @@ type Account struct {
 	OperatorDailyLimit        int64  `protobuf:"zigzag64,19,opt,name=operator_daily_limit,json=operatorDailyLimit,proto3" json:"operator_daily_limit,omitempty"`
 	OperatorDailyLimitVersion uint32 `protobuf:"varint,20,opt,name=operator_daily_limit_version,json=operatorDailyLimitVersion,proto3" json:"operator_daily_limit_version,omitempty"`
 	// What has counted towards those today.
-	SpentToday    int64 `protobuf:"zigzag64,21,opt,name=spent_today,json=spentToday,proto3" json:"spent_today,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SpentToday int64 `protobuf:"zigzag64,21,opt,name=spent_today,json=spentToday,proto3" json:"spent_today,omitempty"`
+	// A payment that credits it aborts as requirement_unmet, unless its owner proposes it or, as a whole member, is a voter or a signer.
+	Screened bool `protobuf:"varint,22,opt,name=screened,proto3" json:"screened,omitempty"`
+	// Counts the times that screened has been set.
+	ScreeningVersion uint32 `protobuf:"varint,23,opt,name=screening_version,json=screeningVersion,proto3" json:"screening_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -1262,6 +1284,20 @@ func (x *Account) GetSpentToday() int64 {
 	return 0
 }
 
+func (x *Account) GetScreened() bool {
+	if x != nil {
+		return x.Screened
+	}
+	return false
+}
+
+func (x *Account) GetScreeningVersion() uint32 {
+	if x != nil {
+		return x.ScreeningVersion
+	}
+	return 0
+}
+
 // A Posting is one committed leg.
 type Posting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1286,7 +1322,9 @@ type Posting struct {
 	// The period of settlement that the payment is in. Zero for an opening balance.
 	Period uint32 `protobuf:"varint,12,opt,name=period,proto3" json:"period,omitempty"`
 	// From the payment's terms.
-	DrawsOn       *PaymentId `protobuf:"bytes,13,opt,name=draws_on,json=drawsOn,proto3" json:"draws_on,omitempty"`
+	DrawsOn *PaymentId `protobuf:"bytes,13,opt,name=draws_on,json=drawsOn,proto3" json:"draws_on,omitempty"`
+	// The payment's, if a FeedRequest asked for them. After a partial capture, amount is less than its leg's.
+	Terms         *Terms `protobuf:"bytes,14,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1412,6 +1450,13 @@ func (x *Posting) GetDrawsOn() *PaymentId {
 	return nil
 }
 
+func (x *Posting) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
 // A Lease is the right to a resource, or to one slot of a pool, for a time.
 type Lease struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1507,7 +1552,10 @@ type Problem struct {
 	FromShard bool `protobuf:"varint,6,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
 	// With stale_serial, the highest serial that is refused. With version_conflict,
 	// the present version.
-	Current       uint64 `protobuf:"varint,7,opt,name=current,proto3" json:"current,omitempty"`
+	Current uint64 `protobuf:"varint,7,opt,name=current,proto3" json:"current,omitempty"`
+	// Only on a stream: the call's shard is out, no other server is known to do
+	// better, and this one will say recall when that changes. So do not repeat the call until then.
+	WillRecall    bool `protobuf:"varint,60,opt,name=will_recall,json=willRecall,proto3" json:"will_recall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1584,6 +1632,13 @@ func (x *Problem) GetCurrent() uint64 {
 	return 0
 }
 
+func (x *Problem) GetWillRecall() bool {
+	if x != nil {
+		return x.WillRecall
+	}
+	return false
+}
+
 var File_tollgate_v1_types_proto protoreflect.FileDescriptor
 
 const file_tollgate_v1_types_proto_rawDesc = "" +
@@ -1609,7 +1664,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x05Fence\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12-\n" +
-	"\x06holder\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\"\xeb\x03\n" +
+	"\x06holder\x18\x03 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\"\x85\x04\n" +
 	"\x05Terms\x12$\n" +
 	"\x04legs\x18\x01 \x03(\v2\x10.tollgate.v1.LegR\x04legs\x12-\n" +
 	"\x06voters\x18\x02 \x03(\v2\x15.tollgate.v1.TerminalR\x06voters\x12*\n" +
@@ -1624,7 +1679,8 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x11capture_within_ms\x18\n" +
 	" \x01(\rR\x0fcaptureWithinMs\x121\n" +
 	"\bdraws_on\x18\v \x01(\v2\x16.tollgate.v1.PaymentIdR\adrawsOn\x12$\n" +
-	"\x0eonce_within_ms\x18\f \x01(\rR\fonceWithinMs\"\xc8\x02\n" +
+	"\x0eonce_within_ms\x18\f \x01(\rR\fonceWithinMs\x12\x18\n" +
+	"\adetails\x18\r \x01(\fR\adetails\"\xeb\x02\n" +
 	"\aPayment\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tollgate.v1.PaymentIdR\x02id\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.tollgate.v1.StateR\x05state\x12)\n" +
@@ -1633,7 +1689,8 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x0fculprit_account\x18\x05 \x01(\x04R\x0eculpritAccount\x122\n" +
 	"\x06detail\x18\x06 \x01(\v2\x1a.tollgate.v1.PaymentDetailR\x06detail\x12\x1a\n" +
 	"\bcaptured\x18\a \x01(\x03R\bcaptured\x12\x16\n" +
-	"\x06digest\x18\b \x01(\fR\x06digest\"\x8f\x03\n" +
+	"\x06digest\x18\b \x01(\fR\x06digest\x12!\n" +
+	"\fdecline_code\x18\t \x01(\tR\vdeclineCode\"\x8f\x03\n" +
 	"\rPaymentDetail\x12(\n" +
 	"\x05terms\x18\x01 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12<\n" +
@@ -1646,7 +1703,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\rsettled_at_us\x18\b \x01(\x03R\vsettledAtUs\x12.\n" +
 	"\acast_by\x18\t \x03(\v2\x15.tollgate.v1.TerminalR\x06castBy\x12\x18\n" +
 	"\aundrawn\x18\n" +
-	" \x01(\x03R\aundrawn\"\xad\x05\n" +
+	" \x01(\x03R\aundrawn\"\xf6\x05\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\x12\x1c\n" +
@@ -1671,7 +1728,9 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x14operator_daily_limit\x18\x13 \x01(\x12R\x12operatorDailyLimit\x12?\n" +
 	"\x1coperator_daily_limit_version\x18\x14 \x01(\rR\x19operatorDailyLimitVersion\x12\x1f\n" +
 	"\vspent_today\x18\x15 \x01(\x12R\n" +
-	"spentToday\"\xa0\x03\n" +
+	"spentToday\x12\x1a\n" +
+	"\bscreened\x18\x16 \x01(\bR\bscreened\x12+\n" +
+	"\x11screening_version\x18\x17 \x01(\rR\x10screeningVersion\"\xca\x03\n" +
 	"\aPosting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x120\n" +
@@ -1687,14 +1746,15 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	" \x01(\tR\treference\x120\n" +
 	"\arefunds\x18\v \x01(\v2\x16.tollgate.v1.PaymentIdR\arefunds\x12\x16\n" +
 	"\x06period\x18\f \x01(\rR\x06period\x121\n" +
-	"\bdraws_on\x18\r \x01(\v2\x16.tollgate.v1.PaymentIdR\adrawsOn\"\xb5\x01\n" +
+	"\bdraws_on\x18\r \x01(\v2\x16.tollgate.v1.PaymentIdR\adrawsOn\x12(\n" +
+	"\x05terms\x18\x0e \x01(\v2\x12.tollgate.v1.TermsR\x05terms\"\xb5\x01\n" +
 	"\x05Lease\x121\n" +
 	"\bresource\x18\x01 \x01(\v2\x15.tollgate.v1.ResourceR\bresource\x12-\n" +
 	"\x06holder\x18\x02 \x01(\v2\x15.tollgate.v1.TerminalR\x06holder\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x12\n" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12 \n" +
 	"\fvalid_for_us\x18\x05 \x01(\x03R\n" +
-	"validForUs\"\xd0\x01\n" +
+	"validForUs\"\xf1\x01\n" +
 	"\aProblem\x12%\n" +
 	"\x04fate\x18\x01 \x01(\x0e2\x11.tollgate.v1.FateR\x04fate\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tollgate.v1.CodeR\x04code\x12\x18\n" +
@@ -1702,7 +1762,9 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x1d\n" +
 	"\n" +
 	"from_shard\x18\x06 \x01(\bR\tfromShard\x12\x18\n" +
-	"\acurrent\x18\a \x01(\x04R\acurrent*o\n" +
+	"\acurrent\x18\a \x01(\x04R\acurrent\x12\x1f\n" +
+	"\vwill_recall\x18< \x01(\bR\n" +
+	"willRecall*o\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x01\x12\x13\n" +
@@ -1815,15 +1877,16 @@ var file_tollgate_v1_types_proto_depIdxs = []int32{
 	4,  // 18: tollgate.v1.Posting.payment:type_name -> tollgate.v1.PaymentId
 	4,  // 19: tollgate.v1.Posting.refunds:type_name -> tollgate.v1.PaymentId
 	4,  // 20: tollgate.v1.Posting.draws_on:type_name -> tollgate.v1.PaymentId
-	6,  // 21: tollgate.v1.Lease.resource:type_name -> tollgate.v1.Resource
-	3,  // 22: tollgate.v1.Lease.holder:type_name -> tollgate.v1.Terminal
-	1,  // 23: tollgate.v1.Problem.fate:type_name -> tollgate.v1.Fate
-	2,  // 24: tollgate.v1.Problem.code:type_name -> tollgate.v1.Code
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	8,  // 21: tollgate.v1.Posting.terms:type_name -> tollgate.v1.Terms
+	6,  // 22: tollgate.v1.Lease.resource:type_name -> tollgate.v1.Resource
+	3,  // 23: tollgate.v1.Lease.holder:type_name -> tollgate.v1.Terminal
+	1,  // 24: tollgate.v1.Problem.fate:type_name -> tollgate.v1.Fate
+	2,  // 25: tollgate.v1.Problem.code:type_name -> tollgate.v1.Code
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tollgate_v1_types_proto_init() }

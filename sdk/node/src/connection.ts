@@ -7,13 +7,14 @@ import { type Credentials, revokedAmong, withdrawalsIn } from "./credentials.js"
 import { TollgateError } from "./errors.js";
 import { ClientBatchSchema, RequestSchema, type ServerBatch, ServerBatchSchema } from "./gen/tollgate/v1/clearing_pb.js";
 import { Code, type Problem, ProblemSchema } from "./gen/tollgate/v1/types_pb.js";
+import { request } from "./messages.js";
 import { lookup } from "./names.js";
-import { checkShape } from "./shape.js";
 
 // The server's bounds on a batch. One request must leave room for its tag, its serial and its length.
 const maxBatchRequests = 1024;
 const maxBatchBytes = 1 << 20;
 const maxRequestBytes = maxBatchBytes - 32;
+const requestFramingBytes = 16; // the most that its tag and its length take
 
 const headerBytes = 4; // a frame's kind, and then its length in three bytes
 const keepAliveMs = 5000;
@@ -22,13 +23,7 @@ const dialLimitMs = 3000;
 
 /** Encodes a request by itself, so that a bad one fails its own caller, and not the stream that others share. */
 export function encodeRequest(body: RequestBody): Uint8Array {
-  let bytes: Uint8Array;
-  try {
-    checkShape(RequestSchema, { body });
-    bytes = toBinary(RequestSchema, create(RequestSchema, { body }));
-  } catch (error) {
-    throw new TollgateError(Code.MALFORMED, false, `the request cannot be sent: ${error}`);
-  }
+  const bytes = toBinary(RequestSchema, create(RequestSchema, { body: body && request(body, "the request") }));
   if (bytes.length > maxRequestBytes) throw new TollgateError(Code.TOO_LARGE, false, "the request is over 1 MiB");
   return bytes;
 }
@@ -69,8 +64,10 @@ export class Connection {
   readonly #socket: TLSSocket;
   #closed = false;
   #unread = Buffer.alloc(0);
-  #outbox: Uint8Array[] = [];
-  #outboxBytes = 0;
+  // Encoded batches are joined by joining their bytes.
+  readonly #outbox = new BinaryWriter();
+  #outboxParts = 0;
+  #outboxBytes = 0; // at most
 
   /** No callback is called before the constructor returns, or after close. */
   constructor(
@@ -80,6 +77,7 @@ export class Connection {
     private readonly received: (batch: ServerBatch) => void,
     private readonly ended: (why: Problem) => void,
     private readonly arriving = () => {},
+    connectWithin = dialLimitMs,
   ) {
     const { host, port } = splitAddress(address);
     let { generation } = met; // the server's, if it resumes
@@ -94,7 +92,7 @@ export class Connection {
     });
     this.#socket.setNoDelay();
     let dialLimit: NodeJS.Timeout | undefined;
-    const limitDial = () => (dialLimit ??= setTimeout(() => this.#end(this.#explain("no answer")), dialLimitMs).unref());
+    const limitDial = () => (dialLimit ??= setTimeout(() => this.#end(this.#explain("no answer")), connectWithin).unref());
     if (isIP(host)) limitDial();
     else this.#socket.once("lookup", limitDial);
     this.#socket.on("connect", () => {
@@ -111,8 +109,9 @@ export class Connection {
   }
 
   send(tag: number, request: Uint8Array): void {
-    const batch = new BinaryWriter().tag(ClientBatchSchema.field.requests.number, WireType.LengthDelimited).fork();
-    this.#post(batch.tag(RequestSchema.field.tag.number, WireType.Varint).uint64(tag).raw(request).join().finish());
+    this.#makeRoom(request.length + requestFramingBytes);
+    this.#outbox.tag(ClientBatchSchema.field.requests.number, WireType.LengthDelimited).fork();
+    this.#outbox.tag(RequestSchema.field.tag.number, WireType.Varint).uint64(tag).raw(request).join();
   }
 
   ping(): void {
@@ -131,25 +130,28 @@ export class Connection {
 
   // Two hellos would merge, and a ping is answered at once only if it stays empty.
   #postAlone(encoded: Uint8Array): void {
-    this.#flush();
-    this.#post(encoded);
-    this.#flush();
+    this.flush();
+    this.#makeRoom(encoded.length);
+    this.#outbox.raw(encoded);
+    this.flush();
   }
 
-  // Encoded batches are joined by joining their bytes. All that is sent in one turn of the event loop goes together.
-  #post(encoded: Uint8Array): void {
-    if (this.#outbox.length === maxBatchRequests || this.#outboxBytes + encoded.length > maxBatchBytes) this.#flush();
-    if (this.#outbox.length === 0) setImmediate(() => this.#flush());
-    this.#outbox.push(encoded);
-    this.#outboxBytes += encoded.length;
+  // All that is sent in one turn of the event loop goes together.
+  #makeRoom(bytes: number): void {
+    if (this.#outboxParts === maxBatchRequests || this.#outboxBytes + bytes > maxBatchBytes) this.flush();
+    if (this.#outboxParts === 0) setImmediate(() => this.flush());
+    this.#outboxParts++;
+    this.#outboxBytes += bytes;
   }
 
-  #flush(): void {
-    if (this.#outbox.length === 0 || this.#closed) return;
+  /** Writes now what would have been written at the end of this turn. */
+  flush(): void {
+    if (this.#outboxParts === 0 || this.#closed) return;
+    const batch = this.#outbox.finish();
     const header = Buffer.alloc(headerBytes);
-    header.writeUInt32BE(this.#outboxBytes);
-    this.#socket.write(Buffer.concat([header, ...this.#outbox]));
-    this.#outbox = [];
+    header.writeUInt32BE(batch.length);
+    this.#socket.write(Buffer.concat([header, batch]));
+    this.#outboxParts = 0;
     this.#outboxBytes = 0;
   }
 

@@ -1,8 +1,9 @@
-import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { create } from "@bufbuild/protobuf";
 import { TollgateError } from "./errors.js";
 import { Code, type Terms, TermsSchema } from "./gen/tollgate/v1/types_pb.js";
 import type { ResourceInit, TermsInit } from "./ids.js";
-import { checkShape } from "./shape.js";
+import { party } from "./arguments.js";
+import { messageOf } from "./messages.js";
 
 /**
  * What a yes may give away. To the cluster, a yes signs every debit that names the voter as its signer,
@@ -33,10 +34,11 @@ export function checkConsent(consent: Consent, self: Party, terms: TermsInit): T
   // Only what a server will read is checked. Values from JSON may have any type, and protobuf's writer takes "2" for 2.
   let sent: Terms;
   try {
-    checkShape(TermsSchema, terms);
-    sent = fromBinary(TermsSchema, toBinary(TermsSchema, create(TermsSchema, terms)));
+    self = party(self, "self");
+    sent = create(TermsSchema, messageOf(TermsSchema)(terms, "terms"));
   } catch (error) {
-    return new TollgateError(Code.MALFORMED, false, `the terms cannot be sent: ${error}`);
+    if (error instanceof TollgateError) return error;
+    throw error;
   }
   return checkSent(consent, self, sent);
 }

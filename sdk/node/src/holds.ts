@@ -1,9 +1,12 @@
 import { TollgateError } from "./errors.js";
 import { Code, type Payment, type Terms } from "./gen/tollgate/v1/types_pb.js";
+import { debitOf } from "./ids.js";
+import { malformed, uint32 } from "./shape.js";
 
 /** The terms that hold some of the caller's own money. Once they are AUTHORISED, payments that name their id in `drawsOn` cannot lack funds. */
 export function reservation(account: bigint, amount: bigint, currency: string, withinMs: number) {
-  return { legs: [{ account, amount: -amount, currency }], captureWithinMs: withinMs };
+  if (arguments.length > 4) throw malformed("reservation has too many arguments: add other terms to its result");
+  return { legs: [debitOf(account, amount, currency)], captureWithinMs: uint32(withinMs, "withinMs") };
 }
 
 /** The amount that a hold began with. It takes the payment with its detail. */

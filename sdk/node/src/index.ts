@@ -1,4 +1,4 @@
-export { Client, type Choice, type Config, type Proposal, type Controls, type Demands, type RestrictionsInit, type PoolSettings, type StatementOptions } from "./client.js";
+export { Client, type Choice, type Config, type Decline, type Proposal, type Controls, type Demands, type RestrictionsInit, type PoolSettings, type StatementOptions } from "./client.js";
 export { checkConsent, type Consent } from "./consent.js";
 export { loadCredentials, type Credentials } from "./credentials.js";
 export { SettlementMismatch, TollgateError } from "./errors.js";

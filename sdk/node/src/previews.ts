@@ -7,12 +7,17 @@ import { formatId } from "./ids.js";
 export interface Preview {
   id: PaymentId;
   terms: Terms;
+  /** As in an invitation. */
+  forMember: boolean;
 }
 
 // A preview is given up if no invitation has followed it within this time.
 const lastsMs = 2000;
 // While so many wait for their invitations, any more are ignored.
 const most = 2 ** 14;
+
+// A gateway may be asked about one payment both for itself and for its member.
+const keyOf = (id: PaymentId, forMember: boolean) => `${formatId(id)} ${forMember}`;
 
 /** The application's work on previews whose invitations have yet to come. */
 export class Previews {
@@ -23,8 +28,8 @@ export class Previews {
     private readonly failed: (error: unknown) => void,
   ) {}
 
-  begin({ id, terms, remainingMs }: Invitation): void {
-    const key = formatId(id!);
+  begin({ id, terms, remainingMs, forMember }: Invitation): void {
+    const key = keyOf(id!, forMember);
     if (this.#thoughts.has(key) || this.#thoughts.size >= most) return;
     const [kept, stop] = [clone(TermsSchema, terms!), new AbortController()]; // the application may change its own copy
     const signal = AbortSignal.any([stop.signal, AbortSignal.timeout(remainingMs)]);
@@ -32,7 +37,7 @@ export class Previews {
       this.#thoughts.delete(key);
       stop.abort();
     }, lastsMs).unref();
-    this.#thoughts.set(key, { terms: kept, result: this.#run({ id: id!, terms: terms! }, signal), stop, timer });
+    this.#thoughts.set(key, { terms: kept, result: this.#run({ id: id!, terms: terms!, forMember }, signal), stop, timer });
   }
 
   async #run(preview: Preview, signal: AbortSignal): Promise<unknown> {
@@ -46,9 +51,9 @@ export class Previews {
 
   /** What was made of an invitation's very terms, if anything. A proposer may have shown others under the same id. */
   take({ id, terms, forMember }: Invitation): Promise<unknown> | undefined {
-    const key = formatId(id!);
+    const key = keyOf(id!, forMember);
     const thought = this.#thoughts.get(key);
-    if (!thought || forMember) return undefined;
+    if (!thought) return undefined;
     this.#thoughts.delete(key);
     clearTimeout(thought.timer);
     if (equals(TermsSchema, thought.terms, terms!)) return thought.result;

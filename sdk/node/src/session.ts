@@ -1,20 +1,25 @@
-import { setMaxListeners } from "node:events";
 import { create, fromBinary } from "@bufbuild/protobuf";
 import { Connection, encodeRequest, type Met } from "./connection.js";
-import { Call, noServer, type RequestBody, unanswered } from "./core/call.js";
+import { Call, finishes, heldBack, noServer, type RequestBody, unanswered } from "./core/call.js";
 import { Core, type Effects, type Settings } from "./core/core.js";
 import type { Stream } from "./core/stream.js";
 import { type Credentials, withdrawalsIn } from "./credentials.js";
 import { TollgateError } from "./errors.js";
 import { type Invitation, RequestSchema, type Response, type ServerBatch, type Welcome, type Withdrawals } from "./gen/tollgate/v1/clearing_pb.js";
+import { endsInTime, onAbort } from "./signals.js";
+import { Turns } from "./turns.js";
 import { withWithdrawals } from "./withdrawals.js";
 import { Code, type Payment, type Problem, ProblemSchema, State } from "./gen/tollgate/v1/types_pb.js";
 
 const renewalCheckMs = 2000;
 // These bound the calls that one decideAll has begun and not finished, and that it begins in one turn of the event loop.
 const [mostUnderWay, startedAtOnce] = [16_384, 512];
+// These keep or give back a lock, so they do not wait behind a burst of other calls.
+const neverPaced = new Set<string | undefined>(["renew", "await", "release"]);
 // A time that a server sent needs no confirming for this long, which is the shortest window that a cluster can have.
 const freshForMs = 1000;
+// Closing waits this long for releases.
+const closeWithinMs = 1000;
 
 /** A result, with the serial of its attempt and when that was sent, by performance.now() and by Date.now(). */
 export interface Answer {
@@ -36,6 +41,11 @@ class Job extends Call {
   constructor(readonly request?: RequestBody) {
     super(request);
     this.#encoded = encodeRequest(request);
+  }
+
+  /** Closing does not cancel it. */
+  get releases(): boolean {
+    return this.request?.case === "release";
   }
 
   /** The request as it was at the call, whatever its caller has changed since. */
@@ -60,6 +70,8 @@ export class Session {
   previewed?: (preview: Invitation) => void;
   readonly #closing = new AbortController();
   readonly closed = this.#closing.signal;
+  /** Each live lease says until when, by performance.now(), the event loop may be kept busy. */
+  readonly leases = new Set<{ readonly sparesUntil: number }>();
 
   readonly #core: Core;
   readonly #met: Met;
@@ -69,6 +81,11 @@ export class Session {
   readonly #connections = new Map<Stream, Connection>();
   readonly #openingLimits = new Map<Stream, NodeJS.Timeout>();
   readonly #askingTime = new WeakMap<Stream, number[]>(); // the tags of jobs that wait for a stream's next batch
+  readonly #jobs = new Set<Job>(); // that closing ends at once
+  readonly #releases = new Set<Promise<unknown>>(); // that it waits for
+  readonly #turns = new Map<string | undefined, Turns>(); // each kind of call that finishes work has its own, and the rest share one
+  #shut?: Promise<void>;
+  #coreClosed = false;
   #timeHeardWall = 0;
   #timer?: NodeJS.Timeout;
   #failure?: string; // why the last server could not be reached
@@ -78,7 +95,6 @@ export class Session {
     private readonly credentials: Credentials,
     private readonly invited?: (invitation: Invitation) => void,
   ) {
-    setMaxListeners(0, this.closed);
     this.#met = { generation: 0, credentials };
     this.#given = credentials;
     this.#renewals = setInterval(() => this.#followRenewal(), renewalCheckMs).unref();
@@ -86,7 +102,7 @@ export class Session {
     const effects: Effects = {
       connect: (s, limit) => this.#connect(s, limit),
       send: (s, tag, call) => this.#send(s, tag, call as Job),
-      done: (call) => (call as Job).finish(),
+      done: (call) => this.#end(call as Job),
       ping: (s) => this.#connections.get(s)!.ping(),
       hello: (s) => this.#connections.get(s)!.hello(s.hello(!!invited)),
       keepAlive: (s, times) => this.#connections.get(s)!.keepAlive(times),
@@ -123,11 +139,25 @@ export class Session {
     return Math.max(performance.now() - heardAt, Math.abs(Date.now() - this.#timeHeardWall)) < freshForMs;
   }
 
-  close(): void {
-    this.#closing.abort(new Error("the client is closed"));
+  /** Ends every call but the releases, which leases and waiters begin as `closed` aborts. It leaves the servers once those have ended. */
+  async close(): Promise<void> {
+    if (!this.closed.aborted) {
+      this.#jobs.forEach((job) => this.#core.cancel(performance.now(), job));
+      this.#closing.abort(new Error("the client is closed"));
+      this.#shut = this.#shutDown();
+    }
+    await this.#shut;
+  }
+
+  async #shutDown(): Promise<void> {
+    clearInterval(this.#renewals);
+    if (this.#releases.size > 0) {
+      this.#connections.forEach((connection) => connection.flush()); // the program may exit without waiting
+      await endsInTime(Promise.allSettled(this.#releases), closeWithinMs);
+    }
+    this.#coreClosed = true;
     this.#core.close(performance.now());
     clearTimeout(this.#timer);
-    clearInterval(this.#renewals);
   }
 
   /** Waits for a server. */
@@ -137,11 +167,31 @@ export class Session {
 
   /** Sends a request until it has a result, is refused for a lasting reason, or the signal aborts. */
   async call(body: RequestBody, signal?: AbortSignal): Promise<Answer> {
-    return this.#run(new Job(body), signal);
+    const turn = this.#turnOf(body, signal);
+    if (turn) await turn;
+    const job = new Job(body);
+    const answer = this.#run(job, signal);
+    if (!job.releases) return answer;
+    this.#releases.add(answer);
+    return answer.finally(() => this.#releases.delete(answer));
   }
 
   /** Is like call, but follows a payment that is pending until its outcome. */
   decide(body: RequestBody, signal?: AbortSignal): Promise<Payment> {
+    return this.#turnOf(body, signal)?.then(() => this.#decideNow(body, signal)) ?? this.#decideNow(body, signal);
+  }
+
+  /** Returns what a call must wait for, if it is part of a burst. */
+  #turnOf(body: RequestBody, signal?: AbortSignal): Promise<void> | undefined {
+    if (neverPaced.has(body?.case) || signal?.aborted) return undefined;
+    const kind = finishes(body) ? body?.case : undefined;
+    if (!this.#turns.has(kind)) this.#turns.set(kind, new Turns(startedAtOnce));
+    return this.#turns.get(kind)!.take()?.then(() => {
+      if (signal?.aborted) throw new TollgateError(heldBack.code, false, heldBack.message);
+    });
+  }
+
+  #decideNow(body: RequestBody, signal?: AbortSignal): Promise<Payment> {
     return new Promise((resolve, reject) => {
       this.decideAll(1, () => body, (_, result) => (result instanceof TollgateError ? reject(result) : resolve(result)), signal).catch(reject);
     });
@@ -156,7 +206,7 @@ export class Session {
     const cancel = () => underWay.forEach((_, job) => this.#core.cancel(performance.now(), job));
     const start = (index: number) => {
       const job = new Job(bodyOf(index));
-      if (signal?.aborted) throw notSent();
+      this.#checkMayStart(job, signal);
       job.follows = true;
       job.finish = () => {
         ended.push(job);
@@ -165,12 +215,11 @@ export class Session {
       underWay.set(job, index);
       return job;
     };
-    signal?.addEventListener("abort", cancel);
+    const forget = onAbort(signal, cancel);
     for (let next = 0; next < count || underWay.size > 0; ) {
       for (const end = Math.min(count, next + startedAtOnce); next < end && underWay.size < mostUnderWay; next++) {
         try {
-          const job = start(next);
-          this.#core.start(performance.now(), job);
+          this.#start(start(next));
         } catch (error) {
           if (!(error instanceof TollgateError)) throw error;
           done(next, error);
@@ -189,7 +238,7 @@ export class Session {
         else restored.push(this.#afterOtherTerms(job.asSent, signal).then(tell, (error: TollgateError) => tell(error.withFate(true))));
       }
     }
-    signal?.removeEventListener("abort", cancel);
+    forget();
     await Promise.all(restored);
   }
 
@@ -202,16 +251,30 @@ export class Session {
   }
 
   async #run(job: Job, signal?: AbortSignal): Promise<Answer> {
-    if (signal?.aborted) throw notSent();
-    const cancel = () => this.#core.cancel(performance.now(), job);
-    signal?.addEventListener("abort", cancel);
+    this.#checkMayStart(job, signal);
+    const forget = onAbort(signal, () => this.#core.cancel(performance.now(), job));
     await new Promise<void>((resolve) => {
       job.finish = resolve;
-      this.#core.start(performance.now(), job);
+      this.#start(job);
     });
-    signal?.removeEventListener("abort", cancel);
+    forget();
     if (job.problem) throw this.#explain(job, job.problem);
     return { body: job.result, serial: job.serial, sent: job.since, sentWall: job.sentWall };
+  }
+
+  #checkMayStart(job: Job, signal?: AbortSignal): void {
+    if (this.closed.aborted && !job.releases) throw new TollgateError(Code.UNAVAILABLE, false, "the client is closed");
+    if (signal?.aborted) throw new TollgateError(Code.UNAVAILABLE, false, "gave up before sending");
+  }
+
+  #start(job: Job): void {
+    if (!job.releases) this.#jobs.add(job);
+    this.#core.start(performance.now(), job);
+  }
+
+  #end(job: Job): void {
+    this.#jobs.delete(job);
+    job.finish();
   }
 
   #explain(job: Job, problem: Problem): TollgateError {
@@ -258,7 +321,7 @@ export class Session {
   #connect(s: Stream, limit: number): void {
     const received = (batch: ServerBatch) => this.#receive(s, batch);
     const ended = (why: Problem) => (s.welcome ? this.#core.broken(performance.now(), s) : this.#failed(s, why));
-    const connection = new Connection(s.address, this.#currentCredentials(), this.#met, received, ended, () => s.arriving(performance.now()));
+    const connection = new Connection(s.address, this.#currentCredentials(), this.#met, received, ended, () => s.arriving(performance.now()), s.connectWithin);
     connection.hello({ ...s.hello(!!this.invited), forMember: this.forMember, previews: !!this.previewed, knownWithdrawals: withdrawalsIn(connection.credentials) });
     this.#connections.set(s, connection);
     this.#openingLimits.set(s, setTimeout(() => this.#failed(s, unavailable(`${s.address} did not answer in time`)), limit));
@@ -325,6 +388,7 @@ export class Session {
       const pending = body.case === "payment" && body.value.state === State.PENDING;
       this.#core.answered(now, s, Number(tag), { problem, pending, more });
     }
+    if (this.closed.aborted) return;
     for (const preview of batch.previews) this.previewed?.(preview);
     // A client that is so short of time that it comes to an invitation too late must spend that time on the others.
     for (const invitation of batch.invitations) {
@@ -334,7 +398,7 @@ export class Session {
 
   #wake(at: number): void {
     clearTimeout(this.#timer);
-    if (this.closed.aborted) return;
+    if (this.#coreClosed) return;
     // Node's timers can fire a little early by this clock.
     const fire = () => (performance.now() < at ? this.#wake(at) : this.#core.tick(performance.now()));
     this.#timer = setTimeout(fire, Math.max(at - performance.now(), 0));
@@ -343,8 +407,4 @@ export class Session {
 
 function unavailable(message: string): Problem {
   return create(ProblemSchema, { code: Code.UNAVAILABLE, message });
-}
-
-function notSent(): TollgateError {
-  return new TollgateError(Code.UNAVAILABLE, false, "gave up before sending");
 }

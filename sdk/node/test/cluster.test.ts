@@ -249,6 +249,41 @@ test("a follower is given each new posting, and a statement has a range", async 
   assert.notEqual((await payee.statement(2n, { until: from })).postings[0]?.postedAtUs, posted);
 });
 
+test("a payee's feed has each payment's terms, if it asks", async (t) => {
+  const [payer, payee] = [await connect(t, "1.1"), await connect(t, "2.1")];
+  const terms = { ...ownPayment, memo: "for the feed" };
+  const id = payer.newId(terms);
+  await payer.pay(id, terms);
+  for await (const { postings } of payee.followWithTerms()) {
+    const posting = postings.find((p) => p.payment && formatId(p.payment) === formatId(id));
+    if (!posting) continue;
+    assert.equal(posting.terms!.memo, terms.memo);
+    assert.deepEqual(posting.terms!.legs.map((leg) => leg.account), terms.legs.map((leg) => leg.account));
+    break;
+  }
+});
+
+test("a voter sees the details, and its no has a code unless that is malformed", async (t) => {
+  const errors: unknown[] = [];
+  const voter = await connect(t, "1.2", { vote: ({ terms }) => ({ yes: false, declineCode: Buffer.from(terms!.details).toString() }), error: (e) => void errors.push(e) });
+  const payer = await connect(t, "1.1");
+  const proposals = ["AC04", "much too long"].map((text) => {
+    const terms = { ...ownPayment, voters: [voter.self], details: Buffer.from(text) };
+    return { id: payer.newId(terms), terms };
+  });
+  const outcomes = (await payer.payAll(proposals)) as Payment[];
+  assert.deepEqual(outcomes.map(({ reason, declineCode }) => [reason, declineCode]), [[Code.DECLINED, "AC04"], [Code.DECLINED, ""]]);
+  assert.equal(errors.length, 1);
+});
+
+test("a screened account takes no credit without its owner's vote", async (t) => {
+  const [payer, payee] = [await connect(t, "1.1"), await connect(t, "2.1")];
+  assert.ok((await payee.screen(2n)).screened);
+  const { reason, culpritAccount } = await payer.pay(payer.newId(ownPayment), ownPayment);
+  assert.ok(!(await payee.unscreen(2n)).screened);
+  assert.deepEqual([reason, culpritAccount], [Code.REQUIREMENT_UNMET, 2n]);
+});
+
 test("a terminal says who may invite it", async (t) => {
   const [chooser, stranger] = [await connect(t, "1.2"), await connect(t, "1.1")];
   const terms = { ...ownPayment, voters: [chooser.self] };
@@ -594,6 +629,23 @@ test("a payment that waits for a slow voter is not asked about again", async (t)
   assert.deepEqual(sent.map((body) => body.case), ["pay"]);
 });
 
+test("a client that gives up or closes leaves no lease and no place behind", async (t) => {
+  const [holder, leaver] = [await connect(t, "1.1"), await connect(t, "1.2")];
+  await holder.acquire({ name: "left-busy" });
+  await leaver.acquire({ name: "left-held" }, { ttlMs: 60_000 });
+  const inLine = deferred<void>();
+  const waiting = assert.rejects(leaver.acquire({ name: "left-busy" }, { queued: () => inLine.resolve() }));
+  await inLine.promise;
+  const stop = new AbortController();
+  setImmediate(() => setImmediate(() => stop.abort())); // just after its request has left
+  await assert.rejects(leaver.acquire({ name: "left-free" }, { ttlMs: 60_000, signal: stop.signal }));
+  await Promise.all([leaver.close(), waiting]);
+  for (const [name, holders] of [["left-busy", 1], ["left-held", 0], ["left-free", 0]] as const) {
+    const { holderCount, waiterCount } = await holder.inspect({ name });
+    assert.deepEqual([holderCount, waiterCount], [holders, 0], name);
+  }
+});
+
 test("a withdrawal carries the serial of the acquisition that it withdraws", async (t) => {
   const [holder, waiter] = [await connect(t, "1.1"), await connect(t, "1.2")];
   await holder.acquire({ name: "withdrawn" });
@@ -721,8 +773,9 @@ async function checkLearning(old: Met["credentials"]): Promise<void> {
 
   // A client names what it has learnt when it next connects, which it does by itself.
   const hello = mock.method(Connection.prototype, "hello");
-  const client = await Client.connect({ servers: cluster.servers, credentials: old });
-  const informed = () => hello.mock.calls.some((call) => (call.this as Connection).credentials.key === old.key && call.arguments[0].knownWithdrawals === 1);
+  const key = Buffer.from(`${old.key}\n`); // which tells its connections from those of other clients
+  const client = await Client.connect({ servers: cluster.servers, credentials: { ...old, key } });
+  const informed = () => hello.mock.calls.some((call) => (call.this as Connection).credentials.key.equals(key) && call.arguments[0].knownWithdrawals === 1);
   while (!informed()) await sleep(100);
   hello.mock.restore();
   client.close();
@@ -792,6 +845,14 @@ test("a member votes while any of its gateways lives, and only within their cons
   assert.equal((await paid).state, State.COMMITTED);
   assert.deepEqual((await shop.status(id)).detail!.castBy.map(({ number }) => number), [8]);
   assert.equal((await shop.pay(shop.newId(byTheBank(11n)), byTheBank(11n))).reason, Code.DECLINED);
+});
+
+test("a gateway is given what it made of a preview for its member", async (t) => {
+  const shop = await connect(t, "1.1");
+  await connect(t, "2.7", { forMember: true, preview: ({ forMember }) => forMember, vote: (_, __, previewed) => previewed === true });
+  const terms = { ...transfer(1n, 2n, 3n, "EUR"), voters: [{ member: 2, number: 0 }] };
+  await shop.pay(shop.newId(terms), terms); // the leader may not yet have heard of the gateway
+  assert.equal((await shop.pay(shop.newId(terms), terms)).state, State.COMMITTED);
 });
 
 test("a voter is given what it made of a preview", async (t) => {

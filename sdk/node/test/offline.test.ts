@@ -1,45 +1,18 @@
 // These tests need no cluster. Where there is a server, the test plays it.
 import assert from "node:assert/strict";
 import dns from "node:dns";
-import { test, type TestContext } from "node:test";
-import { setImmediate as turn } from "node:timers/promises";
+import { test } from "node:test";
 import { TLSSocket } from "node:tls";
 import { promisify } from "node:util";
 import { runInNewContext } from "node:vm";
-import { create, fromBinary, type MessageInitShape } from "@bufbuild/protobuf";
+import { create } from "@bufbuild/protobuf";
 import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import { Connection, encodeRequest } from "../src/connection.js";
 import { RestrictionsSchema, type ServerBatch, ServerBatchSchema } from "../src/gen/tollgate/v1/clearing_pb.js";
 import { Fate } from "../src/gen/tollgate/v1/types_pb.js";
-import { checkConsent, Client, Code, type Config, RequestSchema, State, transfer } from "../src/index.js";
+import { checkConsent, Client, Code, type Config, State, transfer } from "../src/index.js";
 import { lookup } from "../src/names.js";
-
-const self = { member: 2, number: 1 };
-
-/** Connects a client to a server that the test plays. */
-async function play(t: TestContext, config: Partial<Config> = {}) {
-  const sent = t.mock.method(Connection.prototype, "send", () => {}).mock;
-  const hellos = t.mock.method(Connection.prototype, "hello", function (this: Connection) {
-    this.close(); // its socket
-  }).mock;
-  const connecting = Client.connect({ servers: ["127.0.0.1:1"], credentials: {} as Config["credentials"], ...config });
-  const { received } = hellos.calls[0].this as { received(batch: ServerBatch): void };
-  const say = async (batch: MessageInitShape<typeof ServerBatchSchema>) => {
-    received(create(ServerBatchSchema, batch));
-    await turn();
-  };
-  await say({ welcome: { you: self, server: 1 } });
-  const client = await connecting;
-  t.after(() => client.close());
-  let taken = 0;
-  const next = async () => {
-    while (sent.calls.length === taken) await turn(undefined, { signal: t.signal });
-    const [tag, bytes] = sent.calls[taken].arguments as unknown as [number, Uint8Array];
-    taken++;
-    return { tag: BigInt(tag), body: fromBinary(RequestSchema, bytes).body };
-  };
-  return { client, say, next };
-}
+import { play, self } from "./play.js";
 
 test("checkConsent sees the terms as a server will", () => {
   const { legs } = transfer(4n, 2n, 500n, "EUR");
@@ -93,7 +66,8 @@ test("what is left out or misspelt is not taken for a search of everything, or f
   const refused = { code: Code.MALFORMED, unknown: false };
   await assert.rejects(client.find(7n, undefined as never, { signal: t.signal }).next(), refused);
   await assert.rejects(client.setControls(7n, { freeze: true } as never, t.signal), refused);
-  const changing = client.setControls(7n, { frozen: null, floor: -5n } as never, t.signal);
+  await assert.rejects(client.setControls(7n, { frozen: null, floor: -5n } as never, t.signal), refused);
+  const changing = client.setControls(7n, { floor: -5n }, t.signal);
   const account = { case: "account", value: { id: 7n, frozen: true } } as const;
   await say({ responses: [{ tag: (await next()).tag, body: account }] });
   const change = await next();

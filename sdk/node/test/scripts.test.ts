@@ -37,7 +37,7 @@ function problemOf(o: Options): Problem | undefined {
   const code = Code[name.toUpperCase() as keyof typeof Code];
   assert.ok(code, `no such code: ${name}`);
   const fate = o.unknown ? Fate.UNKNOWN : Fate.REFUSED;
-  return create(ProblemSchema, { fate, code, retryAfterMs: Number(o.hint ?? 0), fromShard: "from_shard" in o, current: BigInt(o.current ?? 0) });
+  return create(ProblemSchema, { fate, code, retryAfterMs: Number(o.hint ?? 0), fromShard: "from_shard" in o, willRecall: "will_recall" in o, current: BigInt(o.current ?? 0) });
 }
 
 /** The driver that a script describes, for one client. */
@@ -63,7 +63,7 @@ class Player implements Effects {
     const [core, now, stream, call] = [this.#core, this.#now, this.#streams.get(subject)!, this.#calls.get(subject)!];
     const numbers = (list?: string) => list?.split(",").map(Number);
     const reach = o.missing ? create(ReachSchema, { missing: numbers(o.missing), instead: o.instead?.split(","), cutOff: "cut_off" in o }) : undefined;
-    const hints = { window: Number(o.window ?? 0), behindMs: Number(o.behind ?? 0), reach, leave: "leave" in o };
+    const hints = { window: Number(o.window ?? 0), behindMs: Number(o.behind ?? 0), reach, leave: "leave" in o, recall: "recall" in o };
     const welcome = (servers: string[]) =>
       create(WelcomeSchema, { server: Number(o.server ?? subject.slice(1)), servers, leaders: numbers(o.leaders), standbys: numbers(o.standbys), draining: "draining" in o });
     switch (event) {
@@ -134,7 +134,7 @@ class Player implements Effects {
   connect(s: Stream, limit: number): void {
     assert.equal(limit, 16_000);
     this.#streams.set(s.address, s);
-    this.#say(`connect ${s.address}${s.standbyFor ? ` standby_for=${s.standbyFor}` : ""}`);
+    this.#say(`connect ${s.address}${s.standbyFor ? ` standby_for=${s.standbyFor}` : ""}${s.connectWithin ? ` within=${Math.floor(s.connectWithin)}` : ""}`);
   }
 
   send(s: Stream, _: number, call: Call): void {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -120,4 +121,12 @@ func check(t testing.TB, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// QuickSealing returns limits under which history is sealed within seconds.
+func QuickSealing() domain.Limits {
+	limits := domain.DefaultLimits()
+	limits.Shard.Window = 2 * time.Second
+	limits.Shard.SegmentRows = 4
+	return limits
 }

@@ -6,10 +6,17 @@ import (
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/shard/packed"
 )
 
 // Whoever changes a segment on purpose can mend its checksums. The Hash that the shard has kept is what gives it away.
 func TestVerifyFindsWhatChecksumsCannot(t *testing.T) {
+	for _, at := range []version.Number{version.First, version.Fourth} {
+		t.Run(at.String(), func(t *testing.T) { verifyForgeries(t, at) })
+	}
+}
+
+func verifyForgeries(t *testing.T, at version.Number) {
 	postings := func(yield func(Posting, error) bool) {
 		yield(Posting{Owner: 1, Number: 1, Act: 1, Account: 7, Amount: 5}, nil)
 	}
@@ -22,7 +29,7 @@ func TestVerifyFindsWhatChecksumsCannot(t *testing.T) {
 				return forge(table.Set, key, value)
 			}
 			return table.Set(key, value)
-		}, version.First, postings, payments)
+		}, at, packed.Pages(postings), payments)
 		if err := errors.Join(err, table.Close(), table.writeTrailer(&summary)); err != nil {
 			t.Fatal(err)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/shard/packed"
 )
 
 // A Hash stands for a segment's rows, however they are compressed or indexed.
@@ -19,10 +20,14 @@ func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 // number, and payments in order of key. The two kinds may be interleaved in any way.
 //
 // The Hash is SHA-256 of the version, the postings' SHA-256 and the payments' SHA-256.
-// A posting is hashed as it is encoded at that version. A payment's key and row each follow their length.
+// Up to version 3 a posting is hashed as it is encoded at that version. From version 4 each packed page is.
+// Such a page, a payment's key and its row each follow their length.
 type Hasher struct {
 	coder              codec.Coder
 	postings, payments summer
+	// Scratch space.
+	unpacked []Posting
+	stored   []byte
 }
 
 // A summer gathers small pieces, since SHA-256 is far quicker over a long one.
@@ -51,7 +56,21 @@ func NewHasher(at version.Number) *Hasher {
 	return &Hasher{coder: codec.Coder{Version: at}, postings: summer{hash: sha256.New()}, payments: summer{hash: sha256.New()}}
 }
 
-// AddPosting adds the next posting.
+// addPage adds the next postings. It returns them as the segment stores them, which is good until the next call.
+func (h *Hasher) addPage(page packed.Page) (stored []byte, err error) {
+	if h.coder.Version >= version.Fourth {
+		h.postings.gathered = appendWithLength(h.postings.room(), page)
+		return page, nil
+	}
+	h.unpacked, err = page.Unpack(h.unpacked[:0])
+	h.stored = h.stored[:0]
+	for i := range h.unpacked {
+		h.stored = appendWithLength(h.stored, h.addPosting(&h.unpacked[i]))
+	}
+	return h.stored, err
+}
+
+// AddPosting adds the next posting, up to version 3.
 func (h *Hasher) AddPosting(p Posting) { h.addPosting(&p) }
 
 // addPosting also returns the posting's encoding, which is good until the next call.

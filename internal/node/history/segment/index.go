@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/intmap"
+	"github.com/tollgate-clearing/tollgate/internal/shard/packed"
 )
 
 // The indexes are lists of entries, sorted by group and then by order, and stored in pages. A page's
@@ -48,8 +49,9 @@ func newestFirst(t domain.WallTime) uint64 { return math.MaxInt64 - uint64(t) }
 type indexer struct {
 	members    intmap.Map[domain.MemberID, []uint32]
 	accounts   [][]mention // in blocks, so that none is copied as they grow
-	orders     []uint64    // of each run of postings that have one time
+	orders     []uint64    // of each stretch of postings that have one time
 	count      uint32
+	mentions   int
 	references []entry
 }
 
@@ -61,21 +63,35 @@ type mention struct {
 
 const mentionsPerBlock = 1024
 
-func (x *indexer) add(p *Posting) {
-	places := x.members.At(p.Owner)
-	*places = append(*places, x.count)
-	if order := newestFirst(p.At); x.count == 0 || order != x.orders[len(x.orders)-1] {
+// add mentions only a run's last posting, since accountEntries would leave out the others.
+func (x *indexer) add(r *packed.Run) {
+	first := x.count
+	x.count += uint32(r.Count)
+	places := x.members.At(r.Owner)
+	for place := first; place < x.count; place++ {
+		*places = append(*places, place)
+	}
+	if order := newestFirst(r.At); first == 0 || order != x.orders[len(x.orders)-1] {
 		x.orders = append(x.orders, order)
 	}
-	if x.count%mentionsPerBlock == 0 {
+	if x.mentions%mentionsPerBlock == 0 {
 		x.accounts = append(x.accounts, make([]mention, 0, mentionsPerBlock))
 	}
 	block := &x.accounts[len(x.accounts)-1]
-	*block = append(*block, mention{uint64(p.Account), x.count, uint32(len(x.orders) - 1)})
-	if reference := p.Remittance.Reference(); reference != "" {
-		x.references = append(x.references, entry{domain.ReferenceKey(p.Owner, reference), uint64(x.count), x.count})
+	*block = append(*block, mention{uint64(r.Account), x.count - 1, uint32(len(x.orders) - 1)})
+	x.mentions++
+	if r.Remits {
+		x.addReferences(r, first)
 	}
-	x.count++
+}
+
+func (x *indexer) addReferences(r *packed.Run, place uint32) {
+	for item := range r.List.Items() {
+		if reference := item.Remittance.Reference(); reference != "" {
+			x.references = append(x.references, entry{domain.ReferenceKey(r.Owner, reference), uint64(place), place})
+		}
+		place++
+	}
 }
 
 func (x *indexer) referenceEntries() iter.Seq[entry] {
@@ -132,7 +148,7 @@ func (x *indexer) byAccount() []mention {
 		for d := 1; d < len(next); d++ {
 			next[d] += next[d-1]
 		}
-		sorted, spare = slices.Grow(spare[:0], int(x.count))[:x.count], sorted
+		sorted, spare = slices.Grow(spare[:0], x.mentions)[:x.mentions], sorted
 		for _, block := range x.accounts {
 			for _, m := range block {
 				digit := m.account >> shift % (1 << bits)

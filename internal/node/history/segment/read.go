@@ -8,6 +8,8 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/shard/packed"
 )
 
 // A Segment is one that is open for reading. Any number of goroutines may use it at once.
@@ -83,6 +85,20 @@ func (s *Segment) PostingsAfter(number uint64) iter.Seq2[Posting, error] {
 	}
 }
 
+// AllPages yields the postings as Write takes them. Each page is good until the next.
+func (s *Segment) AllPages() iter.Seq2[packed.Page, error] {
+	if s.Version < version.Fourth {
+		return packed.Pages(s.PostingsAfter(0))
+	}
+	return func(yield func(packed.Page, error) bool) {
+		for r, err := range s.table.scan([]byte{postingPages}, []byte{postingPages + 1}) {
+			if !yield(r.value, err) {
+				return
+			}
+		}
+	}
+}
+
 // MemberPostingsAfter yields one member's postings with a number above the given one, in order.
 // The cost is in proportion to how many are taken, however many others lie between them.
 func (s *Segment) MemberPostingsAfter(member domain.MemberID, number uint64) iter.Seq2[Posting, error] {
@@ -123,10 +139,10 @@ func (s *Segment) NewestAtOrBefore(account domain.AccountID, t domain.WallTime) 
 
 // Verify reads the whole segment. It checks that the rows have the Summary, Hash
 // included, and that the indexes are those of the rows. It takes as much memory as Write.
-func (s *Segment) Verify() error { return s.VerifyWith(s.PostingsAfter(0), s.AllPayments()) }
+func (s *Segment) Verify() error { return s.VerifyWith(s.AllPages(), s.AllPayments()) }
 
 // VerifyWith is Verify for a caller that wants to see the rows pass. They must be the segment's own.
-func (s *Segment) VerifyWith(postings iter.Seq2[Posting, error], payments iter.Seq2[Payment, error]) error {
+func (s *Segment) VerifyWith(postings iter.Seq2[packed.Page, error], payments iter.Seq2[Payment, error]) error {
 	stored := s.table.cursor()
 	defer stored.close()
 	compare := func(key, value []byte) error {
@@ -160,39 +176,49 @@ func (s *Segment) placeAfter(number uint64) uint64 {
 // A postingReader reads postings in rising order of number, and no block twice.
 type postingReader struct {
 	*cursor
-	first uint64
-	page  codec.Coder // what is left of the present page
-	place uint64      // of the posting that begins it
-	coder codec.Coder
+	first   uint64
+	version version.Number
+	page    []Posting // the present one
 }
 
 func (s *Segment) postingReader() *postingReader {
-	r := &postingReader{cursor: s.table.cursor(), first: s.FirstPosting, page: *codec.Reader(nil), coder: *codec.Reader(nil)}
-	r.coder.Version = s.Version
-	return r
+	return &postingReader{cursor: s.table.cursor(), first: s.FirstPosting, version: s.Version, page: make([]Posting, 0, packed.PageSize)}
 }
 
 func (r *postingReader) read(number uint64) (Posting, error) {
-	place := number - r.first
-	if page := place / postingsPerPage; len(r.page.Buffer()) == 0 || page != r.place/postingsPerPage {
-		value, _, err := r.get(pageKey(page))
+	place := (number - r.first) % packed.PageSize
+	if len(r.page) == 0 || r.page[0].Number != number-place {
+		value, _, err := r.get(pageKey((number - r.first) / packed.PageSize))
 		if err != nil {
 			return Posting{}, err
 		}
-		r.page.Reset(value)
-		r.place = page * postingsPerPage
+		if err := r.decode(value); err != nil {
+			r.page = r.page[:0]
+		}
 	}
-	var encoded []byte
-	for ; r.place <= place; r.place++ {
-		r.page.Bytes(&encoded)
-	}
-	var p Posting
-	r.coder.Reset(encoded)
-	p.Fields(&r.coder)
-	if r.coder.Err() != nil || p.Number != number {
+	if place >= uint64(len(r.page)) || r.page[place].Number != number {
 		return Posting{}, damaged("posting %d is not in its page", number)
 	}
-	return p, nil
+	return r.page[place], nil
+}
+
+func (r *postingReader) decode(page []byte) (err error) {
+	r.page = r.page[:0]
+	if r.version >= version.Fourth {
+		r.page, err = packed.Page(page).Unpack(r.page)
+		return err
+	}
+	all, one := codec.Reader(page), codec.Reader(nil)
+	one.Version = r.version
+	for len(all.Buffer()) > 0 && err == nil {
+		var encoded []byte
+		all.Bytes(&encoded)
+		one.Reset(encoded)
+		r.page = append(r.page, Posting{})
+		r.page[len(r.page)-1].Fields(one)
+		err = one.Err()
+	}
+	return err
 }
 
 func damaged(format string, args ...any) error {

@@ -86,9 +86,7 @@ const (
 	byReference  byte = 'z'
 )
 
-// postingsPerPage is part of the format. Each posting in a page has its length before it.
-const postingsPerPage = 32
-
+// pageKey is that of packed.PageSize postings. From version 4 they are a packed.Page, and before that each follows its length.
 func pageKey(page uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), postingPages), page)
 }

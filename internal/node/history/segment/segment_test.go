@@ -21,6 +21,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment/segmenttest"
+	"github.com/tollgate-clearing/tollgate/internal/shard/packed"
 )
 
 func open(t testing.TB, file []byte) *segment.Segment {
@@ -324,7 +325,7 @@ func TestTheIndexByReferenceHasEachOwnersPostings(t *testing.T) {
 		rows.Postings[i].Remittance = domain.Purpose{Reference: strings.Repeat("x", i%5)}.Remittance()
 	}
 	var file bytes.Buffer
-	if _, err := segment.Write(&file, version.Second, segmenttest.Each(rows.Postings), segmenttest.Each(rows.Payments)); err != nil {
+	if _, err := segment.Write(&file, version.Second, packed.Pages(segmenttest.Each(rows.Postings)), segmenttest.Each(rows.Payments)); err != nil {
 		t.Fatal(err)
 	}
 	s := open(t, file.Bytes())
@@ -376,7 +377,7 @@ func TestTheHashIsOfTheRows(t *testing.T) {
 
 func TestPostingsAreReadAtTheirOwnVersion(t *testing.T) {
 	rows, file := segmenttest.Peak(10), new(bytes.Buffer)
-	summary, err := segment.Write(file, version.Trial, segmenttest.Each(rows.Postings), segmenttest.Each(rows.Payments))
+	summary, err := segment.Write(file, version.Trial, packed.Pages(segmenttest.Each(rows.Postings)), segmenttest.Each(rows.Payments))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -389,7 +390,7 @@ func TestPostingsAreReadAtTheirOwnVersion(t *testing.T) {
 func TestTheSameRowsGiveTheSameBytes(t *testing.T) {
 	file, again := segmenttest.Peak(2000).Bytes(), new(bytes.Buffer)
 	s := open(t, file)
-	if _, err := segment.Write(again, s.Version, s.PostingsAfter(0), s.AllPayments()); err != nil || !bytes.Equal(again.Bytes(), file) {
+	if _, err := segment.Write(again, s.Version, s.AllPages(), s.AllPayments()); err != nil || !bytes.Equal(again.Bytes(), file) {
 		t.Errorf("a segment that is written from another differs from it: %v", err)
 	}
 }
@@ -409,7 +410,7 @@ func TestWriteRefusesWhatWouldNotBeAWholeSegment(t *testing.T) {
 	postings, payments := segmenttest.Each(rows.Postings), segmenttest.Each(rows.Payments)
 	refused := func(what string, postings iter.Seq2[segment.Posting, error], payments iter.Seq2[segment.Payment, error]) {
 		var file bytes.Buffer
-		if _, err := segment.Write(&file, version.First, postings, payments); err == nil {
+		if _, err := segment.Write(&file, version.First, packed.Pages(postings), payments); err == nil {
 			t.Errorf("wrote a segment with %s", what)
 		}
 		if _, err := segment.Open(bytes.NewReader(file.Bytes()), int64(file.Len())); err == nil {
@@ -422,7 +423,7 @@ func TestWriteRefusesWhatWouldNotBeAWholeSegment(t *testing.T) {
 	refused("postings that could not be read", func(yield func(segment.Posting, error) bool) { yield(segment.Posting{}, errAway) }, payments)
 	refused("payments that could not be read", postings, func(yield func(segment.Payment, error) bool) { yield(segment.Payment{}, errAway) })
 	for _, room := range []int{0, 300 << 10, len(rows.Bytes()) - 1} {
-		if _, err := segment.Write(&fullDisk{room}, version.First, postings, payments); !errors.Is(err, errAway) {
+		if _, err := segment.Write(&fullDisk{room}, version.First, packed.Pages(postings), payments); !errors.Is(err, errAway) {
 			t.Errorf("with room for %d bytes: %v", room, err)
 		}
 	}
@@ -431,7 +432,7 @@ func TestWriteRefusesWhatWouldNotBeAWholeSegment(t *testing.T) {
 func TestASourceThatPanicsLeavesNoGoroutine(t *testing.T) {
 	bubbletest.Run(t, func(*testing.T) { // which fails if one is left
 		defer func() { recover() }()
-		segment.Write(io.Discard, version.First, func(func(segment.Posting, error) bool) { panic(errAway) }, nil)
+		segment.Write(io.Discard, version.First, func(func(packed.Page, error) bool) { panic(errAway) }, nil)
 	})
 }
 

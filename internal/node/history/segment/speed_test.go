@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment/segmenttest"
+	"github.com/tollgate-clearing/tollgate/internal/shard/packed"
 )
 
 // peak is 200 seconds of one shard.
@@ -17,7 +18,7 @@ var peak = sync.OnceValue(func() segmenttest.Rows { return segmenttest.Peak(500_
 func BenchmarkWrite(b *testing.B) {
 	rows := peak()
 	for b.Loop() {
-		if _, err := segment.Write(io.Discard, version.First, segmenttest.Each(rows.Postings), segmenttest.Each(rows.Payments)); err != nil {
+		if _, err := segment.Write(io.Discard, version.First, packed.Pages(segmenttest.Each(rows.Postings)), segmenttest.Each(rows.Payments)); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"iter"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/shard/packed"
 )
 
 const (
@@ -18,10 +19,10 @@ const (
 	maxKey = 255
 )
 
-// Write writes a segment of postings with consecutive numbers, and of payments in order of key.
+// Write writes a segment of postings with consecutive numbers, and of payments in order of key. All pages but the last must be full.
 // It takes all the postings first, and keeps no slice that it is given. The same rows give the
 // same bytes. After an error, what was written is not a segment. Syncing is left to the caller.
-func Write(w io.Writer, at version.Number, postings iter.Seq2[Posting, error], payments iter.Seq2[Payment, error]) (summary Summary, err error) {
+func Write(w io.Writer, at version.Number, postings iter.Seq2[packed.Page, error], payments iter.Seq2[Payment, error]) (summary Summary, err error) {
 	table := newTableWriter(w)
 	func() {
 		// An unclosed table leaves a goroutine behind, and the store's iterators fail by panicking.
@@ -48,7 +49,7 @@ type builder struct {
 }
 
 // build turns rows into the keys and values of a table, for Write to store or for Verify to compare.
-func build(set setFunc, at version.Number, postings iter.Seq2[Posting, error], payments iter.Seq2[Payment, error]) (Summary, error) {
+func build(set setFunc, at version.Number, postings iter.Seq2[packed.Page, error], payments iter.Seq2[Payment, error]) (Summary, error) {
 	b := builder{Summary: Summary{Version: at}, set: set, hasher: NewHasher(at)}
 	if err := b.addPostings(postings); err != nil {
 		return Summary{}, err
@@ -71,38 +72,46 @@ func build(set setFunc, at version.Number, postings iter.Seq2[Posting, error], p
 	return b.Summary, nil
 }
 
-func (b *builder) addPostings(postings iter.Seq2[Posting, error]) error {
-	var page []byte
-	setPage := func() error { return b.set(pageKey((b.Postings-1)/postingsPerPage), page) }
-	for p, err := range postings {
+func (b *builder) addPostings(pages iter.Seq2[packed.Page, error]) error {
+	for page, err := range pages {
+		if err == nil {
+			err = b.addPage(page)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *builder) addPage(page packed.Page) error {
+	before := b.Postings
+	for run, err := range page.Runs() {
 		switch {
 		case err != nil:
-			return err
+			return damaged("the page after %d postings: %v", before, err)
 		case b.Postings == 0:
-			b.FirstPosting = p.Number
-			b.Earliest = p.At
-			b.Latest = p.At
-		case p.Number != b.FirstPosting+b.Postings:
-			return fmt.Errorf("posting %d follows posting %d", p.Number, b.FirstPosting+b.Postings-1)
-		case b.Postings == MaxPostings:
+			b.FirstPosting = run.Number
+			b.Earliest = run.At
+			b.Latest = run.At
+		case run.Number != b.FirstPosting+b.Postings:
+			return damaged("posting %d follows posting %d", run.Number, b.FirstPosting+b.Postings-1)
+		case b.Postings+run.Count > MaxPostings:
 			return fmt.Errorf("more than %d postings", MaxPostings)
 		}
-		b.Postings++
-		b.Earliest = min(b.Earliest, p.At)
-		b.Latest = max(b.Latest, p.At)
-		b.index.add(&p)
-		page = appendWithLength(page, b.hasher.addPosting(&p))
-		if b.Postings%postingsPerPage == 0 {
-			if err := setPage(); err != nil {
-				return err
-			}
-			page = page[:0]
-		}
+		b.Postings += run.Count
+		b.Earliest = min(b.Earliest, run.At)
+		b.Latest = max(b.Latest, run.At)
+		b.index.add(run)
 	}
-	if len(page) == 0 {
-		return nil
+	if count := b.Postings - before; before%packed.PageSize != 0 || count == 0 || count > packed.PageSize {
+		return damaged("a page of %d postings follows the first %d", count, before)
 	}
-	return setPage()
+	stored, err := b.hasher.addPage(page)
+	if err != nil {
+		return err
+	}
+	return b.set(pageKey(before/packed.PageSize), stored)
 }
 
 func (b *builder) addPayments(payments iter.Seq2[Payment, error]) error {

@@ -36,14 +36,18 @@ function drawHealth(shards) {
   // A shard none of whose servers has ever answered is known only by the count that the others give.
   const count = Math.max(0, ...view.servers.map(s => s.state?.shards ?? 0));
   const leaderless = [...Array(count).keys()].filter(id => !known.some(shard => shard.id === id && shard.leader));
+  const short = known.filter(shard => shard.leader?.state.shortage);
   const servers = `${up} of ${view.servers.length} servers up`;
   if (!up) setHealth('bad', `No server answers: ${view.servers[0].down}`);
   else if (leaderless.length) setHealth('bad', `No leader on shard ${leaderless.join(', ')} · ${servers}`);
-  else setHealth(up < view.servers.length ? 'warn' : 'good', `${known.length} of ${known.length} shards serving · ${servers}`);
+  else setHealth(up < view.servers.length || short.length ? 'warn' : 'good', `${known.length} of ${known.length} shards serving · ${servers}`);
 
   const problems = view.servers.flatMap(s => s.state?.health_problems.map(text => html('li', {}, `Server ${s.id}: ${text}`)) ?? []);
   const several = replicasOf(view.servers.filter(s => s.state?.replicas.length > 1));
   problems.push(...several.flatMap(r => r.state.health_problems.map(text => html('li', {}, `Server ${r.id}, shard ${r.shard}: ${text}`))));
+  for (const [advice, alike] of Map.groupBy(short, shard => shard.leader.state.shortage)) {
+    problems.push(html('li', {}, `Shard ${alike.map(shard => shard.id).join(', ')}: short, ${advice}`));
+  }
   problems.push(...keyNotes().map(text => html('li', {}, text)));
   $('problems').hidden = !problems.length;
   show('problems', problems);

@@ -73,7 +73,7 @@ function account({account: a, statement, member}) {
   const money = digits => amount(digits, a.currency);
   return [
     html('h3', {}, `Account ${a.id} `, a.frozen ? pill('bad', 'frozen') : '', a.closing ? pill('warn', a.closed ? 'closed' : 'closing') : '',
-      a.guarded ? pill('warn', 'guarded') : ''),
+      a.guarded ? pill('warn', 'guarded') : '', a.screened ? pill('warn', 'screened') : ''),
     facts([
       ['Owner', `member ${a.owner}${suspension(member)}`],
       ['Delegates', a.delegates.join(', ')],

@@ -41,6 +41,12 @@ const reads = new Set([
   "listAccounts", "getSettlement", "getReceipt", "watch", "getConfinement", "getRefunds", "getRequirement", "listHolds", "getOrder",
 ]);
 
+/** Whether a request ends work that is under way. */
+export function finishes(body: RequestBody): boolean {
+  const fenced = body?.case === "pay" && !!body.value.terms?.fences?.length;
+  return fenced || ["vote", "cancel", "await", "renew", "release"].includes(body?.case ?? "");
+}
+
 /** A request that has yet to get a lasting answer. */
 export class Call {
   /** It ends work that is under way, and does not count against the window. */
@@ -89,8 +95,7 @@ export class Call {
   tag = 0;
 
   constructor(body: RequestBody) {
-    const fenced = body?.case === "pay" && !!body.value.terms?.fences?.length;
-    this.finishing = fenced || ["vote", "cancel", "await", "renew", "release"].includes(body?.case ?? "");
+    this.finishing = finishes(body);
     this.numbered = (body?.case === "acquire" || (body?.case === "release" && !!body.value.ticket)) && !body.value.serial;
     this.urgent = body?.case === "await" || body?.case === "renew";
     this.reads = reads.has(body?.case ?? "");

@@ -5,6 +5,7 @@ import type { Reach, Welcome } from "../gen/tollgate/v1/clearing_pb.js";
 import { Code, Fate, type Problem } from "../gen/tollgate/v1/types_pb.js";
 import { type Call, heldBack, noServer, passing, Queue, Rank, stillPending, unanswered } from "./call.js";
 import { IdClock } from "./idclock.js";
+import { dialLimit, Line, silence, step } from "./line.js";
 import * as needs from "./needs.js";
 import { Addresses } from "./addresses.js";
 import { promisedWithin, Stream, stepsToSilence } from "./stream.js";
@@ -65,6 +66,7 @@ export interface Batch {
   leave?: boolean;
   takeOver?: boolean;
   check?: boolean;
+  recall?: boolean;
   moveTo?: string;
   /** It has an invitation. */
   invited?: boolean;
@@ -79,6 +81,8 @@ class Held extends Queue {
 // Pauses stay short, because they add to an outage, and a waiter that is silent for long loses its place.
 const firstPause = 10;
 const maxPause = 500;
+// A stream waits at least so long for a recall. Its calls then go anyway, since its server may never catch up.
+const recallAwaited = 30_000;
 // While the oldest fresh call, or read, has been held for over half of its caller's patience, the newest goes first.
 // Otherwise, in a long overload, every call is sent just as its caller gives up.
 // A caller's patience is taken to be this, unless the last to give up had less.
@@ -91,8 +95,7 @@ const maxStrain = 12;
 
 // Silence is counted in steps. A server that owes an answer is pinged after stepsToPing. It is silent
 // after stepsToSilence more, and another is looked for. If none is found, it is given up after stepsToClose.
-const [silence, step] = [1000, 100];
-const [stepsToPing, stepsToClose] = [3, 57];
+const [stepsToPing, stepsToClose] = [3, 297];
 // One that owes nothing, but may have something to push, is pinged after a random
 // time between these. Its steps are longer, since after an outage it may well be slow.
 const [idleFrom, idleUntil] = [3000, 5000];
@@ -100,6 +103,8 @@ const idleStep = 5;
 // It is pinged calmMore later unless the client lacks its standby, and a standby calmStandby times as seldom. Keepalives follow suit.
 const calmMore = 3000;
 const [calmFirst, calmStandby] = [2, 6];
+// A server counts as behind by behindPerLag times the line's lag, and an idle client's pings are put off by idlePerLag times.
+const [behindPerLag, idlePerLag] = [3, 8];
 const answerLimit = 2 * promisedWithin;
 
 // A swap for slowness sends every open call again, so the clients of two overloaded doors must not swap to and fro as fast as they can ping.
@@ -110,15 +115,11 @@ const swapMargin = 4;
 const doubtFor = 1500;
 
 // A handshake that is given up half done costs as much as one that is finished.
-const [longestPatience, handshakeLimit] = [3000, 16_000];
+const handshakeLimit = 16_000;
 // A drained server still serves. It is used once all the others have been tried, or this many.
 const drainedAfter = 8;
 // Attempts are counted afresh after this long without any.
 const forgetAfter = 90_000;
-// Attempts beside a stream or another attempt have a budget, or the handshakes of many terminals would keep their shared line full.
-// It gains one in each dialCost, up to savedDials. A standby is opened only with standbyFrom.
-const dialCost = 60_000;
-const [savedDials, standbyFrom] = [5, 3];
 
 /** One terminal's state. */
 export class Core {
@@ -131,6 +132,7 @@ export class Core {
   #second?: Stream; // only beside a first
   #maySwapAt = 0; // when a slow first stream may next give way
 
+  readonly #line = new Line();
   readonly #addresses: Addresses;
   #wants?: needs.Need;
   #attempts = 0;
@@ -138,7 +140,6 @@ export class Core {
   #leftCutOff = false;
   #pausedAt = 0; // when a stream was last lost, found or not found
   #stretch = 0; // of the pause since then
-  #savedAt = 0; // when its budget will be full
   #asked = false; // for a stream, with no call to send
   #sent = false; // to another home, and has yet to try it
   #barred = true; // it opens none until it is next used
@@ -190,7 +191,10 @@ export class Core {
       this.#invited = false;
       this.#wakeAt = Infinity;
     }
-    for (const s of this.#streams) this.#watch(now, s);
+    for (const s of this.#streams) {
+      this.#watch(now, s);
+      if (now >= s.recallBy) this.#stopAwaitingRecall(now, s);
+    }
     this.#arrange(now);
     this.#release(now);
     while (this.#timers.first && this.#timers.first.due <= now) this.#attempt(now, this.#timers.first);
@@ -263,6 +267,7 @@ export class Core {
     if (s.open.keys().next().value === tag && s.window !== 0) s.advancedAt = now; // without one, the queue may have no end
     const call = s.take(tag);
     if (!call) return;
+    this.#line.noteAnswer(s, now - call.since);
     this.#judge(now, s, call, problem);
     if (call.state !== "ended") {
       if (problem) this.#refused(now, call, problem);
@@ -308,6 +313,13 @@ export class Core {
     if (stale) this.#lastSerial = higher(this.#lastSerial, problem.current + 2n * micros(pause));
     // A server's own outage says nothing of another server.
     const elsewhere = call.refusedBy && (this.#goesSecond(call) || !this.#inUse(call.stream!));
+    const s = call.stream!;
+    if (!elsewhere && problem.willRecall && !call.finishing && this.#inUse(s) && !s.recall) {
+      if (!s.owesRecall) s.recallBy = now + this.#between(recallAwaited, 2 * recallAwaited);
+      s.owesRecall = true;
+      s.turnedAway ||= problem.code === Code.OVERLOADED;
+      return this.#pause(call, problem, s.recallBy);
+    }
     if (!elsewhere) pause += problem.retryAfterMs;
     this.#pause(call, problem, now + pause);
   }
@@ -344,13 +356,19 @@ export class Core {
     return this.#between(longest / 2, longest);
   }
 
-  /** Ends the pauses of the calls that another server refused, since there is now a better one. */
+  /** Ends the pauses of the calls that a server refused, since it has recalled them, or there is now a better one. */
   #hurryRefused(now: number): void {
-    for (const call of this.#timers.filter((call) => call.state === "pausing" && !!call.refusedBy)) {
+    for (const call of this.#timers.filter((call) => call.state === "pausing" && (!!call.refusedBy || call.problem!.willRecall))) {
       this.#timers.remove(call);
       call.due = Math.min(call.due, now);
       this.#timers.add(call);
     }
+  }
+
+  #stopAwaitingRecall(now: number, s: Stream): void {
+    if (!s.owesRecall) return;
+    s.owesRecall = s.turnedAway = false;
+    this.#hurryRefused(now);
   }
 
   #pause(call: Call, why: Problem, until: number): void {
@@ -439,6 +457,7 @@ export class Core {
     }
     if (batch.moveTo && s === first && this.#addresses.moveHome(s, batch.moveTo)) this.#sent = true;
     this.#invited ||= !!batch.invited;
+    if (batch.recall) this.#stopAwaitingRecall(now, s);
     if (batch.leave) this.#retire(now, s);
     else if (s === second && batch.takeOver) this.#swap(now, true);
     else if (s === second && batch.check) {
@@ -452,38 +471,51 @@ export class Core {
   }
 
   /** Takes what every batch says. */
-  #note(now: number, s: Stream, { window, behindMs, reach, time, timeIsGuess }: Batch): void {
-    if (s.looks > 0) s.roundTrip = now - s.pingedAt;
+  #note(now: number, s: Stream, { window, behindMs, reach, recall, time, timeIsGuess }: Batch): void {
+    if (s.looks > 0) {
+      s.roundTrip = now - s.pingedAt;
+      this.#line.notePing(now, s, s === this.#first);
+      // After a stall, TCP may wait as long again before it resends. So the standby's silence counts from now.
+      if (s === this.#first && s.silent && this.#second?.looks) this.#second.looks = 1;
+    }
     s.quietSince = now;
     s.unproven = false;
     s.looks = 0;
     s.behind = behindMs ?? 0;
     s.reach = reach;
+    s.recall = !!recall;
     if (window) s.window = window;
     if (time) this.#idClock.hear({ time, at: now, wall: this.settings.wall?.() ?? 0 }, !!timeIsGuess, { at: s.dialledAt, wall: s.dialledWall });
   }
 
-  /** When a stream next needs watching. A server that is behind gets more time, or thousands of clients would ping it, and then leave it. */
+  /** How late a stream may be with no fault. With only one, a slow line cannot be told from a server that is failing. */
+  #behind(s: Stream): number {
+    return Math.max(s.behind, this.#second && this.#line.lags ? behindPerLag * this.#line.lag : 0);
+  }
+
+  /** When a stream next needs watching. A server gets more time if it is behind or the line lags, or thousands of clients would ping it, and then leave it. */
   #nextLook(s: Stream): number {
     if (!s.welcome) return Infinity;
-    const behind = this.#urgent > 0 ? Math.min(s.behind, 2 * step) : s.behind; // a lease or a place would run out first
+    const behind = Math.min(this.#behind(s), this.#urgent > 0 ? 2 * step : Infinity); // a lease or a place would run out first
     const each = s === this.#first && this.#second && s.looks < 2 ? step / 2 : step; // a wrong guess costs only a ping
     if (s.looks > 0) {
-      if (s.owes || this.#urgent > 0) return s.lookedAt + each + behind / 2;
+      if (s.owes || s.sitsOut || this.#urgent > 0) return s.lookedAt + each + behind / 2;
+      if (s !== this.#second && s.looks === 1 && this.#second) return s.lookedAt + idleStep * each + behind / 2; // the next look pings the second
       // The second's are random, since a third of all standbys may be lost together.
       return s.lookedAt + Math.max(s === this.#second ? s.idleAfter / idleStep : 0, idleStep * each);
     }
     if (s.owes) return s.quietSince + stepsToPing * each + 2 * behind;
-    if ((s.following.size > 0 && !this.#second) || this.#wants === needs.forStandby) return s.quietSince + s.idleAfter;
-    if (s.following.size === 0 && !this.settings.listens) return Infinity;
-    return s.quietSince + (s.standbyFor ? calmStandby * s.idleAfter : s.idleAfter + calmMore);
+    if (s.sitsOut) return s.quietSince + s.idleAfter / 2 + 2 * behind + idlePerLag * this.#line.lag;
+    if ((s.following.size > 0 && !this.#second) || this.#wants === needs.forStandby) return s.quietSince + s.idleAfter + idlePerLag * this.#line.lag;
+    if (s.following.size === 0 && !s.owesRecall && !this.settings.listens) return Infinity;
+    return s.quietSince + (s.standbyFor ? calmStandby * s.idleAfter : s.idleAfter + calmMore) + idlePerLag * this.#line.lag;
   }
 
   #watch(now: number, s: Stream): void {
     // An attempt is overdue by what has been read since, and not by the clock, for its answer may be unread.
     // While those before it are still being answered, it may only be waiting its turn on a slow line.
     for (const [tag, call] of s.open) {
-      if (s.quietSince - Math.max(call.since, s.advancedAt) <= answerLimit + 2 * Math.max(s.behind, s.roundTrip)) break;
+      if (s.quietSince - Math.max(call.since, s.advancedAt) <= answerLimit + 2 * Math.max(this.#behind(s), s.roundTrip)) break;
       this.#lose(now, s, tag);
       if (s.window === 0) this.#closeStream(now, s); // nothing bounds what piles up unread there, and only closing discards it
     }
@@ -492,8 +524,9 @@ export class Core {
     s.looks++;
     s.lookedAt = now;
     if (s === this.#first && this.#second && s.looks === 2) this.#ping(now, this.#second);
-    // The first stream is kept until there is a better one, since its server may only be slow.
-    if (s.looks > (s === this.#first ? stepsToClose : stepsToSilence)) this.#closeStream(now, s);
+    // Silence is no reason to close a stream until another has proved better.
+    const mayBeTheLine = s === this.#first || (s === this.#second && !this.#line.isClear(this.#first!));
+    if (s.looks > (mayBeTheLine ? stepsToClose : stepsToSilence)) this.#closeStream(now, s);
   }
 
   #ping(now: number, s: Stream): void {
@@ -540,7 +573,7 @@ export class Core {
 
   /** Is for a second stream that has answered all its pings. */
   #compare(now: number, first: Stream, second: Stream): void {
-    const outrun = first.looks >= 2 && now >= first.pingedAt + swapMargin * Math.max(second.roundTrip - step, second.behind);
+    const outrun = first.looks >= 2 && now >= first.pingedAt + swapMargin * Math.max(second.roundTrip - step, this.#behind(second));
     if (outrun && (first.silent || (now >= this.#maySwapAt && !second.cutOff))) this.#swap(now, true);
     else if (!second.cutOff && (first.cutOff || (first.welcome!.draining && !second.welcome!.draining))) {
       if (first.reach?.cutOff) this.#attempts = 0; // they were for any shard, and the second may still miss one
@@ -588,6 +621,7 @@ export class Core {
     }
     this.#pauseDialling(now);
     this.#stopFollowing(now, s);
+    this.#stopAwaitingRecall(now, s);
   }
 
   #closeStream(now: number, s: Stream): void {
@@ -619,6 +653,7 @@ export class Core {
       s.standbyAt = standbyAt;
       this.out.hello(s);
     }
+    if (this.#line.lags) calm *= 2; // or they would take the place of the pings that are put off
     if (s.calm !== calm) this.out.keepAlive(s, calm);
     s.calm = calm;
   }
@@ -654,13 +689,13 @@ export class Core {
     if (this.#closed || this.#barred) return undefined;
     const first = this.#first;
     if (!first || (first.silent && !speaks(this.#second))) {
-      if (this.#asked || this.#held.some((queue) => queue.first) || first?.open.size || first?.following.size) return needs.forCall;
+      if (this.#asked || this.#held.some((queue) => queue.first) || first?.open.size || first?.following.size || first?.owesRecall) return needs.forCall;
       if (this.settings.listens) return needs.toListen;
       return this.settings.keepsTime ? needs.forTime : undefined;
     }
     if (this.#lacksShard(now, first)) {
       if (this.#urgent > 0) return needs.forWaiter;
-      if (first.reach?.cutOff) return needs.whileCutOff;
+      if (first.reach?.cutOff) return this.#knowsOnly(first.address) ? needs.whileCutOffBlindly : needs.whileCutOff;
       return this.#dialsBlindly(first) ? needs.forShardBlindly : needs.forShard;
     }
     if (this.#sent) return needs.whenSent;
@@ -686,6 +721,11 @@ export class Core {
   #dialsBlindly(first: Stream): boolean {
     const instead = first.reach?.instead ?? [];
     return instead.length > 0 && !instead.some((address) => address !== first.address && this.#addresses.mayUse(address));
+  }
+
+  /** Whether an address stands for several servers, and is all that the client may use. */
+  #knowsOnly(address: string): boolean {
+    return this.welcome!.servers.length > 1 && this.#addresses.all.every((known) => known === address);
   }
 
   /** The addresses to which both streams' servers would send the client. */
@@ -723,29 +763,32 @@ export class Core {
   /** A second attempt starts beside one that is slow, since its server may be frozen. But all may be as slow, so the oldest goes on, and the waits double. */
   #dialAt(need: needs.Need): number {
     const stretch = need === needs.forWaiter ? 1 : this.#stretch; // its leader counts on that pace
-    const at = Math.max(this.#pausedAt + this.#nextDialPause(need) * stretch, this.#affordsAt(need));
+    const at = Math.max(this.#pausedAt + this.#nextDialPause(need) * stretch, this.#clearAt(need));
     const opening = this.#opening;
     if (opening.length === 0) return at;
     if (need.length === 1) return Infinity;
     const [oldest, newest] = [opening[0].dialledAt, opening.at(-1)!.dialledAt];
-    const patience = need === needs.toListen ? longestPatience : Math.max(silence, Math.min(newest - oldest, longestPatience));
+    const patience = need === needs.toListen ? dialLimit : Math.max(silence, Math.min(newest - oldest, dialLimit));
     return Math.max(at, newest + (this.#urgent > 0 ? silence : patience));
   }
 
-  /** When the budget allows an attempt. A lease or a place in a queue cannot wait for that. */
-  #affordsAt(need: needs.Need): number {
-    if (!needs.isBudgeted(need) || this.#urgent > 0 || (!this.#first && this.#opening.length === 0)) return 0;
-    return this.#savedAt - (savedDials - (need === needs.forStandby ? standbyFrom : 1)) * dialCost;
+  /** When the line allows an attempt. Those that can wait do so until the first stream is prompt. */
+  #clearAt(need: needs.Need): number {
+    if ((need === needs.forStandby || need === needs.toGoHome) && !this.#line.isClear(this.#first!)) return Infinity;
+    if (!needs.isForSilence(need) || this.#urgent > 0) return 0; // a lease or a place in a queue cannot wait
+    return Math.max(this.#line.retryAt, this.#opening.some((s) => s.connectWithin) ? this.#line.affordsAt : 0);
   }
 
-  /** Bounds the debt at random, or all who began together would go on together. */
-  #spend(now: number): void {
-    this.#savedAt = Math.min(Math.max(this.#savedAt, now) + dialCost, now + (savedDials - 1) * dialCost + dialCost * this.#stretch);
-  }
-
-  /** Is for an attempt that has ended within a time, and so has met no full line. */
-  #refund(now: number, s: Stream, within: number, attempts: number): void {
-    if (needs.isBudgeted(s.need) && now - s.dialledAt < within) this.#savedAt -= attempts * dialCost;
+  /**
+   * Makes an attempt's first packet a test of the line: TCP must connect promptly, or it ends there.
+   * A client is spared that while it has nothing else to hope for, and within its budget. But two silent streams point to the line.
+   */
+  #ration(now: number, s: Stream): void {
+    this.#line.noteStreams(this.#first, this.#second);
+    if (!needs.isForSilence(s.need) || this.#urgent > 0) return;
+    s.paid = now >= this.#line.affordsAt || (!this.#first && this.#opening.length === 0);
+    if (s.paid) this.#line.spend(now, this.#stretch);
+    if (!s.paid || this.#second) s.connectWithin = this.#line.promptly;
   }
 
   #dial(now: number, need: needs.Need): void {
@@ -762,7 +805,7 @@ export class Core {
     const s = new Stream(address, need, now, this.settings.wall?.());
     // Leaders hear of it only if it proves to be of use.
     if (this.settings.listens && (needs.isForStandby(need) || needs.isForReach(need))) s.standbyFor = first!.welcome!.server;
-    if (needs.isBudgeted(need)) this.#spend(now);
+    this.#ration(now, s);
     if (need.length > 1) this.#attempts++;
     this.#streams = [...this.#streams, s];
     this.out.connect(s, handshakeLimit);
@@ -796,8 +839,9 @@ export class Core {
   opened(now: number, s: Stream, batch: Batch): void {
     if (s.closed) return;
     const [welcome, isNew] = [batch.welcome!, !this.welcome];
-    this.#refund(now, s, silence, 1);
+    this.#line.refund(now, s, silence, 1);
     s.welcome = welcome;
+    s.distance = now - s.dialledAt;
     s.idleAfter = this.#between(idleFrom, idleUntil);
     this.#note(now, s, batch);
     if (!this.#first) this.#addresses.welcome = welcome;
@@ -855,7 +899,7 @@ export class Core {
   /** Says that a stream could not be opened. The problem is the reason, if one is known. */
   failed(now: number, s: Stream, problem?: Problem): void {
     if (s.closed) return;
-    this.#refund(now, s, 2 * longestPatience, 2); // TCP did not connect, and nor will it have for the attempt beside this one
+    this.#line.noteFailure(now, s);
     this.#closeStream(now, s);
     this.#pauseDialling(now);
     const refusal = this.#bar(s.address, problem);

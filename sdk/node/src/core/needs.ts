@@ -15,6 +15,8 @@ export const forShard: Need = [0, 3000, 6000, 12_000, 24_000];
 export const forWaiter: Need = [0, 1500];
 // Behind a balancer, each attempt may come to any door. If one in four will do, thirty leave out one client in 5,000.
 export const forShardBlindly: Need = [0, 0, 0, ...Array<number>(27).fill(100), ...forShard.slice(1)];
+// Fewer if its door is cut off, since all may be, as after a blackout. If one in three will do, these leave out one in 3,000.
+export const whileCutOffBlindly: Need = [0, 0, 0, ...Array<number>(16).fill(150), ...whileCutOff.slice(3)];
 // A loss may have hit a third of all terminals together, so only the first standby is opened at once.
 export const forFirstStandby: Need = [0];
 export const forStandby: Need = [10_000];
@@ -33,4 +35,4 @@ export const isForReach = (need?: Need) => need === forShard || need === forShar
 export const isForHome = (need?: Need) => need === toGoHome || need === whenSent;
 export const isForStandby = (need: Need) => need === forFirstStandby || need === forStandby;
 /** Leaves out the needs that come from what a server has said. */
-export const isBudgeted = (need?: Need) => need === forCall || need === toListen || need === forStandby;
+export const isForSilence = (need?: Need) => need === forCall || need === toListen;

@@ -23,6 +23,13 @@ export class Stream {
   /** What its server last said: how far behind it is, and which shards it misses. */
   behind = 0;
   reach?: Reach;
+  /** Its last batch had a recall, which covers that batch's responses too. */
+  recall = false;
+  /** Calls pause until it says that, or until recallBy. */
+  owesRecall = false;
+  recallBy = 0;
+  /** It refused one of them since it is behind. Fresh calls then wait too, or it would do little but refuse. */
+  turnedAway = false;
 
   /** The unanswered attempts by tag, oldest first. */
   readonly open = new Map<number, Call>();
@@ -52,6 +59,12 @@ export class Stream {
   lookedAt = 0;
   /** Of its last ping. */
   roundTrip = 0;
+  /** The least of those, or the time of its handshake. */
+  distance = 0;
+  /** If set, how long TCP may take to connect, in place of the usual limit. */
+  connectWithin?: number;
+  /** From the budget of attempts. */
+  paid = false;
 
   /** Since when it has said only its own "unavailable", with no reason. */
   doubtedAt = Infinity;
@@ -103,6 +116,11 @@ export class Stream {
     return this.open.size > 0 || this.unproven;
   }
 
+  /** Calls wait for the end of an outage. Its server is then watched closely, or their callers would give up before they noticed its loss. */
+  get sitsOut(): boolean {
+    return this.owesRecall && !!this.reach?.missing.length;
+  }
+
   /** What to say on it, for a client that listens or not. */
   hello(listens: boolean): { listen: boolean; standbyFor: number; standbyAt: number } {
     return { listen: listens && !this.standbyFor, standbyFor: this.standbyFor, standbyAt: this.standbyAt };
@@ -111,7 +129,7 @@ export class Stream {
   /** Keeps the calls that ask for outcomes to a part of the window, since a door holds each for a second. */
   hasRoom(rank: Rank, strain: number): boolean {
     if (rank === Rank.Finishing) return true;
-    if (this.silent) return false;
+    if (this.silent || (this.turnedAway && rank === Rank.Fresh)) return false;
     if (this.window === 0) return true;
     if (rank !== Rank.Explaining && this.#inWindow >= this.window - Math.floor(this.window / keptFree)) return false;
     if (rank === Rank.Fresh) return this.#inWindow < Math.max(this.window >> strain, 1);

@@ -14,11 +14,13 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+	"github.com/tollgate-clearing/tollgate/internal/shard/packed"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
 
 // Rows are what one segment holds.
 type Rows struct {
+	Version  version.Number // zero stands for the first
 	Postings []segment.Posting
 	Payments []segment.Payment
 }
@@ -26,7 +28,7 @@ type Rows struct {
 // Bytes returns the rows as a segment's file.
 func (r Rows) Bytes() []byte {
 	var file bytes.Buffer
-	if _, err := segment.Write(&file, version.First, Each(r.Postings), Each(r.Payments)); err != nil {
+	if _, err := segment.Write(&file, max(r.Version, version.First), packed.Pages(Each(r.Postings)), Each(r.Payments)); err != nil {
 		panic(err)
 	}
 	return file.Bytes()
@@ -56,12 +58,15 @@ const (
 
 // Peak returns so many payments of one shard at the peak, and the postings that the shard makes
 // meanwhile: the debits of those payments, and as many credits for payments of other shards.
-func Peak(payments int) Rows {
-	g := generator{Rand: rand.New(rand.NewPCG(1, 2)), now: 1_800_000_000e9, last: map[domain.AccountID]domain.Posting{}}
+func Peak(payments int) Rows { return PeakAt(version.First, payments) }
+
+// PeakAt is Peak at any version.
+func PeakAt(at version.Number, payments int) Rows {
+	g := generator{Rows: Rows{Version: at}, Rand: rand.New(rand.NewPCG(1, 2)), now: 1_800_000_000e9, last: map[domain.AccountID]domain.Posting{}}
 	for range payments {
 		g.now += domain.WallTime(g.ExpFloat64() * 1e9 / rate)
 		own, other := g.payment(), g.payment()
-		g.Payments = append(g.Payments, segment.Payment{Key: own.ID.AppendKey(nil), Row: rows.Encode(version.First, own)})
+		g.Payments = append(g.Payments, segment.Payment{Key: own.ID.AppendKey(nil), Row: rows.Encode(at, own)})
 		for _, leg := range own.Terms.Legs {
 			if leg.Debit() {
 				g.post(own.ID, leg)

@@ -1,0 +1,63 @@
+package call
+
+import (
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
+)
+
+// Recorded are answers that an earlier cluster gave after the point of a restore, and that something has recorded.
+type Recorded struct {
+	Aborts []RecordedAbort
+	Orders []RecordedOrder
+}
+
+// A RecordedAbort is an id that aborted, and that nothing has as committed.
+type RecordedAbort struct {
+	ID     domain.PaymentID
+	Reason domain.Code
+	// DrawnOn says that it is a hold whose draws were lost too, and need it in order to be made again.
+	DrawnOn bool
+}
+
+// A RecordedOrder is an id that paid, or was authorised to pay, a reference that is paid only once to an account.
+type RecordedOrder struct {
+	ID      domain.PaymentID
+	Account domain.AccountID
+}
+
+func (r *Recorded) Fields(c *codec.Coder) {
+	codec.Slice(c, &r.Aborts)
+	codec.Slice(c, &r.Orders)
+}
+
+func (a *RecordedAbort) Fields(c *codec.Coder) {
+	a.ID.Fields(c)
+	codec.Uint(c, &a.Reason)
+	c.Bool(&a.DrawnOn)
+}
+
+func (o *RecordedOrder) Fields(c *codec.Coder) {
+	o.ID.Fields(c)
+	codec.Uint(c, &o.Account)
+}
+
+// Statement returns what a warrant for the call says. Without recorded answers, every release can read it.
+func (r *Activate) Statement() []byte {
+	c := codec.Writer(nil)
+	if r.Recorded != nil {
+		c.Version = version.Fourth
+	}
+	r.Fields(c)
+	return c.Buffer()
+}
+
+// ReadStatement undoes Statement.
+func (r *Activate) ReadStatement(statement []byte) error {
+	if codec.Decode(statement, r) == nil {
+		return nil
+	}
+	c := codec.Reader(statement)
+	c.Version = version.Fourth
+	return c.All(r)
+}

@@ -1,0 +1,95 @@
+package backup
+
+import (
+	"context"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
+
+// shipsWithin is twice the time between a shard's logs.
+const shipsWithin = 2 * time.Second
+
+// A Watch shows whether logs are added to a place by any cluster of one origin.
+type Watch struct {
+	place  Place
+	origin string
+	// next is, by shard, the id clock just after the last log that has been seen.
+	next map[Source]domain.IDTime
+	// Generations has each cluster that uses the place, and the highest generation of its bases, as of the last look. Rehearsals are left out.
+	Generations map[string]domain.Generation
+}
+
+// Watch does not contact the place.
+func (p Place) Watch(origin string) *Watch {
+	return &Watch{place: p, origin: origin, next: map[Source]domain.IDTime{}, Generations: map[string]domain.Generation{}}
+}
+
+// Look reports whether the place has a log that no earlier look has seen.
+func (w *Watch) Look(ctx context.Context) (grown bool, _ error) {
+	bases, err := w.place.Bases(ctx, "")
+	if err != nil {
+		return false, err
+	}
+	keepers, err := w.place.keepers(ctx, w.origin)
+	if err != nil {
+		return false, err
+	}
+	for _, cluster := range keepers { // which may have no base yet
+		w.Generations[cluster] = max(w.Generations[cluster], 0)
+	}
+	newest := map[Source]*Base{}
+	for _, b := range bases {
+		if b.Origin == w.origin && !b.Rehearsal {
+			newest[b.Source] = b
+			w.Generations[b.Cluster] = max(w.Generations[b.Cluster], b.Generation)
+		}
+	}
+	for of, b := range newest {
+		if _, known := w.next[of]; !known { // the id clock is never slower than time, and an hour allows for this machine's date
+			w.next[of] = b.At.Clock.Add(max(time.Since(dateOf(b.At))-time.Hour, 0))
+		}
+		for l, err := range w.place.Logs(ctx, of, w.next[of]) {
+			if err != nil {
+				return grown, err
+			}
+			w.next[of] = l.To.Clock + 1
+			grown = true
+		}
+	}
+	return grown, nil
+}
+
+// keepers returns the clusters whose servers keep a register in the place: an authority's or, with no id, any.
+func (p Place) keepers(ctx context.Context, authority string) (clusters []string, _ error) {
+	entries, err := Register{p.Place, path.Join("revoked", authority)}.Read(ctx)
+	for e := range entries {
+		if cluster, _, is := strings.Cut(string(e), "-server-"); is {
+			clusters = append(clusters, cluster)
+		}
+	}
+	return clusters, err
+}
+
+// LookAgain first waits for as long as a running shard takes to ship a log.
+func (w *Watch) LookAgain(ctx context.Context) (grown bool, _ error) {
+	select {
+	case <-time.After(shipsWithin):
+		return w.Look(ctx)
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
+// Ships follows a look, and reports whether logs go on coming. One that was on its way when a server died does not count.
+func (w *Watch) Ships(ctx context.Context) (bool, error) {
+	if len(w.Generations) == 0 {
+		return false, nil
+	}
+	if grown, err := w.LookAgain(ctx); !grown || err != nil {
+		return false, err
+	}
+	return w.LookAgain(ctx)
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package door
+
+func (s *metered) boundResends() {}
