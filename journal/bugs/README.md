@@ -393,11 +393,14 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [bank-example-pays-a-stranger](bank-example-pays-a-stranger.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
 | [budget-fixed-for-ever](budget-fixed-for-ever.md) | fixed | `TestTheHighestVersionThatAThiefCanNameHasASuccessor` |
 | [capture-after-revocation](capture-after-revocation.md) | a limit | `TestAnAuthorisationOutlastsItsSignersRevocation` |
+| [capture-rewrites-what-the-payer-signed](capture-rewrites-what-the-payer-signed.md) | open | [its script](../../internal/lab/bugs/testdata/capture-rewrites-what-the-payer-signed/run) |
 | [changed-point-admits-the-suspended](changed-point-admits-the-suspended.md) | fixed | `TestEachRecoveryJudgesItsOwnPoint` |
+| [confined-till-voids-sales](confined-till-voids-sales.md) | open | [its script](../../internal/lab/bugs/testdata/confined-till-voids-sales/run) |
 | [confinement-room-never-freed](confinement-room-never-freed.md) | fixed | `TestAConfinementTakesRoomOnlyWhileItCanRestrict` |
 | [debits-while-a-shard-recalls](debits-while-a-shard-recalls.md) | fixed | TestAShardTakesNoLinkMessageWhileItRecalls (removed with `--accept-loss`) |
 | [door-key-has-operators-powers](door-key-has-operators-powers.md) | fixed | `TestADoorIsBelievedOnlyAboutItsTerminals` |
 | [door-misjudges-certificate-expiry](door-misjudges-certificate-expiry.md) | fixed | `TestACertificateExpiresByTheDateAsItIsNow` |
+| [emptied-accounts-lift-a-confinement](emptied-accounts-lift-a-confinement.md) | open | [its script](../../internal/lab/bugs/testdata/emptied-accounts-lift-a-confinement/run) |
 | [empty-key-backup-in-clear](empty-key-backup-in-clear.md) | fixed | `TestABackupThatWasToBeEncryptedIsNeverInTheClear` |
 | [enrolling-again-admits-an-unlisted-key](enrolling-again-admits-an-unlisted-key.md) | fixed | `TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut` |
 | [enrolling-again-admits-the-kept-out](enrolling-again-admits-the-kept-out.md) | fixed | `TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut` |
@@ -420,9 +423,12 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [parked-overlong-calls-escape-the-memory-bound](parked-overlong-calls-escape-the-memory-bound.md) | fixed | `TestAnOverlongListIsNotParked` |
 | [plain-calls-unmetered](plain-calls-unmetered.md) | fixed | `TestWhatAsksNoLeaderIsChargedAsRequests` |
 | [pool-deletions-stall-shard](pool-deletions-stall-shard.md) | fixed | `TestADeletionReadsOnlySlotsThatWereFilledAndIsChargedForThem` |
+| [raise-passes-a-tills-lowered-limit](raise-passes-a-tills-lowered-limit.md) | open | [its script](../../internal/lab/bugs/testdata/raise-passes-a-tills-lowered-limit/run) |
+| [raises-pay-strangers-with-no-fee](raises-pay-strangers-with-no-fee.md) | open | [its script](../../internal/lab/bugs/testdata/raises-pay-strangers-with-no-fee/run) |
 | [reader-stops-payments](reader-stops-payments.md) | fixed | `TestOperatorsLeaveRoomForMembersAndEachOther` |
 | [receipts-signed-first-come](receipts-signed-first-come.md) | fixed | `TestMembersTakeTurnsAtSigning` |
 | [recover-ignores-a-second-revoked-list](recover-ignores-a-second-revoked-list.md) | fixed | `TestRecoverTakesAListOfTheRevokedAfterTheTerminalsAreIn` |
+| [refund-tells-a-stranger-of-a-sale](refund-tells-a-stranger-of-a-sale.md) | open | [its script](../../internal/lab/bugs/testdata/refund-tells-a-stranger-of-a-sale/run) |
 | [refusals-quote-overlong-text](refusals-quote-overlong-text.md) | fixed | `TestARefusalQuotesOnlyTheEndsOfOverlongText` |
 | [renewal-admits-the-kept-out](renewal-admits-the-kept-out.md) | fixed | `TestARenewalDoesNotLetInThoseWhoAreKeptOut` |
 | [replaced-server-unrevocable](replaced-server-unrevocable.md) | fixed | `TestAReplacedClustersServerCanBeRevoked` |
@@ -459,13 +465,15 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | Bug | State | A test |
 |---|---|---|
 | [absent-witness-keeps-an-unborn-life](absent-witness-keeps-an-unborn-life.md) | fixed | `TestAWitnessThatWasDownUntilTheBirthFollowsTheNewStart` |
+| [acquire-all-deadlocks-at-the-limit-of-claims](acquire-all-deadlocks-at-the-limit-of-claims.md) | open | [its script](../../internal/lab/bugs/testdata/acquire-all-deadlocks-at-the-limit-of-claims/run) |
 | [activation-outruns-a-slow-shard](activation-outruns-a-slow-shard.md) | fixed | `TestAnActivationRepeatsMoreAbortsThanOneCallHolds` |
 | [backup-by-hand-breaks-the-mirror](backup-by-hand-breaks-the-mirror.md) | fixed | `TestAMirrorDoesNotComeToRestOnABackupWithOtherKeys` |
 | [balanced-client-stays-on-its-side-of-a-cut](balanced-client-stays-on-its-side-of-a-cut.md) | fixed | `TestATillIsServedInACutWhileAnyDoorReachesItsShard` |
 | [blackout-and-one-disk](blackout-and-one-disk.md) | fixed | `TestReplicasThatWaitForALostLeaderGoOn` |
 | [blank-witness-passes-for-moved](blank-witness-passes-for-moved.md) | fixed | `TestAMovedWitnessIsNotShownInServiceWhileItIsBlank` |
 | [bulk-payments-choke-a-slow-line](bulk-payments-choke-a-slow-line.md) | fixed | `TestACallerIsToldThatItsBatchIsStillComingIn` |
-| [burst-makes-answers-late](burst-makes-answers-late.md) | open | none |
+| [burst-makes-answers-late](burst-makes-answers-late.md) | open | [its script](../../internal/lab/bugs/testdata/burst-makes-answers-late/run) |
+| [busy-feed-never-reaches-its-end](busy-feed-never-reaches-its-end.md) | open | [its script](../../internal/lab/bugs/testdata/busy-feed-never-reaches-its-end/run) |
 | [client-names-a-door-as-its-own-standby](client-names-a-door-as-its-own-standby.md) | fixed | see the entry |
 | [client-stranded-by-moves](client-stranded-by-moves.md) | fixed | `TestADoorTellsItsTerminalsOfAMove` |
 | [clients-spin-while-all-servers-are-down](clients-spin-while-all-servers-are-down.md) | partly fixed; the rest is [late-answers-after-a-blackout](late-answers-after-a-blackout.md) | see the entry |
@@ -480,13 +488,17 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [doors-name-the-wrong-doors-in-a-cut](doors-name-the-wrong-doors-in-a-cut.md) | fixed | `TestATillIsServedInACutWhileAnyDoorReachesItsShard` |
 | [drained-doors-stop-everything](drained-doors-stop-everything.md) | fixed | `TestDrainingAnySetOfServersStopsNoPayment` |
 | [dropped-before-the-rows-were-flushed](dropped-before-the-rows-were-flushed.md) | fixed | `TestAPowerCutDoesNotBringBackRowsThatNeedADroppedFile` |
+| [ending-a-reservation-stalls-its-shard](ending-a-reservation-stalls-its-shard.md) | open | [its script](../../internal/lab/bugs/testdata/ending-a-reservation-stalls-its-shard/run) |
 | [entry-too-large-to-send](entry-too-large-to-send.md) | fixed | `TestFullLinksDoNotMakeAnEntryTooLargeToSend` |
 | [expiry-holds-every-list-of-segments](expiry-holds-every-list-of-segments.md) | fixed | `TestExpiryHoldsOnlyOneListOfSegments` |
+| [failed-write-stops-a-replica-for-good](failed-write-stops-a-replica-for-good.md) | open | [its script](../../internal/lab/bugs/testdata/failed-write-stops-a-replica-for-good/run) |
+| [feed-crawls-from-a-distant-archive](feed-crawls-from-a-distant-archive.md) | open | [its script](../../internal/lab/bugs/testdata/feed-crawls-from-a-distant-archive/run) |
 | [feed-never-ends-on-a-slow-line](feed-never-ends-on-a-slow-line.md) | fixed | `TestAPageThatTakesSecondsToArriveIsNotTakenForSilence` |
 | [first-witnesses-file-stops-a-shard](first-witnesses-file-stops-a-shard.md) | fixed | `TestAShardOutlivesAServerWhileOnlyOneHasTheFileThatAddsWitnesses` |
 | [five-replicas-reboot](five-replicas-reboot.md) | partly fixed; the rest is [majority-needs-its-witnesses](majority-needs-its-witnesses.md) | `TestFiveReplicasOutliveRebootsWhileOneIsDead` |
 | [flipped-edition-stops-a-cluster](flipped-edition-stops-a-cluster.md) | fixed | `TestTheLayoutOutlastsEitherOfItsFolders` |
 | [flipped-layout-digit](flipped-layout-digit.md) | fixed | `TestDamageIsSetAside` |
+| [followers-of-one-feed-stall-a-door](followers-of-one-feed-stall-a-door.md) | open | [its script](../../internal/lab/bugs/testdata/followers-of-one-feed-stall-a-door/run) |
 | [forgotten-close-cannot-be-repeated](forgotten-close-cannot-be-repeated.md) | fixed | TestACloseThatAShardHasForgottenIsRepeatedThoughItsLinkIsStopped (removed with `--accept-loss`) |
 | [fork-and-blackout-stop-a-shard](fork-and-blackout-stop-a-shard.md) | fixed | `TestAShardWhoseLogForkedJustBeforeABlackoutGoesOn` |
 | [fourth-listener-deafens-the-first](fourth-listener-deafens-the-first.md) | fixed | `TestTheOnlyListenerLeftIsInvited` |
@@ -494,12 +506,14 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [full-disk-leaves-an-idle-server](full-disk-leaves-an-idle-server.md) | fixed, once no other replica runs | `TestAReplicaThatCannotCloseEndsItsServerOnceNoOtherRuns` |
 | [full-place-never-expires](full-place-never-expires.md) | fixed | `TestOldBackupsExpireWhileThePlaceIsFull` |
 | [full-shared-line-stays-full](full-shared-line-stays-full.md) | partly fixed | `TestTillsRecoverOnASharedUplinkThatOnlyHadRoomForTheirPayments` |
+| [gaps-between-accounts-stall-a-shard](gaps-between-accounts-stall-a-shard.md) | open | [its script](../../internal/lab/bugs/testdata/gaps-between-accounts-stall-a-shard/run) |
 | [giant-segment-blocks-archive](giant-segment-blocks-archive.md) | fixed | `TestTheSegmentAfterAGapCanBeArchived` |
 | [grow-empties-the-balancer](grow-empties-the-balancer.md) | fixed | `TestShardsThatCannotServeCloseNoDoor` |
 | [grpc-that-also-offers-http1-gets-json](grpc-that-also-offers-http1-gets-json.md) | fixed | `TestGRPCServesACallerThatAlsoOffersHTTP1` |
 | [handover-after-a-pause-stops-the-shard](handover-after-a-pause-stops-the-shard.md) | fixed | `TestAHandoverThatFailsAfterAPauseDoesNotStopTheShard` |
 | [handover-outlasts-its-successor](handover-outlasts-its-successor.md) | fixed | `TestALeaderThatHasStalledSoonGivesUpAHandoverThatFails` |
 | [handshakes-wait-for-a-sync](handshakes-wait-for-a-sync.md) | fixed | The outside checker's scene `slow-syncs` |
+| [hung-bundle-stops-a-door](hung-bundle-stops-a-door.md) | open | [its script](../../internal/lab/bugs/testdata/hung-bundle-stops-a-door/run) |
 | [hung-disk-hangs-a-backup](hung-disk-hangs-a-backup.md) | fixed | `TestAReplicaWhoseDiskHangsIsGivenUp` |
 | [idle-voter-stays-behind](idle-voter-stays-behind.md) | fixed | `TestAVoterThatHasLostItsQueueIsBehindNoLonger` |
 | [idle-voter-stays-behind-its-balancer](idle-voter-stays-behind-its-balancer.md) | fixed | `TestInRandomCutsTillsPayAndIdleVotersVoteWithinTenSeconds` |
@@ -516,6 +530,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [leader-with-few-or-slow-paths](leader-with-few-or-slow-paths.md) | fixed | `TestALeaderWithFewOrSlowPathsServesEveryDoor` |
 | [listen-outlives-its-pipe](listen-outlives-its-pipe.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
 | [long-open-payment-unreadable](long-open-payment-unreadable.md) | fixed | `TestAnAuthorisationThatWasLongOpenCanBeReadFromTheArchive` |
+| [long-settlement-pages-crash-a-server](long-settlement-pages-crash-a-server.md) | open | [its script](../../internal/lab/bugs/testdata/long-settlement-pages-crash-a-server/run) |
 | [lost-lifes-disk-ignores-the-leader](lost-lifes-disk-ignores-the-leader.md) | fixed | `TestADiskOfAnEarlierLifeHearsALeaderOfALowerIncarnation` |
 | [majority-needs-its-witnesses](majority-needs-its-witnesses.md) | open | `TestAMajorityGoesOnWithoutItsWitnesses` |
 | [move-leaves-a-replica-short](move-leaves-a-replica-short.md) | partly fixed | `TestAShardOutlivesADiskThatIsLostDuringAMove` |
@@ -529,6 +544,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [old-machine-with-the-new-file](old-machine-with-the-new-file.md) | fixed | `TestAMovedServerCountsThoughItsOldMachineHasTheNewClusterFile` |
 | [one-503-ends-a-recovery](one-503-ends-a-recovery.md) | fixed | `TestARequestThatFailsOnceIsRepeated` |
 | [one-slow-sync-delays-election](one-slow-sync-delays-election.md) | fixed | `TestOneSlowSyncDoesNotHoldUpAnElection` |
+| [openings-at-once-stall-a-shard](openings-at-once-stall-a-shard.md) | open | [its script](../../internal/lab/bugs/testdata/openings-at-once-stall-a-shard/run) |
 | [payment-undecided-past-its-bound](payment-undecided-past-its-bound.md) | the promise and the rule lacked a wait that is by design | `TestAPaymentThatFallsDueWhileItsShardWaitsForThePlaceIsDecidedOnceThatIsBack` |
 | [ping-merged-with-a-request](ping-merged-with-a-request.md) | fixed | `TestAPingHasABatchToItself` |
 | [plain-wait-hangs-on-an-authorisation](plain-wait-hangs-on-an-authorisation.md) | fixed | `TestPlainPayWaitsOnlyForVoters` |
@@ -546,7 +562,10 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [search-for-a-shard-gives-up-early](search-for-a-shard-gives-up-early.md) | fixed | `TestInRandomCutsTillsPayAndIdleVotersVoteWithinTenSeconds` |
 | [search-walks-a-dead-shard](search-walks-a-dead-shard.md) | fixed | See the entry |
 | [server-paused-during-a-grow-exits](server-paused-during-a-grow-exits.md) | fixed | `TestAServerWithOneReplicaOutlivesWordOfAShardThatItDoesNotList` |
+| [settled-totals-outgrow-a-backup](settled-totals-outgrow-a-backup.md) | open | [its script](../../internal/lab/bugs/testdata/settled-totals-outgrow-a-backup/run) |
+| [settling-many-positions-stalls-a-shard](settling-many-positions-stalls-a-shard.md) | open | [its script](../../internal/lab/bugs/testdata/settling-many-positions-stalls-a-shard/run) |
 | [shared-slow-link-never-ships](shared-slow-link-never-ships.md) | fixed | `TestAnUploadThatTimedOutHasLongerTheNextTime` |
+| [slow-answer-fails-every-upload](slow-answer-fails-every-upload.md) | open | [its script](../../internal/lab/bugs/testdata/slow-answer-fails-every-upload/run) |
 | [slow-link-copy-collapses](slow-link-copy-collapses.md) | fixed | `TestACopyUsesMostOfAnyLinkAndSendsNothingTwice` |
 | [slow-link-never-ships-after-an-outage](slow-link-never-ships-after-an-outage.md) | fixed | `TestASlowLinkEndsNoCall` |
 | [slow-listing-is-taken-for-silence](slow-listing-is-taken-for-silence.md) | fixed | `TestAPageThatComesSlowlyIsNotSilence` |
@@ -574,6 +593,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [voter-stays-at-a-door-that-missed-a-grow](voter-stays-at-a-door-that-missed-a-grow.md) | fixed | `TestADoorWhoseFileLacksAShardTellsEachNewListenerThatItIsCutOff` |
 | [vouched-apart-begin-two-lives](vouched-apart-begin-two-lives.md) | fixed | `TestNoLifeBeginsUntilAllItsReplicasHaveMet` |
 | [vouched-shard-ignored-by-others](vouched-shard-ignored-by-others.md) | fixed | TestOtherShardsFollowAShardThatAcceptedALoss (removed with `--accept-loss`) |
+| [waiting-jobs-lock-their-terminal-out](waiting-jobs-lock-their-terminal-out.md) | open | [its script](../../internal/lab/bugs/testdata/waiting-jobs-lock-their-terminal-out/run) |
 | [witness-stays-stopped](witness-stays-stopped.md) | fixed | `TestAWitnessWorksAgainOnceItsDiskDoes` |
 | [witness-wait-keeps-a-grow-from-ending](witness-wait-keeps-a-grow-from-ending.md) | fixed | `TestABusyShardSplitsThoughItsServersAreFarApart` |
 | [yield-outlasts-its-election](yield-outlasts-its-election.md) | fixed | `TestAnElectionThatWaitedForADiskDoesNotHoldUpTheNext` |
@@ -591,11 +611,15 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [audit-finds-the-checkers-own-damage](audit-finds-the-checkers-own-damage.md) | fixed | `TestAnAuditMayFindOnlyTheDamageThatAFaultDidAndOnlyOnce` |
 | [audit-gives-up-on-a-lagging-replica](audit-gives-up-on-a-lagging-replica.md) | fixed | `TestACutIsAwaitedForAsLongAsItsReplicaCatchesUp` |
 | [audit-misses-a-server-that-is-back](audit-misses-a-server-that-is-back.md) | fixed | `TestAServerThatWasDownIsReadAsSoonAsItIsBack` |
+| [audit-takes-half-a-core-for-each-replica](audit-takes-half-a-core-for-each-replica.md) | open | [its script](../../internal/lab/bugs/testdata/audit-takes-half-a-core-for-each-replica/run) |
 | [authorisations-end-tracing](authorisations-end-tracing.md) | fixed | `TestOpenAuthorisationsDoNotStopPaymentsBeingTimed` |
 | [backoff-outlasts-grace](backoff-outlasts-grace.md) | fixed | See the entry |
 | [backup-before-finish-destroys-the-way-back](backup-before-finish-destroys-the-way-back.md) | fixed | `TestAManifestIsNeverCalledDamagedForItsVersion` |
 | [backup-by-hand-blocks-recover](backup-by-hand-blocks-recover.md) | fixed | `TestABackupByHandWithAnotherKeyBlocksNoEarlierPoint` |
+| [backups-by-hand-stop-all-expiry](backups-by-hand-stop-all-expiry.md) | open | [its script](../../internal/lab/bugs/testdata/backups-by-hand-stop-all-expiry/run) |
 | [bank-gateway-holds-up-a-rotation](bank-gateway-holds-up-a-rotation.md) | fixed | `TestABanksGatewayTakesUpItsRenewedCertificate` |
+| [barred-waiter-still-ends-the-holders-job](barred-waiter-still-ends-the-holders-job.md) | open | [its script](../../internal/lab/bugs/testdata/barred-waiter-still-ends-the-holders-job/run) |
+| [blackout-drops-a-reconnecting-crowd](blackout-drops-a-reconnecting-crowd.md) | open | [its script](../../internal/lab/bugs/testdata/blackout-drops-a-reconnecting-crowd/run) |
 | [bucket-to-folder-stops-backups](bucket-to-folder-stops-backups.md) | fixed | `TestAServerThatHasUsedABucketMayMoveToAnEmptyFolder` |
 | [busy-client-stays-at-a-cut-off-door](busy-client-stays-at-a-cut-off-door.md) | fixed | `TestABusyClientLeavesADoorThatIsCutOffFromACallsShard` |
 | [busy-inviter-holds-up-anothers-recall](busy-inviter-holds-up-anothers-recall.md) | fixed | `TestDropsThatNeverEndHoldNoRecallUp` |
@@ -606,6 +630,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [checker-misses-an-overtaking-withdrawal](checker-misses-an-overtaking-withdrawal.md) | fixed | `TestAWithdrawalExplainsNotWaitingOnlyIfItWasSentBeforeTheAnswer` |
 | [clashing-line-opens-part-of-a-file](clashing-line-opens-part-of-a-file.md) | fixed | `TestALineThatClashesOpensNothingOfALongFile` |
 | [clock-step-ends-short-leases](clock-step-ends-short-leases.md) | fixed | `TestAStepOfTheClocksExpiresNoCall` |
+| [clock-step-kills-a-live-holder](clock-step-kills-a-live-holder.md) | open | [its script](../../internal/lab/bugs/testdata/clock-step-kills-a-live-holder/run) |
 | [close-gap-not-recorded](close-gap-not-recorded.md) | fixed | `TestEachClosingOfAGapIsAnAct` |
 | [closing-a-period-deposes-its-leader](closing-a-period-deposes-its-leader.md) | fixed | `TestAHeavyEntryDeposesNobodyUnlessItsLeaderIsStuckInIt` |
 | [confined-gateway-strands-its-members-votes](confined-gateway-strands-its-members-votes.md) | fixed | `TestAnotherGatewayIsAskedIfOnesVoteIsRefused` |
@@ -635,6 +660,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [failed-backup-spoils-its-folder](failed-backup-spoils-its-folder.md) | fixed | `TestABackupThatFailsLeavesItsFolderFitForTheNext` |
 | [far-voter-swaps-for-nothing](far-voter-swaps-for-nothing.md) | refuted | `TestAFarVoterThatThinksKeepsItsStreams` |
 | [fee-bars-a-raise-after-a-capture](fee-bars-a-raise-after-a-capture.md) | fixed | `TestARaiseAfterACaptureOwesARequiredFeeOnlyOnWhatItAdds` |
+| [fenced-batch-loses-its-own-lease](fenced-batch-loses-its-own-lease.md) | open | [its script](../../internal/lab/bugs/testdata/fenced-batch-loses-its-own-lease/run) |
+| [follower-of-a-hot-account-falls-behind](follower-of-a-hot-account-falls-behind.md) | open | [its script](../../internal/lab/bugs/testdata/follower-of-a-hot-account-falls-behind/run) |
 | [following-a-period-spins](following-a-period-spins.md) | fixed | `TestAFollowerAtTheEndOfAPeriodIsKeptWaiting` |
 | [format-refused-after-an-early-start](format-refused-after-an-early-start.md) | fixed | `TestServersThatWereStartedTooEarlyCanBeFormatted` |
 | [four-doors-stall-a-leader](four-doors-stall-a-leader.md) | fixed | `TestADoorsReportSpendsNothingOnTerminalsThatHaveNoInvitation` |
@@ -703,13 +730,16 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [paying-once-runs-out-of-deposits](paying-once-runs-out-of-deposits.md) | fixed | `TestATillWhoseOrdersAllCommitNeverLacksADeposit` |
 | [payroll-does-not-say-why](payroll-does-not-say-why.md) | fixed | `TestAPayrollThatCannotBeginSaysWhy` |
 | [payroll-refuses-ordinary-headings](payroll-refuses-ordinary-headings.md) | fixed | `TestAPayrollAsPeopleWriteItIsPaidAsACleanOne` |
+| [place-called-replicated-later-never-drops](place-called-replicated-later-never-drops.md) | open | [its script](../../internal/lab/bugs/testdata/place-called-replicated-later-never-drops/run) |
 | [plain-await-keeps-dead-waiters](plain-await-keeps-dead-waiters.md) | fixed | `TestAPlainAwaitIsAskedOnce` |
 | [plain-calls-lose-their-wait-for-credit](plain-calls-lose-their-wait-for-credit.md) | partly fixed | `TestTheTimeThatAPlainCallWasLeftUnreadCountsTowardsItsDeadline` |
 | [practice-ends-the-live-mirror](practice-ends-the-live-mirror.md) | fixed | `TestAPracticeDoesNotEndTheMirrorOfARunningCluster` |
 | [printed-id-hides-a-repeated-field](printed-id-hides-a-repeated-field.md) | fixed | `TestAFieldThatIsGivenTwiceIsRefusedBesideAPrintedID` |
 | [pushes-keep-a-ceiling](pushes-keep-a-ceiling.md) | fixed | `TestACeilingGoesThoughOnlyPushesAndPendingAreHeard` |
 | [quiet-shard-floor](quiet-shard-floor.md) | fixed | `TestTheFloorOfAQuietShardRises` |
+| [raise-forgets-a-paid-fee](raise-forgets-a-paid-fee.md) | open | [its script](../../internal/lab/bugs/testdata/raise-forgets-a-paid-fee/run) |
 | [reads-stop-when-disks-stall](reads-stop-when-disks-stall.md) | fixed | `TestReadsAreAnsweredHoweverLongTheLogStalls` |
+| [reads-wait-for-slow-witnesses](reads-wait-for-slow-witnesses.md) | open | [its script](../../internal/lab/bugs/testdata/reads-wait-for-slow-witnesses/run) |
 | [rebuilt-leader-leaves-a-hole](rebuilt-leader-leaves-a-hole.md) | fixed | `TestAShortOutageOfThePlaceLeavesNoHoleThoughAReplicaIsRebuilt` |
 | [recalled-invitations-crowd-out-new-ones](recalled-invitations-crowd-out-new-ones.md) | fixed | `TestAVoterWhoseInvitationsWereDroppedArrivesAgain` |
 | [recover-from-disks-cannot-copy-history](recover-from-disks-cannot-copy-history.md) | fixed | `TestRecoverFromDisksCopiesArchivedHistoryOnRequest` |
@@ -734,6 +764,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [route-puts-a-witness-beside-a-replica](route-puts-a-witness-beside-a-replica.md) | fixed | `TestEveryRouteIsSafeAtEachStepAndEndsFromAnyOfThem` |
 | [same-point-cannot-be-restored-after-a-grow](same-point-cannot-be-restored-after-a-grow.md) | fixed | `TestAGrownClusterGoesBackToItsRestoredPointAsANewOne` |
 | [saved-up-deadlines](saved-up-deadlines.md) | fixed | `TestMembersTakeTurnsAtExpiring` |
+| [second-raise-pays-a-moved-fee-again](second-raise-pays-a-moved-fee-again.md) | open | [its script](../../internal/lab/bugs/testdata/second-raise-pays-a-moved-fee-again/run) |
+| [settlement-of-many-members-times-out](settlement-of-many-members-times-out.md) | open | [its script](../../internal/lab/bugs/testdata/settlement-of-many-members-times-out/run) |
 | [shell-under-a-lock-keeps-the-terminal](shell-under-a-lock-keeps-the-terminal.md) | fixed | `TestAShellUnderALockGivesTheTerminalBack` |
 | [short-lease-crowd-costs-two-leases](short-lease-crowd-costs-two-leases.md) | fixed | `TestADeadCrowdCostsOneGracePeriodWhateverLeasesItAskedFor` |
 | [short-lease-ends-at-a-handover](short-lease-ends-at-a-handover.md) | fixed | `TestALeaseOfASecondOutlastsAHandoverBetweenDistantSites` |
@@ -742,10 +774,12 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [simulator-cuts-a-missing-leader](simulator-cuts-a-missing-leader.md) | fixed | See the entry |
 | [simulator-hides-a-wait-for-the-manifest](simulator-hides-a-wait-for-the-manifest.md) | fixed | See the entry |
 | [slip-lifts-a-required-fee](slip-lifts-a-required-fee.md) | fixed | see the entry |
+| [slow-disks-shut-a-readers-window](slow-disks-shut-a-readers-window.md) | open | [its script](../../internal/lab/bugs/testdata/slow-disks-shut-a-readers-window/run) |
 | [slow-door-reconnect-storm](slow-door-reconnect-storm.md) | partly fixed | `TestABurstAtSlowDoorsFailsNoPaymentAndCausesNoHandshake` |
 | [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | fixed | `TestAShardThatHasJustTurnedSlowDoesNotSplitItsVotes` |
 | [slow-rounds-hold-expiry-up](slow-rounds-hold-expiry-up.md) | fixed | `TestSlowRoundsHaveMoreOverdueEntriesInFlight` |
 | [slow-supervisor-drops-the-job](slow-supervisor-drops-the-job.md) | fixed | `TestASupervisorThatStartsLateGoesByTheNewestOrder` |
+| [slow-voter-holds-up-a-whole-batch](slow-voter-holds-up-a-whole-batch.md) | open | [its script](../../internal/lab/bugs/testdata/slow-voter-holds-up-a-whole-batch/run) |
 | [slower-voter-stays-behind](slower-voter-stays-behind.md) | fixed | `TestAVoterThatHasLostItsQueueIsBehindNoLonger` |
 | [slowness-never-ends-on-a-long-path](slowness-never-ends-on-a-long-path.md) | fixed | See the entry |
 | [small-client-slips](small-client-slips.md) | fixed | `TestScriptsGetJSONAndTheDocumentedExitCodes` |
@@ -784,6 +818,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [vote-advises-asking-by-the-id](vote-advises-asking-by-the-id.md) | fixed | `TestAVoteThatGivesUpDoesNotAdviseAskingByTheIDAlone` |
 | [voter-that-slows-is-refused](voter-that-slows-is-refused.md) | open | `TestAVoterThatComesToThinkSixSecondsLongerIsRefusedNothing` |
 | [waiter-dropped-when-its-door-returns-in-a-cut](waiter-dropped-when-its-door-returns-in-a-cut.md) | fixed | `TestAWaiterIsNotBlamedInACutOnceItsDoorHasBeenAway` |
+| [waiters-dropped-while-all-doors-are-down](waiters-dropped-while-all-doors-are-down.md) | open | [its script](../../internal/lab/bugs/testdata/waiters-dropped-while-all-doors-are-down/run) |
 | [waits-outside-the-deadline](waits-outside-the-deadline.md) | fixed | `TestAPlainCallsWaitForItsTurnCountsTowardsItsDeadline` |
 | [watched-replica-never-catches-up](watched-replica-never-catches-up.md) | fixed | `TestWatchingAReplicaThatIsBehindDoesNotHoldItBack` |
 | [watchers-beyond-the-window-are-never-told](watchers-beyond-the-window-are-never-told.md) | fixed | see the entry |

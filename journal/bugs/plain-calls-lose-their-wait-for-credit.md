@@ -10,7 +10,7 @@
 
 **Test.** `TestTheTimeThatAPlainCallWasLeftUnreadCountsTowardsItsDeadline`.
 
-**What is left.** On four cores of a busy machine, [the same burst](../final-reproductions.md) had late answers in 5 runs of 15: up to 777 calls, and 2.8 s. So had 71c58930, in 3 of 8. It has no test in CI.
+**What is left.** On four cores of a busy machine, [the same burst](../final-reproductions.md) had late answers in 5 runs of 15: up to 777 calls, and 2.8 s. So had 71c58930, in 3 of 8. [Its script](../../internal/lab/bugs/testdata/plain-calls-lose-their-wait-for-credit/run) is expected to fail.
 In two such runs with a trace, some calls ended over 2 s after the time at which the door reckoned that they had come. So the pauses are counted, and probably add up to more than the whole deadline. That is not proved.
 A wrong guess was that a short read clears the count while TCP's window still holds calls back. In eight runs, no count above 3 ms was cleared before the burst's end.
 
