@@ -704,6 +704,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [mixed-age-keys-stop-all-backups](mixed-age-keys-stop-all-backups.md) | fixed | `TestKeysThatCannotBeUsedTogetherAreAMistake` |
 | [moved-fee-makes-a-raise-pay-again](moved-fee-makes-a-raise-pay-again.md) | fixed | `TestARaiseDoesNotPayAgainAFeeThatHasMoved` |
 | [moved-fee-stops-a-full-refund](moved-fee-stops-a-full-refund.md) | fixed | `TestAFeeThatMovedInVersion2CanBeRefunded` |
+| [near-process-starves-a-far-ones-acquire](near-process-starves-a-far-ones-acquire.md) | open | [its script](../../internal/lab/bugs/testdata/near-process-starves-a-far-ones-acquire/run) |
 | [new-voter-makes-a-raise-pay-its-fee-again](new-voter-makes-a-raise-pay-its-fee-again.md) | fixed | `TestANewVoterDoesNotMakeARaisePayItsFeeAgain` |
 | [newborn-shard-is-malformed](newborn-shard-is-malformed.md) | fixed | `TestAShardThatIsListedAndUnbornIsUnavailable` |
 | [newer-cuts-evict-a-backup](newer-cuts-evict-a-backup.md) | fixed | `TestNewerCutsDoNotEvictOneThatIsBeingRead` |

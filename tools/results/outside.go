@@ -147,6 +147,7 @@ var breaks = map[string]string{
 	"machine-restored-with-its-memory":              "P4 P21",
 	"majority-needs-its-witnesses":                  "P7 P117",
 	"move-leaves-a-replica-short":                   "P4 P147",
+	"near-process-starves-a-far-ones-acquire":       "P14",
 	"old-cluster-still-serves":                      "P4 P10 P11 P19 P473",
 	"old-disks-revive-a-moved-seat":                 "P4 P20",
 	"one-clock-behind-moves-deadlines":              "P7 P64 P118",
