@@ -316,7 +316,10 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [pause-at-an-election-pays-an-order-twice](pause-at-an-election-pays-an-order-twice.md) | fixed | `TestAStampThatLagsTakesTheIDClockNoFurther` |
 | [paused-cluster-pays-before-its-mark](paused-cluster-pays-before-its-mark.md) | fixed, as far as the place answers within 3 s | `TestLeadersWaitForAFreshLookAfterAStartOrAPause` |
 | [pay-all-sends-terms-changed-after-the-call](pay-all-sends-terms-changed-after-the-call.md) | fixed | see the entry |
+| [payroll-cuts-an-amount-before-a-word](payroll-cuts-an-amount-before-a-word.md) | fixed | `TestAnAmountIsNotCutBeforeItsCurrency` |
+| [payroll-ignores-a-formatted-payer](payroll-ignores-a-formatted-payer.md) | fixed | `TestAPayerIsReadHoweverItIsFormatted` |
 | [payroll-paid-twice-after-a-restore](payroll-paid-twice-after-a-restore.md) | fixed | `TestAfterARestoreARoundThatLackedFundsPaysNobody` |
+| [payroll-pays-roubles-as-euros](payroll-pays-roubles-as-euros.md) | fixed | `TestAPayrollThatMentionsAnotherCurrencyIsRefused` |
 | [payroll-rewrites-references](payroll-rewrites-references.md) | fixed | `TestAReferenceIsPaidAsItIsWritten` |
 | [payroll-saved-again-is-paid-twice](payroll-saved-again-is-paid-twice.md) | fixed | `TestRunsThatOverlapSendTheSameIDs` |
 | [payroll-takes-a-currency-for-a-reference](payroll-takes-a-currency-for-a-reference.md) | fixed | `TestAColumnIsUsedForWhatItIsOrRefusedByName` |
@@ -619,6 +622,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [backups-by-hand-stop-all-expiry](backups-by-hand-stop-all-expiry.md) | open | [its script](../../internal/lab/bugs/testdata/backups-by-hand-stop-all-expiry/run) |
 | [bank-gateway-holds-up-a-rotation](bank-gateway-holds-up-a-rotation.md) | fixed | `TestABanksGatewayTakesUpItsRenewedCertificate` |
 | [barred-waiter-still-ends-the-holders-job](barred-waiter-still-ends-the-holders-job.md) | open | [its script](../../internal/lab/bugs/testdata/barred-waiter-still-ends-the-holders-job/run) |
+| [begun-payroll-is-refused-after-the-upgrade](begun-payroll-is-refused-after-the-upgrade.md) | fixed | `TestWhatTheThirdReleaseBeganIsReadAsItWasThen` |
 | [blackout-drops-a-reconnecting-crowd](blackout-drops-a-reconnecting-crowd.md) | open | [its script](../../internal/lab/bugs/testdata/blackout-drops-a-reconnecting-crowd/run) |
 | [bucket-to-folder-stops-backups](bucket-to-folder-stops-backups.md) | fixed | `TestAServerThatHasUsedABucketMayMoveToAnEmptyFolder` |
 | [busy-client-stays-at-a-cut-off-door](busy-client-stays-at-a-cut-off-door.md) | fixed | `TestABusyClientLeavesADoorThatIsCutOffFromACallsShard` |

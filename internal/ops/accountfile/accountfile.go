@@ -52,11 +52,7 @@ func readFile[T any](path string, parse func([]byte) (T, error)) (none T, _ erro
 }
 
 func parse(data []byte, notation amount.Notation) (File, error) {
-	s, err := accounts.readSheet(data)
-	if err != nil {
-		return File{}, err
-	}
-	l, rows, err := accounts.layoutOf(s, notation)
+	l, rows, err := accounts.read(data, notation)
 	if err != nil {
 		return File{}, err
 	}

@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/amount"
 )
@@ -28,7 +27,7 @@ func (l *layout) checkWhole(cells []string, i int, code string) error {
 	if err != nil {
 		return err
 	}
-	next := strings.TrimRightFunc(strings.TrimSuffix(strings.ToUpper(cells[i+1]), code), func(r rune) bool { return unicode.In(r, unicode.Sc, unicode.Z) })
+	next := beforeCurrency(cells[i+1], code)
 	if rest := cell + "," + strings.Join(cells[i+1:], ","); inLakhs.MatchString(rest) {
 		return fmt.Errorf("%s could be one amount, or several cells: write the amount with no comma, or separate the cells with semicolons", inLakhs.FindString(rest))
 	}

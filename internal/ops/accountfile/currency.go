@@ -17,20 +17,38 @@ type label string
 
 var (
 	listed = amount.Decimals()
-	// wordCodes are codes that are also words or names. They count only in capitals, and in a title only after one of leadIns.
+	// wordCodes are codes that are also words or names. They count only in capitals.
 	wordCodes = strings.Fields("ALL BAM BOB COP CUP GEL MAD MOP PEN RON RUB SOS TOP TRY")
-	leadIns   = strings.Fields("in currency Currency CURRENCY ccy Ccy CCY")
-	// signsOfWords has the sign that each word stands for.
-	signsOfWords = map[string]string{
-		"euro": "€", "euros": "€", "dollar": "$", "dollars": "$", "pound": "£", "pounds": "£", "yen": "¥", "yuan": "¥", "francs": "CHF",
-		"rupee": "₹", "rupees": "₹", "kr": "kr", "krona": "kr", "kronor": "kr", "krone": "kr", "kroner": "kr", "zł": "zł", "kč": "Kč",
-	}
+	// signsOfWords has the signs, or else the codes, that each word stands for.
+	signsOfWords = byWord(map[string]string{
+		"euro euros": "€", "dollar dollars": "$", "pound pounds": "£", "sterling": "GBP", "yen yuan": "¥", "renminbi": "CNY", "franc francs": "CHF XAF XOF",
+		"rupee rupees": "₹ Rs", "kr krona kronor krone kroner": "kr", "zł zloty zlotys złoty": "zł", "kč koruna": "Kč", "forint forints": "HUF",
+		"peso pesos": "ARS CLP COP CUP DOP MXN PHP UYU", "rouble roubles ruble rubles": "RUB BYN", "lira": "TRY", "reais": "BRL", "dirham dirhams": "AED MAD",
+		"dinar dinars": "BHD DZD IQD JOD KWD LYD RSD TND", "riyal riyals": "QAR SAR", "shekel shekels": "ILS", "baht": "THB", "ringgit": "MYR", "rupiah": "IDR", "naira": "NGN",
+	})
+	// codesOfCountries tells one dollar from another, by the word before it.
+	codesOfCountries = byWord(map[string]string{
+		"us united states american": "USD", "canadian": "CAD", "australian": "AUD", "new zealand": "NZD", "singapore": "SGD", "hong kong": "HKD", "swiss": "CHF",
+		"british": "GBP", "egyptian": "EGP", "swedish": "SEK", "norwegian": "NOK", "danish": "DKK", "icelandic": "ISK", "czech": "CZK", "polish": "PLN", "hungarian": "HUF",
+		"japanese": "JPY", "chinese": "CNY", "indian": "INR", "pakistani": "PKR", "mexican": "MXN", "philippine": "PHP", "russian": "RUB", "turkish": "TRY",
+	})
 	signed = regexp.MustCompile(`^[A-Z]{0,2}\p{Sc}$`)
 	// wordsAndSigns finds what may be a label. A sign has the capitals before it, as in US$.
 	wordsAndSigns = regexp.MustCompile(`(?:\b[A-Z]{1,2})?\p{Sc}|\pL+`)
 	// labelled cuts an amount into its sign or bracket, a label, its number, a label, and what closes it.
 	labelled = regexp.MustCompile(`^([-+(\x{2212}]?)([\pL\p{Sc}]*)[\s\pZ]*([-(\x{2212}]?\d(?:.*\d)?)[\s\pZ]*([\pL\p{Sc}]*)\.?([-)]?)$`)
 )
+
+// byWord gives each word of a key an entry of its own.
+func byWord(grouped map[string]string) map[string]string {
+	single := map[string]string{}
+	for words, meaning := range grouped {
+		for word := range strings.FieldsSeq(words) {
+			single[word] = meaning
+		}
+	}
+	return single
+}
 
 func namesCurrency(text string) bool {
 	code := strings.ToUpper(text)
@@ -49,7 +67,11 @@ func (l label) means(code string) bool {
 		return false
 	}
 	sign := fmt.Sprint(iso.NarrowSymbol(unit))
-	return text == sign || text == fmt.Sprint(iso.Symbol(unit)) || signsOfWords[strings.ToLower(text)] == sign
+	if country, name, found := strings.Cut(strings.ToLower(text), " "); found {
+		return codesOfCountries[country] == code && label(name).means(code)
+	}
+	meanings := strings.Fields(signsOfWords[strings.ToLower(text)])
+	return text == sign || text == fmt.Sprint(iso.Symbol(unit)) || slices.Contains(meanings, sign) || slices.Contains(meanings, code)
 }
 
 // checkCurrency refuses a heading that names a currency which is not known to be this one.
@@ -85,53 +107,4 @@ func withoutLabel(cell, code string) (string, error) {
 		}
 	}
 	return parts[1] + parts[3] + parts[5], nil
-}
-
-// checkUnnamedCurrencies refuses a payroll that gives another currency where no heading says so: in a title or a comment, or in a column that is ignored.
-func (l *layout) checkUnnamedCurrencies(rows []row, code string) error {
-	if at := l.index(currency); at >= 0 && !slices.Contains(cellsOf(rows, at), "") {
-		return nil
-	}
-	foreign := func(text string) bool { return namesCurrency(text) && !label(text).means(code) }
-	for _, r := range l.titles {
-		words := wordsAndSigns.FindAllString(strings.Join(r.cells, " "), -1)
-		for i, word := range words {
-			ledIn := i > 0 && slices.Contains(leadIns, words[i-1])
-			if foreign(word) && (ledIn || !slices.Contains(wordCodes, word)) {
-				return fmt.Errorf("line %d: the %s names the currency %s, and the payer's is %s: remove that if the amounts are in %[4]s", r.line, r.kind(), word, code)
-			}
-		}
-	}
-	for i, c := range l.columns {
-		if c.field != ignored {
-			continue
-		}
-		cells := row{cells: cellsOf(rows, i)}
-		at := slices.IndexFunc(cells.cells, func(cell string) bool { return foreign(withoutCountry(cell)) })
-		named := cells.count(func(cell string) bool { return namesCurrency(withoutCountry(cell)) })
-		if at >= 0 && 2*named >= cells.count(isFilled) {
-			return fmt.Errorf("line %d: the column %q has %s, and the payer's currency is %s: make a file for each, or remove the column if it is not the amounts' currency",
-				rows[at].line, c.heading, cells.cells[at], code)
-		}
-	}
-	return nil
-}
-
-// withoutCountry returns the last word of a currency's name, such as "US Dollar", and any other cell whole.
-func withoutCountry(cell string) string {
-	if _, name, _ := strings.Cut(cell, " "); signsOfWords[strings.ToLower(name)] != "" {
-		return name
-	}
-	return cell
-}
-
-// cellsOf returns one column, with a cell for each row.
-func cellsOf(rows []row, column int) []string {
-	cells := make([]string, len(rows))
-	for i, r := range rows {
-		if column < len(r.cells) {
-			cells[i] = r.cells[column]
-		}
-	}
-	return cells
 }

@@ -104,7 +104,7 @@ func TestAPayrollThatSaysItMeansSomethingElseIsRefused(t *testing.T) {
 		"Currency: TRY\nAccount,Amount\n100,1.00":              "the title names the currency TRY",
 		"Currency,RON\nAccount,Amount\n100,1.00":               "the title names the currency RON",
 		"Wages in RUB\n100,1.00":                               "the title names the currency RUB",
-		"Wages in Swiss francs\nAccount,Amount\n100,1.00":      "the title names the currency francs",
+		"Wages in Swiss francs\nAccount,Amount\n100,1.00":      "the title names the currency Swiss francs",
 		"Wages in USD\nAccount,Amount,Currency\n100,1.00,":     "the title names the currency USD",
 		"Account,Amount,Unit\n100,1.00,US Dollar":              `the column "Unit" has US Dollar`,
 		"Source account,Account,Amount\n9,100,1.00":            "FROM is 9",

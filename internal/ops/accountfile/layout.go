@@ -67,8 +67,12 @@ type layout struct {
 	mark      amount.Mark
 }
 
-// layoutOf returns a sheet's layout, and the rows that have accounts.
-func (f *form) layoutOf(s sheet, notation amount.Notation) (*layout, []row, error) {
+// read returns a file's layout, and the rows that have accounts.
+func (f *form) read(data []byte, notation amount.Notation) (*layout, []row, error) {
+	s, err := f.readSheet(data)
+	if err != nil {
+		return nil, nil, err
+	}
 	l := &layout{form: f, separator: s.separator, mark: notation.Mark}
 	at := f.findHeadings(s.rows)
 	if at < 0 {

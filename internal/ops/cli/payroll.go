@@ -72,8 +72,14 @@ func (r *run) readOrder(t *termFlags) (payroll.Order, error) {
 	if t.currency != "" && t.currency != account.Currency {
 		return order, fmt.Errorf("--currency is %s, and account %d is in %s", t.currency, t.from, account.Currency)
 	}
-	file, err := accountfile.ReadPayroll(t.file, account.Currency, amount.Notation{Unit: t.unit, Mark: t.mark})
-	if err != nil {
+	notation := amount.Notation{Unit: t.unit, Mark: t.mark}
+	if _, err := os.Stat(recordOf(t.file)); err == nil {
+		order.EarlierLines, _ = accountfile.ReadAsEarlier(t.file, account.Currency, notation) // if that fails, no earlier release began it
+	}
+	file, err := accountfile.ReadPayroll(t.file, account.Currency, notation)
+	if err != nil && len(order.EarlierLines) > 0 && begun(t.file) {
+		file.Lines = order.EarlierLines // the record refuses any but its own
+	} else if err != nil {
 		return order, err
 	}
 	if doubt := cmp.Or(file.Doubt, file.CheckPayer(t.from)); doubt != nil && !begun(t.file) {
@@ -84,7 +90,6 @@ func (r *run) readOrder(t *termFlags) (payroll.Order, error) {
 	}
 	r.noteSkipped(t.file, file.Skipped)
 	order.Lines = file.Lines
-	order.EarlierLines = file.EarlierLines
 	order.Shared.Voters, err = parseAll(t.voters, client.ParseParty)
 	return order, err
 }

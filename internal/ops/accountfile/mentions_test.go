@@ -1,0 +1,90 @@
+package accountfile
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/amount"
+)
+
+func expectPaid(t *testing.T, cases map[string]string) {
+	t.Helper()
+	for text, want := range cases {
+		if got := paid(text, amount.Notation{Unit: amount.Major, Mark: amount.Point}); !strings.Contains(got, want) {
+			t.Errorf("%q gave %s; want %s", text, got, want)
+		}
+	}
+}
+
+func TestAPayrollThatMentionsAnotherCurrencyIsRefused(t *testing.T) {
+	const rows, column = "\nAccount,Amount\n100,1.00", "Account,Amount,Paid in\n100,1.00,"
+	expectPaid(t, map[string]string{
+		"Payroll January 2027 (RUB)" + rows:            "names the currency RUB",
+		"TRY payroll" + rows:                           "names the currency TRY",
+		"AMOUNTS IN RUB FOR MAY" + rows:                "names the currency RUB",
+		"Wages (ALL)" + rows:                           "names the currency ALL",
+		"# All amounts are RON" + rows:                 "names the currency RON",
+		"Wages in pesos" + rows:                        "names the currency pesos",
+		column + "USD - US Dollar":                     "has USD - US Dollar",
+		column + "Swiss franc":                         "has Swiss franc",
+		column + "Pound sterling":                      "has Pound sterling",
+		column + "United States dollar":                "has United States dollar",
+		column + "in USD":                              "has in USD",
+		column + "cash\n101,1.00,USD\n102,1.00,cheque": "line 3",
+		"100,1.00,US dollars":                          "could be a currency",
+
+		"ALL staff" + rows:                             "100:100:",
+		column + "EUR - Euro":                          "100:100:",
+		column + "Mary Sterling":                       "100:100:",
+		column + "PHP developer":                       "100:100:",
+		column + "Pound\n101,1.00,Ash\n102,1.00,Smith": "100:100:",
+	})
+}
+
+func TestOneCountrysDollarIsNotAnothers(t *testing.T) {
+	for title, refused := range map[string]bool{"Wages in Canadian dollars": true, "Wages in pesos": true, "Wages in US dollars": false, "Wages in dollars": false} {
+		file, err := parsePayroll([]byte(title+"\nAccount,Amount\n100,1.00"), "USD", amount.Notation{})
+		if err != nil || (file.Doubt != nil) != refused {
+			t.Errorf("%q, from an account in USD, gave %v and %v", title, err, file.Doubt)
+		}
+	}
+}
+
+func TestAnAmountIsNotCutBeforeItsCurrency(t *testing.T) {
+	expectPaid(t, map[string]string{
+		"100,1,250 euros":      "the one amount 1250.00 EUR",
+		"100,1,250 USD":        "the one amount 1250.00 EUR",
+		"100,1,250 US dollars": "the one amount 1250.00 EUR",
+		"100,1,250eur":         "the one amount 1250.00 EUR",
+		"Account,Amount,Reference\n100,1,250.00 euros": "the one amount 1250.00 EUR",
+		"100,1,250 hours": "100:100:250 hours",
+	})
+}
+
+func TestAPayerIsReadHoweverItIsFormatted(t *testing.T) {
+	from := func(cell string) string { return "From,Account,Amount\n" + cell + ",100,1.00" }
+	expectPaid(t, map[string]string{
+		from(`"8,008"`):     "FROM is 8008",
+		from("1.23457E+11"): "may be another payer",
+		from("7.00"):        "100:100:",
+		from("ACME"):        "100:100:",
+		from("2027-01-01"):  "100:100:",
+		from("1.1.2027"):    "100:100:",
+	})
+}
+
+func TestWhatTheThirdReleaseBeganIsReadAsItWasThen(t *testing.T) {
+	for text, want := range map[string]string{
+		"Account,Amount,Reference\n100,500,17":                  "[{2 100 50000 17}]",
+		"Account,Amount,Ref\n100,500.00,M\xfcller":              "[{2 100 50000 }]",
+		"Account,Amount,From,Payer\n100,500.00,2027-01-01,ACME": "[{2 100 50000 }]",
+		"Account,Amount,CCY\n100,500.00,978":                    "[{2 100 50000 }]",
+		"100,500.00,EUR\n100,500.00,":                           "[{1 100 50000 EUR} {2 100 50000 }]",
+	} {
+		lines, err := parseAsEarlier([]byte(text), "EUR", amount.Notation{Unit: amount.Major})
+		if got := fmt.Sprint(lines); err != nil || got != want {
+			t.Errorf("%q gave %s and %v; want %s", text, got, err, want)
+		}
+	}
+}
