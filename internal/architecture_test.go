@@ -32,6 +32,9 @@ func architecture(t *testing.T) string {
 // packages returns the packages under internal, without those that only help tests.
 func packages() (all []*build.Package) {
 	filepath.WalkDir(".", func(dir string, _ fs.DirEntry, _ error) error {
+		if filepath.Base(dir) == "testdata" { // as the go command does
+			return fs.SkipDir
+		}
 		pkg, err := build.ImportDir(dir, 0)
 		if err == nil && dir != "." && !strings.HasSuffix(dir, "test") {
 			all = append(all, pkg)
