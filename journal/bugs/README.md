@@ -525,6 +525,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [invitations-starve-voter](invitations-starve-voter.md) | fixed | `TestOneMembersPaymentsLeaveWatchesForAnothers` |
 | [java-bank-hangs-on-half-an-answer](java-bank-hangs-on-half-an-answer.md) | fixed | its script |
 | [killed-grow-leaves-old-bundles](killed-grow-leaves-old-bundles.md) | fixed | `TestAGrowthThatWasKilledBeforeItWroteTheBundlesGoesOn` |
+| [large-leftover-never-arrives](large-leftover-never-arrives.md) | fixed | `TestAnAsideDeliversMoreThanTheSocketsHold` |
 | [largest-limit-overflows](largest-limit-overflows.md) | fixed | `TestTheLargestIntegerIsNoLimit` |
 | [late-duplicates-leave-no-relay](late-duplicates-leave-no-relay.md) | fixed | `TestLateDuplicatesDoNotMakeASoundPathLag` |
 | [late-replica-vouched-still-splits](late-replica-vouched-still-splits.md) | fixed | `TestANewDiskIsNotVouchedForWhileTheOthersMayHaveGoneOn` |

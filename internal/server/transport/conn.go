@@ -106,6 +106,14 @@ type corked struct {
 	mu        sync.Mutex // TLS also writes while it reads
 	gathering bool
 	gathered  []byte
+	blocking  bool
+}
+
+// block makes every later write wait for the kernel, as a plain socket's does. So nothing piles up, and closing drops nothing.
+func (c *corked) block() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.blocking = true
 }
 
 func (c *corked) cork() {
@@ -117,6 +125,10 @@ func (c *corked) cork() {
 func (c *corked) Write(b []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.blocking {
+		c.Wait()
+		return c.Conn.Write(b)
+	}
 	if !c.gathering {
 		return c.Queue.Write(b)
 	}

@@ -161,6 +161,7 @@ func (t *Transport) answer(ctx context.Context, s *accept.Stranger) {
 	switch {
 	case err != nil:
 	case secure.ConnectionState().NegotiatedProtocol != "":
+		queue.block()
 		_ = t.Asides[secure.ConnectionState().NegotiatedProtocol].run(secure) // the caller tries again
 	default:
 		t.report(ctx, s.RemoteAddr().String(), t.serve(ctx, &conn{corked: queue, secure: secure}))
