@@ -355,6 +355,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [revoke-server-wait-never-ends](revoke-server-wait-never-ends.md) | fixed | `TestTheWaitOfARevocationComesAfterTheServersNewStart` |
 | [revoked-payment-is-blamed-on-room](revoked-payment-is-blamed-on-room.md) | fixed | `TestAnAbortForARevocationIsExplainedAsOne` |
 | [sale-begun-before-activation-cannot-be-refunded](sale-begun-before-activation-cannot-be-refunded.md) | fixed | `TestARestoredShardDatesItsIDClockBeforeItsActivation` |
+| [screening-answer-omits-credits](screening-answer-omits-credits.md) | fixed | `TestAnAnswerThatWaitedForAScreeningHasEveryCredit` |
 | [second-raise-dodges-a-new-fee](second-raise-dodges-a-new-fee.md) | fixed | `TestASecondRaiseOwesAFeeThatNoCaptureHasPaid` |
 | [second-restore-brings-a-mistake-back](second-restore-brings-a-mistake-back.md) | fixed | `TestASecondRestoreDoesNotBringBackWhatTheFirstUndid` |
 | [servers-role-told-to-vouch-again](servers-role-told-to-vouch-again.md) | fixed | TestARoleThatCannotRepeatRevocationsIsToldWhoCan (removed with `--accept-loss`) |

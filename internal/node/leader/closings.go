@@ -70,7 +70,12 @@ func (l *Leader) upToDate(held heldClosing) call.Answer {
 	}
 	// The answer to a change keeps the controls and delegates that it made, though a later one may have replaced them.
 	shown, now := *changed, l.shard.Ledger.Account(changed.ID)
-	if !shown.Closing || !now.Closing { // credits are allowed, and the amounts may be below the floor that it shows
+	if _, screens := held.ask.call.Request.(*call.SetScreening); screens && now.ScreeningVersion == shown.ScreeningVersion {
+		return now
+	}
+	stillClosing := shown.Closing && now.Closing
+	stillScreened := shown.Screened && now.Screened && shown.Floor == now.Floor
+	if !stillClosing && !stillScreened { // credits are allowed, and the amounts may be below the floor that it shows
 		return changed
 	}
 	shown.Balance, shown.Held, shown.Incoming = now.Balance, now.Held, now.Incoming
