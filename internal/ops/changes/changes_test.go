@@ -16,6 +16,7 @@ import (
 
 	"filippo.io/age"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/warehouse"
 	"github.com/tollgate-clearing/tollgate/internal/ops/changes"
@@ -314,12 +315,18 @@ func TestOfBackupsInOneMillisecondTheLastIsUsed(t *testing.T) {
 }
 
 func TestAPlaceWithoutBackupsIsRefused(t *testing.T) {
-	t.Parallel()
-	r := newWorld(t, 1).reader()
-	r.mustFail("of every shard yet")
-	r.o.From = t.TempDir()
-	r.o.Follow = true
-	r.mustFail("backups.address")
+	bubbletest.Run(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		r := w.reader()
+		r.mustFail("of every shard yet")
+		w.shipAll()
+		r.o.Follow = true
+		r.o.Cluster = "0123456789abcdef"
+		r.mustFail("check --cluster-id")
+		r.o.Cluster = ""
+		r.o.From = t.TempDir()
+		r.mustFail("backups.address")
+	})
 }
 
 func TestADamagedLogIsPassedAtTheNextBackupAndADamagedBackupForAnEarlier(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"filippo.io/age"
 
@@ -16,8 +17,12 @@ import (
 
 // This is where a stream with no cursor begins, and where one goes on when its logs do not.
 
+// firstLogWithin is how long a reader that may wait gives a cluster to show that it uses the place. A shard ships a log each second.
+const firstLogWithin = 30 * time.Second
+
 // openFirst returns the cut at Since, or else the earliest that the newest bases give. The oldest might expire while all of history is restated.
 func (s *stream) openFirst(ctx context.Context) (*cut, error) {
+	began := time.Now()
 	for {
 		bases, err := s.bases(ctx, "")
 		if err != nil {
@@ -27,27 +32,60 @@ func (s *stream) openFirst(ctx context.Context) (*cut, error) {
 		if err != nil {
 			return nil, err
 		}
-		for _, cluster := range slices.Backward(clusters) {
-			plan, err := s.place.PlanFrom(ctx, only(cluster, bases), s.Since)
-			if errors.Is(err, backup.ErrNoPlan) {
-				continue
-			} else if err != nil {
+		cluster, plan, err := s.newestPlan(ctx, clusters, bases)
+		if errors.Is(err, backup.ErrNoPlan) {
+			if err := s.awaitBackups(ctx, len(clusters) > 0, time.Since(began)); err != nil {
 				return nil, err
 			}
-			if s.Since.IsZero() {
-				plan.Below = slices.MaxFunc(plan.Shards, func(a, b backup.Run) int { return byClock(a.Base, b.Base) }).At.Clock + 1
-			} else if err := s.showBeginning(point{cluster, plan.Below}, plan.Shards); err != nil {
-				return nil, err
-			}
-			return s.open(ctx, point{cluster, plan.Below})
-		}
-		if !s.Since.IsZero() {
-			return nil, fmt.Errorf("the logs in %s do not reach back to that time: give a later one, or leave out --since to have all of history", s.place)
-		}
-		if err := s.await(ctx, fmt.Errorf("%s does not have a backup and logs of every shard yet: see tollgate status", s.place)); err != nil {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
+		if s.Since.IsZero() {
+			plan.Below = slices.MaxFunc(plan.Shards, func(a, b backup.Run) int { return byClock(a.Base, b.Base) }).At.Clock + 1
+		} else if err := s.showBeginning(point{cluster, plan.Below}, plan.Shards); err != nil {
+			return nil, err
+		}
+		return s.open(ctx, point{cluster, plan.Below})
 	}
+}
+
+// newestPlan returns the way to the newest cut that is no later than Since. It returns backup.ErrNoPlan only if there is no cut at all.
+func (s *stream) newestPlan(ctx context.Context, clusters []string, bases []*backup.Base) (string, backup.Plan, error) {
+	hasLater := false
+	for _, cluster := range slices.Backward(clusters) {
+		plan, err := s.place.PlanFrom(ctx, only(cluster, bases), time.Time{})
+		if err == nil && !s.Since.IsZero() { // in this order, since the first logs may come in between
+			hasLater = true
+			plan, err = s.place.PlanFrom(ctx, only(cluster, bases), s.Since)
+		}
+		if !errors.Is(err, backup.ErrNoPlan) {
+			return cluster, plan, err
+		}
+	}
+	if hasLater {
+		return "", backup.Plan{}, fmt.Errorf("the logs in %s do not reach back to that time: give a later one, or leave out --since to have all of history", s.place)
+	}
+	return "", backup.Plan{}, backup.ErrNoPlan
+}
+
+// awaitBackups is for a place that has no cut. A cluster serves before anything of it has come there, and until then the place looks like a wrong one.
+func (s *stream) awaitBackups(ctx context.Context, hasBases bool, waited time.Duration) error {
+	hasLogs, err := s.place.HasLogs(ctx, s.Cluster)
+	if err != nil {
+		return err
+	}
+	if hasBases || hasLogs {
+		return s.await(ctx, fmt.Errorf("%s does not have a backup and logs of every shard yet: see tollgate status", s.place))
+	}
+	unused := fmt.Errorf("%s has no backups that a cluster ships its logs to: unless the cluster has only just started, give the backups.address of its file, and add one there if it has none", s.place)
+	if s.Cluster != "" {
+		unused = fmt.Errorf("%s has no backup of cluster %s: unless that has only just started, check --cluster-id", s.place, s.Cluster)
+	}
+	if waited >= firstLogWithin {
+		return unused
+	}
+	return s.await(ctx, unused)
 }
 
 // showBeginning gives a cursor at once, since the cut may take long to load.
@@ -59,19 +97,16 @@ func (s *stream) showBeginning(at point, runs []backup.Run) error {
 	return s.print(out.Bytes())
 }
 
-// lineOfClusters returns the cluster to read, after those that it has replaced.
+// lineOfClusters returns the cluster to read, after those that it has replaced. It returns none if that has no base.
 func (s *stream) lineOfClusters(ctx context.Context, bases []*backup.Base) (clusters []string, _ error) {
-	if len(bases) == 0 {
-		return nil, fmt.Errorf("%s has no backups that a cluster ships its logs to: give the backups.address of the cluster file, and add one there if it has none", s.place)
-	}
-	last := bases[len(bases)-1]
+	its := bases
 	if s.Cluster != "" {
-		its := only(s.Cluster, bases)
-		if len(its) == 0 {
-			return nil, fmt.Errorf("%s has no backup of cluster %s: check --cluster-id", s.place, s.Cluster)
-		}
-		last = its[len(its)-1]
+		its = only(s.Cluster, bases)
 	}
+	if len(its) == 0 {
+		return nil, nil
+	}
+	last := its[len(its)-1]
 	for _, b := range bases {
 		if slices.Contains(clusters, b.Cluster) || b.Cluster == last.Cluster || byClock(b, last) > 0 {
 			continue

@@ -61,6 +61,11 @@ func (p Place) Logs(ctx context.Context, of Source, from domain.IDTime) iter.Seq
 	}
 }
 
+// HasLogs reports whether a cluster, or with no id any cluster, has shipped a log that is still there.
+func (p Place) HasLogs(ctx context.Context, cluster string) (bool, error) {
+	return p.hasAnyIn(ctx, path.Join("logs", cluster))
+}
+
 // ReadLog returns a log's entries.
 func (p Place) ReadLog(ctx context.Context, l Log, keys []age.Identity) (*shipper.Piece, error) {
 	compressed, err := p.Read(ctx, []Object{l.Object}, l.Sealed, keys)
