@@ -19,8 +19,8 @@ import (
 const (
 	pollInterval    = 20 * time.Millisecond
 	describeTimeout = 2 * time.Second
-	// patience bounds each wait. It is long enough for a busy machine with two cores.
-	patience = 2 * time.Minute
+	// Patience bounds each wait. It is long enough for a busy machine with two cores.
+	Patience = 2 * time.Minute
 )
 
 func (c *Cluster) dial(address string) (*grpc.ClientConn, error) {
@@ -260,7 +260,7 @@ func (c *Cluster) ready(shard domain.ShardID, states map[domain.MachineID]*pb.Se
 // Poll calls try until it returns nil. When the context ends, or after two
 // minutes, it returns try's last error.
 func Poll(ctx context.Context, try func() error) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
 	for {
 		err := try()

@@ -98,10 +98,20 @@ func Revoke(t testing.TB, c *localcluster.Cluster, name string) {
 	}
 }
 
-// Eventually fails the test unless try comes to return nil.
+// Eventually fails the test unless try comes to return nil. Its context ends with the test, or once one try has lasted as long as the whole wait may.
 func Eventually(t testing.TB, try func(context.Context) error) {
 	t.Helper()
-	check(t, localcluster.Poll(t.Context(), func() error { return try(t.Context()) }))
+	ctx, cancel := context.WithCancel(t.Context())
+	t.Cleanup(cancel)
+	began, tries := time.Now(), 0
+	err := localcluster.Poll(ctx, func() error {
+		tries++
+		defer time.AfterFunc(localcluster.Patience, cancel).Stop()
+		return try(ctx)
+	})
+	if err != nil {
+		t.Fatalf("gave up after %d tries in %v: %v", tries, time.Since(began).Round(time.Second), err)
+	}
 }
 
 func dial(t testing.TB, c *localcluster.Cluster, credentials string, cfg client.Config) *client.Client {
