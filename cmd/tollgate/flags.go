@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/pflag"
 )
 
-// mayBeEmpty are the flags for which an empty value is harmless, or is refused in better words. For any other it is
+// mayBeEmpty are the flags for which an empty value is harmless, undoes a setting, or is refused in better words. For any other it is
 // a script's mistake, such as a variable that was not set. To take it for the default would drop a voter, or a backup's key.
-var mayBeEmpty = []string{"memo", "reference", "cursor", "id", "key"}
+var mayBeEmpty = []string{"memo", "reference", "cursor", "id", "key", "at", "names", "proxies"}
 
 // seemsAList are the flags that people repeat to mean "this too", as they do a payer's --from. Any other may be repeated to override a script's default.
 var seemsAList = []string{"file", "to", "amount", "voter", "revoked"}
