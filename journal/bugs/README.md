@@ -210,6 +210,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [bank-reads-terms-it-never-asked-for](bank-reads-terms-it-never-asked-for.md) | fixed | `TestABankBooksACommitThatItHadInDoubtUnderAnotherDigest` |
 | [bank-signs-a-sale-as-a-refund](bank-signs-a-sale-as-a-refund.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
 | [capture-of-unproposed-id](capture-of-unproposed-id.md) | fixed | `TestACaptureOfAnAuthorisationThatWasVoidedBeforeItArrivedIsAborted` |
+| [changes-refuses-a-new-clusters-place](changes-refuses-a-new-clusters-place.md) | fixed | `TestAReaderThatIsEarlyWaitsForTheFirstBackups` |
 | [check-only-opens-accounts-on-an-old-server](check-only-opens-accounts-on-an-old-server.md) | fixed | its script |
 | [clocks-behind-past-their-midnight-begin-a-day](clocks-behind-past-their-midnight-begin-a-day.md) | fixed | `TestNoLeapFromAnEarlierDateEndsTheDay` |
 | [clocks-put-right-begin-a-day](clocks-put-right-begin-a-day.md) | fixed | `TestClocksThatWereBehindBeginNoDayWhenTheyArePutRight` |
@@ -320,6 +321,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [payroll-ignores-a-formatted-payer](payroll-ignores-a-formatted-payer.md) | fixed | `TestAPayerIsReadHoweverItIsFormatted` |
 | [payroll-paid-twice-after-a-restore](payroll-paid-twice-after-a-restore.md) | fixed | `TestAfterARestoreARoundThatLackedFundsPaysNobody` |
 | [payroll-pays-roubles-as-euros](payroll-pays-roubles-as-euros.md) | fixed | `TestAPayrollThatMentionsAnotherCurrencyIsRefused` |
+| [payroll-pays-us-dollars-as-pesos](payroll-pays-us-dollars-as-pesos.md) | fixed | `TestOneCountrysDollarIsNotAnothers` |
 | [payroll-rewrites-references](payroll-rewrites-references.md) | fixed | `TestAReferenceIsPaidAsItIsWritten` |
 | [payroll-saved-again-is-paid-twice](payroll-saved-again-is-paid-twice.md) | fixed | `TestRunsThatOverlapSendTheSameIDs` |
 | [payroll-takes-a-currency-for-a-reference](payroll-takes-a-currency-for-a-reference.md) | fixed | `TestAColumnIsUsedForWhatItIsOrRefusedByName` |
@@ -611,6 +613,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [act-unrecorded-after-a-stop](act-unrecorded-after-a-stop.md) | fixed | `TestAnActIsRecordedThoughItsServerStopsFirst` |
 | [acts-leaves-children-out](acts-leaves-children-out.md) | fixed | `TestGrowthOutlivesAServerThatIsLostBeforeItsChildIsFounded` |
 | [acts-that-mislead](acts-that-mislead.md) | fixed | `TestAHandOverIsOnRecordWithItsShardUnlessItIsToItself` |
+| [advertise-cannot-be-undone](advertise-cannot-be-undone.md) | fixed | `TestEmptyFlagsUndoWhatWasAdvertised` |
 | [archive-keeps-a-draft](archive-keeps-a-draft.md) | refuted | `TestADraftThatACrashHasLeftHindersNoUploadOrExport` |
 | [audit-fails-at-a-pile-up](audit-fails-at-a-pile-up.md) | fixed | `TestTheSummaryOfAPileUpCanBeRead` |
 | [audit-finds-the-checkers-own-damage](audit-finds-the-checkers-own-damage.md) | fixed | `TestAnAuditMayFindOnlyTheDamageThatAFaultDidAndOnlyOnce` |

@@ -6,8 +6,8 @@
 
 **Cause.** Fourteen codes that are also words counted in a title only after "in" or "currency". A cell counted only if it was one label, and half of its column was too. Few names of currencies were known.
 
-**Fix.** One function, `labelsIn`, finds the currencies in a title, a cell, a reference with no heading and the end of a cut amount. Every code in capitals counts, but for ALL and TOP before another word. A cell counts if it says nothing else, and one with a code needs no others beside it. A country tells one dollar from another. Names are known only in English, and only those of some thirty currencies.
+**Fix.** One function, `labelsIn`, finds the currencies in a title, a cell, a reference with no heading and the end of a cut amount. Every code in capitals counts, but for ALL and TOP before another word. A cell counts if it says nothing else, and one with a code needs no others beside it. Only common English names are known.
 
-**Test.** `TestAPayrollThatMentionsAnotherCurrencyIsRefused`, `TestOneCountrysDollarIsNotAnothers`.
+**Test.** `TestAPayrollThatMentionsAnotherCurrencyIsRefused`.
 
 **Cost.** A title such as `BOB SMITH`, or a column of initials with `AMD` in it, is refused with a message that names it.

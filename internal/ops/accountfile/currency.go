@@ -19,12 +19,14 @@ var (
 	listed = amount.Decimals()
 	// wordCodes are codes that are also words or names. They count only in capitals.
 	wordCodes = strings.Fields("ALL BAM BOB COP CUP GEL MAD MOP PEN RON RUB SOS TOP TRY")
-	// signsOfWords has the signs, or else the codes, that each word stands for.
-	signsOfWords = byWord(map[string]string{
-		"euro euros": "€", "dollar dollars": "$", "pound pounds": "£", "sterling": "GBP", "yen yuan": "¥", "renminbi": "CNY", "franc francs": "CHF XAF XOF",
-		"rupee rupees": "₹ Rs", "kr krona kronor krone kroner": "kr", "zł zloty zlotys złoty": "zł", "kč koruna": "Kč", "forint forints": "HUF",
-		"peso pesos": "ARS CLP COP CUP DOP MXN PHP UYU", "rouble roubles ruble rubles": "RUB BYN", "lira": "TRY", "reais": "BRL", "dirham dirhams": "AED MAD",
-		"dinar dinars": "BHD DZD IQD JOD KWD LYD RSD TND", "riyal riyals": "QAR SAR", "shekel shekels": "ILS", "baht": "THB", "ringgit": "MYR", "rupiah": "IDR", "naira": "NGN",
+	// codesOfWords has the currencies that each word may stand for.
+	codesOfWords = byWord(map[string]string{
+		"euro euros": "EUR", "dollar dollars": "AUD BBD BMD BND BSD BZD CAD FJD GYD HKD JMD KYD LRD NAD NZD SBD SGD SRD TTD TWD USD XCD",
+		"pound pounds": "EGP FKP GBP GIP LBP SDG SHP SSP SYP", "sterling": "GBP", "yen": "JPY", "yuan renminbi": "CNY", "franc francs": "CHF XAF XOF",
+		"rupee rupees": "INR LKR MUR NPR PKR SCR", "kr": "DKK ISK NOK SEK", "krona kronor": "ISK SEK", "krone kroner": "DKK NOK",
+		"zł zloty zlotys złoty": "PLN", "kč koruna": "CZK", "forint forints": "HUF", "peso pesos": "ARS CLP COP CUP DOP MXN PHP UYU",
+		"rouble roubles ruble rubles": "BYN RUB", "lira": "TRY", "reais": "BRL", "dirham dirhams": "AED MAD", "dinar dinars": "BHD DZD IQD JOD KWD LYD RSD TND",
+		"riyal riyals": "QAR SAR", "shekel shekels": "ILS", "baht": "THB", "ringgit": "MYR", "rupiah": "IDR", "naira": "NGN",
 	})
 	// codesOfCountries tells one dollar from another, by the word before it.
 	codesOfCountries = byWord(map[string]string{
@@ -53,25 +55,21 @@ func byWord(grouped map[string]string) map[string]string {
 func namesCurrency(text string) bool {
 	code := strings.ToUpper(text)
 	_, isCode := listed[code]
-	return isCode && (text == code || !slices.Contains(wordCodes, code)) || signed.MatchString(text) || signsOfWords[strings.ToLower(text)] != ""
+	return isCode && (text == code || !slices.Contains(wordCodes, code)) || signed.MatchString(text) || codesOfWords[strings.ToLower(text)] != ""
 }
 
 // means reports whether the label may stand for a currency. One sign stands for many dollars.
 func (l label) means(code string) bool {
 	text := string(l)
-	if strings.EqualFold(text, code) {
+	lower := strings.ToLower(text)
+	if country, name, found := strings.Cut(lower, " "); found {
+		return codesOfCountries[country] == code && label(name).means(code)
+	}
+	if strings.EqualFold(text, code) || slices.Contains(strings.Fields(codesOfWords[lower]), code) {
 		return true
 	}
 	unit, err := iso.ParseISO(code)
-	if err != nil {
-		return false
-	}
-	sign := fmt.Sprint(iso.NarrowSymbol(unit))
-	if country, name, found := strings.Cut(strings.ToLower(text), " "); found {
-		return codesOfCountries[country] == code && label(name).means(code)
-	}
-	meanings := strings.Fields(signsOfWords[strings.ToLower(text)])
-	return text == sign || text == fmt.Sprint(iso.Symbol(unit)) || slices.Contains(meanings, sign) || slices.Contains(meanings, code)
+	return err == nil && (text == fmt.Sprint(iso.NarrowSymbol(unit)) || text == fmt.Sprint(iso.Symbol(unit)))
 }
 
 // checkCurrency refuses a heading that names a currency which is not known to be this one.

@@ -24,7 +24,7 @@ func labelsIn(text string) (labels []label, nothingElse bool) {
 		goesOn := i+1 < len(words) && strings.TrimSpace(text[spans[i][1]:spans[i+1][0]]) == ""
 		ledIn := slices.Contains(leadIns, strings.ToLower(before)) && before != "IN"
 		switch {
-		case signsOfWords[lower] != "" && codesOfCountries[strings.ToLower(before)] != "":
+		case codesOfWords[lower] != "" && codesOfCountries[strings.ToLower(before)] != "":
 			labels = append(labels, label(before+" "+word))
 		case namesCurrency(word) && (ledIn || !goesOn || word != "ALL" && word != "TOP"):
 			labels = append(labels, label(word))

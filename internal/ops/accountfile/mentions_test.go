@@ -43,10 +43,16 @@ func TestAPayrollThatMentionsAnotherCurrencyIsRefused(t *testing.T) {
 }
 
 func TestOneCountrysDollarIsNotAnothers(t *testing.T) {
-	for title, refused := range map[string]bool{"Wages in Canadian dollars": true, "Wages in pesos": true, "Wages in US dollars": false, "Wages in dollars": false} {
-		file, err := parsePayroll([]byte(title+"\nAccount,Amount\n100,1.00"), "USD", amount.Notation{})
-		if err != nil || (file.Doubt != nil) != refused {
-			t.Errorf("%q, from an account in USD, gave %v and %v", title, err, file.Doubt)
+	for _, c := range []struct {
+		name, code string
+		fits       bool
+	}{
+		{"Canadian dollars", "USD", false}, {"pesos", "USD", false}, {"dollars", "MXN", false}, {"yen", "CNY", false}, {"Swedish kronor", "DKK", false},
+		{"US dollars", "USD", true}, {"dollars", "CAD", true}, {"pesos", "MXN", true}, {"yuan", "CNY", true}, {"kr", "DKK", true},
+	} {
+		file, err := parsePayroll([]byte("Wages in "+c.name+"\nAccount,Amount\n100,1.00"), c.code, amount.Notation{})
+		if err != nil || (file.Doubt == nil) != c.fits {
+			t.Errorf("%s, from an account in %s, gave %v and %v", c.name, c.code, err, file.Doubt)
 		}
 	}
 }
