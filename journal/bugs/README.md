@@ -178,6 +178,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [two-old-disks-outrun-their-proof](two-old-disks-outrun-their-proof.md) | fixed | `TestAWitnessShowsUpTwoOldDisks` |
 | [unmounted-archive-taken-for-the-real-one](unmounted-archive-taken-for-the-real-one.md) | fixed | `TestAnEmptyPlaceIsNotTakenForTheOneThatWasUsed` |
 | [unmounted-share-swallows-the-backups](unmounted-share-swallows-the-backups.md) | fixed | `TestABareMountPointIsNotTakenForThePlaceOfTheBackups` |
+| [voided-raise-revives-its-hold-after-a-restore](voided-raise-revives-its-hold-after-a-restore.md) | fixed | `TestAHoldAndItsRaisesAreKeptOnlyForADrawThatStands` |
 | [voids-first-kills-lost-draws](voids-first-kills-lost-draws.md) | fixed | `TestRepeatingTheLaterPaymentsInOrderRestoresEveryBalance` |
 | [vouch-for-a-damaged-last-record](vouch-for-a-damaged-last-record.md) | partly fixed; the rest is [vouch-is-believed](vouch-is-believed.md) | `TestADamagedLastRecordLosesNothingWithOrWithoutAVouch` |
 | [vouch-forgets](vouch-forgets.md) | fixed | `TestATrueVouchLosesNothing` |

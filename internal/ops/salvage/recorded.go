@@ -40,18 +40,50 @@ func ReadRecorded(path string) (r call.Recorded, _ error) {
 		return r, err
 	}
 	// A second pass needs no memory for the commits, which are nearly all.
+	var raises []endedRaise
+	var drawnOn []int
 	err = eachPayment(path, func(p *listedPayment) {
-		if i, is := aborted[p.id.Unlabelled()]; is && p.State == domain.Committed.String() { // on the other side of a fork
-			r.Aborts[i].Reason = domain.OK
+		own, ended := aborted[p.id.Unlabelled()]
+		if ended && p.State == domain.Committed.String() { // on the other side of a fork
+			r.Aborts[own].Reason = domain.OK
+			ended = false
 		}
-		if hold := p.terms.Remittance.Purpose().DrawsOn; hold != nil && p.stands() {
-			if i, is := aborted[hold.Unlabelled()]; is {
-				r.Aborts[i].DrawnOn = true
-			}
+		id := p.terms.Remittance.Purpose().DrawsOn
+		if id == nil || !p.stands() {
+			return
+		}
+		if hold, is := aborted[id.Unlabelled()]; is && ended {
+			raises = append(raises, endedRaise{&r.Aborts[hold], &r.Aborts[own]})
+		} else if is {
+			drawnOn = append(drawnOn, hold)
 		}
 	})
+	for _, raise := range raises {
+		raise.hold.DrawnOn = false // it was drawn by this raise, and not by a draw that the list lacks
+	}
+	for _, hold := range drawnOn {
+		r.Aborts[hold].DrawnOn = true
+	}
+	keepTogether(raises)
 	r.Aborts = slices.DeleteFunc(r.Aborts, func(a call.RecordedAbort) bool { return a.Reason == domain.OK })
 	return r, err
+}
+
+// An endedRaise replaced its hold, and then aborted too.
+type endedRaise struct{ hold, itself *call.RecordedAbort }
+
+// keepTogether keeps a hold and all its raises if any of them has a draw to be made again. Otherwise all end at once.
+// A hold that was kept without its raise would never end: the raise is what ended it, and the member voided only that.
+func keepTogether(raises []endedRaise) {
+	for spreading := true; spreading; {
+		spreading = false
+		for _, raise := range raises {
+			if raise.hold.DrawnOn != raise.itself.DrawnOn {
+				raise.hold.DrawnOn, raise.itself.DrawnOn = true, true
+				spreading = true
+			}
+		}
+	}
 }
 
 // A listedPayment is a line of that file, as it is read back.

@@ -1,0 +1,63 @@
+package salvage_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/ops/salvage"
+	"github.com/tollgate-clearing/tollgate/internal/server/wire"
+	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
+)
+
+// Each line of a story is a payment's number, its state or its reason, and the number of the hold that it draws on.
+func TestAHoldAndItsRaisesAreKeptOnlyForADrawThatStands(t *testing.T) {
+	for story, want := range map[string]string{
+		"2 authorised 1, 1 drawn, 2 cancelled 1":                                       "1 ended, 2 ended",
+		"2 authorised 1, 1 drawn, 3 authorised 2, 2 drawn 1, 3 timed_out 2":            "1 ended, 2 ended, 3 ended",
+		"2 authorised 1, 1 drawn":                                                      "1 kept",
+		"2 authorised 1, 1 drawn, 2 committed 1":                                       "1 kept",
+		"2 authorised 1, 1 drawn, 2 cancelled 1, 2 committed 1":                        "1 kept",
+		"9 committed 1, 2 authorised 1, 1 drawn, 2 cancelled 1":                        "1 kept, 2 kept",
+		"2 authorised 1, 1 drawn, 9 committed 2, 2 cancelled 1":                        "1 kept, 2 kept",
+		"2 authorised 1, 1 drawn, 2 drawn 1":                                           "1 kept, 2 kept",
+		"9 committed 1, 2 declined 1, 1 cancelled":                                     "2 ended, 1 kept",
+		"2 authorised 1, 1 drawn, 3 authorised 2, 2 drawn 1, 9 committed 3, 3 drawn 2": "1 kept, 2 kept, 3 kept",
+	} {
+		var list strings.Builder
+		for line := range strings.SplitSeq(story, ",") {
+			var number, hold domain.IDTime
+			var state, reason string
+			fmt.Sscan(line, &number, &state, &hold)
+			if state != "authorised" && state != "committed" {
+				state, reason = "aborted", state
+			}
+			id := func(n domain.IDTime) domain.PaymentID {
+				return domain.PaymentID{Time: n, Maker: domain.Terminal(1, 1), Anchor: 7}
+			}
+			terms := &pb.Terms{}
+			if hold != 0 {
+				terms.DrawsOn = wire.IDOut(new(id(hold)))
+			}
+			text, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(terms)
+			check(t, err)
+			fmt.Fprintf(&list, `{"kind":"payment","id":%q,"state":%q,"reason":%q,"terms":%s}`+"\n", id(number), state, reason, text)
+		}
+		path := filepath.Join(t.TempDir(), salvage.LaterFile)
+		check(t, os.WriteFile(path, []byte(list.String()), 0o600))
+		recorded, err := salvage.ReadRecorded(path)
+		check(t, err)
+		var got []string
+		for _, a := range recorded.Aborts {
+			got = append(got, fmt.Sprint(uint64(a.ID.Time), map[bool]string{true: " kept", false: " ended"}[a.DrawnOn]))
+		}
+		if strings.Join(got, ", ") != want {
+			t.Errorf("%s gives %q, and should give %s", story, got, want)
+		}
+	}
+}
