@@ -241,6 +241,10 @@ type openFiles struct {
 type openFile struct {
 	file            vfs.File
 	unsynced, ended atomic.Bool
+
+	writing sync.Mutex
+	// failure is that of any write. A write may wait for earlier ones to reach the disk, and then takes Linux's one report of their failure.
+	failure error
 }
 
 func (o *openFiles) add(file vfs.File) *openFile {
@@ -253,9 +257,24 @@ func (o *openFiles) add(file vfs.File) *openFile {
 }
 
 func (f *openFile) write(p []byte) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
 	defer f.unsynced.Store(true)
-	_, err := f.file.Write(p)
-	return err
+	if f.failure == nil {
+		_, f.failure = f.file.Write(p)
+	}
+	return f.failure
+}
+
+// sync succeeds only if no write has failed either, not even one that is still under way.
+// Otherwise: a block is lost; a write is told so; this sync finds nothing wrong; and Pebble flushes an index of that block.
+func (f *openFile) sync() error {
+	if err := f.file.Sync(); err != nil {
+		return err
+	}
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	return f.failure
 }
 
 // sync makes durable what was written before it was called. It comes before each table that Pebble writes, and holds up no write.
@@ -279,7 +298,7 @@ func (o *openFiles) syncEach() error {
 		ended := f.ended.Load()
 		unsynced := f.unsynced.Swap(false)
 		if unsynced {
-			if err := f.file.Sync(); err != nil {
+			if err := f.sync(); err != nil {
 				return err
 			}
 		}
