@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
-	"reflect"
 	"regexp"
 	"strconv"
 	"time"
@@ -55,7 +54,7 @@ func (c *Config) Check() error {
 	if window := c.Limits.Shard.Window; window < time.Second {
 		return fmt.Errorf("limits.shard.window is %s: give at least 1s, or new ids would expire on their way", window)
 	}
-	return checkLimits("limits", reflect.ValueOf(c.Limits))
+	return c.checkLimits()
 }
 
 func (c *Config) checkServers() error {
@@ -162,22 +161,6 @@ func (c *Config) checkReplicasFolders() error {
 func (s Server) checkSyncMarker(data string) error {
 	if within, err := filepath.Rel(data, s.SyncMarker); s.SyncMarker != "" && err == nil && filepath.IsLocal(within) {
 		return fmt.Errorf("server %d's sync marker is in its data folder, where it could not tell an old copy: use /dev/shm", s.ID)
-	}
-	return nil
-}
-
-// checkLimits walks the limits, so that a new one cannot be forgotten here.
-func checkLimits(name string, limit reflect.Value) error {
-	if limit.CanInt() && limit.Int() <= 0 {
-		return fmt.Errorf("%s is %v: make it positive, or leave it out for the default", name, limit)
-	}
-	if limit.Kind() != reflect.Struct {
-		return nil
-	}
-	for field, value := range limit.Fields() {
-		if err := checkLimits(name+"."+field.Tag.Get("yaml"), value); err != nil {
-			return err
-		}
 	}
 	return nil
 }
