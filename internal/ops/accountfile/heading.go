@@ -44,6 +44,8 @@ var (
 	// scaled finds what makes a number count something else, as in "Amount (%)" and "Balance ('000)". It finds bytes that are not UTF-8 too.
 	scaled      = regexp.MustCompile(`[\pN\p{Sm}%‰‱¢\x{FFFD}]`)
 	inThousands = regexp.MustCompile(`(?i)\b(thousands|millions)\b|['’]000`)
+	// strange finds any sign but a currency's, a bracket and plain punctuation. Over money, it might scale the numbers too.
+	strange = regexp.MustCompile(`[^\pL\pM\pZ\s\p{Cf}\p{Sc}\p{Ps}\p{Pe}\p{Pd}\p{Pc}\p{Pi}\p{Pf}.,:;/*'"]`)
 )
 
 func (f field) isMoney() bool { return f == pay || f == balance || f == floor }
@@ -71,7 +73,10 @@ func (f *form) columnOf(heading string) column {
 	var like []field
 	for _, v := range f.headings {
 		plain := v.field == delegate || !scaled.MatchString(heading)
-		fits := plain && (v.field.isMoney() || !c.loose)
+		fits := plain && !c.loose
+		if v.field.isMoney() {
+			fits = plain && !strange.MatchString(heading)
+		}
 		if fits && (has(v.names, joined) || has(v.others, joined)) {
 			c.field = v.field
 			c.loose = c.loose || !has(v.names, joined)
