@@ -29,7 +29,8 @@ type Receipt struct {
 	Certificate []byte `json:"certificate"`
 }
 
-// A Proof is what a genuine receipt says. That may be that the payment aborted.
+// A Proof is what a genuine receipt says. That may be that the payment aborted. A hold that was
+// captured in parts aborts too, so see Detail.Drawn before you take that for proof that nothing was paid.
 //
 // Anyone who has seen a receipt can show it again. So before you give anything for one, find
 // your own account and amount in Posted, and see that the id or the reference is new to you.

@@ -115,6 +115,7 @@ func paymentFrom(m *pb.Payment) Payment {
 			Decided:       timeFrom(d.DecidedAtUs),
 			Settled:       timeFrom(d.SettledAtUs),
 			Undrawn:       d.Undrawn,
+			Drawn:         d.Drawn,
 		}
 	}
 	return p

@@ -115,6 +115,9 @@ func (d *PaymentDetail) Fields(c *codec.Coder) {
 	if c.Version >= version.Third {
 		c.Bool(&d.FromVersion1)
 	}
+	if c.Version >= version.Fourth {
+		codec.Int(c, &d.Drawn)
+	}
 }
 
 func (t *PaymentTimes) Fields(c *codec.Coder) {

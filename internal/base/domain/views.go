@@ -62,6 +62,8 @@ type PaymentDetail struct {
 	PaymentTimes
 	// Undrawn is how much an authorisation has left for draws, while it is authorised.
 	Undrawn int64
+	// Drawn is, for one that has aborted since version 4, how much other payments took out of it, and captures out of those that it replaced.
+	Drawn int64
 	// FromVersion1 says that it may have refunds from version 1, which nothing counted.
 	FromVersion1 bool
 }

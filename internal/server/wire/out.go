@@ -153,7 +153,7 @@ func paymentOut(p *domain.Payment) *pb.Payment {
 		out.Detail = &pb.PaymentDetail{
 			AwaitedVoters: each(d.AwaitedVoters, TerminalOut), AwaitedShards: numbers[uint32](d.AwaitedShards), CastBy: each(d.CastBy, TerminalOut),
 			ProposedAtUs: microsOut(d.Proposed), DeadlineUs: microsOut(d.Deadline),
-			DecidedAtUs: microsOut(d.Decided), SettledAtUs: microsOut(d.Settled), Undrawn: d.Undrawn,
+			DecidedAtUs: microsOut(d.Decided), SettledAtUs: microsOut(d.Settled), Undrawn: d.Undrawn, Drawn: d.Drawn,
 		}
 		if len(d.Terms.Legs) > 0 {
 			out.Detail.Terms = TermsOut(&d.Terms)

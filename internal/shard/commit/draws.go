@@ -15,7 +15,14 @@ import (
 //   - A draw on a reservation pays anyone. It is signed, prepared and judged as any payment is, but cannot lack funds.
 //   - A raise is itself an authorisation, and needs every yes again. Once it is authorised it replaces the hold. If it aborts, the hold stands.
 //
-// A hold that has been drawn on never commits, so its record, its receipt and the audit need know nothing of its draws.
+// A hold that has been drawn on never commits, so the audit need know nothing of its draws. Its record has their total, or its abort would seem to deny them.
+
+// noteDrawn follows the decision on a payment that has kin.
+func (p *Payment) noteDrawn() {
+	if p.State == domain.Aborted && p.Terms.Authorisation() {
+		p.drawn = p.kin.paidOut.Plus(p.kin.taken, nil).Debit
+	}
+}
 
 // undrawn returns how much a hold has left for draws.
 func (p *Payment) undrawn() int64 {

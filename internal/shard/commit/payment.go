@@ -23,6 +23,7 @@ type Record struct {
 	// Who has said yes and who no: a bit for each of the terms' parties.
 	Yes, No uint32
 	domain.PaymentTimes
+	drawn        int64                // see domain.PaymentDetail
 	fromVersion1 bool                 // it was read from a row that was settled then
 	castBy       *[]domain.TerminalID // see CastBy; few have any, and a slice would make every Payment 64 bytes larger
 }
@@ -43,6 +44,11 @@ func (r *Record) Fields(c *codec.Coder) {
 		if c.Reading() {
 			r.castBy = new(gateways)
 		}
+	}
+	if r.State == domain.Aborted && r.Terms.Authorisation() && c.Version >= version.Fourth {
+		codec.Int(c, &r.drawn)
+	} else if c.Reading() {
+		r.drawn = 0
 	}
 }
 
@@ -372,7 +378,7 @@ func (p *Payment) ViewIn(v *domain.Payment) *domain.Payment {
 
 // Detail says what the payment is and what it waits for.
 func (p *Payment) Detail(acknowledged func(domain.ShardID) uint64) *domain.PaymentDetail {
-	d := &domain.PaymentDetail{Terms: p.Terms, Digest: p.Digest(), CastBy: p.CastBy(), PaymentTimes: p.PaymentTimes, FromVersion1: p.fromVersion1}
+	d := &domain.PaymentDetail{Terms: p.Terms, Digest: p.Digest(), CastBy: p.CastBy(), PaymentTimes: p.PaymentTimes, Drawn: p.drawn, FromVersion1: p.fromVersion1}
 	d.Terms.Legs = slices.Clone(p.Terms.Legs)
 	d.Terms.Voters = slices.Clone(p.Terms.Voters)
 	if p.State == domain.Authorised {

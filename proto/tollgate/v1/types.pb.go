@@ -29,7 +29,8 @@ const (
 	State_STATE_PENDING State = 1
 	// Final, and durable on a majority of every involved shard.
 	State_STATE_COMMITTED State = 2
-	// Final. No money moved, and every hold has been or will be returned.
+	// Final. No money moved under this id, and what it held has been or will be returned.
+	// Other payments may have drawn on an authorisation first: its detail has drawn.
 	State_STATE_ABORTED State = 3
 	// Only for an authorisation, and not final. The money is held, and nobody but the
 	// payee can end that before the deadline. A request with wait is answered at once.
@@ -952,7 +953,10 @@ type PaymentDetail struct {
 	// For each party that is a member and has voted, the gateway whose vote counted.
 	CastBy []*Terminal `protobuf:"bytes,9,rep,name=cast_by,json=castBy,proto3" json:"cast_by,omitempty"`
 	// While it is authorised, how much it has left for payments that draw on it.
-	Undrawn       int64 `protobuf:"varint,10,opt,name=undrawn,proto3" json:"undrawn,omitempty"`
+	Undrawn int64 `protobuf:"varint,10,opt,name=undrawn,proto3" json:"undrawn,omitempty"`
+	// For a hold that has aborted, how much payments with other ids took out of it, a raise that replaced it among them.
+	// It includes the captures of the holds that it replaced. It is zero for one that ended before the cluster was at version 4.
+	Drawn         int64 `protobuf:"varint,11,opt,name=drawn,proto3" json:"drawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1053,6 +1057,13 @@ func (x *PaymentDetail) GetCastBy() []*Terminal {
 func (x *PaymentDetail) GetUndrawn() int64 {
 	if x != nil {
 		return x.Undrawn
+	}
+	return 0
+}
+
+func (x *PaymentDetail) GetDrawn() int64 {
+	if x != nil {
+		return x.Drawn
 	}
 	return 0
 }
@@ -1690,7 +1701,7 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\x06detail\x18\x06 \x01(\v2\x1a.tollgate.v1.PaymentDetailR\x06detail\x12\x1a\n" +
 	"\bcaptured\x18\a \x01(\x03R\bcaptured\x12\x16\n" +
 	"\x06digest\x18\b \x01(\fR\x06digest\x12!\n" +
-	"\fdecline_code\x18\t \x01(\tR\vdeclineCode\"\x8f\x03\n" +
+	"\fdecline_code\x18\t \x01(\tR\vdeclineCode\"\xa5\x03\n" +
 	"\rPaymentDetail\x12(\n" +
 	"\x05terms\x18\x01 \x01(\v2\x12.tollgate.v1.TermsR\x05terms\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12<\n" +
@@ -1703,7 +1714,8 @@ const file_tollgate_v1_types_proto_rawDesc = "" +
 	"\rsettled_at_us\x18\b \x01(\x03R\vsettledAtUs\x12.\n" +
 	"\acast_by\x18\t \x03(\v2\x15.tollgate.v1.TerminalR\x06castBy\x12\x18\n" +
 	"\aundrawn\x18\n" +
-	" \x01(\x03R\aundrawn\"\xf6\x05\n" +
+	" \x01(\x03R\aundrawn\x12\x14\n" +
+	"\x05drawn\x18\v \x01(\x03R\x05drawn\"\xf6\x05\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\x12\x1c\n" +

@@ -26,6 +26,7 @@ function payment(p) {
       ['Memo', terms?.memo && quoted(terms.memo)],
       ['Further voters', terms?.voters.map(terminal).join(', ')],
       ['Fences', terms?.fences.map(f => html('div', {}, quoted(resource(f.resource)), ` with token ${f.token}`))],
+      ['Drawn under other ids', Number(detail.drawn) > 0 && amount(detail.drawn, terms.legs[0].currency)],
       ['Proposed', time(detail.proposed_at_us)],
       ['Deadline', time(detail.deadline_us)],
       ['Decided', time(detail.decided_at_us)],
