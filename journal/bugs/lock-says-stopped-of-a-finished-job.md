@@ -14,4 +14,4 @@ Before it passes a code on, it asks whether an operator has ended the lease sinc
 
 **Tried and dropped.** On paper, passing on the code of any command that was not killed. With the supervisor stopped too, it may have run on under the next holder.
 
-**Cost.** One `CheckToken` after each job, which in an outage delays the exit by up to 2 s. If it is not answered, or the holder sleeps past its expiry, an operator's early end of the lease goes unreported.
+**Cost.** One `CheckToken` after each job. [If it is not answered](lock-hides-an-ended-lease.md), the exit code is 4. If the holder sleeps past its expiry, an operator's early end of the lease goes unreported.

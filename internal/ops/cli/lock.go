@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,7 @@ func lockCommand() *cobra.Command {
 
 The command finds TOLLGATE_TOKEN, TOLLGATE_SLOT and TOLLGATE_RESOURCE in its environment,
 and any tollgate commands in it act as the same terminal. Its exit code is passed on.
+If the cluster does not confirm, before the lease runs out, that it lasted, the exit code is 4.
 A lock inside it on the same resource is refused, since it would wait for itself.
 
 Nothing that the command starts outlives the lease. It is all killed when the command ends,
@@ -171,16 +173,16 @@ func (r *run) runUnder(ctx context.Context, lease *client.Lease, command job.Com
 		return err
 	}
 
-	asking, cancel := context.WithTimeout(context.Background(), 2*time.Second) // even after an interrupt
-	defer cancel()
-	if err == nil && r.endedEarly(asking, lease) {
-		return r.leaseLost(fmt.Errorf("%s: %w: it was ended before its time; %w", lease.Resource, client.ErrLeaseLost, job.ErrMayHaveOutlasted))
-	}
 	lost := lease.Err()
-	if errors.Is(err, job.ErrMayHaveOutlasted) {
-		lost = r.whyLost(asking, lease)
-		if lost == nil {
+	if errors.Is(err, job.ErrMayHaveOutlasted) || err == nil && time.Now().Before(lease.Expiry()) {
+		lost = r.confirm(ctx, lease, err == nil)
+		switch {
+		case errors.Is(lost, errUnconfirmed):
+			return r.leaseInDoubt(lost, status)
+		case lost == nil:
 			err = nil
+		default:
+			err = job.ErrMayHaveOutlasted
 		}
 	}
 	if lost == nil && errors.Is(err, job.ErrOutOfTime) {
@@ -194,27 +196,46 @@ func (r *run) runUnder(ctx context.Context, lease *client.Lease, command job.Com
 	case err != nil:
 		return err
 	case status.Signaled():
-		return exit{128 + int(status.Signal()), fmt.Errorf("%s: signal: %v", r.args[1], status.Signal())}
+		return exit{128 + int(status.Signal()), fmt.Errorf("%s: %s", r.args[1], ending(status))}
 	case status.ExitStatus() != 0:
-		return exit{status.ExitStatus(), fmt.Errorf("%s: exit status %d", r.args[1], status.ExitStatus())}
+		return exit{status.ExitStatus(), fmt.Errorf("%s: %s", r.args[1], ending(status))}
 	}
 	return nil
 }
 
-// endedEarly asks whether an operator has ended a lease, of which its holder would hear only at the next renewal.
-func (r *run) endedEarly(ctx context.Context, lease *client.Lease) bool {
-	ctx, cancel := context.WithDeadline(ctx, lease.Expiry())
-	defer cancel()
-	_, err := r.CheckToken(ctx, lease.Fence())
-	return errors.Is(err, client.StaleToken) && time.Now().Before(lease.Expiry())
+func ending(status syscall.WaitStatus) string {
+	if status.Signaled() {
+		return fmt.Sprintf("signal: %v", status.Signal())
+	}
+	return fmt.Sprintf("exit status %d", status.ExitStatus())
 }
 
-// whyLost returns why a lease is lost, or nil. It asks the cluster, since a holder that has missed a renewal would not know that it was ended.
+// errUnconfirmed is the third answer, besides that a lease has lasted and that it has not.
+var errUnconfirmed = errors.New("the cluster has not said whether the lease lasted")
+
+// leastAsking is for how long confirm goes on however little is left of the lease, and after an interrupt.
+const leastAsking = 2 * time.Second
+
+// confirm is whyLost for a command that has just ended. It asks for as long as the lease has left.
+// If the command is known to have ended in time, a lease that is found to have run out since tells nothing.
+func (r *run) confirm(ctx context.Context, lease *client.Lease, inTime bool) error {
+	asking, cancel := context.WithTimeout(context.Background(), max(time.Until(lease.Expiry()), leastAsking))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(leastAsking, cancel) })()
+	lost := r.whyLost(asking, lease)
+	if inTime && errors.Is(lost, client.ErrLeaseLost) && !time.Now().Before(lease.Expiry()) {
+		return fmt.Errorf("%s: %w: it ran out meanwhile", lease.Resource, errUnconfirmed)
+	}
+	return lost
+}
+
+// whyLost returns why a lease is lost, nil, or errUnconfirmed. It asks the cluster, since a holder hears only at its next renewal that an operator has ended it.
 func (r *run) whyLost(ctx context.Context, lease *client.Lease) error {
 	if lost := lease.Err(); lost != nil {
 		return lost
 	}
-	switch _, err := r.CheckToken(ctx, lease.Fence()); {
+	_, err := r.CheckToken(ctx, lease.Fence())
+	switch {
 	case err == nil:
 		return nil
 	case errors.Is(err, client.StaleToken):
@@ -227,7 +248,17 @@ func (r *run) whyLost(ctx context.Context, lease *client.Lease) error {
 		}
 		return fmt.Errorf("%s: %w: the right to it has been taken away", lease.Resource, client.ErrLeaseLost)
 	}
-	return lease.Err()
+	return cmp.Or(lease.Err(), fmt.Errorf("%s: %w: %v", lease.Resource, errUnconfirmed, err))
+}
+
+// leaseInDoubt keeps a script from believing that the command ran alone.
+func (r *run) leaseInDoubt(why error, status syscall.WaitStatus) error {
+	err := fmt.Errorf("%w\nThe command ended by itself (%s), but if an operator had ended the lease, another may have run beside it", why, ending(status))
+	if r.json {
+		fmt.Fprintln(r.cmd.OutOrStdout()) // the command may have left a line unfinished
+	}
+	r.printError(&client.Error{Code: client.Unavailable, Message: err.Error(), Unknown: true})
+	return exit{exitUnknown, err}
 }
 
 // leaseLost tells a script that asked for JSON, which could not otherwise tell this from a command that exits with 5.

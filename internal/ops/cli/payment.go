@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -44,7 +43,7 @@ func paymentStatusCommand() *cobra.Command {
 		if wait {
 			return r.printWanting(p, client.Committed)
 		}
-		return r.say(p, "%s", headline(p))
+		return r.printState(p)
 	})
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait for the outcome, and exit with 3 if the payment aborts")
 	return cmd
@@ -145,7 +144,7 @@ func orderCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return r.say(p, "%s", headline(p))
+		return r.printState(p)
 	})
 	cmd.Flags().Uint64Var(&to, "to", 0, "the first `account` that it credits")
 	cobra.CheckErr(cmd.MarkFlagRequired("to"))
@@ -202,25 +201,6 @@ func newIDCommand() *cobra.Command {
 		id := client.PaymentID{Proposer: r.Self(), Anchor: anchor, Time: now, Key: client.NewKey()}
 		return r.say(object{"id": id}, "%s", id)
 	})
-}
-
-// printWanting prints a payment, and fails if it has the other outcome.
-func (r *run) printWanting(p client.Payment, wanted client.State) error {
-	err := r.say(p, "%s", headline(p))
-	switch {
-	case !p.Decided() || p.State == wanted:
-		return err
-	case p.Committed():
-		return exit{exitFailed, errors.New("too late: the payment has committed")}
-	}
-	return exit{exitAborted, errors.New("the payment aborted, and no money moved")}
-}
-
-func headline(p client.Payment) string {
-	if p.State != client.Aborted {
-		return fmt.Sprintf("%s %s", p.State, p.ID)
-	}
-	return fmt.Sprintf("aborted %s (%s): %s", p.ID, p.Reason.String(), reason(p))
 }
 
 // reason says why a payment aborted, and what to do.

@@ -58,11 +58,22 @@ It exits with 0 if the payment committed, 3 if it aborted, and 1 if the receipt 
 			return err
 		}
 		if !proof.Committed() {
-			return exit{exitAborted, errors.New("the receipt is genuine, and proves that nothing was paid")}
+			return exit{exitAborted, errors.New("the receipt is genuine, " + provenOfAbort(proof.Detail))}
 		}
 		return nil
 	}
 	return cmd
+}
+
+// provenOfAbort says no more of a hold than its record knows. One that ended before version 4 does not know of its draws.
+func provenOfAbort(detail *client.Detail) string {
+	switch {
+	case detail.Drawn != 0:
+		return "and proves that the hold ended after " + drawn(detail)
+	case detail.Terms.CaptureWithin != 0:
+		return "and proves that nothing was paid under this id"
+	}
+	return "and proves that nothing was paid"
 }
 
 func verifyReceipt(path, caPath string) (client.Proof, error) {
@@ -91,6 +102,9 @@ func writeProof(w io.Writer, proof client.Proof) {
 		fmt.Fprintf(w, "aborted %s (%s)\n", proof.ID, proof.Reason.String())
 	}
 	writeTerms(w, terms)
+	if proof.Detail.Drawn != 0 {
+		fmt.Fprintf(w, "  drawn\t%s\n", money(proof.Detail.Drawn, terms.Legs[0].Currency))
+	}
 	if len(terms.Legs) > 0 {
 		fmt.Fprintf(w, "  proposer\t%s\n  decided\t%s\n", terms.Proposer, timestamp(proof.Detail.Decided))
 	}

@@ -25,7 +25,8 @@ func voteCommand() *cobra.Command {
 		Use:   "vote ID yes|no",
 		Short: "Vote on a payment and wait for its outcome",
 		Long: `Vote on a payment and wait for its outcome. "tollgate payment why ID" shows its terms.
-The exit code is 3 if the payment aborts in spite of a yes.
+The exit code is 3 if the payment aborts in spite of a yes. After a no it is 1 if the payment has
+committed or is authorised, and 4 if it is still pending.
 
 A yes to another's payment signs only the debits that --debit names, and lends only the leases
 that --fence names. If the terms ask for more, no vote is cast.
@@ -67,7 +68,11 @@ cannot be taken back. If the proposer merely votes later, a yes does not wait fo
 		if yes {
 			return r.voteYes(id, p.Detail, consent, !noWait)
 		}
-		p, err = r.Decline(r.ctx, id, p.Detail.Digest, code) // a no decides the payment, so there is nothing to wait for
+		digest := p.Detail.Digest
+		p, err = r.Decline(r.ctx, id, digest, code)
+		if err == nil && p.State == client.Pending && !noWait { // it is decided, but other shards have yet to hear how
+			p, err = r.Vote(r.ctx, id, digest, false)
+		}
 		if err != nil {
 			return err
 		}
