@@ -22,7 +22,8 @@ func exportCommand() *cobra.Command {
 		Long: `Write sealed history as Parquet files, in the folders postings and payments under TO.
 
 FROM is the address of one of the archive's places or, with --shard, a replica's history folder.
-Each segment is verified first. Those that TO has already are skipped, so run it again for what is new.`,
+Each segment is verified first. Those that TO has already are skipped, so run it again for what is new.
+It prints the times through which each shard's postings and payments are complete, and keeps them in TO/complete.jsonl.`,
 		Example: `  tollgate export tollgate-cluster/archive parquet
   tollgate export 's3://ledger/history?region=eu-west-1' parquet
   tollgate export /var/lib/tollgate/4/history parquet --shard 1`,
@@ -47,7 +48,7 @@ Each segment is verified first. Those that TO has already are skipped, so run it
 			}
 			var inherited uint64
 			if err == nil {
-				inherited, err = export.Inherited(cmd.Context(), from, parts)
+				inherited, err = export.Inherited(cmd.Context(), from, parts, args[1])
 			}
 			parts = slices.DeleteFunc(parts, func(p export.Part) bool { return p.Number <= inherited })
 			if err == nil {
@@ -77,7 +78,15 @@ Each segment is verified first. Those that TO has already are skipped, so run it
 		if err := export.Sync(args[1]); err != nil {
 			return err
 		}
+		reaches, err := export.StoreReach(args[1])
+		if err != nil {
+			return err
+		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Exported %d segments to %s, which had %d already.\n", fresh, args[1], len(parts)-fresh)
+		for _, reach := range reaches {
+			fmt.Fprintln(cmd.OutOrStdout(), reach)
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "It has no segment of a shard that is not listed. The list is kept in %s.\n", filepath.Join(args[1], export.ReachFile))
 		return nil
 	}
 	return cmd

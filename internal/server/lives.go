@@ -4,22 +4,21 @@ import (
 	"context"
 	"time"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/archive"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
-// markLives tells the archive of each life that may have had another before it, under the same cluster's id, or that has inherited some of its segments.
+// markLives tells the archive of each life that a restore has begun, even of one that has no segment yet.
+// Otherwise: the archive shows only the cluster that was replaced, and an export gives the payments that the restore undid.
 func (h *hosted) markLives(ctx context.Context, r *run) {
 	s := h.server
 	segments, _ := r.Archive.(*archive.Segments)
-	marked := s.current().FirstGeneration()
 	if segments == nil {
 		return
 	}
 	inherited := s.current().LeftInArchive(h.Shard)
-	if inherited > 0 {
-		marked = 0
-	}
+	var marked domain.Generation
 	usual, longest := 100*time.Millisecond, 5*time.Minute
 	if s.current().Restore == nil { // no new life is expected, and each of many idle replicas would wake for it
 		usual = 2 * time.Second

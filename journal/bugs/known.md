@@ -69,7 +69,7 @@ At `62de3b6` the manual, the journal and the recorded runs admitted these faults
 | One terminal is asked twice, and votes both ways | **No bug:** any terminal may, and its first vote counts. Two real listeners did so, and there was one outcome | two-gateways-vote-both-ways, pause-forgets-a-vote |
 | An id that was made without a leader's time is `lost`, `id_ahead` or `expired` | **No bug:** none of those says that money moved, and none did | idle-till-makes-lost-ids, stale-id-time-at-start |
 | Without the cluster's folder, an export or a restore believes the source that it is given | **No bug:** it gives what the operator named | returned-disk-exports-lost-segments, export-of-a-replaced-disk, rehearsals-backup-replaces-the-cluster |
-| An export lacks the newest postings | **No bug:** P60 is of sealed ones, and the feed has the rest | export-lacks-postings-for-ever, export-lacks-old-postings |
+| An export lacks the newest postings | **[Fixed](export-lacks-old-postings.md):** it says how far it is complete, and the feed has the rest | export-lacks-postings-for-ever, export-lacks-old-postings |
 | Without the folder, `status` does not know of a move that no server has read | **No bug:** all that it says of the servers is true | status-passes-a-move-that-nobody-has-read |
 | `cancel` exits with 1 for a refusal too | **No bug:** P119 says so, and the output tells which | outage-exits-as-an-answer |
 | `holders` lists 200 queues of each shard, and does not say so | **[Fixed](lists-stop-at-200-in-silence.md):** `TestAListOfQueuesThatIsCutShortSaysSo` | contended-list-stops-at-200 |

@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/archive"
+	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 	machine "github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -26,8 +27,12 @@ func lineageOf(s *segment.Segment) (l machine.Lineage, _ error) {
 }
 
 // Inherited returns how many segments the shard of a history folder has from its parent. It is given all the folder's parts.
-func Inherited(ctx context.Context, from *archive.Place, parts []Part) (_ uint64, err error) {
-	scratch, err := os.CreateTemp("", "tollgate-segment-*")
+// It works in the export's folder, dir, since a container may have none for temporary files.
+func Inherited(ctx context.Context, from *archive.Place, parts []Part, dir string) (_ uint64, err error) {
+	if err := atomicfile.MakeFolder(dir); err != nil {
+		return 0, err
+	}
+	scratch, err := os.CreateTemp(dir, ".segment-*")
 	if err != nil {
 		return 0, err
 	}

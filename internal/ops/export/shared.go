@@ -2,7 +2,6 @@ package export
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
-	"github.com/tollgate-clearing/tollgate/internal/base/exactname"
 	"github.com/tollgate-clearing/tollgate/internal/node/history/segment"
 )
 
@@ -62,10 +60,9 @@ func sharedWith(s *segment.Segment, path string, earlier func() error) (_ export
 	names, err := folder.Readdirnames(0)
 	present := exported{}
 	for _, name := range names {
-		var other Part
-		ours := exactname.Scan(name, "shard-%d-%08d-%x.parquet", &other.Shard, &other.Number, new([]byte))
+		other, ours := partNamed(name)
 		if ours && other.Number > lineage.Forks[0].Begun && name != filepath.Base(path) {
-			err = errors.Join(err, present.note(filepath.Join(folder.Name(), name), shared))
+			err = errors.Join(err, readTable(filepath.Join(folder.Name(), name), func(table *parquet.File) error { return present.note(table, shared) }))
 		}
 	}
 	if err := errors.Join(locked, err); err != nil {
@@ -82,20 +79,7 @@ func beginsBy(s *segment.Segment, number uint64) bool {
 }
 
 // note reads a file for as long as its postings are among the shared ones, of which it is given each maker's last.
-func (e exported) note(path string, shared map[domain.ShardID]uint64) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	table, err := parquet.OpenFile(file, info.Size())
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
+func (e exported) note(table *parquet.File, shared map[domain.ShardID]uint64) error {
 	type numbered struct {
 		Shard  uint32 `parquet:"shard"`
 		Number uint64 `parquet:"number"`
@@ -112,7 +96,7 @@ func (e exported) note(path string, shared map[domain.ShardID]uint64) error {
 		if err == io.EOF {
 			return nil
 		} else if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+			return err
 		}
 	}
 }

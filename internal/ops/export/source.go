@@ -332,6 +332,7 @@ func (p Part) checkNoTwin(dir string) error {
 // fetch returns the first of the objects whose rows have the part's hash.
 func (p Part) fetch(ctx context.Context, from *archive.Place, scratch *os.File) (*segment.Segment, error) {
 	var errs []error
+	verdict := "there is no sound copy of"
 	for _, o := range p.Objects {
 		var s *segment.Segment
 		_, err := io.CopyBuffer(io.NewOffsetWriter(scratch, 0), io.NewSectionReader(from.ReaderAt(ctx, o), 0, o.Size), make([]byte, 8<<20))
@@ -344,10 +345,16 @@ func (p Part) fetch(ctx context.Context, from *archive.Place, scratch *os.File) 
 		if err == nil {
 			err = s.Verify()
 		}
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("stopped at segment %d of shard %d, so run it again to go on: %w", p.Number, p.Shard, context.Cause(ctx))
+		}
 		if err == nil {
 			return s, nil
 		}
+		if !errors.Is(err, segment.ErrDamaged) { // so this copy may be sound
+			verdict = "could not read"
+		}
 		errs = append(errs, fmt.Errorf("%s: %w", o.Name, err))
 	}
-	return nil, fmt.Errorf("there is no sound copy of segment %d of shard %d: %w", p.Number, p.Shard, errors.Join(errs...))
+	return nil, fmt.Errorf("%s segment %d of shard %d: %w", verdict, p.Number, p.Shard, errors.Join(errs...))
 }
