@@ -4,6 +4,7 @@ import { Code, type Terms, TermsSchema } from "./gen/tollgate/v1/types_pb.js";
 import type { ResourceInit, TermsInit } from "./ids.js";
 import { party } from "./arguments.js";
 import { messageOf } from "./messages.js";
+import { uint64 } from "./shape.js";
 
 /**
  * What a yes may give away. To the cluster, a yes signs every debit that names the voter as its signer,
@@ -32,15 +33,12 @@ interface Party {
  */
 export function checkConsent(consent: Consent, self: Party, terms: TermsInit): TollgateError | undefined {
   // Only what a server will read is checked. Values from JSON may have any type, and protobuf's writer takes "2" for 2.
-  let sent: Terms;
   try {
-    self = party(self, "self");
-    sent = create(TermsSchema, messageOf(TermsSchema)(terms, "terms"));
+    return checkSent(consent, party(self, "self"), create(TermsSchema, messageOf(TermsSchema)(terms, "terms")));
   } catch (error) {
     if (error instanceof TollgateError) return error;
     throw error;
   }
-  return checkSent(consent, self, sent);
 }
 
 function checkSent({ debits = [], fences = [], captureWithinMs = 0 }: Consent, self: Party, terms: Terms): TollgateError | undefined {
@@ -52,13 +50,13 @@ function checkSent({ debits = [], fences = [], captureWithinMs = 0 }: Consent, s
   const refusal = (what: string) => new TollgateError(Code.NOT_PERMITTED, false, `a yes would ${what}, and no consent names that`);
 
   for (const { account, amount, currency, signer } of terms.legs) {
-    const covered = debits.some((debit) => debit.account === account && debit.currency === currency && -amount <= debit.atMost);
+    const covered = debits.some((debit) => uint64(debit.account, "a consent's account") === account && debit.currency === currency && -amount <= debit.atMost);
     if (amount < 0n && own(signer) && !covered) return refusal(`sign a debit of account ${account} (${-amount} of ${currency}'s smallest unit)`);
     if (amount < 0n && own(signer) && tooLong) return refusal(`let account ${account}'s money be held for ${heldMs} ms`);
   }
   if (tooLong && terms.voters.some(isSelf)) return refusal(`be binding for ${heldMs} ms`);
   for (const { resource, token, holder } of terms.fences) {
-    const covered = fences.some((fence) => fence.token === token && nameOf(fence.resource) === nameOf(resource));
+    const covered = fences.some((fence) => uint64(fence.token, "a consent's token") === token && nameOf(fence.resource) === nameOf(resource));
     if (own(holder) && !covered) return refusal(`lend token ${token} on ${JSON.stringify(nameOf(resource))}`);
   }
   return undefined;

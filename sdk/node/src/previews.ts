@@ -2,6 +2,7 @@ import { clone, equals } from "@bufbuild/protobuf";
 import type { Invitation } from "./gen/tollgate/v1/clearing_pb.js";
 import { type PaymentId, type Terms, TermsSchema } from "./gen/tollgate/v1/types_pb.js";
 import { formatId } from "./ids.js";
+import { timeoutSignal } from "./timers.js";
 
 /** A payment that is probably about to start. */
 export interface Preview {
@@ -32,7 +33,7 @@ export class Previews {
     const key = keyOf(id!, forMember);
     if (this.#thoughts.has(key) || this.#thoughts.size >= most) return;
     const [kept, stop] = [clone(TermsSchema, terms!), new AbortController()]; // the application may change its own copy
-    const signal = AbortSignal.any([stop.signal, AbortSignal.timeout(remainingMs)]);
+    const signal = AbortSignal.any([stop.signal, timeoutSignal(remainingMs)]);
     const timer = setTimeout(() => {
       this.#thoughts.delete(key);
       stop.abort();

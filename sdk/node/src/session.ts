@@ -7,6 +7,7 @@ import { type Credentials, withdrawalsIn } from "./credentials.js";
 import { TollgateError } from "./errors.js";
 import { type Invitation, RequestSchema, type Response, type ServerBatch, type Welcome, type Withdrawals } from "./gen/tollgate/v1/clearing_pb.js";
 import { endsInTime, onAbort } from "./signals.js";
+import { Timer } from "./timers.js";
 import { Turns } from "./turns.js";
 import { withWithdrawals } from "./withdrawals.js";
 import { Code, type Payment, type Problem, ProblemSchema, State } from "./gen/tollgate/v1/types_pb.js";
@@ -87,7 +88,7 @@ export class Session {
   #shut?: Promise<void>;
   #coreClosed = false;
   #timeHeardWall = 0;
-  #timer?: NodeJS.Timeout;
+  #timer?: Timer;
   #failure?: string; // why the last server could not be reached
 
   constructor(
@@ -157,7 +158,7 @@ export class Session {
     }
     this.#coreClosed = true;
     this.#core.close(performance.now());
-    clearTimeout(this.#timer);
+    this.#timer?.clear();
   }
 
   /** Waits for a server. */
@@ -397,11 +398,11 @@ export class Session {
   }
 
   #wake(at: number): void {
-    clearTimeout(this.#timer);
+    this.#timer?.clear();
     if (this.#coreClosed) return;
     // Node's timers can fire a little early by this clock.
     const fire = () => (performance.now() < at ? this.#wake(at) : this.#core.tick(performance.now()));
-    this.#timer = setTimeout(fire, Math.max(at - performance.now(), 0));
+    this.#timer = new Timer(fire, at - performance.now());
   }
 }
 

@@ -1,3 +1,5 @@
+import { Timer } from "./timers.js";
+
 // Node walks all of a signal's listeners whenever one is added. So a signal gets only one of ours, however many calls share it.
 const watched = new WeakMap<AbortSignal, { handlers: Set<() => void>; listener: () => void }>();
 
@@ -26,11 +28,11 @@ export function endsInTime(work: Promise<unknown>, withinMs: number, signal?: Ab
   if (signal?.aborted) return Promise.resolve(false);
   return new Promise((resolve) => {
     const end = (inTime: boolean) => {
-      clearTimeout(timer);
+      timer?.clear();
       forget();
       resolve(inTime);
     };
-    const timer = withinMs === Infinity ? undefined : setTimeout(end, withinMs, false);
+    const timer = withinMs === Infinity ? undefined : new Timer(() => end(false), withinMs);
     const forget = onAbort(signal, () => end(false));
     work.then(() => end(true), () => end(true));
   });

@@ -4,6 +4,7 @@ import type { ResourceInit } from "./ids.js";
 import { Release } from "./release.js";
 import type { Answer, Session } from "./session.js";
 import { endsInTime, onAbort } from "./signals.js";
+import { Timer } from "./timers.js";
 
 type Sent = Pick<Answer, "sent" | "sentWall">;
 
@@ -25,13 +26,13 @@ export class Term {
   #forgetClosing = () => {};
   #expiry = -Infinity; // by performance.now(); the cluster cannot expire the lease before it
   #wallExpiry = -Infinity; // that clock stands still while a machine is suspended
-  #expirer?: NodeJS.Timeout;
+  #expirer?: Timer;
   #confirming = false; // acquire has yet to return the lease, so it cannot run out
 
   #lengthMs = 0; // the most that any answer has given
   #lastSent = 0;
   #unanswered = 0;
-  #renewal?: { due: number; timer: NodeJS.Timeout };
+  #renewal?: { due: number; timer: Timer };
 
   constructor(
     private readonly session: Session,
@@ -72,8 +73,8 @@ export class Term {
 
   end(why: string): void {
     if (this.#ending.signal.aborted) return;
-    clearTimeout(this.#expirer);
-    clearTimeout(this.#renewal?.timer);
+    this.#expirer?.clear();
+    this.#renewal?.timer.clear();
     this.#forgetClosing();
     this.session.leases.delete(this);
     this.#ending.abort(new Error(why));
@@ -97,8 +98,8 @@ export class Term {
 
   #setTimers(): void {
     if (this.#ending.signal.aborted) return;
-    clearTimeout(this.#expirer);
-    if (!this.#confirming) this.#expirer = setTimeout(() => this.#runOut(), Math.max(this.#left, 0));
+    this.#expirer?.clear();
+    if (!this.#confirming) this.#expirer = new Timer(() => this.#runOut(), this.#left);
     this.#planRenewal();
   }
 
@@ -112,8 +113,8 @@ export class Term {
 
   #renewAt(due: number): void {
     if (due === this.#renewal?.due) return;
-    clearTimeout(this.#renewal?.timer);
-    this.#renewal = due === Infinity ? undefined : { due, timer: setTimeout(() => this.#renew(), Math.max(due - performance.now(), 0)) };
+    this.#renewal?.timer.clear();
+    this.#renewal = due === Infinity ? undefined : { due, timer: new Timer(() => this.#renew(), due - performance.now()) };
   }
 
   async #renew(): Promise<void> {

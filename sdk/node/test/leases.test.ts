@@ -45,6 +45,33 @@ function stopTime(t: TestContext) {
   };
 }
 
+test("a lease of 40 days is held, until it runs out", limit, async (t) => {
+  const { hold, unread } = await server(t);
+  const pass = stopTime(t);
+  const timers = (setTimeout as unknown as { mock: { calls: { arguments: [unknown, number] }[] } }).mock;
+  const dayMs = 24 * 3600_000;
+  const lease = await hold(BigInt(40 * dayMs) * 1000n);
+  let ended = false;
+  lease.signal.addEventListener("abort", () => (ended = true));
+  await pass(1000);
+  assert.equal(unread(), 0);
+  for (let hour = 0; hour < 41 * 24; hour++) {
+    if (hour < 39 * 24) assert.equal(ended, false, `after ${hour} hours`);
+    await pass(3600_000);
+  }
+  assert.equal(ended, true);
+  assert.deepEqual(timers.calls.map((call) => call.arguments[1]).filter((ms) => ms >= 2 ** 31), [], "Node would fire these at once");
+});
+
+test("a voter that has 40 days to think is not told to stop", limit, async (t) => {
+  const asked: AbortSignal[] = [];
+  const { say } = await play(t, { vote: (_, signal) => new Promise<boolean>(() => asked.push(signal)) });
+  const id = { proposer: { member: 3, number: 1 }, anchor: 1n, time: 1n, key: new Uint8Array(16) };
+  await say({ invitations: [{ id, terms: transfer(1n, 2n, 5n, "EUR"), digest: new Uint8Array(32), remainingMs: 40 * 24 * 3600_000 }] });
+  await new Promise((resolve) => setTimeout(resolve, 5)); // which comes after any timer of 1 ms that was set before
+  assert.deepEqual(asked.map(({ aborted }) => aborted), [false]);
+});
+
 for (const tripMs of [50, 300, 450, 700]) {
   test(`a lease of a second is kept when each answer takes ${tripMs} ms`, limit, async (t) => {
     const { client, say, next, unread } = await server(t);

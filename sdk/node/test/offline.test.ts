@@ -10,7 +10,7 @@ import { BinaryWriter } from "@bufbuild/protobuf/wire";
 import { Connection, encodeRequest } from "../src/connection.js";
 import { RestrictionsSchema, type ServerBatch, ServerBatchSchema } from "../src/gen/tollgate/v1/clearing_pb.js";
 import { Fate } from "../src/gen/tollgate/v1/types_pb.js";
-import { checkConsent, Client, Code, type Config, State, transfer } from "../src/index.js";
+import { checkConsent, Client, Code, type Config, sameId, State, transfer } from "../src/index.js";
 import { lookup } from "../src/names.js";
 import { play, self } from "./play.js";
 
@@ -23,6 +23,23 @@ test("checkConsent sees the terms as a server will", () => {
   }
   assert.equal(checkConsent({}, self, { legs: [{ ...legs[0], signer: JSON.parse('{"member": "x"}') }] })?.code, Code.MALFORMED);
   assert.equal(checkConsent({}, self, { legs: [{ ...legs[0], signer: JSON.parse('{"member": "3", "number": "1"}') }] }), undefined);
+});
+
+test("an id is the same whether its anchor was given as a string, a number or a bigint", { timeout: 30_000 }, async (t) => {
+  const { client } = await play(t);
+  for (const account of ["7", 7]) {
+    const id = client.newId({ legs: [{ account, amount: -5n, currency: "EUR" }, { account: 8n, amount: 5n, currency: "EUR" }] } as never);
+    assert.equal(id.anchor, 7n);
+    assert.ok(sameId(id, { ...id, anchor: account } as never));
+  }
+});
+
+test("a consent's account and token may be strings or numbers, as those of terms may", () => {
+  const terms = { ...transfer(4n, 2n, 500n, "EUR"), fences: [{ resource: { name: "job" }, token: 9n }] };
+  const check = (account: unknown, token: unknown) =>
+    checkConsent({ debits: [{ account, currency: "EUR", atMost: 500n }], fences: [{ resource: { name: "job" }, token }] } as never, self, terms)?.code;
+  assert.deepEqual([check("4", "9"), check(4, 9)], [undefined, undefined]);
+  assert.deepEqual([check("5", 9n), check(4n, "8"), check(undefined, 9n)], [Code.NOT_PERMITTED, Code.NOT_PERMITTED, Code.MALFORMED]);
 });
 
 test("a value that protobuf would take for another is refused", { timeout: 30_000 }, async (t) => {
