@@ -122,15 +122,26 @@ func (s *serverView) refresh(server pb.OperatorClient) {
 	s.Shards = []uint32{}
 	s.doorOnly = state.DoorOnly
 	s.State = message{state}
-	if costs, err := server.Top(ctx, &pb.TopRequest{Limit: listLength}); err == nil {
-		s.Costs = message{costs}
-	}
-	surveys := make([]*pb.ShardSurvey, len(state.Replicas))
-	var all sync.WaitGroup
-	for i, r := range state.Replicas {
+	for _, r := range state.Replicas {
 		s.Shards = append(s.Shards, r.Shard)
+	}
+	s.survey(server, state.Replicas)
+}
+
+// survey has its own time, or a distant server would use it all on Describe. What does not come stays absent, which the page tells from empty.
+func (s *serverView) survey(server pb.OperatorClient, replicas []*pb.ReplicaState) {
+	ctx, cancel := context.WithTimeout(context.Background(), lookTimeout)
+	defer cancel()
+	var all sync.WaitGroup
+	all.Go(func() {
+		if costs, err := server.Top(ctx, &pb.TopRequest{Limit: listLength}); err == nil {
+			s.Costs = message{costs}
+		}
+	})
+	surveys := make([]*pb.ShardSurvey, len(replicas))
+	for i, r := range replicas {
 		if r.Role == "leader" {
-			all.Go(func() { surveys[i], _ = server.Survey(ctx, &pb.SurveyRequest{Shard: r.Shard, Limit: listLength}) }) // the page does without
+			all.Go(func() { surveys[i], _ = server.Survey(ctx, &pb.SurveyRequest{Shard: r.Shard, Limit: listLength}) }) // the page names the shard
 		}
 	}
 	all.Wait()

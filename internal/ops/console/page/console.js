@@ -31,11 +31,23 @@ function setHealth(tone, text) {
   $('health').textContent = text;
 }
 
-function drawHealth(shards) {
-  const known = shards.filter(shard => Number.isInteger(shard.id)), up = view.servers.filter(s => s.state).length;
-  // A shard none of whose servers has ever answered is known only by the count that the others give.
+// shardsWithout returns the shards that have none of these leaders. One none of whose servers has ever answered is known only by the count that the others give.
+function shardsWithout(leaders) {
   const count = Math.max(0, ...view.servers.map(s => s.state?.shards ?? 0));
-  const leaderless = [...Array(count).keys()].filter(id => !known.some(shard => shard.id === id && shard.leader));
+  return [...Array(count).keys()].filter(id => !leaders.some(leader => leader.shard === id));
+}
+
+// unheard says whose part of a list is missing, or is false if the list is whole.
+const unheard = (kind, ids) => !view.servers.some(s => s.state) ? 'Not known: no server answers.' :
+  ids.length > 0 && `Not known for ${kind} ${ids.join(', ')}, which did not answer.`;
+
+// showList takes a list for empty only if none of it is missing.
+const showList = (id, missing, headings, rows, ifEmpty) =>
+  show(id, table(headings, rows, missing || ifEmpty), missing && rows.length ? html('p', {class: 'empty'}, missing) : []);
+
+function drawHealth(shards, leaders) {
+  const known = shards.filter(shard => Number.isInteger(shard.id)), up = view.servers.filter(s => s.state).length;
+  const leaderless = shardsWithout(leaders);
   const short = known.filter(shard => shard.leader?.state.shortage);
   const servers = `${up} of ${view.servers.length} servers up`;
   if (!up) setHealth('bad', `No server answers: ${view.servers[0].down}`);
@@ -68,13 +80,14 @@ function keyNotes() {
 
 function drawFigures(leaders, last) {
   const total = (servers, name) => count(sum(servers, s => metric(s, name)));
+  const ofShards = name => shardsWithout(leaders).length || !leaders.length ? '–' : total(leaders, name);
   show('figures', [
     ['Committed', last ? count(last.committed) : '–', 'a second'],
     ['Median wait', duration(last?.p50 ?? NaN), `p99 ${duration(last?.p99 ?? NaN)}`],
-    ['Open payments', total(leaders, 'open_payments')],
-    ['Leases', total(leaders, 'leases'), `${total(leaders, 'waiters')} waiting`],
+    ['Open payments', ofShards('open_payments')],
+    ['Leases', ofShards('leases'), `${ofShards('waiters')} waiting`],
     ['Terminals connected', total(view.servers, 'sessions')],
-    ['Accounts', total(leaders, 'accounts')],
+    ['Accounts', ofShards('accounts')],
   ].map(([name, value, note]) => html('div', {}, html('dt', {}, name), html('dd', {}, value, html('small', {}, note ?? '')))));
 }
 
@@ -110,26 +123,27 @@ function moves(terms) {
 function drawSurveys(leaders) {
   const all = (list, order, most) => leaders.flatMap(s => s.survey?.[list] ?? []).sort(order).slice(0, most);
   const since = us => view.at_ms - us / 1000;
+  const missing = unheard('shard', shardsWithout(leaders.filter(s => s.survey)));
 
-  show('open', table(['Payment', 'Moves', 'Age', 'Waits for'],
+  showList('open', missing, ['Payment', 'Moves', 'Age', 'Waits for'],
     all('open_payments', (a, b) => a.detail.proposed_at_us - b.detail.proposed_at_us, 10).map(({id, detail}) => {
       const age = since(detail.proposed_at_us), part = age / (age - since(detail.deadline_us));
       return [paymentLink(id), moves(detail.terms), [meter(part > 0.75 ? 'bad' : 'warn', part), duration(age)], awaited(detail)];
-    }), 'No payment is open.'));
+    }), 'No payment is open.');
 
   const few = (terminals, total, most) => [terminals.slice(0, most).map(terminal).join(', '), total > most && soft(` and ${count(total - most)} more`)];
   const maxHold = ms => !ms ? soft('default') : ms === 2 ** 32 - 1 ? 'none' : duration(ms);
-  show('locks', table(['Resource', 'Held by', 'Queue', 'Waiting', 'Max hold'],
+  showList('locks', missing, ['Resource', 'Held by', 'Queue', 'Waiting', 'Max hold'],
     all('contended', (a, b) => b.waiter_count - a.waiter_count, 4).map(lock => [
       lock.resource.name ? html('span', {class: 'name'}, resource(lock.resource)) : link(lock.resource.account, resource(lock.resource)),
       few(lock.holders.map(lease => lease.holder), lock.holder_count, 1), few(lock.waiters, lock.waiter_count, 3), count(lock.waiter_count), maxHold(lock.max_hold_ms),
-    ]), 'Nobody is waiting for a lock.'));
+    ]), 'Nobody is waiting for a lock.');
 
-  show('evidence', table(['Terminal', 'Voted both ways', 'Changed terms', 'Last payment', 'When'],
+  showList('evidence', missing, ['Terminal', 'Voted both ways', 'Changed terms', 'Last payment', 'When'],
     byTerminal(all('evidence', (a, b) => b.last_at_us - a.last_at_us)).slice(0, 4).map(e => [
       pill('bad', terminal(e.terminal)), count(e.double_votes), count(e.double_terms), paymentLink(e.last_payment),
       soft(`${duration(since(e.last_at_us))} ago`),
-    ]), 'No terminal has been caught.'));
+    ]), 'No terminal has been caught.');
 }
 
 // byTerminal adds up what each shard holds against a terminal.
@@ -146,27 +160,27 @@ function drawCosts(list, heading, name) {
   const parts = view.servers.flatMap(s => s.costs?.[list] ?? []);
   const costs = [...Map.groupBy(parts, name)].map(([who, all]) => ({who, ...Object.fromEntries(measures.map(m => [m, sum(all, c => c[m])]))}));
   const weight = c => c.work + c.refused + c.kept_bytes / 64 + c.invitations;
-  show(list, table([heading, 'Work', 'Refused', 'Bytes kept for nothing', 'Invitations'],
+  showList(list, unheard('server', view.servers.filter(s => !s.costs).map(s => s.id)), [heading, 'Work', 'Refused', 'Bytes kept for nothing', 'Invitations'],
     costs.sort((a, b) => weight(b) - weight(a)).slice(0, 6).map(c => [c.who, ...measures.map(m => count(Math.ceil(c[m])))]),
-    'Nobody has called lately.'));
+    'Nobody has called lately.');
 }
 
 // drawSlowest shows voters' time apart, since it is no part of the wait.
 function drawSlowest() {
   const all = view.servers.flatMap(s => s.state?.slow_payments.map(p => ({...p, server: s.id})) ?? []);
-  show('slow', table(['Payment', 'Wait', 'Longest stages', 'Seen by', 'Waited for', 'Voters took'],
+  showList('slow', unheard('server', view.servers.filter(s => !s.state).map(s => s.id)), ['Payment', 'Wait', 'Longest stages', 'Seen by', 'Waited for', 'Voters took'],
     all.sort((a, b) => b.wait_us - a.wait_us).slice(0, 6).map(p => {
       const {voters, ...stages} = p.stages_us;
       const longest = Object.entries(stages).sort(([, a], [, b]) => b - a).filter(([, us]) => 10 * us >= p.wait_us);
       return [paymentLink(p.id), duration(p.wait_us / 1000), longest.map(([name, us]) => `${name} ${duration(us / 1000)}`).join(', '),
         `server ${p.server}`, p.awaited_shards.map(s => pill('info', `shard ${s}`)),
         p.last_voter ? [duration((voters ?? 0) / 1000), soft(` until ${terminal(p.last_voter)}`)] : ''];
-    }), 'No payment has ended lately.'));
+    }), 'No payment has ended lately.');
 }
 
 function draw() {
   const shards = shardsOf(view.servers), leaders = shards.map(shard => shard.leader).filter(Boolean), last = samples.at(-1);
-  drawHealth(shards);
+  drawHealth(shards, leaders);
   drawFigures(leaders, last);
   drawChart($('rate'), samples, {committed: 'good', aborted: 'warn', shed: 'bad'}, count);
   drawChart($('wait'), samples, {p99: 'info', p50: 'good'}, duration);
