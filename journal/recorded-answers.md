@@ -12,7 +12,7 @@ The activation reads `later.jsonl`, and gives every shard its share before any s
 | Listed as | The shard |
 |---|---|
 | Aborted, and nowhere committed | Aborts the id for the same reason, whether it is absent, pending or authorised |
-| The same, but a hold with listed draws that stand, or a raise of one | Keeps it for those draws, refuses to capture it, and ends it once the gap is passed |
+| The same, but a hold with listed draws that stand, or a raise of one | Keeps it for those draws, refuses any other and its capture, and ends it once the gap is passed |
 | Committed or authorised, with a reference that is paid once | Lets it have the order beside another such id, or one that paid before the point |
 | Part of a tail that may have been replaced | Nothing, since nobody need have been told |
 

@@ -90,10 +90,23 @@ func TestAHoldThatWasDrawnOnIsKeptOnlyForItsDraws(t *testing.T) {
 	s.play(night, "status 2.1 night => committed", "cancel 2.1 room => cancelled")
 
 	s.goBack(backup)
-	s.activate(call.Recorded{Aborts: []call.RecordedAbort{{ID: s.payments["room"], Reason: domain.Cancelled, DrawnOn: true}}})
+	s.activate(call.Recorded{Aborts: []call.RecordedAbort{{ID: s.payments["room"], Reason: domain.Cancelled, DrawnOn: true}},
+		Draws: []domain.PaymentID{s.payments["night"]}})
 	s.play("vote 2.1 room yes => id_reused", night, "status 2.1 night => committed")
 	s.passGap()
 	s.play("status 2.1 room => cancelled")
+}
+
+func TestAHoldThatIsKeptForItsDrawsTakesNoOthers(t *testing.T) {
+	for unlisted, want := range map[bool]string{false: "lost", true: "committed"} {
+		s := storyOfVersion(t, version.This.Newest)
+		s.play("advance 1m", "pay 2.1 room legs=(a1:-50:1.1,b1:50) within=720h now", "vote 1.1 room yes", "status 2.1 early anchor=a1 now => not_found")
+		s.goBack(s.Rows())
+		s.activate(call.Recorded{Aborts: []call.RecordedAbort{{ID: s.payments["room"], Reason: domain.Drawn, DrawnOn: true, Unlisted: unlisted}}})
+		s.askAll(func(on call.OnShard) call.Request { return &call.CloseGap{OnShard: on} })
+		s.play("pay 2.1 early legs=(a1:-20:1.1,b1:20) draws=room", "status 2.1 early => "+want)
+		s.play("advance 10s", "pay 2.1 late legs=(a1:-20:1.1,b1:20) draws=room now", "status 2.1 late => not_held")
+	}
 }
 
 // tea's id is made within lunch's time, and sent after it.

@@ -98,6 +98,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [earlier-salvage-says-nothing-is-lost](earlier-salvage-says-nothing-is-lost.md) | fixed | `TestASalvageFromBeforeTheClusterRanAgainHasAllThatPrecedesItsTime` |
 | [empty-disk-rejoins-on-a-forks-wrong-side](empty-disk-rejoins-on-a-forks-wrong-side.md) | fixed | `TestFiveReplicasElectNoForkThatTheWitnessesHaveBeaten` |
 | [failed-fsync-believed-after-restart](failed-fsync-believed-after-restart.md) | fixed | `TestAnEntryWhoseSyncFailedIsDurableOnceItIsBelieved` |
+| [failed-write-back-is-forgotten](failed-write-back-is-forgotten.md) | fixed | `TestNoSyncOfRowsSucceedsOnceAWriteHasBeenToldOfALostBlock` |
 | [fallbacks-go-before-finish](fallbacks-go-before-finish.md) | fixed | `TestAReplicaWithNoLeaderIsNotAbreast` |
 | [fence-goes-to-a-bare-mount-point](fence-goes-to-a-bare-mount-point.md) | fixed | `TestAMarkOnABareMountPointIsMadeAgain` |
 | [fence-is-ignored-after-a-rotate](fence-is-ignored-after-a-rotate.md) | fixed | `TestAServerThatMissedARotationHonoursItsFence` |
@@ -211,6 +212,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [bank-reads-terms-it-never-asked-for](bank-reads-terms-it-never-asked-for.md) | fixed | `TestABankBooksACommitThatItHadInDoubtUnderAnotherDigest` |
 | [bank-signs-a-sale-as-a-refund](bank-signs-a-sale-as-a-refund.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
 | [capture-of-unproposed-id](capture-of-unproposed-id.md) | fixed | `TestACaptureOfAnAuthorisationThatWasVoidedBeforeItArrivedIsAborted` |
+| [captured-hold-proves-that-nothing-was-paid](captured-hold-proves-that-nothing-was-paid.md) | fixed | `TestAHoldThatHasAbortedSaysWhatWasDrawnOnIt` |
 | [changes-refuses-a-new-clusters-place](changes-refuses-a-new-clusters-place.md) | fixed | `TestAReaderThatIsEarlyWaitsForTheFirstBackups` |
 | [check-only-opens-accounts-on-an-old-server](check-only-opens-accounts-on-an-old-server.md) | fixed | its script |
 | [clocks-behind-past-their-midnight-begin-a-day](clocks-behind-past-their-midnight-begin-a-day.md) | fixed | `TestNoLeapFromAnEarlierDateEndsTheDay` |
@@ -230,6 +232,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [deadlines-gain-time-at-elections](deadlines-gain-time-at-elections.md) | fixed | `TestLateReadingsOfClocksMoveNoDeadline` |
 | [delegates-version-wraps](delegates-version-wraps.md) | fixed | `TestAnOpeningCanBeRepeatedAfterTheDelegatesVersionHasWrapped` |
 | [delete-of-a-leased-lock-succeeds](delete-of-a-leased-lock-succeeds.md) | fixed | See the entry |
+| [distant-console-says-no-payment-is-open](distant-console-says-no-payment-is-open.md) | fixed | `TestAServerThatIsNearEnoughToBeUpIsSurveyed` |
 | [ditto-marks-between-tabs-pay-a-stranger](ditto-marks-between-tabs-pay-a-stranger.md) | fixed | `TestNoRowIsLeftOutInSilence` |
 | [door-that-missed-a-grow-hides-postings](door-that-missed-a-grow-hides-postings.md) | fixed | `TestADoorThatMissedAGrowthRefusesUntilItHasTheFile` |
 | [doubled-slash-hides-the-backups](doubled-slash-hides-the-backups.md) | fixed | `TestADoubledSlashInAPrefixMeansOne` |
@@ -241,7 +244,9 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [export-and-rotate-not-synced](export-and-rotate-not-synced.md) | fixed | `TestExportAndRotateSyncTheirLastStep` |
 | [export-drops-a-shard-after-second-activate](export-drops-a-shard-after-second-activate.md) | fixed | `TestAnExportHasEveryShardAfterAnActivationThatMissedOne` |
 | [export-folder-keeps-lost-history](export-folder-keeps-lost-history.md) | fixed | `TestAnExportRefusesAFolderWithSegmentsThatWereLost` |
+| [export-gives-undone-payments-after-a-restore](export-gives-undone-payments-after-a-restore.md) | fixed | `TestARestoredClusterShowsInTheArchiveThoughItHasInheritedNoSegment` |
 | [export-has-holes-after-a-split](export-has-holes-after-a-split.md) | fixed | `TestPostingsThatBothHalvesSealAreExportedOnceAndAsSoonAsEitherHas` |
+| [export-lacks-old-postings](export-lacks-old-postings.md) | fixed | `TestAnExportSaysHowFarEachShardIsComplete` |
 | [export-marks-ordinary-postings-as-refunds](export-marks-ordinary-postings-as-refunds.md) | fixed | `TestNullsAreExactWhateverRunsTheyComeIn` |
 | [export-of-a-child-first-drops-postings](export-of-a-child-first-drops-postings.md) | fixed | `TestPostingsThatBothHalvesSealAreExportedOnceAndAsSoonAsEitherHas` |
 | [export-of-lost-history](export-of-lost-history.md) | fixed | `TestAnExportAfterASecondRestoreHasNothingThatWasLost` |
@@ -271,8 +276,11 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [keys-wait-passes-at-once](keys-wait-passes-at-once.md) | fixed | `TestTheWaitsOfARotationWaitForAnOperatorWithItsOwnFolder` |
 | [kill-waits-for-threads](kill-waits-for-threads.md) | fixed, the last of it with [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md) | `TestAProcessIsKilledBeforeItsThreadsAreRead` |
 | [known-abort-commits-after-a-restore](known-abort-commits-after-a-restore.md) | fixed | `TestARecordedAbortBinds` |
+| [largest-max-hold-ends-leases-at-once](largest-max-hold-ends-leases-at-once.md) | fixed | `TestEveryLimitButACallersHasAMaximum` |
 | [last-drain-exits-as-refused](last-drain-exits-as-refused.md) | fixed | `TestADrainThatTookEffectIsNoRefusalThoughNobodyTakesOver` |
 | [late-capture-after-restore](late-capture-after-restore.md) | fixed | `TestALateCaptureOfAnAuthorisationFromTheBackupMarksItsPeriod` |
+| [late-no-lets-an-old-sale-be-refunded-twice](late-no-lets-an-old-sale-be-refunded-twice.md) | fixed, from version 4 | `TestALateNoLeavesASaleOfVersion1ToBeRecounted` |
+| [late-no-to-a-hold-exits-as-a-success](late-no-to-a-hold-exits-as-a-success.md) | fixed | `TestANoThatStopsNothingIsNoSuccess` |
 | [late-replica-keeps-its-term](late-replica-keeps-its-term.md) | fixed | `TestAReplicaThatIsRestoredLateTakesTheOthersLifeAndTerm` |
 | [late-restored-replica-passes-for-a-loss](late-restored-replica-passes-for-a-loss.md) | fixed | `TestAReplicaThatIsRestoredLateTakesTheOthersLifeAndTerm` |
 | [leading-zero-pays-another-account](leading-zero-pays-another-account.md) | fixed | `TestEveryIntegerFlagIsDecimal` |
@@ -283,6 +291,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [lists-stop-at-200-in-silence](lists-stop-at-200-in-silence.md) | fixed | `TestAListOfAuthorisationsIsWhole` |
 | [lock-exits-0-after-its-lease-was-ended](lock-exits-0-after-its-lease-was-ended.md) | fixed | `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` |
 | [lock-exits-0-after-its-right-was-taken](lock-exits-0-after-its-right-was-taken.md) | fixed | `TestALockThatHasLostItsRightStillLearnsWhetherItsLeaseHeld` |
+| [lock-hides-an-ended-lease](lock-hides-an-ended-lease.md) | fixed, unless `tollgate` itself sleeps past the lease | `TestALockThatCannotLearnWhetherItsLeaseLastedSaysSo` |
 | [lock-job-outlives-both-processes](lock-job-outlives-both-processes.md) | fixed | `TestLockLeavesNothingRunningUnderTheNextHolder` |
 | [lock-job-outlives-process-limit](lock-job-outlives-process-limit.md) | fixed | `TestASupervisorNeedsNoNewThreadOnceItsJobHasStarted` |
 | [lock-job-outruns-the-kill](lock-job-outruns-the-kill.md) | fixed | `TestLockKillsAJobThatKeepsChangingItsProcess` |
@@ -301,8 +310,10 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [node-consent-bypassed-by-strings](node-consent-bypassed-by-strings.md) | fixed | See the entry |
 | [node-drops-a-fence-that-is-no-list](node-drops-a-fence-that-is-no-list.md) | fixed | See the entry |
 | [node-drops-unknown-fields](node-drops-unknown-fields.md) | fixed | see the entry |
+| [node-ends-a-long-lease-at-once](node-ends-a-long-lease-at-once.md) | fixed | see the entry |
 | [node-lease-after-suspension](node-lease-after-suspension.md) | fixed | See the entry |
 | [node-lease-follows-a-reused-object](node-lease-follows-a-reused-object.md) | fixed | see the entry |
+| [node-same-id-denies-its-own-payment](node-same-id-denies-its-own-payment.md) | fixed | see the entry |
 | [null-amount-captures-the-whole-hold](null-amount-captures-the-whole-hold.md) | fixed | see the entry |
 | [null-pays-outright](null-pays-outright.md) | fixed | `TestNoCallThatChangesAnythingTakesANullOrAnUnknownKey` |
 | [old-command-backs-up-an-upgraded-cluster](old-command-backs-up-an-upgraded-cluster.md) | fixed | `TestTheOldReleaseTakesNoBackupOfAnUpgradedCluster` |
@@ -328,6 +339,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [payroll-takes-a-currency-for-a-reference](payroll-takes-a-currency-for-a-reference.md) | fixed | `TestAColumnIsUsedForWhatItIsOrRefusedByName` |
 | [payrolls-of-two-releases-pay-twice](payrolls-of-two-releases-pay-twice.md) | fixed | `TestAPayrollOfTheSecondReleaseIsNeitherJoinedNorRefused` |
 | [pending-call-told-of-other-terms](pending-call-told-of-other-terms.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestAPendingPayIsNotToldTheOutcomeOfOtherTerms` |
+| [percent-column-is-paid](percent-column-is-paid.md) | fixed | `TestAHeadingOfMoneyWithAnUnknownSignIsRefused` |
 | [proposers-vote-ignores-its-consent](proposers-vote-ignores-its-consent.md) | fixed | `TestASlipOnTheCommandLineMovesNoMoney` |
 | [raise-before-finish-drops-an-unpaid-credit](raise-before-finish-drops-an-unpaid-credit.md) | fixed | `TestNoAttemptAtARaiseDropsAFeeBecauseAnotherIsPending` |
 | [raise-pays-the-fee-twice](raise-pays-the-fee-twice.md) | fixed | `TestARaiseHasTheFeeOnlyUntilACaptureHasPaidIt` |
@@ -383,6 +395,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [void-during-a-raise-keeps-the-order](void-during-a-raise-keeps-the-order.md) | fixed | see the entry |
 | [void-of-a-raised-hold-keeps-a-tills-allowance](void-of-a-raised-hold-keeps-a-tills-allowance.md) | fixed | `TestACaptureTakesTheOldestOfWhatHasCounted` |
 | [void-of-an-older-raise-keeps-its-order](void-of-an-older-raise-keeps-its-order.md) | fixed | `TestAVoidFreesTheOrderOfARaiseFromVersion2UnlessItsHoldHadPaid` |
+| [voided-hold-is-charged-after-a-restore](voided-hold-is-charged-after-a-restore.md) | fixed | `TestAHoldThatIsKeptForItsDrawsTakesNoOthers` |
 | [vote-command-told-of-other-terms](vote-command-told-of-other-terms.md) | fixed | `TestAVoteIsNotToldTheOutcomeOfOtherTerms` |
 | [wrong-clock-moves-the-day](wrong-clock-moves-the-day.md) | partly fixed | `TestClocksThatAreAheadAtAnElectionBeginNoDay` |
 | [yes-without-consent-to-a-decided-payment](yes-without-consent-to-a-decided-payment.md) | fixed | `TestNoYesWithoutConsentIsSentForAPaymentThatIsDecided` |
@@ -664,6 +677,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [endless-wait-ends](endless-wait-ends.md) | fixed | `TestAWaitWithNoLimitOutlastsALongLivedLeader` |
 | [enrol-named-twice-gives-a-wrong-key](enrol-named-twice-gives-a-wrong-key.md) | fixed | `TestATerminalThatIsNamedTwiceIsEnrolledOnce` |
 | [example-banks-decline-fees](example-banks-decline-fees.md) | fixed | `TestABanksGatewayAllowsTheNetworksFeeAndNoMore` |
+| [excels-plain-csv-is-refused](excels-plain-csv-is-refused.md) | fixed | `TestAColumnIsUsedForWhatItIsOrRefusedByName` |
 | [export-lacks-postings-for-ever](export-lacks-postings-for-ever.md) | fixed, in the pages alone | `TestAQuietShardSealsItsPaymentsAndKeepsItsNewestPostings` |
 | [export-of-a-place-that-is-behind](export-of-a-place-that-is-behind.md) | refuted | `TestAnExportDuringAnUploadEndsBeforeItAndTheNextGoesOn` |
 | [export-refused-during-an-upload](export-refused-during-an-upload.md) | fixed | `TestAnExportDuringAnUploadEndsBeforeItAndTheNextGoesOn` |

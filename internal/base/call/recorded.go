@@ -10,6 +10,8 @@ import (
 type Recorded struct {
 	Aborts []RecordedAbort
 	Orders []RecordedOrder
+	// Draws are the ids that may draw again on a hold that is DrawnOn.
+	Draws []domain.PaymentID
 }
 
 // A RecordedAbort is an id that aborted, and that nothing has as committed.
@@ -18,6 +20,8 @@ type RecordedAbort struct {
 	Reason domain.Code
 	// DrawnOn says that it is a hold whose draws were lost too, and need it in order to be made again.
 	DrawnOn bool
+	// Unlisted says that draws used it up, and that nothing has recorded them. So any lost id may be one.
+	Unlisted bool
 }
 
 // A RecordedOrder is an id that paid, or was authorised to pay, a reference that is paid only once to an account.
@@ -29,12 +33,14 @@ type RecordedOrder struct {
 func (r *Recorded) Fields(c *codec.Coder) {
 	codec.Slice(c, &r.Aborts)
 	codec.Slice(c, &r.Orders)
+	codec.Slice(c, &r.Draws)
 }
 
 func (a *RecordedAbort) Fields(c *codec.Coder) {
 	a.ID.Fields(c)
 	codec.Uint(c, &a.Reason)
 	c.Bool(&a.DrawnOn)
+	c.Bool(&a.Unlisted)
 }
 
 func (o *RecordedOrder) Fields(c *codec.Coder) {

@@ -33,57 +33,74 @@ func ReadRecorded(path string) (r call.Recorded, _ error) {
 			}
 		case !known && p.reason != domain.OK:
 			aborted[p.id.Unlabelled()] = len(r.Aborts)
-			r.Aborts = append(r.Aborts, call.RecordedAbort{ID: p.id, Reason: p.reason, DrawnOn: p.reason == domain.Drawn})
+			drawn := p.reason == domain.Drawn
+			r.Aborts = append(r.Aborts, call.RecordedAbort{ID: p.id, Reason: p.reason, DrawnOn: drawn, Unlisted: drawn})
 		}
 	})
 	if err != nil || len(r.Aborts) == 0 {
 		return r, err
 	}
+	find := func(id domain.PaymentID) *call.RecordedAbort {
+		if i, is := aborted[id.Unlabelled()]; is {
+			return &r.Aborts[i]
+		}
+		return nil
+	}
 	// A second pass needs no memory for the commits, which are nearly all.
-	var raises []endedRaise
-	var drawnOn []int
+	var draws []listedDraw
 	err = eachPayment(path, func(p *listedPayment) {
-		own, ended := aborted[p.id.Unlabelled()]
-		if ended && p.State == domain.Committed.String() { // on the other side of a fork
-			r.Aborts[own].Reason = domain.OK
-			ended = false
+		own := find(p.id)
+		if own != nil && p.State == domain.Committed.String() { // on the other side of a fork
+			own.Reason = domain.OK
 		}
-		id := p.terms.Remittance.Purpose().DrawsOn
-		if id == nil || !p.stands() {
-			return
-		}
-		if hold, is := aborted[id.Unlabelled()]; is && ended {
-			raises = append(raises, endedRaise{&r.Aborts[hold], &r.Aborts[own]})
-		} else if is {
-			drawnOn = append(drawnOn, hold)
+		if id := p.terms.Remittance.Purpose().DrawsOn; id != nil && p.stands() && find(*id) != nil {
+			draws = append(draws, listedDraw{p.id, find(*id), own})
 		}
 	})
-	for _, raise := range raises {
-		raise.hold.DrawnOn = false // it was drawn by this raise, and not by a draw that the list lacks
-	}
-	for _, hold := range drawnOn {
-		r.Aborts[hold].DrawnOn = true
-	}
-	keepTogether(raises)
+	r.Draws = keepHoldsOf(draws)
 	r.Aborts = slices.DeleteFunc(r.Aborts, func(a call.RecordedAbort) bool { return a.Reason == domain.OK })
 	return r, err
 }
 
-// An endedRaise replaced its hold, and then aborted too.
-type endedRaise struct{ hold, itself *call.RecordedAbort }
+// A listedDraw committed or was authorised, on a hold that has ended.
+type listedDraw struct {
+	id   domain.PaymentID
+	hold *call.RecordedAbort
+	own  *call.RecordedAbort // nil, unless it is listed as aborted too
+}
 
-// keepTogether keeps a hold and all its raises if any of them has a draw to be made again. Otherwise all end at once.
+// ended reports whether it is a raise that replaced its hold, and then aborted.
+func (d listedDraw) ended() bool { return d.own != nil && d.own.Reason != domain.OK }
+
+// keepHoldsOf keeps a hold and all its raises if any of them has a draw that stands, and returns the draws on those. The others end at once.
 // A hold that was kept without its raise would never end: the raise is what ended it, and the member voided only that.
-func keepTogether(raises []endedRaise) {
+func keepHoldsOf(draws []listedDraw) (again []domain.PaymentID) {
+	var raises []listedDraw
+	for _, d := range draws {
+		if d.hold.Unlisted {
+			d.hold.Unlisted, d.hold.DrawnOn = false, false
+		}
+		if d.ended() {
+			raises = append(raises, d)
+		} else {
+			d.hold.DrawnOn = true
+		}
+	}
 	for spreading := true; spreading; {
 		spreading = false
 		for _, raise := range raises {
-			if raise.hold.DrawnOn != raise.itself.DrawnOn {
-				raise.hold.DrawnOn, raise.itself.DrawnOn = true, true
+			if raise.hold.DrawnOn != raise.own.DrawnOn {
+				raise.hold.DrawnOn, raise.own.DrawnOn = true, true
 				spreading = true
 			}
 		}
 	}
+	for _, d := range draws {
+		if d.hold.DrawnOn {
+			again = append(again, d.id)
+		}
+	}
+	return again
 }
 
 // A listedPayment is a line of that file, as it is read back.

@@ -20,14 +20,14 @@ func TestAHoldAndItsRaisesAreKeptOnlyForADrawThatStands(t *testing.T) {
 	for story, want := range map[string]string{
 		"2 authorised 1, 1 drawn, 2 cancelled 1":                                       "1 ended, 2 ended",
 		"2 authorised 1, 1 drawn, 3 authorised 2, 2 drawn 1, 3 timed_out 2":            "1 ended, 2 ended, 3 ended",
-		"2 authorised 1, 1 drawn":                                                      "1 kept",
-		"2 authorised 1, 1 drawn, 2 committed 1":                                       "1 kept",
-		"2 authorised 1, 1 drawn, 2 cancelled 1, 2 committed 1":                        "1 kept",
-		"9 committed 1, 2 authorised 1, 1 drawn, 2 cancelled 1":                        "1 kept, 2 kept",
-		"2 authorised 1, 1 drawn, 9 committed 2, 2 cancelled 1":                        "1 kept, 2 kept",
-		"2 authorised 1, 1 drawn, 2 drawn 1":                                           "1 kept, 2 kept",
-		"9 committed 1, 2 declined 1, 1 cancelled":                                     "2 ended, 1 kept",
-		"2 authorised 1, 1 drawn, 3 authorised 2, 2 drawn 1, 9 committed 3, 3 drawn 2": "1 kept, 2 kept, 3 kept",
+		"2 authorised 1, 1 drawn":                                                      "1 kept, 2 draws",
+		"2 authorised 1, 1 drawn, 2 committed 1":                                       "1 kept, 2 draws, 2 draws",
+		"2 authorised 1, 1 drawn, 2 cancelled 1, 2 committed 1":                        "1 kept, 2 draws, 2 draws",
+		"9 committed 1, 2 authorised 1, 1 drawn, 2 cancelled 1":                        "1 kept, 2 kept, 9 draws, 2 draws",
+		"2 authorised 1, 1 drawn, 9 committed 2, 2 cancelled 1":                        "1 kept, 2 kept, 2 draws, 9 draws",
+		"2 authorised 1, 1 drawn, 2 drawn 1":                                           "1 kept, 2 kept, 2 draws",
+		"9 committed 1, 2 declined 1, 1 cancelled":                                     "2 ended, 1 kept, 9 draws",
+		"2 authorised 1, 1 drawn, 3 authorised 2, 2 drawn 1, 9 committed 3, 3 drawn 2": "1 kept, 2 kept, 3 kept, 2 draws, 3 draws, 9 draws",
 	} {
 		var list strings.Builder
 		for line := range strings.SplitSeq(story, ",") {
@@ -55,6 +55,9 @@ func TestAHoldAndItsRaisesAreKeptOnlyForADrawThatStands(t *testing.T) {
 		var got []string
 		for _, a := range recorded.Aborts {
 			got = append(got, fmt.Sprint(uint64(a.ID.Time), map[bool]string{true: " kept", false: " ended"}[a.DrawnOn]))
+		}
+		for _, id := range recorded.Draws {
+			got = append(got, fmt.Sprint(uint64(id.Time), " draws"))
 		}
 		if strings.Join(got, ", ") != want {
 			t.Errorf("%s gives %q, and should give %s", story, got, want)

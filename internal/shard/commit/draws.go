@@ -102,7 +102,7 @@ func (p *Payment) creditedBy(credits []domain.Leg) bool {
 // draw claims a new payment's share of its hold, or aborts it. A further capture commits.
 func (c *Coordinator) draw(p *Payment) {
 	hold, debit := c.holdOf(&p.Terms), p.Terms.Payer()
-	if hold == nil || hold.undrawn() == 0 || hold.undrawn() < -debit.Amount && !p.Terms.Authorisation() || p.Terms.Authorisation() && c.beingRaised(hold) {
+	if hold == nil || c.endedFor(hold, p.ID) || hold.undrawn() == 0 || hold.undrawn() < -debit.Amount && !p.Terms.Authorisation() || p.Terms.Authorisation() && c.beingRaised(hold) {
 		c.abortAsNotHeld(p)
 		return
 	}

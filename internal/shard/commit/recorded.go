@@ -22,6 +22,7 @@ import (
 const (
 	endedHold uint64 = iota // a call.RecordedAbort, of a hold that was drawn on
 	paidOrder               // a call.RecordedOrder
+	lostDraw                // a domain.PaymentID, which may draw on such a hold
 )
 
 func recordedKey(kind uint64, id domain.PaymentID) []byte {
@@ -49,6 +50,11 @@ func (c *Coordinator) Bind(r *call.Recorded) {
 			c.dirty.Put(recordedKey(paidOrder, o.ID), &o)
 		}
 	}
+	for _, id := range r.Draws {
+		if c.Owns(id.Anchor) {
+			c.dirty.Put(recordedKey(lostDraw, id), &id)
+		}
+	}
 	c.recordedSwept = false
 }
 
@@ -73,12 +79,25 @@ func (c *Coordinator) checkNotEnded(hold *Payment) *domain.Problem {
 	return domain.Refuse(domain.IDReused, "authorisation %s was drawn on and ended in a time that a restore lost: send those draws again, and then void it", hold.ID)
 }
 
+// endedFor reports whether a hold is only kept for lost draws, of which this is none.
+// Otherwise: 10 of 60 is captured, and the rest voided; the cluster is restored; the payee captures the 50 under a new id.
+func (c *Coordinator) endedFor(hold *Payment, draw domain.PaymentID) bool {
+	var ended call.RecordedAbort
+	if !c.findRecorded(endedHold, hold.ID, &ended) {
+		return false
+	}
+	if ended.Unlisted {
+		return !c.mayHaveBeenLost(draw)
+	}
+	return !c.findRecorded(lostDraw, draw, new(domain.PaymentID))
+}
+
 // ForgetRecorded removes up to a number of rows, and ends the holds that were kept. It is for a cluster in which no lost id can start any more.
 func (c *Coordinator) ForgetRecorded(limit int) {
 	if c.recordedSwept {
 		return
 	}
-	keys := c.dirty.FirstKeys(rows.Range{From: rows.Recorded.Key(endedHold), To: rows.Recorded.Key(paidOrder + 1)}, limit)
+	keys := c.dirty.FirstKeys(rows.Range{From: rows.Recorded.Key(endedHold), To: rows.Recorded.Key(lostDraw + 1)}, limit)
 	c.recordedSwept = len(keys) == 0
 	for _, key := range keys {
 		if bytes.HasPrefix(key, rows.Recorded.Key(endedHold)) {
