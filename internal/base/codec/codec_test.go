@@ -9,7 +9,11 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/randtest"
 )
+
+func init() { randtest.SeedRapid() }
 
 // A sample has a field of every kind.
 type sample struct {

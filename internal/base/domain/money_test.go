@@ -8,7 +8,10 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
+	"github.com/tollgate-clearing/tollgate/internal/base/randtest"
 )
+
+func init() { randtest.SeedRapid() }
 
 var amounts = rapid.OneOf(rapid.Int64(), rapid.SampledFrom([]int64{math.MinInt64, math.MinInt64 + 1, -1, 1, math.MaxInt64}))
 

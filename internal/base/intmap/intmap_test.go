@@ -2,8 +2,9 @@ package intmap
 
 import (
 	"maps"
-	"math/rand/v2"
 	"testing"
+
+	rand "github.com/tollgate-clearing/tollgate/internal/base/randtest"
 )
 
 func TestAMapAgreesWithTheBuiltInOne(t *testing.T) {

@@ -4,7 +4,11 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/randtest"
 )
+
+func init() { randtest.SeedRapid() }
 
 func TestTallyStaysWithinItsCapacity(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

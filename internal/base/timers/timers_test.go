@@ -9,7 +9,10 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/randtest"
 )
+
+func init() { randtest.SeedRapid() }
 
 func TestQueueMatchesASortedList(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

@@ -3,11 +3,11 @@ package check
 import (
 	"encoding/binary"
 	"flag"
-	"math/rand/v2"
 	"runtime"
 	"sync"
 	"testing"
 
+	rand "github.com/tollgate-clearing/tollgate/internal/base/randtest"
 	"github.com/tollgate-clearing/tollgate/internal/lab/recording"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )

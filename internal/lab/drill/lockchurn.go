@@ -3,13 +3,13 @@ package drill
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	rand "github.com/tollgate-clearing/tollgate/internal/base/randtest"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
 

@@ -1,11 +1,11 @@
 package load
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	rand "github.com/tollgate-clearing/tollgate/internal/base/randtest"
 	"github.com/tollgate-clearing/tollgate/internal/lab/loadclient"
 	"github.com/tollgate-clearing/tollgate/internal/lab/workload"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"

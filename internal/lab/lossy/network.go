@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -18,6 +17,7 @@ import (
 	"unsafe"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	rand "github.com/tollgate-clearing/tollgate/internal/base/randtest"
 	"github.com/tollgate-clearing/tollgate/internal/server/netpoll"
 )
 

@@ -1,10 +1,10 @@
 package commit
 
 import (
-	"math/rand/v2"
 	"testing"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	rand "github.com/tollgate-clearing/tollgate/internal/base/randtest"
 )
 
 func TestIDsThatShareAFingerprintAreKeptApart(t *testing.T) {
