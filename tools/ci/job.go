@@ -8,11 +8,42 @@ import (
 	"time"
 )
 
+// A kind says what may run beside a job. Cores of its own do not protect a test, since all lanes share the disk.
+type kind int
+
+const (
+	// timed is a job with tests that real time can fail. It waits until every setup and the flush have ended.
+	timed kind = iota
+	// setup installs or builds what others need.
+	setup
+	// flush writes out what the setups left in memory, once they have all ended.
+	flush
+	// untimed keeps no time and writes little, so it may fill any gap.
+	untimed
+	// known is expected to fail. It waits until every job of another kind has ended, and cannot fail the run.
+	known
+)
+
+// follows reports that no job of this kind may start until every job of the other has ended.
+func (k kind) follows(other kind) bool {
+	switch k {
+	case flush:
+		return other == setup
+	case timed:
+		return other == setup || other == flush
+	case known:
+		return other != known
+	}
+	return false
+}
+
 // A job is one command, which has its cores to itself from its start to its end.
 type job struct {
 	step, what string
 	part       int // from 1, if a package's tests are split among several jobs
+	kind       kind
 	cores      int
+	writers    int // how many of the disk's mostWriters it takes
 	expected   time.Duration
 
 	needs []*job // must have passed first
@@ -21,7 +52,7 @@ type job struct {
 	online bool
 	// grows gives it every free core if no other job is waiting.
 	grows bool
-	// last makes it wait until all other jobs have started, so that it has a quieter disk.
+	// last makes it wait until all other timed jobs have started, so that it has a quieter disk.
 	last bool
 
 	// A job is a function of .ci/run, or a program and its arguments, or a suite.

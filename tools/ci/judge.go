@@ -21,9 +21,11 @@ const (
 // A result is what became of a job.
 type result struct {
 	lane
-	from, to time.Duration // since the run began
-	cpu      time.Duration
-	log      string
+	to      time.Duration // since the run began
+	cpu     time.Duration
+	written int64         // bytes
+	sync    time.Duration // the mean of the probe's syncs while it ran
+	log     string
 
 	failure  string // empty if it passed
 	remark   string // about a known issue

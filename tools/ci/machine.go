@@ -26,13 +26,20 @@ var fileName = strings.NewReplacer("/", "-", ":", "-").Replace
 // ownNetwork runs the rest of a command with a loopback of its own, and no other network.
 var ownNetwork = []string{"unshare", "--net", "sh", "-c", `ip link set lo up && exec "$@"`, "lane"}
 
+// ownProcesses runs the rest of a command so that nothing which it starts outlives it, and so that it dies first if memory runs out.
+var ownProcesses = []string{"unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c", `echo 1000 >/proc/self/oom_score_adj; "$@"; exit`, "lane"}
+
 // A machine runs jobs as processes.
 type machine struct {
 	cores     []int
 	isolate   []string // ownNetwork, if that is allowed here
+	contain   []string // ownProcesses, likewise
 	logs      string
 	test2json string
 	started   atomic.Int64
+
+	probe  probe
+	probed *os.File // on the lanes' disk
 }
 
 func newMachine(logs string) (m *machine, err error) {
@@ -49,10 +56,11 @@ func newMachine(logs string) (m *machine, err error) {
 			m.cores = append(m.cores, core)
 		}
 	}
-	if output, err := exec.Command(ownNetwork[0], append(ownNetwork[1:], "true")...).CombinedOutput(); err == nil {
-		m.isolate = ownNetwork
-	} else {
-		fmt.Printf("== the lanes share one network, since they cannot have their own: %v: %s\n", err, output)
+	m.isolate = ifAllowed(ownNetwork, "network")
+	m.contain = ifAllowed(ownProcesses, "table of processes")
+	m.probed, err = os.Create(filepath.Join(scratch, "probe"))
+	if err != nil {
+		return nil, err
 	}
 	path, err := exec.Command("go", "tool", "-n", "test2json").Output()
 	if err != nil {
@@ -64,6 +72,23 @@ func newMachine(logs string) (m *machine, err error) {
 		return m, err
 	}
 	return m, os.MkdirAll(logs, 0o755)
+}
+
+// ifAllowed returns a command's prefix, or nothing if it does not work here.
+func ifAllowed(prefix []string, what string) []string {
+	if output, err := exec.Command(prefix[0], slices.Concat(prefix[1:], []string{"true"})...).CombinedOutput(); err != nil {
+		fmt.Printf("== the lanes share one %s, since they cannot have their own: %v: %s\n", what, err, output)
+		return nil
+	}
+	return prefix
+}
+
+// sync writes a block in place, as a replica does to its log.
+func (m *machine) sync() error {
+	if _, err := m.probed.WriteAt(make([]byte, 4096), 0); err != nil {
+		return err
+	}
+	return unix.Fdatasync(int(m.probed.Fd()))
 }
 
 func (m *machine) run(ctx context.Context, l lane) (r result) {
@@ -86,10 +111,13 @@ func (m *machine) run(ctx context.Context, l lane) (r result) {
 	cmd := m.command(ctx, l, folder)
 	cmd.Stdout = log
 	cmd.Stderr = log
+	before := m.probe.read()
 	exit := cmd.Run()
+	r.sync = m.probe.read().meanSince(before)
 	if cmd.ProcessState != nil {
 		_ = cmd.Cancel() // what it left behind must not share the next job's cores. Mostly there is nothing
 		r.cpu = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+		r.written = 512 * int64(cmd.ProcessState.SysUsage().(*syscall.Rusage).Oublock)
 	}
 	if err := m.judge(&r, l.job, exit, folder); err != nil {
 		r.failure = err.Error()
@@ -101,6 +129,9 @@ func (m *machine) command(ctx context.Context, l lane, folder string) *exec.Cmd 
 	args := []string{"taskset", "-c", coreList(l.cpus)}
 	if !l.online {
 		args = append(args, m.isolate...)
+	}
+	if l.kind == known {
+		args = append(args, m.contain...)
 	}
 	args = append(args, l.command...)
 	if l.suite != nil {

@@ -65,6 +65,7 @@ func run() error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	go m.probe.watch(ctx, m.sync)
 	fmt.Printf("== %d jobs on %d cores, with their logs in %s\n", len(jobs), len(m.cores), m.logs)
 	results := runAll(ctx, jobs, m.cores, m.run, printResult)
 	return errors.Join(summarise(results, m.logs), ctx.Err())

@@ -3,14 +3,17 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
 
 var (
-	usualSteps = []string{"lint", "generated", "results", "alerts", "peers", "release", "sim", "test", "drills", "benchmarks",
+	usualSteps = []string{"flush", "lint", "generated", "results", "alerts", "peers", "release", "sim", "test", "drills", "benchmarks",
 		"portable", "browser", "integration", "race", "race_drills", "heavy", "known_issues", "reproductions"}
 	// deepSteps check the checks, or look for races where goroutines take turns.
 	deepSteps = []string{"planted", "spec", "fuzz", "race_sim", "race_serial"}
@@ -18,9 +21,9 @@ var (
 
 // The cores of each kind of lane. Tests have failed with fewer, or when they shared them: see journal/steady-ci.md.
 const (
-	testCores      = 3 * packageCores // for go test ./...
-	racePoolCores  = 2 * packageCores // for all the packages that start no server
-	packageCores   = 5                // for each package that runs at once in those two, and for one that starts servers
+	testCores      = 3 * (packageCores + 1) // for go test ./..., which also links and starts servers
+	racePoolCores  = 2 * packageCores       // for all the packages that start no server
+	packageCores   = 5                      // for each package that runs at once in those two, and for one that starts servers
 	serialCores    = 3
 	taggedCores    = 4 // for a heavy file, a known issue, a reproduction, or a package's integration tests
 	drillCores     = 3
@@ -74,12 +77,16 @@ func (p *planner) add(j job) *job {
 	if j.suite != nil {
 		j.needs = append(j.needs, p.program(j.suite.variant))
 	}
+	if j.kind == timed && j.writers == 0 {
+		j.writers = 1
+	}
 	p.jobs = append(p.jobs, &j)
 	return &j
 }
 
 // once adds a job that others need, unless it is there already.
 func (p *planner) once(j job) *job {
+	j.kind = setup
 	if p.prepared[j.name()] == nil {
 		p.prepared[j.name()] = p.add(j)
 	}
@@ -126,6 +133,13 @@ func (p *planner) shared(j job, s suite, dir string) {
 	p.add(j)
 }
 
+// compiled fills Go's cache with every package's tests, so that a job which runs many has only to link them.
+// What does not compile is left for that job to report.
+func (p *planner) compiled(v variant) *job {
+	return p.once(job{step: "build", what: v.String() + ":tests", cores: 8, online: true, needs: []*job{p.program(v)},
+		command: slices.Concat([]string{"go", "list", "-e", "-export", "-test"}, v.flags(), []string{"./..."})})
+}
+
 func (p *planner) install(step string) *job {
 	return p.once(job{step: "install", what: step, cores: 1, online: true, command: function("install_" + step)})
 }
@@ -134,31 +148,33 @@ func (p *planner) scripts() {
 	built := []*job{p.program(plain)}
 	tools := []*job{p.program(plain), p.once(job{step: "build", what: "tools", cores: 4, online: true, command: function("build_tools")})}
 	for _, j := range []job{
-		{step: "lint", cores: 4, online: true, grows: true, needs: tools},
-		{step: "generated", cores: 1, online: true, needs: tools},
-		{step: "results", cores: 1, online: true, needs: tools},
-		{step: "alerts", cores: 1, online: true},
+		{step: "flush", kind: flush, cores: 1},
+		{step: "lint", kind: untimed, cores: 4, online: true, grows: true, needs: append([]*job{p.install("lint")}, tools...)},
+		{step: "generated", kind: untimed, cores: 1, online: true, needs: tools},
+		{step: "results", kind: untimed, cores: 1, online: true, needs: tools},
+		{step: "alerts", kind: untimed, cores: 1, needs: []*job{p.install("alerts")}},
 		{step: "peers", cores: 2, online: true, needs: built},
-		{step: "release", cores: 4, online: true, grows: true, needs: tools, holds: nodeOutput},
-		{step: "sim", cores: 8, grows: true, needs: built},
+		{step: "release", cores: 4, online: true, grows: true, needs: append([]*job{p.install("release")}, tools...), holds: nodeOutput},
+		{step: "sim", kind: untimed, cores: 4, grows: true, needs: built},
 		{step: "benchmarks", cores: taggedCores, needs: built},
 		{step: "portable", what: "demo", cores: taggedCores, needs: []*job{p.program(portable)}},
-		{step: "planted", cores: 12, grows: true, needs: built},
-		{step: "spec", cores: 4, online: true, grows: true},
-		{step: "fuzz", cores: 4, grows: true, needs: built},
+		{step: "planted", kind: untimed, cores: 12, grows: true, needs: built},
+		{step: "spec", kind: untimed, cores: 4, online: true, grows: true},
+		{step: "fuzz", kind: untimed, cores: 4, grows: true, needs: built},
 	} {
 		j.command = function("step_" + j.step)
 		p.add(j)
 	}
 }
 
-// untagged is the README's command, in one wide lane, and the poller for other systems.
+// untagged is the README's command, and the poller for other systems.
+// The first starts up to fifteen clusters at once, so no job that starts any runs beside it.
 func (p *planner) untagged() {
 	all := &suite{timeout: 30 * time.Minute}
 	for _, found := range p.find(plain) {
 		all.tests = append(all.tests, found.tests()...)
 	}
-	p.add(job{step: "test", cores: testCores, online: true, grows: true, suite: all})
+	p.add(job{step: "test", cores: testCores, writers: mostWriters, online: true, needs: []*job{p.compiled(plain)}, suite: all})
 
 	polling := &suite{variant: portable, timeout: 10 * time.Minute,
 		packages: []string{"client", "internal/server/door", "internal/server/netpoll", "internal/node/peer"}}
@@ -167,7 +183,7 @@ func (p *planner) untagged() {
 			polling.tests = append(polling.tests, found.tests()...)
 		}
 	}
-	p.add(job{step: "portable", what: "tests", cores: 2 * packageCores, suite: polling})
+	p.add(job{step: "portable", what: "tests", cores: 2 * packageCores, writers: 2, suite: polling})
 }
 
 // race gives a lane to each package that starts servers. The rest share one.
@@ -182,7 +198,7 @@ func (p *planner) race() {
 			s.tests = without(s.tests, "TestDrills")
 			p.split(job{step: "race", cores: packageCores}, s, found.dir, 1)
 		case slices.Contains(serial, found.dir) && !found.concurrent():
-			p.split(job{step: "race_serial", cores: serialCores}, s, found.dir, 0)
+			p.split(job{step: "race_serial", kind: untimed, cores: serialCores}, s, found.dir, 0)
 		case found.startsServers() || slices.Contains(serial, found.dir):
 			p.split(job{step: "race", cores: packageCores}, s, found.dir, 0)
 		default:
@@ -190,7 +206,8 @@ func (p *planner) race() {
 			pool.tests = append(pool.tests, s.tests...)
 		}
 	}
-	p.add(job{step: "race", what: "others", cores: racePoolCores, grows: true, suite: pool})
+	others := p.add(job{step: "race", what: "others", cores: racePoolCores, grows: true, needs: []*job{p.compiled(raced)}, suite: pool})
+	others.writers = 0 // they start no cluster, so they can run beside go test ./...
 }
 
 // split deals a package's tests out to so many jobs, or with 0 to as many as its past duration asks for.
@@ -238,15 +255,15 @@ func (p *planner) simulations() {
 			short.flags = []string{"short"}
 			short.skip = pattern(longSeeds)
 			short.tests = without(found.tests(), longSeeds)
-			p.split(job{step: "race_sim", cores: 1}, short, simulator, 32)
+			p.split(job{step: "race_sim", kind: untimed, cores: 1}, short, simulator, 32)
 			s.run = pattern(twoAtOnce)
 			s.tests = []test{{simulator, twoAtOnce}}
-			p.shared(job{step: "race_sim", what: "replay", cores: 4}, s, simulator)
+			p.shared(job{step: "race_sim", what: "replay", kind: untimed, cores: 4}, s, simulator)
 		case overload:
 			s.packages = []string{overload}
 			s.run = "^" + repeats
 			s.tests = slices.DeleteFunc(found.tests(), func(t test) bool { return !strings.HasPrefix(t.name, repeats) })
-			p.add(job{step: "race_sim", what: overload, cores: 2, suite: &s})
+			p.add(job{step: "race_sim", what: overload, kind: untimed, cores: 2, suite: &s})
 		}
 	}
 }
@@ -310,6 +327,7 @@ func (p *planner) taggedFile(step, tag string, f *file) {
 	case "heavy":
 		j.last = true
 	case "known_issues":
+		j.kind = known
 		s.knownIssue = f.knownIssue
 		if s.knownIssue == "" {
 			s.knownIssue = f.path
@@ -334,7 +352,26 @@ func (p *planner) reproductions() {
 	p.err = errors.Join(p.err, err)
 	for _, script := range scripts {
 		name := filepath.Base(filepath.Dir(script))
-		p.add(job{step: "reproductions", what: name, cores: taggedCores, online: true, needs: []*job{p.program(plain), p.install("reproductions")},
-			command: []string{"env", "TOLLGATE=" + programOf(plain), "internal/lab/bugs/check", name}})
+		j := job{step: "reproductions", what: name, cores: taggedCores, online: true, needs: []*job{p.program(plain), p.install("reproductions")},
+			command: []string{"env", "TOLLGATE=" + programOf(plain), "internal/lab/bugs/check", name}}
+		text, err := os.ReadFile(script)
+		p.err = errors.Join(p.err, err)
+		j.readScript(string(text))
+		p.add(j)
+	}
+}
+
+var (
+	knownLine = regexp.MustCompile(`(?m)^# Known issue: `)
+	coresLine = regexp.MustCompile(`(?m)^# Cores: ([1-9][0-9]?)\b`)
+)
+
+// readScript takes what a reproduction says of itself.
+func (j *job) readScript(text string) {
+	if knownLine.MatchString(text) {
+		j.kind = known
+	}
+	if asked := coresLine.FindStringSubmatch(text); asked != nil {
+		j.cores, _ = strconv.Atoi(asked[1]) // the pattern admits only a number
 	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
@@ -74,6 +75,49 @@ func TestEveryTestRunsUnderTheDetectorOnce(t *testing.T) {
 			if len(steps) != 1 || p.concurrent() && steps[0] != "race" {
 				t.Errorf("%v runs in %v", found, steps)
 			}
+		}
+	}
+}
+
+func TestTheRepositorysJobsKeepOutOfEachOthersWay(t *testing.T) {
+	jobs, err := choose(planOfTheRepository(t), nil, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, j := range jobs {
+		marked := j.step == "known_issues"
+		if j.step == "reproductions" {
+			marked = exec.Command("grep", "-q", "^# Known issue: ", "internal/lab/bugs/testdata/"+j.what+"/run").Run() == nil
+		}
+		if marked != (j.kind == known) {
+			t.Errorf("%s is of kind %d", j.name(), j.kind)
+		}
+	}
+	for _, cores := range []int{2, 24, 32} {
+		results := predict(jobs, cores)
+		if len(results) != len(jobs) {
+			t.Fatalf("on %d cores, %d of %d jobs ran", cores, len(results), len(jobs))
+		}
+		checkTheDisk(t, results)
+		all := results[slices.IndexFunc(results, func(r result) bool { return r.step == "test" })]
+		for _, r := range results {
+			if r.job != all.job && r.from < all.to && all.from < r.to && r.kind != untimed && r.group() != "race:others" {
+				t.Errorf("on %d cores, %s runs beside go test ./...", cores, r.name())
+			}
+		}
+	}
+}
+
+func TestAScriptSaysWhatItIsAndNeeds(t *testing.T) {
+	for text, want := range map[string]job{
+		"#!/bin/bash\necho '# Cores: 9' '# Known issue: a'\n": {kind: timed, cores: taggedCores},
+		"#!/bin/bash\n# Cores: 12\n":                          {kind: timed, cores: 12},
+		"#!/bin/bash\n# Known issue: a\n# Cores: 6\n":         {kind: known, cores: 6},
+	} {
+		j := job{cores: taggedCores}
+		j.readScript(text)
+		if j.kind != want.kind || j.cores != want.cores {
+			t.Errorf("%q is of kind %d, with %d cores", text, j.kind, j.cores)
 		}
 	}
 }

@@ -17,13 +17,16 @@ func (r result) took() time.Duration { return r.to - r.from }
 // busy is how many cores it used, on average.
 func (r result) busy() float64 { return r.cpu.Seconds() / r.took().Seconds() }
 
+func (r result) syncMillis() float64 { return 1000 * r.sync.Seconds() }
+
 func printResult(r result) {
 	verdict := "ok"
 	if r.failure != "" {
 		verdict = "FAILED"
 		fmt.Printf("== %s failed: %s\n%s== all of it is in %s\n", r.name(), r.failure, r.evidence, r.log)
 	}
-	line := fmt.Sprintf("[%4.0f s] %-6s %4.0f s, %4.1f of %2d cores  %s  %s", r.to.Seconds(), verdict, r.took().Seconds(), r.busy(), len(r.cpus), r.name(), r.remark)
+	line := fmt.Sprintf("[%4.0f s] %-6s %4.0f s, %4.1f of %2d cores, %5d MB, sync %5.1f ms  %s  %s",
+		r.to.Seconds(), verdict, r.took().Seconds(), r.busy(), len(r.cpus), r.written/1e6, r.syncMillis(), r.name(), r.remark)
 	fmt.Println(strings.TrimSpace(line))
 }
 
@@ -89,7 +92,11 @@ func summarise(results []result, logs string) error {
 	for _, r := range results {
 		if r.failure != "" {
 			failed = append(failed, r)
-			fmt.Printf("FAILED %s: %s\n", r.name(), r.failure)
+			fmt.Printf("FAILED %s: %s", r.name(), r.failure)
+			if r.sync > 0 {
+				fmt.Printf(", while a sync took %.1f ms", r.syncMillis())
+			}
+			fmt.Println()
 			for _, what := range r.again() {
 				fmt.Printf("    .ci/run '%s'\n", strings.ReplaceAll(what, "'", `'\''`))
 			}
@@ -145,7 +152,7 @@ func save(results []result, logs string) error {
 	var tests []string
 	byName := map[string]result{} // so that a job that ran several times counts once
 	for _, r := range results {
-		if r.failure == "" {
+		if r.failure == "" && r.log != "" {
 			byName[r.name()] = r
 		}
 		for _, o := range r.outcomes {

@@ -2,17 +2,21 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 )
 
-// A schedule decides which job starts next, and on which cores. It knows nothing of time or processes.
+// mostWriters is how many clusters and builds may write at once while tests keep time. See journal/sharing-the-disk.md.
+const mostWriters = 5
+
+// A schedule decides which job starts next, and on which cores. It knows nothing of clocks or processes.
 type schedule struct {
 	all     int
 	waiting []*job // the most urgent first
 	passed  map[*job]bool
-	held    map[string]bool
+
+	// Invariant (disk): the writers of these add up to at most mostWriters.
+	running []lane
 
 	// Invariant (lanes): each core is either here or in one running job's lane.
 	free []int
@@ -22,7 +26,15 @@ type schedule struct {
 type lane struct {
 	*job
 	cpus []int
+	from time.Duration // since the run began
 }
+
+func (l lane) due() time.Duration { return l.from + l.expected }
+
+// room is an amount of the two things that jobs wait for.
+type room struct{ cores, writers int }
+
+func (r room) has(wanted room) bool { return wanted.cores <= r.cores && wanted.writers <= r.writers }
 
 // newSchedule puts the longest jobs first. One that others need is as long as itself and the longest of them.
 func newSchedule(jobs []*job, cores []int) *schedule {
@@ -39,31 +51,82 @@ func newSchedule(jobs []*job, cores []int) *schedule {
 	}
 	waiting := slices.Clone(jobs)
 	slices.SortStableFunc(waiting, func(a, b *job) int { return cmp.Compare(length[b], length[a]) })
-	return &schedule{all: len(cores), waiting: waiting, passed: map[*job]bool{}, held: map[string]bool{}, free: slices.Clone(cores)}
+	return &schedule{all: len(cores), waiting: waiting, passed: map[*job]bool{}, free: slices.Clone(cores)}
 }
 
-// next starts the most urgent job that is ready. If that must wait for cores, so do all: otherwise narrow jobs would keep a wide one out until the end.
-func (s *schedule) next() (_ lane, found bool) {
-	onlyLast := !slices.ContainsFunc(s.waiting, func(j *job) bool { return !j.last && s.possible(j) })
+// next starts the most urgent job that is ready and fits. One may pass the first that does not fit only if it is not
+// expected to delay that one: otherwise narrow jobs would keep a wide one out until the end.
+func (s *schedule) next(now time.Duration) (_ lane, found bool) {
+	var first *reservation
 	for i, j := range s.waiting {
-		cores := min(j.cores, s.all)
-		ready := !slices.ContainsFunc(j.needs, func(needed *job) bool { return !s.passed[needed] })
-		if !ready || s.held[j.holds] || j.last && !onlyLast {
+		if !s.ready(j) {
 			continue
 		}
-		if cores > len(s.free) {
-			break
+		wanted := room{min(j.cores, s.all), j.writers}
+		if !s.room().has(wanted) {
+			if first == nil {
+				first = s.reserve(wanted)
+			}
+			continue
+		}
+		if first != nil && now+j.expected > first.at && !first.spare.has(wanted) {
+			continue
 		}
 		s.waiting = slices.Delete(s.waiting, i, i+1)
 		if j.grows && len(s.waiting) == 0 {
-			cores = len(s.free)
+			wanted.cores = len(s.free)
 		}
-		if j.holds != "" {
-			s.held[j.holds] = true
-		}
-		return lane{j, s.take(cores)}, true
+		l := lane{j, s.take(wanted.cores), now}
+		s.running = append(s.running, l)
+		return l, true
 	}
 	return lane{}, false
+}
+
+// ready reports that a job waits for nothing but room.
+func (s *schedule) ready(j *job) bool {
+	goesBefore := func(other *job) bool { return j.kind.follows(other.kind) }
+	startsBefore := func(other *job) bool { return j.last && !other.last && other.kind == timed }
+	switch {
+	case slices.ContainsFunc(j.needs, func(needed *job) bool { return !s.passed[needed] }):
+		return false
+	case slices.ContainsFunc(s.running, func(l lane) bool { return goesBefore(l.job) || j.holds != "" && j.holds == l.holds }):
+		return false
+	}
+	return !slices.ContainsFunc(s.waiting, func(other *job) bool { return (goesBefore(other) || startsBefore(other)) && s.possible(other) })
+}
+
+func (s *schedule) room() room {
+	r := room{len(s.free), mostWriters}
+	for _, l := range s.running {
+		r.writers -= l.writers
+	}
+	return r
+}
+
+// A reservation is when a job is expected to fit, and the room that it will leave then.
+// On a slow host that time passes, and from then on only the spare room is given away.
+type reservation struct {
+	at    time.Duration
+	spare room
+}
+
+func (s *schedule) reserve(wanted room) *reservation {
+	then := s.room()
+	var at time.Duration
+	for _, l := range s.soonestFirst() {
+		if then.has(wanted) {
+			break
+		}
+		at = l.due()
+		then.cores += len(l.cpus)
+		then.writers += l.writers
+	}
+	return &reservation{at, room{then.cores - wanted.cores, then.writers - wanted.writers}}
+}
+
+func (s *schedule) soonestFirst() []lane {
+	return slices.SortedStableFunc(slices.Values(s.running), func(a, b lane) int { return cmp.Compare(a.due(), b.due()) })
 }
 
 // possible reports that nothing which the job needs has failed.
@@ -89,44 +152,9 @@ func (s *schedule) take(n int) []int {
 
 func (s *schedule) end(l lane, passed bool) {
 	s.passed[l.job] = passed
-	delete(s.held, l.holds)
+	s.running = slices.DeleteFunc(s.running, func(other lane) bool { return other.job == l.job })
 	s.free = append(s.free, l.cpus...)
 	slices.Sort(s.free)
-}
-
-// runAll returns a result for every job. A failure stops only the jobs that need the one that failed.
-func runAll(ctx context.Context, jobs []*job, cores []int, run func(context.Context, lane) result, ended func(result)) (results []result) {
-	s := newSchedule(jobs, cores)
-	done := make(chan result)
-	began := time.Now()
-	for running := 0; ; running-- {
-		for ctx.Err() == nil {
-			l, found := s.next()
-			if !found {
-				break
-			}
-			running++
-			go func() {
-				from := time.Since(began)
-				r := run(ctx, l)
-				r.lane = l
-				r.from = from
-				r.to = time.Since(began)
-				done <- r
-			}()
-		}
-		if running == 0 {
-			break
-		}
-		r := <-done
-		s.end(r.lane, r.failure == "")
-		ended(r)
-		results = append(results, r)
-	}
-	for _, j := range s.waiting {
-		results = append(results, result{lane: lane{job: j}, failure: notRun})
-	}
-	return results
 }
 
 // predict returns the results that the jobs would have if each took as long as expected.
@@ -136,20 +164,16 @@ func predict(jobs []*job, cores int) (results []result) {
 		all[i] = i
 	}
 	s := newSchedule(jobs, all)
-	var running []result
 	for now := time.Duration(0); ; {
-		if l, found := s.next(); found {
-			running = append(running, result{lane: l, from: now, to: now + l.expected})
+		if _, found := s.next(now); found {
 			continue
 		}
-		if len(running) == 0 {
+		if len(s.running) == 0 {
 			return results
 		}
-		slices.SortStableFunc(running, func(a, b result) int { return cmp.Compare(a.to, b.to) })
-		first := running[0]
-		running = running[1:]
-		now = first.to
-		s.end(first.lane, true)
-		results = append(results, first)
+		first := s.soonestFirst()[0]
+		now = first.due()
+		s.end(first, true)
+		results = append(results, result{lane: first, to: now})
 	}
 }
