@@ -142,6 +142,16 @@ func (l *Leader) heardFrom(k lease.Key, door domain.MachineID) bool {
 	return waits
 }
 
+// receiveAcquire takes a repeat for a sign of life as it arrives, and not only once it is applied. Otherwise: its entry is
+// in flight; a sweep finds the waiter silent; the waiter is told its place, and the next entry drops it.
+// A lease that is yet to be accepted needs no such care, since the repeat's own entry makes it firm.
+func (l *Leader) receiveAcquire(a *ask, r *call.Acquire) {
+	if k := keyOf(a, r.Resource, r.Ticket); l.shard.Leases.Waits(k) || l.shard.Leases.Aside(k) {
+		l.heardFrom(k, a.door)
+	}
+	l.enqueueWithDeposit(a, call.Other)
+}
+
 // receiveAwait holds a waiter's call without asking for an entry. Thousands of
 // waiters call every second, and a tick will come before the answer is due.
 // An Await that would only displace a fresh one takes its turn as Other work.
