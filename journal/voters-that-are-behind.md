@@ -96,6 +96,23 @@ The rest of the test ran on another core, which other work shared. Runs with one
 
 Twelve more runs, half of them of the old system, had a speedometer that overcounted, and all passed. With the whole test and the loops on one core, the speed swings over fourfold. The old system then failed all 11 runs with two loops, and 2 of 4 with one. The new one was not run so.
 
+## A voter that pauses
+
+A pause in a storm [left a voter committing nothing for good](bugs/paused-voter-commits-nothing-in-a-storm.md). The leader mistook the queue for the voter's pace, and could not see a queue that was longer than the time to vote.
+So a pace that comes by a leap is on trial for 10 s, and a voter whose votes are all late is *in arrears*, and is given nothing more.
+
+A model paused one voter 1 to 5 times, for up to 14 s in all, in a storm of 1.3 to 3 times its capacity. A run was bad if payments still failed 15 s after the queue that the pauses left could have been worked off.
+
+| Leader | Bad runs |
+|---|---|
+| Arrears alone | 10 of 200. Most kept a queue of just under the time to vote, and lost some payments in each cycle of the lulls |
+| And leaps on trial, and a probe that must have overtaken others | 2 of 56, which included those ten. In both the voter had too few invitations to be watched before its pause |
+| And every first sample on trial | 0 of those 56. But of 40 voters that think for 3 to 5 s and are seldom asked, 21 had payments refused, where 10 had before |
+| **And only a first sample of eight votes or more** | 0 of 150, and 10 of those 40 |
+
+We first thought that trials would do alone. They cannot: after one pause of 12 s no vote is in time, so there is nothing to put on trial.
+A voter that skips expired invitations, as the Go client does, then escaped the rule of arrears with 50 members. It worked only on those that were about to expire, and one in twenty was just in time. So the last fortieth counts as late.
+
 ## What we got wrong
 
 **Who is refused.** At first the member with most invitations open was judged by the whole count, and the others by the count without it. In `TestOneMemberCannotGetAnothersPaymentsRefused`:

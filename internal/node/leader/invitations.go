@@ -16,7 +16,8 @@ type voters struct {
 	again    reinvitations
 	members  memberVoters
 	backlogs map[domain.TerminalID]*backlog
-	sweepAt  domain.LeaseTime // the backlogs
+	arrears  map[domain.TerminalID]*arrears
+	sweepAt  domain.LeaseTime // those two
 
 	// Which doors were silent when it last looked, and when to look again.
 	silentDoors map[domain.MachineID]bool
@@ -29,6 +30,7 @@ func (l *Leader) initVoters() {
 	l.again = reinvitations{reinviting: map[domain.TerminalID]*reinvitation{}, rosters: map[domain.MemberID]*roster{}}
 	l.members = memberVoters{askings: map[seat]*asking{}, gateways: map[domain.TerminalID]*gateway{}}
 	l.backlogs = map[domain.TerminalID]*backlog{}
+	l.arrears = map[domain.TerminalID]*arrears{}
 	l.silentDoors = map[domain.MachineID]bool{}
 	for _, voter := range l.shard.Coordinator.Awaited() {
 		l.inviteAgain(voter)
@@ -52,7 +54,12 @@ func (l *Leader) noteVote(caller domain.TerminalID, vote *call.Vote, p *commit.P
 		l.gatewayVoted(caller, p)
 	}
 	if party := vote.Party(caller); p != nil && party != p.Terms.Proposer && vote.Digest != (domain.Digest{}) {
-		l.timeVote(p, party)
+		if l.cameAtTheLastMoment(p) {
+			l.noteLateVote(party, p.ID.Member())
+		} else {
+			delete(l.arrears, party)
+			l.timeVote(p, party)
+		}
 	}
 }
 
