@@ -11,7 +11,7 @@ The checks of the checks went to `.ci/run deep`. So did the detector's run of th
 |---|---|
 | Overlap the rounds, at a lower priority | [It was tried](steady-ci.md#rounds-run-over-each-other), and three tests failed |
 | Split `go test ./...` too | It is the README's command, so CI should run it whole. It took 510 s on six cores, which fits |
-| Start any job that fits | In the dry run, narrow jobs kept the widest drill out until the last 240 s. Now nothing passes a job that waits for cores. |
+| Start any job that fits | In the dry run, narrow jobs kept the widest drill out until the last 240 s. Now a job [passes another](sharing-the-disk.md#the-decision) only if it should not delay it. |
 | Order by time multiplied by cores | 1,570 s against 1,566 s in the dry run, and the builds whose length is least known came last |
 | Five cores for each drill under the detector, as the old step's 32 for seven | Thirteen of the 14 that were tried passed, but used up to 4.0 on average, and [`grow`](#grow) did not end. The old ones could borrow idle cores. They now have six |
 
@@ -23,7 +23,7 @@ Packages are much quicker on a few cores of their own than in the old crowd. The
 | `node/leader` | Over 320 s | 55 s, likewise |
 | `lab/released`, under the detector | 534 s | 230 s, on three cores |
 
-The total is now set by the cores that lanes hold, and no longer by any one job. Many lanes are half idle, as their tests wait on timers. Narrower ones are the next gain, and each needs runs to show that it is safe.
+The total is now set by the cores that lanes hold, and no longer by any one job. Many lanes are half idle, as their tests wait on timers. We took narrower ones for the next gain, but lanes turned out to [share the disk](sharing-the-disk.md).
 
 ## No test was lost
 
@@ -34,7 +34,7 @@ awk '{ for (i = 3; i <= NF; i++) print $i, $1, $2 }' journal/steady-ci-tests.txt
 ```
 
 On 71c58930's tests it prints nothing, of 4,228. A test that has since been renamed or replaced shows there. A job fails if a test that `-list` gives it does not run.
-Version 4 has replaced eight, all in `ops/salvage`, since it withdrew the promises that they tested. Someone who wrote neither compared each pair.
+Nine have been replaced. Eight were in `ops/salvage`, and tested promises that version 4 withdrew. Someone who wrote neither compared each pair.
 
 | Gone | Its place is taken by |
 |---|---|
@@ -42,6 +42,7 @@ Version 4 has replaced eight, all in `ops/salvage`, since it withdrew the promis
 | One on which sets of disks lose nothing | `TestEverySetOfDisksHasAllThatPrecedesItsReportedTime` |
 | One on what a move left behind | `TestWhatAMoveLeftBehindIsUsedIfNothingElseIs` |
 | Two expected failures, on a second restore and on an old copy of the folder | `TestAGrownClusterGoesBackToItsRestoredPointAsANewOne`, and `TestAnOldCopyOfTheFolderGivesNoGenerationTwiceThoughThePlaceIsLost` |
+| One in `node/peer`, on when replicas share packets | `TestReplicasThatAreAtWorkTogetherShareEvenRaftsPackets` |
 
 Examples run with their packages. Benchmarks, reproductions, planted bugs, models and fuzz targets are found by pattern, as before.
 
