@@ -85,7 +85,7 @@ func moveOne(cmd *cobra.Command, folder *provision.Folder, shard domain.ShardID,
 		if _, err := folder.Config.After(m); err != nil {
 			return err
 		}
-		if err := servers.Prepare(cmd.Context(), m); err != nil {
+		if err := rearrange.Patiently(cmd.Context(), func() error { return servers.Prepare(cmd.Context(), m) }); err != nil {
 			return fmt.Errorf("nothing was moved: %w", err)
 		}
 		left := "Nothing need be deleted"

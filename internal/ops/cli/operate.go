@@ -15,6 +15,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
+	"github.com/tollgate-clearing/tollgate/internal/ops/rearrange"
 )
 
 // onServer is like configured, for a command whose argument is a server's number or address.
@@ -104,7 +105,7 @@ func handOverCommand() *cobra.Command {
 			return fmt.Errorf("server %d has replicas of shards %s: name one with --shard, or drain it", state.Server, list(slices.Sorted(maps.Keys(lines))))
 		}
 		replica := lines[state.Shard]
-		if err := replica.HandOver(r.ctx, *to); err != nil {
+		if err := rearrange.Patiently(r.ctx, func() error { return rearrange.HandOver(r.ctx, replica, *to) }); err != nil {
 			return err
 		}
 		state, err = r.untilLed(replica)

@@ -75,7 +75,11 @@ func (v survey) inService(r clusterfile.Replica) (client.ServerState, error) {
 	case a.err != nil:
 		return client.ServerState{}, fmt.Errorf("server %d: %w", r.Machine, a.err)
 	case i >= 0 && !v.unfounded(r.Shard) && (states[i].Leader == 0 || states[i].Role != "leader" && states[i].Role != "follower"):
-		return client.ServerState{}, fmt.Errorf("server %d: its replica of shard %d is not in service (%s)", r.Machine, r.Shard, states[i].Role)
+		err := fmt.Errorf("server %d: its replica of shard %d is not in service (%s)", r.Machine, r.Shard, states[i].Role)
+		if states[i].Role == "candidate" || states[i].Role == "catching up" { // as a new leader is at first
+			err = passing{err}
+		}
+		return client.ServerState{}, err
 	// Otherwise: it is moved away and back; no server has read that; it counts, though it is about to begin on an empty folder.
 	case i < 0 || states[i].Metrics["replica_moves"] != int64(r.Moves):
 		return client.ServerState{}, fmt.Errorf("server %d: it has yet to follow a move of its replica: give it the newest %s", r.Machine, clusterfile.FileName)
@@ -157,7 +161,7 @@ func (s Servers) Prepare(ctx context.Context, moves ...clusterfile.Move) error {
 		}
 		if err == nil && leader == m.From && leader != 0 {
 			err = s.ask(ctx, leader, func(ctx context.Context, asked *client.Server) error {
-				return asked.Shard(uint32(m.Shard)).HandOver(ctx, 0)
+				return passingIf(HandOver(ctx, asked.Shard(uint32(m.Shard)), 0), client.NotFound) // it has just stopped leading
 			})
 		}
 		if err != nil {
