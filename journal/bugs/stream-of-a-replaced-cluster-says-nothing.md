@@ -1,6 +1,6 @@
 # The stream of a replaced cluster ended as if it had caught up
 
-**Kind:** wrong answer. **State:** fixed. **Found by:** a tester of the operators' tools.
+**Kind:** wrong answer. **State:** fixed. **Found by:** a tester of the clients.
 
 **How it showed.** A restore undid a payment, and the new cluster backed up to another place. A job that still read the old place exited with 0 and said nothing, on every run. Its file summed to 130.00, where the account had 101.00.
 With `--follow` it said only that no log had come, and to see `tollgate status`, which showed a healthy cluster.
