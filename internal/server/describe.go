@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node"
 	"github.com/tollgate-clearing/tollgate/internal/node/admission"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/server/metrics"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -23,11 +25,22 @@ func (s *server) Describe(ctx context.Context) (*pb.ServerState, error) {
 	if err != nil {
 		return nil, err
 	}
+	makeValid(state.HealthProblems)
+	for _, r := range state.Replicas {
+		makeValid(r.HealthProblems)
+	}
 	state.SlowPayments = s.slowPayments()
 	state.Keys = s.describeKeys()
 	state.NoFourthParty = s.current().NoFourthParty()
 	state.Servers = s.current().Addresses()
 	return state, view.Fill(state)
+}
+
+// makeValid is for texts that quote errors. For one that is not UTF-8, protobuf refuses the whole answer, and the server seems down.
+func makeValid(texts []string) {
+	for i, text := range texts {
+		texts[i] = strings.ToValidUTF8(text, "?")
+	}
 }
 
 // Measure returns the server's state, and its metrics apart.
@@ -44,7 +57,7 @@ func (s *server) Measure(ctx context.Context) (*pb.ServerState, metrics.View, er
 		state.Replicas = append(state.Replicas, d.state)
 		rejoining = rejoining || d.rejoining
 	}
-	state.HealthProblems = slices.Concat(s.keyProblems(rejoining), s.registerProblems(), s.fileProblems(), s.layoutProblems(), witnessProblems, s.reachProblems())
+	state.HealthProblems = slices.Concat(s.keyProblems(rejoining), s.registerProblems(), s.fileProblems(), s.layoutProblems(), witnessProblems, s.reachProblems(), s.lookout.healthProblems())
 	readings := memberReadings(s.rates(replicas))
 	if len(replicas) == 1 {
 		standFor(state, replicas[0].state)
@@ -172,6 +185,9 @@ func (s *server) declareMetrics(r *metrics.Registry) {
 	r.Func("layout_edition", "The edition of the cluster file that this server has followed. It rises with each move of a replica or witness, and each server that is added or removed.", s.edition.Load)
 	r.Func("layout_published", "The edition of the layout in shard 0 that this server has followed, or 0 if none has been published.", s.published.Load)
 	r.Func("layout_server_moves", "How many moves of whole servers to other hosts this server's cluster file has.", func() int64 { return s.current().ServerMoves() })
+	destination, schedule := backup.Digests(s.config.Backups)
+	r.Func("backup_destination", "A checksum of the place and the keys that this server uses for backups. Every server should have the same.", func() int64 { return destination })
+	r.Func("backup_schedule", "A checksum of how often this server takes backups, and how long it keeps them. Every server should have the same.", func() int64 { return schedule })
 	r.Func("beat_us", "How long busy servers now let work gather. It rises above the cluster file's pace while many busy replicas share a host, or leaders wait for processors, networks or disks.", func() int64 { return s.node.Mesh.Beat.Length().Microseconds() })
 	r.Func("connections_allowed", "How many terminals' connections the limit on open files leaves room for.", func() int64 { return int64(s.files.Load().terminals) })
 	r.Func("poller_hands", "How many threads share the reading and writing of this server's sockets now.", func() int64 { return int64(s.poller.Hands()) })

@@ -2,6 +2,9 @@ package server
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"sync/atomic"
 	"time"
 )
@@ -19,7 +22,26 @@ const (
 //
 // Invariant (exclusion): after a start or a long pause they log nothing until a look that began since has ended, or lookWithin is over.
 // Otherwise: every machine is suspended, and taken for lost; they wake; they pay while a slow bucket lists the mark.
-type lookout struct{ last atomic.Pointer[vigil] }
+type lookout struct {
+	last    atomic.Pointer[vigil]
+	refusal atomic.Pointer[error] // of the last look
+}
+
+// noteOutcome keeps only a refusal, since the shipper reports a place that fails as a whole.
+func (l *lookout) noteOutcome(err error) {
+	if errors.Is(err, fs.ErrPermission) {
+		l.refusal.Store(&err)
+	} else {
+		l.refusal.Store(nil)
+	}
+}
+
+func (l *lookout) healthProblems() []string {
+	if err := l.refusal.Load(); err != nil {
+		return []string{fmt.Sprintf("it may not read the marks of restores, so its cluster may have been replaced: let its user read them (%v)", *err)}
+	}
+	return nil
+}
 
 // A vigil is when the lookout was last seen to run, and until when it then held the leaders.
 type vigil struct{ at, holdsUntil time.Time }

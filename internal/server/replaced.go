@@ -1,16 +1,18 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
-	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
 // replacedFile, in the server's folder, has the mark that it has read. Otherwise it would serve again at the place's next outage.
@@ -21,10 +23,12 @@ func replacedError(cluster string, shownBy any) error {
 }
 
 func (b *bundle) checkNotReplaced() error {
-	if name := replacedFile(b.config.ID); clusterfile.Marked(b.Data, name) {
-		return replacedError(b.config.ID, filepath.Join(b.Data, name))
+	path := filepath.Join(b.Data, replacedFile(b.config.ID))
+	_, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	return nil
+	return cmp.Or(err, replacedError(b.config.ID, path))
 }
 
 // stopOnceReplaced is for a server that a restore took for lost, and that was only cut off, or has been started again.
@@ -45,7 +49,8 @@ func (s *server) stopOnceReplaced(ctx context.Context) {
 		return
 	}
 	look := func(ctx context.Context) bool {
-		warrants, _ := place.ReplacedMarks(ctx, config.ID) // the shipper reports a place that fails
+		warrants, err := place.ReplacedMarks(ctx, config.ID)
+		s.lookout.noteOutcome(err)
 		for _, warrant := range warrants {
 			if statement, signed := s.keeper.Warranted(warrant); signed && string(statement) == backup.Replaced {
 				s.fail(errors.Join(replacedError(config.ID, place), atomicfile.Write(filepath.Join(s.Data, replacedFile(config.ID)), warrant, 0o600)))

@@ -42,6 +42,10 @@ type Holdings struct {
 	Lacking []domain.ShardID
 	// Alone says that the base follows a hole, and that some other shard cannot be restored that far. The cluster's newest cut is then before the hole.
 	Alone bool
+	// Behind are the other shards whose logs there end over LagsAfter before End, as if they went to another place.
+	// While there are any, the cluster can be restored no further than Shared.
+	Behind []domain.ShardID
+	Shared domain.IDTime
 }
 
 // bases is what a leader knows of the place. It believes only a survey, since anyone may have emptied the place, or changed its address.
@@ -101,6 +105,8 @@ func (s *Shipper) surveyed(t *term, state *shard.Shard, found Holdings, shipped 
 	switch {
 	case len(found.Lacking) > 0:
 		t.shipped.Restorable = 0
+	case whole && len(found.Behind) > 0:
+		t.shipped.Restorable = min(t.shipped.Restorable, found.Shared)
 	case whole && found.Alone:
 	case whole:
 		b.from = found.From
@@ -114,6 +120,8 @@ func (s *Shipper) surveyed(t *term, state *shard.Shard, found Holdings, shipped 
 		s.retry(b, fmt.Errorf("this server finds no backup of shard %d there: see that shard's leader, and that all servers share the place", found.Lacking[0]))
 	case found.Alone:
 		s.retry(b, errors.New("it has a newer one, which another shard's backup has yet to reach"))
+	case len(found.Behind) > 0:
+		s.retry(b, fmt.Errorf("this server finds no recent log of shard %d there: see that shard's leader, and that all servers share the place", found.Behind[0]))
 	default:
 		b.surveyAt = s.Clock.Now() + min(max(restPerSurvey*took, shortestRest), longestRest, found.BaseDueIn)
 		b.pause = 0

@@ -11,8 +11,8 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 )
 
-// lagsAfter is the age at which the newest point that can be restored becomes a health problem.
-const lagsAfter = 15 * time.Second
+// LagsAfter is the age at which the newest point that can be restored becomes a health problem.
+const LagsAfter = 15 * time.Second
 
 // age returns that of the newest point to which a shard can be restored, if it has one. It goes by the id clock, which no server sets back.
 func (s *Shipper) age(state *shard.Shard) (_ time.Duration, exists bool) {
@@ -38,7 +38,7 @@ func (s *Shipper) HealthProblems(state *shard.Shard) (problems []string) {
 	switch age, exists := s.age(state); {
 	case !exists:
 		problems = append(problems, "its shard has no backup that can be restored: "+why)
-	case age > lagsAfter:
+	case age > LagsAfter:
 		problems = append(problems, fmt.Sprintf("its shard's backup is %v behind: %s", age.Round(time.Second), why))
 	case s.term.bases.failure != nil:
 		problems = append(problems, "it cannot check or renew its shard's backup: "+s.term.bases.failure.Error())

@@ -153,7 +153,7 @@ func verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "verify PLACE",
 		Short:   "Check a backup against its checksums",
-		Long:    "Check a backup against its checksums. In a bucket, or a cluster's own place for backups, check all that each cluster's newest point needs.",
+		Long:    "Check a backup against its checksums. In a bucket, or a cluster's own place for backups, check every backup and every log.",
 		Example: "  tollgate backup verify /backups/monday",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -181,8 +181,12 @@ func verifyPlace(ctx context.Context, p *printer, address string) error {
 	}
 	sound, err := place.Check(ctx)
 	for _, s := range sound {
+		keys := secrecy(s.Encrypted)
+		if s.InTheClear > 0 {
+			keys = fmt.Sprintf("partly encrypted: %d objects in the place are in the clear", s.InTheClear)
+		}
 		err = errors.Join(err, p.say(s, "Cluster %s, of generation %d, can be restored to %s: %d shards, %.1f MB, %s.",
-			s.Cluster, s.Generation, timestamp(s.Time), s.Shards, float64(s.Bytes)/1e6, secrecy(s.Encrypted)))
+			s.Cluster, s.Generation, timestamp(s.Time), s.Shards, float64(s.Bytes)/1e6, keys))
 	}
 	return err
 }

@@ -26,6 +26,7 @@ func editionIn(metrics map[string]int64, newest edition) edition {
 // findOldFiles gives a health problem to each server that is behind another, or the cluster's folder. It cannot know that itself.
 // Otherwise: a replica is moved; no server has read that yet; all seems well, so the operator deletes the folder that is in use.
 func (s *clusterStatus) findOldFiles(folder *clusterfile.Config) {
+	s.findOtherBackups()
 	if s.versions().Current >= uint32(version.Fourth) && (folder == nil || !folder.FromFiles) {
 		s.findOldSeats(folder)
 		return

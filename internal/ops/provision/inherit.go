@@ -23,9 +23,12 @@ import (
 // unlistedFile says that the authority has enrolled terminals that the folder does not have. An operator deletes it.
 const unlistedFile = "UNLISTED"
 
-func (f *Folder) has(name string) bool {
+func (f *Folder) has(name string) (bool, error) {
 	_, err := os.Stat(filepath.Join(f.Dir, name))
-	return err == nil
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // keptAuthority reports whether credentials of an earlier cluster pass in this one.
@@ -36,8 +39,8 @@ func (f *Folder) Admits() bool { return !f.keptAuthority() || f.recorded().Revoc
 
 // CheckListed fails if some terminals are enrolled that the folder does not know of.
 func (f *Folder) CheckListed() error {
-	if !f.has(unlistedFile) {
-		return nil
+	if unlisted, err := f.has(unlistedFile); !unlisted {
+		return err
 	}
 	return fmt.Errorf("the cluster was restored without the last one's folder, so those who were enrolled there are not renewed, and a rotation would shut them out: "+
 		"copy their folders into %s or enrol them again, and then delete %s", filepath.Join(f.Dir, "terminals"), filepath.Join(f.Dir, unlistedFile))
@@ -63,7 +66,14 @@ func (f *Folder) inherit(ctx context.Context, old *Folder, s source) (err error)
 			return err
 		}
 	}
-	if f.keptAuthority() && (old == nil || old.has(unlistedFile)) {
+	unlisted := old == nil
+	if old != nil {
+		unlisted, err = old.has(unlistedFile)
+		if err != nil {
+			return err
+		}
+	}
+	if f.keptAuthority() && unlisted {
 		if err := atomicfile.Write(filepath.Join(f.Dir, unlistedFile), nil, 0o644); err != nil {
 			return err
 		}

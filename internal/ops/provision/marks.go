@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -74,10 +75,11 @@ func (s *survey) mark(ctx context.Context, r Restore, signer *identity.Authority
 		if p.is(oldBackups) && len(unleft) == 0 {
 			stopped.Store(true)
 		}
-		if grown, _ := p.watch.LookAgain(ctx); grown { // one that has gone away shows no more
+		grown, err := p.watch.LookAgain(ctx)
+		if grown {
 			return errGrown
 		}
-		return ctx.Err()
+		return cmp.Or(ctx.Err(), r.checkWatched(p, err))
 	})
 	if err == nil && s.old != nil && !stopped.Load() {
 		_, err = s.old.checkDoors(ctx, r.Stopped)

@@ -46,8 +46,10 @@ type place struct {
 
 	// unread is why it has shown nothing. It is ErrBare if it answers, and is empty.
 	unread error
-	ships  bool
-	mirror bool
+	// answers says that it took the first question. It may still have failed a later one.
+	answers bool
+	ships   bool
+	mirror  bool
 	// generation is the highest that it knows to have been taken.
 	generation domain.Generation
 	// unmarked are the clusters that use it, and that no restore is known here to have replaced.
@@ -76,7 +78,9 @@ func (r Restore) listPlaces(origin string, old *Folder, config *clusterfile.Conf
 				errs = append(errs, s.add(p.From(old.Bundle(1)), oldRegister))
 			}
 		}
-		for _, address := range old.recorded().Places {
+		earlier, err := old.record()
+		errs = append(errs, err)
+		for _, address := range earlier.Places {
 			errs = append(errs, s.add(address, earlierBackups))
 		}
 	}
@@ -128,12 +132,16 @@ func (p *place) ask(ctx context.Context, origin string) error {
 	if err != nil {
 		return err
 	}
-	asking, cancel := askPlace(ctx, askWithin)
-	defer cancel()
+	asking := ctx
+	if !p.is(named) { // the restore has to wait for that one anyway
+		var cancel context.CancelFunc
+		asking, cancel = askPlace(ctx, askWithin)
+		defer cancel()
+	}
 	if _, err := register.LastEntered(asking, origin); err != nil && !errors.Is(err, backup.ErrBare) {
 		return err
 	}
-	// It answers, so it gets the time that its listings take.
+	p.answers = true // so it gets the time that its listings take
 	p.generation, err = register.LastGeneration(ctx, origin)
 	if err != nil || p.uses == oldRegister { // an archive's place has no more
 		return err
@@ -208,6 +216,11 @@ func (r Restore) survey(ctx context.Context, config *clusterfile.Config) (s *sur
 		if p.ships {
 			return nil, fmt.Errorf("some of the old servers still run, since their logs keep arriving in %s: stop them all, for good, and any mirror, and run this again. %s", p, toPractise)
 		}
+		if p.answers && !p.is(named) {
+			if err := r.checkWatched(p, p.unread); err != nil {
+				return nil, err
+			}
+		}
 	}
 	if !r.Stopped {
 		if err := s.checkNeedsNoWord(doors); err != nil {
@@ -215,6 +228,29 @@ func (r Restore) survey(ctx context.Context, config *clusterfile.Config) (s *sur
 		}
 	}
 	return s, nil
+}
+
+// checkWatched is given the outcome of watching a place that is known to be there.
+//
+// Invariant (exclusion): a watch that fails shows nothing. Only an operator's word makes up for it, and not in the place that is restored from.
+func (r Restore) checkWatched(p *place, failure error) error {
+	switch {
+	case failure == nil || errors.Is(failure, backup.ErrBare):
+		return nil
+	case p.is(named):
+		return fmt.Errorf("cannot tell whether the old servers have stopped: %w: run this again", failure)
+	case r.Stopped:
+		return nil
+	}
+	return fmt.Errorf("cannot tell whether the old servers have stopped: %w: run this again or, if that place is failing for good, stop them all and give --stopped", failure)
+}
+
+// checkSourceWatched follows the reading, whose own error says more of a place that is lost.
+func (r Restore) checkSourceWatched(s *survey) error {
+	if p := s.find(named); p != nil {
+		return r.checkWatched(p, p.unread)
+	}
+	return nil
 }
 
 const toPractise = "To practise, use tollgate up --restore, with neither --replaces nor --generation"

@@ -52,7 +52,9 @@ const (
 
 // record reads it afresh, since another command may have had its turn.
 func (f *Folder) record() (r record, _ error) {
-	if !f.has(recordFile) {
+	if has, err := f.has(recordFile); err != nil {
+		return r, err
+	} else if !has {
 		return f.recordInOldFiles()
 	}
 	err := f.readNote(recordFile, &r)
@@ -87,15 +89,20 @@ func (f *Folder) recordInOldFiles() (r record, _ error) {
 	for _, m := range earlier {
 		r.Places = append(r.Places, m.Place)
 	}
+	has := func(name string) bool {
+		found, unknown := f.has(name)
+		err = errors.Join(err, unknown)
+		return found
+	}
 	switch {
-	case f.has("ADMITS"):
+	case has("ADMITS"):
 		r.Revocations = admitting
-	case f.has("ADMITTED"):
+	case has("ADMITTED"):
 		r.Revocations = admitted
-	case f.has("REGISTERED"):
+	case has("REGISTERED"):
 		r.Revocations = registered
 	}
-	r.Served = f.has("SERVED")
+	r.Served = has("SERVED")
 	return r, err
 }
 

@@ -52,14 +52,17 @@ func (d *disk) forksFromShipped(last *course, trail *replay.Trail) bool {
 }
 
 // witnessesOf returns how far each witness knows that a shard's log has come. It needs the shard to have a disk.
-func (s *salvage) witnessesOf(r *remains) (floors []domain.SummedPosition) {
+func (s *salvage) witnessesOf(r *remains) (floors []domain.SummedPosition, _ error) {
 	for _, dir := range s.servers {
 		t, err := witness.Read(vfs.Default, dir, r.id)
-		if err == nil && !t.Life.Differs(r.disks[0].memory.Life) {
+		if err != nil {
+			return nil, explainUnread(dir, err)
+		}
+		if !t.Life.Differs(r.disks[0].memory.Life) {
 			floors = append(floors, t.Floor)
 		}
 	}
-	return floors
+	return floors, nil
 }
 
 // overruledBy reports whether a leader came after the log's last, and so may have replaced its tail.

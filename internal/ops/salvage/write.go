@@ -22,7 +22,7 @@ import (
 const chunkSize = 1 << 20
 
 // describe fills in what the cut's rows cannot tell the manifest.
-func (s *salvage) describe(report *Report, ends cut, shards int) {
+func (s *salvage) describe(report *Report, ends cut, shards int) error {
 	found := &backup.Salvage{LaterActs: report.LaterActs, Revoked: s.revoked}
 	for _, end := range ends {
 		found.Revoked = append(found.Revoked, end.Revoked...)
@@ -31,7 +31,10 @@ func (s *salvage) describe(report *Report, ends cut, shards int) {
 		}
 	}
 	for _, dir := range s.Disks {
-		list, _ := backup.ReadRevoked(filepath.Join(dir, backup.RevokedFile)) // whatever can be read of it, even if the rest is damaged
+		list, err := backup.ReadRevoked(filepath.Join(dir, backup.RevokedFile)) // if it is damaged, what comes before counts
+		if isUnread(err) {
+			return explainUnread(dir, err)
+		}
 		if list.Cluster == s.Cluster {
 			found.Revoked = append(found.Revoked, list.Terminals...)
 		}
@@ -45,6 +48,7 @@ func (s *salvage) describe(report *Report, ends cut, shards int) {
 	m.Taken = time.Now().UTC().Truncate(time.Second)
 	m.Shards = make([]backup.File, shards)
 	m.Salvage = found
+	return nil
 }
 
 // write finishes the manifest, and puts the cut where it is wanted.

@@ -121,7 +121,7 @@ func (p *Place) configure(u *url.URL) error {
 	case u.Scheme == "file" && u.Host == "" && u.Path != "":
 		p.store = folder(u.Path)
 	case u.Scheme == "s3":
-		p.store, err = openBucket(u.Host, u.Path, take("endpoint"), take("region"), take("credentials"))
+		p.store, err = openBucket(u.Host, u.Path, take("endpoint"), take("region"), take("credentials"), p.timeout)
 	default:
 		err = errors.New("it is not a path, file:///path or s3://bucket/prefix")
 	}
@@ -162,11 +162,12 @@ func (p *Place) Put(ctx context.Context, name string, content io.ReaderAt, size 
 // Fetch copies an object, and returns ErrCorrupt unless it was exactly what was put. After any error, discard the copy.
 func (p *Place) Fetch(ctx context.Context, o Object, to io.Writer) error {
 	hash := sha256.New()
-	err := p.call(ctx, o.Name, o.Size, io.MultiWriter(hash, to), func(ctx context.Context, _ watch, to io.Writer) error {
+	var size byteCount
+	err := p.call(ctx, o.Name, o.Size, io.MultiWriter(hash, &size, to), func(ctx context.Context, _ watch, to io.Writer) error {
 		return p.store.get(ctx, o.Name, 0, whole, to)
 	})
 	if err == nil && !bytes.Equal(hash.Sum(nil), o.SHA256[:]) {
-		err = ErrCorrupt
+		err = p.judgeMismatch(ctx, o, int64(size))
 	}
 	return p.failed("reading", o.Name, err)
 }
@@ -252,5 +253,5 @@ func (p *Place) failed(doing, name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("archive %s: %s %s: %w", p.address, doing, name, err)
+	return fmt.Errorf("archive %s: %s %s: %w", p.address, doing, name, quoted{err})
 }

@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -25,7 +26,7 @@ type bucket struct {
 	name, prefix string
 }
 
-func openBucket(name, prefix, endpoint, region, credentialsFile string) (store, error) {
+func openBucket(name, prefix, endpoint, region, credentialsFile string, timeout time.Duration) (store, error) {
 	if err := s3utils.CheckValidBucketName(name); err != nil {
 		return nil, err
 	}
@@ -41,8 +42,9 @@ func openBucket(name, prefix, endpoint, region, credentialsFile string) (store, 
 	if err != nil {
 		return nil, err
 	}
+	transport.ResponseHeaderTimeout = timeout + longestDrain // so that only the watch ends a call
 	client, err := minio.NewCore(u.Host, &minio.Options{
-		Transport:  watchedTransport{transport},
+		Transport:  checkedTransport{watchedTransport{transport}},
 		Creds:      keys,
 		Secure:     u.Scheme == "https",
 		Region:     cmp.Or(region, "us-east-1"),
@@ -128,6 +130,8 @@ func explain(err error) error {
 		meaning = ErrExists
 	case answer.StatusCode == http.StatusNotFound && !isStoresOwn(answer):
 		return errors.New("the answer is a 404 that does not come from an S3 store, but perhaps from a proxy before it")
+	case answer.StatusCode == http.StatusForbidden:
+		meaning = fs.ErrPermission
 	case answer.Code == minio.NoSuchKey:
 		meaning = ErrMissing
 	case answer.StatusCode == http.StatusRequestedRangeNotSatisfiable:

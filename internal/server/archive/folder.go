@@ -39,16 +39,16 @@ func (f folder) put(_ context.Context, o Object, _ []byte, content io.Reader) er
 // create gives a file its name only once it is whole, since an export reads whatever it finds. A crash may leave half a draft.
 // Only the one who has made a name's draft looks for that name and takes it, so nothing is written over.
 func create(root *os.Root, name string, content io.Reader) error {
-	if err := root.MkdirAll(path.Dir(name), 0o750); err != nil {
+	if err := root.MkdirAll(path.Dir(name), folderMode); err != nil {
 		return err
 	}
 	draft := name + ".draft"
-	file, err := root.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o440)
+	file, err := root.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
 	if err != nil {
 		return err
 	}
 	_, err = io.Copy(file, content)
-	err = errors.Join(err, file.Sync(), file.Close())
+	err = errors.Join(err, giveToServers(root, draft), file.Sync(), file.Close())
 	if err == nil {
 		err = renameUnlessTaken(root, draft, name)
 	}

@@ -61,10 +61,7 @@ func (k *Keeper) oldestNeeded(ctx context.Context, bases, own []*Base, horizon d
 		if kept == own[0] {
 			return kept, damaged, nil
 		}
-		err = k.place.CheckHistory(ctx, kept, sharedHistory(own[0], kept))
-		if err == nil {
-			err = kept.blame(k.place.checkAll(ctx, kept.Rows))
-		}
+		err = kept.blame(checkAll(ctx, slices.Concat(kept.History[sharedHistory(own[0], kept):], kept.Rows), k.place.verify))
 		if err == nil {
 			return kept, damaged, nil
 		} else if _, lasting := errors.AsType[DamagedBase](err); !lasting {

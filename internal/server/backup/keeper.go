@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
@@ -63,9 +65,19 @@ func (k *Keeper) PutLog(ctx context.Context, piece *shipper.Piece) error {
 	k.encoded = codec.Append(k.encoded[:0], piece)
 	content, err := k.recipients.seal(k.compressor.EncodeAll(k.encoded, nil))
 	if err == nil {
-		_, err = k.place.putOnce(ctx, k.like.logStem(piece.Span, k.like.Sealed()), content)
+		_, err = k.place.putOnce(ctx, k.like.logStem(k.logOf(piece)), content)
 	}
 	return err
+}
+
+// logOf names the keys only once no release may run that would pass over such a name.
+func (k *Keeper) logOf(piece *shipper.Piece) Log {
+	l := Log{Span: piece.Span, Sealed: k.like.Sealed()}
+	var first shard.Entry
+	if l.Sealed && len(piece.Entries) > 0 && codec.Decode(piece.Entries[0], &first) == nil && first.Version >= version.Fourth {
+		l.keys = keysName(k.like.Recipients)
+	}
+	return l
 }
 
 // PutBase stores the shard's rows, and asks for those of its segments that the place lacks.
@@ -99,7 +111,7 @@ func (k *Keeper) EndOfLogs(ctx context.Context, life domain.Generation, since do
 	return end, nil
 }
 
-// Survey goes by the objects' names and sizes. A base is due at once if it has an earlier version, or other keys.
+// Survey goes by the objects' names and sizes. A base is due at once if it has an earlier version, or if it or a log after it has other keys.
 func (k *Keeper) Survey(ctx context.Context, now shipper.Standing) (found shipper.Holdings, _ error) {
 	others, lacking, err := k.othersBegin(ctx, max(now.Shards, k.like.Shards))
 	if err != nil {
@@ -115,22 +127,57 @@ func (k *Keeper) Survey(ctx context.Context, now shipper.Standing) (found shippe
 		return found, err
 	}
 	found.From = max(b.At.Clock, others)
-	found.End = run.End()
-	if b.Version >= now.Version && keysName(b.Recipients) == keysName(k.like.Recipients) {
+	found.End = run.openedBy(k.like.Recipients)
+	if b.Version >= now.Version && run.isAllFor(k.like.Recipients) {
 		found.BaseDueIn = k.settings.Interval() - now.Lease.Sub(b.Lease)
 	}
-	if now.Restorable != 0 && now.Restorable.Add(closeBy) < b.At.Clock { // only then, since a plan lists every shard's logs
-		found.Alone, err = k.isInNoCut(ctx, b)
+	recent := max(found.End.Clock, domain.IDTime(shipper.LagsAfter.Milliseconds())).Add(-shipper.LagsAfter)
+	found.Behind, err = k.othersBehind(ctx, max(now.Shards, k.like.Shards), recent)
+	if err != nil {
+		return found, err
+	}
+	found.Shared = now.Restorable
+	afterHole := now.Restorable != 0 && now.Restorable.Add(closeBy) < b.At.Clock
+	if afterHole || len(found.Behind) > 0 && now.Restorable > recent { // only then, since a plan lists every shard's logs
+		found.Shared, err = k.newestCut(ctx)
+		found.Alone = afterHole && found.Shared <= b.At.Clock
 	}
 	return found, err
 }
 
-func (k *Keeper) isInNoCut(ctx context.Context, b *Base) (bool, error) {
-	plan, err := k.place.Plan(ctx, b.Cluster, time.Time{})
+// newestCut returns its id clock, or 0.
+func (k *Keeper) newestCut(ctx context.Context) (domain.IDTime, error) {
+	plan, err := k.place.Plan(ctx, k.like.Cluster, time.Time{})
 	if errors.Is(err, ErrNoPlan) {
-		return true, nil
+		return 0, nil
 	}
-	return plan.clock() <= b.At.Clock, err
+	return plan.clock(), err
+}
+
+// othersBehind returns the other shards that have no log here which ends at a time or later.
+func (k *Keeper) othersBehind(ctx context.Context, shards int, since domain.IDTime) (behind []domain.ShardID, _ error) {
+	recent := make([]bool, shards)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(callsAtOnce)
+	for id := range domain.ShardID(shards) {
+		group.Go(func() error {
+			if id == k.like.Shard {
+				return nil
+			}
+			for _, err := range k.place.Logs(ctx, Source{k.like.Cluster, id}, since) {
+				recent[id] = true
+				return err
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	for id := range domain.ShardID(shards) {
+		if !recent[id] && id != k.like.Shard {
+			behind = append(behind, id)
+		}
+	}
+	return behind, err
 }
 
 // othersBegin returns the time by which each other shard has a base, and the shards that have none.

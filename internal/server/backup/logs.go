@@ -22,20 +22,33 @@ type Log struct {
 	Object
 	shipper.Span
 	Sealed bool
+	// keys is the keysName of those that it is sealed to. Names have it from version 4 on.
+	keys string
+}
+
+// hasOtherKeys reports whether its name shows that it was not written for some recipients, or for none.
+func (l Log) hasOtherKeys(recipients []string) bool {
+	return l.Sealed != (len(recipients) > 0) || l.keys != "" && l.keys != keysName(recipients)
 }
 
 // spanFormat sorts a shard's logs by where they end.
 const spanFormat = "%016x-%016x-%d_from-%x-%x-%d_g%d_s%d"
+
+// keysFollow comes between a log's span and its keys.
+const keysFollow = "_to-"
 
 // logsFrom returns what comes just before the names of the logs that end at a time or later.
 func (s Source) logsFrom(t domain.IDTime) string {
 	return fmt.Sprintf("%s/%011x/%016x", s.folder("logs"), uint64(t)/uint64(time.Hour.Milliseconds()), uint64(t))
 }
 
-func (s Source) logStem(span shipper.Span, sealed bool) string {
-	from, to := span.From, span.To
-	stem := path.Join(path.Dir(s.logsFrom(to.Clock)), fmt.Sprintf(spanFormat, to.Clock, to.Entries, to.Wall, from.Clock, from.Entries, from.Wall, span.Life, span.Shards))
-	if sealed {
+func (s Source) logStem(l Log) string {
+	from, to := l.From, l.To
+	stem := path.Join(path.Dir(s.logsFrom(to.Clock)), fmt.Sprintf(spanFormat, to.Clock, to.Entries, to.Wall, from.Clock, from.Entries, from.Wall, l.Life, l.Shards))
+	if l.keys != "" {
+		stem += keysFollow + l.keys
+	}
+	if l.Sealed {
 		stem += ".age"
 	}
 	return stem
@@ -44,10 +57,11 @@ func (s Source) logStem(span shipper.Span, sealed bool) string {
 // parseLog reports false unless an object is named exactly as one of the shard's logs is.
 func (s Source) parseLog(o Object) (l Log, ok bool) {
 	name, sealed := strings.CutSuffix(path.Base(o.stem()), ".age")
-	l = Log{Object: o, Sealed: sealed}
+	name, keys, _ := strings.Cut(name, keysFollow)
+	l = Log{Object: o, Sealed: sealed, keys: keys}
 	from, to := &l.From, &l.To
 	_, err := fmt.Sscanf(name, spanFormat, &to.Clock, &to.Entries, &to.Wall, &from.Clock, &from.Entries, &from.Wall, &l.Life, &l.Shards)
-	return l, err == nil && o.stem() == s.logStem(l.Span, sealed)
+	return l, err == nil && o.stem() == s.logStem(l)
 }
 
 // Logs yields a shard's logs that end at a time or later, in the order of their ends. They may be of several lives.

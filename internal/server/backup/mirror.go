@@ -270,8 +270,11 @@ func (c *Copier) copyBase(ctx context.Context, from *Base) error {
 func (c *Copier) copyContent(ctx context.Context, from, to *Base) error {
 	segments := shelf{Place: c.To}
 	for _, g := range from.History {
-		o, err := segments.ensure(ctx, g.stem(), true, func() ([]byte, error) {
-			content, err := c.From.get(ctx, g)
+		o, err := segments.ensure(ctx, g.stem(), true, func() (content []byte, err error) {
+			err = c.From.useSegment(ctx, g, func(o Object) (err error) {
+				content, err = c.From.get(ctx, o)
+				return err
+			})
 			return content, from.blame(err)
 		})
 		if err != nil {

@@ -28,7 +28,7 @@ func TestAMirrorWaitsForTheLogThatLeadsToABase(t *testing.T) {
 	for n := uint64(1); n <= 4; n++ {
 		bases = append(bases, &Base{Source: c.Source, Shards: 1, At: at(n)})
 		succeeds(nil, c.CatchUp(t.Context(), bases))
-		succeeds(c.From.put(t.Context(), c.logStem(shipper.Span{From: at(n - 1), To: at(n)}, false), []byte("entries")))
+		succeeds(c.From.put(t.Context(), c.logStem(Log{Span: shipper.Span{From: at(n - 1), To: at(n)}}), []byte("entries")))
 		succeeds(nil, c.CatchUp(t.Context(), bases))
 	}
 	if plan, err := c.To.Plan(t.Context(), c.Cluster, time.Time{}); plan.Below != at(4).Clock {

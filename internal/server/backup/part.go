@@ -5,8 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
+	"strings"
+	"syscall"
 
 	"filippo.io/age"
 
@@ -31,10 +35,11 @@ func ContentsOf(p Part) (c Contents, err error) {
 	return c, err
 }
 
-// IsPlace tells the address of a Place from the folder of one backup.
+// IsPlace tells the address of a Place from the folder of one backup. One that cannot be looked into counts as a place, whose use then says why.
 func IsPlace(address string) bool {
 	_, err := os.Stat(filepath.Join(address, "bases"))
-	return err == nil || localpath.Check(address) != nil
+	absent := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+	return !absent || localpath.Check(address) != nil
 }
 
 // Part returns one shard of the backup, which is in a folder. Only VerifyShard checks its files.
@@ -86,12 +91,18 @@ func (p folderPart) read(path string, read func(io.Reader) error) error {
 
 // Part returns a base, which can be read for as long as ctx lasts.
 func (p Place) Part(ctx context.Context, b *Base, keys []age.Identity) Part {
-	return basePart{b, func(objects ...Object) (io.Reader, error) { return p.Read(ctx, objects, b.Sealed(), keys) }}
+	return basePart{ctx, p, b, keys}
 }
 
 type basePart struct {
-	base *Base
-	read func(...Object) (io.Reader, error)
+	ctx   context.Context
+	place Place
+	base  *Base
+	keys  []age.Identity
+}
+
+func (p basePart) read(objects ...Object) (io.Reader, error) {
+	return p.place.Read(p.ctx, objects, p.base.Sealed(), p.keys)
 }
 
 func (p basePart) Rows(visit func(key, value []byte)) error {
@@ -125,12 +136,38 @@ func (p basePart) Segment(g *shard.Segment) ([]byte, error) {
 	if g.Number > uint64(len(p.base.History)) {
 		return nil, fmt.Errorf("segment %d was sealed after the backup", g.Number)
 	}
-	in, err := p.read(p.base.History[g.Number-1])
-	if err != nil {
-		return nil, p.base.blame(err)
-	}
-	content, err := io.ReadAll(in)
+	var content []byte
+	err := p.place.useSegment(p.ctx, p.base.History[g.Number-1], func(o Object) error {
+		in, err := p.read(o)
+		if err == nil {
+			content, err = io.ReadAll(in)
+		}
+		return err
+	})
 	return content, p.base.blame(err)
+}
+
+// useSegment reads the object that a base names or, if that is gone, another with its stem, as a later backup may have put there.
+// The stem has the segment's hash, and the keys.
+func (p Place) useSegment(ctx context.Context, named Object, read func(Object) error) error {
+	damage := read(named)
+	if !isGone(damage) {
+		return damage
+	}
+	stem := named.stem()
+	for twin, err := range p.objects(ctx, path.Dir(stem), stem) {
+		switch {
+		case err != nil:
+			return err
+		case !strings.HasPrefix(twin.Name, stem):
+			return damage
+		case twin.stem() == stem && twin.Name != named.Name:
+			if err := read(twin); !isGone(err) {
+				return err
+			}
+		}
+	}
+	return damage
 }
 
 // RunTo returns a base with the logs that follow it, up to the first that reaches an id clock.

@@ -62,17 +62,28 @@ func (p Place) putOnce(ctx context.Context, stem string, content []byte) (Object
 
 // get returns an object as it is stored, once that has passed its checksum.
 func (p Place) get(ctx context.Context, o Object) ([]byte, error) {
-	parts := objectName.FindStringSubmatch(o.Name)
-	if parts == nil {
-		return nil, fmt.Errorf("%q is not the name of a backup's object", o.Name)
-	}
-	sum, _ := hex.DecodeString(parts[2]) // the pattern admits nothing else
 	var content bytes.Buffer
-	err := p.Repeat(ctx, func() error {
+	err := p.repeatOn(ctx, o, func(stored archive.Object) error {
 		content.Reset()
-		return p.Fetch(ctx, archive.Object{Name: o.Name, Size: o.Bytes, SHA256: [sha256.Size]byte(sum)}, &content)
+		return p.Fetch(ctx, stored, &content)
 	})
 	return content.Bytes(), err
+}
+
+// verify is get, and keeps nothing in memory.
+func (p Place) verify(ctx context.Context, o Object) error {
+	return p.repeatOn(ctx, o, func(stored archive.Object) error { return p.Verify(ctx, stored) })
+}
+
+func (p Place) repeatOn(ctx context.Context, o Object, attempt func(archive.Object) error) error {
+	parts := objectName.FindStringSubmatch(o.Name)
+	if parts == nil {
+		return fmt.Errorf("%q is not the name of a backup's object", o.Name)
+	}
+	sum, _ := hex.DecodeString(parts[2]) // the pattern admits nothing else
+	return p.Repeat(ctx, func() error {
+		return attempt(archive.Object{Name: o.Name, Size: o.Bytes, SHA256: [sha256.Size]byte(sum)})
+	})
 }
 
 // Remove deletes an object, if it is there.
