@@ -29,6 +29,8 @@ func checkReadable(dir string) error {
 			return fs.SkipDir
 		case entry.Type().IsRegular():
 			err = checkOpens(path)
+		case entry.Type() == fs.ModeSymlink:
+			_, err = os.Stat(path)
 		}
 		if isUnread(err) {
 			return err

@@ -1,0 +1,21 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"testing"
+)
+
+func TestMarksThatMayNotBeReadAreAHealthProblem(t *testing.T) {
+	var l lookout
+	for _, c := range []struct {
+		outcome  error
+		problems int
+	}{{fmt.Errorf("listing: %w", fs.ErrPermission), 1}, {nil, 0}, {context.DeadlineExceeded, 0}} {
+		l.noteOutcome(c.outcome)
+		if problems := l.healthProblems(); len(problems) != c.problems {
+			t.Errorf("after a look that ends with %v, the problems are %q", c.outcome, problems)
+		}
+	}
+}
