@@ -48,10 +48,13 @@ func (s *saboteur) answer(w http.ResponseWriter, r *http.Request) bool {
 	return true
 }
 
+// A refusal is final, and a request whose answer a proxy has replaced is repeated.
+var refused, refusedOrReplaced = []int{http.StatusForbidden}, []int{http.StatusForbidden, http.StatusOK}
+
 // failEachRequest tells a story once for each request that it makes, and for each way to fail that. The last telling has no fault.
 // The story returns an error if the command gave one, and otherwise checks the result.
-func failEachRequest(t *testing.T, refusal string, story func(*testing.T, *saboteur) error) {
-	for _, status := range []int{http.StatusForbidden, http.StatusOK} {
+func failEachRequest(t *testing.T, statuses []int, refusal string, story func(*testing.T, *saboteur) error) {
+	for _, status := range statuses {
 		for nth, more := int64(1), true; more && !t.Failed(); nth++ {
 			bubbletest.Run(t, func(t *testing.T) {
 				s := &saboteur{nth: nth, status: status}
@@ -85,7 +88,7 @@ func (c *shipping) recover(from string) (*Folder, error) {
 func TestNoFailedRequestHidesRunningServers(t *testing.T) {
 	shorttest.Skip(t)
 	for _, fromACopy := range []bool{false, true} {
-		failEachRequest(t, "still run", func(t *testing.T, s *saboteur) error {
+		failEachRequest(t, refusedOrReplaced, "still run", func(t *testing.T, s *saboteur) error {
 			c := startShipping(t, memorytest.Bucket(t, s.answer))
 			from := c.config.Backups.Address
 			if fromACopy {
@@ -110,7 +113,7 @@ func TestNoFailedRequestHidesRunningServers(t *testing.T) {
 // The old servers ship one more log just as they are marked.
 func TestNoFailedRequestChangesWhatIsRestored(t *testing.T) {
 	shorttest.Skip(t)
-	failEachRequest(t, "", func(t *testing.T, s *saboteur) error {
+	failEachRequest(t, refused, "", func(t *testing.T, s *saboteur) error {
 		c := startShipping(t, memorytest.Bucket(t, s.answer))
 		shipLast := sync.OnceFunc(func() { c.ship(time.Second) })
 		s.uploaded = func(name string) {
@@ -144,7 +147,7 @@ func (c *shipping) verify() error {
 }
 
 func TestNoFailedRequestChangesWhatIsVerified(t *testing.T) {
-	failEachRequest(t, "", func(t *testing.T, s *saboteur) error {
+	failEachRequest(t, refusedOrReplaced, "", func(t *testing.T, s *saboteur) error {
 		c := startShipping(t, memorytest.Bucket(t, s.answer))
 		s.armed.Store(true)
 		return c.verify()

@@ -266,8 +266,9 @@ func (s *survey) checkNeedsNoWord(doors roll) error {
 			"if that cluster is lost, stop them all, for good, and give --stopped. %s", len(silent), silent[0].ID, silent[0].Door, toPractise)
 	}
 	for _, p := range s.places {
-		if s.old == nil && len(p.unmarked) > 0 && (!p.mirror || p.is(newBackups)) {
-			return fmt.Errorf("%s is used by cluster %s, which nothing has replaced: if that is lost, stop its servers, for good, and give --stopped. %s", p, p.unmarked[0], toPractise)
+		i := slices.IndexFunc(p.unmarked, func(cluster string) bool { return p.watch.Own[cluster] && !p.mirror || p.is(newBackups) })
+		if s.old == nil && i >= 0 {
+			return fmt.Errorf("%s is used by cluster %s, which nothing has replaced: if that is lost, stop its servers, for good, and give --stopped. %s", p, p.unmarked[i], toPractise)
 		}
 	}
 	return nil

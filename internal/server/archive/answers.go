@@ -23,13 +23,10 @@ var errNotTheStores = errors.New("the answer does not come from an S3 store, but
 // formWithin is how many bytes of an answer may come before its form shows.
 const formWithin = 64 << 10
 
-// A checkedTransport refuses a success that lacks S3's form. Requests for credentials pass through it too, and are left alone.
-type checkedTransport struct{ http.RoundTripper }
-
-func (t checkedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	answer, err := t.RoundTripper.RoundTrip(request)
-	if err != nil || answer.StatusCode >= http.StatusMultipleChoices {
-		return answer, err
+// checkForm refuses a success that lacks S3's form. Requests for credentials pass through it too, and are left alone.
+func checkForm(request *http.Request, answer *http.Response) (_ *http.Response, err error) {
+	if answer.StatusCode >= http.StatusMultipleChoices {
+		return answer, nil
 	}
 	var seen bytes.Buffer
 	start := io.TeeReader(io.LimitReader(answer.Body, formWithin), &seen)

@@ -44,7 +44,7 @@ func openBucket(name, prefix, endpoint, region, credentialsFile string, timeout 
 	}
 	transport.ResponseHeaderTimeout = timeout + longestDrain // so that only the watch ends a call
 	client, err := minio.NewCore(u.Host, &minio.Options{
-		Transport:  checkedTransport{watchedTransport{transport}},
+		Transport:  watchedTransport{transport},
 		Creds:      keys,
 		Secure:     u.Scheme == "https",
 		Region:     cmp.Or(region, "us-east-1"),

@@ -82,13 +82,16 @@ type watchKey struct{}
 
 func (t watchedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	answer, err := t.RoundTripper.RoundTrip(request)
-	if w, watched := request.Context().Value(watchKey{}).(watch); watched && err == nil {
+	if err != nil {
+		return nil, err
+	}
+	if w, watched := request.Context().Value(watchKey{}).(watch); watched {
 		answer.Body = struct {
 			io.Reader
 			io.Closer
 		}{io.TeeReader(answer.Body, w), answer.Body}
 	}
-	return answer, err
+	return checkForm(request, answer)
 }
 
 func (p *Place) silence() error {

@@ -46,12 +46,10 @@ func (k *Keeper) clustersBases(ctx context.Context) ([]*Base, error) {
 //
 // Invariant (durability): no base is removed unless a later one has just been read, as far as it takes that one's place.
 func (k *Keeper) oldestNeeded(ctx context.Context, bases, own []*Base, horizon domain.IDTime) (_ *Base, damaged bool, _ error) {
-	// The cluster's keys may not open a backup that was taken by hand.
-	bases = slices.DeleteFunc(bases, func(b *Base) bool {
-		return b.Set != "" && b.Sealed() && keysName(b.Recipients) != keysName(k.like.Recipients)
-	})
+	// A backup that was taken by hand takes no other's place. The cluster's keys may not open it, and the stream of changes never does.
+	bases = slices.DeleteFunc(bases, func(b *Base) bool { return b.Set != "" })
 	for {
-		plan, err := k.place.planBelow(ctx, bases, slices.DeleteFunc(setsOf(bases), func(set Plan) bool { return set.clock() > horizon }), horizon)
+		plan, err := k.place.planBelow(ctx, bases, nil, horizon)
 		if errors.Is(err, ErrNoPlan) || err == nil && int(k.like.Shard) >= len(plan.Shards) { // or it was born since
 			return nil, damaged, nil
 		} else if err != nil {

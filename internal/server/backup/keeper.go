@@ -200,10 +200,10 @@ func (k *Keeper) othersBegin(ctx context.Context, shards int) (all domain.IDTime
 	return all, lacking, nil
 }
 
-// newestBase returns nil if the life has none, or if that lacks any of its objects.
+// newestBase returns nil if the life has none of the shard's own, or if that lacks any of its objects.
 func (k *Keeper) newestBase(ctx context.Context, now shipper.Standing) (*Base, error) {
 	bases, err := k.place.basesIn(ctx, k.like.folder("bases"))
-	bases = slices.DeleteFunc(bases, func(b *Base) bool { return b.Life != now.Life || b.At.Clock > now.At.Clock })
+	bases = slices.DeleteFunc(bases, func(b *Base) bool { return b.Set != "" || b.Life != now.Life || b.At.Clock > now.At.Clock })
 	if len(bases) == 0 {
 		return nil, err
 	}

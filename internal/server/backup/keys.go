@@ -14,10 +14,9 @@ func (r Run) isAllFor(recipients []string) bool {
 }
 
 // openedBy returns how far some recipients can follow the run, or the zero point if they cannot open its base.
-// One that was taken by hand does not count against them, since a restore passes over it.
 func (r Run) openedBy(recipients []string) shard.Point {
 	shared := slices.ContainsFunc(r.Recipients, func(key string) bool { return slices.Contains(recipients, key) })
-	if r.Sealed() && !shared && r.Set == "" {
+	if r.Sealed() && !shared {
 		return shard.Point{}
 	}
 	locked := func(l Log) bool {

@@ -219,3 +219,14 @@ func TestDigestsDifferOnlyWhereTheBackupsDo(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupByHandTakesThePlaceOfNoScheduledOne(t *testing.T) {
+	r := newRig(t, t.TempDir())
+	r.both(1, 60, 180)
+	r.set(60)
+	if found := r.survey(70, version.Second); found.BaseDueIn > 0 {
+		t.Errorf("the survey finds %+v", found)
+	}
+	r.expire(180)
+	r.expectPlan(minute(30), "30 from 1 and 1")
+}

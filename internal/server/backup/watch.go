@@ -20,11 +20,13 @@ type Watch struct {
 	next map[Source]domain.IDTime
 	// Generations has each cluster that uses the place, and the highest generation of its bases, as of the last look. Rehearsals are left out.
 	Generations map[string]domain.Generation
+	// Own has those whose own place it is, or a mirror of that. The others have only been backed up there by hand.
+	Own map[string]bool
 }
 
 // Watch does not contact the place.
 func (p Place) Watch(origin string) *Watch {
-	return &Watch{place: p, origin: origin, next: map[Source]domain.IDTime{}, Generations: map[string]domain.Generation{}}
+	return &Watch{place: p, origin: origin, next: map[Source]domain.IDTime{}, Generations: map[string]domain.Generation{}, Own: map[string]bool{}}
 }
 
 // Look reports whether the place has a log that no earlier look has seen.
@@ -39,11 +41,13 @@ func (w *Watch) Look(ctx context.Context) (grown bool, _ error) {
 	}
 	for _, cluster := range keepers { // which may have no base yet
 		w.Generations[cluster] = max(w.Generations[cluster], 0)
+		w.Own[cluster] = true
 	}
 	newest := map[Source]*Base{}
 	for _, b := range bases {
 		if b.Origin == w.origin && !b.Rehearsal {
 			newest[b.Source] = b
+			w.Own[b.Cluster] = w.Own[b.Cluster] || b.Set == ""
 			w.Generations[b.Cluster] = max(w.Generations[b.Cluster], b.Generation)
 		}
 	}
