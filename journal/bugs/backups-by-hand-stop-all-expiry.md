@@ -1,15 +1,13 @@
-# Regular backups by hand into the cluster's own place stop all expiry
+# Regular backups by hand into the cluster's own place stopped all expiry
 
-**Kind:** promise (the place grows without bound, and nothing says so). **State:** open. **Found by:** a tester, at `71c58930`, whose lines are those cited.
-**Promise:** P464; docs/deployment.md, "In the cluster's own place it expires" and "Old backups go with their logs".
-**Takes:** plain use: a job that runs `tollgate backup` into the cluster's place oftener than `backups.every`, such as hourly. The command's own example has that address.
+**Kind:** a broken promise. **State:** fixed. **Found by:** a tester of the backups.
 
-**How it showed.** Expected: backups and logs that are older than `keep_for` go.
-Got: nothing is ever removed, neither the logs, nor the cluster's backups, nor those by hand. `status` shows no problem. Only a failed write starts an expiry, and a bucket is never full.
+**How it showed.** A job ran `tollgate backup` into that place oftener than `backups.every`. Nothing was ever removed, and `status` showed no problem.
 
-**Cause.** `Expire` runs only after the shard has taken a backup itself (internal/node/shipper/bases.go:135). `newestBase` (internal/server/backup/keeper.go:157) counts one by hand too, so none ever falls due.
+**Cause.** A shard expires old backups after it has taken one. Those by hand counted for its schedule, so none fell due.
 
-**A fix to try:** expire whenever a survey finds a newer base than at the last expiry, or leave bases with a `Set` out of the schedule.
-**Elsewhere,** by reading: an expiry that fails once is not tried again before the next backup, so its health problem lasts for six hours.
+**Fix.** Only a shard's own backups count for its schedule.
 
-**Test.** [Its script](../../internal/lab/bugs/testdata/backups-by-hand-stop-all-expiry/run) is expected to fail. Its finder saw it in 3 of 3. The control, another place, passed 2 of 2.
+**Test.** `TestABackupByHandTakesThePlaceOfNoScheduledOne`.
+
+**Cost.** The place gets both kinds. An expiry that fails is still not tried again before the next backup.
