@@ -63,7 +63,8 @@ func (s *server) markLeftovers(config *clusterfile.Config, folders []string) {
 		}
 		r := config.Replica(label.Server)
 		s.leftovers.Store(filepath.Clean(dir), r.ID)
-		s.mark(dir, clusterfile.MovedFile, r.Moves > 0 && (r.Machine != s.self.ID || r.Folder(s.Data) != filepath.Clean(dir)))
+		inUse := slices.ContainsFunc(s.replicas(), func(h *hosted) bool { return filepath.Clean(h.dir) == filepath.Clean(dir) }) // a new data: waits for a restart
+		s.mark(dir, clusterfile.MovedFile, r.Moves > 0 && !inUse && (r.Machine != s.self.ID || r.Folder(s.Data) != filepath.Clean(dir)))
 	}
 	for _, move := range config.WitnessMoves {
 		if move.From == s.self.ID {

@@ -90,6 +90,16 @@ func (c *Config) SetFront(f Front) error {
 	})
 }
 
+// advertisedFor returns what a successor's server is to advertise: what this cluster does for the same door, or else for all.
+func (c *Config) advertisedFor(door string) string {
+	for _, s := range c.Present() {
+		if s.Door == door {
+			return s.Advertise
+		}
+	}
+	return c.sharedAdvertise()
+}
+
 // sharedAdvertise returns the address that all servers advertise, which a new one then should too, or is empty.
 func (c *Config) sharedAdvertise() string {
 	present := c.Present()

@@ -130,6 +130,9 @@ func (c *Config) Successor(layout Layout) (*Config, error) {
 			return nil, err
 		}
 		next.Servers = fresh.Servers
+		for i, s := range next.Servers {
+			next.Servers[i].Advertise = c.advertisedFor(s.Door)
+		}
 		next.Replicas = fresh.Replicas
 		next.Witnesses = fresh.Witnesses
 		next.WitnessMoves = nil
