@@ -116,6 +116,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [lost-disk-that-answers-late-goes-uncounted](lost-disk-that-answers-late-goes-uncounted.md) | fixed | `TestASilentReplicaIsAwaitedIfABlankWitnessMayShareItsHost` |
 | [machine-restored-with-its-memory](machine-restored-with-its-memory.md) | partly fixed: for a shard whose witnesses are on other machines | `TestAPeerShowsUpAMachineThatWentBackWithItsMemory` |
 | [mark-is-not-left-once-the-place-is-back](mark-is-not-left-once-the-place-is-back.md) | fixed | `TestTheNewServersMarkAPlaceThatComesBack` |
+| [mended-segment-leaves-older-backups-broken](mended-segment-leaves-older-backups-broken.md) | fixed | `TestASegmentThatIsStoredAgainMendsTheEarlierBackups` |
 | [mirror-follows-a-fork](mirror-follows-a-fork.md) | fixed, with [mirror-still-follows-a-fork](mirror-still-follows-a-fork.md) | `TestAMirrorStopsAtAForkWithBothSides` |
 | [mirror-follows-a-practice](mirror-follows-a-practice.md) | fixed | `TestAMirrorKeepsToAClusterThatIsNotMarked` |
 | [mirror-skips-late-logs-for-a-backup-by-hand](mirror-skips-late-logs-for-a-backup-by-hand.md) | fixed | `TestAMirrorCopiesLogsThatComeLongAfterABackup` |
@@ -131,12 +132,14 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [old-disks-revive-a-moved-seat](old-disks-revive-a-moved-seat.md) | partly fixed | `TestTheLayoutOutlastsEitherOfItsFolders`, and its script |
 | [old-disks-revive-a-moved-server](old-disks-revive-a-moved-server.md) | fixed | `TestAMovedServerOutlastsEitherFolderOfTheLayout` |
 | [old-disks-splice-the-shipped-logs](old-disks-splice-the-shipped-logs.md) | fixed | `TestALogThatHasOutgrownTheLostOneIsNotJoinedToIt` |
+| [old-key-logs-follow-the-new-backup](old-key-logs-follow-the-new-backup.md) | fixed | `TestALogWithOtherKeysCallsForABaseAndEndsWhatCanBeRestored` |
 | [old-site-then-lost-site](old-site-then-lost-site.md) | fixed | `TestNoMixOfVotersWithinTheBudgetForgetsAConfirmedEntry` |
 | [one-late-witness-lets-old-disks-elect](one-late-witness-lets-old-disks-elect.md) | fixed | `TestOneWitnessesObjectionStandsUntilMostHaveNone` |
 | [open-order-shuts-out-its-successor](open-order-shuts-out-its-successor.md) | fixed | `TestALostOrderFollowsOneThatWaitsForItsVoter` |
 | [passed-over-cluster-is-not-listed](passed-over-cluster-is-not-listed.md) | fixed | `TestALaterClusterThatIsPassedOverIsListedWithItsCancels` |
 | [power-cut-while-a-compaction-waits](power-cut-while-a-compaction-waits.md) | refuted | `TestAPowerCutLosesNoEntryWhileACompactionIsPutOff` |
 | [practice-in-the-live-place-becomes-real](practice-in-the-live-place-becomes-real.md) | fixed | `TestAPracticeNeitherSharesNorMarksThePlaceOfAClusterThatIsDown` |
+| [proxys-page-passes-for-an-empty-listing](proxys-page-passes-for-an-empty-listing.md) | fixed | `TestAProxysPageIsNoAnswerOfTheStore` |
 | [recover-marks-without-looking-again](recover-marks-without-looking-again.md) | fixed | `TestWhatTheOldServersShipDuringARestoreIsKept` |
 | [recover-takes-expired-servers-for-stopped](recover-takes-expired-servers-for-stopped.md) | fixed | `TestRecoverTakesNoServerThatTakesConnectionsForStopped` |
 | [regrown-grandchild-is-a-copy-of-its-forebear](regrown-grandchild-is-a-copy-of-its-forebear.md) | fixed | `TestARestoredClusterThatHasGrownIsSentToRecover` |
@@ -156,6 +159,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [restored-cluster-backs-up-to-a-bare-mount-point](restored-cluster-backs-up-to-a-bare-mount-point.md) | fixed | `TestServersThatHaveYetToUseThePlaceTakeNoBareMountPoint` |
 | [resumed-leader-forks-its-term](resumed-leader-forks-its-term.md) | fixed | `TestAResumedLeaderLosesNoEntry` |
 | [resumed-witness-outvotes-a-true-one](resumed-witness-outvotes-a-true-one.md) | fixed | `TestNoMixOfVotersWithinTheBudgetForgetsAConfirmedEntry` |
+| [roots-mark-stops-no-old-server](roots-mark-stops-no-old-server.md) | fixed | `TestWhatRootWritesBelongsToTheServersUser` |
 | [salvage-believes-an-old-copy](salvage-believes-an-old-copy.md) | fixed | `TestAnOldCopyHasAllThatPrecedesTheReportedTime` |
 | [salvage-drops-a-confirmed-tail](salvage-drops-a-confirmed-tail.md) | fixed | `TestATailThatALaterLeaderMayHaveReplacedIsKeptOrListed` |
 | [salvage-drops-a-replica-that-never-moved](salvage-drops-a-replica-that-never-moved.md) | fixed | `TestADiskThatIsSaidToHaveMovedMayHaveTheBestLog` |
@@ -166,6 +170,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [second-recovery-says-nothing-is-lost](second-recovery-says-nothing-is-lost.md) | fixed | `TestEachRecoveryJudgesItsOwnPoint` |
 | [second-restore-misses-its-leap](second-restore-misses-its-leap.md) | fixed | `TestASecondRestoreThatMissesADiskWithNoEntriesKeepsItsPayments` |
 | [shard-serves-on-below-its-floors](shard-serves-on-below-its-floors.md) | fixed | `TestAShardStopsOnceItsWitnessesShowALoss` |
+| [slow-bucket-hides-running-servers](slow-bucket-hides-running-servers.md) | fixed | `TestNoFailedRequestHidesRunningServers` |
 | [snapshot-overwrites-a-true-disk](snapshot-overwrites-a-true-disk.md) | partly fixed | `TestATrueDiskKeepsItsLogThoughTheShardHasLongRunWithoutIt` |
 | [spread-to-six-machines-gives-no-witnesses](spread-to-six-machines-gives-no-witnesses.md) | fixed | `TestASpreadGivesWitnessesThoughAReplicaDiesMeanwhile` |
 | [stale-leftover-hides-a-lost-disk](stale-leftover-hides-a-lost-disk.md) | fixed | `TestTheLeftoverOfAMoveThatHasEndedHidesNoLoss` |
@@ -179,6 +184,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [two-old-disks-outrun-their-proof](two-old-disks-outrun-their-proof.md) | fixed | `TestAWitnessShowsUpTwoOldDisks` |
 | [unmounted-archive-taken-for-the-real-one](unmounted-archive-taken-for-the-real-one.md) | fixed | `TestAnEmptyPlaceIsNotTakenForTheOneThatWasUsed` |
 | [unmounted-share-swallows-the-backups](unmounted-share-swallows-the-backups.md) | fixed | `TestABareMountPointIsNotTakenForThePlaceOfTheBackups` |
+| [unreadable-disk-is-left-out-of-a-recovery](unreadable-disk-is-left-out-of-a-recovery.md) | fixed | `TestAFileOfADiskThatCannotBeReadStopsASalvage` |
 | [voided-raise-revives-its-hold-after-a-restore](voided-raise-revives-its-hold-after-a-restore.md) | fixed | `TestAHoldAndItsRaisesAreKeptOnlyForADrawThatStands` |
 | [voids-first-kills-lost-draws](voids-first-kills-lost-draws.md) | fixed | `TestRepeatingTheLaterPaymentsInOrderRestoresEveryBalance` |
 | [vouch-for-a-damaged-last-record](vouch-for-a-damaged-last-record.md) | partly fixed; the rest is [vouch-is-believed](vouch-is-believed.md) | `TestADamagedLastRecordLosesNothingWithOrWithoutAVouch` |
@@ -211,6 +217,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [bank-declines-a-restored-payment](bank-declines-a-restored-payment.md) | fixed | `TestABanksRecordsAgreeWithARestoredCluster` |
 | [bank-reads-terms-it-never-asked-for](bank-reads-terms-it-never-asked-for.md) | fixed | `TestABankBooksACommitThatItHadInDoubtUnderAnotherDigest` |
 | [bank-signs-a-sale-as-a-refund](bank-signs-a-sale-as-a-refund.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
+| [bucket-error-page-makes-servers-seem-down](bucket-error-page-makes-servers-seem-down.md) | fixed | `TestAnErrorQuotesAPageAsOneShortLineOfUTF8` |
 | [capture-of-unproposed-id](capture-of-unproposed-id.md) | fixed | `TestACaptureOfAnAuthorisationThatWasVoidedBeforeItArrivedIsAborted` |
 | [captured-hold-proves-that-nothing-was-paid](captured-hold-proves-that-nothing-was-paid.md) | fixed | `TestAHoldThatHasAbortedSaysWhatWasDrawnOnIt` |
 | [changes-refuses-a-new-clusters-place](changes-refuses-a-new-clusters-place.md) | fixed | `TestAReaderThatIsEarlyWaitsForTheFirstBackups` |
@@ -306,6 +313,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [merchant-agrees-with-an-order-it-never-got](merchant-agrees-with-an-order-it-never-got.md) | fixed | `TestMerchantReconcilesItsOrdersWithASettlement` |
 | [merchant-keeps-a-refused-price](merchant-keeps-a-refused-price.md) | fixed | `TestMerchantReconcilesItsOrdersWithASettlement` |
 | [missed-shard-after-a-failed-activation](missed-shard-after-a-failed-activation.md) | fixed | `TestARestoreThatMissedAShardIsNotActivatedAfterAnActivationWithNoAnswer` |
+| [move-takes-a-late-answer-for-an-outage](move-takes-a-late-answer-for-an-outage.md) | fixed | `TestAMoveOutlastsAMomentInWhichTheLeadCannotBePassedOn` |
 | [negative-transfer-pays-the-other-way](negative-transfer-pays-the-other-way.md) | fixed | `TestANegativeAmountMovesNothing` |
 | [node-consent-bypassed-by-strings](node-consent-bypassed-by-strings.md) | fixed | See the entry |
 | [node-drops-a-fence-that-is-no-list](node-drops-a-fence-that-is-no-list.md) | fixed | See the entry |
@@ -383,15 +391,18 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [status-ignores-another-shards-hole](status-ignores-another-shards-hole.md) | fixed | `TestABaseAfterAHoleCountsOnlyOnceEveryShardReachesIt` |
 | [status-misses-dead-shard](status-misses-dead-shard.md) | fixed | `TestADeadLastShardIsNotLeftOutInSilence` |
 | [stray-quote-swallows-payroll-lines](stray-quote-swallows-payroll-lines.md) | fixed | `TestNoRowIsLeftOutInSilence` |
+| [stream-of-a-replaced-cluster-says-nothing](stream-of-a-replaced-cluster-says-nothing.md) | fixed | `TestTheEndOfAReplacedClustersLogsIsNotTakenForThePresent` |
 | [totals-paid-after-a-failed-reservation](totals-paid-after-a-failed-reservation.md) | fixed | `TestARowOfTotalsIsRefusedIfNoEarlierRunGotItsReservation` |
 | [two-banks-pay-a-stranger](two-banks-pay-a-stranger.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
 | [two-delegates-are-read-as-one](two-delegates-are-read-as-one.md) | fixed | `TestSeveralMembersInOneCellAreNotReadAsAnother` |
 | [two-holders-after-lowered-max-lease-and-restore](two-holders-after-lowered-max-lease-and-restore.md) | fixed | `TestAManifestAllowsForLeasesFromBeforeTheLimitWasLowered` |
 | [two-periods-marked-restored](two-periods-marked-restored.md) | fixed | `TestAPeriodThatWasClosingAtTheBackupIsMarkedOnlyIfItMayHaveLostPayments` |
+| [two-places-pass-for-one](two-places-pass-for-one.md) | fixed | `TestASurveyFindsTheShardsWhoseLogsGoElsewhere` |
 | [until-takes-an-abandoned-life](until-takes-an-abandoned-life.md) | fixed | `TestALifeThatASecondRestoreGaveUpIsNotTakenUnasked` |
 | [until-too-early-brings-a-mistake-back](until-too-early-brings-a-mistake-back.md) | fixed | `TestATimeAfterAReplacedClustersEndDoesNotBringItsMistakeBack` |
 | [upgraded-bank-drops-its-open-payments](upgraded-bank-drops-its-open-payments.md) | fixed | `TestABankBooksACommitThatItHadInDoubtUnderAnotherDigest` |
 | [verify-passes-a-damaged-backup](verify-passes-a-damaged-backup.md) | fixed | `TestACheckNamesADamagedBaseUntilThatExpires` |
+| [verify-passes-an-older-damaged-backup](verify-passes-an-older-damaged-backup.md) | fixed | `TestACheckReadsTheOlderBackupsAndLogs` |
 | [void-during-a-raise-keeps-the-order](void-during-a-raise-keeps-the-order.md) | fixed | see the entry |
 | [void-of-a-raised-hold-keeps-a-tills-allowance](void-of-a-raised-hold-keeps-a-tills-allowance.md) | fixed | `TestACaptureTakesTheOldestOfWhatHasCounted` |
 | [void-of-an-older-raise-keeps-its-order](void-of-an-older-raise-keeps-its-order.md) | fixed | `TestAVoidFreesTheOrderOfARaiseFromVersion2UnlessItsHoldHadPaid` |
@@ -478,6 +489,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [suspended-till-kills-ids](suspended-till-kills-ids.md) | fixed | `TestASuspendedTillCannotKillIDsThatAreYetToArrive` |
 | [thief-relabels-a-ticket](thief-relabels-a-ticket.md) | fixed | `TestAThiefCannotKeepASessionByRelabellingItsTicket` |
 | [unread-grpc-answers](unread-grpc-answers.md) | fixed | `TestAnUnreadAnswerKeepsItsPlaceAndItsBytes` |
+| [verify-calls-a-half-plain-place-encrypted](verify-calls-a-half-plain-place-encrypted.md) | fixed | `TestACheckCallsOnlyThatEncryptedWhichIs` |
 | [votes-skip-the-links-price](votes-skip-the-links-price.md) | fixed | `TestVotesAndFencesPayForAFullLink` |
 
 ## Hangs
@@ -503,6 +515,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [delegates-of-a-closing-account-crash-leaders](delegates-of-a-closing-account-crash-leaders.md) | fixed | `TestAChangeOfDelegatesThatWaitsForAClosingEndsInDoubt` |
 | [deletions-starve-a-declaration](deletions-starve-a-declaration.md) | fixed | see the entry |
 | [door-has-no-relay-to-a-group](door-has-no-relay-to-a-group.md) | fixed | `TestATillIsServedInACutWhileAnyDoorReachesItsShard` |
+| [door-that-missed-a-migration-never-joins](door-that-missed-a-migration-never-joins.md) | open | [its script](../../internal/lab/bugs/testdata/door-that-missed-a-migration-never-joins/run) |
 | [door-that-missed-a-move-keeps-its-tills](door-that-missed-a-move-keeps-its-tills.md) | fixed | `TestTillsLeaveADoorThatMissedAMoveAndNotOneWhoseShardIsDown` |
 | [doors-cut-off-together-keep-their-tills](doors-cut-off-together-keep-their-tills.md) | fixed | `TestTillsFindTheServersBehindDoorsThatAreCutOffTogether` |
 | [doors-name-the-wrong-doors-in-a-cut](doors-name-the-wrong-doors-in-a-cut.md) | fixed | `TestATillIsServedInACutWhileAnyDoorReachesItsShard` |
@@ -586,7 +599,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [settled-totals-outgrow-a-backup](settled-totals-outgrow-a-backup.md) | open | [its script](../../internal/lab/bugs/testdata/settled-totals-outgrow-a-backup/run) |
 | [settling-many-positions-stalls-a-shard](settling-many-positions-stalls-a-shard.md) | open | [its script](../../internal/lab/bugs/testdata/settling-many-positions-stalls-a-shard/run) |
 | [shared-slow-link-never-ships](shared-slow-link-never-ships.md) | fixed | `TestAnUploadThatTimedOutHasLongerTheNextTime` |
-| [slow-answer-fails-every-upload](slow-answer-fails-every-upload.md) | open | [its script](../../internal/lab/bugs/testdata/slow-answer-fails-every-upload/run) |
+| [slow-answer-fails-every-upload](slow-answer-fails-every-upload.md) | fixed | `TestOnlyThePlacesTimeoutEndsAnUpload` |
 | [slow-link-copy-collapses](slow-link-copy-collapses.md) | fixed | `TestACopyUsesMostOfAnyLinkAndSendsNothingTwice` |
 | [slow-link-never-ships-after-an-outage](slow-link-never-ships-after-an-outage.md) | fixed | `TestASlowLinkEndsNoCall` |
 | [slow-listing-is-taken-for-silence](slow-listing-is-taken-for-silence.md) | fixed | `TestAPageThatComesSlowlyIsNotSilence` |
@@ -638,7 +651,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [backoff-outlasts-grace](backoff-outlasts-grace.md) | fixed | See the entry |
 | [backup-before-finish-destroys-the-way-back](backup-before-finish-destroys-the-way-back.md) | fixed | `TestAManifestIsNeverCalledDamagedForItsVersion` |
 | [backup-by-hand-blocks-recover](backup-by-hand-blocks-recover.md) | fixed | `TestABackupByHandWithAnotherKeyBlocksNoEarlierPoint` |
-| [backups-by-hand-stop-all-expiry](backups-by-hand-stop-all-expiry.md) | open | [its script](../../internal/lab/bugs/testdata/backups-by-hand-stop-all-expiry/run) |
+| [backup-by-hand-ends-a-young-cursor](backup-by-hand-ends-a-young-cursor.md) | fixed | `TestABackupByHandTakesThePlaceOfNoScheduledOne` |
+| [backups-by-hand-stop-all-expiry](backups-by-hand-stop-all-expiry.md) | fixed | `TestABackupByHandTakesThePlaceOfNoScheduledOne` |
 | [bank-gateway-holds-up-a-rotation](bank-gateway-holds-up-a-rotation.md) | fixed | `TestABanksGatewayTakesUpItsRenewedCertificate` |
 | [barred-waiter-still-ends-the-holders-job](barred-waiter-still-ends-the-holders-job.md) | open | [its script](../../internal/lab/bugs/testdata/barred-waiter-still-ends-the-holders-job/run) |
 | [begun-payroll-is-refused-after-the-upgrade](begun-payroll-is-refused-after-the-upgrade.md) | fixed | `TestWhatTheThirdReleaseBeganIsReadAsItWasThen` |
@@ -673,6 +687,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [draws-misread-their-hold](draws-misread-their-hold.md) | fixed | `TestARepeatedDrawIsToldItsOwnOutcomeThoughItsHoldIsLost` |
 | [drills-outlast-a-packages-time](drills-outlast-a-packages-time.md) | fixed | See the entry |
 | [early-lull-takes-a-queue-for-a-pace](early-lull-takes-a-queue-for-a-pace.md) | fixed | `TestNothingTimesOutInASecondStormWheneverTheFirstBegins` |
+| [edited-data-marks-a-live-folder](edited-data-marks-a-live-folder.md) | fixed | `TestAFolderThatIsInUseIsNeverMarkedAsMoved` |
 | [empty-lull-takes-a-queue-for-a-pace](empty-lull-takes-a-queue-for-a-pace.md) | fixed | `TestNothingTimesOutInASecondStormWheneverTheFirstBegins` |
 | [endless-wait-ends](endless-wait-ends.md) | fixed | `TestAWaitWithNoLimitOutlastsALongLivedLeader` |
 | [enrol-named-twice-gives-a-wrong-key](enrol-named-twice-gives-a-wrong-key.md) | fixed | `TestATerminalThatIsNamedTwiceIsEnrolledOnce` |
@@ -689,6 +704,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [following-a-period-spins](following-a-period-spins.md) | fixed | `TestAFollowerAtTheEndOfAPeriodIsKeptWaiting` |
 | [format-refused-after-an-early-start](format-refused-after-an-early-start.md) | fixed | `TestServersThatWereStartedTooEarlyCanBeFormatted` |
 | [four-doors-stall-a-leader](four-doors-stall-a-leader.md) | fixed | `TestADoorsReportSpendsNothingOnTerminalsThatHaveNoInvitation` |
+| [from-files-blocks-the-way-back](from-files-blocks-the-way-back.md) | fixed | see the entry |
 | [full-disk-start-panics](full-disk-start-panics.md) | fixed | `TestAStartThatFailsLeavesNoCompactionRunning` |
 | [full-door-evicts-long-leases](full-door-evicts-long-leases.md) | fixed | `TestAConnectionKeepsALongLeaseUntilItEnds` |
 | [full-door-evicts-waiters-and-holders](full-door-evicts-waiters-and-holders.md) | fixed | `TestAFullDoorSparesConnectionsThatKeepALeaseOrAPlace` |
@@ -728,6 +744,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [mixed-age-keys-stop-all-backups](mixed-age-keys-stop-all-backups.md) | fixed | `TestKeysThatCannotBeUsedTogetherAreAMistake` |
 | [moved-fee-makes-a-raise-pay-again](moved-fee-makes-a-raise-pay-again.md) | fixed | `TestARaiseDoesNotPayAgainAFeeThatHasMoved` |
 | [moved-fee-stops-a-full-refund](moved-fee-stops-a-full-refund.md) | fixed | `TestAFeeThatMovedInVersion2CanBeRefunded` |
+| [moved-servers-old-machine-rejoins](moved-servers-old-machine-rejoins.md) | open | [its script](../../internal/lab/bugs/testdata/moved-servers-old-machine-rejoins/run) |
 | [near-process-starves-a-far-ones-acquire](near-process-starves-a-far-ones-acquire.md) | open | [its script](../../internal/lab/bugs/testdata/near-process-starves-a-far-ones-acquire/run) |
 | [new-voter-makes-a-raise-pay-its-fee-again](new-voter-makes-a-raise-pay-its-fee-again.md) | fixed | `TestANewVoterDoesNotMakeARaisePayItsFeeAgain` |
 | [newborn-shard-is-malformed](newborn-shard-is-malformed.md) | fixed | `TestAShardThatIsListedAndUnbornIsUnavailable` |
@@ -751,6 +768,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [partial-partitions-of-five-drained](partial-partitions-of-five-drained.md) | fixed | `TestALeaderThatMostDoNotHearStepsDown` |
 | [pause-forgets-a-vote](pause-forgets-a-vote.md) | fixed | `TestTheHandlerIsNotAskedAgainHoweverLateARepeatComes` |
 | [paused-leader-drops-waiters](paused-leader-drops-waiters.md) | fixed | `TestAnOutageIsNotAWaitersSilence` |
+| [paused-voter-commits-nothing-in-a-storm](paused-voter-commits-nothing-in-a-storm.md) | fixed | `TestAVoterThatPausesAsItsStormBeginsComesToKeepItsRate` |
 | [pay-exits-141-on-closed-pipe](pay-exits-141-on-closed-pipe.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
 | [paying-once-runs-out-of-deposits](paying-once-runs-out-of-deposits.md) | fixed | `TestATillWhoseOrdersAllCommitNeverLacksADeposit` |
 | [payroll-does-not-say-why](payroll-does-not-say-why.md) | fixed | `TestAPayrollThatCannotBeginSaysWhy` |
@@ -769,6 +787,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [recalled-invitations-crowd-out-new-ones](recalled-invitations-crowd-out-new-ones.md) | fixed | `TestAVoterWhoseInvitationsWereDroppedArrivesAgain` |
 | [recover-from-disks-cannot-copy-history](recover-from-disks-cannot-copy-history.md) | fixed | `TestRecoverFromDisksCopiesArchivedHistoryOnRequest` |
 | [recover-stops-at-a-lost-place](recover-stops-at-a-lost-place.md) | fixed | `TestRecoverSaysHowToGoOnWithOnlyTheDisks` |
+| [recovery-drops-advertised-addresses](recovery-drops-advertised-addresses.md) | fixed | `TestASuccessorOnOtherMachinesKeepsTheAdvertisedAddresses` |
 | [refused-beside-a-direct-attempt](refused-beside-a-direct-attempt.md) | refuted | `TestAClientThatSaysRefusedAnswersForEachOfItsOwnAttempts` |
 | [refused-move-blames-a-live-server](refused-move-blames-a-live-server.md) | fixed | `TestARefusalNamesFirstTheServerThatIsDown` |
 | [relays-skip-far-followers](relays-skip-far-followers.md) | fixed | `TestALeaderCutOffFromOtherShardsIsReachedThroughItsFollowers` |
@@ -777,6 +796,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [remove-refuses-to-finish-its-own-plan](remove-refuses-to-finish-its-own-plan.md) | fixed | `TestEveryRouteIsSafeAtEachStepAndEndsFromAnyOfThem` |
 | [renewing-a-gateway-makes-it-a-till](renewing-a-gateway-makes-it-a-till.md) | fixed | `TestEnrollingAGatewayAgainDoesNotMakeItATill` |
 | [repair-needs-the-offline-key](repair-needs-the-offline-key.md) | fixed | `TestASpareTakesADeadServersPlaceWithTheAuthorityOffline` |
+| [repeated-acquire-is-told-a-place-and-dropped](repeated-acquire-is-told-a-place-and-dropped.md) | fixed | `TestARepeatedAcquireKeepsThePlaceThatItIsTold` |
 | [resends-fill-a-stalled-leader](resends-fill-a-stalled-leader.md) | fixed | `TestResendsToAStalledReplicaAreBoundedInBytes` |
 | [restarted-server-hangs-up](restarted-server-hangs-up.md) | partly fixed | `TestACallerFromBeforeAResumptionReturnsWithoutWaitingForASweep` |
 | [restarted-doors-drop-waiters](restarted-doors-drop-waiters.md) | fixed | `TestAWaiterHasAWholePeriodFromItsDoorsQuickRestart` |
@@ -914,7 +934,7 @@ Testers and developers suspected these, mostly from reading, and had no time to 
 - With syncs of 1.6 s, a hold was freed 5.8 s late.
 - `TestPowerCuts`, which runs only on request, needed a vouch after its blackout with lost disks while its servers shared one host. On six hosts that round has not been drawn.
 - Once, on starved cores, `drill grow`, whose audit took 200 s, found earlier payments aborted. It does not check their first outcomes, so they may have timed out then.
-- A new `lock` inside one of the second release waits for itself, since `TOLLGATE_ENCLOSING` has changed its form. A column headed `Amount (%)` is paid as money. Each was seen once.
+- A new `lock` inside one of the second release waits for itself, since `TOLLGATE_ENCLOSING` has changed its form. That was seen once.
 - Twice, on starved cores, a shard stayed down after two of its three disks were emptied. The third may have been behind its witnesses, which would make that right.
 - `grow` on a restored cluster lists its new shards before it waits for `close-gap`. A practice restore that shares the live place may block the next `activate`, and a salvage's backup there may stop a shard.
 - If only a log's files are deleted, and not its folder, that is noticed at the next start.
