@@ -34,7 +34,7 @@ func grow(r *run) {
 
 	book := r.newPaybook()
 	stopPaying := book.keepPaying()
-	old := r.newKeepsakes(book.dial())
+	old := r.newKeepsakes(book.dial(), limits.Shard.Window)
 	r.sleep(limits.Shard.Window)
 	r.awaitFirstSeals()
 	before := r.keepBackup("unsplit")

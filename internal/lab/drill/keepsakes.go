@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -12,8 +13,10 @@ import (
 // keepsakes are what a member has from before any split: ids, holds, tokens, and places in its feed.
 type keepsakes struct {
 	*run
-	member *client.Client
-	kept   []keepsake
+	member  *client.Client
+	window  time.Duration // in which an id must arrive
+	kept    []keepsake
+	expired []client.PaymentID
 	// One feed is followed throughout. The other's cursor is stored, and used again at the end.
 	followed, stored fed
 	stopFollowing    func()
@@ -28,8 +31,8 @@ type keepsake struct {
 // keepsakesPerShard puts some on both halves of every shard.
 const keepsakesPerShard = 12
 
-func (r *run) newKeepsakes(member *client.Client) *keepsakes {
-	k := &keepsakes{run: r, member: member}
+func (r *run) newKeepsakes(member *client.Client, window time.Duration) *keepsakes {
+	k := &keepsakes{run: r, member: member, window: window}
 	following, cancel := context.WithCancel(r.ctx)
 	wait := r.spawn(func() {
 		for page, err := range member.Follow(following, "") {
@@ -48,15 +51,31 @@ func (r *run) newKeepsakes(member *client.Client) *keepsakes {
 		terms := client.Transfer(account, accounts[(i+len(accounts)/3)%len(accounts)], 5, workload.Currency)
 		hold := terms
 		hold.CaptureWithin = 30 * 24 * time.Hour
-		one := keepsake{account, member.NewID(terms), member.NewID(hold), k.nextToken(account)}
-		_, err := member.Pay(r.ctx, one.paid, terms)
-		r.must(err)
-		_, err = member.Pay(r.ctx, one.held, hold)
-		r.must(err)
-		k.kept = append(k.kept, one)
+		token := k.nextToken(account)
+		k.kept = append(k.kept, keepsake{account, k.pay(terms, client.Committed), k.pay(hold, client.Authorised), token})
 	}
 	k.catchUp(&k.stored)
 	return k
+}
+
+// pay returns the id of a payment that has reached the wanted state. On a slow cluster an id may outgrow the window before it
+// arrives. That one is kept too, since it must stay expired, and the payment is made with a new id, as the API says.
+func (k *keepsakes) pay(terms client.Terms, want client.State) client.PaymentID {
+	for began := time.Now(); ; {
+		id := k.member.NewID(terms)
+		payment, err := k.member.Pay(k.ctx, id, terms)
+		k.must(err)
+		age := time.Duration(k.member.Time()-id.Time) * time.Millisecond
+		switch {
+		case payment.State == want:
+			return id
+		case payment.Reason == client.Expired && age >= k.window && time.Since(began) < patience:
+			k.say("%v arrived too late, and was answered after %v", id, age)
+			k.expired = append(k.expired, id)
+		default:
+			k.must(fmt.Errorf("before any split, %v is %v (%v) after %v", id, payment.State, payment.Reason, age))
+		}
+	}
 }
 
 func (k *keepsakes) nextToken(account uint64) uint64 {
@@ -77,6 +96,11 @@ func (k *keepsakes) check() {
 		}
 		if token := k.nextToken(one.account); token <= one.token {
 			k.violate("account %d had token %d before the splits, and now has %d", one.account, one.token, token)
+		}
+	}
+	for _, id := range k.expired {
+		if payment, err := k.member.Status(k.ctx, id); payment.Reason != client.Expired {
+			k.violate("%v expired before the splits, and is now %v (%v)", id, payment.State, err)
 		}
 	}
 	k.stopFollowing()
