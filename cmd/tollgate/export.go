@@ -84,9 +84,9 @@ It prints the times through which each shard's postings and payments are complet
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Exported %d segments to %s, which had %d already.\n", fresh, args[1], len(parts)-fresh)
 		for _, reach := range reaches {
-			fmt.Fprintln(cmd.OutOrStdout(), reach)
+			fmt.Fprintln(cmd.ErrOrStderr(), reach)
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "It has no segment of a shard that is not listed. The list is kept in %s.\n", filepath.Join(args[1], export.ReachFile))
+		fmt.Fprintf(cmd.ErrOrStderr(), "It has no segment of a shard that is not listed. The list is kept in %s.\n", filepath.Join(args[1], export.ReachFile))
 		return nil
 	}
 	return cmd
