@@ -142,8 +142,9 @@ test("of many payments that are given up, only those that were sent are in doubt
   const paying = payer.payAll(Array(2000).fill({ id: payer.newId(unbalanced), terms: unbalanced }), stop.signal);
   stop.abort();
   const unknown = (await paying).map((result) => result instanceof Error && result.unknown);
-  assert.ok(sent().length > 0 && sent().length < 2000);
-  assert.deepEqual(unknown, Array.from({ length: 2000 }, (_, i) => i < sent().length));
+  const count = sent().length;
+  assert.ok(count > 0 && count < 2000);
+  assert.deepEqual(unknown, Array.from({ length: 2000 }, (_, i) => i < count));
 });
 
 test("a receipt is checked offline, and only a server can make one", async (t) => {

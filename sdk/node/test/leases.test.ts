@@ -154,8 +154,24 @@ test("payAll sends nothing of a list whose copy would lose a lease", limit, asyn
   await Promise.all([client.close(), pass(5000)]);
 });
 
+// These two answer hundreds of calls, one at a time. If time passed, a busy machine would make them a server that is too slow, and the client would leave.
+test("payAll sends the terms as they were at the call", { timeout: 60_000 }, async (t) => {
+  const { client, say, next } = await server(t);
+  stopTime(t);
+  const terms = transfer(7n, 8n, 1n, "EUR");
+  const paying = client.payAll(Array.from({ length: 600 }, () => ({ id: client.newId(terms), terms })), t.signal);
+  terms.legs[1].amount = 5n;
+  for (let i = 0; i < 600; i++) {
+    const { tag, body } = await next();
+    assert.equal(body.case === "pay" && body.value.terms?.legs[1].amount, 1n);
+    await say({ responses: [{ tag, body: { case: "payment", value: { state: State.ABORTED } } }] });
+  }
+  await paying;
+});
+
 test("payAll sends proposals of many kinds as pay does", limit, async (t) => {
   const { client, say, next } = await server(t);
+  stopTime(t);
   let seed = 1;
   const below = (n: number) => (seed = (seed * 48271) % 2147483647) % n;
   class Voter {

@@ -340,19 +340,6 @@ test("null takes no whole hold, and pays nothing outright or again", () => {
   }
 });
 
-test("payAll sends the terms as they were at the call", { timeout: 60_000 }, async (t) => {
-  const { client, say, next } = await play(t);
-  const terms = transfer(7n, 8n, 1n, "EUR");
-  const paying = client.payAll(Array.from({ length: 600 }, () => ({ id: client.newId(terms), terms })), t.signal);
-  terms.legs[1].amount = 5n;
-  for (let i = 0; i < 600; i++) {
-    const { tag, body } = await next();
-    assert.equal(body.case === "pay" && body.value.terms?.legs[1].amount, 1n);
-    await say({ responses: [{ tag, body: { case: "payment", value: { state: State.ABORTED } } }] });
-  }
-  await paying;
-});
-
 test("a waiter keeps to the lock that it asked for", { timeout: 30_000 }, async (t) => {
   const { client, say, next } = await play(t);
   const resource = { account: 7n };

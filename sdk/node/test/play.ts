@@ -8,7 +8,8 @@ export const self = { member: 2, number: 1 };
 
 /** Connects a client to a server that the test plays. */
 export async function play(t: TestContext, config: Partial<Config> = {}) {
-  const sent = t.mock.method(Connection.prototype, "send", () => {}).mock;
+  const sent: [number, Uint8Array][] = []; // the mock's own list is copied at each look
+  t.mock.method(Connection.prototype, "send", (tag: number, bytes: Uint8Array) => void sent.push([tag, bytes]));
   const hellos = t.mock.method(Connection.prototype, "hello", function (this: Connection) {
     this.close(); // its socket
   }).mock;
@@ -23,10 +24,10 @@ export async function play(t: TestContext, config: Partial<Config> = {}) {
   t.after(() => void client.close()); // nobody answers its releases
   let taken = 0;
   const next = async () => {
-    while (sent.calls.length === taken) await turn(undefined, { signal: t.signal });
-    const [tag, bytes] = sent.calls[taken].arguments as unknown as [number, Uint8Array];
+    while (sent.length === taken) await turn(undefined, { signal: t.signal });
+    const [tag, bytes] = sent[taken];
     taken++;
     return { tag: BigInt(tag), body: fromBinary(RequestSchema, bytes).body };
   };
-  return { client, say, next, unread: () => sent.calls.length - taken };
+  return { client, say, next, unread: () => sent.length - taken };
 }
