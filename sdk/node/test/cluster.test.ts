@@ -638,8 +638,9 @@ test("a client that gives up or closes leaves no lease and no place behind", asy
   const waiting = assert.rejects(leaver.acquire({ name: "left-busy" }, { queued: () => inLine.resolve() }));
   await inLine.promise;
   const stop = new AbortController();
-  setImmediate(() => setImmediate(() => stop.abort())); // just after its request has left
-  await assert.rejects(leaver.acquire({ name: "left-free" }, { ttlMs: 60_000, signal: stop.signal }));
+  const abandoned = leaver.acquire({ name: "left-free" }, { ttlMs: 60_000, signal: stop.signal });
+  setImmediate(() => stop.abort()); // just after its request has left, and before the event loop can read the grant
+  await assert.rejects(abandoned);
   await Promise.all([leaver.close(), waiting]);
   for (const [name, holders] of [["left-busy", 1], ["left-held", 0], ["left-free", 0]] as const) {
     const { holderCount, waiterCount } = await holder.inspect({ name });
