@@ -142,8 +142,9 @@ test("of many payments that are given up, only those that were sent are in doubt
   const paying = payer.payAll(Array(2000).fill({ id: payer.newId(unbalanced), terms: unbalanced }), stop.signal);
   stop.abort();
   const unknown = (await paying).map((result) => result instanceof Error && result.unknown);
-  assert.ok(sent().length > 0 && sent().length < 2000);
-  assert.deepEqual(unknown, Array.from({ length: 2000 }, (_, i) => i < sent().length));
+  const count = sent().length;
+  assert.ok(count > 0 && count < 2000);
+  assert.deepEqual(unknown, Array.from({ length: 2000 }, (_, i) => i < count));
 });
 
 test("a receipt is checked offline, and only a server can make one", async (t) => {
@@ -637,8 +638,9 @@ test("a client that gives up or closes leaves no lease and no place behind", asy
   const waiting = assert.rejects(leaver.acquire({ name: "left-busy" }, { queued: () => inLine.resolve() }));
   await inLine.promise;
   const stop = new AbortController();
-  setImmediate(() => setImmediate(() => stop.abort())); // just after its request has left
-  await assert.rejects(leaver.acquire({ name: "left-free" }, { ttlMs: 60_000, signal: stop.signal }));
+  const abandoned = leaver.acquire({ name: "left-free" }, { ttlMs: 60_000, signal: stop.signal });
+  setImmediate(() => stop.abort()); // just after its request has left, and before the event loop can read the grant
+  await assert.rejects(abandoned);
   await Promise.all([leaver.close(), waiting]);
   for (const [name, holders] of [["left-busy", 1], ["left-held", 0], ["left-free", 0]] as const) {
     const { holderCount, waiterCount } = await holder.inspect({ name });
