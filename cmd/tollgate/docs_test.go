@@ -2,7 +2,6 @@ package main
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -20,9 +19,6 @@ func TestRecipes(t *testing.T) {
 	for _, recipe := range sections[1:] {
 		title, _, _ := strings.Cut(recipe, "\n")
 		t.Run(title, func(t *testing.T) {
-			if _, err := exec.LookPath("openssl"); err != nil && strings.Contains(recipe, "$ openssl") && os.Getenv("CI") == "" {
-				t.Skip("openssl is not installed")
-			}
 			playSteps(t, append(stepsIn(t, sections[0]), stepsIn(t, recipe)...))
 		})
 	}
@@ -66,14 +62,11 @@ func playSteps(t *testing.T, steps []step) {
 	workloads, err := filepath.Abs("../../workloads")
 	noError(t, err)
 	noError(t, os.Symlink(workloads, filepath.Join(sh.dir, "workloads")))
-	_, noCurl := exec.LookPath("curl")
 
 	for _, s := range steps {
 		s.command = strings.NewReplacer("go run ./cmd/tollgate", "tollgate", firstDoor, door).Replace(s.command)
 		switch {
 		case alreadyDone.MatchString(s.command):
-		case strings.HasPrefix(s.command, "curl") && noCurl != nil && os.Getenv("CI") == "":
-			t.Log("curl is not installed, so this was not run:", s.command)
 		case staysUp.MatchString(s.command) && !strings.Contains(s.command, "--exit"):
 			stop()
 			stop = sh.leaveRunning(s)
