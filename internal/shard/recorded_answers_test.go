@@ -90,19 +90,38 @@ func TestAHoldThatWasDrawnOnIsKeptOnlyForItsDraws(t *testing.T) {
 	s.play(night, "status 2.1 night => committed", "cancel 2.1 room => cancelled")
 
 	s.goBack(backup)
-	s.activate(call.Recorded{Aborts: []call.RecordedAbort{{ID: s.payments["room"], Reason: domain.Cancelled, DrawnOn: true}},
-		Draws: []domain.PaymentID{s.payments["night"]}})
+	s.activate(call.Recorded{Aborts: []call.RecordedAbort{{ID: s.payments["room"], Reason: domain.Cancelled, DrawnOn: true, Draws: 2}},
+		Draws: []call.RecordedDraw{s.draw("night", 20)}}) // the other is never sent again
 	s.play("vote 2.1 room yes => id_reused", night, "status 2.1 night => committed")
 	s.passGap()
 	s.play("status 2.1 room => cancelled")
 }
 
+func (s *story) draw(name string, debit int64) call.RecordedDraw {
+	return call.RecordedDraw{ID: s.payments[name].Unlabelled(), Debit: debit}
+}
+
+func TestAHoldThatIsKeptEndsWithItsLastDrawAsThatWasFirstMade(t *testing.T) {
+	s := storyOfVersion(t, version.This.Newest)
+	s.play("advance 1m", "pay 2.1 room legs=(a1:-50:1.1,b1:50) within=1h now", "vote 1.1 room yes")
+	backup := s.Rows()
+	monday, tuesday := "pay 2.1 monday legs=(a1:-20:1.1,b1:20) draws=room now", "pay 2.1 tuesday legs=(a1:-5:1.1,b1:5) draws=room now"
+	s.play(monday, tuesday)
+
+	s.goBack(backup)
+	s.activate(call.Recorded{Aborts: []call.RecordedAbort{{ID: s.payments["room"], Reason: domain.TimedOut, DrawnOn: true, Draws: 2}},
+		Draws: []call.RecordedDraw{s.draw("monday", 20), s.draw("tuesday", 5)}})
+	s.play("pay 2.1 monday legs=(a1:-50:1.1,b1:50) draws=room => id_reused", monday, "status 2.1 monday => committed", "status 2.1 room => authorised")
+	s.play(tuesday, "status 2.1 tuesday => committed", "status 2.1 room => timed_out")
+	s.passGap()
+}
+
 func TestAHoldThatIsKeptForItsDrawsTakesNoOthers(t *testing.T) {
-	for unlisted, want := range map[bool]string{false: "lost", true: "committed"} {
+	for listed, want := range map[uint32]string{1: "lost", 0: "committed"} {
 		s := storyOfVersion(t, version.This.Newest)
 		s.play("advance 1m", "pay 2.1 room legs=(a1:-50:1.1,b1:50) within=720h now", "vote 1.1 room yes", "status 2.1 early anchor=a1 now => not_found")
 		s.goBack(s.Rows())
-		s.activate(call.Recorded{Aborts: []call.RecordedAbort{{ID: s.payments["room"], Reason: domain.Drawn, DrawnOn: true, Unlisted: unlisted}}})
+		s.activate(call.Recorded{Aborts: []call.RecordedAbort{{ID: s.payments["room"], Reason: domain.Drawn, DrawnOn: true, Draws: listed}}})
 		s.askAll(func(on call.OnShard) call.Request { return &call.CloseGap{OnShard: on} })
 		s.play("pay 2.1 early legs=(a1:-20:1.1,b1:20) draws=room", "status 2.1 early => "+want)
 		s.play("advance 10s", "pay 2.1 late legs=(a1:-20:1.1,b1:20) draws=room now", "status 2.1 late => not_held")

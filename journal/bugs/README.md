@@ -180,6 +180,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [sync-marker-on-a-disk](sync-marker-on-a-disk.md) | fixed | `TestAnOldDiskIsNotProvenByASyncMarkerThatWentBackWithIt` |
 | [takeover-ignores-logs-in-the-mirror](takeover-ignores-logs-in-the-mirror.md) | fixed | `TestAPracticeDoesNotEndTheMirrorOfARunningCluster` |
 | [takeover-ignores-the-first-place](takeover-ignores-the-first-place.md) | fixed | `TestATakeoverKeepsWhatOnlyTheFirstPlaceHas` |
+| [timed-out-hold-returns-after-a-restore](timed-out-hold-returns-after-a-restore.md) | fixed | `TestAHoldThatIsKeptEndsWithItsLastDrawAsThatWasFirstMade` |
 | [true-disks-brought-back-in-turn-are-overwritten](true-disks-brought-back-in-turn-are-overwritten.md) | fixed | `TestATrueDiskKeepsItsLogAndStopsAShardThatLacksIt` |
 | [two-old-disks-outrun-their-proof](two-old-disks-outrun-their-proof.md) | fixed | `TestAWitnessShowsUpTwoOldDisks` |
 | [unmounted-archive-taken-for-the-real-one](unmounted-archive-taken-for-the-real-one.md) | fixed | `TestAnEmptyPlaceIsNotTakenForTheOneThatWasUsed` |
@@ -249,6 +250,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [example-gateway-authorised](example-gateway-authorised.md) | fixed | `TestTheGatewayAgreesWithAnAuthorisationThatIsCaptured` |
 | [exit-1-for-a-committed-payment](exit-1-for-a-committed-payment.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
 | [export-and-rotate-not-synced](export-and-rotate-not-synced.md) | fixed | `TestExportAndRotateSyncTheirLastStep` |
+| [export-claims-payments-that-it-lacks](export-claims-payments-that-it-lacks.md) | fixed | see the entry |
 | [export-drops-a-shard-after-second-activate](export-drops-a-shard-after-second-activate.md) | fixed | `TestAnExportHasEveryShardAfterAnActivationThatMissedOne` |
 | [export-folder-keeps-lost-history](export-folder-keeps-lost-history.md) | fixed | `TestAnExportRefusesAFolderWithSegmentsThatWereLost` |
 | [export-gives-undone-payments-after-a-restore](export-gives-undone-payments-after-a-restore.md) | fixed | `TestARestoredClusterShowsInTheArchiveThoughItHasInheritedNoSegment` |
@@ -295,6 +297,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [lease-granted-twice-across-a-restore](lease-granted-twice-across-a-restore.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestNoLeaseIsGrantedUntilThoseOfTheLostLifeHaveEnded` |
 | [line-that-begins-with-a-hash-is-not-paid](line-that-begins-with-a-hash-is-not-paid.md) | fixed | `TestNoRowIsLeftOutInSilence` |
 | [list-flag-drops-all-but-its-first-line](list-flag-drops-all-but-its-first-line.md) | fixed | `TestNoListFlagDropsALine` |
+| [listed-capture-takes-the-voided-rest](listed-capture-takes-the-voided-rest.md) | fixed | `TestAHoldThatIsKeptEndsWithItsLastDrawAsThatWasFirstMade` |
 | [lists-stop-at-200-in-silence](lists-stop-at-200-in-silence.md) | fixed | `TestAListOfAuthorisationsIsWhole` |
 | [lock-exits-0-after-its-lease-was-ended](lock-exits-0-after-its-lease-was-ended.md) | fixed | `TestALockThatIsPausedPastItsLeaseReportsAFinishedJob` |
 | [lock-exits-0-after-its-right-was-taken](lock-exits-0-after-its-right-was-taken.md) | fixed | `TestALockThatHasLostItsRightStillLearnsWhetherItsLeaseHeld` |
@@ -332,15 +335,19 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | partly fixed | `TestOneWrongClockMovesNoDeadlineWhileAReplicaStaysDown` |
 | [one-vote-is-kept-as-two](one-vote-is-kept-as-two.md) | fixed | see the entry |
 | [open-period-read-too-soon](open-period-read-too-soon.md) | fixed | `TestNoPeriodIsSaidToBeOpenUntilItIsOnEveryShard` |
+| [order-of-two-lives-is-paid-twice](order-of-two-lives-is-paid-twice.md) | fixed | `TestPaymentsThatHadOneOrderAtOnceAreNotBothRecorded` |
 | [outage-exits-as-an-answer](outage-exits-as-an-answer.md) | fixed | `TestAnOutageDoesNotExitAsAnAnswer` |
 | [paid-into-a-closed-period](paid-into-a-closed-period.md) | fixed | `TestAPeriodIsSaidToBeClosedOnlyWhenEveryShardHasClosedIt` |
 | [pause-at-an-election-pays-an-order-twice](pause-at-an-election-pays-an-order-twice.md) | fixed | `TestAStampThatLagsTakesTheIDClockNoFurther` |
 | [paused-cluster-pays-before-its-mark](paused-cluster-pays-before-its-mark.md) | fixed, as far as the place answers within 3 s | `TestLeadersWaitForAFreshLookAfterAStartOrAPause` |
 | [pay-all-sends-terms-changed-after-the-call](pay-all-sends-terms-changed-after-the-call.md) | fixed | see the entry |
 | [payroll-cuts-an-amount-before-a-word](payroll-cuts-an-amount-before-a-word.md) | fixed | `TestAnAmountIsNotCutBeforeItsCurrency` |
+| [payroll-cuts-an-amount-before-other-words](payroll-cuts-an-amount-before-other-words.md) | fixed | `TestAnAmountIsNotCutBeforeItsCurrency` |
 | [payroll-ignores-a-formatted-payer](payroll-ignores-a-formatted-payer.md) | fixed | `TestAPayerIsReadHoweverItIsFormatted` |
+| [payroll-in-cents-is-paid-in-euros](payroll-in-cents-is-paid-in-euros.md) | fixed | `TestATitleThatScalesTheAmountsIsRefused` |
 | [payroll-paid-twice-after-a-restore](payroll-paid-twice-after-a-restore.md) | fixed | `TestAfterARestoreARoundThatLackedFundsPaysNobody` |
 | [payroll-pays-roubles-as-euros](payroll-pays-roubles-as-euros.md) | fixed | `TestAPayrollThatMentionsAnotherCurrencyIsRefused` |
+| [payroll-pays-u-s-dollars-as-canadian](payroll-pays-u-s-dollars-as-canadian.md) | fixed | `TestOneCountrysDollarIsNotAnothers` |
 | [payroll-pays-us-dollars-as-pesos](payroll-pays-us-dollars-as-pesos.md) | fixed | `TestOneCountrysDollarIsNotAnothers` |
 | [payroll-rewrites-references](payroll-rewrites-references.md) | fixed | `TestAReferenceIsPaidAsItIsWritten` |
 | [payroll-saved-again-is-paid-twice](payroll-saved-again-is-paid-twice.md) | fixed | `TestRunsThatOverlapSendTheSameIDs` |
@@ -370,6 +377,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [restore-times-out-a-captured-authorisation](restore-times-out-a-captured-authorisation.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestACaptureThatARestoreLosesIsNotCalledAborted` |
 | [restored-door-guesses-an-old-id](restored-door-guesses-an-old-id.md) | fixed | `TestARestoredDoorThatKnowsNothingGivesNoIDFromTheGap` |
 | [restored-payroll-pays-a-line-twice](restored-payroll-pays-a-line-twice.md) | fixed | `TestAfterARestoreALineIsPaidUnderTheIDThatWasConfirmed` |
+| [restored-raise-forgets-what-was-drawn](restored-raise-forgets-what-was-drawn.md) | partly fixed | `TestAnAbortWithNoTermsProvesNothingOfOtherIDs` |
 | [resumed-door-mixes-up-answers](resumed-door-mixes-up-answers.md) | fixed | `TestAResumedDoorGivesNobodyTheAnswerToACallThatItHasForgotten` |
 | [resumed-door-reads-a-refused-call](resumed-door-reads-a-refused-call.md) | fixed | `TestAResumedDoorDoesNotReadAgainACallThatItRefused` |
 | [resumed-door-repeats-a-refused-call](resumed-door-repeats-a-refused-call.md) | partly fixed: where another server can tell, by its packets or by the time | `TestAResumedDoorDoesNotRepeatACallThatItRefused` |
@@ -711,6 +719,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [further-standby-never-takes-over](further-standby-never-takes-over.md) | fixed | See the entry |
 | [grant-longer-than-max-lease](grant-longer-than-max-lease.md) | fixed | see the entry |
 | [grant-longer-than-the-hold](grant-longer-than-the-hold.md) | refuted | None |
+| [grow-finds-payments-aborted](grow-finds-payments-aborted.md) | fixed | see the entry |
 | [guard-waits-for-a-closing](guard-waits-for-a-closing.md) | fixed | `TestAClosingAccountsSettingsChangeWhileAShardIsCutOff` |
 | [half-closed-stream-gets-no-outcome](half-closed-stream-gets-no-outcome.md) | fixed | `TestAHalfClosedStreamGetsTheOutcomeThatItWasPromised` |
 | [half-moved-fee-cannot-be-paid](half-moved-fee-cannot-be-paid.md) | fixed | `TestACoordinatorThatMissedTheMoveOfAFeeTakesTheNewAmountForTheOldAccount` |
@@ -933,7 +942,6 @@ Testers and developers suspected these, mostly from reading, and had no time to 
 - Renewing a server during step 2 of a rotation would issue from the new authority, which terminals that are not yet renewed refuse. Once, `drain` just after a move used the old address.
 - With syncs of 1.6 s, a hold was freed 5.8 s late.
 - `TestPowerCuts`, which runs only on request, needed a vouch after its blackout with lost disks while its servers shared one host. On six hosts that round has not been drawn.
-- Once, on starved cores, `drill grow`, whose audit took 200 s, found earlier payments aborted. It does not check their first outcomes, so they may have timed out then.
 - A new `lock` inside one of the second release waits for itself, since `TOLLGATE_ENCLOSING` has changed its form. That was seen once.
 - Twice, on starved cores, a shard stayed down after two of its three disks were emptied. The third may have been behind its witnesses, which would make that right.
 - `grow` on a restored cluster lists its new shards before it waits for `close-gap`. A practice restore that shares the live place may block the next `activate`, and a salvage's backup there may stop a shard.

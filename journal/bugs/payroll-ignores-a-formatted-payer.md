@@ -6,7 +6,7 @@
 
 **Cause.** `CheckPayer` read the cell with no decimal mark, and took a cell that it could not read for one that named no payer.
 
-**Fix.** It reads the cell as it does an account. One that looks like a number and cannot be read is refused. A name or a date still says nothing.
+**Fix.** It reads the cell as it does an account, without a leading `'` or `#`, or a remark in brackets. One that looks like a number and cannot be read is refused. A name or a date still says nothing.
 
 **Test.** `TestAPayerIsReadHoweverItIsFormatted`.
 

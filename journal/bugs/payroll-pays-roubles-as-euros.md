@@ -6,7 +6,7 @@
 
 **Cause.** Fourteen codes that are also words counted in a title only after "in" or "currency". A cell counted only if it was one label, and half of its column was too. Few names of currencies were known.
 
-**Fix.** One function, `labelsIn`, finds the currencies in a title, a cell, a reference with no heading and the end of a cut amount. Every code in capitals counts, but for ALL and TOP before another word. A cell counts if it says nothing else, and one with a code needs no others beside it. Only common English names are known.
+**Fix.** One function, `labelsIn`, finds the currencies in a title, a cell, a reference with no heading and the end of a cut amount. Every code in capitals counts, but for ALL and TOP before another word. A cell counts if it says nothing else, and one with a code needs no others beside it. A second tester then got [more names](payroll-pays-u-s-dollars-as-canadian.md) past it. Only common English names are known.
 
 **Test.** `TestAPayrollThatMentionsAnotherCurrencyIsRefused`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** [The recorded answers](../recorded-answers.md) kept the hold for its draws, of which the raise was one. They also bound the raise as aborted, so it never replaced the hold.
 
-**Fix.** A hold and its raises share one fate. All are kept if any has a draw that stands, and otherwise all end at the activation.
+**Fix.** A raise that has ended is made again only if it has a draw that stands. A hold with nothing to be made again ends at the activation. The first fix kept a whole chain of raises together, so that the last void could be repeated, and [that failed for a timeout](timed-out-hold-returns-after-a-restore.md).
 
 **Test.** `TestAHoldAndItsRaisesAreKeptOnlyForADrawThatStands`.
 
-**Cost.** None. The repeated void of a raise that was kept frees its money, and is answered `lost`.
+**Cost.** None.

@@ -163,6 +163,7 @@ var breaks = map[string]string{
 	"refund-tells-a-stranger-of-a-sale":             "P135 P100",
 	"replayed-order-shuts-out-its-successor":        "P111 P141",
 	"restore-forgets-answers":                       "P1 P10 P24",
+	"restored-raise-forgets-what-was-drawn":         "P74",
 	"resumed-door-repeats-a-refused-call":           "P23",
 	"resumed-leader-and-blank-witness-stop-a-shard": "P22",
 	"second-raise-pays-a-moved-fee-again":           "P613",

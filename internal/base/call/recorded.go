@@ -10,8 +10,7 @@ import (
 type Recorded struct {
 	Aborts []RecordedAbort
 	Orders []RecordedOrder
-	// Draws are the ids that may draw again on a hold that is DrawnOn.
-	Draws []domain.PaymentID
+	Draws  []RecordedDraw
 }
 
 // A RecordedAbort is an id that aborted, and that nothing has as committed.
@@ -20,8 +19,24 @@ type RecordedAbort struct {
 	Reason domain.Code
 	// DrawnOn says that it is a hold whose draws were lost too, and need it in order to be made again.
 	DrawnOn bool
-	// Unlisted says that draws used it up, and that nothing has recorded them. So any lost id may be one.
-	Unlisted bool
+	// Draws is how many of those are recorded, and have yet to be made. With none, they used it up, and any lost id may be one.
+	Draws uint32
+}
+
+// A RecordedDraw committed or was authorised, on a hold that is DrawnOn.
+type RecordedDraw struct {
+	ID    domain.PaymentID
+	Debit int64
+	Raise bool
+}
+
+// DrawOf returns what is recorded of a draw.
+func DrawOf(id domain.PaymentID, t *domain.Terms) RecordedDraw {
+	d := RecordedDraw{ID: id.Unlabelled(), Raise: t.Authorisation()}
+	for _, leg := range t.Legs {
+		d.Debit -= min(leg.Amount, 0)
+	}
+	return d
 }
 
 // A RecordedOrder is an id that paid, or was authorised to pay, a reference that is paid only once to an account.
@@ -40,7 +55,13 @@ func (a *RecordedAbort) Fields(c *codec.Coder) {
 	a.ID.Fields(c)
 	codec.Uint(c, &a.Reason)
 	c.Bool(&a.DrawnOn)
-	c.Bool(&a.Unlisted)
+	codec.Uint(c, &a.Draws)
+}
+
+func (d *RecordedDraw) Fields(c *codec.Coder) {
+	d.ID.Fields(c)
+	codec.Int(c, &d.Debit)
+	c.Bool(&d.Raise)
 }
 
 func (o *RecordedOrder) Fields(c *codec.Coder) {

@@ -22,7 +22,7 @@ var (
 	// codesOfWords has the currencies that each word may stand for.
 	codesOfWords = byWord(map[string]string{
 		"euro euros": "EUR", "dollar dollars": "AUD BBD BMD BND BSD BZD CAD FJD GYD HKD JMD KYD LRD NAD NZD SBD SGD SRD TTD TWD USD XCD",
-		"pound pounds": "EGP FKP GBP GIP LBP SDG SHP SSP SYP", "sterling": "GBP", "yen": "JPY", "yuan renminbi": "CNY", "franc francs": "CHF XAF XOF",
+		"pound pounds": "EGP FKP GBP GIP LBP SDG SHP SSP SYP", "sterling": "GBP", "yen": "JPY", "yuan renminbi rmb": "CNY", "franc francs": "CHF XAF XOF",
 		"rupee rupees": "INR LKR MUR NPR PKR SCR", "kr": "DKK ISK NOK SEK", "krona kronor": "ISK SEK", "krone kroner": "DKK NOK",
 		"zł zloty zlotys złoty": "PLN", "kč koruna": "CZK", "forint forints": "HUF", "peso pesos": "ARS CLP COP CUP DOP MXN PHP UYU",
 		"rouble roubles ruble rubles": "BYN RUB", "lira": "TRY", "reais": "BRL", "dirham dirhams": "AED MAD", "dinar dinars": "BHD DZD IQD JOD KWD LYD RSD TND",
@@ -30,11 +30,16 @@ var (
 	})
 	// codesOfCountries tells one dollar from another, by the word before it.
 	codesOfCountries = byWord(map[string]string{
-		"us united states american": "USD", "canadian": "CAD", "australian": "AUD", "new zealand": "NZD", "singapore": "SGD", "hong kong": "HKD", "swiss": "CHF",
+		"us usa united states american": "USD", "canadian": "CAD", "australian": "AUD", "new zealand": "NZD", "singapore": "SGD", "hong kong": "HKD", "swiss": "CHF",
 		"british": "GBP", "egyptian": "EGP", "swedish": "SEK", "norwegian": "NOK", "danish": "DKK", "icelandic": "ISK", "czech": "CZK", "polish": "PLN", "hungarian": "HUF",
 		"japanese": "JPY", "chinese": "CNY", "indian": "INR", "pakistani": "PKR", "mexican": "MXN", "philippine": "PHP", "russian": "RUB", "turkish": "TRY",
+		"south african": "ZAR", "korean": "KRW", "brazilian": "BRL", "romanian": "RON", "colombian": "COP", "argentine": "ARS", "chilean": "CLP", "thai": "THB", "uae": "AED",
 	})
-	signed = regexp.MustCompile(`^[A-Z]{0,2}\p{Sc}$`)
+	// codesOfPlainWords count only after a country, since they are names or common words too.
+	codesOfPlainWords = byWord(map[string]string{"rand": "ZAR", "won": "KRW", "real": "BRL", "leu lei": "RON"})
+	// likeACountry matches what may be one that is not listed.
+	likeACountry = regexp.MustCompile(`^\p{Lu}\pL+(?i:an|ese|ish|ine)$`)
+	signed       = regexp.MustCompile(`^[A-Z]{0,2}\p{Sc}$`)
 	// wordsAndSigns finds what may be a label. A sign has the capitals before it, as in US$.
 	wordsAndSigns = regexp.MustCompile(`(?:\b[A-Z]{1,2})?\p{Sc}|\pL+`)
 	// labelled cuts an amount into its sign or bracket, a label, its number, a label, and what closes it.
@@ -63,7 +68,8 @@ func (l label) means(code string) bool {
 	text := string(l)
 	lower := strings.ToLower(text)
 	if country, name, found := strings.Cut(lower, " "); found {
-		return codesOfCountries[country] == code && label(name).means(code)
+		alone := codesOfWords[name] == code // so no country could mean another
+		return alone || codesOfCountries[country] == code && (codesOfPlainWords[name] == code || label(name).means(code))
 	}
 	if strings.EqualFold(text, code) || slices.Contains(strings.Fields(codesOfWords[lower]), code) {
 		return true

@@ -43,7 +43,8 @@ var (
 	humps = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
 	// scaled finds what makes a number count something else, as in "Amount (%)" and "Balance ('000)". It finds bytes that are not UTF-8 too.
 	scaled      = regexp.MustCompile(`[\pN\p{Sm}%‰‱¢\x{FFFD}]`)
-	inThousands = regexp.MustCompile(`(?i)\b(thousands|millions)\b|['’]000`)
+	inThousands = regexp.MustCompile(`(?i:\b(thousands|millions|in 1[,. ]?000)\b)|['’]000|\bk([A-Z]{3}\b|\p{Sc})`)
+	inCents     = regexp.MustCompile(`(?i)\bin (cents|pence)\b`)
 	// strange finds any sign but a currency's, a bracket and plain punctuation. Over money, it might scale the numbers too.
 	strange = regexp.MustCompile(`[^\pL\pM\pZ\s\p{Cf}\p{Sc}\p{Ps}\p{Pe}\p{Pd}\p{Pc}\p{Pi}\p{Pf}.,:;/*'"]`)
 )
@@ -147,8 +148,13 @@ func (l *layout) readHeadings(cells []string, unit amount.Unit) error {
 // checkIgnored refuses an ignored column that may be meant for a field which has none, and a title that changes what the numbers count.
 func (l *layout) checkIgnored() error {
 	for _, r := range l.titles {
-		if scale := inThousands.FindString(strings.Join(r.cells, " ")); scale != "" {
+		text := strings.Join(r.cells, " ")
+		if scale := inThousands.FindString(text); scale != "" {
 			return fmt.Errorf("line %d: the %s says %q: write the amounts in full, and remove that", r.line, r.kind(), scale)
+		}
+		notMinor := func(c column) bool { return c.field.isMoney() && c.unit != amount.Minor }
+		if scale := inCents.FindString(text); scale != "" && slices.ContainsFunc(l.columns, notMinor) {
+			return fmt.Errorf("line %d: the %s says %q: give --unit minor, or remove that", r.line, r.kind(), scale)
 		}
 	}
 	for _, v := range l.headings {

@@ -2,37 +2,57 @@ package accountfile
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 )
 
-// leadIns are words after which a currency is expected.
-var leadIns = strings.Fields("in currency ccy")
+var (
+	// leadIns are words after which a currency is expected.
+	leadIns  = strings.Fields("in currency ccy")
+	initials = regexp.MustCompile(`\b(\p{Lu}\.){2,}`)
+	// glossed matches a code that is followed by its name or its number: "BRL - Brazilian Real", or "USD (840)".
+	glossed = regexp.MustCompile(`^([A-Z]{3})( \p{Pd} | ?\()`)
+	// lastGroup matches the end of an amount that has lost its thousands.
+	lastGroup = regexp.MustCompile(`^\d{3}\.\d\d\b`)
+)
 
 // labelsIn returns the currencies that a text mentions, and whether it says nothing else.
 // The codes ALL and TOP are read as words if another follows, as in "ALL staff" and "PAID IN ALL REGIONS".
 func labelsIn(text string) (labels []label, nothingElse bool) {
+	text = initials.ReplaceAllStringFunc(text, func(dotted string) string { return strings.ReplaceAll(dotted, ".", "") })
 	spans := wordsAndSigns.FindAllStringIndex(text, -1)
 	words := wordsAndSigns.FindAllString(text, -1)
 	nothingElse = true
 	for i, word := range words {
-		lower, before := strings.ToLower(word), ""
+		lower, before, after := strings.ToLower(word), "", ""
 		if i > 0 {
 			before = words[i-1]
 		}
-		goesOn := i+1 < len(words) && strings.TrimSpace(text[spans[i][1]:spans[i+1][0]]) == ""
+		goesOn := false
+		if i+1 < len(words) {
+			after = words[i+1]
+			goesOn = strings.TrimSpace(text[spans[i][1]:spans[i+1][0]]) == ""
+		}
 		ledIn := slices.Contains(leadIns, strings.ToLower(before)) && before != "IN"
+		shared := codesOfWords[lower] != "" || word == "$" // by several countries, perhaps
 		switch {
-		case codesOfWords[lower] != "" && codesOfCountries[strings.ToLower(before)] != "":
+		case shared && isCountry(before), codesOfPlainWords[lower] != "" && codesOfCountries[strings.ToLower(before)] != "":
 			labels = append(labels, label(before+" "+word))
+		case shared && !goesOn && codesOfCountries[strings.ToLower(after)] != "":
+			labels = append(labels, label(after+" "+word))
 		case namesCurrency(word) && (ledIn || !goesOn || word != "ALL" && word != "TOP"):
 			labels = append(labels, label(word))
-		case codesOfCountries[lower] == "" && !slices.Contains(leadIns, lower):
+		case !isCountry(word) && !slices.Contains(leadIns, lower):
 			nothingElse = false
 		}
 	}
 	return labels, nothingElse && len(labels) > 0
+}
+
+func isCountry(word string) bool {
+	return codesOfCountries[strings.ToLower(word)] != "" || likeACountry.MatchString(word)
 }
 
 // foreign returns the first label that cannot stand for a currency, or nothing.
@@ -51,8 +71,11 @@ func isForeign(cell, code string) bool {
 	return isCurrency && foreign(labels, code) != ""
 }
 
-// beforeCurrency returns a cell such as "250.00 US dollars" without its currency, and any other whole.
+// beforeCurrency returns the number in a cell such as "250 US dollars" or "250.00 net", and any other whole.
 func beforeCurrency(cell, code string) string {
+	if number := lastGroup.FindString(cell); number != "" && strings.ContainsFunc(cell, unicode.IsLetter) {
+		return number
+	}
 	end := strings.LastIndexFunc(cell, unicode.IsDigit) + 1
 	rest := strings.TrimSpace(cell[end:])
 	if _, isCurrency := labelsIn(rest); isCurrency || label(rest).means(code) {
@@ -90,6 +113,9 @@ func (l *layout) checkUnnamedCurrencies(rows []row, code string) error {
 func foreignCell(cells []string, code string) int {
 	found, named := -1, 0
 	for i, cell := range cells {
+		if parts := glossed.FindStringSubmatch(cell); parts != nil && namesCurrency(parts[1]) {
+			cell = parts[1]
+		}
 		labels, isCurrency := labelsIn(cell)
 		if !isCurrency || strings.ContainsFunc(cell, unicode.IsDigit) {
 			continue

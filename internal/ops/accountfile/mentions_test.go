@@ -32,10 +32,19 @@ func TestAPayrollThatMentionsAnotherCurrencyIsRefused(t *testing.T) {
 		column + "United States dollar":                "has United States dollar",
 		column + "in USD":                              "has in USD",
 		column + "cash\n101,1.00,USD\n102,1.00,cheque": "line 3",
+		"Wages in South African rand" + rows:           "names the currency African rand",
+		"Wages in RMB" + rows:                          "names the currency RMB",
+		column + "U.S. Dollar":                         "has U.S. Dollar",
+		column + "Thai Baht":                           "has Thai Baht",
+		column + "USD (840)":                           "has USD (840)",
+		column + "BRL - Real do Brasil":                "has BRL",
+		"100,1.00,U.S. dollars":                        "could be a currency",
 		"100,1.00,US dollars":                          "could be a currency",
 
 		"ALL staff" + rows:                             "100:100:",
 		column + "EUR - Euro":                          "100:100:",
+		"German euros, real wages" + rows:              "100:100:",
+		column + "Susan Rand":                          "100:100:",
 		column + "Mary Sterling":                       "100:100:",
 		column + "PHP developer":                       "100:100:",
 		column + "Pound\n101,1.00,Ash\n102,1.00,Smith": "100:100:",
@@ -48,6 +57,8 @@ func TestOneCountrysDollarIsNotAnothers(t *testing.T) {
 		fits       bool
 	}{
 		{"Canadian dollars", "USD", false}, {"pesos", "USD", false}, {"dollars", "MXN", false}, {"yen", "CNY", false}, {"Swedish kronor", "DKK", false},
+		{"U.S. dollars", "CAD", false}, {"US $", "MXN", false}, {"dollars (US)", "CAD", false}, {"Jamaican dollars", "CAD", false}, {"Colombian pesos", "MXN", false},
+		{"U.S. dollars", "USD", true}, {"US $", "USD", true}, {"South African rand", "ZAR", true},
 		{"US dollars", "USD", true}, {"dollars", "CAD", true}, {"pesos", "MXN", true}, {"yuan", "CNY", true}, {"kr", "DKK", true},
 	} {
 		file, err := parsePayroll([]byte("Wages in "+c.name+"\nAccount,Amount\n100,1.00"), c.code, amount.Notation{})
@@ -62,10 +73,21 @@ func TestAnAmountIsNotCutBeforeItsCurrency(t *testing.T) {
 		"100,1,250 euros":      "the one amount 1250.00 EUR",
 		"100,1,250 USD":        "the one amount 1250.00 EUR",
 		"100,1,250 US dollars": "the one amount 1250.00 EUR",
+		"100,1,250.00 USD net": "the one amount 1250.00 EUR",
 		"100,1,250eur":         "the one amount 1250.00 EUR",
 		"Account,Amount,Reference\n100,1,250.00 euros": "the one amount 1250.00 EUR",
 		"100,1,250 hours": "100:100:250 hours",
 	})
+}
+
+func TestATitleThatScalesTheAmountsIsRefused(t *testing.T) {
+	const rows = "\nAccount,Amount\n100,150"
+	expectPaid(t, map[string]string{
+		"Wages in cents" + rows: "--unit minor", "Wages (kEUR)" + rows: `says "kEUR"`, "Wages in 1000 EUR" + rows: `says "in 1000"`, "Wages, week 1000" + rows: "100:15000:",
+	})
+	if got := paid("Wages in cents"+rows, amount.Notation{Unit: amount.Minor}); got != "100:150:" {
+		t.Errorf("with --unit minor, a payroll in cents gave %s", got)
+	}
 }
 
 func TestAPayerIsReadHoweverItIsFormatted(t *testing.T) {
@@ -73,6 +95,8 @@ func TestAPayerIsReadHoweverItIsFormatted(t *testing.T) {
 	expectPaid(t, map[string]string{
 		from(`"8,008"`):     "FROM is 8008",
 		from("1.23457E+11"): "may be another payer",
+		from("'8008"):       "FROM is 8008",
+		from("8008 (main)"): "FROM is 8008",
 		from("7.00"):        "100:100:",
 		from("ACME"):        "100:100:",
 		from("2027-01-01"):  "100:100:",

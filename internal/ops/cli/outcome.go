@@ -27,11 +27,14 @@ func (r *run) withDraws(p client.Payment) (_ client.Payment, moved string) {
 	case detail != nil && detail.Drawn != 0:
 		p.Detail = detail
 		return p, "but " + drawn(detail)
-	case detail != nil && detail.Terms.CaptureWithin == 0:
+	case detail != nil && !mayBeHold(detail):
 		return p, "and no money moved"
 	}
 	return p, "and no money moved under this id"
 }
+
+// mayBeHold is also true of an abort that has no terms, as one that a restore has bound may not.
+func mayBeHold(d *client.Detail) bool { return d.Terms.CaptureWithin != 0 || len(d.Terms.Legs) == 0 }
 
 // drawn is for a hold whose Drawn is not zero.
 func drawn(hold *client.Detail) string {

@@ -70,7 +70,7 @@ func provenOfAbort(detail *client.Detail) string {
 	switch {
 	case detail.Drawn != 0:
 		return "and proves that the hold ended after " + drawn(detail)
-	case detail.Terms.CaptureWithin != 0:
+	case mayBeHold(detail):
 		return "and proves that nothing was paid under this id"
 	}
 	return "and proves that nothing was paid"

@@ -31,7 +31,7 @@ type Reach struct {
 	// It has every posting that the shard made through LastPosting. So it has all that are dated through Postings, unless the shard's clock has been set back past that.
 	LastPosting uint64     `json:"last_posting"`
 	Postings    *time.Time `json:"postings_complete_through"`
-	// It has every payment whose id's time, by the id clock, is through Payments, but for those that ended over an id window after that id's time.
+	// It has every payment whose id's time, by the id clock, is through Payments, but for those that settled over an id window after that id's time.
 	Payments *time.Time `json:"payments_complete_through"`
 }
 
@@ -42,7 +42,7 @@ func (r Reach) String() string {
 		}
 		return "complete through " + t.Format(time.RFC3339Nano)
 	}
-	return fmt.Sprintf("Shard %d: postings are %s. Payments are %s.", r.Shard, through(r.Postings), through(r.Payments))
+	return fmt.Sprintf("Shard %d: postings are %s. Payments that settled within an id window are %s.", r.Shard, through(r.Postings), through(r.Payments))
 }
 
 // StoreReach finds the reach of each shard that has a file in dir, and writes ReachFile.

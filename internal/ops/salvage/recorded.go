@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -23,20 +24,19 @@ import (
 // ReadRecorded returns the answers in a LaterFile that bind the new cluster. With no such file there are none.
 func ReadRecorded(path string) (r call.Recorded, _ error) {
 	aborted := map[domain.PaymentID]int{} // its place in the list
+	var orders listedOrders
 	err := eachPayment(path, func(p *listedPayment) {
 		_, known := aborted[p.id.Unlabelled()]
-		switch {
-		case p.Unconfirmed:
-		case p.stands():
-			if p.terms.Remittance.Once() && len(p.terms.Credits()) > 0 {
-				r.Orders = append(r.Orders, call.RecordedOrder{ID: p.id, Account: p.terms.Credits()[0].Account})
-			}
-		case !known && p.reason != domain.OK:
+		if p.Unconfirmed {
+			return
+		}
+		orders.note(p)
+		if !known && !p.stands() && p.reason != domain.OK {
 			aborted[p.id.Unlabelled()] = len(r.Aborts)
-			drawn := p.reason == domain.Drawn
-			r.Aborts = append(r.Aborts, call.RecordedAbort{ID: p.id, Reason: p.reason, DrawnOn: drawn, Unlisted: drawn})
+			r.Aborts = append(r.Aborts, call.RecordedAbort{ID: p.id, Reason: p.reason, DrawnOn: p.reason == domain.Drawn})
 		}
 	})
+	r.Orders = orders.ofOneHistory()
 	if err != nil || len(r.Aborts) == 0 {
 		return r, err
 	}
@@ -54,7 +54,7 @@ func ReadRecorded(path string) (r call.Recorded, _ error) {
 			own.Reason = domain.OK
 		}
 		if id := p.terms.Remittance.Purpose().DrawsOn; id != nil && p.stands() && find(*id) != nil {
-			draws = append(draws, listedDraw{p.id, find(*id), own})
+			draws = append(draws, listedDraw{call.DrawOf(p.id, &p.terms), find(*id), own})
 		}
 	})
 	r.Draws = keepHoldsOf(draws)
@@ -62,51 +62,11 @@ func ReadRecorded(path string) (r call.Recorded, _ error) {
 	return r, err
 }
 
-// A listedDraw committed or was authorised, on a hold that has ended.
-type listedDraw struct {
-	id   domain.PaymentID
-	hold *call.RecordedAbort
-	own  *call.RecordedAbort // nil, unless it is listed as aborted too
-}
-
-// ended reports whether it is a raise that replaced its hold, and then aborted.
-func (d listedDraw) ended() bool { return d.own != nil && d.own.Reason != domain.OK }
-
-// keepHoldsOf keeps a hold and all its raises if any of them has a draw that stands, and returns the draws on those. The others end at once.
-// A hold that was kept without its raise would never end: the raise is what ended it, and the member voided only that.
-func keepHoldsOf(draws []listedDraw) (again []domain.PaymentID) {
-	var raises []listedDraw
-	for _, d := range draws {
-		if d.hold.Unlisted {
-			d.hold.Unlisted, d.hold.DrawnOn = false, false
-		}
-		if d.ended() {
-			raises = append(raises, d)
-		} else {
-			d.hold.DrawnOn = true
-		}
-	}
-	for spreading := true; spreading; {
-		spreading = false
-		for _, raise := range raises {
-			if raise.hold.DrawnOn != raise.own.DrawnOn {
-				raise.hold.DrawnOn, raise.own.DrawnOn = true, true
-				spreading = true
-			}
-		}
-	}
-	for _, d := range draws {
-		if d.hold.DrawnOn {
-			again = append(again, d.id)
-		}
-	}
-	return again
-}
-
 // A listedPayment is a line of that file, as it is read back.
 type listedPayment struct {
 	Kind, ID, State, Reason string
 	Terms                   json.RawMessage
+	At                      time.Time
 	Unconfirmed             bool
 
 	id     domain.PaymentID

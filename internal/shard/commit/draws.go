@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
@@ -64,6 +65,9 @@ func (c *Coordinator) lentVotes(p *Payment) uint32 {
 }
 
 func (c *Coordinator) admitDraw(p *Payment) *domain.Problem {
+	if problem := c.checkAsRecorded(p); problem != nil {
+		return problem
+	}
 	hold := c.holdOf(&p.Terms)
 	if hold == nil {
 		if early := c.open.get(*p.Terms.Remittance.Purpose().DrawsOn); early != nil && early.State == domain.Pending {
@@ -144,13 +148,18 @@ func (c *Coordinator) endDraw(p *Payment) {
 		hold.kin.taken += covered
 	}
 	c.dirty.Touch(hold)
-	if p.State == domain.Authorised || hold.kin.taken == -hold.Terms.Payer().Amount {
+	if p.State == domain.Authorised || hold.kin.taken == -hold.Terms.Payer().Amount || c.wasLastRecorded(hold, p.ID) {
 		c.steps = append(c.steps, step{kind: drawnStep, payment: hold}) // after the step that takes the debit from it
 	}
 }
 
 func (c *Coordinator) endDrawnHold(hold *Payment) {
-	if !hold.Final() {
+	var ended call.RecordedAbort
+	switch {
+	case hold.Final():
+	case c.findRecorded(endedHold, hold.ID, &ended):
+		c.decide(hold, domain.Outcome{State: domain.Aborted, Reason: ended.Reason})
+	default:
 		c.abort(hold, domain.Outcome{Reason: domain.Drawn})
 	}
 }

@@ -22,7 +22,7 @@ import (
 const (
 	endedHold uint64 = iota // a call.RecordedAbort, of a hold that was drawn on
 	paidOrder               // a call.RecordedOrder
-	lostDraw                // a domain.PaymentID, which may draw on such a hold
+	lostDraw                // a call.RecordedDraw
 )
 
 func recordedKey(kind uint64, id domain.PaymentID) []byte {
@@ -50,9 +50,9 @@ func (c *Coordinator) Bind(r *call.Recorded) {
 			c.dirty.Put(recordedKey(paidOrder, o.ID), &o)
 		}
 	}
-	for _, id := range r.Draws {
-		if c.Owns(id.Anchor) {
-			c.dirty.Put(recordedKey(lostDraw, id), &id)
+	for _, d := range r.Draws {
+		if c.Owns(d.ID.Anchor) {
+			c.dirty.Put(recordedKey(lostDraw, d.ID), &d)
 		}
 	}
 	c.recordedSwept = false
@@ -76,7 +76,7 @@ func (c *Coordinator) checkNotEnded(hold *Payment) *domain.Problem {
 	if !c.findRecorded(endedHold, hold.ID, new(call.RecordedAbort)) {
 		return nil
 	}
-	return domain.Refuse(domain.IDReused, "authorisation %s was drawn on and ended in a time that a restore lost: send those draws again, and then void it", hold.ID)
+	return domain.Refuse(domain.IDReused, "authorisation %s was drawn on and ended in a time that a restore lost: send those draws again", hold.ID)
 }
 
 // endedFor reports whether a hold is only kept for lost draws, of which this is none.
@@ -86,10 +86,34 @@ func (c *Coordinator) endedFor(hold *Payment, draw domain.PaymentID) bool {
 	if !c.findRecorded(endedHold, hold.ID, &ended) {
 		return false
 	}
-	if ended.Unlisted {
+	if ended.Draws == 0 {
 		return !c.mayHaveBeenLost(draw)
 	}
-	return !c.findRecorded(lostDraw, draw, new(domain.PaymentID))
+	return !c.findRecorded(lostDraw, draw, new(call.RecordedDraw))
+}
+
+// checkAsRecorded keeps a lost draw's id for what it took the first time.
+func (c *Coordinator) checkAsRecorded(p *Payment) *domain.Problem {
+	var first call.RecordedDraw
+	if !c.findRecorded(lostDraw, p.ID, &first) || first == call.DrawOf(p.ID, &p.Terms) {
+		return nil
+	}
+	return domain.Refuse(domain.IDReused, "payment %s had other terms in a time that a restore lost: send it as it was first sent", p.ID)
+}
+
+// wasLastRecorded counts a draw that has ended, and reports whether its hold was kept only for that one.
+// Otherwise: 10 of 60 is captured; the hold times out; the payer spends the 50; after a restore, no call is there to free them again.
+func (c *Coordinator) wasLastRecorded(hold *Payment, draw domain.PaymentID) bool {
+	var ended call.RecordedAbort
+	if !c.findRecorded(lostDraw, draw, new(call.RecordedDraw)) || !c.findRecorded(endedHold, hold.ID, &ended) {
+		return false
+	}
+	if ended.Draws <= 1 {
+		return true
+	}
+	ended.Draws--
+	c.dirty.Put(recordedKey(endedHold, hold.ID), &ended)
+	return false
 }
 
 // ForgetRecorded removes up to a number of rows, and ends the holds that were kept. It is for a cluster in which no lost id can start any more.
