@@ -19,6 +19,7 @@ const (
 	mostSegmentRows = 10_000_000
 )
 
+// checkLimits leaves out each keep_for. Those are only compared with ages, so any is safe, and files of earlier releases have large ones for "for ever".
 func (c *Config) checkLimits() error {
 	if rows := c.Limits.Shard.SegmentRows; rows > mostSegmentRows {
 		return fmt.Errorf("limits.shard.segment_rows is %d: give at most %d", rows, mostSegmentRows)
@@ -26,9 +27,7 @@ func (c *Config) checkLimits() error {
 	return cmp.Or(
 		checkLimit("limits", reflect.ValueOf(c.Limits), mostOfAnything),
 		checkTime("repair_after", c.RepairAfter),
-		checkTime("archive.keep_for", c.Archive.KeepFor),
-		checkTime("backups.every", c.Backups.Every),
-		checkTime("backups.keep_for", c.Backups.KeepFor))
+		checkTime("backups.every", c.Backups.Every))
 }
 
 // checkLimit walks the limits, so that a new one cannot be forgotten here. most is for those that are no times.

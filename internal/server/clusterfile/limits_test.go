@@ -14,10 +14,10 @@ func TestEveryLimitButACallersHasAMaximum(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.Backups.Address = "/backups"
+	c.Archive.KeepFor = math.MaxInt64 // these may be for ever
+	c.Backups.KeepFor = math.MaxInt64
 	limits := map[string]reflect.Value{}
-	for name, setting := range map[string]*time.Duration{
-		"repair_after": &c.RepairAfter, "archive.keep_for": &c.Archive.KeepFor, "backups.every": &c.Backups.Every, "backups.keep_for": &c.Backups.KeepFor,
-	} {
+	for name, setting := range map[string]*time.Duration{"repair_after": &c.RepairAfter, "backups.every": &c.Backups.Every} {
 		limits[name] = reflect.ValueOf(setting).Elem()
 	}
 	for group, fields := range reflect.ValueOf(&c.Limits).Elem().Fields() {
