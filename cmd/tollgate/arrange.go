@@ -80,29 +80,17 @@ func moveOne(cmd *cobra.Command, folder *provision.Folder, shard domain.ShardID,
 	if err != nil {
 		return fmt.Errorf("nothing was moved: %w", err)
 	}
-	return servers.Change(cmd.Context(), folder, func(folder *provision.Folder) error {
-		m := folder.Config.MoveOf(shard, from, to)
-		if _, err := folder.Config.After(m); err != nil {
-			return err
-		}
-		if err := rearrange.Patiently(cmd.Context(), func() error { return servers.Prepare(cmd.Context(), m) }); err != nil {
-			return fmt.Errorf("nothing was moved: %w", err)
-		}
-		left := "Nothing need be deleted"
-		if !m.Witness {
-			left = "Then " + rearrange.Leftover(folder.Config, m)
-		}
-		if err := folder.Make(m); err != nil {
-			return err
-		}
-		out := cmd.OutOrStdout()
-		fmt.Fprintf(out, "%s. Next:\n", m)
-		if !servers.Publishes() {
-			fmt.Fprintf(out, "  Copy %s to every server's bundle. They need no restart.\n", clusterfile.FileName)
-		}
-		fmt.Fprintf(out, "  Wait until tollgate status shows no lag and no problem. %s.\n", left)
-		return nil
-	})
+	m, left, err := servers.Move(cmd.Context(), folder, shard, from, to)
+	if err != nil {
+		return err
+	}
+	out := cmd.OutOrStdout()
+	fmt.Fprintf(out, "%s. Next:\n", m)
+	if !servers.Publishes() {
+		fmt.Fprintf(out, "  Copy %s to every server's bundle. They need no restart.\n", clusterfile.FileName)
+	}
+	fmt.Fprintf(out, "  Wait until tollgate status shows no lag and no problem. %s.\n", left)
+	return nil
 }
 
 // catchUp gives a folder the machines and seats that it lacks, if the cluster answers.
