@@ -16,6 +16,8 @@
 | A leader is cut off, or wakes deposed | Its consent never settles, or names the wrong term |
 | A server is paused, or a shard is down, for an hour | Looks are counted, not time, and only while the shard has a leader |
 | A large replica takes an hour to copy | It runs, so it is not dead |
+| The new replica opens slowly | [It has a minute more](bugs/repair-bounces-a-slow-replica.md), while its server is heard |
+| A server could not keep the move in its bundle | [Nothing moves](bugs/read-only-bundle-revives-a-moved-seat.md), and `status` names it |
 | The dead server returns before the move | Its count starts again |
 | It returns afterwards | It takes the layout before it connects, and marks its folder |
 | A site is lost | No server can stand in without letting a site stop the shard |

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -25,22 +24,15 @@ const followWithin = 2 * time.Second
 func (b *bundle) Holding() *layout.Holding { return b.holding.Load() }
 
 // layoutFiles returns where the server keeps its layout.Saved: in its data folder, and in its bundle.
-//
-// Invariant (durability): a data folder that goes back does not take the layout with it.
-// Otherwise: C dies, and its replica moves to D; A and B boot from old disks; C returns; the three serve without what D has.
+// So a data folder that goes back does not take the layout with it.
 func (b *bundle) layoutFiles() []string {
-	return []string{layout.FileIn(b.Data, b.config.ID), layout.FileIn(filepath.Join(b.Bundle, layout.InBundle), b.config.ID)}
+	return []string{layout.FileIn(b.Data, b.config.ID), layout.FileIn(b.learntFolder(), b.config.ID)}
 }
 
 // readLayout returns all that the two have, and the files that could be read.
 func (b *bundle) readLayout() (all layout.Saved, from []string) {
 	for _, path := range b.layoutFiles() {
-		var saved layout.Saved
-		text, err := os.ReadFile(path)
-		if err == nil {
-			saved, err = layout.Decode(text)
-		}
-		switch {
+		switch saved, err := readSaved(path); {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil:
 			b.Log.Warn("cannot read the published layout: if the server then refuses to start, run tollgate publish, and copy the folder's cluster file to its bundle", "file", path, "error", err)
@@ -64,17 +56,34 @@ func (b *bundle) resumeLayout() error {
 	return b.startFrom(held)
 }
 
-// saveLayout comes before a holding is followed. A full disk does not prevent that, since a move may be its remedy.
-func (b *bundle) saveLayout(held *layout.Holding) {
-	text := held.Encode()
-	for _, path := range b.layoutFiles() {
-		if was, err := os.ReadFile(path); err == nil && bytes.Equal(was, text) {
-			continue
-		}
-		if err := atomicfile.Copy(path, bytes.NewReader(text)); err != nil {
-			b.Log.Warn("cannot save the published layout: let the server write there, or copy the folder's cluster file to its bundle", "file", path, "error", err)
-		}
+// saveLayout comes before a holding is followed. It fails, and saves nothing, if that has a move which the server must keep in its bundle and cannot.
+// No other failure stops it, since a move may be the remedy for a full disk.
+func (b *bundle) saveLayout(held *layout.Holding) error {
+	inBundle := b.saveInBundle(held)
+	if errors.Is(inBundle, errUnkept) && b.isKeeper(b.Holding(), held) {
+		return inBundle
 	}
+	b.noteUnkept(inBundle)
+	if err := errors.Join(inBundle, writeSaved(layout.FileIn(b.Data, b.config.ID), held.Saved)); err != nil {
+		b.Log.Warn("cannot save the published layout: let the server write there", "error", err)
+	}
+	return nil
+}
+
+func readSaved(path string) (layout.Saved, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return layout.Saved{}, err
+	}
+	return layout.Decode(text)
+}
+
+func writeSaved(path string, saved layout.Saved) error {
+	text := saved.Encode()
+	if was, err := os.ReadFile(path); err == nil && bytes.Equal(was, text) {
+		return nil
+	}
+	return atomicfile.Copy(path, bytes.NewReader(text))
 }
 
 // A delivery is news for the goroutine that follows the cluster file.
@@ -114,7 +123,9 @@ func (s *server) receiveNews(running context.Context, news layout.News) error {
 	if err != nil || next == held {
 		return err
 	}
-	s.saveLayout(next)
+	if err := s.saveLayout(next); err != nil {
+		return err
+	}
 	s.holding.Store(next)
 	s.Log.Info("heard of a later layout", "edition", next.Logged.Edition, "servers", len(next.Config.Present()))
 	s.reload(running, false)
@@ -148,14 +159,20 @@ type layoutFailure struct {
 const failureShownFor = 10 * time.Second
 
 func (s *server) noteLayoutFailure(err error) error {
-	if err != nil {
-		s.layoutFailure.Store(&layoutFailure{err, time.Now()})
+	if err == nil {
+		return nil
+	}
+	if was := s.layoutFailure.Swap(&layoutFailure{err, time.Now()}); errors.Is(err, errUnkept) && (was == nil || !errors.Is(was.error, errUnkept)) {
+		s.Log.Warn("cannot follow the published layout", "error", err)
 	}
 	return err
 }
 
 func (s *server) layoutProblems() []string {
 	problems := s.Holding().Problems()
+	if unkept := s.unkept.Load(); unkept != nil {
+		problems = append(problems, *unkept)
+	}
 	switch failure := s.layoutFailure.Load(); {
 	case failure == nil || time.Since(failure.at) > failureShownFor:
 	case !errors.Is(failure.error, layout.ErrBehind):

@@ -27,7 +27,9 @@ func TestTheLayoutOutlastsEitherOfItsFolders(t *testing.T) {
 			b := &bundle{config: &clusterfile.Config{ID: "c"}}
 			b.Options = Options{Bundle: filepath.Join(dir, "bundle"), Data: filepath.Join(dir, "data"), Log: slog.New(slog.DiscardHandler)}
 			save := func(edition uint64) {
-				b.saveLayout(&layout.Holding{Saved: layout.Saved{Logged: call.Layout{Edition: edition}}})
+				if err := b.saveLayout(&layout.Holding{Saved: layout.Saved{Logged: call.Layout{Edition: edition}}}); err != nil {
+					t.Fatal(err)
+				}
 			}
 			path := layout.FileIn(filepath.Join(dir, folder), "c")
 			save(1)
@@ -54,7 +56,9 @@ func TestAMovedServerOutlastsEitherFolderOfTheLayout(t *testing.T) {
 			b := &bundle{config: &clusterfile.Config{ID: "c"}}
 			b.Options = Options{Bundle: t.TempDir(), Data: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
 			saved := layout.Saved{Logged: call.Layout{Edition: 1}, Learnt: want}
-			b.saveLayout(&layout.Holding{Saved: saved})
+			if err := b.saveLayout(&layout.Holding{Saved: saved}); err != nil {
+				t.Fatal(err)
+			}
 			saved.Learnt = was
 			if err := os.WriteFile(b.layoutFiles()[old], saved.Encode(), 0o600); err != nil {
 				t.Fatal(err)

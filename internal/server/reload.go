@@ -60,6 +60,7 @@ func (s *server) keepReloading(ctx, running context.Context) {
 			return
 		case <-ticks:
 			s.reload(running, false)
+			s.mendBundle()
 		case d := <-s.deliveries:
 			d.followed <- s.receiveNews(running, d.News)
 		case <-s.Reload:

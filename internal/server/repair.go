@@ -30,8 +30,11 @@ func (h *hosted) watchSeats(ctx context.Context) {
 	case <-h.server.started:
 	case <-ctx.Done():
 	}
+	var starts layout.Starts
 	for ticks := time.Tick(layout.LookEvery); ctx.Err() == nil; <-ticks {
-		out, down := h.missed()
+		seats := h.server.topology.Seats(h.Shard)
+		out, down := h.missed(seats)
+		starts, down = starts.After(seats.Replicas, down, h.server.node.Mesh.Alive)
 		was, led := h.absences.Load(), h.server.node.Mesh.Abreast(h.ID)
 		h.absences.Store(&absences{was.out.After(out, led), was.down.After(down, led)})
 		outlook := ""
@@ -42,8 +45,8 @@ func (h *hosted) watchSeats(ctx context.Context) {
 	}
 }
 
-func (h *hosted) missed() (out, down []domain.Seat) {
-	mesh, seats := h.server.node.Mesh, h.server.topology.Seats(h.Shard)
+func (h *hosted) missed(seats domain.Seats) (out, down []domain.Seat) {
+	mesh := h.server.node.Mesh
 	for i, id := range h.server.topology.Replicas(h.Shard) {
 		if id != h.ID && !mesh.Abreast(id) {
 			out = append(out, seats.Replicas[i])
@@ -52,7 +55,7 @@ func (h *hosted) missed() (out, down []domain.Seat) {
 			down = append(down, seats.Replicas[i])
 		}
 	}
-	return out, append(down, slices.DeleteFunc(seats.Witnesses, func(w domain.Seat) bool { return mesh.Alive(w.Machine) })...)
+	return out, append(down, slices.DeleteFunc(slices.Clone(seats.Witnesses), func(w domain.Seat) bool { return mesh.Alive(w.Machine) })...)
 }
 
 // repair makes one move if the replica leads, and one is due. It returns a sentence on what will happen.
@@ -68,7 +71,7 @@ func (h *hosted) repair(ctx context.Context) (outlook string) {
 	}
 	m, err := config.Repair(h.damage(status, config.RepairAfter))
 	if err == nil {
-		err = h.makeRepair(held, status, m)
+		err = h.makeRepair(ctx, held, status, m)
 	} else if _, early := config.Repair(h.damage(status, 0)); early == nil {
 		return fmt.Sprintf("What stays down for %v is rebuilt elsewhere.", config.RepairAfter)
 	} else {
@@ -83,7 +86,7 @@ func (h *hosted) repair(ctx context.Context) (outlook string) {
 // damage takes a seat for dead if it is down now, and has been for so long.
 func (h *hosted) damage(status replica.Status, deadAfter time.Duration) clusterfile.Damage {
 	s, mesh := h.server, h.server.node.Mesh
-	out, down := h.missed()
+	out, down := h.missed(s.topology.Seats(h.Shard))
 	d := clusterfile.Damage{Shard: h.Shard, Out: slices.Clone(status.MissingWitnesses), Dead: h.absences.Load().down.Lasted(down, deadAfter)}
 	for _, seat := range slices.Concat(out, down) {
 		d.Out = append(d.Out, seat.Machine)
@@ -105,10 +108,13 @@ func (h *hosted) damage(status replica.Status, deadAfter time.Duration) clusterf
 }
 
 // makeRepair fails if any other edition has been logged since the one that the move was planned from.
-func (h *hosted) makeRepair(held *layout.Holding, status replica.Status, m clusterfile.Move) error {
+func (h *hosted) makeRepair(ctx context.Context, held *layout.Holding, status replica.Status, m clusterfile.Move) error {
 	s := h.server
 	consent, set, err := held.ProposeRepair(m, status.Term)
 	if err != nil {
+		return err
+	}
+	if err := s.CheckKeepers(ctx, set.Layout); err != nil {
 		return err
 	}
 	if err := s.askAsRepairer(consent); err != nil {

@@ -16,7 +16,7 @@ const shortAfter = 5 * time.Second
 
 // describeShortage is for a leader. It returns how many replicas are missing now, and the advice.
 func (h *hosted) describeShortage(witnesses []domain.MachineID) (missing int, advice string) {
-	out, _ := h.missed()
+	out, _ := h.missed(h.server.topology.Seats(h.Shard))
 	advice = shortage(h.absences.Load().out.Lasted(out, shortAfter), witnesses, h.server.node.Mesh.Alive)
 	if outlook := h.outlook.Load(); advice != "" && outlook != nil && *outlook != "" {
 		advice += " " + *outlook

@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -35,4 +36,30 @@ func (a Absences) Lasted(seats []domain.Seat, atLeast time.Duration) (servers []
 		}
 	}
 	return servers
+}
+
+// StartsWithin is how long a server that is heard may take to open a replica that has been moved to it, before that is missed.
+const StartsWithin = time.Minute
+
+// Starts has the looks of StartsWithin that each of a shard's replicas has left. One that has been seen to run has none, nor has a founder.
+//
+// Invariant (termination): a repair leaves the last one time to begin. Otherwise: disks are slow; the new replica takes longer
+// to open than repair_after; it is moved on, and then back; it never runs.
+type Starts map[domain.Seat]int
+
+// After returns the starts after a look at a shard's replicas, and those of the seats that are down which it has missed.
+func (s Starts) After(replicas, down []domain.Seat, heard func(domain.MachineID) bool) (next Starts, missed []domain.Seat) {
+	next = Starts{}
+	for _, seat := range replicas {
+		left, known := s[seat]
+		switch {
+		case seat.Moves == 0 || !slices.Contains(down, seat):
+			next[seat] = 0
+		case known:
+			next[seat] = max(left-1, 0)
+		default:
+			next[seat] = int(StartsWithin / LookEvery)
+		}
+	}
+	return next, slices.DeleteFunc(slices.Clone(down), func(seat domain.Seat) bool { return next[seat] > 0 && heard(seat.Machine) })
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,6 +21,8 @@ type Layouts interface {
 	Holding() *layout.Holding
 	// CheckLayout fails unless this server could start with a layout.
 	CheckLayout(call.Layout) error
+	// CheckKeepers fails if a server says that it could not keep a layout's moves.
+	CheckKeepers(context.Context, call.Layout) error
 	// SpreadLayout follows an edition that shard 0 has logged, and passes it on.
 	SpreadLayout(call.Layout) error
 }
@@ -62,6 +65,9 @@ func (o *Service) publishLayout(ctx context.Context, c Caller, in *pb.PublishLay
 	}
 	if file, err := clusterfile.Parse(set.File); signed && err == nil && file.ProxyList().Has(c.Address()) {
 		return nil, domain.Refuse(domain.Malformed, "proxies has your own address, %v, so every door would refuse you, and you could not undo that: list only the balancers", c.Address())
+	}
+	if err := o.Backend.CheckKeepers(ctx, set.Layout); err != nil {
+		return nil, domain.Refuse(domain.NotPermitted, "%s", strings.ToValidUTF8(err.Error(), "?"))
 	}
 	if problem, failed := c.Ask(set).(*domain.Problem); failed {
 		return nil, problem
