@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/node/shipper"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
 	"github.com/tollgate-clearing/tollgate/internal/server/backup"
+	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	pb "github.com/tollgate-clearing/tollgate/proto/tollgate/v1"
 )
@@ -36,9 +37,27 @@ func (s *server) recollection() *backup.Recollection {
 	return &backup.Recollection{Data: s.Data, Shipped: func() bool { return slices.ContainsFunc(s.node.Replicas(), (*node.Replica).HasShipped) }}
 }
 
+// backupSettings are those that the server started with, but for new keys, which count as soon as it hears of them.
+// Otherwise: encryption is published while a server is down; it starts, and takes the lead; it ships its shards in the clear.
+func (b *bundle) backupSettings() clusterfile.Backups {
+	settings := b.config.Backups
+	if newest := b.current().Backups.Recipients; len(newest) > 0 {
+		settings.Recipients = newest
+	}
+	return settings
+}
+
+func (b backups) withKeys(use func(*backup.Keeper) error) error {
+	keeper, err := b.keeper.For(b.replica.server.backupSettings().Recipients)
+	if err != nil {
+		return err
+	}
+	return use(keeper)
+}
+
 // mounted uses the place, and fails unless that was the shared one both before and after.
-func (b backups) mounted(ctx context.Context, use func() error) error {
-	return b.replica.server.whileMounted(ctx, b.mount, use)
+func (b backups) mounted(ctx context.Context, use func(*backup.Keeper) error) error {
+	return b.replica.server.whileMounted(ctx, b.mount, func() error { return b.withKeys(use) })
 }
 
 func (s *server) whileMounted(ctx context.Context, m *backup.Mount, use func() error) error {
@@ -52,27 +71,27 @@ func (s *server) whileMounted(ctx context.Context, m *backup.Mount, use func() e
 }
 
 func (b backups) EndOfLogs(ctx context.Context, life domain.Generation, since domain.IDTime) (end shard.Point, err error) {
-	err = b.mounted(ctx, func() (err error) {
-		end, err = b.keeper.EndOfLogs(ctx, life, since)
+	err = b.mounted(ctx, func(keeper *backup.Keeper) (err error) {
+		end, err = keeper.EndOfLogs(ctx, life, since)
 		return err
 	})
 	return end, err
 }
 
 func (b backups) Survey(ctx context.Context, now shipper.Standing) (found shipper.Holdings, err error) {
-	err = b.mounted(ctx, func() (err error) {
-		found, err = b.keeper.Survey(ctx, now)
+	err = b.mounted(ctx, func(keeper *backup.Keeper) (err error) {
+		found, err = keeper.Survey(ctx, now)
 		return err
 	})
 	return found, err
 }
 
 func (b backups) PutLog(ctx context.Context, piece *shipper.Piece) error {
-	return b.mounted(ctx, func() error { return b.keeper.PutLog(ctx, piece) })
+	return b.mounted(ctx, func(keeper *backup.Keeper) error { return keeper.PutLog(ctx, piece) })
 }
 
 func (b backups) Expire(ctx context.Context, now shipper.Standing) error {
-	return b.keeper.Expire(ctx, now)
+	return b.keeper.Expire(ctx, now) // which needs no keys
 }
 
 // PutBase reads the view as slowly as an operator's backup would.
@@ -91,5 +110,5 @@ func (b backups) PutBase(ctx context.Context, view node.CutView) error {
 		})
 		return content, err
 	}
-	return b.mounted(ctx, func() error { return b.keeper.PutBase(ctx, rows, segments) })
+	return b.mounted(ctx, func(keeper *backup.Keeper) error { return keeper.PutBase(ctx, rows, segments) })
 }

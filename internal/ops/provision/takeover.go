@@ -17,13 +17,23 @@ import (
 //
 // Invariant (durability): a new cluster starts from one of those only if the mirror has been ended, and otherwise from a copy.
 
-var errMirrorGoesOn = errors.New("the mirror cannot be marked as ended")
+// A mirrorGoesOn is why a mirror cannot be marked as ended.
+type mirrorGoesOn struct {
+	error
+	places  *survey
+	cluster string
+	// uncopied is the warning of catchUp, or empty.
+	uncopied string
+}
 
-func (r Restore) endMirror(ctx context.Context, mirror *backup.Place, cluster string) error {
-	if err := mirror.EndMirror(ctx, cluster); err != nil && backup.IsPlace(r.Backup) {
-		return errors.Join(errMirrorGoesOn, err)
+// firstIsAhead reports whether the first place is known to have a point that is no earlier than the mirror's, which could not be given that.
+func (m mirrorGoesOn) firstIsAhead(ctx context.Context, until time.Time) bool {
+	if m.uncopied == "" {
+		return false
 	}
-	return nil
+	first, unread := m.places.find(oldBackups).Plan(ctx, m.cluster, until)
+	mirrored, err := m.places.find(named).Plan(ctx, m.cluster, until)
+	return unread == nil && err == nil && !first.Time.Before(mirrored.Time) // or else the warning stands
 }
 
 // catchUp gives a mirror that is to be read whatever its first place has besides, if that answers. It returns a warning if it cannot.
@@ -40,8 +50,8 @@ func (s *survey) catchUp(ctx context.Context, r Restore) string {
 	return ""
 }
 
-// initFromCopy first makes an ordinary backup of the mirror's point, beside the new folder.
-func (r Restore) initFromCopy(ctx context.Context, dir string, config *clusterfile.Config) (_ *Folder, err error) {
+// initFromCopy first makes an ordinary backup, beside the new folder, of the mirror's point or of a later one in the first place.
+func (r Restore) initFromCopy(ctx context.Context, dir string, config *clusterfile.Config, why mirrorGoesOn) (_ *Folder, err error) {
 	copied := filepath.Clean(dir) + "-point-" + config.ID
 	o := salvage.Options{From: r.Backup, Until: r.Until, Cluster: r.Cluster, To: copied, Scratch: copied + ".salvage-scratch", CopyHistory: r.History == Copy}
 	o.Keys, err = backup.ReadKeys(r.Key)
@@ -49,9 +59,24 @@ func (r Restore) initFromCopy(ctx context.Context, dir string, config *clusterfi
 		return nil, err
 	}
 	o.Last.Archive = config.Archive
-	report, err := salvage.Run(ctx, o)
+	var report *salvage.Report
+	if why.firstIsAhead(ctx, r.Until) {
+		first := o
+		first.From = why.places.find(oldBackups).address
+		first.Expected = why.cluster
+		report, err = salvage.Run(ctx, first)
+		if err != nil {
+			why.uncopied += fmt.Sprintf("Nor could its point be read: %v.\n", err)
+			report = nil
+			err = os.RemoveAll(copied)
+		}
+	}
+	if report == nil && err == nil {
+		r.uncopied = why.uncopied
+		report, err = salvage.Run(ctx, o)
+	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%v, so its point must be copied: %w", errMirrorGoesOn, err), os.RemoveAll(copied))
+		return nil, errors.Join(fmt.Errorf("the mirror cannot be marked as ended, so its point must be copied: %w", err), os.RemoveAll(copied))
 	}
 	r.SalvagedFrom = r.Backup
 	r.Backup = copied

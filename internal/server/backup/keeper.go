@@ -43,6 +43,17 @@ func NewKeeper(config *clusterfile.Config, id domain.ShardID) (_ *Keeper, err er
 	return k, err
 }
 
+// For returns the keeper as it would be with some recipients. Only one of the two may be in PutLog at a time.
+func (k *Keeper) For(recipients []string) (_ *Keeper, err error) {
+	if slices.Equal(recipients, k.like.Recipients) {
+		return k, nil
+	}
+	other := &Keeper{place: k.place, like: k.like, settings: k.settings, compressor: k.compressor}
+	other.like.Recipients = recipients
+	other.recipients, err = ParseRecipients(recipients)
+	return other, err
+}
+
 // CheckSettings fails where NewKeeper would, unless there is no place.
 func CheckSettings(settings clusterfile.Backups) (err error) {
 	if settings.Address != "" {

@@ -9,13 +9,20 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
-// Digests let servers' settings be compared. One is of where the backups go and who can read them, and one of when they are taken and removed.
-// How a server reaches the place is its own affair.
-func Digests(settings clusterfile.Backups) (destination, schedule int64) {
+// Digests let servers' settings be compared.
+
+// DestinationDigest is of where the backups go, and who can read them. How a server reaches the place is its own affair.
+func DestinationDigest(settings clusterfile.Backups) int64 {
 	where := path.Clean(settings.Address)
 	if u, err := url.Parse(settings.Address); err == nil && u.Scheme != "" {
 		where = path.Join(u.Host, u.Path)
 	}
-	digest := func(parts ...any) int64 { return int64(crc32.ChecksumIEEE(fmt.Appendln(nil, parts...))) }
-	return digest(where, keysName(settings.Recipients)), digest(settings.Interval(), settings.Retention())
+	return digest(where, keysName(settings.Recipients))
 }
+
+// ScheduleDigest is of when they are taken and removed.
+func ScheduleDigest(settings clusterfile.Backups) int64 {
+	return digest(settings.Interval(), settings.Retention())
+}
+
+func digest(parts ...any) int64 { return int64(crc32.ChecksumIEEE(fmt.Appendln(nil, parts...))) }

@@ -202,8 +202,7 @@ func TestASegmentThatIsStoredAgainMendsTheEarlierBackups(t *testing.T) {
 
 func TestDigestsDifferOnlyWhereTheBackupsDo(t *testing.T) {
 	digests := func(settings clusterfile.Backups) [2]int64 {
-		destination, schedule := Digests(settings)
-		return [2]int64{destination, schedule}
+		return [2]int64{DestinationDigest(settings), ScheduleDigest(settings)}
 	}
 	usual := digests(clusterfile.Backups{Address: "s3://ledger/backups", Recipients: []string{"a", "b"}})
 	if digests(clusterfile.Backups{Address: "s3://ledger/backups/?timeout=1m", Recipients: []string{"b", "a"}, Every: 6 * time.Hour}) != usual {
