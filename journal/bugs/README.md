@@ -140,6 +140,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [power-cut-while-a-compaction-waits](power-cut-while-a-compaction-waits.md) | refuted | `TestAPowerCutLosesNoEntryWhileACompactionIsPutOff` |
 | [practice-in-the-live-place-becomes-real](practice-in-the-live-place-becomes-real.md) | fixed | `TestAPracticeNeitherSharesNorMarksThePlaceOfAClusterThatIsDown` |
 | [proxys-page-passes-for-an-empty-listing](proxys-page-passes-for-an-empty-listing.md) | fixed | `TestAProxysPageIsNoAnswerOfTheStore` |
+| [read-only-mirror-hides-the-first-place](read-only-mirror-hides-the-first-place.md) | fixed | `TestATakeoverFromAMirrorThatIsOnlyReadKeepsOrNamesWhatTheFirstPlaceHas` |
 | [recover-marks-without-looking-again](recover-marks-without-looking-again.md) | fixed | `TestWhatTheOldServersShipDuringARestoreIsKept` |
 | [recover-takes-expired-servers-for-stopped](recover-takes-expired-servers-for-stopped.md) | fixed | `TestRecoverTakesNoServerThatTakesConnectionsForStopped` |
 | [regrown-grandchild-is-a-copy-of-its-forebear](regrown-grandchild-is-a-copy-of-its-forebear.md) | fixed | `TestARestoredClusterThatHasGrownIsSentToRecover` |
@@ -475,6 +476,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [restore-forgets-the-enrolled](restore-forgets-the-enrolled.md) | fixed | `TestARotationAfterARestoreKeepsThoseEnrolledBeforeIt` |
 | [restore-ignores-encrypt-to](restore-ignores-encrypt-to.md) | fixed | `TestAnInterruptedRecoveryGoesOnAndNoFlagIsDropped` |
 | [retired-key-stays-in-a-draft](retired-key-stays-in-a-draft.md) | fixed | `TestARetiredKeyIsDestroyedWithItsDrafts` |
+| [returning-server-ships-in-the-clear](returning-server-ships-in-the-clear.md) | fixed | `TestAServerShipsNothingInTheClearOnceItHasHeardOfKeys` |
 | [revocation-lost-with-its-disks](revocation-lost-with-its-disks.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestARevocationOutlastsEveryDiskThatHadIt` |
 | [revocations-at-once-miss-the-bundles](revocations-at-once-miss-the-bundles.md) | fixed | `TestRevocationsAtOnceReachEveryBundle` |
 | [revoke-notes-it-in-the-replaced-folder](revoke-notes-it-in-the-replaced-folder.md) | fixed | `TestNoCommandTakesTheFolderOfAReplacedCluster` |
@@ -660,6 +662,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [backup-before-finish-destroys-the-way-back](backup-before-finish-destroys-the-way-back.md) | fixed | `TestAManifestIsNeverCalledDamagedForItsVersion` |
 | [backup-by-hand-blocks-recover](backup-by-hand-blocks-recover.md) | fixed | `TestABackupByHandWithAnotherKeyBlocksNoEarlierPoint` |
 | [backup-by-hand-ends-a-young-cursor](backup-by-hand-ends-a-young-cursor.md) | fixed | `TestABackupByHandTakesThePlaceOfNoScheduledOne` |
+| [backups-by-hand-stall-the-stream](backups-by-hand-stall-the-stream.md) | fixed | `TestABackupByHandTakesThePlaceOfNoScheduledOne` |
 | [backups-by-hand-stop-all-expiry](backups-by-hand-stop-all-expiry.md) | fixed | `TestABackupByHandTakesThePlaceOfNoScheduledOne` |
 | [bank-gateway-holds-up-a-rotation](bank-gateway-holds-up-a-rotation.md) | fixed | `TestABanksGatewayTakesUpItsRenewedCertificate` |
 | [barred-waiter-still-ends-the-holders-job](barred-waiter-still-ends-the-holders-job.md) | open | [its script](../../internal/lab/bugs/testdata/barred-waiter-still-ends-the-holders-job/run) |
