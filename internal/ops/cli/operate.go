@@ -105,7 +105,7 @@ func handOverCommand() *cobra.Command {
 			return fmt.Errorf("server %d has replicas of shards %s: name one with --shard, or drain it", state.Server, list(slices.Sorted(maps.Keys(lines))))
 		}
 		replica := lines[state.Shard]
-		if err := rearrange.Patiently(r.ctx, func() error { return rearrange.HandOver(r.ctx, replica, *to) }); err != nil {
+		if err := rearrange.HandOver(r.ctx, replica, state, *to); err != nil {
 			return err
 		}
 		state, err = r.untilLed(replica)

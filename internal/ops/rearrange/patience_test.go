@@ -47,6 +47,25 @@ func (h *hiccup) HandOver(context.Context, *pb.HandOverRequest) (*pb.Done, error
 	return nil, refused.Err()
 }
 
+func (h *hiccup) serve(t *testing.T) Servers {
+	service := grpc.NewServer()
+	pb.RegisterOperatorServer(service, h)
+	server := httptest.NewUnstartedServer(service)
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	config, err := clusterfile.New(clusterfile.Layout{Shards: 1, Replicas: 3, Machines: 6, Port: 1, Hosts: []clusterfile.Host{{Name: "127.0.0.1"}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range config.Servers {
+		config.Servers[i].Door = server.Listener.Addr().String()
+	}
+	servers := Servers{Config: config, Operator: server.Client().Transport.(*http.Transport).TLSClientConfig}
+	servers.Operator.ServerName = "example.com" // as in its certificate
+	return servers
+}
+
 func TestAMoveOutlastsAMomentInWhichTheLeadCannotBePassedOn(t *testing.T) {
 	shorttest.Skip(t)
 	for name, c := range map[string]struct {
@@ -60,27 +79,27 @@ func TestAMoveOutlastsAMomentInWhichTheLeadCannotBePassedOn(t *testing.T) {
 		"a disk in doubt":       {&hiccup{role: "rejoining"}, false},
 		"a revoked operator":    {&hiccup{refusal: pb.Code_CODE_REVOKED}, false},
 	} {
-		service := grpc.NewServer()
-		pb.RegisterOperatorServer(service, c.hiccup)
-		server := httptest.NewUnstartedServer(service)
-		server.EnableHTTP2 = true
-		server.StartTLS()
-		defer server.Close()
-		config, err := clusterfile.New(clusterfile.Layout{Shards: 1, Replicas: 3, Machines: 6, Port: 1, Hosts: []clusterfile.Host{{Name: "127.0.0.1"}}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		for i := range config.Servers {
-			config.Servers[i].Door = server.Listener.Addr().String()
-		}
-		servers := Servers{Config: config, Operator: server.Client().Transport.(*http.Transport).TLSClientConfig}
-		servers.Operator.ServerName = "example.com" // as in its certificate
-		err = Patiently(t.Context(), func() error {
+		servers := c.serve(t)
+		err := Patiently(t.Context(), func() error {
 			c.tries.Add(1)
-			return servers.Prepare(t.Context(), config.MoveOf(0, 1, 4))
+			return servers.Prepare(t.Context(), servers.Config.MoveOf(0, 1, 4))
 		})
 		if tries := c.tries.Load(); (err == nil) != c.passes || (tries == 2) != c.passes {
 			t.Errorf("%s: after %d tries it says %v", name, tries, err)
+		}
+	}
+}
+
+func TestALeadThatMovesByItselfDuringAHandoverIsNoRefusal(t *testing.T) {
+	shorttest.Skip(t)
+	h := &hiccup{refusal: pb.Code_CODE_NOT_FOUND}
+	servers := h.serve(t)
+	for leader, want := range map[uint32]error{1: nil, 2: client.NotFound} {
+		err := servers.ask(t.Context(), 1, func(ctx context.Context, line *client.Server) error {
+			return HandOver(ctx, line, client.ServerState{Server: 1, Leader: leader}, 0)
+		})
+		if !errors.Is(err, want) {
+			t.Errorf("if server %d led at first, server 1's handover gives %v", leader, err)
 		}
 	}
 }

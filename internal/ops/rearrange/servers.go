@@ -161,7 +161,7 @@ func (s Servers) Prepare(ctx context.Context, moves ...clusterfile.Move) error {
 		}
 		if err == nil && leader == m.From && leader != 0 {
 			err = s.ask(ctx, leader, func(ctx context.Context, asked *client.Server) error {
-				return passingIf(HandOver(ctx, asked.Shard(uint32(m.Shard)), 0), client.NotFound) // it has just stopped leading
+				return passingIf(asked.Shard(uint32(m.Shard)).HandOver(ctx, 0), client.Unavailable, client.NotFound) // the latter if it has just stopped leading
 			})
 		}
 		if err != nil {
