@@ -399,6 +399,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [status-cut-short-calls-every-server-down](status-cut-short-calls-every-server-down.md) | fixed | `TestAShortStatusBlamesOnlyTheServerThatIsSilent` |
 | [status-ignores-another-shards-hole](status-ignores-another-shards-hole.md) | fixed | `TestABaseAfterAHoleCountsOnlyOnceEveryShardReachesIt` |
 | [status-misses-dead-shard](status-misses-dead-shard.md) | fixed | `TestADeadLastShardIsNotLeftOutInSilence` |
+| [status-takes-a-handover-for-an-outage](status-takes-a-handover-for-an-outage.md) | fixed | `TestStatusWaitsForAnElectionAndForNothingElse` |
 | [stray-quote-swallows-payroll-lines](stray-quote-swallows-payroll-lines.md) | fixed | `TestNoRowIsLeftOutInSilence` |
 | [stream-of-a-replaced-cluster-says-nothing](stream-of-a-replaced-cluster-says-nothing.md) | fixed | `TestTheEndOfAReplacedClustersLogsIsNotTakenForThePresent` |
 | [totals-paid-after-a-failed-reservation](totals-paid-after-a-failed-reservation.md) | fixed | `TestARowOfTotalsIsRefusedIfNoEarlierRunGotItsReservation` |
