@@ -109,7 +109,7 @@ func (r *reader) agrees() {
 				var record commit.Record
 				record.Fields(rows.Reader(value))
 				if s.Owns(record.ID.Anchor) && record.State != domain.Pending {
-					states[record.ID.String()] = record.State.String() + record.Terms.Memo
+					states[record.ID.String()] = record.Word() + record.Terms.Memo
 				}
 			})
 		}

@@ -85,6 +85,7 @@ func paymentLine(c shard.Change, at domain.WallTime) *Line {
 			l.Posted = append(l.Posted, Leg{Account: leg.Account, Amount: leg.Amount, Currency: leg.Currency.String()})
 		}
 	case domain.Aborted:
+		l.State = r.Word()
 		l.Reason = r.Reason.String()
 		l.DeclineCode = r.DeclineCode.String()
 		l.Culprit = nameOf(r.Culprit)
