@@ -264,6 +264,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [export-skips-missing-segment](export-skips-missing-segment.md) | fixed | `TestAnExportOfAReplicasFolderRefusesAGap` |
 | [export-takes-a-wrong-shard](export-takes-a-wrong-shard.md) | fixed | `TestAnExportRefusesTheWrongShard` |
 | [export-to-an-older-folder-drops-postings](export-to-an-older-folder-drops-postings.md) | fixed | `TestPostingsThatBothHalvesSealAreExportedOnceAndAsSoonAsEitherHas` |
+| [failover-had-violations-of-unknown-kind](failover-had-violations-of-unknown-kind.md) | open, as a suspect | `TestATemporaryHistoryIsKeptOnlyIfItHasViolations` |
 | [feed-cursor-after-restore](feed-cursor-after-restore.md) | fixed | `TestACursorHoldsAcrossARestoreOnlyWithinTheBackup` |
 | [file-of-accounts-cut-at-a-comma](file-of-accounts-cut-at-a-comma.md) | fixed | `TestAFileThatMayMeanSomethingElseIsRefused` |
 | [find-believes-strangers-account](find-believes-strangers-account.md) | fixed | `TestFindIsNotFooledByAnUnaskedDelegation` |
@@ -401,6 +402,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [status-misses-dead-shard](status-misses-dead-shard.md) | fixed | `TestADeadLastShardIsNotLeftOutInSilence` |
 | [status-takes-a-handover-for-an-outage](status-takes-a-handover-for-an-outage.md) | fixed | `TestStatusWaitsForAnElectionAndForNothingElse` |
 | [stray-quote-swallows-payroll-lines](stray-quote-swallows-payroll-lines.md) | fixed | `TestNoRowIsLeftOutInSilence` |
+| [stream-calls-a-lost-commit-aborted](stream-calls-a-lost-commit-aborted.md) | fixed | `TestAFollowerWaitsForTheLogsThatItIsToPass` |
 | [stream-of-a-replaced-cluster-says-nothing](stream-of-a-replaced-cluster-says-nothing.md) | fixed | `TestTheEndOfAReplacedClustersLogsIsNotTakenForThePresent` |
 | [totals-paid-after-a-failed-reservation](totals-paid-after-a-failed-reservation.md) | fixed | `TestARowOfTotalsIsRefusedIfNoEarlierRunGotItsReservation` |
 | [two-banks-pay-a-stranger](two-banks-pay-a-stranger.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
@@ -584,6 +586,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [nested-lock-waits-after-a-move](nested-lock-waits-after-a-move.md) | fixed | `TestANestedLockIsRefusedThoughTheFirstServerHasMoved` |
 | [no-generation-to-admit](no-generation-to-admit.md) | fixed | `TestTerminalsCanBeLetInAmongTheLastGenerations` |
 | [node-calls-that-share-a-signal-lose-the-lease](node-calls-that-share-a-signal-lose-the-lease.md) | fixed | see the entry |
+| [node-error-method-kills-the-voter](node-error-method-kills-the-voter.md) | fixed | see the entry |
 | [node-waiter-that-closes-keeps-its-place](node-waiter-that-closes-keeps-its-place.md) | fixed | see the entry |
 | [old-machine-returns-after-a-move](old-machine-returns-after-a-move.md) | fixed | `TestAMovedServerCountsThoughItsOldMachineHasReturned` |
 | [old-machine-with-the-new-file](old-machine-with-the-new-file.md) | fixed | `TestAMovedServerCountsThoughItsOldMachineHasTheNewClusterFile` |

@@ -61,6 +61,9 @@ func (b Breach) String() string {
 
 // A Report is the verdict on a history, and what was seen on the way.
 type Report struct {
+	// KeptIn is the folder of a history that has violations, if whoever made it has kept it.
+	KeptIn string `json:"-"`
+
 	Violations int
 	Broken     map[Rule]int
 	Examples   []Breach
@@ -129,6 +132,9 @@ func (r *Report) String() string {
 	}
 	for _, rule := range slices.Sorted(maps.Keys(r.Broken)) {
 		fmt.Fprintf(&b, "%s: %d\n", rule, r.Broken[rule])
+	}
+	if r.KeptIn != "" {
+		fmt.Fprintln(&b, "The history is kept in", r.KeptIn)
 	}
 	fmt.Fprintf(&b, "%d violations in %d attempts: %d payments committed, %d aborted, %d unresolved; %d final balances; %d leases",
 		r.Violations, r.Attempts, r.Committed, r.Aborted, r.Unresolved, r.FinalBalances, r.Leases)
