@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -23,33 +24,40 @@ import (
 // ReadRecorded returns the answers in a LaterFile that bind the new cluster. With no such file there are none.
 func ReadRecorded(path string) (r call.Recorded, _ error) {
 	aborted := map[domain.PaymentID]int{} // its place in the list
+	var orders listedOrders
 	err := eachPayment(path, func(p *listedPayment) {
 		_, known := aborted[p.id.Unlabelled()]
-		switch {
-		case p.Unconfirmed:
-		case p.stands():
-			if p.terms.Remittance.Once() && len(p.terms.Credits()) > 0 {
-				r.Orders = append(r.Orders, call.RecordedOrder{ID: p.id, Account: p.terms.Credits()[0].Account})
-			}
-		case !known && p.reason != domain.OK:
+		if p.Unconfirmed {
+			return
+		}
+		orders.note(p)
+		if !known && !p.stands() && p.reason != domain.OK {
 			aborted[p.id.Unlabelled()] = len(r.Aborts)
 			r.Aborts = append(r.Aborts, call.RecordedAbort{ID: p.id, Reason: p.reason, DrawnOn: p.reason == domain.Drawn})
 		}
 	})
+	r.Orders = orders.ofOneHistory()
 	if err != nil || len(r.Aborts) == 0 {
 		return r, err
 	}
-	// A second pass needs no memory for the commits, which are nearly all.
-	err = eachPayment(path, func(p *listedPayment) {
-		if i, is := aborted[p.id.Unlabelled()]; is && p.State == domain.Committed.String() { // on the other side of a fork
-			r.Aborts[i].Reason = domain.OK
+	find := func(id domain.PaymentID) *call.RecordedAbort {
+		if i, is := aborted[id.Unlabelled()]; is {
+			return &r.Aborts[i]
 		}
-		if hold := p.terms.Remittance.Purpose().DrawsOn; hold != nil && p.stands() {
-			if i, is := aborted[hold.Unlabelled()]; is {
-				r.Aborts[i].DrawnOn = true
-			}
+		return nil
+	}
+	// A second pass needs no memory for the commits, which are nearly all.
+	var draws []listedDraw
+	err = eachPayment(path, func(p *listedPayment) {
+		own := find(p.id)
+		if own != nil && p.State == domain.Committed.String() { // on the other side of a fork
+			own.Reason = domain.OK
+		}
+		if id := p.terms.Remittance.Purpose().DrawsOn; id != nil && p.stands() && find(*id) != nil {
+			draws = append(draws, listedDraw{call.DrawOf(p.id, &p.terms), find(*id), own})
 		}
 	})
+	r.Draws = keepHoldsOf(draws)
 	r.Aborts = slices.DeleteFunc(r.Aborts, func(a call.RecordedAbort) bool { return a.Reason == domain.OK })
 	return r, err
 }
@@ -58,6 +66,7 @@ func ReadRecorded(path string) (r call.Recorded, _ error) {
 type listedPayment struct {
 	Kind, ID, State, Reason string
 	Terms                   json.RawMessage
+	At                      time.Time
 	Unconfirmed             bool
 
 	id     domain.PaymentID

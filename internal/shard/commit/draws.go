@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
@@ -15,7 +16,14 @@ import (
 //   - A draw on a reservation pays anyone. It is signed, prepared and judged as any payment is, but cannot lack funds.
 //   - A raise is itself an authorisation, and needs every yes again. Once it is authorised it replaces the hold. If it aborts, the hold stands.
 //
-// A hold that has been drawn on never commits, so its record, its receipt and the audit need know nothing of its draws.
+// A hold that has been drawn on never commits, so the audit need know nothing of its draws. Its record has their total, or its abort would seem to deny them.
+
+// noteDrawn follows the decision on a payment that has kin.
+func (p *Payment) noteDrawn() {
+	if p.State == domain.Aborted && p.Terms.Authorisation() {
+		p.drawn = p.kin.paidOut.Plus(p.kin.taken, nil).Debit
+	}
+}
 
 // undrawn returns how much a hold has left for draws.
 func (p *Payment) undrawn() int64 {
@@ -57,6 +65,9 @@ func (c *Coordinator) lentVotes(p *Payment) uint32 {
 }
 
 func (c *Coordinator) admitDraw(p *Payment) *domain.Problem {
+	if problem := c.checkAsRecorded(p); problem != nil {
+		return problem
+	}
 	hold := c.holdOf(&p.Terms)
 	if hold == nil {
 		if early := c.open.get(*p.Terms.Remittance.Purpose().DrawsOn); early != nil && early.State == domain.Pending {
@@ -95,7 +106,7 @@ func (p *Payment) creditedBy(credits []domain.Leg) bool {
 // draw claims a new payment's share of its hold, or aborts it. A further capture commits.
 func (c *Coordinator) draw(p *Payment) {
 	hold, debit := c.holdOf(&p.Terms), p.Terms.Payer()
-	if hold == nil || hold.undrawn() == 0 || hold.undrawn() < -debit.Amount && !p.Terms.Authorisation() || p.Terms.Authorisation() && c.beingRaised(hold) {
+	if hold == nil || c.endedFor(hold, p.ID) || hold.undrawn() == 0 || hold.undrawn() < -debit.Amount && !p.Terms.Authorisation() || p.Terms.Authorisation() && c.beingRaised(hold) {
 		c.abortAsNotHeld(p)
 		return
 	}
@@ -137,13 +148,18 @@ func (c *Coordinator) endDraw(p *Payment) {
 		hold.kin.taken += covered
 	}
 	c.dirty.Touch(hold)
-	if p.State == domain.Authorised || hold.kin.taken == -hold.Terms.Payer().Amount {
+	if p.State == domain.Authorised || hold.kin.taken == -hold.Terms.Payer().Amount || c.wasLastRecorded(hold, p.ID) {
 		c.steps = append(c.steps, step{kind: drawnStep, payment: hold}) // after the step that takes the debit from it
 	}
 }
 
 func (c *Coordinator) endDrawnHold(hold *Payment) {
-	if !hold.Final() {
+	var ended call.RecordedAbort
+	switch {
+	case hold.Final():
+	case c.findRecorded(endedHold, hold.ID, &ended):
+		c.decide(hold, domain.Outcome{State: domain.Aborted, Reason: ended.Reason})
+	default:
 		c.abort(hold, domain.Outcome{Reason: domain.Drawn})
 	}
 }

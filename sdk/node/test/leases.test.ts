@@ -45,6 +45,33 @@ function stopTime(t: TestContext) {
   };
 }
 
+test("a lease of 40 days is held, until it runs out", limit, async (t) => {
+  const { hold, unread } = await server(t);
+  const pass = stopTime(t);
+  const timers = (setTimeout as unknown as { mock: { calls: { arguments: [unknown, number] }[] } }).mock;
+  const dayMs = 24 * 3600_000;
+  const lease = await hold(BigInt(40 * dayMs) * 1000n);
+  let ended = false;
+  lease.signal.addEventListener("abort", () => (ended = true));
+  await pass(1000);
+  assert.equal(unread(), 0);
+  for (let hour = 0; hour < 41 * 24; hour++) {
+    if (hour < 39 * 24) assert.equal(ended, false, `after ${hour} hours`);
+    await pass(3600_000);
+  }
+  assert.equal(ended, true);
+  assert.deepEqual(timers.calls.map((call) => call.arguments[1]).filter((ms) => ms >= 2 ** 31), [], "Node would fire these at once");
+});
+
+test("a voter that has 40 days to think is not told to stop", limit, async (t) => {
+  const asked: AbortSignal[] = [];
+  const { say } = await play(t, { vote: (_, signal) => new Promise<boolean>(() => asked.push(signal)) });
+  const id = { proposer: { member: 3, number: 1 }, anchor: 1n, time: 1n, key: new Uint8Array(16) };
+  await say({ invitations: [{ id, terms: transfer(1n, 2n, 5n, "EUR"), digest: new Uint8Array(32), remainingMs: 40 * 24 * 3600_000 }] });
+  await new Promise((resolve) => setTimeout(resolve, 5)); // which comes after any timer of 1 ms that was set before
+  assert.deepEqual(asked.map(({ aborted }) => aborted), [false]);
+});
+
 for (const tripMs of [50, 300, 450, 700]) {
   test(`a lease of a second is kept when each answer takes ${tripMs} ms`, limit, async (t) => {
     const { client, say, next, unread } = await server(t);
@@ -154,8 +181,24 @@ test("payAll sends nothing of a list whose copy would lose a lease", limit, asyn
   await Promise.all([client.close(), pass(5000)]);
 });
 
+// These two answer hundreds of calls, one at a time. If time passed, a busy machine would make them a server that is too slow, and the client would leave.
+test("payAll sends the terms as they were at the call", { timeout: 60_000 }, async (t) => {
+  const { client, say, next } = await server(t);
+  stopTime(t);
+  const terms = transfer(7n, 8n, 1n, "EUR");
+  const paying = client.payAll(Array.from({ length: 600 }, () => ({ id: client.newId(terms), terms })), t.signal);
+  terms.legs[1].amount = 5n;
+  for (let i = 0; i < 600; i++) {
+    const { tag, body } = await next();
+    assert.equal(body.case === "pay" && body.value.terms?.legs[1].amount, 1n);
+    await say({ responses: [{ tag, body: { case: "payment", value: { state: State.ABORTED } } }] });
+  }
+  await paying;
+});
+
 test("payAll sends proposals of many kinds as pay does", limit, async (t) => {
   const { client, say, next } = await server(t);
+  stopTime(t);
   let seed = 1;
   const below = (n: number) => (seed = (seed * 48271) % 2147483647) % n;
   class Voter {
