@@ -60,6 +60,9 @@ func (r *run) startBystanders() *bystanders {
 	return b
 }
 
+// failuresSaid is how many of their payments that fail are described.
+const failuresSaid = 10
+
 // pay starts a payment from one shard to another.
 func (b *bystanders) pay(c *client.Client, from, to int, voters ...client.Terminal) {
 	terms := client.Transfer(b.accounts[c][from][0], b.accounts[c][to][1], 1, workload.Currency)
@@ -77,6 +80,9 @@ func (b *bystanders) pay(c *client.Client, from, to int, voters ...client.Termin
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.paid = append(b.paid, p)
+		if !p.committed && b.paid.failed() <= failuresSaid {
+			b.r.say("a bystander's payment is %v (%v) after %v, with error %v", outcome.State, outcome.Reason, p.done-p.due, err)
+		}
 	})
 }
 

@@ -92,6 +92,10 @@ func hostileMembers(r *run) {
 			worst[key] = max(worst[key], value)
 		}
 	}
+	if worst["failed"] > 0 {
+		r.say("in the whole run, %d of the load's payments failed and %d of the bystanders', and the servers refused %d as voter_behind",
+			r.load.clean.failed(), s.paid.failed(), r.cluster.Sum(r.ctx, "voter_behind_refusals_total"))
+	}
 	r.figure("attacks", float64(len(attacks)))
 	r.atMost("honest_failed", worst["failed"], 0)
 	r.atMost("honest_p99_ratio", worst["ratio"], 2)
