@@ -13,7 +13,7 @@
 **Fix.** A voter that falls behind within 10 s of a leap has its former pace back. A probe must have overtaken eight open invitations.
 And once a voter's votes have all been late for 1.5 s, the members whose payments those were are refused, until a vote is in time or the late ones stop. [The journal](../voters-that-are-behind.md#a-voter-that-pauses) has the tries.
 
-**Test.** `TestAVoterThatPausesAsItsStormBeginsComesToKeepItsRate`, `TestAnothersLateVotesGetNoPaymentRefused` and `TestAVoterIsInArrearsOnlyUntilAVoteIsInTimeOrItFallsSilent`.
+**Test.** `TestAVoterThatPausesAsItsStormBeginsComesToKeepItsRate`, and the four others in `internal/node/leader/paused_voter_test.go`.
 
 **Cost.** A voter that always thinks for over 39/40 of the time to vote now has payments refused, which would have timed out or nearly so.
 One that comes to think over a second longer at once, and half a second longer again within 10 s, is judged by the whole rise. Of 480 modelled voters that only think, 29 had some payment refused, and 32 do now.
