@@ -18,9 +18,9 @@ The activation reads `later.jsonl`, and gives every shard its share before any s
 
 The rows go once every shard has passed the gap. The record of acts leaves the ids out.
 
-Until its activation, a restored shard commits nothing: a payment whose last prepare was on its way is *parked*, and does not time out. Otherwise it would commit as the servers start, though its payer is known to have cancelled it.
+Until its activation, a restored shard commits nothing: its links rest, and a payment whose debit waited for a lock that the restore ended is *parked*, and does not time out. Otherwise it would commit as the servers start, though its payer is known to have cancelled it.
 
-No entry before version 4 can hold the answers. So the first call that has any upgrades the dormant shards, and is refused if a server is down or old. `activate --keep-version` leaves the answers out instead, for an operator who needs the way back to the earlier release. Until that upgrade nothing is parked.
+No entry before version 4 can hold the answers. So the first call that has any upgrades the dormant shards, and is refused if a server is down or old. `activate --keep-version` leaves the answers out instead, for an operator who needs the way back to the earlier release. Until that upgrade [nothing is parked](bugs/restore-forgets-answers.md#a-debit-that-waited-at-an-earlier-point).
 
 A raised `max_lease` is the same problem for leases. A shard that ships its log keeps to the old limit until the place has the entry that raised it.
 
@@ -36,8 +36,9 @@ None was measured.
 | For an earlier point, cancel each id in its maker's name | It gives another reason, and does nothing for orders or holds |
 | Exempt every listed order from the check | The order looks unpaid after the restore. If it is then paid under a new id, the listed one would pay it twice |
 | Abort a hold that was drawn on | Its lost draws could not be made again |
-| Keep a dormant shard's links shut, in place of parking | Payments that had committed would time out, and be lost for good |
+| Rely on a dormant shard's resting links, with no parking | A debit that waited for a lock needs no link |
 
 ## What we guessed wrong
 
-That repeating the aborts at the activation was enough. Links deliver as soon as the servers are up, which is earlier.
+That repeating the aborts at the activation was enough. A restore ends every lock, so a debit that waited for one goes on as soon as the servers are up.
+And that links deliver as early. They do in the shard's stories, but a real leader rests them until the activation.
