@@ -1,12 +1,16 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 )
 
 const (
@@ -23,22 +27,25 @@ const (
 // Invariant (exclusion): after a start or a long pause they log nothing until a look that began since has ended, or lookWithin is over.
 // Otherwise: every machine is suspended, and taken for lost; they wake; they pay while a slow bucket lists the mark.
 type lookout struct {
-	last    atomic.Pointer[vigil]
-	refusal atomic.Pointer[error] // of the last look
+	last   atomic.Pointer[vigil]
+	doubts atomic.Pointer[[]string] // of the last look
 }
 
-// noteOutcome keeps only a refusal, since the shipper reports a place that fails as a whole.
-func (l *lookout) noteOutcome(err error) {
+// noteOutcome passes over any failure but a refusal, since the shipper reports a place that fails as a whole.
+func (l *lookout) noteOutcome(warrants [][]byte, err error) {
+	var doubts []string
 	if errors.Is(err, fs.ErrPermission) {
-		l.refusal.Store(&err)
-	} else {
-		l.refusal.Store(nil)
+		doubts = append(doubts, fmt.Sprintf("it may not read the marks of restores, so its cluster may have been replaced: let its user read them (%v)", err))
 	}
+	if slices.ContainsFunc(warrants, func(w []byte) bool { return bytes.Equal(w, backup.Damaged) }) {
+		doubts = append(doubts, "the place of its backups has a damaged mark of a restore, so its cluster may have been replaced: if so, stop every server for good")
+	}
+	l.doubts.Store(&doubts)
 }
 
 func (l *lookout) healthProblems() []string {
-	if err := l.refusal.Load(); err != nil {
-		return []string{fmt.Sprintf("it may not read the marks of restores, so its cluster may have been replaced: let its user read them (%v)", *err)}
+	if doubts := l.doubts.Load(); doubts != nil {
+		return *doubts
 	}
 	return nil
 }

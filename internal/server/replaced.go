@@ -50,7 +50,7 @@ func (s *server) stopOnceReplaced(ctx context.Context) {
 	}
 	look := func(ctx context.Context) bool {
 		warrants, err := place.ReplacedMarks(ctx, config.ID)
-		s.lookout.noteOutcome(err)
+		s.lookout.noteOutcome(warrants, err)
 		for _, warrant := range warrants {
 			if statement, signed := s.keeper.Warranted(warrant); signed && string(statement) == backup.Replaced {
 				s.fail(errors.Join(replacedError(config.ID, place), atomicfile.Write(filepath.Join(s.Data, replacedFile(config.ID)), warrant, 0o600)))

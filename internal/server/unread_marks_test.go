@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"testing"
+
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 )
 
 func TestMarksThatMayNotBeReadAreAHealthProblem(t *testing.T) {
@@ -13,9 +15,17 @@ func TestMarksThatMayNotBeReadAreAHealthProblem(t *testing.T) {
 		outcome  error
 		problems int
 	}{{fmt.Errorf("listing: %w", fs.ErrPermission), 1}, {nil, 0}, {context.DeadlineExceeded, 0}} {
-		l.noteOutcome(c.outcome)
+		l.noteOutcome(nil, c.outcome)
 		if problems := l.healthProblems(); len(problems) != c.problems {
 			t.Errorf("after a look that ends with %v, the problems are %q", c.outcome, problems)
 		}
+	}
+}
+
+func TestADamagedMarkIsAHealthProblem(t *testing.T) {
+	var l lookout
+	l.noteOutcome([][]byte{backup.Damaged}, nil)
+	if problems := l.healthProblems(); len(problems) != 1 {
+		t.Errorf("the problems are %q", problems)
 	}
 }

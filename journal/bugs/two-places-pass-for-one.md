@@ -14,4 +14,4 @@ An id for each place, logged by the shards, lost: it changes the log's format, a
 
 **Test.** `TestASurveyFindsTheShardsWhoseLogsGoElsewhere`, `TestNoPointIsRestorableBeyondAShardThatIsBehind`, `TestAServerWithOtherSettingsForBackupsHasAProblem`, and the seeded `TestWhateverIsCalledSoundIsRestored`.
 
-**Cost.** A survey has one more listing for each other shard. While one shard ships nothing, the others' leaders report it too, until up to 10 s after it is back. The alert's figure can be too young until the next survey. Servers must name a shared folder by one path.
+**Cost.** A survey has one more listing for each other shard. While one shard ships nothing, the others' leaders report it too, until up to 10 s after it is back. The alert's figure can be too young until the next survey. Servers must name a shared folder by one path, and a store by one endpoint.

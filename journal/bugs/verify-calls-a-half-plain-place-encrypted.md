@@ -6,7 +6,7 @@
 
 **Cause.** A point was called encrypted if any shard's base was.
 
-**Fix.** It is so only if every base and log is. The check fails if the shards wrote the newest point for different keys, or some for none. It counts the older objects that are in the clear, among them the plain copy of history, which never expires. `status` [names the server whose settings differ](two-places-pass-for-one.md).
+**Fix.** It is so only if every base and log is. The check fails if the shards wrote the newest point for different keys, or some for none. It counts the older objects that are in the clear, among them the rows that an interrupted backup left, and the plain copy of history, which never expires. `status` [names the server whose settings differ](two-places-pass-for-one.md).
 
 **Test.** `TestACheckCallsOnlyThatEncryptedWhichIs`, and `TestAServerWithOtherSettingsForBackupsHasAProblem`.
 

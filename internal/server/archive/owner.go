@@ -17,16 +17,21 @@ const serversFolder = "revoked"
 
 const folderMode, fileMode fs.FileMode = 0o750, 0o440
 
-// giveToServers gives a new file, and the folders on its way that are this user's, to whoever owns the servers' folder or else the place.
-func giveToServers(root *os.Root, name string) error {
+// serversOwner returns whoever owns the servers' folder or, if that is missing or root's, the place.
+func serversOwner(root *os.Root) (*syscall.Stat_t, error) {
 	model, err := root.Stat(serversFolder)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && model.Sys().(*syscall.Stat_t).Uid == 0 {
 		model, err = root.Stat(".")
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	owner, self := model.Sys().(*syscall.Stat_t), os.Geteuid()
+	return model.Sys().(*syscall.Stat_t), nil
+}
+
+// giveTo is for a new file, and the folders on its way that are this user's.
+func giveTo(owner *syscall.Stat_t, root *os.Root, name string) error {
+	self := os.Geteuid()
 	if int(owner.Uid) == self || owner.Uid == 0 {
 		return nil
 	}

@@ -34,3 +34,24 @@ func TestWhatRootWritesBelongsToTheServersUser(t *testing.T) {
 		}
 	}
 }
+
+func TestRootDoesNotKeepTheServersFolderThatItMakes(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a file away")
+	}
+	for _, made := range []string{".", serversFolder} { // the second as by an earlier release
+		dir := t.TempDir()
+		place, err := Open(dir)
+		if err := errors.Join(err, os.MkdirAll(filepath.Join(dir, made), 0o750), os.Chown(dir, 4242, 4243)); err != nil {
+			t.Fatal(err)
+		}
+		_, err = place.Put(t.Context(), serversFolder+"/origin/generation-1", strings.NewReader("taken"), 5)
+		info, unread := os.Stat(filepath.Join(dir, serversFolder))
+		if err := errors.Join(err, unread); err != nil {
+			t.Fatal(err)
+		}
+		if user := info.Sys().(*syscall.Stat_t).Uid; user != 4242 {
+			t.Errorf("the servers' folder belongs to user %d", user)
+		}
+	}
+}

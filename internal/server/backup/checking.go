@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -91,7 +92,7 @@ const (
 // A checker reads one cluster's objects. It notes damage and goes on, and stops at any other error.
 type checker struct {
 	Place
-	// clear counts the rows and logs that are not encrypted.
+	// clear counts the objects that are not encrypted.
 	clear int
 
 	mu sync.Mutex
@@ -123,16 +124,18 @@ func (c *checker) checkCluster(ctx context.Context, bases []*Base) (*Summary, er
 		c.note(fmt.Errorf("its newest point is written partly for some keys and partly for others (%s): "+
 			"give every server the same backups.recipients, and wait for the new backups", strings.Join(keys, ", ")))
 	}
+	if err := c.checkMarks(ctx, bases[0].Cluster); err != nil {
+		return nil, err
+	}
 	if err := c.checkOlder(ctx, bases, needed); err != nil || !restorable {
 		return nil, err
 	}
 	summary := plan.Summary()
 	if plan.hasAny(true) {
-		summary.InTheClear, err = c.countClearSegments(ctx)
-		summary.InTheClear += c.clear
-	}
-	if err != nil {
-		return nil, err
+		if err := errors.Join(c.countClearSegments(ctx), c.countClearStrays(ctx, bases)); err != nil {
+			return nil, err
+		}
+		summary.InTheClear = c.clear
 	}
 	return &summary, nil
 }
@@ -261,16 +264,56 @@ func (c *checker) checkSets(bases []*Base) {
 	}
 }
 
-func (c *checker) countClearSegments(ctx context.Context) (count int, _ error) {
-	for o, err := range c.objects(ctx, "history", "") {
-		if err != nil {
-			return 0, err
+func (c *checker) checkMarks(ctx context.Context, cluster string) error {
+	for o, err := range c.objects(ctx, path.Join("replaced", cluster), "") {
+		if err == nil {
+			err = c.verify(ctx, o)
 		}
-		if path.Base(path.Dir(o.Name)) == keysName(nil) {
-			count++
+		if errors.Is(err, archive.ErrCorrupt) {
+			c.note(fmt.Errorf("%w, so that mark of a restore would stop no old server", err))
+		} else if err != nil {
+			return err
 		}
 	}
-	return count, nil
+	return nil
+}
+
+func (c *checker) countClearSegments(ctx context.Context) error {
+	for o, err := range c.objects(ctx, "history", "") {
+		if err != nil {
+			return err
+		}
+		if path.Base(path.Dir(o.Name)) == keysName(nil) {
+			c.clear++
+		}
+	}
+	return nil
+}
+
+// zstdMagic begins rows that are not encrypted.
+const zstdMagic = "\x28\xb5\x2f\xfd"
+
+// countClearStrays is for the rows that an interrupted backup has left. Only their first part shows what they are.
+func (c *checker) countClearStrays(ctx context.Context, bases []*Base) error {
+	named := map[Object]bool{}
+	for _, b := range bases {
+		for _, o := range b.Rows {
+			named[o] = true
+		}
+	}
+	for o, err := range c.objects(ctx, path.Join("rows", bases[0].Cluster), "") {
+		var content []byte
+		if err == nil && !named[o] {
+			content, err = c.get(ctx, o)
+		}
+		if err != nil && !isGone(err) {
+			return err
+		}
+		if bytes.HasPrefix(content, []byte(zstdMagic)) {
+			c.clear++
+		}
+	}
+	return nil
 }
 
 func (c *checker) note(finding error) {

@@ -11,11 +11,11 @@ import (
 
 // Digests let servers' settings be compared.
 
-// DestinationDigest is of where the backups go, and who can read them. How a server reaches the place is its own affair.
+// DestinationDigest is of where the backups go, and who can read them. A server's credentials and timeout are its own affair.
 func DestinationDigest(settings clusterfile.Backups) int64 {
 	where := path.Clean(settings.Address)
 	if u, err := url.Parse(settings.Address); err == nil && u.Scheme != "" {
-		where = path.Join(u.Host, u.Path)
+		where = path.Join(u.Query().Get("endpoint"), u.Host, u.Path)
 	}
 	return digest(where, keysName(settings.Recipients))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/exactname"
+	"github.com/tollgate-clearing/tollgate/internal/server/archive"
 )
 
 // This is what a place knows of which cluster has followed which. A copy of a cluster's folder may be too old to know that.
@@ -32,6 +33,9 @@ func (p Place) CheckHas(ctx context.Context, cluster string) error {
 	return fmt.Errorf("%s: %w", p, ErrBare)
 }
 
+// Damaged stands for a warrant that has decayed. Like Unsigned, it stops no server, and counts for all else.
+var Damaged = []byte("\x00This mark is damaged.")
+
 // ReplacedMarks returns what MarkReplaced has stored, or anyone else who can write to the place.
 func (p Place) ReplacedMarks(ctx context.Context, cluster string) (warrants [][]byte, _ error) {
 	for o, err := range p.objects(ctx, path.Join("replaced", cluster), "") {
@@ -39,9 +43,12 @@ func (p Place) ReplacedMarks(ctx context.Context, cluster string) (warrants [][]
 			return nil, err
 		}
 		warrant, err := p.get(ctx, o)
-		if err == nil {
+		switch {
+		case err == nil:
 			warrants = append(warrants, warrant)
-		} else if !isGone(err) {
+		case errors.Is(err, archive.ErrCorrupt):
+			warrants = append(warrants, Damaged)
+		case !errors.Is(err, archive.ErrMissing):
 			return nil, err
 		}
 	}

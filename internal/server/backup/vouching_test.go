@@ -209,6 +209,7 @@ func TestDigestsDifferOnlyWhereTheBackupsDo(t *testing.T) {
 		t.Error("the same settings in other words have other digests")
 	}
 	for _, other := range []clusterfile.Backups{
+		{Address: "s3://ledger/backups?endpoint=https://another.example", Recipients: []string{"a", "b"}},
 		{Address: "s3://ledger/others", Recipients: []string{"a", "b"}},
 		{Address: "s3://ledger/backups", Recipients: []string{"a"}},
 		{Address: "s3://ledger/backups", Recipients: []string{"a", "b"}, KeepFor: time.Hour},
@@ -228,4 +229,30 @@ func TestABackupByHandTakesThePlaceOfNoScheduledOne(t *testing.T) {
 	}
 	r.expire(180)
 	r.expectPlan(minute(30), "30 from 1 and 1")
+}
+
+func TestADamagedMarkStillShowsThatAClusterWasReplaced(t *testing.T) {
+	r := newRig(t, t.TempDir())
+	r.both(1, 2)
+	cluster := r.keepers[0].like.Cluster
+	mark, err := r.put(t.Context(), "replaced/"+cluster+"/warrant", []byte("signed"))
+	r.check(err)
+	r.damage(mark)
+	if marks, err := r.ReplacedMarks(t.Context(), cluster); err != nil || len(marks) != 1 {
+		t.Errorf("the marks are %q: %v", marks, err)
+	}
+	r.expectCheckToFail(mark.Name)
+}
+
+func TestACheckCountsThePlainRowsOfAnInterruptedBackup(t *testing.T) {
+	r := newRig(t, t.TempDir())
+	plain := &partWriter{ctx: t.Context(), place: r.Place, base: new(r.keepers[0].like)}
+	r.check(errors.Join(new(Contents).copyRows(plain, func() ([]byte, bool, error) { return nil, true, nil }), plain.flush()))
+	key := r.newKey()
+	r.useKeys(0, key)
+	r.useKeys(1, key)
+	r.both(1, 2)
+	if s := r.summary(); s.InTheClear != 1 {
+		t.Errorf("the check finds %+v", s)
+	}
 }
