@@ -62,7 +62,7 @@ func failEachRequest(t *testing.T, statuses []int, refusal string, story func(*t
 				more = s.struck.Load() != nil
 				switch {
 				case more && (t.Failed() || err == nil && refusal != ""):
-					t.Errorf("the command succeeds, though request %d, %s, got a page with status %d", nth, *s.struck.Load(), status)
+					t.Errorf("request %d, %s, got a page with status %d, and the command ends with %v", nth, *s.struck.Load(), status, err)
 				case !more && (nth == 1 || (err == nil) != (refusal == "") || err != nil && !strings.Contains(err.Error(), refusal)):
 					t.Errorf("with no fault in its %d requests, the command ends with %v", nth-1, err)
 				}
@@ -105,6 +105,10 @@ func TestNoFailedRequestHidesRunningServers(t *testing.T) {
 			})
 			s.armed.Store(true)
 			_, err := c.recover(from)
+			s.armed.Store(false)
+			if len(must(must(backup.OpenPlace(c.config.Backups.Address)).ReplacedMarks(t.Context(), c.config.ID))) > 0 {
+				t.Errorf("the running cluster has been marked, and the restore ends with %v", err)
+			}
 			return err
 		})
 	}

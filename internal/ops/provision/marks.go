@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"fmt"
 	"cmp"
 	"context"
 	"errors"
@@ -63,7 +64,12 @@ func (s *survey) mark(ctx context.Context, r Restore, signer *identity.Authority
 		if err != nil || len(marks) == 0 {
 			return err
 		}
-		unleft := leave(ctx, marks, backup.Mark.Leave)
+		unleft := marks
+		if p.answers || r.Stopped {
+			unleft = leave(ctx, marks, backup.Mark.Leave)
+		} else if p.knock(ctx, s.origin) == nil { // it has not been watched, so the mark might stop a cluster that runs
+			return fmt.Errorf("%s answers only now and then, so perhaps %w", p, errGrown)
+		}
 		if !p.mirror { // where no old server looks
 			mu.Lock()
 			owed = append(owed, unleft...)

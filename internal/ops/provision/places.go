@@ -127,18 +127,29 @@ func (s *survey) ask(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// knock is the first question, which shows whether the place is there.
+func (p *place) knock(ctx context.Context, origin string) error {
+	register, err := backup.OpenRegister(p.address, origin)
+	if err != nil {
+		return err
+	}
+	if !p.is(named) { // the restore has to wait for that one anyway
+		var cancel context.CancelFunc
+		ctx, cancel = askPlace(ctx, askWithin)
+		defer cancel()
+	}
+	if _, err := register.LastEntered(ctx, origin); !errors.Is(err, backup.ErrBare) {
+		return err
+	}
+	return nil
+}
+
 func (p *place) ask(ctx context.Context, origin string) error {
 	register, err := backup.OpenRegister(p.address, origin)
 	if err != nil {
 		return err
 	}
-	asking := ctx
-	if !p.is(named) { // the restore has to wait for that one anyway
-		var cancel context.CancelFunc
-		asking, cancel = askPlace(ctx, askWithin)
-		defer cancel()
-	}
-	if _, err := register.LastEntered(asking, origin); err != nil && !errors.Is(err, backup.ErrBare) {
+	if err := p.knock(ctx, origin); err != nil {
 		return err
 	}
 	p.answers = true // so it gets the time that its listings take
