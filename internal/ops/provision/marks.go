@@ -1,10 +1,10 @@
 package provision
 
 import (
-	"fmt"
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
