@@ -19,7 +19,7 @@ Each of these is a bug, until it is mended or its owner narrows it.
 
 | Promise | What is weaker | State |
 |---|---|---|
-| P21 | If a server cannot write to `learnt`, [old disks can revive a moved seat](bugs/old-disks-revive-a-moved-seat.md) where the third release waited | Open |
+| P21 | If a server cannot write to `learnt`, [old disks can revive a moved seat](bugs/old-disks-revive-a-moved-seat.md) where the third release waited | [Fixed](bugs/read-only-bundle-revives-a-moved-seat.md) |
 | P133 | [A voter that thinks 1.5 s longer](bugs/voter-that-slows-is-refused.md) can be refused, and one that slows to a fifth has more time-outs | Open |
 | P125 | A heading `Amount (€)` in Windows-1252 was read, and is now refused with what to save it as | Chosen: no encoding is guessed |
 | P121 | A shard also waits for the place of backups if all its servers were [stopped together for the upgrade](bugs/copies-from-before-finish-skip-the-wait.md) | Open |

@@ -41,6 +41,7 @@ $ sh publish 7; eventually 'curl -sf $MONITOR7/readyz'; eventually 'feed | jq -e
 }
 
 func TestAServerWithOneReplicaOutlivesWordOfAShardThatItDoesNotList(t *testing.T) {
+	need(t, "curl")
 	t.Parallel()
 	c := localtest.Start(t, localcluster.Options{Shards: 4})
 	sh := newShell(t, "C="+c.Dir, "MONITOR="+c.Config.Server(12).Monitor)

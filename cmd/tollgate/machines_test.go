@@ -454,6 +454,7 @@ $ rm $C/servers/1/data/shard-0; eventually 'curl -sf $MONITOR1/readyz'
 }
 
 func TestAdviceNamesServersAndAVouchNamesAShard(t *testing.T) {
+	need(t, "jq")
 	t.Parallel()
 	c, sh := sharedCluster(t, 0)
 	tr := startTraffic(t, localtest.Dial(t, c, "1.1", client.Config{}))

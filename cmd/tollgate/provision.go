@@ -69,7 +69,6 @@ and keep the rest: no server needs the authority's key.`,
 		if err != nil {
 			return err
 		}
-		config.RepairAfter = clusterfile.DefaultRepairAfter
 		config.Backups, err = backups(config.HasLocalArchive())
 		if err != nil {
 			return err

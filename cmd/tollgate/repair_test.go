@@ -18,8 +18,9 @@ func TestADeadServersSeatsAreRebuiltOnceThatIsTurnedOn(t *testing.T) {
 	sh := newShell(t, "C="+c.Dir)
 	c.Kill(1)
 	sh.play(apart + `
-$ tollgate init --dir new >/dev/null 2>&1; grep repair_after new/cluster.yaml
-repair_after: 10m0s
+$ tollgate init --dir new >/dev/null 2>&1; grep -c repair_after new/cluster.yaml
+0
+[exit 1]
 $ eventually 'tollgate status | grep "^shard 0: short.*Nothing is being rebuilt: that needs repair_after"'
 $ echo 'repair_after: 1h' >>ops/cluster.yaml; tollgate publish --dir ops >/dev/null
 $ eventually 'tollgate status | grep "^shard 0: short.*What stays down for 1h0m0s is rebuilt elsewhere"' && tollgate status --json | jq -c '[.servers[1:][].metrics.layout_published] | unique'

@@ -140,12 +140,14 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [power-cut-while-a-compaction-waits](power-cut-while-a-compaction-waits.md) | refuted | `TestAPowerCutLosesNoEntryWhileACompactionIsPutOff` |
 | [practice-in-the-live-place-becomes-real](practice-in-the-live-place-becomes-real.md) | fixed | `TestAPracticeNeitherSharesNorMarksThePlaceOfAClusterThatIsDown` |
 | [proxys-page-passes-for-an-empty-listing](proxys-page-passes-for-an-empty-listing.md) | fixed | `TestAProxysPageIsNoAnswerOfTheStore` |
+| [read-only-bundle-revives-a-moved-seat](read-only-bundle-revives-a-moved-seat.md) | fixed | `TestAServerFollowsNoMoveThatItsBundleCannotKeep` |
 | [read-only-mirror-hides-the-first-place](read-only-mirror-hides-the-first-place.md) | fixed | `TestATakeoverFromAMirrorThatIsOnlyReadKeepsOrNamesWhatTheFirstPlaceHas` |
 | [recover-marks-without-looking-again](recover-marks-without-looking-again.md) | fixed | `TestWhatTheOldServersShipDuringARestoreIsKept` |
 | [recover-takes-expired-servers-for-stopped](recover-takes-expired-servers-for-stopped.md) | fixed | `TestRecoverTakesNoServerThatTakesConnectionsForStopped` |
 | [regrown-grandchild-is-a-copy-of-its-forebear](regrown-grandchild-is-a-copy-of-its-forebear.md) | fixed | `TestARestoredClusterThatHasGrownIsSentToRecover` |
 | [rejoined-old-disk-escapes-the-doubt](rejoined-old-disk-escapes-the-doubt.md) | fixed | `TestNoMixOfVotersWithinTheBudgetForgetsAConfirmedEntry` |
 | [remounted-volume-hides-confirmed-payments](remounted-volume-hides-confirmed-payments.md) | fixed | `TestAServerLeavesFilesThatOthersHaveReplaced` |
+| [repair-loses-what-waiting-keeps](repair-loses-what-waiting-keeps.md) | open | [its script](../../internal/lab/bugs/testdata/repair-loses-what-waiting-keeps/run) |
 | [replaced-before-its-successor-exists](replaced-before-its-successor-exists.md) | fixed | `TestARestoreThatCannotWriteItsFolderLeavesTheOldOneUsable` |
 | [replaced-server-forgets-its-mark](replaced-server-forgets-its-mark.md) | fixed | `TestTheMarkGoesToAnotherAddressOfThePlaceAndIsRemembered` |
 | [replayed-order-shuts-out-its-successor](replayed-order-shuts-out-its-successor.md) | partly fixed | `TestRecordedOrdersAreNoDuplicatesOfEachOther` |
@@ -160,6 +162,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [restored-cluster-backs-up-to-a-bare-mount-point](restored-cluster-backs-up-to-a-bare-mount-point.md) | fixed | `TestServersThatHaveYetToUseThePlaceTakeNoBareMountPoint` |
 | [resumed-leader-forks-its-term](resumed-leader-forks-its-term.md) | fixed | `TestAResumedLeaderLosesNoEntry` |
 | [resumed-witness-outvotes-a-true-one](resumed-witness-outvotes-a-true-one.md) | fixed | `TestNoMixOfVotersWithinTheBudgetForgetsAConfirmedEntry` |
+| [root-that-writes-first-keeps-the-place](root-that-writes-first-keeps-the-place.md) | fixed | `TestRootDoesNotKeepTheServersFolderThatItMakes` |
 | [roots-mark-stops-no-old-server](roots-mark-stops-no-old-server.md) | fixed | `TestWhatRootWritesBelongsToTheServersUser` |
 | [salvage-believes-an-old-copy](salvage-believes-an-old-copy.md) | fixed | `TestAnOldCopyHasAllThatPrecedesTheReportedTime` |
 | [salvage-drops-a-confirmed-tail](salvage-drops-a-confirmed-tail.md) | fixed | `TestATailThatALaterLeaderMayHaveReplacedIsKeptOrListed` |
@@ -318,6 +321,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [merchant-agrees-with-an-order-it-never-got](merchant-agrees-with-an-order-it-never-got.md) | fixed | `TestMerchantReconcilesItsOrdersWithASettlement` |
 | [merchant-keeps-a-refused-price](merchant-keeps-a-refused-price.md) | fixed | `TestMerchantReconcilesItsOrdersWithASettlement` |
 | [missed-shard-after-a-failed-activation](missed-shard-after-a-failed-activation.md) | fixed | `TestARestoreThatMissedAShardIsNotActivatedAfterAnActivationWithNoAnswer` |
+| [move-before-an-election-moves-nothing](move-before-an-election-moves-nothing.md) | fixed | `TestAMoveAsksForTheVersionOnceTheShardIsReady` |
 | [move-takes-a-late-answer-for-an-outage](move-takes-a-late-answer-for-an-outage.md) | fixed | `TestAMoveOutlastsAMomentInWhichTheLeadCannotBePassedOn` |
 | [negative-transfer-pays-the-other-way](negative-transfer-pays-the-other-way.md) | fixed | `TestANegativeAmountMovesNothing` |
 | [node-consent-bypassed-by-strings](node-consent-bypassed-by-strings.md) | fixed | See the entry |
@@ -338,6 +342,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [one-vote-is-kept-as-two](one-vote-is-kept-as-two.md) | fixed | see the entry |
 | [open-period-read-too-soon](open-period-read-too-soon.md) | fixed | `TestNoPeriodIsSaidToBeOpenUntilItIsOnEveryShard` |
 | [order-of-two-lives-is-paid-twice](order-of-two-lives-is-paid-twice.md) | fixed | `TestPaymentsThatHadOneOrderAtOnceAreNotBothRecorded` |
+| [other-endpoint-passes-for-one-place](other-endpoint-passes-for-one-place.md) | fixed | `TestDigestsDifferOnlyWhereTheBackupsDo` |
 | [outage-exits-as-an-answer](outage-exits-as-an-answer.md) | fixed | `TestAnOutageDoesNotExitAsAnAnswer` |
 | [paid-into-a-closed-period](paid-into-a-closed-period.md) | fixed | `TestAPeriodIsSaidToBeClosedOnlyWhenEveryShardHasClosedIt` |
 | [pause-at-an-election-pays-an-order-twice](pause-at-an-election-pays-an-order-twice.md) | fixed | `TestAStampThatLagsTakesTheIDClockNoFurther` |
@@ -603,6 +608,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [recall-rejects-a-committed-debit](recall-rejects-a-committed-debit.md) | fixed | TestACommitWaitsUntilAForgottenDebitIsPreparedAgain (removed with `--accept-loss`) |
 | [refilled-place-never-recognised](refilled-place-never-recognised.md) | fixed | `TestAPlaceThatIsRefilledFromAnotherIsUsedAgain` |
 | [remove-of-a-lost-site-never-ends](remove-of-a-lost-site-never-ends.md) | fixed | `TestALostSiteIsReplacedAndNoMoveStopsAShardMeanwhile` |
+| [repair-bounces-a-slow-replica](repair-bounces-a-slow-replica.md) | fixed | `TestAMovedReplicaIsGivenTimeToOpen` |
 | [restore-during-a-rotation-shuts-terminals-out](restore-during-a-rotation-shuts-terminals-out.md) | fixed | `TestServersKeepToTheOldAuthorityUntilTheyAreRenewed` |
 | [restored-door-hides-from-its-operators](restored-door-hides-from-its-operators.md) | fixed | `TestAnEarlierOperatorCanHelpARestoredServerThatWaits` |
 | [resumed-leader-and-blank-witness-stop-a-shard](resumed-leader-and-blank-witness-stop-a-shard.md) | partly fixed | `TestAShardGoesOnAfterAResumedLeaderAndAWitnessesLostDisk` |
@@ -691,6 +697,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [credit-to-a-lost-account-stops-the-shard](credit-to-a-lost-account-stops-the-shard.md) | fixed | TestACreditToALostAccountWaitsUntilItIsOpenedAgain (removed with `--accept-loss`) |
 | [cut-off-shard-drops-waiters](cut-off-shard-drops-waiters.md) | fixed | `TestAWaiterIsNotBlamedForADoorThatIsCutOff` |
 | [damaged-history-is-not-passed-over](damaged-history-is-not-passed-over.md) | fixed | `TestADamagedSegmentIsSealedAgainFromAnEarlierBackupOrRefused` |
+| [damaged-mark-counts-as-absent](damaged-mark-counts-as-absent.md) | fixed | `TestADamagedMarkStillShowsThatAClusterWasReplaced` |
 | [damaged-options-file-costs-a-replica](damaged-options-file-costs-a-replica.md) | fixed | `TestADamagedNoteOfPebblesOptionsCostsNothing` |
 | [dead-crowd-costs-two-periods](dead-crowd-costs-two-periods.md) | fixed | `TestADeadCrowdCostsOneGracePeriodAfterAnElection` |
 | [dead-waiter-costs-a-lease](dead-waiter-costs-a-lease.md) | fixed | `TestAWaiterThatDiedJustBeforeItsTurnCostsOnlyAGracePeriod` |

@@ -161,6 +161,7 @@ var breaks = map[string]string{
 	"raises-pay-strangers-with-no-fee":              "P137 P613",
 	"reads-wait-for-slow-witnesses":                 "P230",
 	"refund-tells-a-stranger-of-a-sale":             "P135 P100",
+	"repair-loses-what-waiting-keeps":               "P4 P167",
 	"replayed-order-shuts-out-its-successor":        "P111 P141",
 	"restore-forgets-answers":                       "P1 P10 P24",
 	"restored-raise-forgets-what-was-drawn":         "P74",

@@ -16,9 +16,6 @@ const DefaultPace = 2 * time.Millisecond
 // DefaultLogMegabytes is the bound on the log of a cluster whose file gives none.
 const DefaultLogMegabytes = 2048
 
-// DefaultRepairAfter outlasts a reboot.
-const DefaultRepairAfter = 10 * time.Minute
-
 // A Config is the cluster file. Every server of a cluster has the same one,
 // except that addresses and folders may differ and may change.
 type Config struct {
@@ -47,8 +44,8 @@ type Config struct {
 	Backups          Backups       `yaml:"backups,omitempty"`
 	Restore          *Restore      `yaml:"restore,omitempty"`
 	// RepairAfter is how long a replica or witness must be down before it is rebuilt on another server. A change needs no restart.
-	// A new cluster has DefaultRepairAfter. An upgraded one has zero, which is never, since its disks were not sized for a dead
-	// server's share. Set it once they are: a shard is then short for minutes, and not until someone wakes. See journal/repair.md.
+	// With it, a shard is short for minutes, and not until someone wakes. The default is zero, which is never, since a server that returns during
+	// the copy no longer counts: see journal/bugs/repair-loses-what-waiting-keeps.md. Set it where dead servers seldom return, and disks have room for their share.
 	RepairAfter time.Duration `yaml:"repair_after,omitempty"`
 	// FromFiles has commands change only the cluster's folder, and leave it to the operator to copy the file to every bundle. That keeps
 	// every change in files that can be reviewed, and lets seats move while shard 0 is down. It is off because a stale copy has lost payments,

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
@@ -20,7 +21,7 @@ func threeSites(t *testing.T, shards, replicas, machines int) *Config {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c.RepairAfter = DefaultRepairAfter
+	c.RepairAfter = 10 * time.Minute
 	return c
 }
 
