@@ -41,6 +41,16 @@ func (s *server) identify(handshake tls.ConnectionState) (domain.MachineID, erro
 	return who.Server, s.keeper.Trust().CheckStanding(certificate)
 }
 
+// identifyForMesh also refuses a moved server's old machine. The transport does that too, but forgets it in a restart.
+func (s *server) identifyForMesh(handshake tls.ConnectionState) (domain.MachineID, error) {
+	<-s.informed
+	id, err := s.identify(handshake)
+	if err == nil && s.Holding().Replaced(id, identity.PostOf(handshake.PeerCertificates[0]).Moves) {
+		return 0, fmt.Errorf("server %d has been moved, and this is its old machine: stop it there", id)
+	}
+	return id, err
+}
+
 // notForDoors guards a call that speaks for an operator, or reads a replica.
 func (s *server) notForDoors(answer transport.Aside) transport.Aside {
 	return func(caller *tls.Conn) error {

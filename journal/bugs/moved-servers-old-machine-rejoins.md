@@ -1,6 +1,6 @@
 # A moved server's old machine is let in again, once its mates have restarted
 
-**Kind:** other promise. **State:** open. **Found by:** a tester of the operator's tools.
+**Kind:** other promise. **State:** partly fixed. **Found by:** a tester of the operator's tools.
 
 **Promise.** docs/deployment.md, "Replacing a machine": "If the old machine starts again after a move or a removal, the others refuse it." P443: "those that have met it refuse its old machine."
 
@@ -12,6 +12,11 @@ So payments are confirmed on a machine that the operator has written off, and wi
 
 **Runs.** 3 of 3. With no restart (the control) the old machine is refused.
 
-**An idea for a fix.** In `identify`, refuse a certificate whose `PostOf(certificate).Moves` is below `config.Server(id).Moves`. Take care with certificates from before `Post` had moves.
+**Fix.** A server also refuses a certificate with fewer moves than it has learnt of, which a restart keeps.
 
-**Test.** [Its script](../../internal/lab/bugs/testdata/moved-servers-old-machine-rejoins/run) is expected to fail.
+**What is left.** A server that was given the move in its bundle's file before the new machine called, as with `from_files`, learns nothing, and still forgets.
+The file's count cannot be used: the first release raised it and left it out of certificates, so a sound server would be cut off.
+
+**Test.** `TestOnlyAMachineWhoseSuccessorHasCalledIsReplaced`, and [its script](../../internal/lab/bugs/testdata/moved-servers-old-machine-rejoins/run).
+
+**Cost.** None.

@@ -52,6 +52,12 @@ func (h *Holding) Removed(id domain.MachineID) bool {
 	return int(id) <= len(h.Config.Servers) && h.Config.Server(id).Removed
 }
 
+// Replaced reports whether a certificate is of a machine whose successor has told of itself.
+// The bundle's file is no proof of that, since the first release counted a server's moves there and not in its certificate.
+func (h *Holding) Replaced(id domain.MachineID, moves uint32) bool {
+	return slices.ContainsFunc(h.Learnt, func(s clusterfile.Server) bool { return s.ID == id && s.Moves > moves })
+}
+
 // Tell returns the news for another server. Of its bundle's machines it tells only itself, and those
 // with lower numbers that the other lacks. So a slip in one bundle's file does not spread.
 func (h *Holding) Tell(to domain.MachineID, its Summary) (n News) {
