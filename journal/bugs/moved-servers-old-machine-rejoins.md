@@ -15,3 +15,5 @@ So payments are confirmed on a machine that the operator has written off, and wi
 **An idea for a fix.** In `identify`, refuse a certificate whose `PostOf(certificate).Moves` is below `config.Server(id).Moves`. Take care with certificates from before `Post` had moves.
 
 **Test.** [Its script](../../internal/lab/bugs/testdata/moved-servers-old-machine-rejoins/run) is expected to fail.
+
+**Tried.** `8c97c36c` refuses a certificate with fewer moves than the server has learnt of. It misses a move that came in a copied file, and the file's own count cannot be used, since the first release left that out of certificates. It was not run on real servers, and is not in use.
