@@ -271,3 +271,48 @@ Those searches may take 2,000 seeds, so none ran to its end. Each needs a new fi
 
 **Fresh seeds.** None of 2,412 failed, where 10,000 were the aim: 1,034 at `1a5e799a`, 626 at `24a52a7d`, 594 at `f80f53ad` and 158 at `eafbfd24`. An ordinary seed and its twin take about 14 core-seconds, and one that forgets 6.
 Run at idle priority beside other work, the long checks got almost no time for an hour. They need the machine to themselves.
+
+## The refusal of 3733f8fe, and a search for the next
+
+CI refused that tree for one job of 204, `TestTheStreamsRecipe`. It was a fault of the system, and no gap in the stream: [`changes` refused a new cluster's place](bugs/changes-refuses-a-new-clusters-place.md). [The lanes now share the disk more thinly](sharing-the-disk.md).
+
+Tests then ran five times each on cores that were withheld for 40% of the time, in bursts. The command's ran seven to fifteen at once on five cores, and the others on three or four. Other work shared the disk, and for some minutes a sync took 150 to 300 ms.
+
+| Tests | Passed | The failures |
+|---|---|---|
+| The integration tests of `cmd/tollgate`; `TestTutorial`, `TestRecipes`, `TestDemo` | 5 of 5 each | |
+| The 29 other new tests of `cmd/tollgate` | 144 of 145 | The system: [`move` took a late answer for an outage](bugs/move-takes-a-late-answer-for-an-outage.md). Its fix brought [another bug](bugs/move-before-an-election-moves-nothing.md). Then 6 of 6 |
+| Its 24 changed tests | 120 of 120 | |
+| `TestCommands` | 4 of 5 | The system: `hand-over` refused when the lead had moved by itself. Then 5 of 5 |
+| `TestTypeScriptClient` | 8 of 10 | The tests. One had to answer 600 calls within 4 s of real time, and in one a grant came before the abort. Then 5 of 5 |
+| The example banks | 4 of 5 | **Not traced.** In the largest crowd the Java gateway's first call timed out |
+| `ops/job`, `ops/changes`, `ops/cli`, `ops/console` | 5 of 5 each | |
+| Under the detector: `TestLockLeavesNothing…`; `TestDemo` by itself | 5 of 5 each | `TestDemo` failed its one run in the crowd. **Not traced** |
+| `TestAGatewayThatIsOfferedThrice…`, at `3733f8fe` | 4 of 5 | **Not traced.** 118 payments failed after the storm. [A voter's pause](bugs/paused-voter-commits-nothing-in-a-storm.md) has since been mended |
+| Its case `processor`, with a traced leader | 24 of 30 | All six were in the slow syncs |
+| `TestAFloodOfHealthWatchesFailsNoHonestPayment` | 6 of 12 | **Not traced.** Two were in the slow syncs. In four, 1 to 43 honest payments failed on saturated cores |
+| Drills `dead-waiters`, `hot-account`, `repair`, `grow`, `melee` and `pools` | 5 of 5 each | |
+| The new and changed tests of `client` and `internal/server`; the new ones of `ops/salvage`, `lab/released` and `server/door`; six smaller packages | 5 of 5 each | |
+
+**Not shaken:** the changed tests of `ops/salvage`, the older ones of `cmd/tollgate` and `lab/released`, the other drills, `lab/attack`, `lab/bench`, and nearly all tests under the detector.
+
+**By reading,** these take a step for granted, and were not seen to fail. `testdata/operating.txt` looks once at who leads. `TestTheAnswersInTheLogsBindARestoreToAnEarlierTime` needs two payments within 2 s. `TestAShardThatKnowsOfALossIsKeptAndClaimsNoTime` sleeps for its loss to be logged. `TestAClientThatClosesLeavesOnlyLeasesThatDoNotRenew` looks once after a wait of 1 s.
+
+### The tests of 71c58930
+
+A model that wrote none of them compared the two trees' tests. Of 2,047 names nine have gone, and no drill, script, planted bug, model or transcript.
+
+| Gone | Now | Verdict |
+|---|---|---|
+| One of shared packets | `TestReplicasThatAreAtWorkTogetherShareEvenRaftsPackets` | As strict |
+| Two of "Nothing is lost" | `TestEverySetOfDisksHasAllThatPrecedesItsReportedTime`, `TestWhatAMoveLeftBehindIsUsedIfNothingElseIs` | As strict, since that is never said |
+| Three of old copies | `TestAnOldCopyHasAllThatPrecedesTheReportedTime` | Stricter for two. The third played an older copy, and its check now holds by construction |
+| One of fallbacks | None | Its code went with the claim that it served |
+| Two expected failures | `TestAnOldCopyOfTheFolderGivesNoGenerationTwiceThoughThePlaceIsLost`, `TestAGrownClusterGoesBackToItsRestoredPointAsANewOne` | The same promises |
+
+Two kept their names and demand something else: the gateway's storm, whose yardstick follows the host, and the lease of a second between distant sites, which must be kept but may be renewed more slowly.
+
+### Two cores, and only Go
+
+We had put the README's command's time-out down to slow tests. But on a machine with no other programs, sixteen tests of the command each waited minutes for a `jq` that was not there, and the tutorial needed `curl`. They are now skipped there, and CI skips none.
+In that run `hot-account` also crawled, as [it has before](#two-hundred-waiters-on-starved-cores), while the disk's syncs were slow.
