@@ -50,6 +50,38 @@ func (l *load) resumeAMachine() {
 	l.resumed = nil
 }
 
+// forkAndLosePower has a leader give some followers entries, and then be resumed and give the rest others. The witnesses hear of one side at most.
+// The blackout comes before anyone finds out, and takes with it what the followers knew to be committed.
+func (l *load) forkAndLosePower() {
+	shard := pick(l.world, l.servers...).shard
+	leader := l.leaderOf(shard)
+	past := leader.snapshot()
+	if past == nil {
+		return
+	}
+	first, second := l.divide(except(l.replicasOf(shard), leader), l.replicas/2)
+	witnessed := l.rand.IntN(3)
+	writeSide := func(absent []*server, isWitnessed bool, payments int) {
+		if !isWitnessed {
+			absent = slices.Concat(absent, l.witnessesOf(shard))
+		}
+		defer l.network.isolate(absent...)()
+		for range payments {
+			l.prober.send(leader, l.transfer(l.prober, l.account(int(shard), accountsPerShard), l.account(int(shard), accountsPerShard+1)), ignore)
+			l.runFor(4*l.latency + 3*l.syncTime + l.pace)
+		}
+	}
+	writeSide(second, witnessed == 0, pick(l.world, 1, 1, 4))
+	leader.resume(past)
+	writeSide(first, witnessed == 1, pick(l.world, 1, 4, 8))
+	for _, s := range l.replicasOf(shard) {
+		s.powerOff()
+		l.soon(300*time.Millisecond, s.start)
+	}
+	l.awaitHealth()
+	l.resumed = nil
+}
+
 // slowDown makes a shard so slow that its leader answers reads without logging an entry for them.
 func (w *world) slowDown(replicas []*server) (undo func()) {
 	slow := func(by time.Duration) {

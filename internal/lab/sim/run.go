@@ -9,6 +9,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/node/history"
 )
 
@@ -27,11 +28,20 @@ const (
 // Forgetting is the first seed, of those below Sealing, that only resumes machines and spoils disks. Such a run is short, and always has witnesses.
 const Forgetting = Sealing / 2
 
+// Forking is the first of those seeds whose every scene is a fork and a blackout.
+const Forking = Forgetting + Forgetting/4
+
 // Exceeding is the first of those seeds that goes beyond the budget of faults instead. It may have no witnesses.
 const Exceeding = Forgetting + Forgetting/2
 
 // Sealing is the first seed whose window is so short that its shards seal their history.
 const Sealing = 1_000_000_000_000_000
+
+// Stalling is the first seed, of those below Upgraded, whose spell is always a pause or a stall, and whose waiters ask seldom.
+const Stalling = Sealing + Sealing/4
+
+// Upgraded is the first seed, of those below Archiving, whose cluster begins on the first release and is upgraded before the faults.
+const Upgraded = Sealing + Sealing/2
 
 // Archiving is the first seed whose shards also have an archive, and drop their segments.
 const Archiving = 2 * Sealing
@@ -83,6 +93,7 @@ func worldOf(seed uint64, trace io.Writer) *world {
 		shape.shards = 2
 		shape.replicas = [...]int{3, 3, 3, 5}[seed%4]
 	}
+	shape.forks = seed >= Forking && seed < Exceeding
 	if seed >= Exceeding && seed < Sealing {
 		shape.exceedsBudget = true
 		shape.shards = 1 + rng.IntN(2)
@@ -90,6 +101,10 @@ func worldOf(seed uint64, trace io.Writer) *world {
 	if kind >= Sealing {
 		shape.limits.Window = time.Duration(300+rng.IntN(3000)) * time.Millisecond
 		shape.limits.SegmentRows = 1 << rng.IntN(9)
+	}
+	shape.stalls = seed >= Stalling && seed < Upgraded
+	if seed >= Upgraded && seed < Archiving {
+		shape.firstRelease = version.Release{Name: "first", Oldest: version.First, Newest: version.First}
 	}
 	if kind >= Archiving {
 		shape.archives = true
@@ -157,6 +172,9 @@ func (w *world) startAll() {
 func (w *world) play() (l *load) {
 	defer w.survive()
 	l = w.begin()
+	if w.firstRelease.Newest == version.First {
+		l.payAndUpgrade()
+	}
 	l.arrange(&call.DeclarePool{OnResource: l.awaitedLock(), Slots: 1, MaxHold: domain.NoMaxHold})
 	w.oracle.termination.start(w.oracle)
 	l.startScheme()
@@ -222,12 +240,14 @@ func (w *world) play() (l *load) {
 		undo()
 		w.awaitRecovery()
 	}
-	if w.replicas > 1 && w.chance(0.25) {
+	if w.stalls {
+		l.spell(n, standstills)
+	} else if w.replicas > 1 && w.chance(0.25) {
 		l.quiet = w.chance(0.5)
 		l.crawl()
 		l.quiet = false
 	} else if w.chance(0.6) {
-		l.spell(n)
+		l.spell(n, spells)
 	}
 	if len(w.holding.held) > 0 {
 		l.stopped = true
@@ -254,7 +274,11 @@ func (l *load) forget(scenes int) {
 		l.awaitHealth()
 	}
 	for range scenes {
-		if l.failure == nil {
+		switch {
+		case l.failure != nil:
+		case l.forks:
+			l.forkAndLosePower()
+		default:
 			pick(l.world, l.resumeAMachine, l.spoilDisks)()
 		}
 	}

@@ -13,11 +13,15 @@ import (
 // waiters keep asking and must keep their places, and payments whose voters are dead must be decided.
 const spellFor = maxVoteTimeout + decideWithin + 2*time.Second
 
-var spells = append([]fault{
+// standstills are the spells in which a leader may keep its term, and apply nothing.
+var standstills = []fault{
 	{"pause of a shard", func(n *nemesis, s *server) func() { return n.pauseAll(n.replicasOf(s.shard)) }},
 	{"pause everywhere", func(n *nemesis, _ *server) func() { return n.pauseAll(n.hosts) }},
 	{"stall of a disk", func(n *nemesis, s *server) func() { return n.stallAll(only(s)) }},
 	{"stall of a shard's disks", func(n *nemesis, s *server) func() { return n.stallAll(n.replicasOf(s.shard)) }},
+}
+
+var spells = slices.Concat(standstills, []fault{
 	{"crawling disk", (*nemesis).crawlingDisk},
 	{"crawling paths", (*nemesis).crawlingPaths},
 	{"partial partitions", (*nemesis).partialPartitions},
@@ -25,10 +29,10 @@ var spells = append([]fault{
 	{"partition from another shard", func(n *nemesis, s *server) func() {
 		return n.network.partition(only(s), n.replicasOf(n.victim().shard))
 	}},
-}, lasting...)
+}, lasting)
 
 // spell is quiet in most runs: nothing else then happens, so no traffic reveals the fault or hides it.
-func (l *load) spell(n *nemesis) {
+func (l *load) spell(n *nemesis, from []fault) {
 	l.quiet = l.chance(0.75)
 	over := l.keepWaiting()
 	l.runFor(pick(l.world, 300*time.Millisecond, 4*time.Second))
@@ -37,7 +41,7 @@ func (l *load) spell(n *nemesis) {
 	}
 	l.runFor(100 * time.Millisecond)
 
-	f, s := pick(l.world, spells...), n.soleVictim(n.victim())
+	f, s := pick(l.world, from...), n.soleVictim(n.victim())
 	l.note("SPELL: %s at %v, quiet: %v", f.name, s, l.quiet)
 	l.counts["spell: "+f.name]++
 	undo := f.do(n, s)
@@ -64,7 +68,10 @@ func (l *load) awaitedLock() call.OnResource {
 	return on(domain.Resource{Owner: l.prober.id.Member(), Name: "awaited"})
 }
 
-// keepWaiting queues terminals for a lock. Until over is called, each asks at every door of its shard once a second, and one that has it renews it.
+// seldom is half of a waiter's grace. A waiter that asks only so often may have no call waiting at the leader when an outage ends.
+const seldom = 3 * time.Second
+
+// keepWaiting queues terminals for a lock. Until over is called, each asks at every door of its shard once a second or seldom, and one that has it renews it.
 func (l *load) keepWaiting() (over func()) {
 	lock, stopped := l.awaitedLock(), false
 	doors := l.replicasOf(l.topology.ShardOfResource(lock.Resource))
@@ -84,7 +91,11 @@ func (l *load) keepWaiting() (over func()) {
 			for _, door := range doors {
 				t.send(door, next, hear)
 			}
-			l.after(time.Second, ask)
+			if _, waits := next.(*call.Await); waits && l.stalls {
+				l.after(seldom, ask)
+			} else {
+				l.after(time.Second, ask)
+			}
 		}
 		t.insist(&call.Acquire{OnResource: lock, Ticket: ticket, TTL: maxLease, WaitLimit: time.Hour}, 3, hear)
 		l.soon(time.Second, ask)

@@ -22,6 +22,25 @@ func (s *server) install(release version.Release) {
 	}
 }
 
+// payAndUpgrade leaves postings of the first release, which has no index of references, and then moves the cluster to this one.
+func (l *load) payAndUpgrade() {
+	for range 40 {
+		t := l.anyone()
+		pay := l.transfer(t, l.account(l.rand.IntN(l.shards), 0), l.account(l.rand.IntN(l.shards), 1))
+		pay.Terms.Remittance = domain.Purpose{Reference: l.orderNumber()}.Remittance()
+		t.await(pay)
+	}
+	l.firstRelease = version.This
+	for _, s := range l.hosts {
+		s.install(version.This)
+	}
+	l.awaitRecovery()
+	l.runFor(time.Second) // so that each leader hears of every server's release
+	for shard := range domain.ShardID(l.shards) {
+		l.arrange(&call.Upgrade{OnShard: call.OnShard{To: shard}, Version: version.This.Newest})
+	}
+}
+
 // upgrade installs the next release everywhere, in any order, and tries to finish the upgrade before, during and after that.
 func (n *nemesis) upgrade(*server) func() {
 	for _, s := range n.hosts {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/ledger"
 	"github.com/tollgate-clearing/tollgate/internal/shard/past"
@@ -71,6 +72,39 @@ func TestALookUpByReferenceFindsEachPostingAndReadsFewOthers(t *testing.T) {
 		}
 		if read := l.disk.reads[rows.Postings]; !caller.Operator() && read > len(want) {
 			t.Errorf("%v read %d pages to find %d postings", caller, read, len(want))
+		}
+	}
+}
+
+// Version 1 kept no index of references, so a look-up reads each of its postings, whoever owns it.
+func TestALookUpAmongUnindexedPostingsGivesOnlyTheCallers(t *testing.T) {
+	l := newLongLifeAt(t, version.First)
+	l.shard.Limits.SegmentRows = 4 * ledger.SpanSize
+	const payments = ledger.BlockSize + 1
+	var calls []call.Call
+	for n := range uint64(payments) {
+		c := shardtest.Transfer(payer, n+1, 1, 3, 1)
+		pay := c.Request.(*call.Pay)
+		pay.ID.Time = domain.IDTime(0).Add(time.Second)
+		pay.Terms.Remittance = domain.Purpose{Reference: "order 7"}.Remittance()
+		calls = append(calls, c)
+	}
+	l.second(calls...)
+	l.rules = version.This.Newest
+	l.second()
+
+	reader := past.Reader{Topology: l.shard.Topology, Recent: l.shard.Ledger.Recent(), Rows: l.disk}
+	for member, want := range map[domain.MemberID]int{1: payments, 2: payments, 3: 0} {
+		request := &call.Feed{Limit: 2 * payments, Search: domain.Search{Reference: "order 7"}}
+		answer, err := reader.Answer(call.Call{Caller: domain.Terminal(member, 1), Request: request}, &call.InHistory{Through: reader.Recent.Count})
+		if err != nil {
+			t.Fatal(err)
+		}
+		got := answer.(*domain.Postings).Postings
+		if i := slices.IndexFunc(got, func(p domain.Posting) bool { return p.Owner != member }); i >= 0 {
+			t.Errorf("member %d was shown %+v", member, got[i])
+		} else if len(got) != want {
+			t.Errorf("member %d found %d postings, and has %d", member, len(got), want)
 		}
 	}
 }

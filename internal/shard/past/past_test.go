@@ -22,6 +22,7 @@ type longLife struct {
 	past.Segments
 	*testing.T
 	shard    *shard.Shard
+	rules    version.Number // of the next entry
 	disk     countingDisk
 	now      time.Duration
 	wall     domain.WallTime
@@ -40,8 +41,10 @@ func (d countingDisk) Get(key []byte) []byte {
 	return d.Memory.Get(key)
 }
 
-func newLongLife(t *testing.T) *longLife {
-	l := &longLife{T: t, disk: countingDisk{rows.Memory{}, map[rows.Table]int{}}}
+func newLongLife(t *testing.T) *longLife { return newLongLifeAt(t, version.This.Newest) }
+
+func newLongLifeAt(t *testing.T, rules version.Number) *longLife {
+	l := &longLife{T: t, rules: rules, disk: countingDisk{rows.Memory{}, map[rows.Table]int{}}}
 	l.shard = shard.Load(0, domain.NewTopology([]domain.ShardID{0}), l.disk)
 	limits := domain.DefaultLimits().Shard
 	limits.Window, limits.SegmentRows, limits.MaxVoteTimeout = time.Second, 1, time.Hour
@@ -49,7 +52,7 @@ func newLongLife(t *testing.T) *longLife {
 		{First: 1, Count: 2, AccountSettings: shardtest.Euros(1, 1e9)},
 		{First: 3, Count: 1, AccountSettings: shardtest.Euros(2, 0)},
 	}}
-	l.shard.Apply(&shard.Entry{Version: version.This.Newest, Limits: &limits, Calls: []call.Call{{Caller: shardtest.Operator, Request: open}}})
+	l.shard.Apply(&shard.Entry{Version: l.rules, Limits: &limits, Calls: []call.Call{{Caller: shardtest.Operator, Request: open}}})
 	return l
 }
 
@@ -72,7 +75,7 @@ func capture(id domain.PaymentID) call.Call {
 // second seals the segment that has been begun, and logs some calls.
 func (l *longLife) second(calls ...call.Call) {
 	l.now += time.Second
-	e := &shard.Entry{Version: version.This.Newest, Stamp: domain.Stamp{Lease: domain.LeaseTime(l.now), Wall: l.wall}, IDClock: domain.IDTime(0).Add(l.now), Calls: calls}
+	e := &shard.Entry{Version: l.rules, Stamp: domain.Stamp{Lease: domain.LeaseTime(l.now), Wall: l.wall}, IDClock: domain.IDTime(0).Add(l.now), Calls: calls}
 	if k := &l.shard.Catalogue; k.Begun.Number > k.Sealed.Number {
 		e.Seal = &shard.Sealing{Seal: k.Begun.Seal()}
 		its := shard.RowsBetween(k.Sealed, k.Begun)
