@@ -24,9 +24,8 @@ type terminationRules struct {
 	pathTroubledAt map[[2]domain.MachineID]time.Duration
 	// A witness answers whatever its server's replica is doing, so it has fewer troubles.
 	witnessTroubledAt map[*server]time.Duration
-	// blankAt is when a witness was last blank beside one that could not answer. It then elects nobody.
-	blankAt map[witnessOf]time.Duration
-	seen    map[*server]*process
+	blanks            map[witnessOf]blankWitness
+	seen              map[*server]*process
 }
 
 type witnessOf struct {
@@ -34,12 +33,24 @@ type witnessOf struct {
 	shard domain.ShardID
 }
 
+// A blankWitness is what the rules know of a witness's blank records. journal/bugs/majority-needs-its-witnesses.md says why one may be excused.
+type blankWitness struct {
+	// seenAt is when it was last blank, and excusedAt when it last counted towards no majority for that.
+	seenAt, excusedAt time.Duration
+	// The rest is about the present record.
+	nonce uint64
+	// reachedSince is since when it has been blank, and in reach of a leader.
+	reachedSince time.Duration
+	// overdue means that its shard has had the time to fill it, so that it is excused no longer.
+	overdue bool
+}
+
 func (r *terminationRules) start(o *oracle) {
 	r.oracle = o
 	r.troubledAt = map[[2]*server]time.Duration{}
 	r.pathTroubledAt = map[[2]domain.MachineID]time.Duration{}
 	r.witnessTroubledAt = map[*server]time.Duration{}
-	r.blankAt = map[witnessOf]time.Duration{}
+	r.blanks = map[witnessOf]blankWitness{}
 	r.seen = map[*server]*process{}
 	r.look()
 }
@@ -55,9 +66,7 @@ func (r *terminationRules) look() {
 			r.witnessTroubledAt[s] = w.now
 		}
 		for _, shard := range s.witnessed() {
-			if s.blank(shard) && count(w.witnessesOf(shard), (*server).works) < w.replicas {
-				r.blankAt[witnessOf{s, shard}] = w.now
-			}
+			r.lookAtRecord(witnessOf{s, shard})
 		}
 		r.seen[s] = s.process
 		for _, other := range except(w.replicasOf(s.shard), s) {
@@ -76,6 +85,34 @@ func (r *terminationRules) look() {
 		r.check(p)
 	}
 }
+
+// lookAtRecord excuses a blank witness beside a silent one, unless a quorum without it has been sound for long enough to fill its record.
+func (r *terminationRules) lookAtRecord(witness witnessOf) {
+	w, b := r.world, r.blanks[witness]
+	if !witness.blank(witness.shard) {
+		r.blanks[witness] = blankWitness{seenAt: b.seenAt, excusedAt: b.excusedAt}
+		return
+	}
+	if nonce := witness.process.core.Witness.Testimony(witness.shard).Nonce; nonce != b.nonce {
+		b = blankWitness{excusedAt: b.excusedAt, nonce: nonce, reachedSince: w.now}
+	}
+	b.seenAt = w.now
+	if leader := w.leaderOf(witness.shard); leader != nil {
+		b.reachedSince = max(b.reachedSince, r.witnessTroubledAt[witness.server], r.troubled(leader, witness.server), r.troubled(witness.server, leader))
+	} else {
+		b.reachedSince = w.now
+	}
+	if !b.overdue && w.now > b.reachedSince+decideWithin {
+		b.overdue = w.now > r.quorumSince(witness.shard, blankWitness.lastSeen)+decideWithin
+	}
+	if !b.overdue && count(w.witnessesOf(witness.shard), (*server).works) < w.replicas {
+		b.excusedAt = w.now
+	}
+	r.blanks[witness] = b
+}
+
+func (b blankWitness) lastSeen() time.Duration    { return b.seenAt }
+func (b blankWitness) lastExcused() time.Duration { return b.excusedAt }
 
 // troubled returns when one server was last unable to work with another.
 func (r *terminationRules) troubled(from, to *server) time.Duration {
@@ -142,7 +179,7 @@ func (r *terminationRules) check(p *payment) {
 	if w.now <= due+decideWithin {
 		return
 	}
-	sound, lacks := r.quorumSince(t.Self), "undecided"
+	sound, lacks := r.quorumSince(t.Self, blankWitness.lastExcused), "undecided"
 	if p.outcome.State == domain.Committed {
 		sound, lacks = r.soundSince(w.groups(), nil), "not on every shard"
 	}
@@ -156,7 +193,8 @@ func (r *terminationRules) check(p *payment) {
 }
 
 // quorumSince is soundSince for what one shard needs: one replica more than a majority, or a majority that reaches most of its witnesses.
-func (r *terminationRules) quorumSince(shard domain.ShardID) time.Duration {
+// A witness that has been blank counts from the time that countsFrom gives.
+func (r *terminationRules) quorumSince(shard domain.ShardID, countsFrom func(blankWitness) time.Duration) time.Duration {
 	w := r.world
 	if !w.hasWitnesses() {
 		return r.soundSince([][]*server{w.replicasOf(shard)}, nil)
@@ -168,7 +206,7 @@ func (r *terminationRules) quorumSince(shard domain.ShardID) time.Duration {
 	for _, replicas := range subsets(w.replicasOf(shard), w.majority()) {
 		var reached []time.Duration
 		for _, witness := range w.witnessesOf(shard) {
-			since := max(r.witnessTroubledAt[witness], r.blankAt[witnessOf{witness, shard}])
+			since := max(r.witnessTroubledAt[witness], countsFrom(r.blanks[witnessOf{witness, shard}]))
 			for _, s := range replicas {
 				since = max(since, r.troubled(s, witness), r.troubled(witness, s))
 			}
