@@ -140,6 +140,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [power-cut-while-a-compaction-waits](power-cut-while-a-compaction-waits.md) | refuted | `TestAPowerCutLosesNoEntryWhileACompactionIsPutOff` |
 | [practice-in-the-live-place-becomes-real](practice-in-the-live-place-becomes-real.md) | fixed | `TestAPracticeNeitherSharesNorMarksThePlaceOfAClusterThatIsDown` |
 | [proxys-page-passes-for-an-empty-listing](proxys-page-passes-for-an-empty-listing.md) | fixed | `TestAProxysPageIsNoAnswerOfTheStore` |
+| [read-only-mirror-hides-the-first-place](read-only-mirror-hides-the-first-place.md) | fixed | `TestATakeoverFromAMirrorThatIsOnlyReadKeepsOrNamesWhatTheFirstPlaceHas` |
 | [recover-marks-without-looking-again](recover-marks-without-looking-again.md) | fixed | `TestWhatTheOldServersShipDuringARestoreIsKept` |
 | [recover-takes-expired-servers-for-stopped](recover-takes-expired-servers-for-stopped.md) | fixed | `TestRecoverTakesNoServerThatTakesConnectionsForStopped` |
 | [regrown-grandchild-is-a-copy-of-its-forebear](regrown-grandchild-is-a-copy-of-its-forebear.md) | fixed | `TestARestoredClusterThatHasGrownIsSentToRecover` |
@@ -263,6 +264,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [export-skips-missing-segment](export-skips-missing-segment.md) | fixed | `TestAnExportOfAReplicasFolderRefusesAGap` |
 | [export-takes-a-wrong-shard](export-takes-a-wrong-shard.md) | fixed | `TestAnExportRefusesTheWrongShard` |
 | [export-to-an-older-folder-drops-postings](export-to-an-older-folder-drops-postings.md) | fixed | `TestPostingsThatBothHalvesSealAreExportedOnceAndAsSoonAsEitherHas` |
+| [failover-had-violations-of-unknown-kind](failover-had-violations-of-unknown-kind.md) | open, as a suspect | `TestATemporaryHistoryIsKeptOnlyIfItHasViolations` |
 | [feed-cursor-after-restore](feed-cursor-after-restore.md) | fixed | `TestACursorHoldsAcrossARestoreOnlyWithinTheBackup` |
 | [file-of-accounts-cut-at-a-comma](file-of-accounts-cut-at-a-comma.md) | fixed | `TestAFileThatMayMeanSomethingElseIsRefused` |
 | [find-believes-strangers-account](find-believes-strangers-account.md) | fixed | `TestFindIsNotFooledByAnUnaskedDelegation` |
@@ -398,7 +400,9 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [status-cut-short-calls-every-server-down](status-cut-short-calls-every-server-down.md) | fixed | `TestAShortStatusBlamesOnlyTheServerThatIsSilent` |
 | [status-ignores-another-shards-hole](status-ignores-another-shards-hole.md) | fixed | `TestABaseAfterAHoleCountsOnlyOnceEveryShardReachesIt` |
 | [status-misses-dead-shard](status-misses-dead-shard.md) | fixed | `TestADeadLastShardIsNotLeftOutInSilence` |
+| [status-takes-a-handover-for-an-outage](status-takes-a-handover-for-an-outage.md) | fixed | `TestStatusWaitsForAnElectionAndForNothingElse` |
 | [stray-quote-swallows-payroll-lines](stray-quote-swallows-payroll-lines.md) | fixed | `TestNoRowIsLeftOutInSilence` |
+| [stream-calls-a-lost-commit-aborted](stream-calls-a-lost-commit-aborted.md) | fixed | `TestAFollowerWaitsForTheLogsThatItIsToPass` |
 | [stream-of-a-replaced-cluster-says-nothing](stream-of-a-replaced-cluster-says-nothing.md) | fixed | `TestTheEndOfAReplacedClustersLogsIsNotTakenForThePresent` |
 | [totals-paid-after-a-failed-reservation](totals-paid-after-a-failed-reservation.md) | fixed | `TestARowOfTotalsIsRefusedIfNoEarlierRunGotItsReservation` |
 | [two-banks-pay-a-stranger](two-banks-pay-a-stranger.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
@@ -475,6 +479,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [restore-forgets-the-enrolled](restore-forgets-the-enrolled.md) | fixed | `TestARotationAfterARestoreKeepsThoseEnrolledBeforeIt` |
 | [restore-ignores-encrypt-to](restore-ignores-encrypt-to.md) | fixed | `TestAnInterruptedRecoveryGoesOnAndNoFlagIsDropped` |
 | [retired-key-stays-in-a-draft](retired-key-stays-in-a-draft.md) | fixed | `TestARetiredKeyIsDestroyedWithItsDrafts` |
+| [returning-server-ships-in-the-clear](returning-server-ships-in-the-clear.md) | fixed | `TestAServerShipsNothingInTheClearOnceItHasHeardOfKeys` |
 | [revocation-lost-with-its-disks](revocation-lost-with-its-disks.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestARevocationOutlastsEveryDiskThatHadIt` |
 | [revocations-at-once-miss-the-bundles](revocations-at-once-miss-the-bundles.md) | fixed | `TestRevocationsAtOnceReachEveryBundle` |
 | [revoke-notes-it-in-the-replaced-folder](revoke-notes-it-in-the-replaced-folder.md) | fixed | `TestNoCommandTakesTheFolderOfAReplacedCluster` |
@@ -581,6 +586,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [nested-lock-waits-after-a-move](nested-lock-waits-after-a-move.md) | fixed | `TestANestedLockIsRefusedThoughTheFirstServerHasMoved` |
 | [no-generation-to-admit](no-generation-to-admit.md) | fixed | `TestTerminalsCanBeLetInAmongTheLastGenerations` |
 | [node-calls-that-share-a-signal-lose-the-lease](node-calls-that-share-a-signal-lose-the-lease.md) | fixed | see the entry |
+| [node-error-method-kills-the-voter](node-error-method-kills-the-voter.md) | fixed | see the entry |
 | [node-waiter-that-closes-keeps-its-place](node-waiter-that-closes-keeps-its-place.md) | fixed | see the entry |
 | [old-machine-returns-after-a-move](old-machine-returns-after-a-move.md) | fixed | `TestAMovedServerCountsThoughItsOldMachineHasReturned` |
 | [old-machine-with-the-new-file](old-machine-with-the-new-file.md) | fixed | `TestAMovedServerCountsThoughItsOldMachineHasTheNewClusterFile` |
@@ -660,6 +666,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [backup-before-finish-destroys-the-way-back](backup-before-finish-destroys-the-way-back.md) | fixed | `TestAManifestIsNeverCalledDamagedForItsVersion` |
 | [backup-by-hand-blocks-recover](backup-by-hand-blocks-recover.md) | fixed | `TestABackupByHandWithAnotherKeyBlocksNoEarlierPoint` |
 | [backup-by-hand-ends-a-young-cursor](backup-by-hand-ends-a-young-cursor.md) | fixed | `TestABackupByHandTakesThePlaceOfNoScheduledOne` |
+| [backups-by-hand-stall-the-stream](backups-by-hand-stall-the-stream.md) | fixed | `TestABackupByHandTakesThePlaceOfNoScheduledOne` |
 | [backups-by-hand-stop-all-expiry](backups-by-hand-stop-all-expiry.md) | fixed | `TestABackupByHandTakesThePlaceOfNoScheduledOne` |
 | [bank-gateway-holds-up-a-rotation](bank-gateway-holds-up-a-rotation.md) | fixed | `TestABanksGatewayTakesUpItsRenewedCertificate` |
 | [barred-waiter-still-ends-the-holders-job](barred-waiter-still-ends-the-holders-job.md) | open | [its script](../../internal/lab/bugs/testdata/barred-waiter-still-ends-the-holders-job/run) |
