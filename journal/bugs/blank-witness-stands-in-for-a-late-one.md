@@ -10,4 +10,4 @@
 
 **Test.** `TestNoMixOfVotersWithinTheBudgetForgetsAConfirmedEntry` and `TestABlankWitnessStandsInForNoOther`.
 
-**Cost.** Such a shard waits for the late witness. If two replicas are resumed with their memory instead, all three still elect one without it: see [machine-restored-with-its-memory](machine-restored-with-its-memory.md).
+**Cost.** Such a shard waits for the late witness, [as it must](majority-needs-its-witnesses.md#a-blank-witness-beside-a-silent-one). If two replicas are resumed with their memory instead, all three still elect one without it: see [machine-restored-with-its-memory](machine-restored-with-its-memory.md).

@@ -18,3 +18,14 @@ func TestAMajorityGoesOnWithoutItsWitnesses(t *testing.T) {
 	}
 	s.within(5*time.Second, "there is a leader", func() bool { return s.leaderOf(0) != nil })
 }
+
+func TestAMajorityGoesOnBesideTwoBlankWitnesses(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, calm(2, 3))
+	witnesses := s.witnessesOf(0)
+	s.leaderOf(0).kill()
+	witnesses[0].kill()
+	s.restartOn(witnesses[1], nil)
+	s.restartOn(witnesses[2], nil)
+	s.within(5*time.Second, "there is a leader", func() bool { return s.leaderOf(0) != nil })
+}
