@@ -47,3 +47,5 @@ The excuse now ends, for that record, once a quorum without blank witnesses has 
 - The time after a vouch. `TestABlankWitnessStandsInForNoOther` checks that the witness counts then.
 
 **What is proved and not excused.** A witness that runs but is cut off is not taken for silent, as at 71c58930. A seed that kept one so for 5 s, beside a blank one and a missing replica, would fail though the shard must wait.
+
+With the narrower excuse, none failed of 327 seeds that forget, from 500000777000000, or of 46 ordinary ones with their twins, from 777000000. In those 46 the excuse was counted, and it never ended.
