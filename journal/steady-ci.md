@@ -211,7 +211,7 @@ Three were faults of the system: [two](bugs/remembered-blank-witnesses-make-a-ma
 |---|---|---|
 | 1 | Took holders' order of arrival for their order of grant | A correction |
 | 4 | Gave no vouch after a fork that cost two logs, though the shard named it | Less strict, so it was undone. [The shard now heals](bugs/fork-that-costs-two-logs-needs-a-vouch.md) |
-| 1 | Counted a blank witness towards a majority while another was silent | Less strict, and as the protocol has it. The changelog says so |
+| 1 | Counted a blank witness towards a majority while another was silent | Less strict. [The old check cannot be kept](bugs/majority-needs-its-witnesses.md#a-blank-witness-beside-a-silent-one), and the excuse has since been narrowed |
 
 ## The run at 29b148ee
 
@@ -267,7 +267,7 @@ The simulator took 1,575 s of the 1,800 that the README's command gave a package
 | `beaten-fork-kept`, `silent-in-a-pause` | Their tests caught them. No seed had when the searches were stopped, after over 30 and 20 minutes of processor time |
 | `endless-handover`, `look-up-ignores-the-owner` | They name no test, and no seed had caught them when their searches were stopped, after 35 minutes of processor time. Nor had a second search from seed 200, after 10 minutes on seven cores |
 
-Those searches may take 2,000 seeds, so none ran to its end. Each needs a new first seed, or a scripted test.
+Those searches may take 2,000 seeds, so none ran to its end. [Seeds now catch each](bugs/seeds-miss-four-planted-bugs.md).
 
 **Fresh seeds.** None of 2,412 failed, where 10,000 were the aim: 1,034 at `1a5e799a`, 626 at `24a52a7d`, 594 at `f80f53ad` and 158 at `eafbfd24`. An ordinary seed and its twin take about 14 core-seconds, and one that forgets 6.
 Run at idle priority beside other work, the long checks got almost no time for an hour. They need the machine to themselves.
@@ -290,13 +290,15 @@ Tests then ran five times each on cores that were withheld for 40% of the time, 
 | Under the detector: `TestLockLeavesNothing…`; `TestDemo` by itself | 5 of 5 each | `TestDemo` failed its one run in the crowd. **Not traced** |
 | `TestAGatewayThatIsOfferedThrice…`, at `3733f8fe` | 4 of 5 | **Not traced.** 118 payments failed after the storm. [A voter's pause](bugs/paused-voter-commits-nothing-in-a-storm.md) has since been mended |
 | Its case `processor`, with a traced leader | 24 of 30 | All six were in the slow syncs |
-| `TestAFloodOfHealthWatchesFailsNoHonestPayment` | 6 of 12 | **Not traced.** Two were in the slow syncs. In four, 1 to 43 honest payments failed on saturated cores |
+| `TestAFloodOfHealthWatchesFailsNoHonestPayment` | 6 of 12 | **Not traced.** Two were in the slow syncs. In four, 1 to 43 honest payments failed on saturated cores. Once the drill could say why, it passed 4 of 4, on a disk in memory |
 | Drills `dead-waiters`, `hot-account`, `repair`, `grow`, `melee` and `pools` | 5 of 5 each | |
 | The new and changed tests of `client` and `internal/server`; the new ones of `ops/salvage`, `lab/released` and `server/door`; six smaller packages | 5 of 5 each | |
 
 **Not shaken:** the changed tests of `ops/salvage`, the older ones of `cmd/tollgate` and `lab/released`, the other drills, `lab/attack`, `lab/bench`, and nearly all tests under the detector.
 
 **By reading,** these take a step for granted, and were not seen to fail. `testdata/operating.txt` looks once at who leads. `TestTheAnswersInTheLogsBindARestoreToAnEarlierTime` needs two payments within 2 s. `TestAShardThatKnowsOfALossIsKeptAndClaimsNoTime` sleeps for its loss to be logged. `TestAClientThatClosesLeavesOnlyLeasesThatDoNotRenew` looks once after a wait of 1 s.
+
+Tests were replaced in `drill grow`, the Node client and the stream, and the transcripts' helpers changed. A model that wrote none of those read each, and found none less strict in CI.
 
 ### The tests of 71c58930
 
@@ -316,3 +318,5 @@ Two kept their names and demand something else: the gateway's storm, whose yards
 
 We had put the README's command's time-out down to slow tests. But on a machine with no other programs, sixteen tests of the command each waited minutes for a `jq` that was not there, and the tutorial needed `curl`. They are now skipped there, and CI skips none.
 In that run `hot-account` also crawled, as [it has before](#two-hundred-waiters-on-starved-cores), while the disk's syncs were slow.
+A second run, on a disk in memory, took 47 minutes, and `hot-account` passed. Two tests of the command failed because they were skipped with work under way, and now ask for their program first. `lab/released` failed for a limit on `keep_for`, which was taken back.
+Every other package passed. **The whole command has not passed in one run.**

@@ -44,6 +44,13 @@ Version 3's fixes were timed in turn with the release before them, on one 32-cor
 
 The peak's first run of `62de3b6` waited 117 core-seconds for its host. By the medians, a payment now waits a third longer, and takes 5% more processor time. Between distant sites, [that wait costs far more](witnesses-lag-100-ms.md).
 
+The fixes since `3733f8fe` cost nothing that the peak shows. It ran for 20 s in turns, with `--machines 6 --doors 32 --window 10s`, on one 32-core machine that ran nothing else. No clean payment failed. The first run waited 35 core-seconds for its host.
+
+| Three runs each | p50, ms | p99 in the worst 10 s, ms | Servers' µs for a commit |
+|---|---|---|---|
+| `3733f8fe` | 49; 40; 38 | 121; 77; 82 | 409; 428; 428 |
+| `b691ce73`, with all but the last few | 42; 40; 36 | 74; 70; 66 | 426; 431; 422 |
+
 **Availability.**
 
 - A restored cluster serves almost nothing [until it is activated](committed-then-expired.md), keeps earlier terminals out [until the revocations are repeated](revoked-keys-return-after-restore.md), and [grants no lease](lease-granted-twice-across-a-restore.md) for `max_lease` after that.
@@ -833,6 +840,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [same-point-cannot-be-restored-after-a-grow](same-point-cannot-be-restored-after-a-grow.md) | fixed | `TestAGrownClusterGoesBackToItsRestoredPointAsANewOne` |
 | [saved-up-deadlines](saved-up-deadlines.md) | fixed | `TestMembersTakeTurnsAtExpiring` |
 | [second-raise-pays-a-moved-fee-again](second-raise-pays-a-moved-fee-again.md) | open | [its script](../../internal/lab/bugs/testdata/second-raise-pays-a-moved-fee-again/run) |
+| [seeds-miss-four-planted-bugs](seeds-miss-four-planted-bugs.md) | fixed | `TestALookUpAmongUnindexedPostingsGivesOnlyTheCallers` |
 | [settlement-of-many-members-times-out](settlement-of-many-members-times-out.md) | open | [its script](../../internal/lab/bugs/testdata/settlement-of-many-members-times-out/run) |
 | [shell-under-a-lock-keeps-the-terminal](shell-under-a-lock-keeps-the-terminal.md) | fixed | `TestAShellUnderALockGivesTheTerminalBack` |
 | [short-lease-crowd-costs-two-leases](short-lease-crowd-costs-two-leases.md) | fixed | `TestADeadCrowdCostsOneGracePeriodWhateverLeasesItAskedFor` |
@@ -943,10 +951,29 @@ The first search also left forty suspicions that had no test.
 
 The second search, of `62de3b6`, left 47 more. [One table](known.md) settles those, and every fault that the journal and the manual admitted then.
 
+## Fixes that no tester has tried
+
+Each has its own test. Nobody else has tried to break it on real processes.
+
+- **Leaders:** paused-voter-commits-nothing-in-a-storm, repeated-acquire-is-told-a-place-and-dropped.
+- **Moves:** move-takes-a-late-answer-for-an-outage, move-before-an-election-moves-nothing, read-only-bundle-revives-a-moved-seat, repair-bounces-a-slow-replica.
+- **Restores:** timed-out-hold-returns-after-a-restore, listed-capture-takes-the-voided-rest, order-of-two-lives-is-paid-twice, read-only-mirror-hides-the-first-place, root-that-writes-first-keeps-the-place, damaged-mark-counts-as-absent.
+- **Backups and the stream:** returning-server-ships-in-the-clear, other-endpoint-passes-for-one-place, backups-by-hand-stall-the-stream, stream-calls-a-lost-commit-aborted.
+- **Payrolls:** payroll-pays-u-s-dollars-as-canadian, payroll-cuts-an-amount-before-other-words, payroll-in-cents-is-paid-in-euros.
+- **Only read by a tester:** slow-bucket-hides-running-servers, proxys-page-passes-for-an-empty-listing, unreadable-disk-is-left-out-of-a-recovery, bucket-error-page-makes-servers-seem-down, slow-answer-fails-every-upload, edited-data-marks-a-live-folder, verify-passes-an-older-damaged-backup, verify-calls-a-half-plain-place-encrypted, changes-refuses-a-new-clusters-place, failed-write-back-is-forgotten, begun-payroll-is-refused-after-the-upgrade.
+
 ## Leads that nobody has followed
 
 Testers and developers suspected these, mostly from reading, and had no time to try them.
 
+- After a second restore, a payment that was `lost` and then made under a new id is listed beside that. With no reference that is paid once, repeating both pays twice.
+- A payroll is interrupted, its reservation is voided, and the cluster is restored. Its unpaid lines then become `lost`, and no run pays them. That was seen. An abort that a restore binds also loses its code, culprit and terms.
+- The stream: lines that restate a restore are dated before earlier `progress` lines, which was seen. A made-up cursor may be accepted. `--since` may print `undone` for lines that it never gave. It ends in silence if a successor has backed up only some shards to the old place.
+- `grow` splits during an unfinished upgrade. A failed expiry is not tried again before the next backup. `backup verify` does not notice that an older log is missing. A server that missed a new `backups.address` needs a second restart.
+- Other commands than `move` take an unknown version for one before 4. `machine remove` waits for ever if another server is dead. Moving a whole site that `leader_sites` names keeps its last server out until `publish`.
+- An operator's act is synced on the replica's goroutine, so a slow disk may cost the leader an election. `end-lease` with an unknown token exits with 0. A gRPC batch that is full of details may pass 4 MiB.
+- Once, a rotation waited 100 s for an operator's connection that injected resets had probably left half open.
+- Payrolls with the title "Sterling Ltd" or "PHP team", or with a department "CAD", are refused as if they named a currency.
 - Repeated elections restart the grace of dead waiters, as leases.md says. The simulator's leases are too short to reach the acceptance of a grant.
 - On overloaded cores, waiters were dropped during a cut in three runs, and not when those were repeated. That may be [a waiter that leaves a sound door](dead-waiter-keeps-a-lock-for-an-outage.md).
 - Two operators can share one cut. Once one has released it, it may be evicted first, and the other's audit then exits with 4.
