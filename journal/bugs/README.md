@@ -636,6 +636,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [slow-syncs-begin-with-an-election](slow-syncs-begin-with-an-election.md) | fixed | `TestDisksThatTurnSlowOneAfterAnotherDoNotStopAShard` |
 | [slow-syncs-endless-elections](slow-syncs-endless-elections.md) | partly fixed; the rest is [slow-election-misses-the-deadline](slow-election-misses-the-deadline.md) | `TestAShardWhoseMajoritySyncsSlowlyStillDecides` |
 | [slowest-disk-keeps-the-lead](slowest-disk-keeps-the-lead.md) | fixed | `TestALeaderWhoseDiskIsFarTheSlowestHandsOver` |
+| [snapshot-outlasts-a-deadline](snapshot-outlasts-a-deadline.md) | open | `TestAMajorityWhoseFollowerNeedsASnapshotDecidesInTime` |
 | [stale-marker-stops-shard](stale-marker-stops-shard.md) | fixed | `TestStaleMarker…` |
 | [stalled-listing-ends-backups](stalled-listing-ends-backups.md) | fixed | `TestAListingThatStallsGoesOnFromWhereItWasOrFails` |
 | [stalled-log-stops-door-timers](stalled-log-stops-door-timers.md) | fixed | `TestADoorWhoseLogHasStalledStillAnswersInTime` |
