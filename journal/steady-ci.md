@@ -320,3 +320,8 @@ We had put the README's command's time-out down to slow tests. But on a machine 
 In that run `hot-account` also crawled, as [it has before](#two-hundred-waiters-on-starved-cores), while the disk's syncs were slow.
 A second run, on a disk in memory, took 47 minutes, and `hot-account` passed. Two tests of the command failed because they were skipped with work under way, and now ask for their program first. `lab/released` failed for a limit on `keep_for`, which was taken back.
 Every other package passed. **The whole command has not passed in one run.**
+
+### The run at d3fc811b
+
+On a fresh clone and 26 cores, every job that can fail passed at the first try, in 3,121 s. The expected failures that follow were stopped. Seeds and other work ran beside it on the same processors, and at one look the host was withholding 21% of their time.
+`test` took 1,004 s, and no job's mean sync was over 5 ms once the builds had ended.
