@@ -325,3 +325,17 @@ Every other package passed. **The whole command has not passed in one run.**
 
 On a fresh clone and 26 cores, every job that can fail passed at the first try, in 3,121 s. The expected failures that follow were stopped. Seeds and other work ran beside it on the same processors, and at one look the host was withholding 21% of their time.
 `test` took 1,004 s, and no job's mean sync was over 5 ms once the builds had ended.
+
+## The run at f1c68fb3
+
+`CI=true bash .ci/run` on a fresh clone, on 32 idle cores with Go's build cache
+warm, passed all 253 jobs at the first try in 2,278 s. The jobs that can fail
+had ended by about 2,078 s, and `test` took 672 s.
+
+Of 66 expected failures, 63 failed. Three passed this time:
+burst-makes-answers-late, fenced-batch-loses-its-own-lease and
+slow-door-reconnect-storm.
+
+Of 1,051 fresh seeds at that commit, none failed: 234 ordinary, 623 that forget
+and 194 that split. Of 1,967 at b691ce73, one failed, which is the known issue
+snapshot-outlasts-a-deadline.
