@@ -25,14 +25,19 @@ func (s *story) play(lines ...string) {
 	s.t.Helper()
 	for _, line := range lines {
 		command, want, _ := strings.Cut(line, " => ")
-		name, args, err := datadriven.ParseLine(command)
-		s.line = &datadriven.TestData{Cmd: name, CmdArgs: args}
-		s.must(err)
-		if got := s.run(); !strings.Contains(got, want) {
+		if got := s.answer(command); !strings.Contains(got, want) {
 			s.t.Errorf("%s: got %q, want %q", command, got, want)
 		}
-		s.Flow()
 	}
+}
+
+// answer runs one command, and then lets the links deliver.
+func (s *story) answer(command string) string {
+	name, args, err := datadriven.ParseLine(command)
+	s.line = &datadriven.TestData{Cmd: name, CmdArgs: args}
+	s.must(err)
+	defer s.Flow()
+	return s.run()
 }
 
 func TestARaiseThatIsPendingAtTheUpgradeBreaksNoObligation(t *testing.T) {

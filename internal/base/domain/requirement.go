@@ -62,8 +62,8 @@ func (d *Demands) Equal(other *Demands) bool {
 
 // Unmet returns why a payment with these terms must abort, if it must. That names the voter, or the fee's account.
 // A refund pays no fee, since it can credit only the sale's payers. A reservation moves nothing, and each draw on it is judged.
-// A raise comes with what its holds have paid out.
-func (r *Requirement) Unmet(t *Terms, before PaidOut) (why Outcome, unmet bool) {
+// A raise comes with what its holds have paid.
+func (r *Requirement) Unmet(t *Terms, before FeePaid) (why Outcome, unmet bool) {
 	switch {
 	case t.Reservation():
 		return why, false
@@ -73,27 +73,23 @@ func (r *Requirement) Unmet(t *Terms, before PaidOut) (why Outcome, unmet bool) 
 		return why, false
 	}
 	for _, leg := range t.Legs {
-		i := slices.IndexFunc(r.Fees, func(f Fee) bool { return f.Currency == leg.Currency })
-		if i < 0 {
+		fee, found := r.FeeIn(leg.Currency)
+		if !found {
 			return Outcome{Reason: RequirementUnmet}, true
 		}
-		if leg.Debit() && !r.Fees[i].paidBy(t, PaidOut{}) && !r.Fees[i].paidBy(t, r.withFormer(before, r.Fees[i].Account)) {
-			return Outcome{Reason: RequirementUnmet, Account: r.Fees[i].Account}, true
+		if leg.Debit() && !fee.PaidBy(t, FeePaid{}) && !fee.PaidBy(t, before) {
+			return Outcome{Reason: RequirementUnmet, Account: fee.Account}, true
 		}
 	}
 	return why, false
 }
 
-// withFormer counts for a fee's account what was paid to a former one, unless it has been paid itself.
-func (r *Requirement) withFormer(before PaidOut, account AccountID) PaidOut {
-	var most int64
-	for _, f := range r.Former {
-		most = max(most, before.to(f.Account))
+// FeeIn returns the fee that a currency has, if any.
+func (d *Demands) FeeIn(currency Currency) (_ Fee, found bool) {
+	if i := slices.IndexFunc(d.Fees, func(f Fee) bool { return f.Currency == currency }); i >= 0 {
+		return d.Fees[i], true
 	}
-	if most == 0 || before.to(account) != 0 {
-		return before
-	}
-	return before.Plus(0, []Leg{{Account: account, Amount: most}})
+	return Fee{}, false
 }
 
 // PaidAsUnder returns a requirement with its fees' accounts replaced by those of an older one, which may be nil. So one credit can meet both.
@@ -130,31 +126,32 @@ func (r *Requirement) Share(payee Leg, sale *Sale, sold IDTime, rules version.Nu
 
 // collected reports whether an account is a fee's, or has been since a sale.
 func (r *Requirement) collected(account AccountID, sold IDTime) bool {
-	return r.collects(account) || slices.ContainsFunc(r.Former, func(f FormerFee) bool { return f.Account == account && sold <= f.Until })
+	return r.Collects(account) || slices.ContainsFunc(r.Former, func(f FormerFee) bool { return f.Account == account && sold <= f.Until })
 }
 
 // Follow has a requirement remember the fees' accounts of the one that it replaces, for as long as their sales can be refunded.
 func (r *Requirement) Follow(old *Requirement, latestSale IDTime, pastRefunding func(IDTime) bool) {
 	for _, f := range old.Former {
-		if !r.collects(f.Account) && !pastRefunding(f.Until) {
+		if !r.Collects(f.Account) && !pastRefunding(f.Until) {
 			r.Former = append(r.Former, f)
 		}
 	}
 	for _, f := range old.Fees {
-		if !r.collects(f.Account) {
+		if !r.Collects(f.Account) {
 			r.Former = append(r.Former, FormerFee{f.Account, latestSale})
 		}
 	}
 }
 
-func (d *Demands) collects(account AccountID) bool {
+// Collects reports whether an account is that of one of the fees.
+func (d *Demands) Collects(account AccountID) bool {
 	return slices.ContainsFunc(d.Fees, func(f Fee) bool { return f.Account == account })
 }
 
-// paidBy judges some terms together with what was paid out before them.
+// PaidBy judges some terms together with what was paid before them.
 // It does not count an authorisation's first credit, since a partial capture shrinks that.
-func (f Fee) paidBy(t *Terms, before PaidOut) bool {
-	due, paid := SumOf(f.Fixed), SumOf(before.to(f.Account))
+func (f Fee) PaidBy(t *Terms, before FeePaid) bool {
+	due, paid := SumOf(f.Fixed), SumOf(before.Fee)
 	for _, leg := range t.Legs {
 		switch {
 		case leg.Currency != f.Currency:

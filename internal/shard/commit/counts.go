@@ -100,6 +100,7 @@ func (s *Participant) countDebit(p *part, account ledger.Ref, leg domain.Leg, ho
 	signer := ledger.Spender{Account: leg.Account, Terminal: leg.Signer}
 	s.uncountLooser(hold, signer, signers)
 	today, inherited := s.ledger.Today(), hold.countsFor(p.covered(leg))
+	inherited, again := s.recountRedirected(p, inherited, signer, signers)
 	// What a hold covers was held already, so it is nothing new to the account.
 	whole := count{Spender: ledger.Spender{Account: leg.Account}, Spent: ledger.Spent{Day: today, Amount: -leg.Amount - p.covered(leg)}, limit: accounts}
 	if code := s.ledger.CheckLimit(whole.Spender, whole.Amount, accounts); code != domain.OK {
@@ -112,7 +113,7 @@ func (s *Participant) countDebit(p *part, account ledger.Ref, leg domain.Leg, ho
 			own.Amount -= k.Amount
 		}
 	}
-	if code := s.ledger.CheckLimit(own.Spender, own.Amount, signers); code != domain.OK {
+	if code := s.checkWith(own, again); code != domain.OK {
 		return code
 	}
 
@@ -125,6 +126,45 @@ func (s *Participant) countDebit(p *part, account ledger.Ref, leg domain.Leg, ho
 	return domain.OK
 }
 
+// looser reports whether a count was made under a looser limit than some present one.
+func (k *count) looser(limit int64) bool { return limit != 0 && (k.limit == 0 || k.limit > limit) }
+
+// recountRedirected judges what a raise redirects as a new payment, as far as it has counted for the signer under a looser limit.
+// What counted on an earlier day is not inherited, and so counts today. What has counted today must fit again.
+//
+// Otherwise: a till holds 500 for its own member; its limit is lowered to 10; it raises the hold, with 499 for a stranger.
+func (s *Participant) recountRedirected(p *part, counts []count, signer ledger.Spender, limit int64) (inherited []count, again int64) {
+	if p.Origin == nil {
+		return counts, 0
+	}
+	left := p.Origin.Redirected
+	for _, k := range counts {
+		if k.Spender == signer && k.looser(limit) {
+			moved := min(k.Amount, left)
+			left -= moved
+			if k.Day == s.ledger.Today() {
+				again += moved
+			} else {
+				k.Amount -= moved
+				k.inherited = k.Amount
+			}
+		}
+		if k.Amount > 0 {
+			inherited = append(inherited, k)
+		}
+	}
+	return inherited, again
+}
+
+// checkWith judges a new count together with some of what has counted today, as if that were new too.
+func (s *Participant) checkWith(fresh count, again int64) domain.Code {
+	if again != 0 {
+		s.ledger.Spend(fresh.Spender, -again)
+		defer s.ledger.Spend(fresh.Spender, again)
+	}
+	return s.ledger.CheckLimit(fresh.Spender, fresh.Amount+again, fresh.limit)
+}
+
 // uncountLooser gives back what a hold, which may be nil, has counted for a signer under a looser limit. So its draws count under the new one.
 // That is only for a reservation, whose Payee is its own account. Any other hold can be captured without counting.
 func (s *Participant) uncountLooser(hold *part, signer ledger.Spender, limit int64) {
@@ -132,7 +172,7 @@ func (s *Participant) uncountLooser(hold *part, signer ledger.Spender, limit int
 		return
 	}
 	for i, k := range hold.tab.counts {
-		if k.Spender != signer || k.limit != 0 && k.limit <= limit || k.Amount == 0 {
+		if k.Spender != signer || !k.looser(limit) || k.Amount == 0 {
 			continue
 		}
 		if k.Day == s.ledger.Today() {

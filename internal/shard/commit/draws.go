@@ -113,6 +113,7 @@ func (c *Coordinator) draw(p *Payment) {
 	p.kin = &kin{covered: min(-debit.Amount, hold.undrawn())}
 	if p.Terms.Authorisation() && c.Version >= version.Third {
 		p.kin.once = hold.once()
+		p.kin.redirected = c.redirects(hold, p)
 	}
 	hold.kin = cmp.Or(hold.kin, new(kin))
 	hold.kin.claimed += p.kin.covered
@@ -139,7 +140,7 @@ func (c *Coordinator) endDraw(p *Payment) {
 		return
 	}
 	if p.State == domain.Authorised && c.Version >= version.Third {
-		p.succeed(hold)
+		c.succeed(hold, p)
 		p.kin.traced = c.Version >= version.Fourth && !c.untraced(hold)
 	}
 	hold.kin.draws.remove(p)

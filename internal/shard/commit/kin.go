@@ -12,6 +12,8 @@ type kin struct {
 	sale *domain.Sale
 	// A draw has how much of its debit comes out of its hold, until it is decided or authorised.
 	covered int64
+	// A raise has how much of that it gives to other accounts than its hold had it for.
+	redirected int64
 	// A hold has the sums of its draws: those that have committed, and those that are undecided.
 	// Invariant (holds): together they are at most its debit.
 	taken, claimed int64
@@ -24,11 +26,12 @@ type kin struct {
 	paidBefore bool
 	// traced says that those are known to be right, which they may not be after version 2.
 	traced bool
-	// It has the other credits that a capture last paid, and the totals of all such captures.
+	// It has the other credits that a capture last paid, and the totals of all such captures. Those count towards a fee only if fees has nothing on it.
 	paidCredits []domain.Leg
 	paidOut     domain.PaidOut
-	// An authorisation has Prepared.Bound for its debit.
+	// An authorisation has Prepared.Bound for its debit, and the required fees that it has met.
 	bound []domain.MemberID
+	fees  []metFee
 
 	allowance Allowance
 }
@@ -48,16 +51,19 @@ func (k *kin) Fields(c *codec.Coder) {
 	}
 	if c.Version >= version.Fourth {
 		c.Bool(&k.traced)
+		codec.Int(c, &k.redirected)
+		codec.Slice(c, &k.fees)
 	}
 }
 
 // An Origin is what a participant is told of the sale that a payment refunds, the hold that it draws on, the order that it pays once, and its proposer's limit.
 type Origin struct {
-	ID        domain.PaymentID
-	Sale      *domain.Sale // of a refund
-	Covered   int64        // of a draw
-	Once      *Once
-	Allowance Allowance
+	ID         domain.PaymentID
+	Sale       *domain.Sale // of a refund
+	Covered    int64        // of a draw
+	Redirected int64        // of a raise: see kin
+	Once       *Once
+	Allowance  Allowance
 	// PaidBefore is the payee's shard's own note, for a raise from version 2. It stands for Decision.PaidBefore.
 	PaidBefore bool
 }
@@ -71,6 +77,9 @@ func (o *Origin) Fields(c *codec.Coder) {
 		o.Allowance.Fields(c)
 		c.Bool(&o.PaidBefore)
 	}
+	if c.Version >= version.Fourth {
+		codec.Int(c, &o.Redirected)
+	}
 }
 
 func (p *Payment) origin() *Origin {
@@ -81,7 +90,7 @@ func (p *Payment) origin() *Origin {
 	case p.kin.sale != nil:
 		o = Origin{ID: *remittance.Purpose().Refunds, Sale: p.kin.sale}
 	case p.kin.covered != 0:
-		o = Origin{ID: remittance.Hold(), Covered: p.kin.covered, Once: p.once()}
+		o = Origin{ID: remittance.Hold(), Covered: p.kin.covered, Redirected: p.kin.redirected, Once: p.once()}
 	case p.kin.allowance.Limit == 0:
 		return nil
 	}

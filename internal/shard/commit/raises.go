@@ -11,6 +11,8 @@ import (
 
 // From version 3, a hold and its raises are one obligation. It has one payee and one order, and pays its other credits once.
 //
+// From version 4, whatever a raise would pay to an account that its hold has nothing left for is judged as a new payment.
+//
 // Invariant (holds): no draw is undecided once its hold has ended, and a hold has one pending raise at most.
 
 // undecidedDraws are a hold's. They follow from the open payments, so they are not saved.
@@ -103,17 +105,42 @@ func (p *Payment) paidOut() domain.PaidOut {
 	return p.kin.paidOut
 }
 
-// paidOutBefore returns that of a raise's hold. For any other payment it is nothing.
-func (c *Coordinator) paidOutBefore(p *Payment) domain.PaidOut {
+// raisedBy returns the hold that a raise is to replace. For any other payment it is nil.
+func (c *Coordinator) raisedBy(p *Payment) *Payment {
 	if c.Version < version.Third || !p.Terms.Authorisation() || !p.Terms.Remittance.Draw() {
-		return domain.PaidOut{}
+		return nil
 	}
-	return c.drawnOn(p).paidOut()
+	return c.drawnOn(p)
+}
+
+// unpaid returns the credits that a hold has left. After its first capture, that is only its payee's.
+func (p *Payment) unpaid() []domain.Leg {
+	credits := p.Terms.Credits()
+	if p.captured() {
+		credits = credits[:1]
+		credits[0].Amount = -p.Terms.Payer().Amount - p.kin.taken
+	}
+	return credits
+}
+
+// redirects returns how much of what a raise takes from its hold would go to another account than the hold has it for.
+func (c *Coordinator) redirects(hold, raise *Payment) int64 {
+	if c.Version < version.Fourth || hold.Terms.Reservation() {
+		return 0
+	}
+	var kept int64
+	for _, credit := range hold.unpaid() {
+		kept += min(credit.Amount, domain.Moved(raise.Terms.Legs, credit.Account))
+	}
+	return max(raise.kin.covered-kept, 0)
 }
 
 // checkRaise refuses terms that would not go on with a hold's obligation. A reservation has none.
 func (c *Coordinator) checkRaise(hold, p *Payment) *domain.Problem {
 	repeated := func(credit domain.Leg) bool {
+		if c.Version >= version.Fourth && !hold.captured() && slices.Contains(hold.Terms.Legs, credit) { // the hold has it again, and unpaid
+			return false
+		}
 		return slices.Contains(hold.paidCredits(), credit) && !c.owes(hold, p, credit)
 	}
 	switch {
@@ -131,10 +158,14 @@ func (c *Coordinator) checkRaise(hold, p *Payment) *domain.Problem {
 // owes reports whether all of a raise's credit is a fee that is required of its proposer, its signer or its account's owner.
 // A hold from version 2 may not know who that is. Then a credit that is exactly some member's fee is let in, and is checked again before it is authorised.
 func (c *Coordinator) owes(hold, p *Payment, credit domain.Leg) bool {
-	debit, before, less := p.Terms.Payer(), hold.paidOut(), p.Terms
+	debit, less := p.Terms.Payer(), p.Terms
 	less.Legs = slices.Clone(less.Legs)
 	less.Legs[slices.Index(less.Legs, credit)].Amount--
 	short := func(t *domain.Terms, r *domain.Requirement) bool {
+		before := c.paidBefore(hold, p, r)
+		if fee, _ := r.FeeIn(debit.Currency); c.Version >= version.Fourth && c.paysAnew(hold, p, fee) != 0 { // which may bear a whole fee
+			before = domain.FeePaid{}
+		}
 		why, _ := r.Unmet(t, before)
 		return why.Account == credit.Account
 	}
@@ -164,10 +195,13 @@ func (c *Coordinator) noteBound(p *Payment, bound []domain.MemberID) {
 }
 
 // succeed passes a hold's obligation to the raise that has just been authorised.
-func (p *Payment) succeed(hold *Payment) {
+func (c *Coordinator) succeed(hold, p *Payment) {
 	p.kin.paidBefore = hold.paid() && !hold.Terms.Reservation()
 	p.kin.paidCredits = hold.paidCredits()
 	p.kin.paidOut = hold.paidOut()
+	if c.Version >= version.Fourth && c.paysAnew(hold, p, domain.Fee{}) != 0 {
+		p.kin.paidOut.Credits = nil // or a member that signs only the next raise could count them for the new recipient
+	}
 	if p.kin.once != nil {
 		hold.kin.heir = new(p.ID)
 	}
@@ -175,6 +209,7 @@ func (p *Payment) succeed(hold *Payment) {
 
 // strayDraw reports whether a draw must not go through, though all have agreed. A capture may have paid a raise's
 // other credits meanwhile. One from before version 3 may also have outlasted its hold, or lack its order.
+// One from before version 4 may redirect its hold's money, though no limit has judged that.
 func (c *Coordinator) strayDraw(p *Payment) bool {
 	if !p.drawing() || c.Version < version.Third {
 		return false
@@ -186,5 +221,5 @@ func (c *Coordinator) strayDraw(p *Payment) bool {
 	case !p.Terms.Authorisation() || hold.Terms.Reservation():
 		return false
 	}
-	return c.checkRaise(hold, p) != nil || hold.once() != nil && p.kin.once == nil
+	return c.checkRaise(hold, p) != nil || c.redirects(hold, p) > p.kin.redirected || hold.once() != nil && p.kin.once == nil
 }

@@ -32,11 +32,14 @@ func (c *Coordinator) meetsMissed(p *Payment, required []domain.Requirement) boo
 }
 
 func (c *Coordinator) meets(p *Payment, r *domain.Requirement) bool {
-	why, unmet := r.Unmet(&p.Terms, c.paidOutBefore(p))
-	if unmet {
+	hold := c.raisedBy(p)
+	before := c.paidBefore(hold, p, r)
+	if why, unmet := r.Unmet(&p.Terms, before); unmet {
 		c.abort(p, why)
+		return false
 	}
-	return !unmet
+	c.noteFee(hold, p, r, before)
+	return true
 }
 
 // required returns Prepared.Required.
