@@ -39,6 +39,23 @@ func TestDoorsDoNotCountTowardsBeingCutOff(t *testing.T) {
 	}
 }
 
+func TestAMoveDuringTheCountOfThoseInReachIsLeftForTheNextCount(t *testing.T) {
+	topology, _ := TopologyOf(twoTrios())
+	moved := twoTrios()
+	moved.Replicas[5].Machine = 7 // the only replica on 6
+	var asked []MachineID
+	cutOff := topology.CutOff(func(id MachineID) bool {
+		asked = append(asked, id)
+		if err := topology.Rearrange(moved); err != nil {
+			t.Fatal(err)
+		}
+		return id >= 3
+	})
+	if want := []MachineID{1, 2, 3, 4, 5, 6}; cutOff || !slices.Equal(asked, want) {
+		t.Errorf("it asked about %v, not %v, and is cut off: %v", asked, want, cutOff)
+	}
+}
+
 func TestARearrangementThatIsRefusedChangesNothing(t *testing.T) {
 	for want, change := range map[string]func(*Layout){
 		"two replicas of shard 0":      func(l *Layout) { l.Replicas[0].Machine = 2 },
