@@ -1,6 +1,6 @@
 # After 16 other credits, a raise owes a paid fee again
 
-**Kind:** promise. **State:** open. **Found by:** a tester, at `71c58930`, whose lines are those cited.
+**Kind:** promise. **State:** fixed. **Found by:** a tester, at `71c58930`, whose lines are those cited.
 **Promise:** P613: once captures have paid a required fee, a raise "owes only `basis_points` of what it adds".
 **Takes:** plain use, though rare: a fixed fee, and raises whose captures pay 16 other accounts in all.
 
@@ -9,6 +9,9 @@ Got: the third aborts as `requirement_unmet`. With the whole fee again, it is au
 
 **Cause.** `PaidOut.Plus` (internal/base/domain/paidout.go:25) keeps totals for the newest 16 accounts. The fee's account is the oldest, so it is dropped, and `paidBy` (requirement.go:156) finds nothing paid.
 
-**A fix to try:** never drop an account that a requirement names, or note on the hold which fees have been met.
+**Fix.** From version 4 [a hold records the fees that it has met](second-raise-pays-a-moved-fee-again.md), so other credits cannot push them out. The list of 16 accounts serves only a hold that has no such record.
 
-**Test.** [Its script](../../internal/lab/bugs/testdata/raise-forgets-a-paid-fee/run) is expected to fail. Its finder saw it in 3 of 3. The control, with 15 other accounts, passed 2 of 2.
+**Cost.** None beyond that record.
+
+**Test.** `TestAPaidFeeIsRememberedHoweverManyAccountsArePaid`. The finder's script no longer gets so far: its raises pay new sellers with no fixed fee, which was [itself a hole](raises-pay-strangers-with-no-fee.md).
+The test, and a copy of the script, use a percentage that was paid to an account which has since been replaced. Then the sellers' raises are honest, and still push that account out of the list.

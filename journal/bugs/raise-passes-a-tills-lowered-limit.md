@@ -1,6 +1,6 @@
 # A till passes its lowered daily limit by raising a hold for a stranger
 
-**Kind:** security. **State:** open. **Found by:** a tester, at `71c58930`, whose lines are those cited.
+**Kind:** security. **State:** fixed. **Found by:** a tester, at `71c58930`, whose lines are those cited.
 **Promise:** P83, P625. The letter of docs/rules.md spares what a hold "has counted", but its exception for reservations exists so that lowering a stolen till's limit works.
 **Takes:** a till that holds money for another account of its own member, and then has its limit lowered.
 
@@ -9,7 +9,11 @@ Got: it held 500.00 under a limit of 500.00. Under one of 10.00 it signs a raise
 
 **Cause.** `uncountLooser` (internal/shard/commit/counts.go:131) skips every hold but a reservation, since it "can be captured without counting". But a raise may name any other credits (raises.go:115), so such a hold is a reservation too.
 
-**A fix to try:** judge a raise's signer afresh under a tighter limit, at least for credits that its hold lacked.
-**Same mistake:** raises-pay-strangers-with-no-fee.
+**Fix.** From version 4 the coordinator tells the payer's shard how much of the hold's money a raise gives to other accounts than it was held for. As far as that counted under a looser limit, it must fit the present one (`recountRedirected`).
+It goes by amounts and not by names, or a till would name each accomplice with a cent beforehand. A raise aborts as `not_held` if a capture meanwhile pays a credit that it was spared for.
 
-**Test.** [Its script](../../internal/lab/bugs/testdata/raise-passes-a-tills-lowered-limit/run) is expected to fail. Its finder saw it in 3 of 3. The control, a reservation, passed 2 of 2.
+**An option that lost.** Treat every raised hold as a reservation, and give its count back. If the raise then aborts, the hold can still be captured, and the till has its allowance twice.
+
+**Cost.** One number in a raise's row and in its prepare. A raise that moves money between credits, and is pending when the upgrade finishes, aborts as `not_held`, and its hold stands.
+
+**Test.** `TestWhatARaiseRedirectsCountsUnderALoweredLimit` and the two after it, and `TestNoRaiseGetsRoundAFeeOrALimit`, which must find this hole under version 3's rules.

@@ -1,6 +1,6 @@
 # A member pays anyone with no fee, by raising one hold again and again
 
-**Kind:** security (a control is dodged). **State:** open. **Found by:** a tester, at `71c58930`, whose lines are those cited.
+**Kind:** security (a control is dodged). **State:** fixed. **Found by:** a tester, at `71c58930`, whose lines are those cited.
 **Promise:** P137; docs/rules.md, "no terminal can dodge them". P613 spares a fee for one obligation, not for new recipients.
 **Takes:** one terminal of a member that owes a fixed fee. No fault or accomplice.
 
@@ -9,7 +9,15 @@ Got: the member pays 0.30 once, on a hold between two accounts of its own. It ra
 
 **Cause.** `checkRaise` (internal/shard/commit/raises.go:115) fixes only the first credit. `Unmet` (internal/base/domain/requirement.go:80) then counts the old fee for whatever else a raise credits.
 
-**A fix to try:** count earlier captures only if the raise's other credits are required fees, or unpaid ones of its hold.
-**Same mistake:** raise-passes-a-tills-lowered-limit.
+**Fix.** From version 4, what a raise pays to an account that its hold has nothing left for is a new payment (`paysAnew`, internal/shard/commit/fees.go). The raise owes the fixed amount again, and at least the whole fee on that part.
+The hold that results records that the earlier fee is spent, so a second raise cannot drop the new one before it is captured.
 
-**Test.** [Its script](../../internal/lab/bugs/testdata/raises-pay-strangers-with-no-fee/run) is expected to fail. Its finder saw it in 3 of 3. The control, outright payments, passed 2 of 2.
+**Options that lost.**
+
+- Spare every account that the hold's terms name, even once it is paid. A member would keep one hold for each 14 of its suppliers, and pay them every month for one fixed fee.
+- Make the whole raise a new payment. A tip for a new account would pay the percentage again on money that had borne it.
+- Refuse new accounts in a raise. That breaks programs which owe no fee.
+
+**Cost.** A raise that pays another credit a second time owes the fixed fee again, however honest it is. `Raise` in the clients never does that. An open hold keeps three numbers for each member whose fee it has met.
+
+**Test.** `TestARaiseOwesTheFeeForANewRecipient` and those beside it, each with a hold from version 3 too. `TestNoRaiseGetsRoundAFeeOrALimit` plays a hostile till from fixed seeds, and must find this hole under version 3's rules.
