@@ -62,7 +62,7 @@ func TestACreditToAFormerFeesAccountIsNoFee(t *testing.T) {
 		"pay 1.1 h2 legs=(a1:-500,b2:500) within=1h draws=h1 => requirement_unmet")
 }
 
-// The fee is 1% and no more, so the sellers' credits, which are far below the first hold, bear one unit each time.
+// Nearly all of the fee went to its former account, and 24 others are paid after that one.
 func TestAPaidFeeIsRememberedHoweverManyAccountsArePaid(t *testing.T) {
 	s := storyOfVersion(t, version.This.Newest)
 	s.play("open b2 owner=1", "open c2 owner=3", "require 0.1 1 fee=c1:0:100", "pay 1.1 h0 legs=(a1:-600,b2:594,c1:6) within=1h", "pay 1.1 c0 legs=(a1:-7,b2:1,c1:6) draws=h0 => committed",

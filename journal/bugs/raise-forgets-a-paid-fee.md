@@ -14,4 +14,4 @@ Got: the third aborts as `requirement_unmet`. With the whole fee again, it is au
 **Cost.** None beyond that record.
 
 **Test.** `TestAPaidFeeIsRememberedHoweverManyAccountsArePaid`. The finder's script no longer gets so far: its raises pay new sellers with no fixed fee, which was [itself a hole](raises-pay-strangers-with-no-fee.md).
-The test, and a copy of the script, use a percentage that was paid to an account which has since been replaced. Then the sellers' raises are honest, and still push that account out of the list.
+Now each such raise credits the fee's account, so only a former one could leave the list. The test, and a copy of the script, therefore move the fee first. The old rules fail both at the second raise, as in [the bug of moved fees](second-raise-pays-a-moved-fee-again.md).
