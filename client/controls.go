@@ -55,7 +55,8 @@ func (c *Client) changeControls(ctx context.Context, account uint64, change func
 	})
 }
 
-// Restrictions say what a terminal may not do. With any of them, it also cannot change delegates, guards, limits, pools or confinements.
+// Restrictions say what a terminal may not do. With any of them, it also cannot change delegates, guards, limits, pools or confinements,
+// and may void, raise or capture in part only the holds that it proposed.
 type Restrictions struct {
 	// Suspended leaves it only reading, releasing, voting no when invited, and cancelling what it proposed, until that is authorised.
 	Suspended bool `json:"suspended,omitempty"`
@@ -86,19 +87,34 @@ func (c *Client) Confinement(ctx context.Context, terminal Terminal) (Confinemen
 	return c.confinement(ctx, &pb.Request{Body: &pb.Request_GetConfinement{GetConfinement: &pb.GetConfinementRequest{Terminal: terminal.Proto()}}})
 }
 
-// Confine replaces a terminal's restrictions. With none, it lifts them. It is for operators, and the other terminals of
-// the same member that are not confined. A payment that oversteps them aborts, but a yes that was given before stands.
+// Confine replaces a terminal's restrictions. It is for operators, and the other terminals of the same member that
+// are not confined. A payment that oversteps them aborts, but a yes that was given before stands.
+//
+// It is refused as Malformed if it would free the terminal of its Accounts, its Limit or its DailyLimit. So taking
+// away a terminal's last account cannot let it use them all. Give ReceiveOnly to allow no debit, or call Loosen.
 //
 // It succeeds once every shard has the change, and then no attempt of an earlier call can take effect.
 // While a shard is down, the change takes effect on the others, and the outcome is unknown.
-func (c *Client) Confine(ctx context.Context, terminal Terminal, to Restrictions) (set Confinement, _ error) {
+func (c *Client) Confine(ctx context.Context, terminal Terminal, to Restrictions) (Confinement, error) {
+	return c.confine(ctx, terminal, to, false)
+}
+
+// Loosen is Confine, but lifts whatever the restrictions leave out. With none, it lifts them all.
+func (c *Client) Loosen(ctx context.Context, terminal Terminal, to Restrictions) (Confinement, error) {
+	return c.confine(ctx, terminal, to, true)
+}
+
+func (c *Client) confine(ctx context.Context, terminal Terminal, to Restrictions, lift bool) (set Confinement, _ error) {
+	if to.Accounts != nil && len(to.Accounts) == 0 && !to.ReceiveOnly {
+		return set, refusal(Malformed, "the list of accounts is empty, which would restrict nothing: give ReceiveOnly to allow no debit, or leave the list nil")
+	}
 	restrictions := &pb.Restrictions{Suspended: to.Suspended, ReceiveOnly: to.ReceiveOnly, Accounts: to.Accounts, Limit: to.Limit, Currency: to.Currency, DailyLimit: to.DailyLimit}
 	err := replaceEverywhere(func() (uint64, bool, error) {
 		present, err := c.Confinement(ctx, terminal)
 		return present.Version, len(present.SilentShards) == 0, err
 	}, func(replaces uint64) (err error) {
 		set, err = c.confinement(ctx, &pb.Request{Body: &pb.Request_SetConfinement{
-			SetConfinement: &pb.SetConfinementRequest{Terminal: terminal.Proto(), Restrictions: restrictions, Replaces: replaces}}})
+			SetConfinement: &pb.SetConfinementRequest{Terminal: terminal.Proto(), Restrictions: restrictions, Replaces: replaces, Lift: lift}}})
 		return err
 	})
 	return set, err

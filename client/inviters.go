@@ -21,15 +21,24 @@ func (c *Client) Inviters(ctx context.Context) (Inviters, error) {
 	return c.inviters(ctx, &pb.Request{Body: &pb.Request_GetInviters{GetInviters: &pb.GetInvitersRequest{}}})
 }
 
-// SetInviters says which members may invite this terminal, its own among them if it wishes. With none,
-// anyone may. Other members' proposals that name it are refused with NotPermitted, and payments that
+// SetInviters says which members may invite this terminal, its own among them if it wishes. It must
+// name some. Other members' proposals that name it are refused with NotPermitted, and payments that
 // are open already go on. It needs every shard. Once it has succeeded, no attempt of an earlier call can take effect.
-func (c *Client) SetInviters(ctx context.Context, members ...uint32) (set Inviters, _ error) {
+func (c *Client) SetInviters(ctx context.Context, members ...uint32) (Inviters, error) {
+	return c.setInviters(ctx, members, false)
+}
+
+// LiftInviters undoes SetInviters, so that any member may invite this terminal.
+func (c *Client) LiftInviters(ctx context.Context) (Inviters, error) {
+	return c.setInviters(ctx, nil, true)
+}
+
+func (c *Client) setInviters(ctx context.Context, members []uint32, lift bool) (set Inviters, _ error) {
 	err := replaceEverywhere(func() (uint32, bool, error) {
 		present, err := c.Inviters(ctx)
 		return present.Version, true, err
 	}, func(replaces uint32) (err error) {
-		set, err = c.inviters(ctx, &pb.Request{Body: &pb.Request_SetInviters{SetInviters: &pb.SetInvitersRequest{Members: members, Replaces: replaces}}})
+		set, err = c.inviters(ctx, &pb.Request{Body: &pb.Request_SetInviters{SetInviters: &pb.SetInvitersRequest{Members: members, Replaces: replaces, Lift: lift}}})
 		return err
 	})
 	return set, err

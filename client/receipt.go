@@ -40,6 +40,9 @@ type Proof struct {
 	// Posted is what moved. After a partial capture that differs from the terms' legs, and after an abort it is empty.
 	Posted []Leg     `json:"posted,omitempty"`
 	Signed time.Time `json:"signed"`
+	// NotAsked are the parties that a further capture names, but that agreed only to the hold that it draws on.
+	// They never saw its terms: its amount, reference, memo and details are its proposer's word alone.
+	NotAsked []Terminal `json:"not_asked,omitempty"`
 	// Cluster and Server say who signed.
 	Cluster string `json:"cluster"`
 	Server  uint32 `json:"server"`
@@ -108,7 +111,24 @@ func (r Receipt) verify(t trust) (Proof, error) {
 	if proof.Signed.Before(signer.NotBefore) || proof.Signed.After(signer.NotAfter) || proof.Detail.Decided.After(signer.NotAfter) {
 		return Proof{}, errors.New("its dates are outside those of its signer's certificate")
 	}
+	proof.NotAsked = notAsked(proof.Payment)
 	return proof, nil
+}
+
+// notAsked knows a further capture by its times: no other draw with a second party commits as it is proposed.
+// It needs nothing new in the statement, so it holds for the receipts of earlier releases too.
+func notAsked(p Payment) (parties []Terminal) {
+	terms := p.Detail.Terms
+	if !p.Committed() || terms.DrawsOn == (PaymentID{}) || terms.CaptureWithin != 0 || !p.Detail.Decided.Equal(p.Detail.Proposed) {
+		return nil
+	}
+	signers := each(terms.Legs, func(leg Leg) Terminal { return leg.Signer })
+	for _, party := range slices.Concat(signers, terms.Voters, p.Detail.CastBy) {
+		if party != (Terminal{}) && party != terms.Proposer && !slices.Contains(parties, party) {
+			parties = append(parties, party)
+		}
+	}
+	return parties
 }
 
 func serverNamed(cert *x509.Certificate) (server uint32, ok bool) {

@@ -34,12 +34,21 @@ func (c *Client) Refunds(ctx context.Context, sale PaymentID) ([]RefundTotal, er
 	}), err
 }
 
-// SetDailyLimit replaces the most that an account's debits may come to in a day. Zero lifts the limit. The owner and the operators
+// SetDailyLimit replaces the most that an account's debits may come to in a day. Zero is refused. The owner and the operators
 // each have their own, and the lower holds. A debit beyond it aborts as OverLimit. Debits count only while there is a limit.
 // Once it has succeeded, no attempt of an earlier call can take effect.
 func (c *Client) SetDailyLimit(ctx context.Context, account uint64, limit int64) (Account, error) {
+	return c.setDailyLimit(ctx, account, limit, false)
+}
+
+// LiftDailyLimit undoes SetDailyLimit. An owner lifts only its own limit, and an operator only the operators'.
+func (c *Client) LiftDailyLimit(ctx context.Context, account uint64) (Account, error) {
+	return c.setDailyLimit(ctx, account, 0, true)
+}
+
+func (c *Client) setDailyLimit(ctx context.Context, account uint64, limit int64, lift bool) (Account, error) {
 	return c.changeAccount(ctx, account, func(present Account) (Account, error) {
-		r := &pb.SetDailyLimitRequest{Account: account, Limit: limit, Replaces: present.DailyLimitVersion}
+		r := &pb.SetDailyLimitRequest{Account: account, Limit: limit, Replaces: present.DailyLimitVersion, Lift: lift}
 		if c.Self().Member == 0 {
 			r.Replaces = present.OperatorDailyLimitVersion
 		}

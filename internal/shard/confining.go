@@ -99,6 +99,9 @@ func (s *Shard) setConfinement(caller domain.TerminalID, r *call.SetConfinement)
 		return present, nil // a retry
 	case present.Version >= next.Version:
 		return nil, s.overtaken("the confinement", present.Version)
+	case r.KeepsBounds && present.DroppedBy(&r.Restrictions) != "":
+		return nil, domain.Refuse(domain.Malformed, "that would free %s of its %s: let it only receive if it is to pay nothing, or say that you lift that, with lift or Go's Loosen",
+			r.Terminal, present.DroppedBy(&r.Restrictions))
 	case s.takesRoom(next) && !s.takesRoom(present) && !caller.Operator() && !s.confinedBy.Admits(caller.Member(), s.Limits.Confinements):
 		return nil, domain.Refuse(domain.TooLarge, "member %d has its share of confinements: lift some, or ask an operator to confine %s", caller.Member(), r.Terminal)
 	}

@@ -231,6 +231,8 @@ func (b *business) raise() {
 		raise.asksNetwork = h.asksNetwork
 		terms := "within=720h draws=" + h.name
 		switch {
+		case b.mayNotGiveUp(h, proposer):
+			b.propose("refused confined", proposer, raise, terms)
 		case h.reservation:
 			b.propose("", proposer, raise, terms)
 			b.replace(h, raise)
@@ -251,6 +253,11 @@ func (b *business) raise() {
 			}
 		}
 	})
+}
+
+// mayNotGiveUp reports whether the till is confined, and the hold is its office's reservation.
+func (b *business) mayNotGiveUp(h *modelHold, terminal string) bool {
+	return terminal == "1.2" && b.revisions["1.2"] > 0 && h.signer != "1.2"
 }
 
 func (b *business) replace(h, raise *modelHold) {
@@ -303,6 +310,10 @@ func (b *business) capture() {
 
 func (b *business) void() {
 	b.withHold(func(h, _ *modelHold, proposer string) {
+		if b.mayNotGiveUp(h, proposer) {
+			b.do("refused confined", "cancel %s %s", proposer, h.name)
+			proposer = h.signer
+		}
 		b.do("cancelled", "cancel %s %s", proposer, h.name)
 		b.end(h)
 		if h.raise != nil {

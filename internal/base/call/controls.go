@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 type (
@@ -27,6 +28,8 @@ type (
 		Terminal domain.TerminalID
 		domain.Restrictions
 		Replaces uint64
+		// KeepsBounds refuses it if it would free the terminal of its accounts or of a limit.
+		KeepsBounds bool
 	}
 )
 
@@ -86,4 +89,7 @@ func (r *SetConfinement) Fields(c *codec.Coder) {
 	r.Terminal.Fields(c)
 	r.Restrictions.Fields(c)
 	codec.Uint(c, &r.Replaces)
+	if c.Version >= version.Fourth {
+		c.Bool(&r.KeepsBounds)
+	}
 }

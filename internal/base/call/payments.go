@@ -46,6 +46,9 @@ type (
 		Via domain.AccountID
 		// Receipt means that the door will sign the answer. To a shard it only raises the cost.
 		Receipt bool
+		// Blind means that the caller may have no right to Via. Unless it is a party, it is then told
+		// at once that a commit is not found, while that has yet to be told to anyone. A wait would show that it exists.
+		Blind bool
 	}
 )
 
@@ -141,6 +144,9 @@ func (r *Status) Fields(c *codec.Coder) {
 	c.Bool(&r.Detail)
 	codec.Uint(c, &r.Via)
 	c.Bool(&r.Receipt)
+	if c.Version >= version.Fourth {
+		c.Bool(&r.Blind)
+	}
 }
 
 // Waits reports whether a request asks to be held for a payment's outcome.

@@ -33,6 +33,19 @@ func (r *Restrictions) Equal(other *Restrictions) bool {
 // None reports whether nothing is forbidden.
 func (r *Restrictions) None() bool { return r.Equal(&Restrictions{}) }
 
+// DroppedBy names a bound that other restrictions lack, or is empty if they lack none.
+func (r *Restrictions) DroppedBy(next *Restrictions) string {
+	switch {
+	case len(r.Accounts) != 0 && len(next.Accounts) == 0:
+		return "list of accounts"
+	case r.Limit != 0 && next.Limit == 0:
+		return "limit"
+	case r.DailyLimit != 0 && next.DailyLimit == 0:
+		return "daily limit"
+	}
+	return ""
+}
+
 // MayUse reports whether the terminal may debit or lease an account, if its member may.
 func (r *Restrictions) MayUse(account AccountID) bool {
 	return !r.ReceiveOnly && (len(r.Accounts) == 0 || slices.Contains(r.Accounts, account))

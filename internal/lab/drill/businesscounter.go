@@ -180,7 +180,7 @@ func (c *counter) freeze() {
 // confine lets a till only receive. It must then pay nothing out, and still capture.
 func (c *counter) confine() {
 	restrict := func(to client.Restrictions) {
-		_, err := c.shop[0].Confine(c.ctx, c.shop[1].Self(), to)
+		_, err := c.shop[0].Loosen(c.ctx, c.shop[1].Self(), to)
 		c.must(err)
 	}
 	restrict(client.Restrictions{ReceiveOnly: true})

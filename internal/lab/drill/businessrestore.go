@@ -163,7 +163,7 @@ func (c *counter) spendAnAccountsLimit() affair {
 
 func (c *counter) spendATillsLimit() affair {
 	restrict := func(to client.Restrictions) {
-		_, err := c.bank[0].Confine(c.ctx, c.bank[1].Self(), to)
+		_, err := c.bank[0].Loosen(c.ctx, c.bank[1].Self(), to)
 		c.must(err)
 	}
 	terms := c.purchase(c.takings)

@@ -58,7 +58,7 @@ func (c *counter) spendTooMuch() {
 	_, err := c.bank[0].Confine(c.ctx, till.Self(), client.Restrictions{Accounts: []uint64{account}, DailyLimit: limit, Currency: c.currency})
 	c.must(err)
 	c.race([2]*client.Client{till, till}, terms, 2, client.OverLimit, tillOverLimitRefused)
-	_, err = c.bank[0].Confine(c.ctx, till.Self(), client.Restrictions{})
+	_, err = c.bank[0].Loosen(c.ctx, till.Self(), client.Restrictions{})
 	c.must(err)
 
 	_, err = c.operator.SetDailyLimit(c.ctx, account, limit)

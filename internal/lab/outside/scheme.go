@@ -209,13 +209,13 @@ func (s story) dailyLimits() {
 		}
 	}
 	s.soon(slices.Repeat([]func(story){spend}, 8)...)
-	lifted, err := s.as(owner).SetDailyLimit(patiently(), a, 0)
+	lifted, err := s.as(owner).LiftDailyLimit(patiently(), a)
 	if err != nil {
 		return
 	}
 	s.forbidden(s.rng, 136, till, oneOf(s.rng,
 		&pb.Request{Body: &pb.Request_SetDailyLimit{SetDailyLimit: &pb.SetDailyLimitRequest{Account: a, Limit: 9999, Replaces: lifted.DailyLimitVersion}}},
-		&pb.Request{Body: &pb.Request_SetConfinement{SetConfinement: &pb.SetConfinementRequest{Terminal: till.Proto(), Replaces: 1 << 20}}},
+		&pb.Request{Body: &pb.Request_SetConfinement{SetConfinement: &pb.SetConfinementRequest{Terminal: till.Proto(), Replaces: 1 << 20, Lift: true}}},
 	), pb.Code_CODE_CONFINED, pb.Code_CODE_NOT_PERMITTED)
 	s.soon(slices.Repeat([]func(story){spend}, 8)...)
 }

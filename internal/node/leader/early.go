@@ -71,7 +71,7 @@ func (l *Leader) needsNoStamp(a *ask) bool {
 	switch r := a.call.Request.(type) {
 	case *call.Status:
 		p := l.shard.Coordinator.Find(r.ID)
-		return p != nil && p.CheckStatus(a.call.Caller, r.ID, r.Via) == nil // or a stranger would learn that it exists
+		return p != nil && !r.Blind && p.CheckStatus(a.call.Caller, r.ID, r.Via) == nil // or a stranger would learn that it exists
 	case *call.GetAccount, *call.FindReadable, *call.ListAccounts, *call.Statement, *call.Feed, *call.Get:
 		return true
 	}

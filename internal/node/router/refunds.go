@@ -14,10 +14,31 @@ import (
 //
 // The caller may be no party to the sale, so the question is asked by way of the account that it would debit.
 // The caller is never given the answer, and the coordinator uses it only once that account's signer has said yes.
+//
+// A sale that has committed may still wait for a shard. Only a party, or a caller that may use that account, waits with it.
+// Whether it may is asked first, so that the same shards are asked whether or not there is a sale.
 func (c *chain) beforeRefund(refund call.Pay) Submission {
+	lookUp := &call.Status{ID: *refund.Terms.Remittance.Purpose().Refunds, Detail: true, Via: refund.Terms.Payer().Account}
 	question := c.Call
-	question.Request = &call.Status{ID: *refund.Terms.Remittance.Purpose().Refunds, Detail: true, Via: refund.Terms.Payer().Account}
+	if lookUp.ID.Member() == question.Caller.Member() {
+		question.Request = lookUp
+		return Submission{Call: question, Waited: c.Waited, Done: c.withSale(refund)}
+	}
+	question.Request = &call.GetAccount{OnAccount: call.OnAccount{Account: lookUp.Via}, ToChange: true}
 	return Submission{Call: question, Waited: c.Waited, Done: func(answer call.Answer, marked bool) {
+		problem, refused := answer.(*domain.Problem)
+		if refused && problem.Reason != domain.NotPermitted && problem.Reason != domain.UnknownAccount {
+			c.Done(problem, marked)
+			return
+		}
+		lookUp.Blind = refused
+		c.ask(lookUp, c.withSale(refund))
+	}}
+}
+
+// withSale returns what takes the answer to the look-up.
+func (c *chain) withSale(refund call.Pay) Done {
+	return func(answer call.Answer, marked bool) {
 		var uncounted []ledger.Purchase
 		var openFor time.Duration
 		switch a := answer.(type) {
@@ -37,7 +58,7 @@ func (c *chain) beforeRefund(refund call.Pay) Submission {
 			refund.Sale = new(domain.Sale)
 		}
 		c.refund(&refund, uncounted, openFor)
-	}}
+	}
 }
 
 // refund submits one, once the totals of some purchases have been added up.

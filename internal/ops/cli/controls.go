@@ -131,6 +131,10 @@ the same member that is not confined. A confined terminal cannot change delegate
   tollgate confinement set 12.4 --account 7 --limit 50.00 --currency EUR --as 12.1`,
 		Args: cobra.ExactArgs(1),
 	}, func(r *run) (err error) {
+		given := r.cmd.Flags().Changed
+		if given("account") && len(accounts) == 0 || given("limit") && limit == "" || given("daily-limit") && daily == "" {
+			return errors.New("an empty --account, --limit or --daily-limit would restrict nothing: give it a value, or give --receive-only to allow no debit")
+		}
 		if (limit != "" || daily != "") != (to.Currency != "") {
 			return errors.New("--currency goes with --limit or --daily-limit: give both")
 		}
@@ -168,7 +172,7 @@ func (r *run) confine(to client.Restrictions) error {
 	if err != nil {
 		return err
 	}
-	set, err := r.Confine(r.ctx, terminal, to)
+	set, err := r.Loosen(r.ctx, terminal, to) // a flag that is left out is lifted, and one that is empty has been refused
 	if err != nil {
 		return err
 	}

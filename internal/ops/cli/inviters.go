@@ -26,7 +26,7 @@ Any other member's proposal is refused, and the terminal never hears of it.`,
 		Short:   "Let anyone invite this terminal",
 		Example: "  tollgate inviters clear --as 7.1",
 		Args:    cobra.NoArgs,
-	}, setInviters))
+	}, func(r *run) error { return r.printInviters(r.LiftInviters(r.ctx)) }))
 	return cmd
 }
 

@@ -323,16 +323,18 @@ func summary(t client.Terms) string {
 	return list(parts)
 }
 
-func writeTerms(w io.Writer, t client.Terms) {
+// writeTerms names no party that was not asked about them.
+func writeTerms(w io.Writer, t client.Terms, notAsked ...client.Terminal) {
+	unasked := func(party client.Terminal) bool { return slices.Contains(notAsked, party) }
 	for _, leg := range t.Legs {
 		fmt.Fprintf(w, "  account %d\t%s", leg.Account, amount.Change(leg.Amount, leg.Currency))
-		if leg.Amount < 0 {
+		if leg.Amount < 0 && !unasked(leg.Signer) {
 			fmt.Fprintf(w, ", signer %s", partyName(leg.Signer))
 		}
 		fmt.Fprintln(w)
 	}
-	if len(t.Voters) > 0 {
-		fmt.Fprintf(w, "  voters\t%s\n", list(parties(t.Voters)))
+	if voters := slices.DeleteFunc(slices.Clone(t.Voters), unasked); len(voters) > 0 {
+		fmt.Fprintf(w, "  voters\t%s\n", list(parties(voters)))
 	}
 	for _, f := range t.Fences {
 		fmt.Fprintf(w, "  fence\t%q, token %d, holder %s\n", f.Resource, f.Token, f.Holder)

@@ -101,7 +101,10 @@ func writeProof(w io.Writer, proof client.Proof) {
 	} else {
 		fmt.Fprintf(w, "aborted %s (%s)\n", proof.ID, proof.Reason.String())
 	}
-	writeTerms(w, terms)
+	writeTerms(w, terms, proof.NotAsked...)
+	if len(proof.NotAsked) > 0 {
+		fmt.Fprintf(w, "  not asked\t%s agreed only to the hold, and never saw these terms\n", list(parties(proof.NotAsked)))
+	}
 	if proof.Detail.Drawn != 0 {
 		fmt.Fprintf(w, "  drawn\t%s\n", money(proof.Detail.Drawn, terms.Legs[0].Currency))
 	}

@@ -15,3 +15,18 @@ func TestAnAbortWithNoTermsProvesNothingOfOtherIDs(t *testing.T) {
 		t.Errorf("of a plain payment, it says %q", said)
 	}
 }
+
+func TestAProofNamesNoSignerOrVoterThatWasNotAsked(t *testing.T) {
+	guest, bank := client.Terminal{Member: 1, Number: 1}, client.Terminal{Member: 3, Number: 1}
+	terms := client.Transfer(7, 8, 400, "EUR")
+	terms.Legs[0].Signer = guest
+	terms.Voters = []client.Terminal{bank}
+	proof := client.Proof{Posted: terms.Legs, NotAsked: []client.Terminal{guest, bank}}
+	proof.State = client.Committed
+	proof.Detail = &client.Detail{Terms: terms}
+	var said strings.Builder
+	writeProof(&said, proof)
+	if text := said.String(); strings.Contains(text, "signer") || strings.Contains(text, "voters") || !strings.Contains(text, "not asked\t1.1") {
+		t.Errorf("it says:\n%s", text)
+	}
+}

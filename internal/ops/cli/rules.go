@@ -56,7 +56,11 @@ held. The owner and the operators each have their own limit, and the lower holds
 		if limit == 0 && !lift {
 			return errors.New("--daily is zero, which would be no limit: give --lift for that, or have an operator freeze the account")
 		}
-		account, err = r.SetDailyLimit(r.ctx, account.ID, limit)
+		if lift {
+			account, err = r.LiftDailyLimit(r.ctx, account.ID)
+		} else {
+			account, err = r.SetDailyLimit(r.ctx, account.ID, limit)
+		}
 		if err != nil {
 			return err
 		}

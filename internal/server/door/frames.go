@@ -258,6 +258,10 @@ func (f *frames) receive(decode func([]byte) *domain.Problem) error {
 }
 
 func (f *frames) send(e *encoder) error {
+	if size := len(e.Bytes()); size > frame.MaxSize { // no answer is known to be so long, but one must cost only its own stream
+		f.refuse(domain.Refuse(domain.TooLarge, "an answer of %d bytes does not fit in a frame: ask for less at a time", size))
+		return frame.TooLarge{Size: size, Limit: frame.MaxSize}
+	}
 	e.framed = frame.Append(e.framed[:0], frame.Batch, e.Bytes())
 	_, err := f.conn.Write(e.framed)
 	return err

@@ -42,6 +42,9 @@ func (r *request) sign(p *domain.Payment) call.Answer {
 		// Clocks were ahead when it was decided, by more than the certificate lasts. But it was decided by now.
 		redated, detail := *p, *p.Detail
 		redated.Detail = &detail
+		if detail.Proposed == detail.Decided { // which is how a checker knows a further capture
+			detail.Proposed = signed
+		}
 		detail.Decided = signed
 		receipt, err = d.signReceipt(&redated, now)
 	}

@@ -142,11 +142,11 @@ func RequestIn(t *domain.Topology, caller domain.TerminalID, m proto.Message) (c
 	case *pb.SetRequirementRequest:
 		return setRequirementIn(m), nil
 	case *pb.SetDailyLimitRequest:
-		return &call.SetDailyLimit{OnAccount: account(m.Account), Limit: m.Limit, Replaces: domain.Revision(m.Replaces)}, nil
+		return setDailyLimitIn(m)
 	case *pb.GetInvitersRequest:
 		return &call.GetInviters{}, nil
 	case *pb.SetInvitersRequest:
-		return &call.SetInviters{Members: numbers[domain.MemberID](m.Members), Replaces: domain.Revision(m.Replaces)}, nil
+		return setInvitersIn(m)
 	case *pb.GetConfinementRequest:
 		return &call.GetConfinement{Terminal: TerminalIn(m.Terminal)}, nil
 	case *pb.SetConfinementRequest:

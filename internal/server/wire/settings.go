@@ -75,8 +75,34 @@ func setConfinementIn(in *pb.SetConfinementRequest) (call.Request, *domain.Probl
 		Suspended: r.GetSuspended(), ReceiveOnly: r.GetReceiveOnly(), Accounts: numbers[domain.AccountID](r.GetAccounts()),
 		Limit: r.GetLimit(), DailyLimit: r.GetDailyLimit(), Currency: domain.CurrencyOf(r.GetCurrency()),
 	}}
+	// A terminal that may debit nothing gains nothing by losing its accounts or limits, and a whole member has none.
+	set.KeepsBounds = !in.Lift && !set.Suspended && !set.ReceiveOnly && set.Terminal.Number() != 0
 	if r.GetCurrency() != "" && !set.Currency.Valid() { // or it could pass for none, and lift the confinement
 		return set, domain.Refuse(domain.Malformed, "the limit has no valid currency: use three capital letters")
+	}
+	return set, nil
+}
+
+// The shards take an empty list, or a limit of zero, for no restriction. A caller must say that it means that, or taking the last right away would grant them all.
+
+func setDailyLimitIn(in *pb.SetDailyLimitRequest) (call.Request, *domain.Problem) {
+	set := &call.SetDailyLimit{OnAccount: call.OnAccount{Account: domain.AccountID(in.Account)}, Limit: in.Limit, Replaces: domain.Revision(in.Replaces)}
+	switch {
+	case in.Limit == 0 && !in.Lift:
+		return set, domain.Refuse(domain.BadAmount, "a daily limit of zero would be no limit: give at least 1, or say that you lift it, with lift or Go's LiftDailyLimit")
+	case in.Limit != 0 && in.Lift:
+		return set, domain.Refuse(domain.Malformed, "a daily limit is both given and lifted: leave one out")
+	}
+	return set, nil
+}
+
+func setInvitersIn(in *pb.SetInvitersRequest) (call.Request, *domain.Problem) {
+	set := &call.SetInviters{Members: numbers[domain.MemberID](in.Members), Replaces: domain.Revision(in.Replaces)}
+	switch {
+	case len(in.Members) == 0 && !in.Lift:
+		return set, domain.Refuse(domain.Malformed, "an empty list would let anyone invite the terminal: name its own member, or say that you lift the list, with lift or the clients' LiftInviters")
+	case len(in.Members) != 0 && in.Lift:
+		return set, domain.Refuse(domain.Malformed, "a list of inviters is both given and lifted: leave one out")
 	}
 	return set, nil
 }

@@ -43,7 +43,12 @@ func MergeSettlements(period domain.Period, answers []call.Answer) call.Answer {
 	}
 	// Some shard has yet to give its share of the members from Next on.
 	whole := slices.DeleteFunc(all.Positions, func(p domain.NetPosition) bool { return all.Next != 0 && p.Member >= all.Next })
-	page.Positions = each(domain.Netted(whole), func(p domain.NetPosition) *pb.Position {
+	positions := domain.Netted(whole)
+	if end := pageEnd(positions); end < len(positions) {
+		all.Next = positions[end].Member
+		positions = positions[:end]
+	}
+	page.Positions = each(positions, func(p domain.NetPosition) *pb.Position {
 		return &pb.Position{Member: uint32(p.Member), Currency: p.Currency.String(), Net: p.Net.String()}
 	})
 	page.Period = uint32(period)
@@ -58,6 +63,24 @@ func MergeSettlements(period domain.Period, answers []call.Answer) call.Answer {
 	feed.period = 0
 	page.SinceCursor = feed.cursor()
 	return &settlementPage{page: page}
+}
+
+// maxPositions bounds a page, however many shards have a share in it. Only one member's can be more, and there are 17,576 currencies.
+const maxPositions = 10_000
+
+// pageEnd returns how many positions go in a page, which never parts a member's.
+func pageEnd(positions domain.NetPositions) int {
+	if len(positions) <= maxPositions {
+		return len(positions)
+	}
+	over := positions[maxPositions].Member
+	if first := slices.IndexFunc(positions, func(p domain.NetPosition) bool { return p.Member == over }); first > 0 {
+		return first
+	}
+	if next := slices.IndexFunc(positions, func(p domain.NetPosition) bool { return p.Member > over }); next > 0 {
+		return next
+	}
+	return len(positions)
 }
 
 // askAgain is a refusal that another door would give too.

@@ -74,12 +74,31 @@ func (c *Coordinator) noteAllowance(p *Payment) {
 
 // CheckEnding refuses a cancel, or a no for the proposer, from a suspended terminal, unless the payment is its own and binds nobody yet.
 // Otherwise: a thief steals the till, and voids its own bill. A member that is suspended as a whole may still let money go.
+// Any other restriction keeps it from ending another terminal's hold, or a payment that waits for the proposer's yes as a hold does.
 func (c *Coordinator) CheckEnding(p *Payment, terminal domain.TerminalID) *domain.Problem {
 	own := c.Confinements[terminal]
+	if own != nil && !own.Suspended && p.Terms.VoteLater && !p.Final() {
+		return c.checkGivingUp(p, terminal)
+	}
 	if own == nil || !own.Suspended || p.Final() || p.State == domain.Pending && p.Terms.Proposer == terminal {
 		return nil
 	}
 	return domain.Refuse(domain.Suspended, "%s is suspended, and may not end payment %s: use another of its member's terminals", terminal, p.ID)
+}
+
+// checkGivingUp refuses a terminal with any restriction that would end, replace or take part of what another has proposed.
+// Otherwise: a till may only receive; it is stolen; the thief voids the desk's holds, or captures each for a cent.
+func (c *Coordinator) checkGivingUp(hold *Payment, terminal domain.TerminalID) *domain.Problem {
+	own := c.Confinements[terminal]
+	if c.Version < version.Fourth || own == nil || own.None() || hold.Terms.Proposer == terminal {
+		return nil
+	}
+	code := domain.Confined
+	if own.Suspended {
+		code = domain.Suspended
+	}
+	return domain.Refuse(code, "%s is %s, so it may not void or raise payment %s, or capture only part of it: use %s, which proposed it, or a terminal that is not confined",
+		terminal, code, hold.ID, hold.Terms.Proposer)
 }
 
 // checkSigner says whether a debit may be held, as far as confinements go. It looks at the signer again,

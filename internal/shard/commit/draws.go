@@ -82,7 +82,7 @@ func (c *Coordinator) admitDraw(p *Payment) *domain.Problem {
 	case debit.Account != held.Account || debit.Currency != held.Currency:
 		return domain.Refuse(domain.Malformed, "payment %s holds %s of account %d: debit that", hold.ID, held.Currency, held.Account)
 	case p.Terms.Authorisation() && c.Version >= version.Third:
-		return c.checkRaise(hold, p)
+		return cmp.Or(c.checkGivingUp(hold, p.Terms.Proposer), c.checkRaise(hold, p))
 	case !c.Captures(&p.Terms):
 		return nil
 	case debit.Signer != held.Signer || !slices.Equal(p.Terms.Voters, hold.Terms.Voters) || p.Terms.VoteLater:
@@ -90,7 +90,10 @@ func (c *Coordinator) admitDraw(p *Payment) *domain.Problem {
 	case !hold.creditedBy(p.Terms.Credits()):
 		return domain.Refuse(domain.BadAmount, "a further capture of %s credits its payee, and only the first also pays its other credits, in full: read the hold again", hold.ID)
 	}
-	return c.checkStandIn(hold, p.Terms.Proposer, true)
+	if problem := c.checkStandIn(hold, p.Terms.Proposer, true); problem != nil || -debit.Amount >= hold.undrawn() {
+		return problem
+	}
+	return c.checkGivingUp(hold, p.Terms.Proposer)
 }
 
 // creditedBy reports whether a further capture has the right credits.

@@ -1336,11 +1336,13 @@ func (*GetInvitersRequest) Descriptor() ([]byte, []int) {
 
 type SetInvitersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Up to 256 members. They replace the present ones. None means anyone.
+	// Up to 256 members. They replace the present ones.
 	Members []uint32 `protobuf:"varint,1,rep,packed,name=members,proto3" json:"members,omitempty"`
 	// The version that GetInviters gave. A shard that has a later one refuses the
 	// request, so an abandoned attempt can never undo a later one.
-	Replaces      uint32 `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces uint32 `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// Give this, and no members, to let anyone invite the terminal.
+	Lift          bool `protobuf:"varint,3,opt,name=lift,proto3" json:"lift,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1387,6 +1389,13 @@ func (x *SetInvitersRequest) GetReplaces() uint32 {
 		return x.Replaces
 	}
 	return 0
+}
+
+func (x *SetInvitersRequest) GetLift() bool {
+	if x != nil {
+		return x.Lift
+	}
+	return false
 }
 
 // Inviters are the members whose payments may name a terminal as a voter, signer
@@ -1504,11 +1513,14 @@ type SetConfinementRequest struct {
 	// Not the caller, which must not be confined itself. With a number of 0 it is
 	// the whole member, which only an operator can suspend.
 	Terminal *Terminal `protobuf:"bytes,1,opt,name=terminal,proto3" json:"terminal,omitempty"`
-	// They replace the present ones. None lifts the confinement.
+	// They replace the present ones.
 	Restrictions *Restrictions `protobuf:"bytes,2,opt,name=restrictions,proto3" json:"restrictions,omitempty"`
 	// The version that GetConfinement gave. A shard that has a later one refuses
 	// the request, so an abandoned attempt can never undo a later one.
-	Replaces      uint64 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces uint64 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// Without this, restrictions that would free the terminal of its accounts, its
+	// limit or its daily limit are refused as MALFORMED.
+	Lift          bool `protobuf:"varint,4,opt,name=lift,proto3" json:"lift,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1562,6 +1574,13 @@ func (x *SetConfinementRequest) GetReplaces() uint64 {
 		return x.Replaces
 	}
 	return 0
+}
+
+func (x *SetConfinementRequest) GetLift() bool {
+	if x != nil {
+		return x.Lift
+	}
+	return false
 }
 
 // Restrictions say what a terminal may not do. With any of them, it also cannot
@@ -2099,10 +2118,12 @@ func (x *SetScreeningRequest) GetReplaces() uint32 {
 type SetDailyLimitRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account uint64                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
-	// In the smallest unit of the account's currency. Zero lifts the limit.
+	// In the smallest unit of the account's currency.
 	Limit int64 `protobuf:"zigzag64,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The daily_limit_version that GetAccount gave or, for an operator, the operator_daily_limit_version.
-	Replaces      uint32 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces uint32 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// Give this, and no limit, to lift the limit.
+	Lift          bool `protobuf:"varint,4,opt,name=lift,proto3" json:"lift,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2156,6 +2177,13 @@ func (x *SetDailyLimitRequest) GetReplaces() uint32 {
 		return x.Replaces
 	}
 	return 0
+}
+
+func (x *SetDailyLimitRequest) GetLift() bool {
+	if x != nil {
+		return x.Lift
+	}
+	return false
 }
 
 // All three controls are replaced, so repeat those that are to stay.
@@ -5488,20 +5516,22 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\aaccount\x18\x02 \x01(\x04R\aaccount\x12\x14\n" +
 	"\x05fixed\x18\x03 \x01(\x12R\x05fixed\x12!\n" +
 	"\fbasis_points\x18\x04 \x01(\rR\vbasisPoints\"\x14\n" +
-	"\x12GetInvitersRequest\"J\n" +
+	"\x12GetInvitersRequest\"^\n" +
 	"\x12SetInvitersRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\rR\amembers\x12\x1a\n" +
-	"\breplaces\x18\x02 \x01(\rR\breplaces\"X\n" +
+	"\breplaces\x18\x02 \x01(\rR\breplaces\x12\x12\n" +
+	"\x04lift\x18\x03 \x01(\bR\x04lift\"X\n" +
 	"\bInviters\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\rR\amembers\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x18\n" +
 	"\apartial\x18\x03 \x01(\bR\apartial\"J\n" +
 	"\x15GetConfinementRequest\x121\n" +
-	"\bterminal\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\bterminal\"\xa5\x01\n" +
+	"\bterminal\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\bterminal\"\xb9\x01\n" +
 	"\x15SetConfinementRequest\x121\n" +
 	"\bterminal\x18\x01 \x01(\v2\x15.tollgate.v1.TerminalR\bterminal\x12=\n" +
 	"\frestrictions\x18\x02 \x01(\v2\x19.tollgate.v1.RestrictionsR\frestrictions\x12\x1a\n" +
-	"\breplaces\x18\x03 \x01(\x04R\breplaces\"\xbe\x01\n" +
+	"\breplaces\x18\x03 \x01(\x04R\breplaces\x12\x12\n" +
+	"\x04lift\x18\x04 \x01(\bR\x04lift\"\xbe\x01\n" +
 	"\fRestrictions\x12\x1c\n" +
 	"\tsuspended\x18\x01 \x01(\bR\tsuspended\x12!\n" +
 	"\freceive_only\x18\x02 \x01(\bR\vreceiveOnly\x12\x1a\n" +
@@ -5537,11 +5567,12 @@ const file_tollgate_v1_clearing_proto_rawDesc = "" +
 	"\x13SetScreeningRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x1a\n" +
 	"\bscreened\x18\x02 \x01(\bR\bscreened\x12\x1a\n" +
-	"\breplaces\x18\x03 \x01(\rR\breplaces\"b\n" +
+	"\breplaces\x18\x03 \x01(\rR\breplaces\"v\n" +
 	"\x14SetDailyLimitRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x12R\x05limit\x12\x1a\n" +
-	"\breplaces\x18\x03 \x01(\rR\breplaces\"\x92\x01\n" +
+	"\breplaces\x18\x03 \x01(\rR\breplaces\x12\x12\n" +
+	"\x04lift\x18\x04 \x01(\bR\x04lift\"\x92\x01\n" +
 	"\x12SetControlsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
 	"\x06frozen\x18\x02 \x01(\bR\x06frozen\x12\x18\n" +

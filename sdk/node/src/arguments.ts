@@ -135,6 +135,7 @@ export const clientSignatures: Signatures<Client> = {
 
   inviters: resolves({ signal }),
   setInviters: resolves({ members: listOf(uint32), signal }),
+  liftInviters: resolves({ signal }),
   confinement: resolves({ terminal, signal }),
   confine: resolves({ terminal, restrictions, signal }),
   requirement: resolves({ member, signal }),

@@ -1,7 +1,7 @@
 import { createHash, verify, X509Certificate } from "node:crypto";
 import { fromBinary, fromJsonString, toJsonString } from "@bufbuild/protobuf";
 import { type Receipt, ReceiptSchema, ReceiptStatementSchema } from "./gen/tollgate/v1/clearing_pb.js";
-import { type Leg, type Payment, State } from "./gen/tollgate/v1/types_pb.js";
+import { type Leg, type Payment, State, type Terminal } from "./gen/tollgate/v1/types_pb.js";
 
 // This precedes the statement in what a server signs, so that the signature is good for nothing else.
 const label = Buffer.from("Tollgate receipt 1\0");
@@ -17,6 +17,11 @@ export interface Proof {
   payment: Payment;
   /** What moved. After a partial capture that differs from the terms' legs, and after an abort it is empty. */
   posted: Leg[];
+  /**
+   * The parties that a further capture names, but that agreed only to the hold that it draws on.
+   * They never saw its terms: its amount, reference, memo and details are its proposer's word alone.
+   */
+  notAsked: Terminal[];
   signed: Date;
   cluster: string;
   server: number;
@@ -72,7 +77,16 @@ export function verifyReceipt(receipt: Receipt, ca: string | Buffer): Proof {
   if (signedAtUs < from || signedAtUs > until || payment.detail.decidedAtUs > until) {
     throw new BadReceipt("its dates are outside those of its signer's certificate");
   }
-  return { payment, posted, signed: new Date(Number(signedAtUs / 1000n)), cluster, server: Number(server), retiredAuthority };
+  return { payment, posted, notAsked: notAsked(payment), signed: new Date(Number(signedAtUs / 1000n)), cluster, server: Number(server), retiredAuthority };
+}
+
+/** Knows a further capture by its times: no other draw with a second party commits as it is proposed. */
+function notAsked({ state, detail }: Payment): Terminal[] {
+  const terms = detail?.terms;
+  if (state !== State.COMMITTED || !terms?.drawsOn || terms.captureWithinMs || detail!.decidedAtUs !== detail!.proposedAtUs) return [];
+  const named = [terms.proposer, ...terms.legs.map((leg) => leg.signer), ...terms.voters, ...detail!.castBy].filter((party) => party !== undefined);
+  const isFirst = (party: Terminal, i: number) => i === named.findIndex(({ member, number }) => member === party.member && number === party.number);
+  return named.filter(isFirst).slice(1);
 }
 
 /** Reads the text of a ca.pem. */

@@ -51,6 +51,7 @@ const sound: Record<string, () => unknown[]> = {
   checkSettlement: () => [{ period: 1, positions: [{ member: 2, currency: "EUR", net: "0" }] }, signal],
   inviters: () => [signal],
   setInviters: () => [[2, 3], signal],
+  liftInviters: () => [signal],
   confinement: () => [{ member: 2, number: 7 }, signal],
   confine: () => [{ member: 2, number: 7 }, { suspended: true, receiveOnly: false, accounts: [7n], limit: 5n, dailyLimit: 9n, currency: "EUR" }, signal],
   requirement: () => [2, signal],

@@ -166,6 +166,14 @@ test("a receipt is checked offline, and only a server can make one", async (t) =
   const late = toBinary(ReceiptStatementSchema, altered);
   const server = join(cluster.dir, "servers", "1");
   verifyReceipt(signAs(server), caNow());
+  const capture = fromBinary(ReceiptStatementSchema, receipt.statement);
+  const detail = capture.payment!.detail!;
+  detail.proposedAtUs = detail.decidedAtUs;
+  detail.terms!.legs[0].signer!.member = 7;
+  const notAsked = () => verifyReceipt(signAs(server, toBinary(ReceiptStatementSchema, capture)), caNow()).notAsked.map(({ member }) => member);
+  assert.deepEqual(notAsked(), []);
+  detail.terms!.drawsOn = id;
+  assert.deepEqual(notAsked(), [7]);
   const forgeries: [Receipt, RegExp][] = [
     [signAs(join(cluster.dir, "terminals", "1.1")), /not a server/],
     [signAs(join(cluster.dir, "operator")), /not a server/],
@@ -293,7 +301,8 @@ test("a terminal says who may invite it", async (t) => {
   assert.deepEqual([members.slice(0, 2), partial], [[2, 3], false]);
   const id = stranger.newId(terms);
   await assert.rejects(stranger.propose(id, terms), { code: Code.NOT_PERMITTED, unknown: false });
-  await chooser.setInviters([]);
+  await assert.rejects(chooser.setInviters([]), { code: Code.MALFORMED });
+  await chooser.liftInviters();
   assert.equal((await stranger.propose(id, terms)).state, State.PENDING);
   await stranger.cancel(id);
 });
