@@ -47,6 +47,14 @@ func TestARaiseForANewRecipientMayBearAWholeFee(t *testing.T) {
 		"pay 1.1 bar legs=(a1:-201,b2:136,b1:40,c1:25) within=1h draws=tip", "status 1.1 bar => authorised")
 }
 
+func TestARaiseThatIsReplacedBeforeAnyCaptureSpendsNoFee(t *testing.T) {
+	heldInEach(t, []string{"require 0.1 1 fee=c1:30:1000", "pay 1.1 room legs=(a1:-500,b2:420,c1:80) within=1h", "pay 1.1 night legs=(a1:-100,b2:20,c1:80) draws=room => committed"},
+		"pay 1.1 tip legs=(a1:-500,b2:450,b1:10,c1:40) within=1h draws=room",
+		"pay 1.1 short legs=(a1:-500,b2:451,b1:10,c1:39) within=1h draws=tip => requirement_unmet",
+		"pay 1.1 other legs=(a1:-500,b2:450,c2:10,c1:40) within=1h draws=tip",
+		"pay 1.1 none legs=(a1:-500,b2:490,c1:10) within=1h draws=other", "status 1.1 none => authorised")
+}
+
 func TestEveryRaiseCountsAFeeThatHasMoved(t *testing.T) {
 	heldInEach(t, []string{"require 0.1 1 fee=c1:30:1000", "pay 1.1 h1 legs=(a1:-100,b2:60,c1:40) within=1h", "pay 1.1 c1 legs=(a1:-50,b2:10,c1:40) draws=h1 => committed",
 		"require 0.1 1 fee=c2:30:1000 replaces=1", "pay 1.1 h2 legs=(a1:-150,b2:140,c2:10) within=1h draws=h1", "pay 1.1 c2 legs=(a1:-50,b2:40,c2:10) draws=h2 => committed"},

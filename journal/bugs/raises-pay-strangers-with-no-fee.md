@@ -10,7 +10,7 @@ Got: the member pays 0.30 once, on a hold between two accounts of its own. It ra
 **Cause.** `checkRaise` (internal/shard/commit/raises.go:115) fixes only the first credit. `Unmet` (internal/base/domain/requirement.go:80) then counts the old fee for whatever else a raise credits.
 
 **Fix.** From version 4, what a raise pays to an account that its hold has nothing left for is a new payment (`paysAnew`, internal/shard/commit/fees.go). The raise owes the fixed amount again, and at least the whole fee on that part.
-The hold that results records that the earlier fee is spent, so a second raise cannot drop the new one before it is captured.
+A raise of that raise owes the same for as long as it keeps the recipient, and the first capture spends the earlier fee.
 
 **Options that lost.**
 
@@ -18,6 +18,6 @@ The hold that results records that the earlier fee is spent, so a second raise c
 - Make the whole raise a new payment. A tip for a new account would pay the percentage again on money that had borne it.
 - Refuse new accounts in a raise. That breaks programs which owe no fee.
 
-**Cost.** A raise that pays another credit a second time owes the fixed fee again, however honest it is. `Raise` in the clients never does that. An open hold keeps three numbers for each member whose fee it has met.
+**Cost.** A raise that pays another credit a second time owes the fixed fee again, however honest it is. `Raise` in the clients never does that. An open hold keeps five numbers for each member whose fee it has met.
 
 **Test.** `TestARaiseOwesTheFeeForANewRecipient` and those beside it, each with a hold from version 3 too. `TestNoRaiseGetsRoundAFeeOrALimit` plays a hostile till from fixed seeds, and must find this hole under version 3's rules.

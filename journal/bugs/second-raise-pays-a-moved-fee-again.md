@@ -12,6 +12,6 @@ Got: `requirement_unmet`. It goes through only with 0.50, so all that the old ac
 **Fix.** From version 4 a hold records, for each member whose fee it has met, what has been paid towards that fee, whichever account took it (`metFee`, internal/shard/commit/fees.go). A credit that was no fee when the hold was judged does not count.
 A hold with no such record, from an earlier version or from before the requirement, counts the sum of what it paid to the present account and the former ones.
 
-**Cost.** Three numbers in an open hold's row for each such member.
+**Cost.** Five numbers in an open hold's row for each such member.
 
 **Test.** `TestEveryRaiseCountsAFeeThatHasMoved`, `TestACreditToAFormerFeesAccountIsNoFee`, and `TestNoRaiseGetsRoundAFeeOrALimit`, which must find this bug under version 3's rules.
