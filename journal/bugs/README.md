@@ -355,14 +355,19 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [pause-at-an-election-pays-an-order-twice](pause-at-an-election-pays-an-order-twice.md) | fixed | `TestAStampThatLagsTakesTheIDClockNoFurther` |
 | [paused-cluster-pays-before-its-mark](paused-cluster-pays-before-its-mark.md) | fixed, as far as the place answers within 3 s | `TestLeadersWaitForAFreshLookAfterAStartOrAPause` |
 | [pay-all-sends-terms-changed-after-the-call](pay-all-sends-terms-changed-after-the-call.md) | fixed | see the entry |
+| [payroll-column-hides-its-currency](payroll-column-hides-its-currency.md) | fixed | `TestAPayrollThatMentionsAnotherCurrencyIsRefused` |
+| [payroll-cuts-a-whole-amount-before-words](payroll-cuts-a-whole-amount-before-words.md) | fixed | `TestAnAmountIsNotCutBeforeItsCurrency` |
 | [payroll-cuts-an-amount-before-a-word](payroll-cuts-an-amount-before-a-word.md) | fixed | `TestAnAmountIsNotCutBeforeItsCurrency` |
 | [payroll-cuts-an-amount-before-other-words](payroll-cuts-an-amount-before-other-words.md) | fixed | `TestAnAmountIsNotCutBeforeItsCurrency` |
+| [payroll-drops-a-name-as-a-currency](payroll-drops-a-name-as-a-currency.md) | fixed | `TestANameThatIsAlsoACurrencysIsKeptAsTheReference` |
 | [payroll-ignores-a-formatted-payer](payroll-ignores-a-formatted-payer.md) | fixed | `TestAPayerIsReadHoweverItIsFormatted` |
 | [payroll-in-cents-is-paid-in-euros](payroll-in-cents-is-paid-in-euros.md) | fixed | `TestATitleThatScalesTheAmountsIsRefused` |
+| [payroll-in-euro-cents-is-paid-in-euros](payroll-in-euro-cents-is-paid-in-euros.md) | fixed | `TestATitleThatScalesTheAmountsIsRefused` |
 | [payroll-paid-twice-after-a-restore](payroll-paid-twice-after-a-restore.md) | fixed | `TestAfterARestoreARoundThatLackedFundsPaysNobody` |
 | [payroll-pays-roubles-as-euros](payroll-pays-roubles-as-euros.md) | fixed | `TestAPayrollThatMentionsAnotherCurrencyIsRefused` |
 | [payroll-pays-u-s-dollars-as-canadian](payroll-pays-u-s-dollars-as-canadian.md) | fixed | `TestOneCountrysDollarIsNotAnothers` |
 | [payroll-pays-us-dollars-as-pesos](payroll-pays-us-dollars-as-pesos.md) | fixed | `TestOneCountrysDollarIsNotAnothers` |
+| [payroll-reports-references-that-it-dropped](payroll-reports-references-that-it-dropped.md) | fixed | `TestAColumnThatIsAddedIsDroppedOnlyFromAPayrollThatHasBegun` |
 | [payroll-rewrites-references](payroll-rewrites-references.md) | fixed | `TestAReferenceIsPaidAsItIsWritten` |
 | [payroll-saved-again-is-paid-twice](payroll-saved-again-is-paid-twice.md) | fixed | `TestRunsThatOverlapSendTheSameIDs` |
 | [payroll-takes-a-currency-for-a-reference](payroll-takes-a-currency-for-a-reference.md) | fixed | `TestAColumnIsUsedForWhatItIsOrRefusedByName` |
@@ -592,6 +597,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [long-settlement-pages-crash-a-server](long-settlement-pages-crash-a-server.md) | open | [its script](../../internal/lab/bugs/testdata/long-settlement-pages-crash-a-server/run) |
 | [lost-lifes-disk-ignores-the-leader](lost-lifes-disk-ignores-the-leader.md) | fixed | `TestADiskOfAnEarlierLifeHearsALeaderOfALowerIncarnation` |
 | [majority-needs-its-witnesses](majority-needs-its-witnesses.md) | open | `TestAMajorityGoesOnWithoutItsWitnesses` |
+| [move-crashes-the-count-of-holders](move-crashes-the-count-of-holders.md) | fixed | `TestAMoveDuringTheCountOfThoseInReachIsLeftForTheNextCount` |
 | [move-leaves-a-replica-short](move-leaves-a-replica-short.md) | partly fixed | `TestAShardOutlivesADiskThatIsLostDuringAMove` |
 | [move-of-a-witness-stops-its-shard](move-of-a-witness-stops-its-shard.md) | fixed | `TestALostSiteIsReplacedAndNoMoveStopsAShardMeanwhile` |
 | [moved-replica-meets-a-leftover](moved-replica-meets-a-leftover.md) | fixed | `TestAMovedReplicaNeverGetsAFolderThatWasLeftBehind` |

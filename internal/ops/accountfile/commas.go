@@ -13,6 +13,8 @@ import (
 var (
 	// inLakhs matches the start of a number that is grouped as in India: 12,34,567.
 	inLakhs = regexp.MustCompile(`^-?[1-9]\d?(,\d\d)+,\d{3}\b`)
+	// numberThenWords matches a cell such as "250 USD net" or "250.00*", and not a date or a code such as 15/01.
+	numberThenWords = regexp.MustCompile(`^(\d+(?:\.\d+)?)(?:[\s\pZ]*[\pL\p{Sc}*(]|[-/.:]\pL)`)
 	// Each of these shows one thing that its writer does not use a comma for.
 	ungrouped = regexp.MustCompile(`^-?[1-9]\d{3}`)
 	withPoint = regexp.MustCompile(`^-?\d+\.\d\d?$`)
@@ -27,7 +29,10 @@ func (l *layout) checkWhole(cells []string, i int, code string) error {
 	if err != nil {
 		return err
 	}
-	next := beforeCurrency(cells[i+1], code)
+	next := cells[i+1]
+	if parts := numberThenWords.FindStringSubmatch(next); parts != nil {
+		next = parts[1]
+	}
 	if rest := cell + "," + strings.Join(cells[i+1:], ","); inLakhs.MatchString(rest) {
 		return fmt.Errorf("%s could be one amount, or several cells: write the amount with no comma, or separate the cells with semicolons", inLakhs.FindString(rest))
 	}

@@ -8,6 +8,7 @@ import (
 	"unicode"
 
 	iso "golang.org/x/text/currency"
+	"golang.org/x/text/language"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/amount"
 )
@@ -27,6 +28,7 @@ var (
 		"zł zloty zlotys złoty": "PLN", "kč koruna": "CZK", "forint forints": "HUF", "peso pesos": "ARS CLP COP CUP DOP MXN PHP UYU",
 		"rouble roubles ruble rubles": "BYN RUB", "lira": "TRY", "reais": "BRL", "dirham dirhams": "AED MAD", "dinar dinars": "BHD DZD IQD JOD KWD LYD RSD TND",
 		"riyal riyals": "QAR SAR", "shekel shekels": "ILS", "baht": "THB", "ringgit": "MYR", "rupiah": "IDR", "naira": "NGN",
+		"shilling shillings": "KES SOS TZS UGX", "rial rials": "IRR OMR YER",
 	})
 	// codesOfCountries tells one dollar from another, by the word before it.
 	codesOfCountries = byWord(map[string]string{
@@ -39,6 +41,7 @@ var (
 	codesOfPlainWords = byWord(map[string]string{"rand": "ZAR", "won": "KRW", "real": "BRL", "leu lei": "RON"})
 	// likeACountry matches what may be one that is not listed.
 	likeACountry = regexp.MustCompile(`^\p{Lu}\pL+(?i:an|ese|ish|ine)$`)
+	regionCode   = regexp.MustCompile(`^[A-Z]{2}$`)
 	signed       = regexp.MustCompile(`^[A-Z]{0,2}\p{Sc}$`)
 	// wordsAndSigns finds what may be a label. A sign has the capitals before it, as in US$.
 	wordsAndSigns = regexp.MustCompile(`(?:\b[A-Z]{1,2})?\p{Sc}|\pL+`)
@@ -66,16 +69,29 @@ func namesCurrency(text string) bool {
 // means reports whether the label may stand for a currency. One sign stands for many dollars.
 func (l label) means(code string) bool {
 	text := string(l)
-	lower := strings.ToLower(text)
-	if country, name, found := strings.Cut(lower, " "); found {
+	if country, name, found := strings.Cut(text, " "); found {
+		name = strings.ToLower(name)
 		alone := codesOfWords[name] == code // so no country could mean another
-		return alone || codesOfCountries[country] == code && (codesOfPlainWords[name] == code || label(name).means(code))
+		return alone || codeOfCountry(country) == code && (codesOfPlainWords[name] == code || label(name).means(code))
 	}
-	if strings.EqualFold(text, code) || slices.Contains(strings.Fields(codesOfWords[lower]), code) {
-		return true
-	}
+	return strings.EqualFold(text, code) || slices.Contains(strings.Fields(codesOfWords[strings.ToLower(text)]), code) || isSignOf(text, code)
+}
+
+func isSignOf(text, code string) bool {
 	unit, err := iso.ParseISO(code)
 	return err == nil && (text == fmt.Sprint(iso.NarrowSymbol(unit)) || text == fmt.Sprint(iso.Symbol(unit)))
+}
+
+// codeOfCountry returns the currency of a country that is given by a word or by two capitals, or nothing.
+func codeOfCountry(word string) string {
+	if code := codesOfCountries[strings.ToLower(word)]; code != "" || !regionCode.MatchString(word) || word == "IN" {
+		return code
+	}
+	region, _ := language.ParseRegion(word) // an unknown one has no currency
+	if unit, found := iso.FromRegion(region.Canonicalize()); found {
+		return unit.String()
+	}
+	return ""
 }
 
 // checkCurrency refuses a heading that names a currency which is not known to be this one.

@@ -43,8 +43,8 @@ var (
 	humps = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
 	// scaled finds what makes a number count something else, as in "Amount (%)" and "Balance ('000)". It finds bytes that are not UTF-8 too.
 	scaled      = regexp.MustCompile(`[\pN\p{Sm}%‰‱¢\x{FFFD}]`)
-	inThousands = regexp.MustCompile(`(?i:\b(thousands|millions|in 1[,. ]?000)\b)|['’]000|\bk([A-Z]{3}\b|\p{Sc})`)
-	inCents     = regexp.MustCompile(`(?i)\bin (cents|pence)\b`)
+	inThousands = regexp.MustCompile(`(?i:\b(thousands?|millions?|in 1[,. ]?000)\b)|['’]000|\bk([A-Z]{3}\b|\p{Sc})`)
+	inCents     = regexp.MustCompile(`(?i)\b(in cent|(euro)?cents|pence|minor units?)\b`)
 	// strange finds any sign but a currency's, a bracket and plain punctuation. Over money, it might scale the numbers too.
 	strange = regexp.MustCompile(`[^\pL\pM\pZ\s\p{Cf}\p{Sc}\p{Ps}\p{Pe}\p{Pd}\p{Pc}\p{Pi}\p{Pf}.,:;/*'"]`)
 )

@@ -10,50 +10,64 @@ import (
 
 var (
 	// leadIns are words after which a currency is expected.
-	leadIns  = strings.Fields("in currency ccy")
-	initials = regexp.MustCompile(`\b(\p{Lu}\.){2,}`)
+	leadIns = strings.Fields("in currency ccy")
+	// surnames are the names of currencies that people have too.
+	surnames = strings.Fields("franc lira naira pound sterling yen yuan")
+	initials = regexp.MustCompile(`\b\p{Lu}(\. ?\p{Lu}\b)+\.?`)
 	// glossed matches a code that is followed by its name or its number: "BRL - Brazilian Real", or "USD (840)".
 	glossed = regexp.MustCompile(`^([A-Z]{3})( \p{Pd} | ?\()`)
-	// lastGroup matches the end of an amount that has lost its thousands.
-	lastGroup = regexp.MustCompile(`^\d{3}\.\d\d\b`)
 )
 
-// labelsIn returns the currencies that a text mentions, and whether it says nothing else.
-// The codes ALL and TOP are read as words if another follows, as in "ALL staff" and "PAID IN ALL REGIONS".
-func labelsIn(text string) (labels []label, nothingElse bool) {
-	text = initials.ReplaceAllStringFunc(text, func(dotted string) string { return strings.ReplaceAll(dotted, ".", "") })
+// A mention is what a text says of currencies.
+type mention struct {
+	labels []label
+	// alone is set if the text says nothing else, and last if it ends with a currency that is nobody's surname.
+	alone, last bool
+}
+
+// mentionIn reads a text. The codes ALL and TOP are read as words if another follows, as in "ALL staff" and "PAID IN ALL REGIONS".
+// Any word with a capital before a currency's name may be its country, so "Fiji dollars" are not known to be anyone's.
+func mentionIn(text string) mention {
+	text = initials.ReplaceAllStringFunc(text, strings.NewReplacer(".", "", " ", "").Replace)
 	spans := wordsAndSigns.FindAllStringIndex(text, -1)
 	words := wordsAndSigns.FindAllString(text, -1)
-	nothingElse = true
+	goesOn := func(i int) bool {
+		return i >= 0 && i+1 < len(words) && strings.TrimSpace(text[spans[i][1]:spans[i+1][0]]) == ""
+	}
+	m := mention{alone: true}
 	for i, word := range words {
 		lower, before, after := strings.ToLower(word), "", ""
 		if i > 0 {
 			before = words[i-1]
 		}
-		goesOn := false
 		if i+1 < len(words) {
 			after = words[i+1]
-			goesOn = strings.TrimSpace(text[spans[i][1]:spans[i+1][0]]) == ""
 		}
-		ledIn := slices.Contains(leadIns, strings.ToLower(before)) && before != "IN"
-		shared := codesOfWords[lower] != "" || word == "$" // by several countries, perhaps
+		afterLeadIn := slices.Contains(leadIns, strings.ToLower(before))
+		surname := slices.Contains(surnames, lower)
+		named := codesOfWords[lower] != ""
+		shared := named || word == "$" // by several countries, perhaps
+		mayBePlace := named && !surname && goesOn(i-1) && !afterLeadIn && before != strings.ToLower(before) && !namesCurrency(before)
+		found := len(m.labels)
 		switch {
-		case shared && isCountry(before), codesOfPlainWords[lower] != "" && codesOfCountries[strings.ToLower(before)] != "":
-			labels = append(labels, label(before+" "+word))
-		case shared && !goesOn && codesOfCountries[strings.ToLower(after)] != "":
-			labels = append(labels, label(after+" "+word))
-		case namesCurrency(word) && (ledIn || !goesOn || word != "ALL" && word != "TOP"):
-			labels = append(labels, label(word))
+		case shared && isCountry(before), codesOfPlainWords[lower] != "" && codeOfCountry(before) != "":
+			m.labels = append(m.labels, label(before+" "+word))
+		case shared && codeOfCountry(after) != "" && (!goesOn(i) || regionCode.MatchString(after)):
+			m.labels = append(m.labels, label(after+" "+word))
+		case mayBePlace:
+			m.labels = append(m.labels, label(before+" "+word))
+		case namesCurrency(word) && (afterLeadIn && before != "IN" || !goesOn(i) || word != "ALL" && word != "TOP"):
+			m.labels = append(m.labels, label(word))
 		case !isCountry(word) && !slices.Contains(leadIns, lower):
-			nothingElse = false
+			m.alone = false
 		}
+		m.last = len(m.labels) > found && !surname
 	}
-	return labels, nothingElse && len(labels) > 0
+	m.alone = m.alone && len(m.labels) > 0
+	return m
 }
 
-func isCountry(word string) bool {
-	return codesOfCountries[strings.ToLower(word)] != "" || likeACountry.MatchString(word)
-}
+func isCountry(word string) bool { return codeOfCountry(word) != "" || likeACountry.MatchString(word) }
 
 // foreign returns the first label that cannot stand for a currency, or nothing.
 func foreign(labels []label, code string) label {
@@ -65,42 +79,28 @@ func foreign(labels []label, code string) label {
 	return ""
 }
 
-// isForeign reports whether a cell gives another currency and nothing else.
-func isForeign(cell, code string) bool {
-	labels, isCurrency := labelsIn(cell)
-	return isCurrency && foreign(labels, code) != ""
-}
-
-// beforeCurrency returns the number in a cell such as "250 US dollars" or "250.00 net", and any other whole.
-func beforeCurrency(cell, code string) string {
-	if number := lastGroup.FindString(cell); number != "" && strings.ContainsFunc(cell, unicode.IsLetter) {
-		return number
-	}
-	end := strings.LastIndexFunc(cell, unicode.IsDigit) + 1
-	rest := strings.TrimSpace(cell[end:])
-	if _, isCurrency := labelsIn(rest); isCurrency || label(rest).means(code) {
-		return cell[:end]
-	}
-	return cell
-}
-
-// checkUnnamedCurrencies refuses a payroll that gives another currency where no heading says so: in a title or a comment, or in a column that is ignored.
+// checkUnnamedCurrencies refuses a payroll that gives another currency where no heading says so: in a title or a comment,
+// in a column that is ignored, or in the third column of a file with no headings.
 func (l *layout) checkUnnamedCurrencies(rows []row, code string) error {
 	if at := l.index(currency); at >= 0 && !slices.Contains(cellsOf(rows, at), "") {
 		return nil
 	}
 	for _, r := range l.titles {
-		labels, _ := labelsIn(strings.Join(r.cells, ", "))
-		if other := foreign(labels, code); other != "" {
+		if other := foreign(mentionIn(strings.Join(r.cells, ", ")).labels, code); other != "" {
 			return fmt.Errorf("line %d: the %s names the currency %s, and the payer's is %s: remove that if the amounts are in %[4]s", r.line, r.kind(), other, code)
 		}
 	}
 	for i, c := range l.columns {
-		if c.field != ignored {
+		if c.field != ignored && (c.field != reference || l.headed) {
 			continue
 		}
 		cells := cellsOf(rows, i)
-		if at := foreignCell(cells, code); at >= 0 {
+		at := foreignCell(cells, code)
+		if at >= 0 && !l.headed {
+			return fmt.Errorf("line %d: %s could be a currency, and the payer's is %s: make a file for each, "+
+				"or begin this one with the headings ACCOUNT,AMOUNT,REFERENCE", rows[at].line, cells[at], code)
+		}
+		if at >= 0 {
 			return fmt.Errorf("line %d: the column %q has %s, and the payer's currency is %s: make a file for each, or remove the column if it is not the amounts' currency",
 				rows[at].line, c.heading, cells[at], code)
 		}
@@ -108,21 +108,23 @@ func (l *layout) checkUnnamedCurrencies(rows []row, code string) error {
 	return nil
 }
 
-// foreignCell finds a cell that gives another currency and nothing else, or returns -1.
-// A name such as Pound or BOB counts only if half of its column has currencies. Any other code in capitals always does.
+// foreignCell finds a cell that gives another currency, or returns -1.
+// One that is only a code, or a known country's currency, always counts. Others, such as Pound or BOB, do if half of their column has currencies.
 func foreignCell(cells []string, code string) int {
 	found, named := -1, 0
 	for i, cell := range cells {
 		if parts := glossed.FindStringSubmatch(cell); parts != nil && namesCurrency(parts[1]) {
 			cell = parts[1]
 		}
-		labels, isCurrency := labelsIn(cell)
-		if !isCurrency || strings.ContainsFunc(cell, unicode.IsDigit) {
+		m := mentionIn(cell)
+		if !m.alone && !m.last || strings.ContainsFunc(cell, unicode.IsDigit) {
 			continue
 		}
 		named++
-		other := string(foreign(labels, code))
-		if _, isCode := listed[other]; isCode && !slices.Contains(wordCodes, other) {
+		other := string(foreign(m.labels, code))
+		_, isCode := listed[other]
+		country, _, _ := strings.Cut(other, " ")
+		if m.alone && (isCode && !slices.Contains(wordCodes, other) || codeOfCountry(country) != "") {
 			return i
 		}
 		if other != "" && found < 0 {

@@ -55,7 +55,7 @@ func (r *run) payFile(t *termFlags) error {
 		}
 	}
 	results, err := payer.Run(r.cmd.Context())
-	return r.reportPayroll(&order, results, err)
+	return r.reportPayroll(&payer.Order, results, err)
 }
 
 func recordOf(path string) string { return path + ".run" }

@@ -88,7 +88,7 @@ func (p *Payer) Run(ctx context.Context) (_ []Result, err error) {
 			return p.results, fmt.Errorf("line %d pays account %d, which is the payer: remove it", line.Number, p.From)
 		}
 	}
-	if err := p.openRecord(); err != nil {
+	if err := p.openRecord(p.Self().Member); err != nil {
 		return p.results, err
 	}
 	err = p.playAll(ctx)
@@ -112,13 +112,14 @@ var (
 // lost reports whether the line may have been paid in a time that a restore lost. No run pays it under a new id.
 func (r *Result) lost() bool { return errors.Is(r.Err, client.Lost) }
 
-func (p *Payer) openRecord() (err error) {
+// openRecord also sets the lines to those with which the payroll began.
+func (p *Payer) openRecord(member uint32) (err error) {
 	earlier := p.Order
-	if earlier.EarlierLines != nil {
+	if earlier.EarlierLines != nil && Begun(p.RecordPath) { // before that, a column that has been added must not be dropped
 		earlier.Lines = earlier.EarlierLines
 	}
 	for _, order := range []Order{p.Order, earlier, earlier.narrowed()} { // the stored ids may have been sent with any of these terms
-		p.record = record{path: p.RecordPath, order: order.hash(p.Self().Member)}
+		p.record = record{path: p.RecordPath, order: order.hash(member)}
 		err = p.record.load()
 		if !errors.Is(err, errOtherOrder) {
 			p.Order = order
