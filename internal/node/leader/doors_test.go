@@ -14,8 +14,14 @@ import (
 // Otherwise one id could have an outcome on each shard.
 func TestADoorCannotChooseAPaymentsCoordinator(t *testing.T) {
 	layout := domain.OneEach([]domain.ShardID{0, 1})
+	t.Run("once it has been removed", func(t *testing.T) { expectOnlyItsOwnPayments(t, layout) })
 	layout.Machines = append(layout.Machines, 3)
 	layout.Doors = []domain.MachineID{3}
+	t.Run("while it is listed", func(t *testing.T) { expectOnlyItsOwnPayments(t, layout) })
+}
+
+// expectOnlyItsOwnPayments has machine 3 send shard 0 payments for every shard.
+func expectOnlyItsOwnPayments(t *testing.T, layout domain.Layout) {
 	topology, err := domain.TopologyOf(layout)
 	if err != nil {
 		t.Fatal(err)

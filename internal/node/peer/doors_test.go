@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/codec"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
 
 // Machine 7's own file has been edited, and gives it replica 1.
@@ -59,5 +61,25 @@ func TestADoorIsBelievedOnlyAboutItsTerminals(t *testing.T) {
 	}
 	if !slices.Equal(heard, []string{"*peer.Ask"}) || holder.Leader(0).Replica != 0 || holder.IDTime() >= future {
 		t.Errorf("it has heard %v, takes replica %d for a leader, and has the time %v", heard, holder.Leader(0).Replica, holder.IDTime())
+	}
+}
+
+// A connection outlasts its server's removal by up to a second, and a relay may have another cluster file.
+func TestADoorThatIsNotListedCannotRaiseTheVersion(t *testing.T) {
+	without, with := sharedLayout(), sharedLayout()
+	with.Machines = append(with.Machines, 6)
+	with.Doors = []domain.MachineID{6}
+	for _, via := range []domain.MachineID{6, 2} {
+		n := newSharedNetwork(t)
+		packet := codec.Append(nil, &Header{Version: version.This.Newest, From: 6, To: 1, Boot: 1, Number: 1})
+		for step, layout := range []domain.Layout{without, with, without} {
+			if err := n.meshes[1].topology.Rearrange(layout); err != nil {
+				t.Fatal(err)
+			}
+			n.arrive(flight{via, 1, packet})
+			if v := n.meshes[1].Version(); v != 0 {
+				t.Fatalf("in layout %d, a packet by way of %d raises the version to %d", step, via, v)
+			}
+		}
 	}
 }

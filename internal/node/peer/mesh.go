@@ -242,7 +242,8 @@ func (m *Mesh) Receive(via domain.MachineID, packet []byte, deliver func(Deliver
 	var h Header
 	c, now := codec.Reader(packet), m.clock.Now()
 	h.Fields(c)
-	wary, fromDoor := m.waryOf(via), m.topology.DoorOnly(via) || m.topology.DoorOnly(h.From)
+	listed := m.topology.HasMachine(h.From) // first, or a machine that is added meanwhile would pass for a door
+	wary, fromDoor := m.waryOf(via), !m.topology.Believed(via) || !m.topology.Believed(h.From)
 	switch {
 	case fromDoor && !wary:
 		h.dropClaims()
@@ -260,7 +261,7 @@ func (m *Mesh) Receive(via domain.MachineID, packet []byte, deliver func(Deliver
 		return fmt.Errorf("a packet from machine %d has header %+v: %w", via, h, codec.ErrMalformed)
 	}
 	switch {
-	case h.From == m.self, !m.topology.HasMachine(h.From), !m.topology.HasMachine(h.To): // cluster files differ while a machine is added or removed
+	case h.From == m.self, !listed, !m.topology.HasMachine(h.To): // cluster files differ while a machine is added or removed
 		return nil
 	case via != h.From && len(m.topology.ReplicasOn(via)) == 0: // so a door can speak in no name but its own
 		return nil
@@ -357,7 +358,7 @@ func (m *Mesh) readReport(h *Header, wary bool, now time.Duration) (newLeaders [
 	}
 	if wary {
 		report.dropClaims()
-	} else if !m.topology.DoorOnly(h.From) {
+	} else if m.topology.Believed(h.From) {
 		m.NoteGrowth(report.Growth)
 	}
 	return m.takeReport(h.From, report, now), nil
