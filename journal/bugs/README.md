@@ -483,8 +483,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [parked-overlong-calls-escape-the-memory-bound](parked-overlong-calls-escape-the-memory-bound.md) | fixed | `TestAnOverlongListIsNotParked` |
 | [plain-calls-unmetered](plain-calls-unmetered.md) | fixed | `TestWhatAsksNoLeaderIsChargedAsRequests` |
 | [pool-deletions-stall-shard](pool-deletions-stall-shard.md) | fixed | `TestADeletionReadsOnlySlotsThatWereFilledAndIsChargedForThem` |
-| [raise-passes-a-tills-lowered-limit](raise-passes-a-tills-lowered-limit.md) | open | [its script](../../internal/lab/bugs/testdata/raise-passes-a-tills-lowered-limit/run) |
-| [raises-pay-strangers-with-no-fee](raises-pay-strangers-with-no-fee.md) | open | [its script](../../internal/lab/bugs/testdata/raises-pay-strangers-with-no-fee/run) |
+| [raise-passes-a-tills-lowered-limit](raise-passes-a-tills-lowered-limit.md) | fixed | `TestWhatARaiseRedirectsCountsUnderALoweredLimit` |
+| [raises-pay-strangers-with-no-fee](raises-pay-strangers-with-no-fee.md) | fixed | `TestARaiseOwesTheFeeForANewRecipient` |
 | [reader-stops-payments](reader-stops-payments.md) | fixed | `TestOperatorsLeaveRoomForMembersAndEachOther` |
 | [receipts-signed-first-come](receipts-signed-first-come.md) | fixed | `TestMembersTakeTurnsAtSigning` |
 | [recover-ignores-a-second-revoked-list](recover-ignores-a-second-revoked-list.md) | fixed | `TestRecoverTakesAListOfTheRevokedAfterTheTerminalsAreIn` |
@@ -817,7 +817,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [printed-id-hides-a-repeated-field](printed-id-hides-a-repeated-field.md) | fixed | `TestAFieldThatIsGivenTwiceIsRefusedBesideAPrintedID` |
 | [pushes-keep-a-ceiling](pushes-keep-a-ceiling.md) | fixed | `TestACeilingGoesThoughOnlyPushesAndPendingAreHeard` |
 | [quiet-shard-floor](quiet-shard-floor.md) | fixed | `TestTheFloorOfAQuietShardRises` |
-| [raise-forgets-a-paid-fee](raise-forgets-a-paid-fee.md) | open | [its script](../../internal/lab/bugs/testdata/raise-forgets-a-paid-fee/run) |
+| [raise-forgets-a-paid-fee](raise-forgets-a-paid-fee.md) | fixed | `TestAPaidFeeIsRememberedHoweverManyAccountsArePaid` |
 | [reads-stop-when-disks-stall](reads-stop-when-disks-stall.md) | fixed | `TestReadsAreAnsweredHoweverLongTheLogStalls` |
 | [reads-wait-for-slow-witnesses](reads-wait-for-slow-witnesses.md) | open | [its script](../../internal/lab/bugs/testdata/reads-wait-for-slow-witnesses/run) |
 | [rebuilt-leader-leaves-a-hole](rebuilt-leader-leaves-a-hole.md) | fixed | `TestAShortOutageOfThePlaceLeavesNoHoleThoughAReplicaIsRebuilt` |
@@ -846,7 +846,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [route-puts-a-witness-beside-a-replica](route-puts-a-witness-beside-a-replica.md) | fixed | `TestEveryRouteIsSafeAtEachStepAndEndsFromAnyOfThem` |
 | [same-point-cannot-be-restored-after-a-grow](same-point-cannot-be-restored-after-a-grow.md) | fixed | `TestAGrownClusterGoesBackToItsRestoredPointAsANewOne` |
 | [saved-up-deadlines](saved-up-deadlines.md) | fixed | `TestMembersTakeTurnsAtExpiring` |
-| [second-raise-pays-a-moved-fee-again](second-raise-pays-a-moved-fee-again.md) | open | [its script](../../internal/lab/bugs/testdata/second-raise-pays-a-moved-fee-again/run) |
+| [second-raise-pays-a-moved-fee-again](second-raise-pays-a-moved-fee-again.md) | fixed | `TestEveryRaiseCountsAFeeThatHasMoved` |
 | [seeds-miss-four-planted-bugs](seeds-miss-four-planted-bugs.md) | fixed | `TestALookUpAmongUnindexedPostingsGivesOnlyTheCallers` |
 | [settlement-of-many-members-times-out](settlement-of-many-members-times-out.md) | open | [its script](../../internal/lab/bugs/testdata/settlement-of-many-members-times-out/run) |
 | [shell-under-a-lock-keeps-the-terminal](shell-under-a-lock-keeps-the-terminal.md) | fixed | `TestAShellUnderALockGivesTheTerminalBack` |
@@ -892,6 +892,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [unaccepted-lease-outlasts-max-lease](unaccepted-lease-outlasts-max-lease.md) | fixed | `TestRefusedCallsDoNotKeepALeaseThatIsNotAccepted` |
 | [unchecked-refund-needs-its-sale](unchecked-refund-needs-its-sale.md) | fixed | `TestARefundNeedsItsSaleOnlyFromVersion2` |
 | [unlabelled-copy-is-trusted](unlabelled-copy-is-trusted.md) | refuted | `TestAWrongNumberForAnUnlabelledCopyStopsTheNextExport` |
+| [unlisted-door-is-believed](unlisted-door-is-believed.md) | fixed | `TestADoorThatIsNotListedCannotRaiseTheVersion` |
 | [unread-call-gets-a-second-deadline](unread-call-gets-a-second-deadline.md) | fixed | `TestTheTimeThatACallWaitedAtItsDoorCounts` |
 | [unread-call-is-not-refunded](unread-call-is-not-refunded.md) | refuted | `TestACallThatIsGivenUpForHavingLainUnreadCostsCredit` |
 | [unread-settings-pass-for-a-change](unread-settings-pass-for-a-change.md) | fixed | see the entry |
