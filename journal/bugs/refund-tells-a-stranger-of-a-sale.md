@@ -1,6 +1,6 @@
 # While a shard is down, a refund tells a stranger that a sale has committed
 
-**Kind:** security (minor). **State:** open. **Found by:** a tester, at `71c58930`, whose lines are those cited.
+**Kind:** security (minor). **State:** fixed. **Found by:** a tester, at `71c58930`, whose lines are those cited.
 **Promise:** P135, P100.
 **Takes:** an ordinary fault: a sale commits while one of its shards is down or slow. The stranger has or guesses its id, and one of its accounts.
 
@@ -9,7 +9,14 @@ Got: `pending` for the absent one. For the real one, `unavailable`: "payment …
 
 **Cause.** `beforeRefund` looks the sale up by way of an account to which the caller need have no right. It hands on every problem but `not_found` and `lost` (internal/node/router/refunds.go:29), and internal/node/leader/payments.go:155 gives this one only for a real sale.
 
-**A fix to try:** answer that look-up at once, as for a sale that has not committed, unless the caller is a party or may use the account.
-**Same mistake:** "still being added up", in recounts.go (read only).
+**Fix.** Before it looks up another member's sale, the router asks whether the caller may use the account that the refund debits. If not, the look-up is *blind*: unless the caller is a party, the leader answers at once that a commit which it has yet to tell is not found.
+The question comes first in every case, so the same shards are needed whether or not the sale exists. It takes version 4.
 
-**Test.** [Its script](../../internal/lab/bugs/testdata/refund-tells-a-stranger-of-a-sale/run) is expected to fail. Its finder saw it in 4 of 4. The control, a pause after the sale, passed 3 of 3.
+**Options that lost.** Turn the refusal into "not found" afterwards: the half second of waiting would still tell. Make every look-up blind: a payee that has the sale on its statement would be told `not_refundable`.
+Give the sale at once: a refund could then commit before the payer's shard had applied its sale.
+
+**Cost.** One more read for a refund of a sale that another member proposed. A third member that proposes a refund for a shop, before the sale has been told to anyone, sees it abort as `not_refundable`.
+
+**What is left.** A sale from format version 1 has its earlier refunds added up from the payer's postings. While the payer's shard is down, that still gives a refusal which an absent sale does not (read only).
+
+**Test.** `TestABlindLookUpDoesNotWaitForASale` and `TestAnotherMembersSaleIsLookedUpBlindUnlessTheRefundsAccountIsTheCallers`.
