@@ -82,7 +82,7 @@ func (c *Coordinator) admitDraw(p *Payment) *domain.Problem {
 	case debit.Account != held.Account || debit.Currency != held.Currency:
 		return domain.Refuse(domain.Malformed, "payment %s holds %s of account %d: debit that", hold.ID, held.Currency, held.Account)
 	case p.Terms.Authorisation() && c.Version >= version.Third:
-		return cmp.Or(c.checkGivingUp(hold, p.Terms.Proposer), c.checkRaise(hold, p))
+		return cmp.Or(c.checkDrawer(hold, p), c.checkRaise(hold, p))
 	case !c.Captures(&p.Terms):
 		return nil
 	case debit.Signer != held.Signer || !slices.Equal(p.Terms.Voters, hold.Terms.Voters) || p.Terms.VoteLater:
@@ -92,6 +92,14 @@ func (c *Coordinator) admitDraw(p *Payment) *domain.Problem {
 	}
 	if problem := c.checkStandIn(hold, p.Terms.Proposer, true); problem != nil || -debit.Amount >= hold.undrawn() {
 		return problem
+	}
+	return c.checkDrawer(hold, p)
+}
+
+// checkDrawer judges the proposer of a raise, or of a further capture that leaves something.
+func (c *Coordinator) checkDrawer(hold, p *Payment) *domain.Problem {
+	if c.confirmedBefore(p) {
+		return nil
 	}
 	return c.checkGivingUp(hold, p.Terms.Proposer)
 }

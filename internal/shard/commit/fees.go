@@ -60,10 +60,15 @@ func (c *Coordinator) paidBefore(hold, p *Payment, r *domain.Requirement) domain
 		return r.PaidInVersion3(fee, hold.paidOut())
 	}
 	before := hold.feePaid(r, fee)
-	if fresh := c.paysAnew(hold, p, fee); fresh != 0 {
-		return fee.Besides(fresh, -p.Terms.Payer().Amount, before)
+	fresh := c.paysAnew(hold, p, fee)
+	if fresh == 0 {
+		return before
 	}
-	return before
+	besides := fee.Besides(fresh, -p.Terms.Payer().Amount, before)
+	if c.confirmedBefore(p) && !fee.PaidBy(&p.Terms, besides) {
+		return before
+	}
+	return besides
 }
 
 // feePaid returns what the captures of a hold, which may be nil, and of those that it has replaced, have paid towards a member's fee.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
 )
@@ -113,6 +114,11 @@ func (c *Coordinator) raisedBy(p *Payment) *Payment {
 	return c.drawnOn(p)
 }
 
+// confirmedBefore reports whether a draw went through in a time that a restore lost. That may have been in version 3, so version 4's rules must not stop it.
+func (c *Coordinator) confirmedBefore(draw *Payment) bool {
+	return c.findRecorded(lostDraw, draw.ID, new(call.RecordedDraw))
+}
+
 // unpaid returns the credits that a hold has left. After its first capture, that is only its payee's.
 func (p *Payment) unpaid() []domain.Leg {
 	credits := p.Terms.Credits()
@@ -125,7 +131,7 @@ func (p *Payment) unpaid() []domain.Leg {
 
 // redirects returns how much of what a raise takes from its hold would go to another account than the hold has it for.
 func (c *Coordinator) redirects(hold, raise *Payment) int64 {
-	if c.Version < version.Fourth || hold.Terms.Reservation() {
+	if c.Version < version.Fourth || hold.Terms.Reservation() || c.confirmedBefore(raise) {
 		return 0
 	}
 	var kept int64
