@@ -14,7 +14,9 @@ var (
 	// inLakhs matches the start of a number that is grouped as in India: 12,34,567.
 	inLakhs = regexp.MustCompile(`^-?[1-9]\d?(,\d\d)+,\d{3}\b`)
 	// numberThenWords matches a cell such as "250 USD net" or "250.00*", and not a date or a code such as 15/01.
-	numberThenWords = regexp.MustCompile(`^(\d+(?:\.\d+)?)(?:[\s\pZ]*[\pL\p{Sc}*(]|[-/.:]\pL)`)
+	numberThenWords = regexp.MustCompile(`^(\d+(?:\.\d+)?)(?:[^-/.:)\d]|[-/.:)]\D)`)
+	// dayInWords matches the start of "15 January 2027", "15-Jan-27" or "13th salary".
+	dayInWords = regexp.MustCompile(`^\d\d?((st|nd|rd|th)\b|[- ]\pL+[-, ]+\d{2,4}\b)`)
 	// Each of these shows one thing that its writer does not use a comma for.
 	ungrouped = regexp.MustCompile(`^-?[1-9]\d{3}`)
 	withPoint = regexp.MustCompile(`^-?\d+\.\d\d?$`)
@@ -30,7 +32,7 @@ func (l *layout) checkWhole(cells []string, i int, code string) error {
 		return err
 	}
 	next := cells[i+1]
-	if parts := numberThenWords.FindStringSubmatch(next); parts != nil {
+	if parts := numberThenWords.FindStringSubmatch(next); parts != nil && !dayInWords.MatchString(next) {
 		next = parts[1]
 	}
 	if rest := cell + "," + strings.Join(cells[i+1:], ","); inLakhs.MatchString(rest) {

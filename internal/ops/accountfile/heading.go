@@ -43,8 +43,9 @@ var (
 	humps = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
 	// scaled finds what makes a number count something else, as in "Amount (%)" and "Balance ('000)". It finds bytes that are not UTF-8 too.
 	scaled      = regexp.MustCompile(`[\pN\p{Sm}%‰‱¢\x{FFFD}]`)
-	inThousands = regexp.MustCompile(`(?i:\b(thousands?|millions?|in 1[,. ]?000)\b)|['’]000|\bk([A-Z]{3}\b|\p{Sc})`)
+	inThousands = regexp.MustCompile(`(?i:\b(thousands|millions|in (thousand|million|1[,. ]?000))\b|\((thousand|million)\b)|['’]000|\bk([A-Z]{3}\b|\p{Sc})`)
 	inCents     = regexp.MustCompile(`(?i)\b(in cent|(euro)?cents|pence|minor units?)\b`)
+	andCents    = regexp.MustCompile(`(?i)(\band|&) (cents|pence)\b`)
 	// strange finds any sign but a currency's, a bracket and plain punctuation. Over money, it might scale the numbers too.
 	strange = regexp.MustCompile(`[^\pL\pM\pZ\s\p{Cf}\p{Sc}\p{Ps}\p{Pe}\p{Pd}\p{Pc}\p{Pi}\p{Pf}.,:;/*'"]`)
 )
@@ -153,7 +154,7 @@ func (l *layout) checkIgnored() error {
 			return fmt.Errorf("line %d: the %s says %q: write the amounts in full, and remove that", r.line, r.kind(), scale)
 		}
 		notMinor := func(c column) bool { return c.field.isMoney() && c.unit != amount.Minor }
-		if scale := inCents.FindString(text); scale != "" && slices.ContainsFunc(l.columns, notMinor) {
+		if scale := inCents.FindString(andCents.ReplaceAllString(text, "")); scale != "" && slices.ContainsFunc(l.columns, notMinor) {
 			return fmt.Errorf("line %d: the %s says %q: give --unit minor, or remove that", r.line, r.kind(), scale)
 		}
 	}

@@ -44,7 +44,7 @@ func mentionIn(text string) mention {
 			after = words[i+1]
 		}
 		afterLeadIn := slices.Contains(leadIns, strings.ToLower(before))
-		surname := slices.Contains(surnames, lower)
+		surname := word != lower && slices.Contains(surnames, lower)
 		named := codesOfWords[lower] != ""
 		shared := named || word == "$" // by several countries, perhaps
 		mayBePlace := named && !surname && goesOn(i-1) && !afterLeadIn && before != strings.ToLower(before) && !namesCurrency(before)
@@ -95,7 +95,7 @@ func (l *layout) checkUnnamedCurrencies(rows []row, code string) error {
 			continue
 		}
 		cells := cellsOf(rows, i)
-		at := foreignCell(cells, code)
+		at := foreignCell(cells, code, !l.headed)
 		if at >= 0 && !l.headed {
 			return fmt.Errorf("line %d: %s could be a currency, and the payer's is %s: make a file for each, "+
 				"or begin this one with the headings ACCOUNT,AMOUNT,REFERENCE", rows[at].line, cells[at], code)
@@ -109,8 +109,9 @@ func (l *layout) checkUnnamedCurrencies(rows []row, code string) error {
 }
 
 // foreignCell finds a cell that gives another currency, or returns -1.
-// One that is only a code, or a known country's currency, always counts. Others, such as Pound or BOB, do if half of their column has currencies.
-func foreignCell(cells []string, code string) int {
+// One that is only a code, or a known country's currency, always counts. With no headings, so does any that is only a currency and no surname.
+// Others, such as Pound or BOB, do if half of their column has currencies.
+func foreignCell(cells []string, code string, unheaded bool) int {
 	found, named := -1, 0
 	for i, cell := range cells {
 		if parts := glossed.FindStringSubmatch(cell); parts != nil && namesCurrency(parts[1]) {
@@ -124,7 +125,8 @@ func foreignCell(cells []string, code string) int {
 		other := string(foreign(m.labels, code))
 		_, isCode := listed[other]
 		country, _, _ := strings.Cut(other, " ")
-		if m.alone && (isCode && !slices.Contains(wordCodes, other) || codeOfCountry(country) != "") {
+		sure := isCode && !slices.Contains(wordCodes, other) || codesOfCountries[strings.ToLower(country)] != "" || unheaded && m.last
+		if other != "" && m.alone && sure {
 			return i
 		}
 		if other != "" && found < 0 {

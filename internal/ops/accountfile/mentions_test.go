@@ -57,6 +57,16 @@ func TestAPayrollThatMentionsAnotherCurrencyIsRefused(t *testing.T) {
 	})
 }
 
+func TestOneLineAmongOthersCanNameACurrency(t *testing.T) {
+	const others = "\n101,1.00,rent\n102,1.00,wage"
+	for _, cell := range []string{"US$", "£", "dollars", "yen", "usd", "RUB", "Swiss Franc"} {
+		expectPaid(t, map[string]string{"100,1.00," + cell + others: "line 1: " + cell + " could be a currency"})
+	}
+	for _, name := range []string{"LI YUAN", "J.P. Sterling"} {
+		expectPaid(t, map[string]string{"100,1.00," + name + others: "100:100:" + name, "Account,Amount,Name\n100,1.00," + name + others: "100:100: "})
+	}
+}
+
 func TestOneCountrysDollarIsNotAnothers(t *testing.T) {
 	for _, c := range []struct {
 		name, code string
@@ -85,13 +95,16 @@ func TestAnAmountIsNotCutBeforeItsCurrency(t *testing.T) {
 		"100,1,250.00 USD net": "the one amount 1250.00 EUR",
 		"100,1,250eur":         "the one amount 1250.00 EUR",
 		"Account,Amount,Reference\n100,1,250.00 euros": "the one amount 1250.00 EUR",
-		"100,1,250 net":       "the one amount 1250.00 EUR",
-		"100,1,250 USD/month": "the one amount 1250.00 EUR",
-		"100,1,250/month":     "the one amount 1250.00 EUR",
-		"100,1,250.00*":       "the one amount 1250.00 EUR",
-		"100,1.00,250 hours":  "100:100:250 hours",
-		"100,1,15/01 bonus":   "100:100:15/01 bonus",
-		"100,1,2027 bonus":    "100:100:2027 bonus",
+		"100,1,250 net":          "the one amount 1250.00 EUR",
+		"100,1,250 USD/month":    "the one amount 1250.00 EUR",
+		"100,1,250/month":        "the one amount 1250.00 EUR",
+		"100,1,250.00*":          "the one amount 1250.00 EUR",
+		"100,1.00,250 hours":     "100:100:250 hours",
+		"100,1,250.00 - January": "the one amount 1250.00 EUR",
+		"100,1,250 [net]":        "the one amount 1250.00 EUR",
+		"100,1,15-Jan-2027":      "100:100:15-Jan-2027",
+		"100,1,15/01 bonus":      "100:100:15/01 bonus",
+		"100,1,2027 bonus":       "100:100:2027 bonus",
 	})
 }
 
@@ -99,7 +112,8 @@ func TestATitleThatScalesTheAmountsIsRefused(t *testing.T) {
 	const rows = "\nAccount,Amount\n100,150"
 	expectPaid(t, map[string]string{
 		"Wages in cents" + rows: "--unit minor", "Wages (kEUR)" + rows: `says "kEUR"`, "Wages in 1000 EUR" + rows: `says "in 1000"`, "Wages, week 1000" + rows: "100:15000:",
-		"In euro cents" + rows: "--unit minor", "Wages (cents)" + rows: "--unit minor", "In minor units" + rows: "--unit minor", "In thousand EUR" + rows: `says "thousand"`,
+		"In euro cents" + rows: "--unit minor", "Wages (cents)" + rows: "--unit minor", "In minor units" + rows: "--unit minor", "In thousand EUR" + rows: `says "In thousand"`,
+		"In euros and cents" + rows: "100:15000:", "Thousand Oaks office" + rows: "100:15000:",
 	})
 	if got := paid("Wages in cents"+rows, amount.Notation{Unit: amount.Minor}); got != "100:150:" {
 		t.Errorf("with --unit minor, a payroll in cents gave %s", got)
