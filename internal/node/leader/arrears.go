@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
@@ -28,7 +29,17 @@ func (l *Leader) cameAtTheLastMoment(p *commit.Payment) bool {
 	return l.shard.Coordinator.Overdue(p, domain.LeaseTime(l.moment+l.offset)) > -p.Terms.VoteTimeout/40
 }
 
-// noteLateVote is for a vote on a member's payment that has ended, or was about to.
+// cameAfterTheDeadline reports whether a vote that changes nothing is late. That its payment has ended does not show it.
+// Otherwise: a voter thinks; another declines meanwhile; the first seems to be in arrears, and good payments are refused.
+func (l *Leader) cameAfterTheDeadline(p *commit.Payment, voter domain.TerminalID) bool {
+	seat := slices.Index(p.Parties(), voter) // the proposer's is 0
+	if p.State != domain.Aborted || seat < 1 || (p.Yes|p.No)&(1<<seat) != 0 {
+		return false
+	}
+	return p.Reason == domain.TimedOut || l.shard.Now.Wall >= p.Deadline
+}
+
+// noteLateVote is for a vote on a member's payment whose time to vote has ended, or was about to.
 func (l *Leader) noteLateVote(voter domain.TerminalID, member domain.MemberID) {
 	c, now := l.shard.Coordinator, l.now()
 	a := l.arrears[voter]

@@ -18,6 +18,7 @@ type market struct {
 	*rig
 	random      *rand.Rand
 	voteTimeout time.Duration
+	voters      []domain.TerminalID
 	// The voter works on one invitation at a time, for so long, and then thinks about it without working.
 	work  time.Duration
 	think func(*domain.Invitation) time.Duration
@@ -36,7 +37,7 @@ const step = 10 * time.Millisecond
 var shopsVoter = domain.Terminal(900, 1)
 
 func newMarket(seed uint64) *market {
-	m := &market{rig: newRig(), random: rand.New(rand.NewPCG(seed, 1)), sendsEvery: step, voteTimeout: 10 * time.Second}
+	m := &market{rig: newRig(), random: rand.New(rand.NewPCG(seed, 1)), sendsEvery: step, voteTimeout: 10 * time.Second, voters: []domain.TerminalID{shopsVoter}}
 	m.think = func(*domain.Invitation) time.Duration { return 0 }
 	m.slowness = func(time.Duration) time.Duration { return 1 }
 	m.Limits.Budget.KeptBytes = math.MaxInt32
@@ -69,7 +70,7 @@ func (m *market) run(d time.Duration, rates ...float64) trade {
 			member := domain.MemberID(10 + i)
 			for due := rate*step.Seconds() - m.random.Float64(); due > 0; due-- {
 				m.keys++
-				pay := shardtest.Transfer(domain.Terminal(member, 1), m.keys, domain.AccountID(member), 2, 1, shopsVoter)
+				pay := shardtest.Transfer(domain.Terminal(member, 1), m.keys, domain.AccountID(member), 2, 1, m.voters...)
 				pay.Request.(*call.Pay).Terms.VoteTimeout = m.voteTimeout
 				asked[m.ask(pay, time.Second)] = member
 			}
