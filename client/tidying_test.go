@@ -103,9 +103,17 @@ func TestAClientThatClosesLeavesOnlyLeasesThatDoNotRenew(t *testing.T) {
 	must(leaver.Acquire(ctx, held, client.LeaseOptions{TTL: time.Minute}))
 	must(leaver.Acquire(ctx, kept, client.LeaseOptions{TTL: time.Minute, NoRenewal: true}))
 	must(other.Acquire(ctx, awaited, client.LeaseOptions{TTL: time.Minute}))
-	_, err := leaver.Acquire(ctx, awaited, client.LeaseOptions{Queued: func(int) { leaver.Close() }})
+	closing := make(chan time.Duration, 1)
+	_, err := leaver.Acquire(ctx, awaited, client.LeaseOptions{Queued: func(int) {
+		began := time.Now()
+		leaver.Close()
+		closing <- time.Since(began)
+	}})
 	if !errors.Is(err, client.ErrClosed) {
-		t.Errorf("the waiter got %v", err)
+		t.Fatalf("the waiter got %v", err)
+	}
+	if <-closing >= time.Second { // Close waits no longer, so its releases may be waiting for the disk. This is logged behind them.
+		must(other.Acquire(ctx, client.Resource{Name: "later"}, client.LeaseOptions{}))
 	}
 	for resource, want := range map[client.Resource]int{held: 0, kept: 1, awaited: 1} {
 		if s := must(other.Inspect(ctx, resource)); s.HolderCount != want || s.WaiterCount != 0 {
