@@ -54,21 +54,24 @@ func TestTheAnswersInTheLogsBindARestoreToAnEarlierTime(t *testing.T) {
 	sale := client.Transfer(from, to, 1, "EUR")
 	sale.Reference = "table"
 	sale.OnceWithin = 2 * time.Second
-	first, second, twice := s.payer.NewID(sale), s.payer.NewID(sale), s.payer.NewID(sale)
-	answers := []client.Payment{pay(first, sale), pay(twice, sale)}
+	bill := sale // its duplicate is one however long the host takes to make it
+	bill.Reference = "bill"
+	bill.OnceWithin = time.Hour
+	first, second, once, twice := s.payer.NewID(sale), s.payer.NewID(sale), s.payer.NewID(bill), s.payer.NewID(bill)
+	answers := []client.Payment{pay(once, bill), pay(twice, bill), pay(first, sale)}
 	time.Sleep(2 * sale.OnceWithin)
 	answers = append(answers, pay(second, sale))
-	if !answers[0].Committed() || answers[1].Reason != client.DuplicateReference || !answers[2].Committed() {
+	if !answers[0].Committed() || answers[1].Reason != client.DuplicateReference || !answers[2].Committed() || !answers[3].Committed() {
 		t.Fatalf("before the restore, the answers are %+v", answers)
 	}
 	s.awaitShipped()
 
 	s = s.replace(provision.Restore{Backup: s.Config.Backups.Address, Until: until})
-	if p := pay(twice, sale); p.Reason != client.DuplicateReference {
+	if p := pay(twice, bill); p.Reason != client.DuplicateReference {
 		t.Errorf("the duplicate is now %+v", p)
 	}
-	for _, id := range []client.PaymentID{first, second} {
-		if p := pay(id, sale); !p.Committed() {
+	for _, p := range []client.Payment{pay(once, bill), pay(first, sale), pay(second, sale)} {
+		if !p.Committed() {
 			t.Errorf("a payment that had committed is now %+v", p)
 		}
 	}

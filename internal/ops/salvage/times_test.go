@@ -3,6 +3,7 @@ package salvage_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster"
 	"github.com/tollgate-clearing/tollgate/internal/lab/localcluster/localtest"
 	"github.com/tollgate-clearing/tollgate/internal/node/store"
+	"github.com/tollgate-clearing/tollgate/internal/ops/cut"
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 	"github.com/tollgate-clearing/tollgate/internal/ops/salvage"
 )
@@ -180,7 +182,7 @@ func TestAShardThatKnowsOfALossIsKeptAndClaimsNoTime(t *testing.T) {
 	delete(early, s.Config.Backups.Address)
 	s.goBack(early)
 	s.awaitLossNoticed()
-	time.Sleep(time.Second) // for it to log that
+	s.awaitLossLogged()
 	report, dir := s.mustSalvage("", s.Servers()...)
 	expectUnclaimed(t, report, confirmed, 0)
 	next := s.replace(provision.Restore{Backup: dir})
@@ -240,6 +242,21 @@ func (s *scene) awaitLossNoticed() {
 		_, err := s.payer.Account(ctx, s.accounts[0][0])
 		if err == nil || !strings.Contains(err.Error(), "lost confirmed") {
 			return errors.Join(err, errors.New("shard 0 has yet to notice"))
+		}
+		return nil
+	})
+}
+
+// awaitLossLogged is needed because a leader refuses calls as soon as it notices. An audit reads what the replicas have applied.
+func (s *scene) awaitLossLogged() {
+	localtest.Eventually(s.t, func(ctx context.Context) error {
+		c, err := cut.Take(ctx, s.Config.Doors(), s.Operator.ClientTLS())
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		if report := c.Audit(ctx); !slices.Contains(report.Differences, "shard 0 has lost confirmed data") {
+			return fmt.Errorf("shard 0 has yet to log its loss: %v", report)
 		}
 		return nil
 	})
