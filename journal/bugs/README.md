@@ -357,6 +357,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [pay-all-sends-terms-changed-after-the-call](pay-all-sends-terms-changed-after-the-call.md) | fixed | see the entry |
 | [payroll-column-hides-its-currency](payroll-column-hides-its-currency.md) | fixed | `TestAPayrollThatMentionsAnotherCurrencyIsRefused` |
 | [payroll-cuts-a-whole-amount-before-words](payroll-cuts-a-whole-amount-before-words.md) | fixed | `TestAnAmountIsNotCutBeforeItsCurrency` |
+| [payroll-cuts-an-amount-before-a-dash](payroll-cuts-an-amount-before-a-dash.md) | fixed | `TestAnAmountIsNotCutBeforeItsCurrency` |
 | [payroll-cuts-an-amount-before-a-word](payroll-cuts-an-amount-before-a-word.md) | fixed | `TestAnAmountIsNotCutBeforeItsCurrency` |
 | [payroll-cuts-an-amount-before-other-words](payroll-cuts-an-amount-before-other-words.md) | fixed | `TestAnAmountIsNotCutBeforeItsCurrency` |
 | [payroll-drops-a-name-as-a-currency](payroll-drops-a-name-as-a-currency.md) | fixed | `TestANameThatIsAlsoACurrencysIsKeptAsTheReference` |
@@ -364,6 +365,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [payroll-in-cents-is-paid-in-euros](payroll-in-cents-is-paid-in-euros.md) | fixed | `TestATitleThatScalesTheAmountsIsRefused` |
 | [payroll-in-euro-cents-is-paid-in-euros](payroll-in-euro-cents-is-paid-in-euros.md) | fixed | `TestATitleThatScalesTheAmountsIsRefused` |
 | [payroll-paid-twice-after-a-restore](payroll-paid-twice-after-a-restore.md) | fixed | `TestAfterARestoreARoundThatLackedFundsPaysNobody` |
+| [payroll-pays-one-foreign-line](payroll-pays-one-foreign-line.md) | fixed | `TestOneLineAmongOthersCanNameACurrency` |
 | [payroll-pays-roubles-as-euros](payroll-pays-roubles-as-euros.md) | fixed | `TestAPayrollThatMentionsAnotherCurrencyIsRefused` |
 | [payroll-pays-u-s-dollars-as-canadian](payroll-pays-u-s-dollars-as-canadian.md) | fixed | `TestOneCountrysDollarIsNotAnothers` |
 | [payroll-pays-us-dollars-as-pesos](payroll-pays-us-dollars-as-pesos.md) | fixed | `TestOneCountrysDollarIsNotAnothers` |
@@ -810,6 +812,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [paying-once-runs-out-of-deposits](paying-once-runs-out-of-deposits.md) | fixed | `TestATillWhoseOrdersAllCommitNeverLacksADeposit` |
 | [payroll-does-not-say-why](payroll-does-not-say-why.md) | fixed | `TestAPayrollThatCannotBeginSaysWhy` |
 | [payroll-refuses-ordinary-headings](payroll-refuses-ordinary-headings.md) | fixed | `TestAPayrollAsPeopleWriteItIsPaidAsACleanOne` |
+| [payroll-refuses-ordinary-names-and-dates](payroll-refuses-ordinary-names-and-dates.md) | fixed | `TestOneLineAmongOthersCanNameACurrency` |
 | [place-called-replicated-later-never-drops](place-called-replicated-later-never-drops.md) | open | [its script](../../internal/lab/bugs/testdata/place-called-replicated-later-never-drops/run) |
 | [plain-await-keeps-dead-waiters](plain-await-keeps-dead-waiters.md) | fixed | `TestAPlainAwaitIsAskedOnce` |
 | [plain-calls-lose-their-wait-for-credit](plain-calls-lose-their-wait-for-credit.md) | partly fixed | `TestTheTimeThatAPlainCallWasLeftUnreadCountsTowardsItsDeadline` |
@@ -885,6 +888,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [tests-that-race-at-the-clients](tests-that-race-at-the-clients.md) | fixed | See the entry |
 | [tests-that-race-at-the-server](tests-that-race-at-the-server.md) | fixed | `TestAFailedSyncIsNotBelievedAfterARestart` |
 | [tests-that-race-in-the-drills](tests-that-race-in-the-drills.md) | fixed | `TestTheReaderDoesNotGiveUpOnAClusterThatKeepsAnswering` |
+| [thinking-voter-is-refused-after-aborts](thinking-voter-is-refused-after-aborts.md) | fixed | `TestVotesThatAreInTimeForEndedPaymentsGetNothingRefused` |
 | [true-disk-is-called-an-old-copy](true-disk-is-called-an-old-copy.md) | fixed | `TestEverySetOfDisksHasAllThatPrecedesItsReportedTime` |
 | [turn-runs-out-during-a-cut](turn-runs-out-during-a-cut.md) | **partly fixed** | `TestATurnDoesNotRunOutWhileItsWaiterCannotBeHeard` |
 | [turn-runs-out-during-a-pause](turn-runs-out-during-a-pause.md) | fixed | `TestATurnDoesNotRunOutWhileItsShardIsPaused` |
