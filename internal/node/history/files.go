@@ -36,6 +36,7 @@ type Files struct {
 
 	mu     sync.Mutex
 	open   map[segment.Hash]*openFile
+	closed bool
 	uses   uint64
 	drafts int // a draft that a crash leaves is overwritten in the next life
 }
@@ -45,7 +46,7 @@ type openFile struct {
 	file    vfs.File
 	readers int
 	usedAt  uint64
-	// forgotten is set once another file has taken its place. Its last reader closes it.
+	// forgotten is set once another file has taken its place, or the folder is closed. Its last reader closes it.
 	forgotten bool
 }
 
@@ -125,8 +126,12 @@ func (f *Files) borrow(g *shard.Segment) (*openFile, error) {
 		if err != nil {
 			return nil, err
 		}
-		f.makeRoom()
-		f.open[g.Hash] = o
+		if f.closed {
+			o.forgotten = true
+		} else {
+			f.makeRoom()
+			f.open[g.Hash] = o
+		}
 	}
 	f.uses++
 	o.usedAt = f.uses
@@ -177,12 +182,16 @@ func (f *Files) makeRoom() {
 	}
 }
 
-// Close closes the files. None may be in use.
+// Close closes the files, each once it is not in use. An audit may still be reading, and its later reads keep none open.
 func (f *Files) Close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	for _, o := range f.open {
-		_ = o.file.Close() // it was only read
+		o.forgotten = true
+		o.closeIfForgotten()
 	}
 	f.open = nil
+	f.closed = true
 }
 
 // The rest is past.Segments.
