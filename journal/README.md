@@ -165,4 +165,4 @@ The numbers are those on which each decision was made. [docs/performance.md](../
 **Evidence and tools**
 
 [The simulator](simulator.md) with [its saves and flushes](simulated-storage.md), [its resumed machines](resuming-in-the-simulator.md) and [its machines](simulated-machines.md), [the history checker](history-checker.md), [the outside check](outside-check.md) and [its last runs](final-check.md), [the drills](drills.md), [changing the rig under a drill](drill-changes.md),
-[a network that loses packets](lossy-network.md), [tests that fail by chance](steady-ci.md), [sharing the disk in CI](sharing-the-disk.md), [weaker promises](weaker-promises.md), [a second reading of the last changes](second-reading.md), [what a start costs](starting-up.md), [the early bugs](early-bugs.md), [the review's reproductions](final-reproductions.md), [what later features cost](costs-of-features.md), [each feature beside its limit](features-and-limits.md), [tracing a payment](tracing.md), [the load generator](load-generator.md) and [how it reconnects](connecting-the-load.md).
+[a network that loses packets](lossy-network.md), [tests that fail by chance](steady-ci.md), [finding rare interleavings](rare-interleavings.md), [sharing the disk in CI](sharing-the-disk.md), [weaker promises](weaker-promises.md), [a second reading of the last changes](second-reading.md), [what a start costs](starting-up.md), [the early bugs](early-bugs.md), [the review's reproductions](final-reproductions.md), [what later features cost](costs-of-features.md), [each feature beside its limit](features-and-limits.md), [tracing a payment](tracing.md), [the load generator](load-generator.md) and [how it reconnects](connecting-the-load.md).
