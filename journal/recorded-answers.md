@@ -20,7 +20,7 @@ The rows go once every shard has passed the gap. The record of acts leaves the i
 
 Until its activation, a restored shard commits nothing: its links rest, and a payment whose debit waited for a lock that the restore ended is *parked*, and does not time out. Otherwise it would commit as the servers start, though its payer is known to have cancelled it.
 
-No entry before version 4 can hold the answers. So the first call that has any upgrades the dormant shards, and is refused if a server is down or old. `activate --keep-version` leaves the answers out instead, for an operator who needs the way back to the earlier release. Until that upgrade [nothing is parked](bugs/restore-forgets-answers.md#a-debit-that-waited-at-an-earlier-point).
+No entry before version 4 can hold the answers. So the first call that has any upgrades the dormant shards, and is refused if a server is down or old. `activate --keep-version` leaves the answers out instead, for an operator who needs the way back to the earlier release. If a debit waits at such a point, [the restored rows ask for parking](bugs/waiting-debit-outruns-a-recorded-abort.md).
 
 A raised `max_lease` is the same problem for leases. A shard that ships its log keeps to the old limit until the place has the entry that raised it.
 

@@ -89,7 +89,7 @@ type Restoration struct {
 	Archived uint64
 }
 
-// RestoreHistory gives w the changes that a backup's catalogue needs. It reads only the globals.
+// RestoreHistory gives w the changes that a backup's catalogue needs. It reads only the globals and the parts.
 func RestoreHistory(backup rows.Disk, w rows.Writer, r Restoration) {
 	k, start := CatalogueOf(backup), domain.IDTimeAt(r.First, 0)
 	k.Gaps = k.Gaps.With(r.Gaps...).With(domain.Gap{From: k.Floor, To: start})
@@ -115,12 +115,21 @@ func RestoreHistory(backup rows.Disk, w rows.Writer, r Restoration) {
 	dirty := rows.NewDirtySet(backup)
 	dirty.Version = VersionOf(backup)
 	dirty.Write(w, catalogueKey, k)
-	dirty.Write(w, restorerKey, &restorer{version.Second})
+	dirty.Write(w, restorerKey, restorerOf(backup))
 }
 
 // A restorer says whose rules hold for the ids that a restore lost. A backup of version 1 runs at that version until an operator
 // finishes the upgrade, but its open payments time out at once. The first release wrote no such row, so its logs apply as they did.
 type restorer struct{ rules version.Number }
+
+// restorerOf asks for version 4's parking only if an earlier point needs it. So any other has the rows that an earlier release would write.
+// Otherwise: a debit waits for a lock; its payer cancels; the restore ends the lock; the debit commits before the shard is told of the cancel.
+func restorerOf(backup rows.Disk) *restorer {
+	if VersionOf(backup) < version.Fourth && commit.DebitWaits(backup) {
+		return &restorer{version.Fourth}
+	}
+	return &restorer{version.Second}
+}
 
 var restorerKey = rows.Globals.Key('r')
 
@@ -173,7 +182,9 @@ func (s *Shard) Withholds(c call.Call) *domain.Problem {
 }
 
 // parks reports whether the shard may yet be told of recorded answers.
-func (s *Shard) parks() bool { return s.Version >= version.Fourth && s.Catalogue.Dormant() }
+func (s *Shard) parks() bool {
+	return max(s.Version, s.restorer.rules) >= version.Fourth && s.Catalogue.Dormant()
+}
 
 // activate makes no gap on a cluster that has not been restored since it was last activated.
 func (s *Shard) activate(r *call.Activate) *domain.Problem {

@@ -39,3 +39,9 @@ func TestADebitThatWaitedForALockWaitsForTheRecordedAborts(t *testing.T) {
 func TestADebitThatWaitedAtAnEarlierPointAbortsOnceItsDeadlineHasPassed(t *testing.T) {
 	cancelWaitingDebitAndGoBack(t, version.Third, "5m", "lost")
 }
+
+func TestARecordedAbortBindsADebitThatWaitedAtAnEarlierPoint(t *testing.T) {
+	for _, at := range []version.Number{version.First, version.Second, version.Third} {
+		t.Run(at.String(), func(t *testing.T) { cancelWaitingDebitAndGoBack(t, at, "1s", "cancelled") })
+	}
+}

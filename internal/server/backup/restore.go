@@ -80,10 +80,10 @@ func PartFor(dir string, config *clusterfile.Config, id domain.ShardID, keys ...
 // Fill gives a new replica of a restored cluster a part's rows, and those of its segments that do not stay in the archive.
 func Fill(config *clusterfile.Config, id domain.ShardID, part Part, w rows.Writer, files *history.Files) error {
 	var contents Contents
-	leases := rows.Memory{}
+	live := rows.Memory{}
 	err := part.Rows(func(key, value []byte) {
-		if table := rows.Table(key[0]); table == rows.Claims || table == rows.Globals {
-			leases.Set(key, value)
+		if table := rows.Table(key[0]); table == rows.Claims || table == rows.Parts || table == rows.Globals {
+			live.Set(key, value)
 		}
 		contents.Note(key, value)
 		w.Set(key, value) // the old log position is among them, and Format leaves it out
@@ -107,8 +107,8 @@ func Fill(config *clusterfile.Config, id domain.ShardID, part Part, w rows.Write
 		}
 	}
 	store.SetCollected(w, uint64(len(sealed)))
-	lease.Restore(leases, w)
-	shard.RestoreHistory(contents.kept, w, shard.Restoration{First: config.FirstGeneration(), Gaps: config.Gaps(id), Rehearsal: config.Rehearsal(), Archived: archived})
+	lease.Restore(live, w)
+	shard.RestoreHistory(live, w, shard.Restoration{First: config.FirstGeneration(), Gaps: config.Gaps(id), Rehearsal: config.Rehearsal(), Archived: archived})
 	return nil
 }
 

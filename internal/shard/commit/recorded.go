@@ -144,6 +144,12 @@ func (c *Coordinator) parked(p *Payment) bool {
 	return c.Parks && p.State == domain.Pending && !p.Terms.Authorisation() && p.agreed()
 }
 
+// DebitWaits reports whether a debit of the shard on a disk waits for a lock. Only then can a payment go on while no link is in use.
+func DebitWaits(disk rows.Disk) (waits bool) {
+	rows.Load(disk, rows.Parts, func(p *part) { waits = waits || p.waiting != 0 })
+	return waits
+}
+
 // Unpark follows the activation.
 func (c *Coordinator) Unpark() {
 	var waiting []*Payment
