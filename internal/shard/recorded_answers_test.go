@@ -117,7 +117,7 @@ func TestAHoldThatIsKeptEndsWithItsLastDrawAsThatWasFirstMade(t *testing.T) {
 }
 
 func TestAHoldThatIsKeptForItsDrawsTakesNoOthers(t *testing.T) {
-	for listed, want := range map[uint32]string{1: "lost", 0: "committed"} {
+	for listed, want := range map[uint32]string{1: "not_held", 0: "committed"} {
 		s := storyOfVersion(t, version.This.Newest)
 		s.play("advance 1m", "pay 2.1 room legs=(a1:-50:1.1,b1:50) within=720h now", "vote 1.1 room yes", "status 2.1 early anchor=a1 now => not_found")
 		s.goBack(s.Rows())

@@ -13,7 +13,7 @@ import (
 
 // cancelWaitingDebitAndGoBack restores a point at which a debit waited for a lock, and expects the answer that was recorded later.
 // The restore ends the lock, so this is the one payment that can go on while no link is in use.
-func cancelWaitingDebitAndGoBack(t *testing.T, at version.Number, outage, outcome string) {
+func cancelWaitingDebitAndGoBack(t *testing.T, at version.Number, outage string) {
 	s := storyOfVersion(t, at)
 	s.play("advance 1m", "acquire 1.2 a1 ttl=1m", "pay 1.1 late legs=(a1:-1,b1:1) now => pending")
 	backup, date := s.Rows(), s.Now.Wall
@@ -29,19 +29,19 @@ func cancelWaitingDebitAndGoBack(t *testing.T, at version.Number, outage, outcom
 	s.play("election " + outage)
 	s.Version = version.This.Newest
 	s.activate(call.Recorded{Aborts: s.aborts(domain.Cancelled, "late")})
-	s.play("status 1.1 late => " + outcome)
+	s.play("status 1.1 late => cancelled")
 }
 
 func TestADebitThatWaitedForALockWaitsForTheRecordedAborts(t *testing.T) {
-	cancelWaitingDebitAndGoBack(t, version.This.Newest, "1s", "cancelled")
+	cancelWaitingDebitAndGoBack(t, version.This.Newest, "1s")
 }
 
-func TestADebitThatWaitedAtAnEarlierPointAbortsOnceItsDeadlineHasPassed(t *testing.T) {
-	cancelWaitingDebitAndGoBack(t, version.Third, "5m", "lost")
+func TestARecordedAbortBindsADebitWhoseDeadlineHasPassed(t *testing.T) {
+	cancelWaitingDebitAndGoBack(t, version.Third, "5m")
 }
 
 func TestARecordedAbortBindsADebitThatWaitedAtAnEarlierPoint(t *testing.T) {
 	for _, at := range []version.Number{version.First, version.Second, version.Third} {
-		t.Run(at.String(), func(t *testing.T) { cancelWaitingDebitAndGoBack(t, at, "1s", "cancelled") })
+		t.Run(at.String(), func(t *testing.T) { cancelWaitingDebitAndGoBack(t, at, "1s") })
 	}
 }

@@ -1,15 +1,17 @@
 # After a restore, a voided raise said that no money had moved
 
-**Kind:** wrong answer. **State:** partly fixed. **Found by:** a tester of the fixes to restores.
+**Kind:** wrong answer (P74). **State:** fixed. **Found by:** a tester of the fixes to restores.
 
-**How it showed.** Part of a hold was captured before the restored point. After it, the hold was raised and the raise voided. The new cluster gave that raise no `drawn`.
+**How it showed.** Part of a hold was captured before the restored point. After it, the hold was raised and the raise voided. The new cluster gave that raise no `drawn`. Likewise a bound decline had no code or culprit, its voters could not read it, and its id took any terms.
 
-**Cause.** An abort that a restore binds for an id that it lacks has no terms and no total. The commands took a record with no terms for one that was no hold.
+**Cause.** The activation gave a shard only each abort's id and reason. And it passed over a payment that had already timed out as `lost`, as any pending one has if a restore takes over ten seconds.
 
-**Fix.** Of such a record they say only that nothing was paid "under this id", which is true.
+**Fix.** `later.jsonl` has an abort's code, culprit, account and total, and the activation carries those and its terms. They replace `lost`, which only said that the answer was not known.
 
-**What is left.** The total is still not carried over. The first hold has it. A fix would give the recorded abort its terms, which a decline's code needs too.
+**What is left.** A bound abort has the activation's time, and no votes. A hold that is below the floor and timed out before the activation is in history, and stays `lost`.
 
-**Test.** `TestAnAbortWithNoTermsProvesNothingOfOtherIDs`. [Its script](../../internal/lab/bugs/testdata/restored-raise-forgets-what-was-drawn/run) is expected to fail.
+**Test.** `TestABoundAbortIsAsItWasFirstGiven` and `TestAListedAbortIsReadBackWhole`. Its script on real servers passed, and was removed.
 
-**Cost.** None.
+**Tried first.** Having the commands say only that nothing was paid "under this id". They still do for an abort with no terms.
+
+**Cost.** The activation parses, holds and logs the terms of every listed abort. Version 4's call is longer.

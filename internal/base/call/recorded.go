@@ -15,12 +15,24 @@ type Recorded struct {
 
 // A RecordedAbort is an id that aborted, and that nothing has as committed.
 type RecordedAbort struct {
-	ID     domain.PaymentID
-	Reason domain.Code
+	ID domain.PaymentID
+	// These are as in its outcome.
+	Reason      domain.Code
+	DeclineCode domain.DeclineCode
+	Culprit     domain.TerminalID
+	Account     domain.AccountID
+	// Terms is nil if none are recorded. Drawn, which is as in its detail, is then zero.
+	Terms *domain.Terms
+	Drawn int64
 	// DrawnOn says that it is a hold whose draws were lost too, and need it in order to be made again.
 	DrawnOn bool
 	// Draws is how many of those are recorded, and have yet to be made. With none, they used it up, and any lost id may be one.
 	Draws uint32
+}
+
+// Outcome returns the answer that was given.
+func (a *RecordedAbort) Outcome() domain.Outcome {
+	return domain.Outcome{State: domain.Aborted, Reason: a.Reason, DeclineCode: a.DeclineCode, Culprit: a.Culprit, Account: a.Account}
 }
 
 // A RecordedDraw committed or was authorised, on a hold that is DrawnOn.
@@ -54,6 +66,11 @@ func (r *Recorded) Fields(c *codec.Coder) {
 func (a *RecordedAbort) Fields(c *codec.Coder) {
 	a.ID.Fields(c)
 	codec.Uint(c, &a.Reason)
+	a.DeclineCode.Fields(c)
+	a.Culprit.Fields(c)
+	codec.Uint(c, &a.Account)
+	codec.Optional(c, &a.Terms)
+	codec.Int(c, &a.Drawn)
 	c.Bool(&a.DrawnOn)
 	codec.Uint(c, &a.Draws)
 }

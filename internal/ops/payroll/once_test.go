@@ -35,10 +35,14 @@ func newOffice(t *testing.T, funds int64) *office {
 		client.AccountRun{First: 7, Count: 1, Owner: 1, Currency: "EUR", OpeningBalance: funds}, client.AccountRun{First: 8, Count: 1, Owner: 2, Currency: "EUR"})
 	o := &office{t: t, cluster: c, client: localtest.Dial(t, c, "1.1", client.Config{}), record: filepath.Join(t.TempDir(), "run"), backup: filepath.Join(t.TempDir(), "backup"),
 		order: payroll.Order{From: 7, Currency: "EUR", Lines: []payroll.Line{{Account: 8, Amount: 70}, {Account: 9, Amount: 20}}}}
-	if out, err := exec.Command(c.Binary, "backup", o.backup, "--cluster", c.Dir).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
+	o.backUp()
 	return o
+}
+
+func (o *office) backUp() {
+	if out, err := exec.Command(o.cluster.Binary, "backup", o.backup, "--cluster", o.cluster.Dir).CombinedOutput(); err != nil {
+		o.t.Fatalf("%v: %s", err, out)
+	}
 }
 
 func (o *office) check(err error) {
@@ -190,5 +194,25 @@ func TestTheSecondReleasesRecordGoesOn(t *testing.T) {
 	o.check(os.WriteFile(o.record, whole, 0o600))
 	o.pay()
 	o.record = legacy
+	o.expectPaidOnce(paid, o.pay())
+}
+
+func TestAfterARestoreAPayrollWhoseReservationWasVoidedIsPaid(t *testing.T) {
+	o := newOffice(t, 1000)
+	o.openLast()
+	ctx, stop := context.WithCancel(t.Context())
+	p := payroll.Payer{Client: o.client, Order: o.order, RecordPath: o.record, Patience: time.Minute, Progress: func(int, int) {},
+		Reserved: func(hold client.PaymentID, _, _ int64, _ int) {
+			_, err := o.client.Cancel(ctx, hold)
+			o.check(err)
+			o.client.Close() // so that no line is sent
+			stop()
+		}}
+	if _, err := p.Run(ctx); err == nil {
+		t.Fatal("the run was not interrupted")
+	}
+	o.backUp()
+	o.restore()
+	paid := o.pay()
 	o.expectPaidOnce(paid, o.pay())
 }

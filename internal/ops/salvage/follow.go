@@ -129,7 +129,7 @@ func (s *salvage) exportRivals(chosen cut) error {
 		s.later.onAdd = func(what *line) { r.forkedAt = min(r.forkedAt, domain.WallTime(what.At.UnixNano())-1) }
 		for _, rival := range r.rivals {
 			r.forkedAt = min(cmp.Or(r.forkedAt, rival.applied.Wall), rival.applied.Wall) // it may have gone on
-			if err := s.exportOther(r, rival, chosen); err != nil {
+			if _, err := s.exportOther(r, rival, chosen); err != nil {
 				return err
 			}
 		}
@@ -138,10 +138,10 @@ func (s *salvage) exportRivals(chosen cut) error {
 }
 
 // exportOther notes as later all that a course of another history has, and the cut lacks.
-func (s *salvage) exportOther(r *remains, other *course, chosen cut) error {
+func (s *salvage) exportOther(r *remains, other *course, chosen cut) (end state, _ error) {
 	since, err := lastSharedSeal(other.part, chosen[chosen[0].sharding().Forebear(r.id)].part)
 	if err != nil {
-		return err
+		return end, err
 	}
 	since = min(since, other.start.Wall)
 	for id, kept := range chosen {
@@ -149,16 +149,16 @@ func (s *salvage) exportOther(r *remains, other *course, chosen cut) error {
 			continue
 		}
 		if err := eachLine(r.id, kept.part, since, s.later.noteKnown); err != nil {
-			return err
+			return end, err
 		}
 	}
-	_, end, err := s.follow(r, other, 0, shard.Point{})
+	_, end, err = s.follow(r, other, 0, shard.Point{})
 	if err != nil {
-		return err
+		return end, err
 	}
 	s.revoked = append(s.revoked, end.Revoked...)
 	s.manifest.MaxLease = max(s.manifest.MaxLease, end.MaxLease())
-	return s.later.addBetween(r.id, since, other)
+	return end, s.later.addBetween(r.id, since, other)
 }
 
 // exportTails comes last, so that a line is unconfirmed only if nothing else has it.

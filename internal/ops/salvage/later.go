@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
@@ -31,6 +32,8 @@ type later struct {
 	serial atomic.Uint64
 	// onAdd, unless it is nil, sees each new line first. It is set only while one shard at a time is exported.
 	onAdd func(*line)
+	// passingOver says that the lines come from a cluster which was passed over.
+	passingOver bool
 }
 
 // The tables of a later.
@@ -39,6 +42,7 @@ const (
 	subjects                   // that have a line
 	known                      // each subject and state that has a line, or needs none since the cut has it
 	traces                     // by sender, receiver and the number of the message
+	remade                     // the subjects that a cluster which was passed over has
 	noTable
 )
 
@@ -50,6 +54,15 @@ func openLater(scratch replay.Scratch, shards []*remains) (*later, error) {
 func (l *later) Close() error { return l.db.Close() }
 
 func (l *later) set(key, value []byte) { must(0, l.db.Set(key, value, pebble.NoSync)) }
+
+func (l *later) has(key []byte) bool {
+	_, closer, err := l.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false
+	}
+	must(0, must(closer, err).Close())
+	return true
+}
 
 func (l *later) scan(from, to []byte, visit func(key, value []byte)) {
 	it := must(l.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to}))
@@ -71,13 +84,16 @@ func (p position) after(next shard.Point) position {
 
 func knownKey(what line) []byte { return append(known.Key(), what.subject()+what.State...) }
 
+func remadeKey(what line) []byte { return append(remade.Key(), what.subject()...) }
+
 func (l *later) noteKnown(what line) { l.set(knownKey(what), nil) }
 
 // add passes over what is known already. A parent and its unborn child may add one line at once, and then give it the same key.
 func (l *later) add(at position, nth uint64, what line) {
-	_, closer, err := l.db.Get(knownKey(what))
-	if !errors.Is(err, pebble.ErrNotFound) {
-		must(0, must(closer, err).Close())
+	if l.passingOver {
+		l.set(remadeKey(what), nil)
+	}
+	if l.has(knownKey(what)) {
 		return
 	}
 	if l.onAdd != nil {
@@ -152,6 +168,19 @@ func (l *later) addTraces(ends cut) {
 			})
 		}
 	}
+}
+
+// addGivenUp lists as lost what no later cluster made again, if one of those had refused all ids before a time, by a point.
+// No record shows it, since an id is lost there by being absent.
+func (l *later) addGivenUp(before domain.IDTime, by shard.Point) {
+	l.scan(lines.Key(), subjects.Key(), func(_, value []byte) {
+		var what line
+		must(0, json.Unmarshal(value, &what))
+		if what.stands() && !l.has(remadeKey(what)) && domain.IDTime(must(client.ParsePaymentID(what.ID)).Time) < before {
+			lost := domain.Lost.String()
+			l.addUnlogged(by.Clock, line{Kind: aPayment, Shard: what.Shard, At: date(by.Wall), ID: what.ID, State: lost, Reason: lost})
+		}
+	})
 }
 
 func (l *later) clear() { must(0, l.db.DeleteRange(lines.Key(), noTable.Key(), pebble.NoSync)) }

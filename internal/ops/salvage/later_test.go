@@ -226,3 +226,41 @@ func TestATimeAfterAReplacedClustersEndDoesNotBringItsMistakeBack(t *testing.T) 
 	_, _, err = next.salvage(salvage.Options{From: place, Until: until})
 	check(t, err)
 }
+
+func TestASecondRestoreLetsNoPaymentCommitThatTheFirstLostForGood(t *testing.T) {
+	t.Parallel()
+	s := start(t, sealing(shipping(t)))
+	s.awaitShipped()
+	place, until := s.Config.Backups.Address, s.mark()
+	terms := client.Transfer(s.accounts[0][0], s.accounts[1][1], 1, "EUR")
+	repeated, givenUp := s.pay(0, 1), s.pay(0, 1)
+	s.awaitShipped()
+	expect := func(s *scene) {
+		t.Helper()
+		if p, err := s.payer.Pay(t.Context(), repeated, terms); !p.Committed() {
+			t.Fatalf("the payment that is made again is %+v, with error %v", p, err)
+		}
+	}
+
+	second := s.replace(provision.Restore{Backup: place, Until: until})
+	expect(second)
+	check(t, second.operator.CloseGap(t.Context()))
+	for shard := range uint32(2) {
+		localtest.Eventually(t, func(ctx context.Context) error {
+			second.pay(int(shard), int(shard))
+			id := givenUp
+			id.Anchor = second.accounts[shard][0]
+			if _, err := second.payer.Status(ctx, id); !errors.Is(err, client.Lost) {
+				return fmt.Errorf("the gap is still open: %v", err)
+			}
+			return nil
+		})
+	}
+	second.awaitShipped()
+
+	third := second.replace(provision.Restore{Backup: place, Until: until})
+	expect(third)
+	if p, err := third.payer.Pay(t.Context(), givenUp, terms); !errors.Is(err, client.Lost) {
+		t.Errorf("the payment that was lost is %+v, with error %v", p, err)
+	}
+}

@@ -24,6 +24,11 @@ type line struct {
 	State    string `json:"state,omitempty"`
 	Reason   string `json:"reason,omitempty"`
 	Captured int64  `json:"captured,omitempty,string"`
+	// These are an abort's, as the JSON API has them.
+	DeclineCode string           `json:"decline_code,omitempty"`
+	Culprit     string           `json:"culprit,omitempty"`
+	Account     domain.AccountID `json:"account,omitempty,string"`
+	Drawn       int64            `json:"drawn,omitempty,string"`
 	// Terms are as the JSON API has them. They are absent if only another shard than the coordinator knew of the payment, or its id was cancelled first.
 	Terms json.RawMessage `json:"terms,omitempty"`
 	// Unconfirmed says that a later leader may have replaced its entry. Only a caller who was given that answer may repeat it.
@@ -70,6 +75,12 @@ func outcomeLine(of domain.ShardID, r *commit.Record) line {
 	l := line{Kind: aPayment, Shard: of, At: date(r.Decided), ID: r.ID.String(), State: r.Word(), Captured: r.Captured, Terms: termsOf(r)}
 	if r.Reason != domain.OK {
 		l.Reason = r.Reason.String()
+		l.DeclineCode = r.DeclineCode.String()
+		l.Account = r.Account
+		l.Drawn = r.Drawn()
+	}
+	if r.Culprit != 0 {
+		l.Culprit = r.Culprit.String()
 	}
 	return l
 }

@@ -17,41 +17,84 @@ import (
 
 // exportPassedOver notes as later what each cluster that was passed over did, as far as its bases and logs can be read.
 func (s *salvage) exportPassedOver(chosen cut) error {
+	s.later.passingOver = true
+	defer func() { s.later.passingOver = false }()
+	var givenUp domain.IDTime
+	var by shard.Point
 	for _, bases := range s.passedOver {
-		basesOf := map[domain.ShardID][]*backup.Base{}
-		shards := 0
-		for _, b := range bases {
-			basesOf[b.Shard] = append(basesOf[b.Shard], b)
-			shards = max(shards, b.Shards, int(b.Shard)+1)
+		ends, err := s.exportCluster(bases, chosen)
+		if err != nil {
+			return err
 		}
-		for id := range domain.ShardID(shards) {
-			err := s.exportShardOf(id, basesOf[id], chosen)
-			if _, damaged := errors.AsType[backup.DamagedBase](err); damaged || s.ctx.Err() != nil {
-				return err // the next attempt does without that base
-			}
-			if err != nil {
-				s.note("Shard %d of cluster %s is not wholly listed: %v.", id, bases[0].Cluster, err)
-			}
+		if before := ends.lostForGood(); before > givenUp {
+			givenUp = before
+			by = ends[0].Point()
 		}
+	}
+	if givenUp != 0 {
+		s.later.addGivenUp(givenUp, by)
 	}
 	return nil
 }
 
-func (s *salvage) exportShardOf(id domain.ShardID, bases []*backup.Base, chosen cut) (err error) {
+// exportCluster returns the end of each shard, or none unless all are wholly listed.
+func (s *salvage) exportCluster(bases []*backup.Base, chosen cut) (ends cut, _ error) {
+	basesOf := map[domain.ShardID][]*backup.Base{}
+	shards := 0
+	for _, b := range bases {
+		basesOf[b.Shard] = append(basesOf[b.Shard], b)
+		shards = max(shards, b.Shards, int(b.Shard)+1)
+	}
+	for id := range domain.ShardID(shards) {
+		end, err := s.exportShardOf(id, basesOf[id], chosen)
+		if _, damaged := errors.AsType[backup.DamagedBase](err); damaged || s.ctx.Err() != nil {
+			return nil, err // the next attempt does without that base
+		}
+		if err != nil {
+			s.note("Shard %d of cluster %s is not wholly listed: %v.", id, bases[0].Cluster, err)
+		} else if end.part != nil {
+			ends = append(ends, end)
+		}
+	}
+	if len(ends) < shards {
+		return nil, nil
+	}
+	return ends, nil
+}
+
+// lostForGood returns the time before which no id from an earlier cluster could start any more, on any shard.
+func (c cut) lostForGood() (before domain.IDTime) {
+	for id, s := range c {
+		k := s.Catalogue()
+		if len(k.Gaps) == 0 {
+			return 0
+		}
+		if passed := min(k.Floor, k.Gaps[len(k.Gaps)-1].To); id == 0 || passed < before {
+			before = passed
+		}
+	}
+	return before
+}
+
+func (s *salvage) exportShardOf(id domain.ShardID, bases []*backup.Base, chosen cut) (last state, err error) {
 	defer store.Recover(&err)
 	if len(bases) == 0 {
-		return errors.New("it has no sound backup")
+		return last, errors.New("it has no sound backup")
 	}
 	place, err := backup.OpenPlace(s.From)
 	if err != nil {
-		return err
+		return last, err
 	}
 	r := &remains{id: id}
 	err = s.addRuns(r, place, bases, nil)
 	for _, c := range r.courses {
-		err = errors.Join(err, s.exportOther(r, c, chosen))
+		end, failed := s.exportOther(r, c, chosen)
+		err = errors.Join(err, failed)
+		if comparePoints(end.logged, last.logged) >= 0 {
+			last = end
+		}
 	}
-	return err
+	return last, err
 }
 
 // choose returns the cluster that a mirror must keep to, or nothing if it may follow the one that ran last.

@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,18 +23,27 @@ import (
 )
 
 // ReadRecorded returns the answers in a LaterFile that bind the new cluster. With no such file there are none.
+//
+// Invariant (atomicity): an id that was lost after it had committed stays lost, since its payer has been told to use a new one.
+// Otherwise: it commits; a restore loses it for good; it is paid under a new id; a second restore lists both; both are made again.
 func ReadRecorded(path string) (r call.Recorded, _ error) {
 	aborted := map[domain.PaymentID]int{} // its place in the list
+	lostAt := map[domain.PaymentID]time.Time{}
 	var orders listedOrders
 	err := eachPayment(path, func(p *listedPayment) {
-		_, known := aborted[p.id.Unlabelled()]
 		if p.Unconfirmed {
 			return
 		}
 		orders.note(p)
-		if !known && !p.stands() && p.reason != domain.OK {
+		if p.stands() || p.abort.Reason == domain.OK {
+			return
+		}
+		if p.abort.Reason == domain.Lost {
+			lostAt[p.id.Unlabelled()] = p.At
+		}
+		if _, known := aborted[p.id.Unlabelled()]; !known {
 			aborted[p.id.Unlabelled()] = len(r.Aborts)
-			r.Aborts = append(r.Aborts, call.RecordedAbort{ID: p.id, Reason: p.reason, DrawnOn: p.reason == domain.Drawn})
+			r.Aborts = append(r.Aborts, p.abort)
 		}
 	})
 	r.Orders = orders.ofOneHistory()
@@ -50,7 +60,7 @@ func ReadRecorded(path string) (r call.Recorded, _ error) {
 	var draws []listedDraw
 	err = eachPayment(path, func(p *listedPayment) {
 		own := find(p.id)
-		if own != nil && p.State == domain.Committed.String() { // on the other side of a fork
+		if own != nil && p.State == domain.Committed.String() && !lostAt[p.id.Unlabelled()].After(p.At) { // on the other side of a fork
 			own.Reason = domain.OK
 		}
 		if id := p.terms.Remittance.Purpose().DrawsOn; id != nil && p.stands() && find(*id) != nil {
@@ -64,19 +74,15 @@ func ReadRecorded(path string) (r call.Recorded, _ error) {
 
 // A listedPayment is a line of that file, as it is read back.
 type listedPayment struct {
-	Kind, ID, State, Reason string
-	Terms                   json.RawMessage
-	At                      time.Time
-	Unconfirmed             bool
-
-	id     domain.PaymentID
-	reason domain.Code
-	terms  domain.Terms
+	line
+	id    domain.PaymentID
+	terms domain.Terms
+	abort call.RecordedAbort // with no reason, unless the line has one
 }
 
 // stands reports whether the line is of a payment that is to be made again.
-func (p *listedPayment) stands() bool {
-	return p.State == domain.Committed.String() || p.State == domain.Authorised.String()
+func (l *line) stands() bool {
+	return l.State == domain.Committed.String() || l.State == domain.Authorised.String()
 }
 
 func (p *listedPayment) parse() error {
@@ -84,21 +90,49 @@ func (p *listedPayment) parse() error {
 	if err != nil {
 		return err
 	}
-	maker := domain.Terminal(domain.MemberID(id.Proposer.Member), id.Proposer.Number)
+	maker := terminalOf(id.Proposer)
 	p.id = domain.PaymentID{Time: domain.IDTime(id.Time), Maker: maker, Anchor: domain.AccountID(id.Anchor), Key: id.Key}
-	if p.Reason != "" {
-		p.reason, err = domain.ParseCode(p.Reason)
+	// Other commits' terms bind nothing, and parsing them would take most of the time.
+	binds := p.Reason != "" || bytes.Contains(p.Terms, []byte(`"once_within_ms"`)) || bytes.Contains(p.Terms, []byte(`"draws_on"`))
+	if binds && len(p.Terms) > 0 {
+		var terms pb.Terms
+		if err := protojson.Unmarshal(p.Terms, &terms); err != nil {
+			return err
+		}
+		proposer := cmp.Or(wire.TerminalIn(terms.Proposer), maker)
+		p.terms = wire.TermsIn(proposer, &terms)
+		p.terms.Proposer = proposer
 	}
-	// Other terms bind nothing, and parsing them would take most of the time.
-	if err != nil || !bytes.Contains(p.Terms, []byte(`"once_within_ms"`)) && !bytes.Contains(p.Terms, []byte(`"draws_on"`)) {
+	if p.Reason == "" {
+		return nil
+	}
+	return p.parseAbort()
+}
+
+func (p *listedPayment) parseAbort() error {
+	reason, err := domain.ParseCode(p.Reason)
+	if err != nil {
 		return err
 	}
-	var terms pb.Terms
-	if err := protojson.Unmarshal(p.Terms, &terms); err != nil {
-		return err
+	code, problem := domain.ParseDeclineCode(p.DeclineCode)
+	if problem != nil {
+		return problem
 	}
-	p.terms = wire.TermsIn(maker, &terms)
-	return nil
+	p.abort = call.RecordedAbort{ID: p.id, Reason: reason, DeclineCode: code, Account: p.Account, DrawnOn: reason == domain.Drawn}
+	if terms := p.terms; terms.Check(terms.Proposer) == nil { // a shard takes no others, and an earlier release may have
+		p.abort.Terms = &terms
+		p.abort.Drawn = p.Drawn
+	}
+	if p.Culprit == "" {
+		return nil
+	}
+	culprit, err := client.ParseParty(p.Culprit)
+	p.abort.Culprit = terminalOf(culprit)
+	return err
+}
+
+func terminalOf(t client.Terminal) domain.TerminalID {
+	return domain.Terminal(domain.MemberID(t.Member), t.Number)
 }
 
 func eachPayment(path string, visit func(*listedPayment)) error {

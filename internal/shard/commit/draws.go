@@ -158,7 +158,7 @@ func (c *Coordinator) endDrawnHold(hold *Payment) {
 	switch {
 	case hold.Final():
 	case c.findRecorded(endedHold, hold.ID, &ended):
-		c.decide(hold, domain.Outcome{State: domain.Aborted, Reason: ended.Reason})
+		c.decide(hold, ended.Outcome())
 	default:
 		c.abort(hold, domain.Outcome{Reason: domain.Drawn})
 	}

@@ -9,7 +9,7 @@ import (
 
 // An id from before a restore may have committed in the time that the restore lost, and somebody may hold a receipt for that.
 //
-// Invariant (durability): unless its abort was restored too, such an id is never called aborted.
+// Invariant (durability): unless its abort or its hold's was restored or recorded, such an id is never called aborted.
 // If it cannot commit again, its holds are freed as for an abort, and it is called lost.
 
 func (c *Coordinator) mayHaveBeenLost(id domain.PaymentID) bool { return id.Time < c.LostBefore }

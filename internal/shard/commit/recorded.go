@@ -58,17 +58,49 @@ func (c *Coordinator) Bind(r *call.Recorded) {
 	c.recordedSwept = false
 }
 
+// bindAbort also replaces "lost", which only said that the answer was not known.
+// Otherwise: a payment is pending at the restored point, and is then declined; the restore takes longer than its deadline.
 func (c *Coordinator) bindAbort(a call.RecordedAbort) {
-	outcome := domain.Outcome{State: domain.Aborted, Reason: a.Reason}
-	switch p := c.Find(a.ID); {
-	case p != nil && p.Final():
+	p := c.Find(a.ID)
+	switch {
+	case p != nil && p.Final() && p.Reason != domain.Lost:
+		return
 	case a.DrawnOn:
+		a.Terms = nil // each draw reads the row
 		c.dirty.Put(recordedKey(endedHold, a.ID), &a)
-	case p != nil:
-		c.decide(p, outcome)
-	default:
-		c.recordAbsent(a.ID, a.ID.Maker, outcome)
+		return
+	case p == nil:
+		p = c.recordAbsent(a.ID, a.ID.Maker, a.Outcome())
+	case !p.Final():
+		c.decide(p, a.Outcome())
 	}
+	p.Outcome = a.Outcome()
+	if len(p.Terms.Legs) == 0 && a.Terms != nil {
+		p.adopt(a.Terms)
+		p.derive(c.Topology)
+		p.Proposed = p.Decided
+		p.Deadline = p.Decided + domain.WallTime(a.Terms.VoteTimeout)
+	}
+	p.drawn = max(p.drawn, a.Drawn)
+	c.save(p)
+}
+
+// Drawn returns the total that an aborted hold's detail has.
+func (r *Record) Drawn() int64 { return r.drawn }
+
+// neverDrew reports whether a draw that has found nothing to claim is known not to have committed in a lost time either.
+// A hold and its draws are in one log. So whatever has the hold's end, a restored point or a list, has all of them too.
+// Otherwise: a payroll is interrupted, and its reservation is voided; after a restore its unpaid lines are lost, and no run may pay them.
+func (c *Coordinator) neverDrew(p *Payment) bool {
+	if c.Version < version.Fourth || !p.Terms.Remittance.Draw() || p.kin != nil || c.findRecorded(lostDraw, p.ID, new(call.RecordedDraw)) {
+		return false
+	}
+	id := p.Terms.Remittance.Hold()
+	if ended := new(call.RecordedAbort); c.findRecorded(endedHold, id, ended) {
+		return ended.Draws > 0 && ended.Reason != domain.Lost
+	}
+	hold := c.Find(id)
+	return c.mayHaveBeenLost(id) && hold != nil && hold.State == domain.Aborted && hold.Reason != domain.Lost
 }
 
 // checkNotEnded refuses to capture a hold that is only kept for its lost draws.
@@ -128,7 +160,7 @@ func (c *Coordinator) ForgetRecorded(limit int) {
 			var a call.RecordedAbort
 			c.dirty.Get(key, &a)
 			if hold := c.open.get(a.ID); hold != nil && !hold.Final() {
-				c.decide(hold, domain.Outcome{State: domain.Aborted, Reason: a.Reason})
+				c.decide(hold, a.Outcome())
 			}
 		}
 		c.dirty.Delete(key)
