@@ -18,7 +18,7 @@ None but the first of each group was built, so the others have reasons and no nu
 
 | The cursor | |
 |---|---|
-| **One position in a merged order** | No entry has a lower id clock than one that it depends on, so the lines below any time are a cut. A cursor has 50 bytes whatever the shards, and a split does not touch it. But the slowest shard holds all back |
+| **One position in a merged order** | No entry has a lower id clock than one that it depends on, so the lines below any time are a cut. A cursor has 58 bytes whatever the shards, and a split does not touch it. But the slowest shard holds all back |
 | A place for each shard, in each line | With 64 shards the cursor is longer than the payment |
 | A cursor for each shard, which the reader keeps | Every reader must learn about splits, and balances agree at no moment |
 

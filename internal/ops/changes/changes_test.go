@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"math"
 	"os"
@@ -20,6 +21,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/lab/warehouse"
 	"github.com/tollgate-clearing/tollgate/internal/ops/changes"
+	"github.com/tollgate-clearing/tollgate/internal/server/backup"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
 )
@@ -91,6 +93,7 @@ func (w *world) finish() {
 func (r *reader) agrees() {
 	w, t := r.w, r.w.t
 	t.Helper()
+	r.keepsToItsProgress()
 	owners, states, positions := map[uint64]uint32{}, map[string]string{}, map[warehouse.Position]string{}
 	all := map[domain.Period][]domain.NetPosition{}
 	settled := w.Shard(0).Ledger.LastSettled()
@@ -194,10 +197,16 @@ func TestRandomHistoriesAgreeWithTheirShards(t *testing.T) {
 
 func (r *reader) mayBeKilled(most int) error {
 	err := r.try(most)
-	if !errors.Is(err, errKilled) {
+	if !errors.Is(err, errKilled) && !(r.w.awaitsLogs() && strings.Contains(fmt.Sprint(err), "a restore has replaced")) {
 		check(r.w.t, err)
 	}
 	return err
+}
+
+// awaitsLogs reports whether the place has no cut of the newest cluster yet.
+func (w *world) awaitsLogs() bool {
+	_, err := w.place.Plan(w.t.Context(), w.config.ID, time.Time{})
+	return errors.Is(err, backup.ErrNoPlan)
 }
 
 // busyWorld has shipped some trade, all of which its reader has read.
@@ -273,6 +282,12 @@ func TestALaterClusterIsFollowedOnlyOnceARestoreHasMarkedTheEarlier(t *testing.T
 	fresh.catchUp().agrees()
 }
 
+// resealed gives a cursor that has been changed the right checksum.
+func resealed(cursor string) string {
+	rest := cursor[:strings.LastIndexByte(cursor, '-')]
+	return fmt.Sprintf("%s-%08x", rest, crc32.ChecksumIEEE([]byte(rest)))
+}
+
 func TestACursorThatThePlaceCannotHonourIsRefused(t *testing.T) {
 	t.Parallel()
 	w, r := busyWorld(t, 1)
@@ -280,12 +295,12 @@ func TestACursorThatThePlaceCannotHonourIsRefused(t *testing.T) {
 	lines := progress.ReplaceAll(r.text, nil)
 	good := regexp.MustCompile(`"cursor":"([^"]*)".*\n$`).FindSubmatch(lines)[1]
 	for cursor, phrase := range map[string]string{
-		stranger.Cursor:            "has no backup of that",
-		r.Cursor[:len(r.Cursor)-1]: "is not a cursor",
-		"AQAAAA":                   "is not a cursor",
-		"1" + r.Cursor[1:]:         "lacks the logs",
-		fmt.Sprintf("%sf%s", good[:24], good[25:]): "no line",
-		fmt.Sprintf("%sf%s", good[:18], good[19:]): "no line",
+		stranger.Cursor:              "has no backup of that",
+		r.Cursor[:len(r.Cursor)-1]:   "is not a cursor",
+		"AQAAAA":                     "is not a cursor",
+		resealed("1" + r.Cursor[1:]): "lacks the logs",
+		resealed(fmt.Sprintf("%sf%s", good[:24], good[25:])): "no line",
+		resealed(fmt.Sprintf("%sf%s", good[:18], good[19:])): "no line",
 	} {
 		wrong := w.reader()
 		wrong.Cursor = cursor

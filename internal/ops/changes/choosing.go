@@ -182,20 +182,17 @@ func (s *stream) openLater(ctx context.Context, end point, stuck *lane) (*cut, e
 			return c, err
 		}
 	}
-	if slices.ContainsFunc(points, func(p point) bool { return p.cluster != end.cluster }) {
-		return nil, nil
-	}
 	return nil, s.checkNotReplaced(ctx, end.cluster)
 }
 
-// checkNotReplaced is for a cluster that has no successor in the place.
+// checkNotReplaced is for a cluster whose successor has no cut in the place.
 // Otherwise: a restore takes payments back; the new cluster backs up elsewhere; each run of a reader that has those payments ends as if it had caught up.
 func (s *stream) checkNotReplaced(ctx context.Context, cluster string) error {
 	if replaced, err := s.isReplaced(ctx, cluster); !replaced {
 		return err
 	}
-	return fmt.Errorf("a restore has replaced cluster %s, and may have undone its last lines, but %s has no backup of the new cluster: "+
-		"wait for its first or, if it backs up to another place, name that and %s", cluster, s.place, beginAgain)
+	return fmt.Errorf("a restore has replaced cluster %s, and may have undone its last lines, but %s lacks backups or logs of the new cluster: "+
+		"wait for those or, if it backs up to another place, name that and %s", cluster, s.place, beginAgain)
 }
 
 // explainKeys is given the error of reading an object.

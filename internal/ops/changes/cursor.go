@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"hash/crc32"
 	"regexp"
 	"strconv"
 
@@ -30,8 +31,9 @@ type cursor struct {
 
 func (c cursor) restates() bool { return c.lane == 0 && c.nth != 0 }
 
-func (c cursor) appendTo(b []byte) []byte {
-	b = append(appendHex(b, uint64(c.below), 8), '-')
+// String ends with a checksum. A line of progress may name any time, so nothing else shows that its cursor was changed, and would skip lines.
+func (c cursor) String() string {
+	b := append(appendHex(make([]byte, 0, longestCursor), uint64(c.below), 8), '-')
 	b = append(appendHex(b, uint64(c.lane), 2), '-')
 	b = append(appendHex(b, c.nth, 5), '-')
 	b = append(b, c.cluster...)
@@ -39,8 +41,10 @@ func (c cursor) appendTo(b []byte) []byte {
 		b = append(appendHex(append(b, '-'), uint64(c.from.below), 8), '-')
 		b = append(b, c.from.cluster...)
 	}
-	return b
+	return string(appendHex(append(b, '-'), uint64(crc32.ChecksumIEEE(b)), 4))
 }
+
+const longestCursor = 92
 
 func appendHex(b []byte, n uint64, bytes int) []byte {
 	var all [8]byte
@@ -48,9 +52,7 @@ func appendHex(b []byte, n uint64, bytes int) []byte {
 	return hex.AppendEncode(b, all[len(all)-bytes:])
 }
 
-func (c cursor) String() string { return string(c.appendTo(nil)) }
-
-var cursorForm = regexp.MustCompile(`^([0-9a-f]{16})-([0-9a-f]{4})-([0-9a-f]{10})-([0-9a-f]{16})(?:-([0-9a-f]{16})-([0-9a-f]{16}))?$`)
+var cursorForm = regexp.MustCompile(`^([0-9a-f]{16})-([0-9a-f]{4})-([0-9a-f]{10})-([0-9a-f]{16})(?:-([0-9a-f]{16})-([0-9a-f]{16}))?-[0-9a-f]{8}$`)
 
 func parseCursor(text string) (c cursor, _ error) {
 	if parts := cursorForm.FindStringSubmatch(text); parts != nil {
@@ -60,7 +62,7 @@ func parseCursor(text string) (c cursor, _ error) {
 		}
 		c = cursor{point{parts[4], domain.IDTime(number(1))}, uint16(number(2)), number(3), point{parts[6], domain.IDTime(number(5))}}
 	}
-	if c.below == 0 || c.lane != 0 && c.nth == 0 || c.from != (point{}) && (!c.restates() || c.from.below >= c.below) {
+	if c.String() != text || c.below == 0 || c.lane != 0 && c.nth == 0 || c.from != (point{}) && (!c.restates() || c.from.below >= c.below) {
 		return cursor{}, fmt.Errorf("%q is not a cursor of tollgate changes: give that of the last whole line that you have, unchanged", text)
 	}
 	return c, nil

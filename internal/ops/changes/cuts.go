@@ -29,6 +29,8 @@ type machine struct {
 	*replay.Machine
 	backup.Source
 	life domain.Generation
+	// next is the date of its first entry after the cut in which it was loaded.
+	next domain.WallTime
 }
 
 func (c *cut) close() (err error) {
@@ -149,6 +151,7 @@ func (s *stream) loadRun(ctx context.Context, c *cut, run backup.Run) error {
 	c.shards[run.Shard] = m
 	return s.explainKeys(m.Follow(ctx, replay.Onward(ctx, s.place, run, s.Keys), func(e *shard.Entry) bool {
 		if e.IDClock >= c.below {
+			m.next = e.Wall
 			return false
 		}
 		m.Apply(e)
@@ -161,7 +164,7 @@ func (s *stream) loadBase(ctx context.Context, in replay.Scratch, b *backup.Base
 	if err != nil {
 		return nil, s.explainKeys(err)
 	}
-	return &machine{m, b.Source, b.Life}, nil
+	return &machine{Machine: m, Source: b.Source, life: b.Life}, nil
 }
 
 func inParallel(n int, do func(int) error) error {

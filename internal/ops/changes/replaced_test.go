@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"os"
 	"strings"
 	"testing"
 
@@ -39,4 +40,18 @@ func TestTheEndOfAReplacedClustersLogsIsNotTakenForThePresent(t *testing.T) {
 	w.restore()
 	w.finish()
 	r.catchUp().agrees()
+}
+
+func TestASuccessorThatHasBackedUpOnlySomeShardsIsNotTakenForThePresent(t *testing.T) {
+	t.Parallel()
+	w, r := busyWorld(t, 1)
+	w.remember()
+	w.shipAll()
+	r.catchUp()
+	w.restore()
+	w.finish()
+	for _, path := range w.objects("bases/" + w.config.ID + "/*")[1:] {
+		check(t, os.RemoveAll(path))
+	}
+	r.mustFail("a restore has replaced")
 }

@@ -3,6 +3,7 @@ package changes
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/shard"
@@ -12,7 +13,9 @@ import (
 type restatement struct {
 	*stream
 	last cursor
-	out  text
+	// Invariant: no line is dated before a line of progress that has come, and none of those is later than earliest.
+	earliest time.Time
+	out      text
 }
 
 // restate begins at nothing if from is zero. It returns the cut that it was given or, after an error, closes it.
@@ -34,7 +37,7 @@ func (s *stream) restate(ctx context.Context, from point, to *cut) (_ *cut, err 
 			kind = Restore
 		}
 	}
-	r := &restatement{stream: s, last: cursor{point: to.point, from: from}}
+	r := &restatement{stream: s, last: cursor{point: to.point, from: from}, earliest: before.nextDate()}
 	records, err := gatherRecords(ctx, to.scratch, [2]*cut{before, to})
 	if err != nil {
 		return nil, err
@@ -58,6 +61,9 @@ func (s *stream) restate(ctx context.Context, from point, to *cut) (_ *cut, err 
 
 func (r *restatement) add(l *Line) error {
 	l.Restated = true
+	if !l.At.IsZero() && l.At.Before(r.earliest) {
+		l.At = r.earliest
+	}
 	r.last.nth++
 	r.out.add(r.last, l)
 	if r.out.Len() < maxChunk {
@@ -72,6 +78,16 @@ func (c *cut) lastDate() (last domain.WallTime) {
 		last = max(last, m.Now.Wall)
 	}
 	return last
+}
+
+// nextDate returns the date of the earliest entry that follows the cut, or zero if it has no shards.
+func (c *cut) nextDate() (first time.Time) {
+	for _, m := range c.shards {
+		if first.IsZero() || date(m.next).Before(first) {
+			first = date(m.next)
+		}
+	}
+	return first
 }
 
 // sharding counts a split that only the parent has applied. The child is then a copy of the parent as it was just before.
