@@ -6,7 +6,7 @@
 
 **Cause.** [Any two listed payments of one order](../recorded-answers.md) were taken for lawful ones of one history.
 
-**Fix.** Two that had the order at the same time cannot be of one history, so only the later is recorded. The other is judged as any lost id is, and whichever comes second is a duplicate. Lines do not name their history, so this goes by their times. A payment with no such reference has nothing to compare, and the manual says not to repeat it.
+**Fix.** Two that had the order at the same time cannot be of one history, so only the later is recorded. The other is judged as any lost id is, and whichever comes second is a duplicate. Lines do not name their history, so this goes by their times. A payment with no such reference has nothing to compare, and [is safe only if it was `lost`](second-restore-revives-a-lost-payment.md).
 
 **Test.** `TestPaymentsThatHadOneOrderAtOnceAreNotBothRecorded`.
 

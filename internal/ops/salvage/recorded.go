@@ -29,7 +29,7 @@ import (
 func ReadRecorded(path string) (r call.Recorded, _ error) {
 	aborted := map[domain.PaymentID]int{} // its place in the list
 	lostAt := map[domain.PaymentID]time.Time{}
-	var orders listedOrders
+	orders := listedOrders{tenants: map[domain.PaymentID]tenant{}}
 	err := eachPayment(path, func(p *listedPayment) {
 		if p.Unconfirmed {
 			return

@@ -63,7 +63,7 @@ func TestAHoldAndItsRaisesAreKeptOnlyForADrawThatStands(t *testing.T) {
 	}
 }
 
-// Each line of a story is a payment's number, its state, and its minute. The order's time is ten minutes.
+// Each line of a story is a payment's number, its state, its minute, and the number of the hold that it draws on. The order's time is ten minutes.
 func TestPaymentsThatHadOneOrderAtOnceAreNotBothRecorded(t *testing.T) {
 	for story, want := range map[string]string{
 		"1 committed 0, 2 committed 10":                  "[1 2]",
@@ -73,14 +73,27 @@ func TestPaymentsThatHadOneOrderAtOnceAreNotBothRecorded(t *testing.T) {
 		"1 authorised 0, 1 aborted 1, 2 committed 2":     "[1 2]",
 		"1 authorised 0, 1 committed 20, 2 committed 25": "[2]",
 		"1 committed 0, 2 committed 11, 3 committed 12":  "[1 3]",
+
+		"1 authorised 0, 9 committed 1 1, 1 aborted 2, 2 committed 11":                                 "[2]",
+		"1 authorised 0, 9 committed 1 1, 1 aborted 2, 2 committed 12":                                 "[1 2]",
+		"1 authorised 0, 9 aborted 1 1, 1 aborted 2, 2 committed 3":                                    "[1 2]",
+		"1 authorised 0, 9 authorised 1 1, 1 aborted 1, 2 committed 50":                                "[2]",
+		"1 authorised 0, 1 aborted 1, 9 authorised 1 1, 9 committed 2 1, 2 committed 11":               "[2]",
+		"1 authorised 0, 9 authorised 1 1, 1 aborted 1, 9 aborted 2 1, 2 committed 3":                  "[1 2]",
+		"1 authorised 0, 8 authorised 1 1, 1 aborted 1, 9 committed 2 8, 8 aborted 3 1, 2 committed 4": "[2]",
 	} {
 		var list strings.Builder
 		for line := range strings.SplitSeq(story, ",") {
-			var number, minute int
+			var number, minute, hold int
 			var state string
-			fmt.Sscan(line, &number, &state, &minute)
-			fmt.Fprintf(&list, `{"kind":"payment","id":"1.1:7:%d:%032x","state":%q,"at":"2027-01-01T00:%02d:00Z","terms":{"reference":"table","once_within_ms":600000,`+
-				`"legs":[{"account":7,"amount":-1,"currency":"EUR"},{"account":8,"amount":1,"currency":"EUR"}]}}`+"\n", number, number, state, minute)
+			fmt.Sscan(line, &number, &state, &minute, &hold)
+			purpose := `"reference":"table","once_within_ms":600000`
+			if hold != 0 {
+				id := domain.PaymentID{Time: domain.IDTime(hold), Maker: domain.Terminal(1, 1), Anchor: 7, Key: [16]byte{15: byte(hold)}}
+				purpose = `"draws_on":` + protojson.MarshalOptions{}.Format(wire.IDOut(&id))
+			}
+			fmt.Fprintf(&list, `{"kind":"payment","id":"1.1:7:%d:%032x","state":%q,"at":"2027-01-01T00:%02d:00Z","terms":{%s,`+
+				`"legs":[{"account":7,"amount":-1,"currency":"EUR"},{"account":8,"amount":1,"currency":"EUR"}]}}`+"\n", number, number, state, minute, purpose)
 		}
 		var got []int64
 		for _, order := range recordedIn(t, list.String()).Orders {

@@ -15,47 +15,74 @@ import (
 
 // listedOrders are the payments that had a reference which is paid once, in the order of their first lines.
 type listedOrders struct {
-	all  []*listedOrder
-	byID map[domain.PaymentID]*listedOrder
+	all     []*listedOrder
+	tenants map[domain.PaymentID]tenant
 }
 
 type listedOrder struct {
 	call.RecordedOrder
+	*tenure
 	reference string
-	hold      domain.PaymentID // from which it has the order, if it is a draw
-	from      time.Time        // when it had the order, at the latest
-	until     time.Time        // zero if it had it to the end
+	from      time.Time // when it had the order, at the latest
+}
+
+// A tenure is the time for which a payment had an order. A hold shares it with its raises and its further captures.
+type tenure struct {
+	within time.Duration
+	holds  int       // that have not ended
+	last   time.Time // the latest of their lines
+	paid   bool
+}
+
+// A tenant is one of the payments that share a tenure.
+type tenant struct {
+	*tenure
+	holding bool
+}
+
+// lastsBeyond goes by the shard's rule: an order that has had any money is kept for its time, even if its hold then aborts.
+func (t *tenure) lastsBeyond(date time.Time) bool {
+	return t.holds > 0 || t.last.After(date) || t.paid && t.last.Add(t.within).After(date)
 }
 
 func (o *listedOrders) note(p *listedPayment) {
-	order := o.byID[p.id.Unlabelled()]
-	if order == nil {
-		if !p.stands() || !p.terms.Remittance.Once() || len(p.terms.Credits()) == 0 {
-			return
-		}
-		order = &listedOrder{RecordedOrder: call.RecordedOrder{ID: p.id, Account: p.terms.Credits()[0].Account},
-			reference: p.terms.Remittance.Purpose().Reference, from: p.At}
-		if p.terms.Remittance.Draw() {
-			order.hold = p.terms.Remittance.Hold().Unlabelled()
-		}
-		if o.byID == nil {
-			o.byID = map[domain.PaymentID]*listedOrder{}
-		}
-		o.byID[p.id.Unlabelled()] = order
-		o.all = append(o.all, order)
+	t, known := o.tenants[p.id.Unlabelled()]
+	switch {
+	case !known && p.stands():
+		t = o.admit(p)
+	case t.holding && p.State != domain.Authorised.String():
+		t.holding = false
+		t.holds--
 	}
-	switch p.State {
-	case domain.Authorised.String():
-	case domain.Committed.String():
-		order.until = p.At.Add(p.terms.Remittance.Purpose().OnceWithin)
-	default:
-		order.until = p.At
+	if t.tenure == nil {
+		return
+	}
+	o.tenants[p.id.Unlabelled()] = t
+	t.paid = t.paid || p.State == domain.Committed.String() || p.Drawn != 0
+	if p.At.After(t.last) {
+		t.last = p.At
 	}
 }
 
-// isKinOf reports whether a later payment has the order from this one, or from this one's hold.
-func (o *listedOrder) isKinOf(later *listedOrder) bool {
-	return later.hold != domain.PaymentID{} && (later.hold == o.ID.Unlabelled() || later.hold == o.hold)
+// admit takes a payment's first line. It gives no tenure to one that neither has an order nor draws on a hold that does.
+func (o *listedOrders) admit(p *listedPayment) (t tenant) {
+	first := p.id.Unlabelled()
+	if p.terms.Remittance.Draw() {
+		first = p.terms.Remittance.Hold().Unlabelled()
+	}
+	t.tenure = o.tenants[first].tenure
+	if purpose := p.terms.Remittance.Purpose(); p.terms.Remittance.Once() && len(p.terms.Credits()) > 0 {
+		if t.tenure == nil {
+			t.tenure = &tenure{within: purpose.OnceWithin}
+			o.tenants[first] = t
+		}
+		o.all = append(o.all, &listedOrder{call.RecordedOrder{ID: p.id, Account: p.terms.Credits()[0].Account}, t.tenure, purpose.Reference, p.At})
+	}
+	if t.tenure != nil && p.State == domain.Authorised.String() {
+		t.holding = true
+		t.holds++
+	}
+	return t
 }
 
 // ofOneHistory leaves out each that still had its order when another took it. The later one is of the later history.
@@ -69,7 +96,7 @@ func (o *listedOrders) ofOneHistory() (recorded []call.RecordedOrder) {
 	takenAgain := map[key]*listedOrder{}
 	for _, order := range slices.Backward(o.all) {
 		k := key{order.ID.Member(), order.Account, order.reference}
-		if next := takenAgain[k]; next != nil && !order.isKinOf(next) && (order.until.IsZero() || order.until.After(next.from)) {
+		if next := takenAgain[k]; next != nil && next.tenure != order.tenure && order.lastsBeyond(next.from) {
 			continue
 		}
 		takenAgain[k] = order
