@@ -106,7 +106,7 @@ func leaveNothingRunning(t *testing.T, inNamespace bool) {
 			h.signal(h.lock.Process.Pid, syscall.SIGTERM)
 		}, 143, false},
 		"lease-ended": {func(h *holder) {
-			h.play("$ tollgate end-lease 1/$LOCK $(cat token) >/dev/null")
+			h.play("$ tollgate end-lease 1/$LOCK $(cat token) >/dev/null 2>&1 || true") // it may have run out
 			h.lock.Wait() // an operator does not wait for the holder to hear
 		}, 5, false},
 		"both-SIGKILL": {signalBoth(syscall.SIGSTOP, syscall.SIGKILL), killed, true},

@@ -251,7 +251,8 @@ only when it next renews or writes. "tollgate holders" shows the token.`,
 			return err
 		}
 		if !ended {
-			return r.say(object{"ended": false}, "%s has no lease with token %d", resource, token)
+			err := r.say(object{"ended": false}, "%s has no lease with token %d", resource, token)
+			return cmp.Or[error](err, exit{exitFailed, errors.New("it has ended already, or the name or the token is wrong: see tollgate holders")})
 		}
 		return r.say(object{"ended": true}, "ended the lease on %s with token %d", resource, token)
 	})

@@ -1,6 +1,7 @@
 package rearrange
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,17 +63,39 @@ func (s *Spread) listShards(ctx context.Context, shards int) error {
 	var last survey
 	err := s.await(ctx, 0, func() error {
 		last = s.survey(ctx)
-		return last.settled(nil)
+		return cmp.Or(last.settled(nil), last.recovered())
 	})
 	if err != nil {
 		return err
 	}
-	for _, r := range s.Config.Replicas {
-		if s.Config.Topology().Born(r.Shard) && last.answers[r.Machine].Versions.Current < uint32(version.Second) {
-			return errors.New("the cluster is still at version 1: first run tollgate upgrade finish")
-		}
+	if err := last.upgraded(); err != nil {
+		return err
 	}
 	return s.Change(ctx, func(folder *provision.Folder) error { return folder.Grow(shards) })
+}
+
+// recovered fails while a restore is unfinished, since no shard splits then.
+func (v survey) recovered() error {
+	for _, r := range v.config.Replicas {
+		if state, err := v.inService(r); err == nil && state.Metrics["restore_stage"] != 0 {
+			return errors.New("the cluster is being restored: finish that first, with tollgate recover")
+		}
+	}
+	return nil
+}
+
+// upgraded fails unless every shard is at the newest version that any server has.
+func (v survey) upgraded() error {
+	var newest uint32
+	for _, a := range v.answers {
+		newest = max(newest, a.Versions.Newest)
+	}
+	for _, r := range v.config.Replicas {
+		if at := v.answers[r.Machine].Versions.Current; v.config.Topology().Born(r.Shard) && at < newest {
+			return fmt.Errorf("the cluster is still at version %v: first start the new release on every server, and run tollgate upgrade finish", version.Number(at))
+		}
+	}
+	return nil
 }
 
 // split returns once the child answers as a shard. Until then the file must call it unborn, since that is what has its replicas formatted.

@@ -40,7 +40,7 @@ func (n *newlyStarted) PublishLayout(_ context.Context, r *pb.PublishLayoutReque
 	return &pb.Layout{File: r.File}, nil
 }
 
-func TestAMoveAsksForTheVersionOnceTheShardIsReady(t *testing.T) {
+func startNewly(t *testing.T) (*newlyStarted, *Servers, *provision.Folder) {
 	shorttest.Skip(t)
 	config, err := clusterfile.New(clusterfile.Layout{Shards: 1, Replicas: 3, Machines: 6, Port: 1, Hosts: []clusterfile.Host{{Name: "127.0.0.1"}}})
 	if err != nil {
@@ -55,7 +55,7 @@ func TestAMoveAsksForTheVersionOnceTheShardIsReady(t *testing.T) {
 		server := httptest.NewUnstartedServer(service)
 		server.EnableHTTP2 = true
 		server.StartTLS()
-		defer server.Close()
+		t.Cleanup(server.Close)
 		config.Servers[i].Door = server.Listener.Addr().String()
 		operator = server.Client().Transport.(*http.Transport)
 	}
@@ -69,6 +69,18 @@ func TestAMoveAsksForTheVersionOnceTheShardIsReady(t *testing.T) {
 	}
 	servers := Servers{Config: config, Operator: operator.TLSClientConfig}
 	servers.Operator.ServerName = "example.com" // as in its certificate
+	return cluster, &servers, folder
+}
+
+func TestNoChangeTakesAnUnknownVersionForAnEarlierOne(t *testing.T) {
+	cluster, servers, folder := startNewly(t)
+	if err := servers.Change(t.Context(), folder, (*provision.Folder).Publish); err != nil || !cluster.published.Load() {
+		t.Errorf("the change gave error %v, and was published: %v", err, cluster.published.Load())
+	}
+}
+
+func TestAMoveAsksForTheVersionOnceTheShardIsReady(t *testing.T) {
+	cluster, servers, folder := startNewly(t)
 	if _, _, err := servers.Move(t.Context(), folder, 0, 3, 4); err != nil || !cluster.published.Load() {
 		t.Errorf("the move gave error %v, and was published: %v", err, cluster.published.Load())
 	}

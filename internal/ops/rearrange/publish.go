@@ -42,7 +42,7 @@ func (s *Servers) fetch(ctx context.Context, try func(context.Context, func() er
 	err := try(ctx, func() (err error) {
 		v := s.survey(ctx)
 		if s.Config.Published.Edition == 0 && !v.hasReached(version.Fourth) {
-			return nil
+			return v.knowsVersion()
 		}
 		s.publisher, err = v.bestInformed()
 		if err != nil {

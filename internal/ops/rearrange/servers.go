@@ -246,3 +246,18 @@ func (v survey) down(servers []domain.MachineID) clusterfile.Down {
 func (v survey) hasReached(number version.Number) bool {
 	return slices.ContainsFunc(v.answers, func(a answer) bool { return a.Versions.Current >= uint32(number) })
 }
+
+// knowsVersion fails if servers answer, and none shows what version the cluster is at. They learn that from a leader.
+// Otherwise: they have just started; a command takes them for an earlier version's; its change goes only to the folder, which no server follows.
+func (v survey) knowsVersion() (unknown error) {
+	for _, server := range v.config.Present() {
+		switch a := v.answers[server.ID]; {
+		case a.err != nil:
+		case a.Versions.Current != 0, a.Versions.Newest != 0 && a.Versions.Newest < uint32(version.Fourth):
+			return nil
+		default:
+			unknown = errors.New("no server that answers knows the cluster's version yet, and so whether it keeps its layout: wait for a leader, or stop them all")
+		}
+	}
+	return unknown
+}

@@ -2,6 +2,7 @@ package rearrange
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -42,5 +43,22 @@ func TestARefusalNamesFirstTheServerThatIsDown(t *testing.T) {
 	v.answers[2] = answer{err: errors.New("no answer")}
 	if _, err := v.leaderWithout(0, 3); err == nil || !strings.Contains(err.Error(), "meanwhile: server 2: no answer\nserver 1: ") {
 		t.Fatalf("it says %v", err)
+	}
+}
+
+func TestNoShardIsListedDuringAnUpgradeOrARestore(t *testing.T) {
+	for says, change := range map[string]func(*answer){
+		"<nil>":              func(*answer) {},
+		"still at version 3": func(a *answer) { a.Versions.Newest = 4 },
+		"being restored":     func(a *answer) { a.Metrics["restore_stage"] = 1 },
+	} {
+		v := wholeSurvey(t)
+		for i := range v.answers {
+			v.answers[i].Versions = client.Versions{Newest: 3, Current: 3}
+		}
+		change(&v.answers[5])
+		if err := errors.Join(v.upgraded(), v.recovered()); !strings.Contains(fmt.Sprint(err), says) {
+			t.Errorf("it says %v, and should say %q", err, says)
+		}
 	}
 }
