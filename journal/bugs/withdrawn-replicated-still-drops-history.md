@@ -6,7 +6,7 @@
 
 **Cause.** Each copy was logged with the flag, and only that was consulted.
 
-**Fix.** A copy counts as replicated only if the cluster file still says so. That holds for dropping a file, and for what a restore leaves to the archive.
+**Fix.** A copy counts as replicated only if the cluster file says so now. That holds for dropping a file, and for what a restore leaves to the archive.
 The same pass found that a replica removed any file whose name began like a segment's, or ended in `.partial`. It now removes only exact names, and only of its own history.
 
 **Test.** `TestNoFileIsDroppedForAPlaceThatIsNoLongerCalledReplicated` and `TestOnlyASegmentsOwnFilesAreDropped`.

@@ -38,6 +38,22 @@ func TestNoFileIsDroppedForAPlaceThatIsNoLongerCalledReplicated(t *testing.T) {
 	})
 }
 
+func TestFilesAreDroppedForAPlaceThatIsCalledReplicatedLater(t *testing.T) {
+	t.Parallel()
+	s := newArchivedSaga(t, 1<<30, placeFaults{})
+	s.within(time.Minute, "a copy is logged", func() bool {
+		c, _ := s.loggedCopy(1, "east")
+		return c.Name != ""
+	})
+	s.place("west").down = true
+	s.place("east").replicated = true
+	s.letFilesGo()
+	s.within(30*time.Second, "the first file is dropped", func() bool {
+		_, err := s.servers[0].disk.Stat(s.firstSegment())
+		return err != nil
+	})
+}
+
 func TestOnlyASegmentsOwnFilesAreDropped(t *testing.T) {
 	t.Parallel()
 	s := newArchivedSaga(t, 1<<30, placeFaults{})

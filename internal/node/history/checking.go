@@ -100,10 +100,10 @@ func (t *tidying) troubleWith(place string) error {
 	return err
 }
 
-// copyIn takes the log's word that a place is replicated only if the operator has not withdrawn it.
+// copyIn calls a place replicated as the operator does now, whatever was logged.
 func (t *tidying) copyIn(logged shard.Archival, place string) (shard.Copy, bool) {
 	c, has := logged.In(place)
-	c.Replicated = c.Replicated && t.Archive.IsReplicated(place)
+	c.Replicated = t.Archive.IsReplicated(place)
 	return c, has
 }
 

@@ -126,6 +126,10 @@ func (s *Shipper) surveyed(t *term, state *shard.Shard, found Holdings, shipped 
 		b.surveyAt = s.Clock.Now() + min(max(restPerSurvey*took, shortestRest), longestRest, found.BaseDueIn)
 		b.pause = 0
 		b.failure = nil
+		if s.unexpired != nil && s.Clock.Now() >= s.expireAt {
+			standing := standingOf(state)
+			s.start(&s.basing, func() func() { return s.expire(standing) })
+		}
 	}
 }
 
@@ -140,13 +144,24 @@ func (s *Shipper) takeBase(b *bases, standing Standing) {
 				s.retry(b, err)
 			}
 		}
-		unexpired := s.Place.Expire(s.ctx, standing)
+		expired := s.expire(standing)
 		return func() {
 			s.Log.Info("took a backup")
-			s.unexpired = unexpired
+			expired()
 			s.retry(b, nil)
 		}
 	})
+}
+
+// expire is a job's work. If it fails it is tried again after a survey, but not at once if it was slow, since it may read a whole base.
+func (s *Shipper) expire(standing Standing) (then func()) {
+	began := s.Clock.Now()
+	err := s.Place.Expire(s.ctx, standing)
+	took := s.Clock.Now() - began
+	return func() {
+		s.unexpired = err
+		s.expireAt = s.Clock.Now() + min(restPerSurvey*took, max(longestRest, took))
+	}
 }
 
 // makeRoom follows a failure to write. If the place is full, no base would ever come to expire the old ones.

@@ -55,7 +55,8 @@ type Shipper struct {
 
 	// The jobs outlast a term, so that elections cannot pile them up while the place hangs.
 	uploading, basing job
-	unexpired         error // why the last Expire failed
+	unexpired         error         // why the last Expire failed
+	expireAt          time.Duration // before which it is not tried again
 
 	ctx     context.Context
 	stop    context.CancelFunc

@@ -185,8 +185,12 @@ func verifyPlace(ctx context.Context, p *printer, address string) error {
 		if s.InTheClear > 0 {
 			keys = fmt.Sprintf("partly encrypted: %d objects in the place are in the clear", s.InTheClear)
 		}
-		err = errors.Join(err, p.say(s, "Cluster %s, of generation %d, can be restored to %s: %d shards, %.1f MB, %s.",
-			s.Cluster, s.Generation, timestamp(s.Time), s.Shards, float64(s.Bytes)/1e6, keys))
+		holes := ""
+		for _, h := range s.Holes {
+			holes += fmt.Sprintf("\nShard %d lacks logs from %s until its backup of %s, so no restore can go to a time between.", h.Shard, timestamp(h.From), timestamp(h.To))
+		}
+		err = errors.Join(err, p.say(s, "Cluster %s, of generation %d, can be restored to %s: %d shards, %.1f MB, %s.%s",
+			s.Cluster, s.Generation, timestamp(s.Time), s.Shards, float64(s.Bytes)/1e6, keys, holes))
 	}
 	return err
 }

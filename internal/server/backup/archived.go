@@ -51,7 +51,7 @@ func (c *Contents) ArchivedIn(l Listing) (through uint64) {
 		var left shard.Archival
 		for _, c := range a.Copies {
 			if found := l[[2]string{c.Place, c.Name}]; found.size == c.Size {
-				c.Replicated = c.Replicated && found.replicated
+				c.Replicated = found.replicated
 				left.Copies = append(left.Copies, c)
 			}
 		}

@@ -30,6 +30,15 @@ type Summary struct {
 	Encrypted bool `json:"encrypted"`
 	// InTheClear counts the cluster's objects, and the place's segments, that a Check finds not encrypted, if any of the cut is.
 	InTheClear int `json:"in_the_clear,omitempty"`
+	// Holes are the earlier times that a Check finds no restore can go to.
+	Holes []Hole `json:"holes,omitempty"`
+}
+
+// A Hole is from where a shard's logs break off until its next backup. An outage of the place leaves one, as a log that is removed does.
+type Hole struct {
+	Shard domain.ShardID `json:"shard"`
+	From  time.Time      `json:"from"`
+	To    time.Time      `json:"to"`
 }
 
 // Summary describes the plan's cut.
@@ -94,6 +103,7 @@ type checker struct {
 	Place
 	// clear counts the objects that are not encrypted.
 	clear int
+	holes []Hole
 
 	mu sync.Mutex
 	// segments has the outcome for each that has been read, for any cluster.
@@ -131,6 +141,7 @@ func (c *checker) checkCluster(ctx context.Context, bases []*Base) (*Summary, er
 		return nil, err
 	}
 	summary := plan.Summary()
+	summary.Holes = c.holes
 	if plan.hasAny(true) {
 		if err := errors.Join(c.countClearSegments(ctx), c.countClearStrays(ctx, bases)); err != nil {
 			return nil, err
@@ -174,12 +185,31 @@ func (c *checker) checkOlder(ctx context.Context, bases []*Base, read map[Object
 				return err
 			}
 			shipped = shipped || logs > 0
+		} else if err := c.checkLeadsTo(ctx, bases[i-1], b); err != nil {
+			return err
 		}
 	}
 	if !shipped { // or else each shard removes its part of a set by itself, and logs can stand in for it
 		c.checkSets(bases)
 	}
 	return nil
+}
+
+// checkLeadsTo notes a hole between two of a shard's bases. None are promised between those by hand, or across a restore.
+func (c *checker) checkLeadsTo(ctx context.Context, b, next *Base) error {
+	if b.Set != "" && next.Set != "" || b.Life != next.Life {
+		return nil
+	}
+	run, err := c.runOf(ctx, b, next.At.Clock)
+	if err != nil || run.End().Clock >= next.At.Clock {
+		return err
+	}
+	err = c.verify(ctx, b.Object)
+	if errors.Is(err, archive.ErrMissing) { // it has expired meanwhile, and then its logs
+		return nil
+	}
+	c.holes = append(c.holes, Hole{b.Shard, dateOf(run.End()), dateOf(next.At)})
+	return err
 }
 
 func (c *checker) checkOlderBase(ctx context.Context, b *Base) error {

@@ -256,3 +256,22 @@ func TestACheckCountsThePlainRowsOfAnInterruptedBackup(t *testing.T) {
 		t.Errorf("the check finds %+v", s)
 	}
 }
+
+func TestACheckNamesTheTimesThatAMissingLogLeavesOut(t *testing.T) {
+	r := newRig(t, t.TempDir())
+	first := r.base(0, 0)
+	r.base(1, 0)
+	for id := range r.keepers {
+		r.ship(id, 0, 1, 2, 3, 4, 5, 6)
+		r.base(id, 4)
+	}
+	if holes := r.summary().Holes; holes != nil {
+		t.Errorf("a whole place has the holes %v", holes)
+	}
+	run, err := r.RunOf(t.Context(), first)
+	r.check(err)
+	r.check(r.Remove(t.Context(), run.Logs[1].Name))
+	if s := r.summary(); len(s.Holes) != 1 || s.Holes[0].Shard != 0 || !s.Holes[0].From.Equal(minute(1)) || !s.Holes[0].To.Equal(minute(4)) || !s.Time.Equal(minute(6)) {
+		t.Errorf("without its second log, it is %+v", s)
+	}
+}
