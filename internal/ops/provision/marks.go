@@ -81,7 +81,7 @@ func (s *survey) mark(ctx context.Context, r Restore, signer *identity.Authority
 		if p.is(oldBackups) && len(unleft) == 0 {
 			stopped.Store(true)
 		}
-		grown, err := p.watch.LookAgain(ctx)
+		grown, err := p.watch.LookAgain(ctx, 0)
 		if grown {
 			return errGrown
 		}

@@ -43,6 +43,8 @@ type place struct {
 	address string
 	uses    use
 	watch   *backup.Watch
+	// patience is the least time for which it must get no log, if nothing else shows that the old servers have stopped.
+	patience time.Duration
 
 	// unread is why it has shown nothing. It is ErrBare if it answers, and is empty.
 	unread error
@@ -172,7 +174,7 @@ func (p *place) ask(ctx context.Context, origin string) error {
 		}
 	}
 	slices.Sort(p.unmarked)
-	p.ships, err = p.watch.Ships(ctx)
+	p.ships, err = p.watch.Ships(ctx, p.patience)
 	return err
 }
 
@@ -219,6 +221,9 @@ func (r Restore) survey(ctx context.Context, config *clusterfile.Config) (s *sur
 	s, err = r.listPlaces(origin, old, config)
 	if err != nil {
 		return nil, err
+	}
+	if own := s.find(oldBackups); own != nil && len(doors[silent]) > 0 && !r.Stopped {
+		own.patience = backup.SlowestUpload
 	}
 	if err := s.ask(ctx); err != nil {
 		return nil, err

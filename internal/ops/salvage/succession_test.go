@@ -30,7 +30,7 @@ func (s *scene) ships() (bool, error) {
 	watch := s.place().Watch(s.Config.Origin())
 	_, err := watch.Look(s.t.Context())
 	check(s.t, err)
-	return watch.Ships(s.t.Context())
+	return watch.Ships(s.t.Context(), 0)
 }
 
 func TestThePlaceShowsAnOldClusterRunningAndThenStopsIt(t *testing.T) {

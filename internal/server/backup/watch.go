@@ -9,8 +9,14 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 )
 
-// shipsWithin is twice the time between a shard's logs.
-const shipsWithin = 2 * time.Second
+const (
+	// shipsWithin is twice the time between a shard's logs, if its uploads are prompt.
+	shipsWithin = 2 * time.Second
+	// SlowestUpload outlasts the time for which a server waits for the answer to one.
+	SlowestUpload = 16 * time.Second
+	// slowestPace bounds how far apart logs are expected, whatever the last ones show.
+	slowestPace = time.Minute
+)
 
 // A Watch shows whether logs are added to a place by any cluster of one origin.
 type Watch struct {
@@ -18,6 +24,8 @@ type Watch struct {
 	origin string
 	// next is, by shard, the id clock just after the last log that has been seen.
 	next map[Source]domain.IDTime
+	// spans are, by shard, the times that its last two logs cover. A shard has one upload at a time, so slow ones make both long.
+	spans map[Source][2]time.Duration
 	// Generations has each cluster that uses the place, and the highest generation of its bases, as of the last look. Rehearsals are left out.
 	Generations map[string]domain.Generation
 	// Own has those whose own place it is, or a mirror of that. The others have only been backed up there by hand.
@@ -26,7 +34,8 @@ type Watch struct {
 
 // Watch does not contact the place.
 func (p Place) Watch(origin string) *Watch {
-	return &Watch{place: p, origin: origin, next: map[Source]domain.IDTime{}, Generations: map[string]domain.Generation{}, Own: map[string]bool{}}
+	return &Watch{place: p, origin: origin, next: map[Source]domain.IDTime{}, spans: map[Source][2]time.Duration{},
+		Generations: map[string]domain.Generation{}, Own: map[string]bool{}}
 }
 
 // Look reports whether the place has a log that no earlier look has seen.
@@ -60,6 +69,7 @@ func (w *Watch) Look(ctx context.Context) (grown bool, _ error) {
 				return grown, err
 			}
 			w.next[of] = l.To.Clock + 1
+			w.spans[of] = [2]time.Duration{w.spans[of][1], time.Duration(l.To.Wall - l.From.Wall)}
 			grown = true
 		}
 	}
@@ -77,23 +87,33 @@ func (p Place) keepers(ctx context.Context, authority string) (clusters []string
 	return clusters, err
 }
 
-// LookAgain first waits for as long as a running shard takes to ship a log.
-func (w *Watch) LookAgain(ctx context.Context) (grown bool, _ error) {
-	select {
-	case <-time.After(shipsWithin):
-		return w.Look(ctx)
-	case <-ctx.Done():
-		return false, ctx.Err()
+// LookAgain goes on until it finds a log, for twice as long as a shard has lately taken to ship one, and for some time at least.
+// Otherwise: each upload takes 5 s; no log comes in the 2 s for which a restore watches; it replaces a cluster that runs.
+func (w *Watch) LookAgain(ctx context.Context, least time.Duration) (grown bool, _ error) {
+	for _, last := range w.spans {
+		least = max(least, 2*min(last[0], last[1], slowestPace))
 	}
+	for range max(least/shipsWithin, 1) {
+		select {
+		case <-time.After(shipsWithin):
+		case <-ctx.Done():
+			return false, ctx.Err()
+		}
+		if grown, err := w.Look(ctx); grown || err != nil {
+			return grown, err
+		}
+	}
+	return false, nil
 }
 
 // Ships follows a look, and reports whether logs go on coming. One that was on its way when a server died does not count.
-func (w *Watch) Ships(ctx context.Context) (bool, error) {
+// It waits for each for some time at least.
+func (w *Watch) Ships(ctx context.Context, least time.Duration) (bool, error) {
 	if len(w.Generations) == 0 {
 		return false, nil
 	}
-	if grown, err := w.LookAgain(ctx); !grown || err != nil {
+	if grown, err := w.LookAgain(ctx, least); !grown || err != nil {
 		return false, err
 	}
-	return w.LookAgain(ctx)
+	return w.LookAgain(ctx, least)
 }
