@@ -107,7 +107,7 @@ func leaveNothingRunning(t *testing.T, inNamespace bool) {
 		}, 143, false},
 		"lease-ended": {func(h *holder) {
 			h.play("$ tollgate end-lease 1/$LOCK $(cat token) >/dev/null 2>&1 || true") // it may have run out
-			h.lock.Wait() // an operator does not wait for the holder to hear
+			h.lock.Wait()                                                               // an operator does not wait for the holder to hear
 		}, 5, false},
 		"both-SIGKILL": {signalBoth(syscall.SIGSTOP, syscall.SIGKILL), killed, true},
 		"both-SIGSTOP": {signalBoth(syscall.SIGSTOP), 5, true},
