@@ -103,7 +103,9 @@ type checker struct {
 	Place
 	// clear counts the objects that are not encrypted.
 	clear int
-	holes []Hole
+	// holes are those before newest, the id clock of the newest cut. A base that is later may only be ahead of its logs.
+	holes  []Hole
+	newest domain.IDTime
 
 	mu sync.Mutex
 	// segments has the outcome for each that has been read, for any cluster.
@@ -118,6 +120,7 @@ func (c *checker) checkCluster(ctx context.Context, bases []*Base) (*Summary, er
 		return nil, err
 	}
 	c.note(err)
+	c.newest = plan.clock()
 	needed := map[Object]bool{}
 	for _, r := range plan.Shards { // first, since a mirror soon removes it
 		needed[r.Base.Object] = true
@@ -197,7 +200,7 @@ func (c *checker) checkOlder(ctx context.Context, bases []*Base, read map[Object
 
 // checkLeadsTo notes a hole between two of a shard's bases. None are promised between those by hand, or across a restore.
 func (c *checker) checkLeadsTo(ctx context.Context, b, next *Base) error {
-	if b.Set != "" && next.Set != "" || b.Life != next.Life {
+	if b.Set != "" && next.Set != "" || b.Life != next.Life || next.At.Clock >= c.newest {
 		return nil
 	}
 	run, err := c.runOf(ctx, b, next.At.Clock)

@@ -265,6 +265,7 @@ func TestACheckNamesTheTimesThatAMissingLogLeavesOut(t *testing.T) {
 		r.ship(id, 0, 1, 2, 3, 4, 5, 6)
 		r.base(id, 4)
 	}
+	r.base(0, 8) // whose logs have yet to come
 	if holes := r.summary().Holes; holes != nil {
 		t.Errorf("a whole place has the holes %v", holes)
 	}
