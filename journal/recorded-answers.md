@@ -11,7 +11,8 @@ The activation reads `later.jsonl`, and gives every shard its share before any s
 
 | Listed as | The shard |
 |---|---|
-| Aborted, and nowhere committed | Aborts the id for the same reason, whether it is absent, pending or authorised |
+| Aborted, and nowhere committed | Gives the id the same outcome, terms and total, whether it is absent, pending, authorised or `lost` |
+| Committed, and later `lost` | Keeps it `lost`, since its payer may have used a new id |
 | The same, but a hold with listed draws that stand | Keeps it for those draws, and refuses any other and its capture. It ends with the last of them, or once the gap is passed |
 | Committed or authorised, with a reference that is paid once, unless a later id took that while it had it | Lets it have the order beside another such id, or one that paid before the point |
 | Part of a tail that may have been replaced | Nothing, since nobody need have been told |
@@ -20,7 +21,7 @@ The rows go once every shard has passed the gap. The record of acts leaves the i
 
 Until its activation, a restored shard commits nothing: its links rest, and a payment whose debit waited for a lock that the restore ended is *parked*, and does not time out. Otherwise it would commit as the servers start, though its payer is known to have cancelled it.
 
-No entry before version 4 can hold the answers. So the first call that has any upgrades the dormant shards, and is refused if a server is down or old. `activate --keep-version` leaves the answers out instead, for an operator who needs the way back to the earlier release. Until that upgrade [nothing is parked](bugs/restore-forgets-answers.md#a-debit-that-waited-at-an-earlier-point).
+No entry before version 4 can hold the answers. So the first call that has any upgrades the dormant shards, and is refused if a server is down or old. `activate --keep-version` leaves the answers out instead, for an operator who needs the way back to the earlier release. If a debit waits at such a point, [the restored rows ask for parking](bugs/waiting-debit-outruns-a-recorded-abort.md).
 
 A raised `max_lease` is the same problem for leases. A shard that ships its log keeps to the old limit until the place has the entry that raised it.
 
