@@ -182,6 +182,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [second-restore-misses-its-leap](second-restore-misses-its-leap.md) | fixed | `TestASecondRestoreThatMissesADiskWithNoEntriesKeepsItsPayments` |
 | [shard-serves-on-below-its-floors](shard-serves-on-below-its-floors.md) | fixed | `TestAShardStopsOnceItsWitnessesShowALoss` |
 | [slow-bucket-hides-running-servers](slow-bucket-hides-running-servers.md) | fixed | `TestNoFailedRequestHidesRunningServers` |
+| [slow-uploads-hide-running-servers](slow-uploads-hide-running-servers.md) | fixed | `TestAWatchOutlastsSlowUploads` |
 | [snapshot-overwrites-a-true-disk](snapshot-overwrites-a-true-disk.md) | partly fixed | `TestATrueDiskKeepsItsLogThoughTheShardHasLongRunWithoutIt` |
 | [spread-to-six-machines-gives-no-witnesses](spread-to-six-machines-gives-no-witnesses.md) | fixed | `TestASpreadGivesWitnessesThoughAReplicaDiesMeanwhile` |
 | [stale-leftover-hides-a-lost-disk](stale-leftover-hides-a-lost-disk.md) | fixed | `TestTheLeftoverOfAMoveThatHasEndedHidesNoLoss` |
@@ -257,6 +258,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [doubled-slash-hides-the-backups](doubled-slash-hides-the-backups.md) | fixed | `TestADoubledSlashInAPrefixMeansOne` |
 | [earlier-release-backup-whole-but-unreadable](earlier-release-backup-whole-but-unreadable.md) | fixed | `TestABackupFromBeforeTheRowsChangedIsRefused` |
 | [empty-flag-taken-for-default](empty-flag-taken-for-default.md) | fixed | `TestAnEmptyFlagIsNotTakenForItsDefault` |
+| [end-lease-succeeds-with-a-wrong-token](end-lease-succeeds-with-a-wrong-token.md) | fixed | see the entry |
 | [every-shard-accepts-a-loss](every-shard-accepts-a-loss.md) | fixed | TestAPeriodThatAnAcceptedLossOpensAgainIsMarked (removed with `--accept-loss`) |
 | [example-gateway-authorised](example-gateway-authorised.md) | fixed | `TestTheGatewayAgreesWithAnAuthorisationThatIsCaptured` |
 | [exit-1-for-a-committed-payment](exit-1-for-a-committed-payment.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
@@ -352,6 +354,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [other-endpoint-passes-for-one-place](other-endpoint-passes-for-one-place.md) | fixed | `TestDigestsDifferOnlyWhereTheBackupsDo` |
 | [outage-exits-as-an-answer](outage-exits-as-an-answer.md) | fixed | `TestAnOutageDoesNotExitAsAnAnswer` |
 | [paid-into-a-closed-period](paid-into-a-closed-period.md) | fixed | `TestAPeriodIsSaidToBeClosedOnlyWhenEveryShardHasClosedIt` |
+| [part-captured-order-is-paid-twice](part-captured-order-is-paid-twice.md) | fixed | `TestPaymentsThatHadOneOrderAtOnceAreNotBothRecorded` |
 | [pause-at-an-election-pays-an-order-twice](pause-at-an-election-pays-an-order-twice.md) | fixed | `TestAStampThatLagsTakesTheIDClockNoFurther` |
 | [paused-cluster-pays-before-its-mark](paused-cluster-pays-before-its-mark.md) | fixed, as far as the place answers within 3 s | `TestLeadersWaitForAFreshLookAfterAStartOrAPause` |
 | [pay-all-sends-terms-changed-after-the-call](pay-all-sends-terms-changed-after-the-call.md) | fixed | see the entry |
@@ -386,6 +389,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [rehearsal-takes-over-the-context](rehearsal-takes-over-the-context.md) | fixed | `TestARehearsalLeavesTheCurrentContextAlone` |
 | [rehearsals-backup-replaces-the-cluster](rehearsals-backup-replaces-the-cluster.md) | fixed | `TestARehearsalsBackupReplacesNoCluster` |
 | [remembered-yes-after-restore](remembered-yes-after-restore.md) | fixed | `TestAVoteAndItsOutcomeAreForOneDigest` |
+| [remove-before-an-election-removes-nothing](remove-before-an-election-removes-nothing.md) | fixed | `TestNoChangeTakesAnUnknownVersionForAnEarlierOne` |
 | [reopened-account-aborts-as-closed](reopened-account-aborts-as-closed.md) | fixed | `TestAReopeningIsConfirmedOnlyWhenEveryShardHasHeardOfTheClosing` |
 | [repeated-flag-drops-the-first](repeated-flag-drops-the-first.md) | fixed | `TestASlipOnTheCommandLineMovesNoMoney` |
 | [repeated-refund-is-id-reused](repeated-refund-is-id-reused.md) | fixed | `TestARepeatMayLabelItsSaleOrItsHoldWithAnotherTill` |
@@ -393,12 +397,14 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [report-places-an-opening-by-the-clock](report-places-an-opening-by-the-clock.md) | fixed | `TestAReportPlacesAnOpeningBalanceByItsNumberWhateverTheClocksSaid` |
 | [resource-name-reads-as-another](resource-name-reads-as-another.md) | fixed | `TestAResourceSurvivesBeingPrintedAndParsed` |
 | [restarted-server-seems-resumed](restarted-server-seems-resumed.md) | fixed | `TestALatePacketOfAnEarlierBootIsNoSignOfASnapshot` |
+| [restated-lines-precede-progress](restated-lines-precede-progress.md) | fixed | `TestARestoreUndoesWhatItTookBack` |
 | [restore-by-hand-watches-an-earlier-cluster](restore-by-hand-watches-an-earlier-cluster.md) | fixed | `TestARestoreByHandToAnEarlierClustersPointMarksTheLast` |
 | [restore-misses-a-shard](restore-misses-a-shard.md) | partly fixed; the rest is [old-cluster-still-serves](old-cluster-still-serves.md) | `TestARestoreThatMissedAShardIsNotActivated` |
+| [restore-strands-a-voided-payroll](restore-strands-a-voided-payroll.md) | fixed | `TestADrawThatWasNeverSentIsNotLostOnceItsHoldsEndIsKnown` |
 | [restore-times-out-a-captured-authorisation](restore-times-out-a-captured-authorisation.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestACaptureThatARestoreLosesIsNotCalledAborted` |
 | [restored-door-guesses-an-old-id](restored-door-guesses-an-old-id.md) | fixed | `TestARestoredDoorThatKnowsNothingGivesNoIDFromTheGap` |
 | [restored-payroll-pays-a-line-twice](restored-payroll-pays-a-line-twice.md) | fixed | `TestAfterARestoreALineIsPaidUnderTheIDThatWasConfirmed` |
-| [restored-raise-forgets-what-was-drawn](restored-raise-forgets-what-was-drawn.md) | partly fixed | `TestAnAbortWithNoTermsProvesNothingOfOtherIDs` |
+| [restored-raise-forgets-what-was-drawn](restored-raise-forgets-what-was-drawn.md) | fixed | `TestABoundAbortIsAsItWasFirstGiven` |
 | [resumed-door-mixes-up-answers](resumed-door-mixes-up-answers.md) | fixed | `TestAResumedDoorGivesNobodyTheAnswerToACallThatItHasForgotten` |
 | [resumed-door-reads-a-refused-call](resumed-door-reads-a-refused-call.md) | fixed | `TestAResumedDoorDoesNotReadAgainACallThatItRefused` |
 | [resumed-door-repeats-a-refused-call](resumed-door-repeats-a-refused-call.md) | partly fixed: where another server can tell, by its packets or by the time | `TestAResumedDoorDoesNotRepeatACallThatItRefused` |
@@ -410,6 +416,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [screening-answer-omits-credits](screening-answer-omits-credits.md) | fixed | `TestAnAnswerThatWaitedForAScreeningHasEveryCredit` |
 | [second-raise-dodges-a-new-fee](second-raise-dodges-a-new-fee.md) | fixed | `TestASecondRaiseOwesAFeeThatNoCaptureHasPaid` |
 | [second-restore-brings-a-mistake-back](second-restore-brings-a-mistake-back.md) | fixed | `TestASecondRestoreDoesNotBringBackWhatTheFirstUndid` |
+| [second-restore-revives-a-lost-payment](second-restore-revives-a-lost-payment.md) | fixed | `TestAnIDThatWasLostAfterItsCommitStaysLost` |
 | [servers-role-told-to-vouch-again](servers-role-told-to-vouch-again.md) | fixed | TestARoleThatCannotRepeatRevocationsIsToldWhoCan (removed with `--accept-loss`) |
 | [settings-changed-after-the-call-are-sent](settings-changed-after-the-call-are-sent.md) | fixed | see the entry |
 | [settled-twice-after-restore](settled-twice-after-restore.md) | fixed | `TestNoPeriodClosesUntilEveryShardHasLeftTheGap` |
@@ -422,7 +429,9 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [status-takes-a-handover-for-an-outage](status-takes-a-handover-for-an-outage.md) | fixed | `TestStatusWaitsForAnElectionAndForNothingElse` |
 | [stray-quote-swallows-payroll-lines](stray-quote-swallows-payroll-lines.md) | fixed | `TestNoRowIsLeftOutInSilence` |
 | [stream-calls-a-lost-commit-aborted](stream-calls-a-lost-commit-aborted.md) | fixed | `TestAFollowerWaitsForTheLogsThatItIsToPass` |
+| [stream-ends-at-a-partial-successor](stream-ends-at-a-partial-successor.md) | fixed | `TestASuccessorThatHasBackedUpOnlySomeShardsIsNotTakenForThePresent` |
 | [stream-of-a-replaced-cluster-says-nothing](stream-of-a-replaced-cluster-says-nothing.md) | fixed | `TestTheEndOfAReplacedClustersLogsIsNotTakenForThePresent` |
+| [stream-takes-a-changed-cursor](stream-takes-a-changed-cursor.md) | fixed | `TestACursorOfProgressThatNamesAnotherTimeIsRefused` |
 | [totals-paid-after-a-failed-reservation](totals-paid-after-a-failed-reservation.md) | fixed | `TestARowOfTotalsIsRefusedIfNoEarlierRunGotItsReservation` |
 | [two-banks-pay-a-stranger](two-banks-pay-a-stranger.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
 | [two-delegates-are-read-as-one](two-delegates-are-read-as-one.md) | fixed | `TestSeveralMembersInOneCellAreNotReadAsAnother` |
@@ -432,6 +441,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [until-takes-an-abandoned-life](until-takes-an-abandoned-life.md) | fixed | `TestALifeThatASecondRestoreGaveUpIsNotTakenUnasked` |
 | [until-too-early-brings-a-mistake-back](until-too-early-brings-a-mistake-back.md) | fixed | `TestATimeAfterAReplacedClustersEndDoesNotBringItsMistakeBack` |
 | [upgraded-bank-drops-its-open-payments](upgraded-bank-drops-its-open-payments.md) | fixed | `TestABankBooksACommitThatItHadInDoubtUnderAnotherDigest` |
+| [verify-overlooks-a-missing-log](verify-overlooks-a-missing-log.md) | fixed | `TestACheckNamesTheTimesThatAMissingLogLeavesOut` |
 | [verify-passes-a-damaged-backup](verify-passes-a-damaged-backup.md) | fixed | `TestACheckNamesADamagedBaseUntilThatExpires` |
 | [verify-passes-an-older-damaged-backup](verify-passes-an-older-damaged-backup.md) | fixed | `TestACheckReadsTheOlderBackupsAndLogs` |
 | [void-during-a-raise-keeps-the-order](void-during-a-raise-keeps-the-order.md) | fixed | see the entry |
@@ -439,6 +449,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [void-of-an-older-raise-keeps-its-order](void-of-an-older-raise-keeps-its-order.md) | fixed | `TestAVoidFreesTheOrderOfARaiseFromVersion2UnlessItsHoldHadPaid` |
 | [voided-hold-is-charged-after-a-restore](voided-hold-is-charged-after-a-restore.md) | fixed | `TestAHoldThatIsKeptForItsDrawsTakesNoOthers` |
 | [vote-command-told-of-other-terms](vote-command-told-of-other-terms.md) | fixed | `TestAVoteIsNotToldTheOutcomeOfOtherTerms` |
+| [waiting-debit-outruns-a-recorded-abort](waiting-debit-outruns-a-recorded-abort.md) | fixed | `TestARecordedAbortBindsADebitThatWaitedAtAnEarlierPoint` |
 | [wrong-clock-moves-the-day](wrong-clock-moves-the-day.md) | partly fixed | `TestClocksThatAreAheadAtAnElectionBeginNoDay` |
 | [yes-without-consent-to-a-decided-payment](yes-without-consent-to-a-decided-payment.md) | fixed | `TestNoYesWithoutConsentIsSentForAPaymentThatIsDecided` |
 | [young-cluster-pays-any-old-id](young-cluster-pays-any-old-id.md) | fixed | `TestANewShardTakesNoIDFromBeforeItsFirstWindow` |
@@ -531,6 +542,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [absent-witness-keeps-an-unborn-life](absent-witness-keeps-an-unborn-life.md) | fixed | `TestAWitnessThatWasDownUntilTheBirthFollowsTheNewStart` |
 | [acquire-all-deadlocks-at-the-limit-of-claims](acquire-all-deadlocks-at-the-limit-of-claims.md) | open | [its script](../../internal/lab/bugs/testdata/acquire-all-deadlocks-at-the-limit-of-claims/run) |
 | [activation-outruns-a-slow-shard](activation-outruns-a-slow-shard.md) | fixed | `TestAnActivationRepeatsMoreAbortsThanOneCallHolds` |
+| [audit-races-a-closing-replica](audit-races-a-closing-replica.md) | fixed | `TestAReadOutlastsTheClosingOfItsFolderAndLeavesNoFileOpen` |
 | [backup-by-hand-breaks-the-mirror](backup-by-hand-breaks-the-mirror.md) | fixed | `TestAMirrorDoesNotComeToRestOnABackupWithOtherKeys` |
 | [balanced-client-stays-on-its-side-of-a-cut](balanced-client-stays-on-its-side-of-a-cut.md) | fixed | `TestATillIsServedInACutWhileAnyDoorReachesItsShard` |
 | [blackout-and-one-disk](blackout-and-one-disk.md) | fixed | `TestReplicasThatWaitForALostLeaderGoOn` |
@@ -556,6 +568,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [ending-a-reservation-stalls-its-shard](ending-a-reservation-stalls-its-shard.md) | open | [its script](../../internal/lab/bugs/testdata/ending-a-reservation-stalls-its-shard/run) |
 | [entry-too-large-to-send](entry-too-large-to-send.md) | fixed | `TestFullLinksDoNotMakeAnEntryTooLargeToSend` |
 | [expiry-holds-every-list-of-segments](expiry-holds-every-list-of-segments.md) | fixed | `TestExpiryHoldsOnlyOneListOfSegments` |
+| [failed-expiry-waits-for-the-next-backup](failed-expiry-waits-for-the-next-backup.md) | fixed | `TestAFailedExpiryIsTriedAgainBeforeTheNextBackup` |
 | [failed-write-stops-a-replica-for-good](failed-write-stops-a-replica-for-good.md) | open | [its script](../../internal/lab/bugs/testdata/failed-write-stops-a-replica-for-good/run) |
 | [feed-crawls-from-a-distant-archive](feed-crawls-from-a-distant-archive.md) | open | [its script](../../internal/lab/bugs/testdata/feed-crawls-from-a-distant-archive/run) |
 | [feed-never-ends-on-a-slow-line](feed-never-ends-on-a-slow-line.md) | fixed | `TestAPageThatTakesSecondsToArriveIsNotTakenForSilence` |
@@ -598,6 +611,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [long-open-payment-unreadable](long-open-payment-unreadable.md) | fixed | `TestAnAuthorisationThatWasLongOpenCanBeReadFromTheArchive` |
 | [long-settlement-pages-crash-a-server](long-settlement-pages-crash-a-server.md) | open | [its script](../../internal/lab/bugs/testdata/long-settlement-pages-crash-a-server/run) |
 | [lost-lifes-disk-ignores-the-leader](lost-lifes-disk-ignores-the-leader.md) | fixed | `TestADiskOfAnEarlierLifeHearsALeaderOfALowerIncarnation` |
+| [lost-site-during-a-move-stops-the-shard](lost-site-during-a-move-stops-the-shard.md) | open | [its script](../../internal/lab/bugs/testdata/lost-site-during-a-move-stops-the-shard/run) |
 | [majority-needs-its-witnesses](majority-needs-its-witnesses.md) | open | `TestAMajorityGoesOnWithoutItsWitnesses` |
 | [move-crashes-the-count-of-holders](move-crashes-the-count-of-holders.md) | fixed | `TestAMoveDuringTheCountOfThoseInReachIsLeftForTheNextCount` |
 | [move-leaves-a-replica-short](move-leaves-a-replica-short.md) | partly fixed | `TestAShardOutlivesADiskThatIsLostDuringAMove` |
@@ -749,6 +763,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [further-standby-never-takes-over](further-standby-never-takes-over.md) | fixed | See the entry |
 | [grant-longer-than-max-lease](grant-longer-than-max-lease.md) | fixed | see the entry |
 | [grant-longer-than-the-hold](grant-longer-than-the-hold.md) | refuted | None |
+| [grow-during-an-unfinished-upgrade](grow-during-an-unfinished-upgrade.md) | fixed | `TestNoShardIsListedDuringAnUpgradeOrARestore` |
 | [grow-finds-payments-aborted](grow-finds-payments-aborted.md) | fixed | see the entry |
 | [guard-waits-for-a-closing](guard-waits-for-a-closing.md) | fixed | `TestAClosingAccountsSettingsChangeWhileAShardIsCutOff` |
 | [half-closed-stream-gets-no-outcome](half-closed-stream-gets-no-outcome.md) | fixed | `TestAHalfClosedStreamGetsTheOutcomeThatItWasPromised` |
@@ -808,12 +823,13 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [pause-forgets-a-vote](pause-forgets-a-vote.md) | fixed | `TestTheHandlerIsNotAskedAgainHoweverLateARepeatComes` |
 | [paused-leader-drops-waiters](paused-leader-drops-waiters.md) | fixed | `TestAnOutageIsNotAWaitersSilence` |
 | [paused-voter-commits-nothing-in-a-storm](paused-voter-commits-nothing-in-a-storm.md) | fixed | `TestAVoterThatPausesAsItsStormBeginsComesToKeepItsRate` |
+| [paused-voter-on-many-shards-commits-nothing](paused-voter-on-many-shards-commits-nothing.md) | open | [its script](../../internal/lab/bugs/testdata/paused-voter-on-many-shards-commits-nothing/run) |
 | [pay-exits-141-on-closed-pipe](pay-exits-141-on-closed-pipe.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
 | [paying-once-runs-out-of-deposits](paying-once-runs-out-of-deposits.md) | fixed | `TestATillWhoseOrdersAllCommitNeverLacksADeposit` |
 | [payroll-does-not-say-why](payroll-does-not-say-why.md) | fixed | `TestAPayrollThatCannotBeginSaysWhy` |
 | [payroll-refuses-ordinary-headings](payroll-refuses-ordinary-headings.md) | fixed | `TestAPayrollAsPeopleWriteItIsPaidAsACleanOne` |
 | [payroll-refuses-ordinary-names-and-dates](payroll-refuses-ordinary-names-and-dates.md) | fixed | `TestOneLineAmongOthersCanNameACurrency` |
-| [place-called-replicated-later-never-drops](place-called-replicated-later-never-drops.md) | open | [its script](../../internal/lab/bugs/testdata/place-called-replicated-later-never-drops/run) |
+| [place-called-replicated-later-never-drops](place-called-replicated-later-never-drops.md) | fixed | `TestFilesAreDroppedForAPlaceThatIsCalledReplicatedLater` |
 | [plain-await-keeps-dead-waiters](plain-await-keeps-dead-waiters.md) | fixed | `TestAPlainAwaitIsAskedOnce` |
 | [plain-calls-lose-their-wait-for-credit](plain-calls-lose-their-wait-for-credit.md) | partly fixed | `TestTheTimeThatAPlainCallWasLeftUnreadCountsTowardsItsDeadline` |
 | [practice-ends-the-live-mirror](practice-ends-the-live-mirror.md) | fixed | `TestAPracticeDoesNotEndTheMirrorOfARunningCluster` |
@@ -978,12 +994,9 @@ Each has its own test. Nobody else has tried to break it on real processes.
 
 Testers and developers suspected these, mostly from reading, and had no time to try them.
 
-- After a second restore, a payment that was `lost` and then made under a new id is listed beside that. With no reference that is paid once, repeating both pays twice.
-- A payroll is interrupted, its reservation is voided, and the cluster is restored. Its unpaid lines then become `lost`, and no run pays them. That was seen. An abort that a restore binds also loses its code, culprit and terms.
-- The stream: lines that restate a restore are dated before earlier `progress` lines, which was seen. A made-up cursor may be accepted. `--since` may print `undone` for lines that it never gave. It ends in silence if a successor has backed up only some shards to the old place.
-- `grow` splits during an unfinished upgrade. A failed expiry is not tried again before the next backup. `backup verify` does not notice that an older log is missing. A server that missed a new `backups.address` needs a second restart.
-- Other commands than `move` take an unknown version for one before 4. `machine remove` waits for ever if another server is dead. Moving a whole site that `leader_sites` names keeps its last server out until `publish`.
-- An operator's act is synced on the replica's goroutine, so a slow disk may cost the leader an election. `end-lease` with an unknown token exits with 0. A gRPC batch that is full of details may pass 4 MiB.
+- A server that missed a new `backups.address` needs a second restart.
+- Moving a whole site that `leader_sites` names keeps its last server out until `publish`.
+- An operator's act is synced on the replica's goroutine, so a slow disk may cost the leader an election. A gRPC batch that is full of details may pass 4 MiB.
 - Once, a rotation waited 100 s for an operator's connection that injected resets had probably left half open.
 - Payrolls with the title "Sterling Ltd" or "PHP team", or with a department "CAD", are refused as if they named a currency.
 - Repeated elections restart the grace of dead waiters, as leases.md says. The simulator's leases are too short to reach the acceptance of a grant.
@@ -997,7 +1010,7 @@ Testers and developers suspected these, mostly from reading, and had no time to 
 - `TestPowerCuts`, which runs only on request, needed a vouch after its blackout with lost disks while its servers shared one host. On six hosts that round has not been drawn.
 - A new `lock` inside one of the second release waits for itself, since `TOLLGATE_ENCLOSING` has changed its form. That was seen once.
 - Twice, on starved cores, a shard stayed down after two of its three disks were emptied. The third may have been behind its witnesses, which would make that right.
-- `grow` on a restored cluster lists its new shards before it waits for `close-gap`. A practice restore that shares the live place may block the next `activate`, and a salvage's backup there may stop a shard.
+- A practice restore that shares the live place may block the next `activate`, and a salvage's backup there may stop a shard.
 - If only a log's files are deleted, and not its folder, that is noticed at the next start.
 - The console lists a partly captured hold at its full amount. A caller that keeps reconnecting to a full door may displace two tills each time. The example merchant keeps a refused price if it crashes just after the commit.
 
