@@ -22,10 +22,13 @@ import (
 )
 
 // Under nohup, every child would inherit an ignored SIGHUP, which `tollgate lock` respects.
+// After a script's `&` it would inherit an ignored SIGINT, which no shell can trap.
 // A signal that is caught has its default action again in a child.
 func init() {
-	if signal.Ignored(syscall.SIGHUP) {
-		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	for _, s := range []os.Signal{syscall.SIGHUP, syscall.SIGINT} {
+		if signal.Ignored(s) {
+			signal.Notify(make(chan os.Signal, 1), s)
+		}
 	}
 }
 
