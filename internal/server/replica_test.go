@@ -3,12 +3,13 @@ package server
 import (
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
 )
 
 func TestAReplicaThatCannotCloseEndsItsServerOnceNoOtherRuns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubbletest.Run(t, func(t *testing.T) {
 		s := &server{ended: make(chan error, 1)}
 		hung, other := &hosted{server: s}, &hosted{server: s}
 		s.hosted.Store(&[]*hosted{hung, other})

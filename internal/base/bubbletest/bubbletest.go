@@ -12,6 +12,8 @@ import (
 // A bubble's timers share one context of the race detector's. If two fire on two threads at once,
 // the detector itself may crash (golang/go#78156). It finds races on one processor too.
 func Run(t *testing.T, test func(*testing.T)) {
+	// This panics in a parallel test, where the first bubble to end would give the others every processor.
+	t.Setenv("TOLLGATE_TEST_BUBBLE", "1")
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, test)
 }

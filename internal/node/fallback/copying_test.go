@@ -170,7 +170,6 @@ func (d *disk) reaches(index uint64) bool {
 func TestEveryDiskReachesTheTimeAtWhichAnotherShardsReplicaStopped(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
 			bubbletest.Run(t, func(t *testing.T) { newScene(t, seed).playAnOutage() })
 		})
 	}

@@ -4,10 +4,10 @@ import (
 	"context"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/client"
+	"github.com/tollgate-clearing/tollgate/internal/base/bubbletest"
 )
 
 func TestStatusWaitsForAnElectionAndForNothingElse(t *testing.T) {
@@ -25,7 +25,7 @@ func TestStatusWaitsForAnElectionAndForNothingElse(t *testing.T) {
 		"cut apart":        {[]string{"candidate candidate candidate"}, time.Minute, electionTime, false, 3},
 		"out of time":      {[]string{"candidate candidate candidate", "down down down"}, betweenLooks / 2, betweenLooks, false, 3},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubbletest.Run(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), c.timeout)
 			defer cancel()
 			began, looks := time.Now(), 0
