@@ -138,7 +138,7 @@ func (w *Window[T]) Answered(marked bool) {
 	// Otherwise: answers come an entry at a time; each leaves room that the caller has had no time to fill; the next
 	// mark takes that too; the window shuts in one round trip, and the leader idles while it opens again.
 	if marked && !w.Roomy && w.Size() > 2*w.underWay {
-		w.size = float64(w.underWay + 1)
+		w.narrowTo(float64(w.underWay + 1))
 	}
 	w.resize(marked)
 	w.underWay--
@@ -151,9 +151,16 @@ func (w *Window[T]) Delay(item T, arrived time.Duration) {
 	w.delayed.push(waiting[T]{item: item, until: arrived + ParkFor})
 }
 
+// narrowTo leaves as much as a door that is far behind does. Only a leader's refusals take more.
+// Otherwise: a leader stands still for 100 ms; it marks all that waited; a gateway with two calls under way is left room for one;
+// each of its payments waits for a voter; it holds the rest back until their callers give up, though the leader is idle.
+func (w *Window[T]) narrowTo(size float64) {
+	w.size = min(w.size, max(size, float64(w.limit>>mostHalvings), 1))
+}
+
 func (w *Window[T]) resize(marked bool) {
 	if marked {
-		w.size = max(w.size-shrink, 1)
+		w.narrowTo(w.size - shrink)
 	} else if w.Size() < max(w.unproven, 2*w.underWay) {
 		w.size = min(w.size+grow, float64(w.limit))
 	}
