@@ -39,6 +39,7 @@ const (
 	overload    = "internal/lab/overload"
 	drills      = "internal/lab/drill"
 	greedy      = "internal/lab/drill/greedy"
+	flood       = "internal/lab/drill/flood_test.go" // a drill at full size, whose attackers share its cores
 	nodeOutput  = "sdk/node/dist"
 	longestPart = 4 * time.Minute
 )
@@ -326,6 +327,9 @@ func (p *planner) taggedFile(step, tag string, f *file) {
 	switch step {
 	case "heavy":
 		j.last = true
+		if f.path == flood {
+			j.cores = greedyCores
+		}
 	case "known_issues":
 		j.kind = known
 		s.knownIssue = f.knownIssue
