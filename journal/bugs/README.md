@@ -357,6 +357,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [pay-all-sends-terms-changed-after-the-call](pay-all-sends-terms-changed-after-the-call.md) | fixed | see the entry |
 | [payroll-column-hides-its-currency](payroll-column-hides-its-currency.md) | fixed | `TestAPayrollThatMentionsAnotherCurrencyIsRefused` |
 | [payroll-cuts-a-whole-amount-before-words](payroll-cuts-a-whole-amount-before-words.md) | fixed | `TestAnAmountIsNotCutBeforeItsCurrency` |
+| [payroll-cuts-an-amount-before-a-dash](payroll-cuts-an-amount-before-a-dash.md) | fixed | `TestAnAmountIsNotCutBeforeItsCurrency` |
 | [payroll-cuts-an-amount-before-a-word](payroll-cuts-an-amount-before-a-word.md) | fixed | `TestAnAmountIsNotCutBeforeItsCurrency` |
 | [payroll-cuts-an-amount-before-other-words](payroll-cuts-an-amount-before-other-words.md) | fixed | `TestAnAmountIsNotCutBeforeItsCurrency` |
 | [payroll-drops-a-name-as-a-currency](payroll-drops-a-name-as-a-currency.md) | fixed | `TestANameThatIsAlsoACurrencysIsKeptAsTheReference` |
@@ -364,6 +365,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [payroll-in-cents-is-paid-in-euros](payroll-in-cents-is-paid-in-euros.md) | fixed | `TestATitleThatScalesTheAmountsIsRefused` |
 | [payroll-in-euro-cents-is-paid-in-euros](payroll-in-euro-cents-is-paid-in-euros.md) | fixed | `TestATitleThatScalesTheAmountsIsRefused` |
 | [payroll-paid-twice-after-a-restore](payroll-paid-twice-after-a-restore.md) | fixed | `TestAfterARestoreARoundThatLackedFundsPaysNobody` |
+| [payroll-pays-one-foreign-line](payroll-pays-one-foreign-line.md) | fixed | `TestOneLineAmongOthersCanNameACurrency` |
 | [payroll-pays-roubles-as-euros](payroll-pays-roubles-as-euros.md) | fixed | `TestAPayrollThatMentionsAnotherCurrencyIsRefused` |
 | [payroll-pays-u-s-dollars-as-canadian](payroll-pays-u-s-dollars-as-canadian.md) | fixed | `TestOneCountrysDollarIsNotAnothers` |
 | [payroll-pays-us-dollars-as-pesos](payroll-pays-us-dollars-as-pesos.md) | fixed | `TestOneCountrysDollarIsNotAnothers` |
@@ -483,8 +485,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [parked-overlong-calls-escape-the-memory-bound](parked-overlong-calls-escape-the-memory-bound.md) | fixed | `TestAnOverlongListIsNotParked` |
 | [plain-calls-unmetered](plain-calls-unmetered.md) | fixed | `TestWhatAsksNoLeaderIsChargedAsRequests` |
 | [pool-deletions-stall-shard](pool-deletions-stall-shard.md) | fixed | `TestADeletionReadsOnlySlotsThatWereFilledAndIsChargedForThem` |
-| [raise-passes-a-tills-lowered-limit](raise-passes-a-tills-lowered-limit.md) | open | [its script](../../internal/lab/bugs/testdata/raise-passes-a-tills-lowered-limit/run) |
-| [raises-pay-strangers-with-no-fee](raises-pay-strangers-with-no-fee.md) | open | [its script](../../internal/lab/bugs/testdata/raises-pay-strangers-with-no-fee/run) |
+| [raise-passes-a-tills-lowered-limit](raise-passes-a-tills-lowered-limit.md) | fixed | `TestWhatARaiseRedirectsCountsUnderALoweredLimit` |
+| [raises-pay-strangers-with-no-fee](raises-pay-strangers-with-no-fee.md) | fixed | `TestARaiseOwesTheFeeForANewRecipient` |
 | [reader-stops-payments](reader-stops-payments.md) | fixed | `TestOperatorsLeaveRoomForMembersAndEachOther` |
 | [receipts-signed-first-come](receipts-signed-first-come.md) | fixed | `TestMembersTakeTurnsAtSigning` |
 | [recover-ignores-a-second-revoked-list](recover-ignores-a-second-revoked-list.md) | fixed | `TestRecoverTakesAListOfTheRevokedAfterTheTerminalsAreIn` |
@@ -810,6 +812,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [paying-once-runs-out-of-deposits](paying-once-runs-out-of-deposits.md) | fixed | `TestATillWhoseOrdersAllCommitNeverLacksADeposit` |
 | [payroll-does-not-say-why](payroll-does-not-say-why.md) | fixed | `TestAPayrollThatCannotBeginSaysWhy` |
 | [payroll-refuses-ordinary-headings](payroll-refuses-ordinary-headings.md) | fixed | `TestAPayrollAsPeopleWriteItIsPaidAsACleanOne` |
+| [payroll-refuses-ordinary-names-and-dates](payroll-refuses-ordinary-names-and-dates.md) | fixed | `TestOneLineAmongOthersCanNameACurrency` |
 | [place-called-replicated-later-never-drops](place-called-replicated-later-never-drops.md) | open | [its script](../../internal/lab/bugs/testdata/place-called-replicated-later-never-drops/run) |
 | [plain-await-keeps-dead-waiters](plain-await-keeps-dead-waiters.md) | fixed | `TestAPlainAwaitIsAskedOnce` |
 | [plain-calls-lose-their-wait-for-credit](plain-calls-lose-their-wait-for-credit.md) | partly fixed | `TestTheTimeThatAPlainCallWasLeftUnreadCountsTowardsItsDeadline` |
@@ -817,7 +820,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [printed-id-hides-a-repeated-field](printed-id-hides-a-repeated-field.md) | fixed | `TestAFieldThatIsGivenTwiceIsRefusedBesideAPrintedID` |
 | [pushes-keep-a-ceiling](pushes-keep-a-ceiling.md) | fixed | `TestACeilingGoesThoughOnlyPushesAndPendingAreHeard` |
 | [quiet-shard-floor](quiet-shard-floor.md) | fixed | `TestTheFloorOfAQuietShardRises` |
-| [raise-forgets-a-paid-fee](raise-forgets-a-paid-fee.md) | open | [its script](../../internal/lab/bugs/testdata/raise-forgets-a-paid-fee/run) |
+| [raise-forgets-a-paid-fee](raise-forgets-a-paid-fee.md) | fixed | `TestAPaidFeeIsRememberedHoweverManyAccountsArePaid` |
 | [reads-stop-when-disks-stall](reads-stop-when-disks-stall.md) | fixed | `TestReadsAreAnsweredHoweverLongTheLogStalls` |
 | [reads-wait-for-slow-witnesses](reads-wait-for-slow-witnesses.md) | open | [its script](../../internal/lab/bugs/testdata/reads-wait-for-slow-witnesses/run) |
 | [rebuilt-leader-leaves-a-hole](rebuilt-leader-leaves-a-hole.md) | fixed | `TestAShortOutageOfThePlaceLeavesNoHoleThoughAReplicaIsRebuilt` |
@@ -846,7 +849,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [route-puts-a-witness-beside-a-replica](route-puts-a-witness-beside-a-replica.md) | fixed | `TestEveryRouteIsSafeAtEachStepAndEndsFromAnyOfThem` |
 | [same-point-cannot-be-restored-after-a-grow](same-point-cannot-be-restored-after-a-grow.md) | fixed | `TestAGrownClusterGoesBackToItsRestoredPointAsANewOne` |
 | [saved-up-deadlines](saved-up-deadlines.md) | fixed | `TestMembersTakeTurnsAtExpiring` |
-| [second-raise-pays-a-moved-fee-again](second-raise-pays-a-moved-fee-again.md) | open | [its script](../../internal/lab/bugs/testdata/second-raise-pays-a-moved-fee-again/run) |
+| [second-raise-pays-a-moved-fee-again](second-raise-pays-a-moved-fee-again.md) | fixed | `TestEveryRaiseCountsAFeeThatHasMoved` |
 | [seeds-miss-four-planted-bugs](seeds-miss-four-planted-bugs.md) | fixed | `TestALookUpAmongUnindexedPostingsGivesOnlyTheCallers` |
 | [settlement-of-many-members-times-out](settlement-of-many-members-times-out.md) | open | [its script](../../internal/lab/bugs/testdata/settlement-of-many-members-times-out/run) |
 | [shell-under-a-lock-keeps-the-terminal](shell-under-a-lock-keeps-the-terminal.md) | fixed | `TestAShellUnderALockGivesTheTerminalBack` |
@@ -885,6 +888,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [tests-that-race-at-the-clients](tests-that-race-at-the-clients.md) | fixed | See the entry |
 | [tests-that-race-at-the-server](tests-that-race-at-the-server.md) | fixed | `TestAFailedSyncIsNotBelievedAfterARestart` |
 | [tests-that-race-in-the-drills](tests-that-race-in-the-drills.md) | fixed | `TestTheReaderDoesNotGiveUpOnAClusterThatKeepsAnswering` |
+| [thinking-voter-is-refused-after-aborts](thinking-voter-is-refused-after-aborts.md) | fixed | `TestVotesThatAreInTimeForEndedPaymentsGetNothingRefused` |
 | [true-disk-is-called-an-old-copy](true-disk-is-called-an-old-copy.md) | fixed | `TestEverySetOfDisksHasAllThatPrecedesItsReportedTime` |
 | [turn-runs-out-during-a-cut](turn-runs-out-during-a-cut.md) | **partly fixed** | `TestATurnDoesNotRunOutWhileItsWaiterCannotBeHeard` |
 | [turn-runs-out-during-a-pause](turn-runs-out-during-a-pause.md) | fixed | `TestATurnDoesNotRunOutWhileItsShardIsPaused` |
@@ -892,6 +896,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [unaccepted-lease-outlasts-max-lease](unaccepted-lease-outlasts-max-lease.md) | fixed | `TestRefusedCallsDoNotKeepALeaseThatIsNotAccepted` |
 | [unchecked-refund-needs-its-sale](unchecked-refund-needs-its-sale.md) | fixed | `TestARefundNeedsItsSaleOnlyFromVersion2` |
 | [unlabelled-copy-is-trusted](unlabelled-copy-is-trusted.md) | refuted | `TestAWrongNumberForAnUnlabelledCopyStopsTheNextExport` |
+| [unlisted-door-is-believed](unlisted-door-is-believed.md) | fixed | `TestADoorThatIsNotListedCannotRaiseTheVersion` |
 | [unread-call-gets-a-second-deadline](unread-call-gets-a-second-deadline.md) | fixed | `TestTheTimeThatACallWaitedAtItsDoorCounts` |
 | [unread-call-is-not-refunded](unread-call-is-not-refunded.md) | refuted | `TestACallThatIsGivenUpForHavingLainUnreadCostsCredit` |
 | [unread-settings-pass-for-a-change](unread-settings-pass-for-a-change.md) | fixed | see the entry |
