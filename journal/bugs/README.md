@@ -708,6 +708,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [barred-waiter-still-ends-the-holders-job](barred-waiter-still-ends-the-holders-job.md) | open | [its script](../../internal/lab/bugs/testdata/barred-waiter-still-ends-the-holders-job/run) |
 | [begun-payroll-is-refused-after-the-upgrade](begun-payroll-is-refused-after-the-upgrade.md) | fixed | `TestWhatTheThirdReleaseBeganIsReadAsItWasThen` |
 | [blackout-drops-a-reconnecting-crowd](blackout-drops-a-reconnecting-crowd.md) | open | [its script](../../internal/lab/bugs/testdata/blackout-drops-a-reconnecting-crowd/run) |
+| [bubbles-with-several-processors](bubbles-with-several-processors.md) | fixed | `TestEveryBubbleHasOneProcessor` |
 | [bucket-to-folder-stops-backups](bucket-to-folder-stops-backups.md) | fixed | `TestAServerThatHasUsedABucketMayMoveToAnEmptyFolder` |
 | [busy-client-stays-at-a-cut-off-door](busy-client-stays-at-a-cut-off-door.md) | fixed | `TestABusyClientLeavesADoorThatIsCutOffFromACallsShard` |
 | [busy-inviter-holds-up-anothers-recall](busy-inviter-holds-up-anothers-recall.md) | fixed | `TestDropsThatNeverEndHoldNoRecallUp` |
@@ -815,6 +816,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [old-payroll-cannot-go-on](old-payroll-cannot-go-on.md) | fixed | `TestAPayrollOfTheSecondReleaseIsNeitherJoinedNorRefused` |
 | [older-hold-cannot-be-raised-after-a-capture](older-hold-cannot-be-raised-after-a-capture.md) | fixed | `TestARaiseOfAHoldFromVersion2IsRefusedIfItRepeatsACreditThatNobodyOwes` |
 | [one-hasty-till-shuts-its-members-windows](one-hasty-till-shuts-its-members-windows.md) | fixed | `TestATillThatIsOverItsRateNarrowsNoOtherWindow` |
+| [one-mark-shuts-a-light-gateways-window](one-mark-shuts-a-light-gateways-window.md) | fixed for gateways | `TestMarksLeaveALightGatewayRoomForItsNextCalls` |
 | [open-console-holds-up-a-rotation](open-console-holds-up-a-rotation.md) | fixed | `TestAnOpenConsoleTakesUpItsRenewedCertificate` |
 | [oracle-misplaces-a-waiter-queued-afresh](oracle-misplaces-a-waiter-queued-afresh.md) | fixed | `TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace` |
 | [order-outlasts-its-time-after-an-outage](order-outlasts-its-time-after-an-outage.md) | partly fixed | `TestAnOrdersTimeIncludesAMeasuredOutage` |
@@ -901,6 +903,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [suspended-shard-stretches-deadlines](suspended-shard-stretches-deadlines.md) | partly fixed; the rest is [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | `TestASuspensionCountsTowardsDeadlines` |
 | [takeover-refused-for-leader-sites](takeover-refused-for-leader-sites.md) | fixed | `TestAnInterruptedRecoveryGoesOnAndNoFlagIsDropped` |
 | [terminal-with-a-wrong-date-cannot-connect](terminal-with-a-wrong-date-cannot-connect.md) | a limit | `TestAServerIsTrustedFromAYearBeforeItsCertificateUntilItsEnd` |
+| [tests-that-depend-on-their-start](tests-that-depend-on-their-start.md) | fixed | see the entry |
 | [tests-that-race-at-the-clients](tests-that-race-at-the-clients.md) | fixed | See the entry |
 | [tests-that-race-at-the-server](tests-that-race-at-the-server.md) | fixed | `TestAFailedSyncIsNotBelievedAfterARestart` |
 | [tests-that-race-in-the-drills](tests-that-race-in-the-drills.md) | fixed | `TestTheReaderDoesNotGiveUpOnAClusterThatKeepsAnswering` |
