@@ -2,12 +2,15 @@ package shard_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/base/version"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 	"github.com/tollgate-clearing/tollgate/internal/shard/rows"
+	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
 
 func (s *story) record(name string) commit.Record {
@@ -103,4 +106,62 @@ func TestARecordedDrawThatCannotBeMadeAgainIsLost(t *testing.T) {
 	s.activate(call.Recorded{Aborts: []call.RecordedAbort{{ID: s.payments["room"], Reason: domain.TimedOut, DrawnOn: true, Draws: 1}},
 		Draws: []call.RecordedDraw{s.draw("night", 20)}})
 	s.play(night, "status 2.1 night => lost", "pay 2.1 unsent legs=(a1:-20:1.1,b1:20) draws=room", "status 2.1 unsent => not_held")
+}
+
+func TestAHoldIsNotKeptForADrawThatEndedBeforeTheActivation(t *testing.T) {
+	for _, at := range []version.Number{version.Third, version.This.Newest} {
+		for draws, want := range map[uint32]string{1: "drawn", 2: "authorised"} {
+			s := storyOfVersion(t, at)
+			s.play("advance 1m", "pay 2.1 room legs=(a1:-60:1.1,b1:60) within=24h now", "vote 1.1 room yes", "pay 2.1 more legs=(a1:-70:1.1,b1:70) draws=room within=24h now")
+			backup, date := s.Rows(), s.Now.Wall
+			for _, disk := range backup {
+				shard.RestoreHistory(disk, disk, shard.Restoration{First: 1})
+			}
+			s.Cluster = shardtest.Load(t, backup)
+			s.Now.Wall = date
+			s.Generation = 1
+			s.Version = at
+			s.play("election 5m")
+			s.Version = version.This.Newest
+			s.activate(call.Recorded{Aborts: []call.RecordedAbort{{ID: s.payments["room"], Reason: domain.Drawn, DrawnOn: true, Draws: draws}},
+				Draws: []call.RecordedDraw{{ID: s.payments["more"].Unlabelled(), Debit: 70, Raise: true}}})
+			s.play("status 2.1 more => lost", "status 2.1 room => "+want)
+			s.passGap()
+		}
+	}
+}
+
+func TestAnEarlierRestoresOrdersDoNotOutlastTheNext(t *testing.T) {
+	s := storyOfVersion(t, version.This.Newest)
+	s.play("advance 1m")
+	backup := s.Rows()
+	s.order("lunch", "committed")
+	s.goBack(backup)
+	s.activate(call.Recorded{Orders: s.orders("lunch")})
+	s.order("new", "committed")
+
+	backup, date := s.Rows(), s.Now.Wall
+	for _, disk := range backup {
+		shard.RestoreHistory(disk, disk, shard.Restoration{First: 2})
+	}
+	s.Cluster = shardtest.Load(t, backup)
+	s.Now.Wall = date
+	s.Generation = 2
+	s.play("election 1s")
+	s.askAll(func(on call.OnShard) call.Request { return &call.Activate{OnShard: on, Generation: 2, Admits: true} })
+	s.order("lunch", "lost")
+}
+
+// The second payment is of a history that began before the first, or else follows it lawfully.
+func TestARecordedOrderPassesOneInThePointOnlyIfItsTimeWasOver(t *testing.T) {
+	for after, want := range map[time.Duration]string{59 * time.Second: "lost", 61 * time.Second: "committed"} {
+		s := storyOfVersion(t, version.This.Newest)
+		s.play("advance 1m", "status 1.1 tea anchor=a1 now => not_found")
+		s.order("lunch", "committed")
+		orders := s.orders("tea")
+		orders[0].From = s.Now.Wall + domain.WallTime(after)
+		s.goBack(s.Rows())
+		s.activate(call.Recorded{Orders: orders})
+		s.order("tea", want)
+	}
 }

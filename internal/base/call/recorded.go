@@ -55,6 +55,8 @@ func DrawOf(id domain.PaymentID, t *domain.Terms) RecordedDraw {
 type RecordedOrder struct {
 	ID      domain.PaymentID
 	Account domain.AccountID
+	// From is when it had the order, at the latest, or zero if that is not known.
+	From domain.WallTime
 }
 
 func (r *Recorded) Fields(c *codec.Coder) {
@@ -84,6 +86,7 @@ func (d *RecordedDraw) Fields(c *codec.Coder) {
 func (o *RecordedOrder) Fields(c *codec.Coder) {
 	o.ID.Fields(c)
 	codec.Uint(c, &o.Account)
+	codec.Int(c, &o.From)
 }
 
 // Statement returns what a warrant for the call says. Without recorded answers, every release can read it.

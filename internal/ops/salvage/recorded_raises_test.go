@@ -79,7 +79,8 @@ func TestPaymentsThatHadOneOrderAtOnceAreNotBothRecorded(t *testing.T) {
 		"1 authorised 0, 9 aborted 1 1, 1 aborted 2, 2 committed 3":                                    "[1 2]",
 		"1 authorised 0, 9 authorised 1 1, 1 aborted 1, 2 committed 50":                                "[2]",
 		"1 authorised 0, 1 aborted 1, 9 authorised 1 1, 9 committed 2 1, 2 committed 11":               "[2]",
-		"1 authorised 0, 9 authorised 1 1, 1 aborted 1, 9 aborted 2 1, 2 committed 3":                  "[1 2]",
+		"1 authorised 0, 9 authorised 1 1, 1 aborted 1, 9 aborted 2 1, 2 committed 3":                  "[1 9 2]",
+		"1 authorised 0, 9 authorised 1 1, 1 aborted 1, 9 committed 2 1, 2 committed 12":               "[1 9 2]",
 		"1 authorised 0, 8 authorised 1 1, 1 aborted 1, 9 committed 2 8, 8 aborted 3 1, 2 committed 4": "[2]",
 	} {
 		var list strings.Builder

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,16 +23,16 @@ type listedOrders struct {
 type listedOrder struct {
 	call.RecordedOrder
 	*tenure
-	reference string
-	from      time.Time // when it had the order, at the latest
 }
 
 // A tenure is the time for which a payment had an order. A hold shares it with its raises and its further captures.
 type tenure struct {
-	within time.Duration
-	holds  int       // that have not ended
-	last   time.Time // the latest of their lines
-	paid   bool
+	account   domain.AccountID
+	reference string
+	within    time.Duration
+	holds     int       // that have not ended
+	last      time.Time // the latest of their lines
+	paid      bool
 }
 
 // A tenant is one of the payments that share a tenure.
@@ -41,8 +42,8 @@ type tenant struct {
 }
 
 // lastsBeyond goes by the shard's rule: an order that has had any money is kept for its time, even if its hold then aborts.
-func (t *tenure) lastsBeyond(date time.Time) bool {
-	return t.holds > 0 || t.last.After(date) || t.paid && t.last.Add(t.within).After(date)
+func (t *tenure) lastsBeyond(when time.Time) bool {
+	return t.holds > 0 || t.last.After(when) || t.paid && t.last.Add(t.within).After(when)
 }
 
 func (o *listedOrders) note(p *listedPayment) {
@@ -71,16 +72,17 @@ func (o *listedOrders) admit(p *listedPayment) (t tenant) {
 		first = p.terms.Remittance.Hold().Unlabelled()
 	}
 	t.tenure = o.tenants[first].tenure
-	if purpose := p.terms.Remittance.Purpose(); p.terms.Remittance.Once() && len(p.terms.Credits()) > 0 {
-		if t.tenure == nil {
-			t.tenure = &tenure{within: purpose.OnceWithin}
-			o.tenants[first] = t
-		}
-		o.all = append(o.all, &listedOrder{call.RecordedOrder{ID: p.id, Account: p.terms.Credits()[0].Account}, t.tenure, purpose.Reference, p.At})
+	asks := p.terms.Remittance.Once() && len(p.terms.Credits()) > 0
+	if purpose := p.terms.Remittance.Purpose(); asks && t.tenure == nil {
+		t.tenure = &tenure{account: p.terms.Credits()[0].Account, reference: purpose.Reference, within: purpose.OnceWithin}
+		o.tenants[first] = t
 	}
 	if t.tenure != nil && p.State == domain.Authorised.String() {
 		t.holding = true
 		t.holds++
+	}
+	if asks || t.holding { // a raise takes its hold's order, though its own terms do not say so
+		o.all = append(o.all, &listedOrder{call.RecordedOrder{ID: p.id, Account: t.account, From: domain.WallTime(p.At.UnixNano())}, t.tenure})
 	}
 	return t
 }
@@ -92,11 +94,11 @@ func (o *listedOrders) ofOneHistory() (recorded []call.RecordedOrder) {
 		account   domain.AccountID
 		reference string
 	}
-	slices.SortStableFunc(o.all, func(a, b *listedOrder) int { return a.from.Compare(b.from) })
+	slices.SortStableFunc(o.all, func(a, b *listedOrder) int { return cmp.Compare(a.From, b.From) })
 	takenAgain := map[key]*listedOrder{}
 	for _, order := range slices.Backward(o.all) {
 		k := key{order.ID.Member(), order.Account, order.reference}
-		if next := takenAgain[k]; next != nil && next.tenure != order.tenure && order.lastsBeyond(next.from) {
+		if next := takenAgain[k]; next != nil && next.tenure != order.tenure && order.lastsBeyond(date(next.From)) {
 			continue
 		}
 		takenAgain[k] = order

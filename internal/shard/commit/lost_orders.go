@@ -1,12 +1,15 @@
 package commit
 
-import "github.com/tollgate-clearing/tollgate/internal/base/domain"
+import (
+	"github.com/tollgate-clearing/tollgate/internal/base/call"
+	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+)
 
 // claimLostOrder is for an id from before a restore. Two such payments, if neither is a hold, are judged by their ids even while the other is open.
 // Otherwise: both had committed; they are sent again in order; the first waits for a vote; the second is lost for good.
 func (s *Participant) claimLostOrder(p *part, once *Once) domain.Code {
 	holder, taken := s.ledger.PaymentOf(once.Order)
-	if taken && s.coordinator.paidItsOrder(p.ID) && s.hadItsOrder(once, holder) {
+	if taken && s.hadItInTurn(once, holder, p.ID) {
 		if p.ID.Compare(holder) > 0 {
 			s.ledger.PassOrder(once.Order, p.ID)
 		}
@@ -26,9 +29,15 @@ func (s *Participant) claimLostOrder(p *part, once *Once) domain.Code {
 	return s.ledger.ClaimLostOrder(once.Order, p.ID, once.Within)
 }
 
-// hadItsOrder reports whether the payment that has an order had it in the lost cluster too: before the restored point, or by the record.
+// hadItInTurn reports whether a recorded id, and the payment that has its order now, both had that in one lost history.
+// The holder did if it is recorded too, or if it paid before the restored point, and its time was over when the other began.
 // Otherwise: the order looks unpaid, and is paid under another id; the recorded one is sent again, and pays it twice.
-func (s *Participant) hadItsOrder(once *Once, holder domain.PaymentID) bool {
-	paid := s.ledger.PaidAt(once.Order)
-	return paid != 0 && paid < s.LostBefore || s.coordinator.paidItsOrder(holder)
+func (s *Participant) hadItInTurn(once *Once, holder, id domain.PaymentID) bool {
+	var recorded call.RecordedOrder
+	if !s.coordinator.findRecorded(paidOrder, id, &recorded) {
+		return false
+	}
+	paid, within := s.ledger.PaidAt(once.Order)
+	wasOver := recorded.From == 0 || paid.Add(within) <= domain.IDTimeAt(paid.Generation(), recorded.From)
+	return paid != 0 && paid < s.LostBefore && wasOver || s.coordinator.findRecorded(paidOrder, holder, &recorded)
 }

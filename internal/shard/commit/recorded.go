@@ -3,6 +3,7 @@ package commit
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -23,6 +24,7 @@ const (
 	endedHold uint64 = iota // a call.RecordedAbort, of a hold that was drawn on
 	paidOrder               // a call.RecordedOrder
 	lostDraw                // a call.RecordedDraw
+	endedDraw               // a drawOn, of a draw that ended before the activation
 )
 
 func recordedKey(kind uint64, id domain.PaymentID) []byte {
@@ -33,9 +35,10 @@ func (c *Coordinator) findRecorded(kind uint64, id domain.PaymentID, row codec.V
 	return c.Version >= version.Fourth && c.mayHaveBeenLost(id) && c.dirty.Get(recordedKey(kind, id), row)
 }
 
-// paidItsOrder reports whether an id is recorded as having done so.
-func (c *Coordinator) paidItsOrder(id domain.PaymentID) bool {
-	return c.findRecorded(paidOrder, id, new(call.RecordedOrder))
+// ForgetOrders is for a restore. An earlier one's were judged only against its own point and list.
+// Otherwise: an order is paid; a restore lists that; it is paid under a new id; a second restore keeps or lists that; the first id pays it again.
+func ForgetOrders(backup rows.Disk, w rows.Writer) {
+	backup.Scan(rows.Recorded.Key(paidOrder), func(key, _ []byte) { w.Delete(key) })
 }
 
 // Bind takes this shard's share of some recorded answers. It may be repeated.
@@ -53,6 +56,7 @@ func (c *Coordinator) Bind(r *call.Recorded) {
 	for _, d := range r.Draws {
 		if c.Owns(d.ID.Anchor) {
 			c.dirty.Put(recordedKey(lostDraw, d.ID), &d)
+			c.noteIfEnded(c.Find(d.ID))
 		}
 	}
 	c.recordedSwept = false
@@ -136,6 +140,10 @@ func (c *Coordinator) checkAsRecorded(p *Payment) *domain.Problem {
 // wasLastRecorded counts a draw that has ended, and reports whether its hold was kept only for that one.
 // Otherwise: 10 of 60 is captured; the hold times out; the payer spends the 50; after a restore, no call is there to free them again.
 func (c *Coordinator) wasLastRecorded(hold *Payment, draw domain.PaymentID) bool {
+	if c.Parks {
+		c.noteIfEnded(c.open.get(draw))
+		return false
+	}
 	var ended call.RecordedAbort
 	if !c.findRecorded(lostDraw, draw, new(call.RecordedDraw)) || !c.findRecorded(endedHold, hold.ID, &ended) {
 		return false
@@ -146,6 +154,34 @@ func (c *Coordinator) wasLastRecorded(hold *Payment, draw domain.PaymentID) bool
 	ended.Draws--
 	c.dirty.Put(recordedKey(endedHold, hold.ID), &ended)
 	return false
+}
+
+// A drawOn is a draw's id, and its hold's.
+type drawOn struct{ draw, hold domain.PaymentID }
+
+func (d *drawOn) Fields(c *codec.Coder) {
+	d.draw.Fields(c)
+	d.hold.Fields(c)
+}
+
+// noteIfEnded leaves a dormant shard's draw to be counted at the activation, since the records may not have come, or may come again.
+// Otherwise: a raise is pending at the restored point, and times out; its hold is then kept for it, and nobody has a void to repeat.
+func (c *Coordinator) noteIfEnded(p *Payment) {
+	if c.Version >= version.Fourth && p != nil && p.Final() && p.Terms.Remittance.Draw() {
+		c.dirty.Put(recordedKey(endedDraw, p.ID), &drawOn{p.ID, p.Terms.Remittance.Hold()})
+	}
+}
+
+// countEndedDraws ends the holds that were kept only for those. They are no more than the payments that were open at the point.
+func (c *Coordinator) countEndedDraws() {
+	for _, key := range c.dirty.FirstKeys(rows.Range{From: rows.Recorded.Key(endedDraw), To: rows.Recorded.Key(endedDraw + 1)}, math.MaxInt) {
+		var d drawOn
+		c.dirty.Get(key, &d)
+		c.dirty.Delete(key)
+		if hold := c.open.get(d.hold); hold != nil && c.wasLastRecorded(hold, d.draw) {
+			c.endDrawnHold(hold)
+		}
+	}
 }
 
 // ForgetRecorded removes up to a number of rows, and ends the holds that were kept. It is for a cluster in which no lost id can start any more.
@@ -191,8 +227,13 @@ func (c *Coordinator) Unpark() {
 		}
 	}
 	c.Parks = false
+	if c.Version >= version.Fourth {
+		c.countEndedDraws()
+	}
 	slices.SortFunc(waiting, func(a, b *Payment) int { return cmp.Compare(a.Arrival, b.Arrival) })
 	for _, p := range waiting {
-		c.advance(p)
+		if !p.Final() { // as a draw is if its hold has ended
+			c.advance(p)
+		}
 	}
 }
