@@ -24,7 +24,7 @@ const (
 	endedHold uint64 = iota // a call.RecordedAbort, of a hold that was drawn on
 	paidOrder               // a call.RecordedOrder
 	lostDraw                // a call.RecordedDraw
-	endedDraw               // a drawOn, of a draw that ended before the activation
+	endedDraw               // an EndedDraw
 )
 
 func recordedKey(kind uint64, id domain.PaymentID) []byte {
@@ -156,10 +156,10 @@ func (c *Coordinator) wasLastRecorded(hold *Payment, draw domain.PaymentID) bool
 	return false
 }
 
-// A drawOn is a draw's id, and its hold's.
-type drawOn struct{ draw, hold domain.PaymentID }
+// An EndedDraw is the row of a draw that ended before the activation.
+type EndedDraw struct{ draw, hold domain.PaymentID }
 
-func (d *drawOn) Fields(c *codec.Coder) {
+func (d *EndedDraw) Fields(c *codec.Coder) {
 	d.draw.Fields(c)
 	d.hold.Fields(c)
 }
@@ -168,14 +168,14 @@ func (d *drawOn) Fields(c *codec.Coder) {
 // Otherwise: a raise is pending at the restored point, and times out; its hold is then kept for it, and nobody has a void to repeat.
 func (c *Coordinator) noteIfEnded(p *Payment) {
 	if c.Version >= version.Fourth && p != nil && p.Final() && p.Terms.Remittance.Draw() {
-		c.dirty.Put(recordedKey(endedDraw, p.ID), &drawOn{p.ID, p.Terms.Remittance.Hold()})
+		c.dirty.Put(recordedKey(endedDraw, p.ID), &EndedDraw{p.ID, p.Terms.Remittance.Hold()})
 	}
 }
 
 // countEndedDraws ends the holds that were kept only for those. They are no more than the payments that were open at the point.
 func (c *Coordinator) countEndedDraws() {
 	for _, key := range c.dirty.FirstKeys(rows.Range{From: rows.Recorded.Key(endedDraw), To: rows.Recorded.Key(endedDraw + 1)}, math.MaxInt) {
-		var d drawOn
+		var d EndedDraw
 		c.dirty.Get(key, &d)
 		c.dirty.Delete(key)
 		if hold := c.open.get(d.hold); hold != nil && c.wasLastRecorded(hold, d.draw) {
