@@ -22,10 +22,13 @@ import (
 )
 
 // Under nohup, every child would inherit an ignored SIGHUP, which `tollgate lock` respects.
+// After a script's `&` it would inherit an ignored SIGINT, which no shell can trap.
 // A signal that is caught has its default action again in a child.
 func init() {
-	if signal.Ignored(syscall.SIGHUP) {
-		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	for _, s := range []os.Signal{syscall.SIGHUP, syscall.SIGINT} {
+		if signal.Ignored(s) {
+			signal.Notify(make(chan os.Signal, 1), s)
+		}
 	}
 }
 
@@ -106,8 +109,8 @@ func leaveNothingRunning(t *testing.T, inNamespace bool) {
 			h.signal(h.lock.Process.Pid, syscall.SIGTERM)
 		}, 143, false},
 		"lease-ended": {func(h *holder) {
-			h.play("$ tollgate end-lease 1/$LOCK $(cat token) >/dev/null")
-			h.lock.Wait() // an operator does not wait for the holder to hear
+			h.play("$ tollgate end-lease 1/$LOCK $(cat token) >/dev/null 2>&1 || true") // it may have run out
+			h.lock.Wait()                                                               // an operator does not wait for the holder to hear
 		}, 5, false},
 		"both-SIGKILL": {signalBoth(syscall.SIGSTOP, syscall.SIGKILL), killed, true},
 		"both-SIGSTOP": {signalBoth(syscall.SIGSTOP), 5, true},

@@ -3,6 +3,7 @@ package commit
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -23,6 +24,7 @@ const (
 	endedHold uint64 = iota // a call.RecordedAbort, of a hold that was drawn on
 	paidOrder               // a call.RecordedOrder
 	lostDraw                // a call.RecordedDraw
+	endedDraw               // an EndedDraw
 )
 
 func recordedKey(kind uint64, id domain.PaymentID) []byte {
@@ -33,9 +35,10 @@ func (c *Coordinator) findRecorded(kind uint64, id domain.PaymentID, row codec.V
 	return c.Version >= version.Fourth && c.mayHaveBeenLost(id) && c.dirty.Get(recordedKey(kind, id), row)
 }
 
-// paidItsOrder reports whether an id is recorded as having done so.
-func (c *Coordinator) paidItsOrder(id domain.PaymentID) bool {
-	return c.findRecorded(paidOrder, id, new(call.RecordedOrder))
+// ForgetOrders is for a restore. An earlier one's were judged only against its own point and list.
+// Otherwise: an order is paid; a restore lists that; it is paid under a new id; a second restore keeps or lists that; the first id pays it again.
+func ForgetOrders(backup rows.Disk, w rows.Writer) {
+	backup.Scan(rows.Recorded.Key(paidOrder), func(key, _ []byte) { w.Delete(key) })
 }
 
 // Bind takes this shard's share of some recorded answers. It may be repeated.
@@ -53,22 +56,55 @@ func (c *Coordinator) Bind(r *call.Recorded) {
 	for _, d := range r.Draws {
 		if c.Owns(d.ID.Anchor) {
 			c.dirty.Put(recordedKey(lostDraw, d.ID), &d)
+			c.noteIfEnded(c.Find(d.ID))
 		}
 	}
 	c.recordedSwept = false
 }
 
+// bindAbort also replaces "lost", which only said that the answer was not known.
+// Otherwise: a payment is pending at the restored point, and is then declined; the restore takes longer than its deadline.
 func (c *Coordinator) bindAbort(a call.RecordedAbort) {
-	outcome := domain.Outcome{State: domain.Aborted, Reason: a.Reason}
-	switch p := c.Find(a.ID); {
-	case p != nil && p.Final():
+	p := c.Find(a.ID)
+	switch {
+	case p != nil && p.Final() && p.Reason != domain.Lost:
+		return
 	case a.DrawnOn:
+		a.Terms = nil // each draw reads the row
 		c.dirty.Put(recordedKey(endedHold, a.ID), &a)
-	case p != nil:
-		c.decide(p, outcome)
-	default:
-		c.recordAbsent(a.ID, a.ID.Maker, outcome)
+		return
+	case p == nil:
+		p = c.recordAbsent(a.ID, a.ID.Maker, a.Outcome())
+	case !p.Final():
+		c.decide(p, a.Outcome())
 	}
+	p.Outcome = a.Outcome()
+	if len(p.Terms.Legs) == 0 && a.Terms != nil {
+		p.adopt(a.Terms)
+		p.derive(c.Topology)
+		p.Proposed = p.Decided
+		p.Deadline = p.Decided + domain.WallTime(a.Terms.VoteTimeout)
+	}
+	p.drawn = max(p.drawn, a.Drawn)
+	c.save(p)
+}
+
+// Drawn returns the total that an aborted hold's detail has.
+func (r *Record) Drawn() int64 { return r.drawn }
+
+// neverDrew reports whether a draw that has found nothing to claim is known not to have committed in a lost time either.
+// A hold and its draws are in one log. So whatever has the hold's end, a restored point or a list, has all of them too.
+// Otherwise: a payroll is interrupted, and its reservation is voided; after a restore its unpaid lines are lost, and no run may pay them.
+func (c *Coordinator) neverDrew(p *Payment) bool {
+	if c.Version < version.Fourth || !p.Terms.Remittance.Draw() || p.kin != nil || c.findRecorded(lostDraw, p.ID, new(call.RecordedDraw)) {
+		return false
+	}
+	id := p.Terms.Remittance.Hold()
+	if ended := new(call.RecordedAbort); c.findRecorded(endedHold, id, ended) {
+		return ended.Draws > 0 && ended.Reason != domain.Lost
+	}
+	hold := c.Find(id)
+	return c.mayHaveBeenLost(id) && hold != nil && hold.State == domain.Aborted && hold.Reason != domain.Lost
 }
 
 // checkNotEnded refuses to capture a hold that is only kept for its lost draws.
@@ -104,6 +140,10 @@ func (c *Coordinator) checkAsRecorded(p *Payment) *domain.Problem {
 // wasLastRecorded counts a draw that has ended, and reports whether its hold was kept only for that one.
 // Otherwise: 10 of 60 is captured; the hold times out; the payer spends the 50; after a restore, no call is there to free them again.
 func (c *Coordinator) wasLastRecorded(hold *Payment, draw domain.PaymentID) bool {
+	if c.Parks {
+		c.noteIfEnded(c.open.get(draw))
+		return false
+	}
 	var ended call.RecordedAbort
 	if !c.findRecorded(lostDraw, draw, new(call.RecordedDraw)) || !c.findRecorded(endedHold, hold.ID, &ended) {
 		return false
@@ -114,6 +154,34 @@ func (c *Coordinator) wasLastRecorded(hold *Payment, draw domain.PaymentID) bool
 	ended.Draws--
 	c.dirty.Put(recordedKey(endedHold, hold.ID), &ended)
 	return false
+}
+
+// An EndedDraw is the row of a draw that ended before the activation.
+type EndedDraw struct{ draw, hold domain.PaymentID }
+
+func (d *EndedDraw) Fields(c *codec.Coder) {
+	d.draw.Fields(c)
+	d.hold.Fields(c)
+}
+
+// noteIfEnded leaves a dormant shard's draw to be counted at the activation, since the records may not have come, or may come again.
+// Otherwise: a raise is pending at the restored point, and times out; its hold is then kept for it, and nobody has a void to repeat.
+func (c *Coordinator) noteIfEnded(p *Payment) {
+	if c.Version >= version.Fourth && p != nil && p.Final() && p.Terms.Remittance.Draw() {
+		c.dirty.Put(recordedKey(endedDraw, p.ID), &EndedDraw{p.ID, p.Terms.Remittance.Hold()})
+	}
+}
+
+// countEndedDraws ends the holds that were kept only for those. They are no more than the payments that were open at the point.
+func (c *Coordinator) countEndedDraws() {
+	for _, key := range c.dirty.FirstKeys(rows.Range{From: rows.Recorded.Key(endedDraw), To: rows.Recorded.Key(endedDraw + 1)}, math.MaxInt) {
+		var d EndedDraw
+		c.dirty.Get(key, &d)
+		c.dirty.Delete(key)
+		if hold := c.open.get(d.hold); hold != nil && c.wasLastRecorded(hold, d.draw) {
+			c.endDrawnHold(hold)
+		}
+	}
 }
 
 // ForgetRecorded removes up to a number of rows, and ends the holds that were kept. It is for a cluster in which no lost id can start any more.
@@ -128,7 +196,7 @@ func (c *Coordinator) ForgetRecorded(limit int) {
 			var a call.RecordedAbort
 			c.dirty.Get(key, &a)
 			if hold := c.open.get(a.ID); hold != nil && !hold.Final() {
-				c.decide(hold, domain.Outcome{State: domain.Aborted, Reason: a.Reason})
+				c.decide(hold, a.Outcome())
 			}
 		}
 		c.dirty.Delete(key)
@@ -144,6 +212,12 @@ func (c *Coordinator) parked(p *Payment) bool {
 	return c.Parks && p.State == domain.Pending && !p.Terms.Authorisation() && p.agreed()
 }
 
+// DebitWaits reports whether a debit of the shard on a disk waits for a lock. Only then can a payment go on while no link is in use.
+func DebitWaits(disk rows.Disk) (waits bool) {
+	rows.Load(disk, rows.Parts, func(p *part) { waits = waits || p.waiting != 0 })
+	return waits
+}
+
 // Unpark follows the activation.
 func (c *Coordinator) Unpark() {
 	var waiting []*Payment
@@ -153,8 +227,13 @@ func (c *Coordinator) Unpark() {
 		}
 	}
 	c.Parks = false
+	if c.Version >= version.Fourth {
+		c.countEndedDraws()
+	}
 	slices.SortFunc(waiting, func(a, b *Payment) int { return cmp.Compare(a.Arrival, b.Arrival) })
 	for _, p := range waiting {
-		c.advance(p)
+		if !p.Final() { // as a draw is if its hold has ended
+			c.advance(p)
+		}
 	}
 }
