@@ -55,6 +55,22 @@ func TestARaiseThatIsReplacedBeforeAnyCaptureSpendsNoFee(t *testing.T) {
 		"pay 1.1 none legs=(a1:-500,b2:490,c1:10) within=1h draws=other", "status 1.1 none => authorised")
 }
 
+func TestARaiseThatIsPendingAtTheUpgradeKeepsThePaidFee(t *testing.T) {
+	s := storyOfVersion(t, version.Third)
+	s.play("open b2 owner=1", "require 0.1 1 fee=c1:5:0", "pay 1.1 room legs=(a1:-100,b2:95,c1:5) within=1h", "pay 1.1 night legs=(a1:-30,b2:25,c1:5) draws=room => committed",
+		"pay 1.1 tip legs=(a1:-80,b2:70,b1:10) within=1h draws=room voters=3.1")
+	s.Version = version.This.Newest
+	s.play("vote 3.1 tip yes => authorised", "pay 1.1 bar legs=(a1:-90,b2:80,b1:10) within=1h draws=tip", "status 1.1 bar => authorised")
+}
+
+// Member 1 owes the fee only when it signs for account a2. Its delegate names the new recipient in between.
+func TestAFeeDoesNotCoverARecipientThatAnotherSignerHasAdded(t *testing.T) {
+	storyOfVersion(t, version.This.Newest).play("open a2 owner=4 balance=500 delegates=1", "open c2 owner=3", "require 0.1 1 fee=c1:5:0",
+		"pay 2.1 room legs=(a2:-100:1.1,b1:95,c1:5) within=1h", "vote 1.1 room yes", "pay 2.1 night legs=(a2:-30:1.1,b1:25,c1:5) draws=room => committed",
+		"pay 2.1 tip legs=(a2:-80:4.1,b1:70,c2:10) within=1h draws=room", "vote 4.1 tip yes", "status 2.1 tip => authorised",
+		"pay 2.1 sly legs=(a2:-80:1.1,b1:10,c2:70) within=1h draws=tip", "vote 1.1 sly yes", "status 2.1 sly => requirement_unmet")
+}
+
 func TestEveryRaiseCountsAFeeThatHasMoved(t *testing.T) {
 	heldInEach(t, []string{"require 0.1 1 fee=c1:30:1000", "pay 1.1 h1 legs=(a1:-100,b2:60,c1:40) within=1h", "pay 1.1 c1 legs=(a1:-50,b2:10,c1:40) draws=h1 => committed",
 		"require 0.1 1 fee=c2:30:1000 replaces=1", "pay 1.1 h2 legs=(a1:-150,b2:140,c2:10) within=1h draws=h1", "pay 1.1 c2 legs=(a1:-50,b2:40,c2:10) draws=h2 => committed"},

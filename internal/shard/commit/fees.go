@@ -106,6 +106,15 @@ func (c *Coordinator) paysAnew(hold, raise *Payment, judged domain.Fee) (sum int
 	return sum
 }
 
+// metUnrecorded reports whether a raise has met a fee that it has no record of, as one that was judged in version 3 has.
+func (c *Coordinator) metUnrecorded(p *Payment) bool {
+	unrecorded := func(member domain.MemberID) bool {
+		r := c.Requirements[member]
+		return r != nil && len(r.Fees) > 0 && p.metFee(member) == nil
+	}
+	return unrecorded(p.ID.Member()) || slices.ContainsFunc(p.kin.bound, unrecorded)
+}
+
 // noteFee follows the finding that a payment meets a requirement, with what was paid before.
 func (c *Coordinator) noteFee(hold, p *Payment, r *domain.Requirement, before domain.FeePaid) {
 	if !p.Terms.Authorisation() || p.Terms.Reservation() || c.Version < version.Fourth {

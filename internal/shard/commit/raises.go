@@ -205,7 +205,7 @@ func (c *Coordinator) succeed(hold, p *Payment) {
 	p.kin.paidBefore = hold.paid() && !hold.Terms.Reservation()
 	p.kin.paidCredits = hold.paidCredits()
 	p.kin.paidOut = hold.paidOut()
-	if c.Version >= version.Fourth && c.paysAnew(hold, p, domain.Fee{}) != 0 {
+	if c.Version >= version.Fourth && c.paysAnew(hold, p, domain.Fee{}) != 0 && !c.metUnrecorded(p) {
 		p.kin.paidOut.Credits = nil // or a member that signs only the next raise could count them for the new recipient
 	}
 	if p.kin.once != nil {
