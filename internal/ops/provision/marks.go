@@ -80,6 +80,7 @@ func (s *survey) mark(ctx context.Context, r Restore, signer *identity.Authority
 		}
 		if p.is(oldBackups) && len(unleft) == 0 {
 			stopped.Store(true)
+			p.answers = true
 		}
 		grown, err := p.watch.LookAgain(ctx, 0)
 		if grown {

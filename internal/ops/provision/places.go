@@ -48,7 +48,7 @@ type place struct {
 
 	// unread is why it has shown nothing. It is ErrBare if it answers, and is empty.
 	unread error
-	// answers says that it took the first question. It may still have failed a later one.
+	// answers says that it took the first question or, if it is the old cluster's own, the mark. It may still have failed another.
 	answers bool
 	ships   bool
 	mirror  bool

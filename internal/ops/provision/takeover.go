@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ type mirrorGoesOn struct {
 
 // firstIsAhead reports whether the first place is known to have a point that is no earlier than the mirror's, which could not be given that.
 func (m mirrorGoesOn) firstIsAhead(ctx context.Context, until time.Time) bool {
-	if m.uncopied == "" {
+	if m.uncopied == "" || !m.places.find(oldBackups).answers {
 		return false
 	}
 	first, unread := m.places.find(oldBackups).Plan(ctx, m.cluster, until)
@@ -36,14 +37,22 @@ func (m mirrorGoesOn) firstIsAhead(ctx context.Context, until time.Time) bool {
 	return unread == nil && err == nil && !first.Time.Before(mirrored.Time) // or else the warning stands
 }
 
-// catchUp gives a mirror that is to be read whatever its first place has besides, if that answers. It returns a warning if it cannot.
+// catchUp gives a mirror that is to be read whatever its first place has besides. It returns a warning if it cannot.
+//
+// Invariant (durability): only a whole copy shows that the first place has no more. One that fails, or seems empty, may have.
 func (s *survey) catchUp(ctx context.Context, r Restore) string {
 	first, mirror := s.find(oldBackups), s.find(named)
-	if first == nil || first.unread != nil || mirror == nil || !mirror.mirror || r.copyOf != nil {
+	if first == nil || mirror == nil || !mirror.mirror || r.copyOf != nil {
 		return ""
 	}
-	err := salvage.CatchUp(ctx, first.Place, mirror.Place, r.Cluster)
-	_, _ = mirror.watch.Look(ctx) // or else those logs would pass for new ones, which costs a second reading
+	err := first.unread
+	if first.answers {
+		err = salvage.CatchUp(ctx, first.Place, mirror.Place, r.Cluster)
+		_, _ = mirror.watch.Look(ctx) // or else those logs would pass for new ones, which costs a second reading
+	}
+	if errors.Is(err, backup.ErrNoPlan) {
+		err = cmp.Or(first.unread, err) // which says that it is empty
+	}
 	if err != nil {
 		return fmt.Sprintf("%s may have later payments, which could not be copied to the mirror: %v. To keep them, recover again from there.\n", first, err)
 	}
