@@ -39,7 +39,7 @@ func (f folder) put(_ context.Context, o Object, _ []byte, content io.Reader) er
 // create gives a file its name only once it is whole, since an export reads whatever it finds. A crash may leave half a draft.
 // Only the one who has made a name's draft looks for that name and takes it, so nothing is written over.
 func create(root *os.Root, name string, content io.Reader) error {
-	owner, err := serversOwner(root) // before this can have made their folder
+	servers, err := serversOwner(root) // before this can have made their folder
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func create(root *os.Root, name string, content io.Reader) error {
 		return err
 	}
 	_, err = io.Copy(file, content)
-	err = errors.Join(err, giveTo(owner, root, draft), file.Sync(), file.Close())
+	err = errors.Join(err, giveTo(servers, root, draft), file.Sync(), file.Close())
 	if err == nil {
 		err = renameUnlessTaken(root, draft, name)
 	}
