@@ -8,7 +8,6 @@ import (
 
 	"github.com/tollgate-clearing/tollgate/internal/ops/provision"
 	"github.com/tollgate-clearing/tollgate/internal/ops/rearrange"
-	"github.com/tollgate-clearing/tollgate/internal/server/clusterfile"
 )
 
 func publishCommand() *cobra.Command {
@@ -42,7 +41,7 @@ It overrules what has been edited in bundles, but for each server's addresses, s
 			return err
 		}
 		fmt.Fprintf(s.Out, "Every server that answers has edition %d.\n", s.Config.Published.Edition)
-		waiting := clusterfile.NeedRestart(changed)
+		waiting := s.Config.NeedRestart(changed)
 		if changed != nil {
 			fmt.Fprintf(s.Out, "Changed: %s.\n", strings.Join(changed, ", "))
 		}

@@ -40,9 +40,11 @@ func (s *server) recollection() *backup.Recollection {
 // backupSettings are those that the server started with, but for new keys, which count as soon as it hears of them.
 // Otherwise: encryption is published while a server is down; it starts, and takes the lead; it ships its shards in the clear.
 func (b *bundle) backupSettings() clusterfile.Backups {
-	settings := b.config.Backups
-	if newest := b.current().Backups.Recipients; len(newest) > 0 {
+	settings, now := b.config.Backups, b.read.Load()
+	if newest := now.config.Backups.Recipients; len(newest) > 0 {
 		settings.Recipients = newest
+	} else if len(now.earlierKeys) > 0 {
+		settings.Recipients = now.earlierKeys
 	}
 	return settings
 }

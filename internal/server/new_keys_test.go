@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"testing"
 
 	"filippo.io/age"
@@ -46,5 +47,26 @@ func TestAServerShipsNothingInTheClearOnceItHasHeardOfKeys(t *testing.T) {
 		}
 		_, err = place.ReadLog(t.Context(), run.Logs[0], []age.Identity{key})
 		check(err)
+	}
+}
+
+func TestTheLastKeysStayInForceWhenAllAreDropped(t *testing.T) {
+	with := func(keys ...string) *clusterfile.Config {
+		config, err := clusterfile.New(clusterfile.Layout{Shards: 1, Replicas: 1, Hosts: []clusterfile.Host{{Name: "db"}}, Port: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		config.Backups.Recipients = keys
+		return config
+	}
+	for _, started := range []*clusterfile.Config{with(), with("retired")} {
+		b := &bundle{config: started, self: started.Server(1)}
+		b.read.Store(newReading(started, 1))
+		for _, heard := range []*clusterfile.Config{with("new"), with(), with()} {
+			b.read.Store(b.readingOf(heard))
+			if keys := b.backupSettings().Recipients; !slices.Equal(keys, []string{"new"}) {
+				t.Errorf("a server that started with %v hears of %v, and uses %v", started.Backups.Recipients, heard.Backups.Recipients, keys)
+			}
+		}
 	}
 }

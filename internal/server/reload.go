@@ -22,6 +22,8 @@ type reading struct {
 	config  *clusterfile.Config // the last that could be used
 	of      *layout.Holding     // which that was made from, unless the server has yet to read it again
 	problem string              // for an operator to see to, or empty
+	// earlierKeys are the recipients of backups that were in force before this file, if any.
+	earlierKeys []string
 
 	// These follow from the file, and are needed for each welcome.
 	doors, standbys            []domain.MachineID
@@ -39,6 +41,14 @@ func newReading(config *clusterfile.Config, self domain.MachineID) *reading {
 			r.doors = append(r.doors, s.ID)
 		}
 	}
+	return r
+}
+
+// readingOf returns the one that is to follow the present reading.
+func (b *bundle) readingOf(config *clusterfile.Config) *reading {
+	r := newReading(config, b.self.ID)
+	r.of = b.Holding()
+	r.earlierKeys = b.backupSettings().Recipients
 	return r
 }
 
@@ -86,8 +96,7 @@ func (s *server) reload(running context.Context, asked bool) {
 		awaited = s.awaitedFor(running, config)
 	}
 	if err == nil && awaited == nil && config != before.config {
-		now = newReading(config, s.self.ID)
-		now.of = b.Holding()
+		now = b.readingOf(config)
 		b.read.Store(new(*now)) // first, since the transport asks it for the addresses of new servers
 		if !config.ArrangedLike(before.config) {
 			if err := s.arrange(running, config); err != nil { // readChanges has ruled out all that is known to fail
@@ -145,7 +154,9 @@ func (b *bundle) readChanges() (_ *clusterfile.Config, waiting []string, _ error
 	if err := b.checkPlaces(config); err != nil {
 		return nil, nil, err
 	}
-	waiting, err = config.ChangesSince(b.config, b.self.ID)
+	inForce := *b.config
+	inForce.Backups = b.backupSettings()
+	waiting, err = config.ChangesSince(&inForce, b.self.ID)
 	if err == nil {
 		err = config.Follows(b.current())
 	}

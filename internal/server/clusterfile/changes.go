@@ -13,9 +13,12 @@ import (
 // takenAtOnce are the settings that a running server reads again. Any other waits for a restart, and so does a new one until it is listed here.
 var takenAtOnce = []string{"limits", "published", "from_files", "repair_after", "no_tickets", "reserve_megabytes", "machines", "replicas", "witness_moves", "witnesses", "founded", "unborn", "its own moves", "its own advertise", "names", "proxies", "leader_sites"}
 
-// NeedRestart returns those of some settings that a running server does not read again.
-func NeedRestart(settings []string) []string {
+// NeedRestart returns those of some settings whose values in this file a running server does not take up.
+func (c *Config) NeedRestart(settings []string) []string {
 	return where(settings, func(name string) bool {
+		if name == "backups.recipients" { // new keys count at once, but encryption does not end
+			return len(c.Backups.Recipients) == 0
+		}
 		group, _, _ := strings.Cut(name, ".")
 		return !slices.Contains(takenAtOnce, group)
 	})
@@ -33,7 +36,7 @@ func (c *Config) ChangesSince(started *Config, self domain.MachineID) (waiting [
 	if err := c.Follows(started); err != nil {
 		return nil, err
 	}
-	waiting = differences("", reflect.ValueOf(*c), reflect.ValueOf(*started))
+	waiting = c.NeedRestart(differences("", reflect.ValueOf(*c), reflect.ValueOf(*started)))
 	if c.Server(self).Removed {
 		return waiting, nil
 	}
