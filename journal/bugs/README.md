@@ -121,6 +121,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [later-out-of-order](later-out-of-order.md) | fixed | `TestRepeatingTheLaterPaymentsInOrderRestoresEveryBalance` |
 | [leftover-deletes-what-was-set-aside](leftover-deletes-what-was-set-aside.md) | fixed | `TestWhatWasSetAsideOutlastsTheNext` |
 | [lost-disk-that-answers-late-goes-uncounted](lost-disk-that-answers-late-goes-uncounted.md) | fixed | `TestASilentReplicaIsAwaitedIfABlankWitnessMayShareItsHost` |
+| [lost-raise-leaves-its-hold-in-place](lost-raise-leaves-its-hold-in-place.md) | fixed | `TestAHoldIsNotKeptForADrawThatEndedBeforeTheActivation` |
 | [machine-restored-with-its-memory](machine-restored-with-its-memory.md) | partly fixed: for a shard whose witnesses are on other machines | `TestAPeerShowsUpAMachineThatWentBackWithItsMemory` |
 | [mark-is-not-left-once-the-place-is-back](mark-is-not-left-once-the-place-is-back.md) | fixed | `TestTheNewServersMarkAPlaceThatComesBack` |
 | [mended-segment-leaves-older-backups-broken](mended-segment-leaves-older-backups-broken.md) | fixed | `TestASegmentThatIsStoredAgainMendsTheEarlierBackups` |
@@ -147,6 +148,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [power-cut-while-a-compaction-waits](power-cut-while-a-compaction-waits.md) | refuted | `TestAPowerCutLosesNoEntryWhileACompactionIsPutOff` |
 | [practice-in-the-live-place-becomes-real](practice-in-the-live-place-becomes-real.md) | fixed | `TestAPracticeNeitherSharesNorMarksThePlaceOfAClusterThatIsDown` |
 | [proxys-page-passes-for-an-empty-listing](proxys-page-passes-for-an-empty-listing.md) | fixed | `TestAProxysPageIsNoAnswerOfTheStore` |
+| [raised-order-shuts-out-its-successor](raised-order-shuts-out-its-successor.md) | fixed | `TestPaymentsThatHadOneOrderAtOnceAreNotBothRecorded` |
 | [read-only-bundle-revives-a-moved-seat](read-only-bundle-revives-a-moved-seat.md) | fixed | `TestAServerFollowsNoMoveThatItsBundleCannotKeep` |
 | [read-only-mirror-hides-the-first-place](read-only-mirror-hides-the-first-place.md) | fixed | `TestATakeoverFromAMirrorThatIsOnlyReadKeepsOrNamesWhatTheFirstPlaceHas` |
 | [recover-marks-without-looking-again](recover-marks-without-looking-again.md) | fixed | `TestWhatTheOldServersShipDuringARestoreIsKept` |
@@ -163,6 +165,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [restore-drops-a-requested-key](restore-drops-a-requested-key.md) | fixed | `TestARestoreKeepsTheKeyOfAPendingRequestWithItsAuthority` |
 | [restore-forgets-answers](restore-forgets-answers.md) | partly fixed | `TestARecordedAbortBinds` |
 | [restore-goes-back-to-a-bad-archived-copy](restore-goes-back-to-a-bad-archived-copy.md) | fixed | `TestASoundCopyThatTheLogDoesNotNameMendsThoseThatItDoes` |
+| [restore-refuses-a-third-releases-raise](restore-refuses-a-third-releases-raise.md) | fixed, and never released | `TestARecordedRaiseIsNotJudgedByNewerRules` |
 | [restore-step-5-kills-lost-payments](restore-step-5-kills-lost-payments.md) | partly fixed; the rest is [restore-forgets-answers](restore-forgets-answers.md) | `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` |
 | [restore-step-6-pays-before-voids](restore-step-6-pays-before-voids.md) | fixed | `TestLostPaymentsCommitAgainInTheOrderOfTheRestoresSteps` |
 | [restored-bit-flip-wins](restored-bit-flip-wins.md) | fixed | `TestPartOfTheRowsNeverPassesForAll` |
@@ -181,6 +184,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [second-recovery-says-nothing-is-lost](second-recovery-says-nothing-is-lost.md) | fixed | `TestEachRecoveryJudgesItsOwnPoint` |
 | [second-restore-misses-its-leap](second-restore-misses-its-leap.md) | fixed | `TestASecondRestoreThatMissesADiskWithNoEntriesKeepsItsPayments` |
 | [shard-serves-on-below-its-floors](shard-serves-on-below-its-floors.md) | fixed | `TestAShardStopsOnceItsWitnessesShowALoss` |
+| [short-outage-hides-the-first-place](short-outage-hides-the-first-place.md) | fixed | `TestNoFailedRequestToTheFirstPlaceChangesATakeover` |
 | [slow-bucket-hides-running-servers](slow-bucket-hides-running-servers.md) | fixed | `TestNoFailedRequestHidesRunningServers` |
 | [slow-uploads-hide-running-servers](slow-uploads-hide-running-servers.md) | fixed | `TestAWatchOutlastsSlowUploads` |
 | [snapshot-overwrites-a-true-disk](snapshot-overwrites-a-true-disk.md) | partly fixed | `TestATrueDiskKeepsItsLogThoughTheShardHasLongRunWithoutIt` |
@@ -215,6 +219,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [aborted-raise-frees-a-tills-daily-count](aborted-raise-frees-a-tills-daily-count.md) | fixed | `TestAHoldThatCanBeCapturedStaysCountedThoughItsRaiseAborts` |
 | [accepted-loss-forks-feed-and-export](accepted-loss-forks-feed-and-export.md) | fixed | `TestASalvageGivesNoTokenAndNoCursorTwice` |
 | [accepted-loss-prolongs-an-ended-turn](accepted-loss-prolongs-an-ended-turn.md) | fixed | `TestATurnThatAnAcceptedLossEndsIsNotProlonged` |
+| [activate-advises-a-choice-in-one-backup](activate-advises-a-choice-in-one-backup.md) | fixed | `TestTheWayBackToTheSamePointChoosesOnlyInAPlace` |
 | [acts-redates-a-repeated-revocation](acts-redates-a-repeated-revocation.md) | fixed | `TestARepeatedCallKeepsTheTimeOfItsFirstRecord` |
 | [acts-skipped-after-restore](acts-skipped-after-restore.md) | fixed | `TestACursorOfTheRecordOfActsIsRefusedInAnotherLife` |
 | [admit-takes-an-unannounced-generation](admit-takes-an-unannounced-generation.md) | fixed | `TestRecoverTakesAListOfTheRevokedAfterTheTerminalsAreIn` |
@@ -333,6 +338,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [move-before-an-election-moves-nothing](move-before-an-election-moves-nothing.md) | fixed | `TestAMoveAsksForTheVersionOnceTheShardIsReady` |
 | [move-takes-a-late-answer-for-an-outage](move-takes-a-late-answer-for-an-outage.md) | fixed | `TestAMoveOutlastsAMomentInWhichTheLeadCannotBePassedOn` |
 | [negative-transfer-pays-the-other-way](negative-transfer-pays-the-other-way.md) | fixed | `TestANegativeAmountMovesNothing` |
+| [new-keys-ask-for-a-restart](new-keys-ask-for-a-restart.md) | fixed | `TestOnlyDroppingAllRecipientsWaitsForARestart` |
 | [node-consent-bypassed-by-strings](node-consent-bypassed-by-strings.md) | fixed | See the entry |
 | [node-drops-a-fence-that-is-no-list](node-drops-a-fence-that-is-no-list.md) | fixed | See the entry |
 | [node-drops-unknown-fields](node-drops-unknown-fields.md) | fixed | see the entry |
@@ -417,6 +423,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [second-raise-dodges-a-new-fee](second-raise-dodges-a-new-fee.md) | fixed | `TestASecondRaiseOwesAFeeThatNoCaptureHasPaid` |
 | [second-restore-brings-a-mistake-back](second-restore-brings-a-mistake-back.md) | fixed | `TestASecondRestoreDoesNotBringBackWhatTheFirstUndid` |
 | [second-restore-revives-a-lost-payment](second-restore-revives-a-lost-payment.md) | fixed | `TestAnIDThatWasLostAfterItsCommitStaysLost` |
+| [second-restore-revives-a-shut-out-order](second-restore-revives-a-shut-out-order.md) | fixed | `TestAnEarlierRestoresOrdersDoNotOutlastTheNext` |
 | [servers-role-told-to-vouch-again](servers-role-told-to-vouch-again.md) | fixed | TestARoleThatCannotRepeatRevocationsIsToldWhoCan (removed with `--accept-loss`) |
 | [settings-changed-after-the-call-are-sent](settings-changed-after-the-call-are-sent.md) | fixed | see the entry |
 | [settled-twice-after-restore](settled-twice-after-restore.md) | fixed | `TestNoPeriodClosesUntilEveryShardHasLeftTheGap` |
@@ -466,14 +473,14 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [bank-example-pays-a-stranger](bank-example-pays-a-stranger.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
 | [budget-fixed-for-ever](budget-fixed-for-ever.md) | fixed | `TestTheHighestVersionThatAThiefCanNameHasASuccessor` |
 | [capture-after-revocation](capture-after-revocation.md) | a limit | `TestAnAuthorisationOutlastsItsSignersRevocation` |
-| [capture-rewrites-what-the-payer-signed](capture-rewrites-what-the-payer-signed.md) | open | [its script](../../internal/lab/bugs/testdata/capture-rewrites-what-the-payer-signed/run) |
+| [capture-rewrites-what-the-payer-signed](capture-rewrites-what-the-payer-signed.md) | fixed | `TestAFurtherCapturesProofSaysWhoWasNotAsked` |
 | [changed-point-admits-the-suspended](changed-point-admits-the-suspended.md) | fixed | `TestEachRecoveryJudgesItsOwnPoint` |
-| [confined-till-voids-sales](confined-till-voids-sales.md) | open | [its script](../../internal/lab/bugs/testdata/confined-till-voids-sales/run) |
+| [confined-till-voids-sales](confined-till-voids-sales.md) | fixed | `TestAConfinedTillGivesUpNoHoldOfAnotherTerminal` |
 | [confinement-room-never-freed](confinement-room-never-freed.md) | fixed | `TestAConfinementTakesRoomOnlyWhileItCanRestrict` |
 | [debits-while-a-shard-recalls](debits-while-a-shard-recalls.md) | fixed | TestAShardTakesNoLinkMessageWhileItRecalls (removed with `--accept-loss`) |
 | [door-key-has-operators-powers](door-key-has-operators-powers.md) | fixed | `TestADoorIsBelievedOnlyAboutItsTerminals` |
 | [door-misjudges-certificate-expiry](door-misjudges-certificate-expiry.md) | fixed | `TestACertificateExpiresByTheDateAsItIsNow` |
-| [emptied-accounts-lift-a-confinement](emptied-accounts-lift-a-confinement.md) | open | [its script](../../internal/lab/bugs/testdata/emptied-accounts-lift-a-confinement/run) |
+| [emptied-accounts-lift-a-confinement](emptied-accounts-lift-a-confinement.md) | fixed | `TestAConfinementThatKeepsItsBoundsDropsNone` |
 | [empty-key-backup-in-clear](empty-key-backup-in-clear.md) | fixed | `TestABackupThatWasToBeEncryptedIsNeverInTheClear` |
 | [enrolling-again-admits-an-unlisted-key](enrolling-again-admits-an-unlisted-key.md) | fixed | `TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut` |
 | [enrolling-again-admits-the-kept-out](enrolling-again-admits-the-kept-out.md) | fixed | `TestEnrollingAKeyAgainDoesNotLetItInWhileItIsKeptOut` |
@@ -501,7 +508,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [reader-stops-payments](reader-stops-payments.md) | fixed | `TestOperatorsLeaveRoomForMembersAndEachOther` |
 | [receipts-signed-first-come](receipts-signed-first-come.md) | fixed | `TestMembersTakeTurnsAtSigning` |
 | [recover-ignores-a-second-revoked-list](recover-ignores-a-second-revoked-list.md) | fixed | `TestRecoverTakesAListOfTheRevokedAfterTheTerminalsAreIn` |
-| [refund-tells-a-stranger-of-a-sale](refund-tells-a-stranger-of-a-sale.md) | open | [its script](../../internal/lab/bugs/testdata/refund-tells-a-stranger-of-a-sale/run) |
+| [refund-tells-a-stranger-of-a-sale](refund-tells-a-stranger-of-a-sale.md) | fixed | `TestABlindLookUpDoesNotWaitForASale` |
 | [refusals-quote-overlong-text](refusals-quote-overlong-text.md) | fixed | `TestARefusalQuotesOnlyTheEndsOfOverlongText` |
 | [renewal-admits-the-kept-out](renewal-admits-the-kept-out.md) | fixed | `TestARenewalDoesNotLetInThoseWhoAreKeptOut` |
 | [replaced-server-unrevocable](replaced-server-unrevocable.md) | fixed | `TestAReplacedClustersServerCanBeRevoked` |
@@ -609,7 +616,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [leader-with-few-or-slow-paths](leader-with-few-or-slow-paths.md) | fixed | `TestALeaderWithFewOrSlowPathsServesEveryDoor` |
 | [listen-outlives-its-pipe](listen-outlives-its-pipe.md) | fixed | `TestAPaymentThatCommitsNeverExitsAsRefused` |
 | [long-open-payment-unreadable](long-open-payment-unreadable.md) | fixed | `TestAnAuthorisationThatWasLongOpenCanBeReadFromTheArchive` |
-| [long-settlement-pages-crash-a-server](long-settlement-pages-crash-a-server.md) | open | [its script](../../internal/lab/bugs/testdata/long-settlement-pages-crash-a-server/run) |
+| [long-settlement-pages-crash-a-server](long-settlement-pages-crash-a-server.md) | fixed | `TestABatchEndsByItsBytesWhateverItsRequestsWeighed` |
 | [lost-lifes-disk-ignores-the-leader](lost-lifes-disk-ignores-the-leader.md) | fixed | `TestADiskOfAnEarlierLifeHearsALeaderOfALowerIncarnation` |
 | [lost-site-during-a-move-stops-the-shard](lost-site-during-a-move-stops-the-shard.md) | open | [its script](../../internal/lab/bugs/testdata/lost-site-during-a-move-stops-the-shard/run) |
 | [majority-needs-its-witnesses](majority-needs-its-witnesses.md) | open | `TestAMajorityGoesOnWithoutItsWitnesses` |
@@ -818,6 +825,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [one-hasty-till-shuts-its-members-windows](one-hasty-till-shuts-its-members-windows.md) | fixed | `TestATillThatIsOverItsRateNarrowsNoOtherWindow` |
 | [one-mark-shuts-a-light-gateways-window](one-mark-shuts-a-light-gateways-window.md) | fixed for gateways | `TestMarksLeaveALightGatewayRoomForItsNextCalls` |
 | [open-console-holds-up-a-rotation](open-console-holds-up-a-rotation.md) | fixed | `TestAnOpenConsoleTakesUpItsRenewedCertificate` |
+| [operator-that-writes-first-keeps-the-place](operator-that-writes-first-keeps-the-place.md) | fixed | `TestServersCanUseWhatAnyoneWritesFirstInAGroupsPlace` |
 | [oracle-misplaces-a-waiter-queued-afresh](oracle-misplaces-a-waiter-queued-afresh.md) | fixed | `TestAWaiterThatIsQueuedAfreshIsJudgedAtItsNewPlace` |
 | [order-outlasts-its-time-after-an-outage](order-outlasts-its-time-after-an-outage.md) | partly fixed | `TestAnOrdersTimeIncludesAMeasuredOutage` |
 | [owners-fee-bars-an-equal-raise](owners-fee-bars-an-equal-raise.md) | fixed | `TestADelegatesRaisePaysAnEqualFeeOnlyIfTheOwnerOwesIt` |
@@ -855,6 +863,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [renewing-a-gateway-makes-it-a-till](renewing-a-gateway-makes-it-a-till.md) | fixed | `TestEnrollingAGatewayAgainDoesNotMakeItATill` |
 | [repair-needs-the-offline-key](repair-needs-the-offline-key.md) | fixed | `TestASpareTakesADeadServersPlaceWithTheAuthorityOffline` |
 | [repeated-acquire-is-told-a-place-and-dropped](repeated-acquire-is-told-a-place-and-dropped.md) | fixed | `TestARepeatedAcquireKeepsThePlaceThatItIsTold` |
+| [replaced-raise-spends-a-fee](replaced-raise-spends-a-fee.md) | fixed, and never released | `TestARaiseThatIsReplacedBeforeAnyCaptureSpendsNoFee` |
 | [resends-fill-a-stalled-leader](resends-fill-a-stalled-leader.md) | fixed | `TestResendsToAStalledReplicaAreBoundedInBytes` |
 | [restarted-server-hangs-up](restarted-server-hangs-up.md) | partly fixed | `TestACallerFromBeforeAResumptionReturnsWithoutWaitingForASweep` |
 | [restarted-doors-drop-waiters](restarted-doors-drop-waiters.md) | fixed | `TestAWaiterHasAWholePeriodFromItsDoorsQuickRestart` |

@@ -35,7 +35,8 @@ func main() {
 		turn, next := make(chan struct{}, 1), time.Now()
 		dial("9.1", client.Config{ForMember: true, Vote: func(context.Context, client.Invitation) (bool, error) {
 			turn <- struct{}{}
-			if next = next.Add(time.Second / time.Duration(rate)); time.Since(next) > 20*time.Millisecond {
+			next = next.Add(time.Second / time.Duration(rate))
+			if time.Since(next) > 20*time.Millisecond {
 				next = time.Now()
 			}
 			time.Sleep(time.Until(next))
