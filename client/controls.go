@@ -92,6 +92,7 @@ func (c *Client) Confinement(ctx context.Context, terminal Terminal) (Confinemen
 //
 // It is refused as Malformed if it would free the terminal of its Accounts, its Limit or its DailyLimit. So taking
 // away a terminal's last account cannot let it use them all. Give ReceiveOnly to allow no debit, or call Loosen.
+// A suspension is not refused for that: the terminal is suspended, and keeps the accounts and limits that it had.
 //
 // It succeeds once every shard has the change, and then no attempt of an earlier call can take effect.
 // While a shard is down, the change takes effect on the others, and the outcome is unknown.

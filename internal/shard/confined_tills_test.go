@@ -30,6 +30,26 @@ func TestAConfinedTillDoesAsItLikesWithItsOwnHolds(t *testing.T) {
 		"capture 2.2 bar amount=5 => committed", "pay 2.2 hall legs=(a1:-100:1.1,b1:100) within=1h", "vote 1.1 hall yes", "cancel 2.2 hall => cancelled")
 }
 
+func TestASuspensionKeepsTheBoundsThatItLeavesOut(t *testing.T) {
+	c, till := shardtest.New(t, 1), domain.Terminal(1, 2)
+	set := func(to domain.Restrictions, replaces uint64) (refused bool) {
+		request := &call.SetConfinement{Terminal: till, Restrictions: to, Replaces: replaces, KeepsBounds: true}
+		_, refused = c.Call(call.Call{Caller: domain.Terminal(1, 1), Request: request}).(*domain.Problem)
+		return refused
+	}
+	want := domain.Restrictions{Accounts: []domain.AccountID{7}, Limit: 5, Currency: domain.CurrencyOf("EUR")}
+	set(want, 0)
+	want.Suspended = true
+	for _, replaces := range []uint64{1, 1, 2} { // a retry, and then a second call
+		if set(domain.Restrictions{Suspended: true}, replaces) || !c.Shard(0).Confinements[till].Equal(&want) {
+			t.Fatalf("the suspension left %+v", c.Shard(0).Confinements[till])
+		}
+	}
+	if !set(domain.Restrictions{}, 3) {
+		t.Errorf("its end left %+v", c.Shard(0).Confinements[till])
+	}
+}
+
 func TestAConfinementThatKeepsItsBoundsDropsNone(t *testing.T) {
 	euros, one, two := domain.CurrencyOf("EUR"), []domain.AccountID{7}, []domain.AccountID{7, 8}
 	for name, test := range map[string]struct {

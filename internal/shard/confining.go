@@ -92,6 +92,10 @@ func (s *Shard) confinement(terminal domain.TerminalID) *domain.Confinement {
 func (s *Shard) setConfinement(caller domain.TerminalID, r *call.SetConfinement) (*domain.Confinement, *domain.Problem) {
 	present := s.confinement(r.Terminal)
 	next := &domain.Confinement{Terminal: r.Terminal, Restrictions: r.Restrictions, Version: r.Replaces + 1}
+	if r.KeepsBounds && r.Suspended && present.DroppedBy(&r.Restrictions) != "" { // a suspension is urgent, so it is never refused for that
+		next.Restrictions = present.Restrictions
+		next.Suspended = true
+	}
 	switch {
 	case r.Replaces > uint64(s.IDClock)+versionHeadroom:
 		return nil, domain.Refuse(domain.Malformed, "no confinement can be at version %d yet: name the version that you read", r.Replaces)
@@ -99,7 +103,7 @@ func (s *Shard) setConfinement(caller domain.TerminalID, r *call.SetConfinement)
 		return present, nil // a retry
 	case present.Version >= next.Version:
 		return nil, s.overtaken("the confinement", present.Version)
-	case r.KeepsBounds && present.DroppedBy(&r.Restrictions) != "":
+	case r.KeepsBounds && present.DroppedBy(&next.Restrictions) != "":
 		return nil, domain.Refuse(domain.Malformed, "that would free %s of its %s: let it only receive if it is to pay nothing, or say that you lift that, with lift or Go's Loosen",
 			r.Terminal, present.DroppedBy(&r.Restrictions))
 	case s.takesRoom(next) && !s.takesRoom(present) && !caller.Operator() && !s.confinedBy.Admits(caller.Member(), s.Limits.Confinements):

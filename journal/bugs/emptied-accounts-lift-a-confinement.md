@@ -9,7 +9,7 @@ Got: the call succeeds, `confinement show` says "not confined", and the till pay
 
 **Cause.** an empty list means "any" (`MayUse`, internal/base/domain/confinement.go:38), and Go's `Confine` (client/controls.go:94) checks nothing. Node's check passes over whatever was read from the cluster, and any copy of that (sdk/node/src/client.ts:787).
 
-**Fix.** Only a request with `lift` frees a terminal of its accounts, its limit or its daily limit. From version 4 each shard refuses any other that would, so JSON and gRPC are covered too. A suspension or `receive_only` is never refused.
+**Fix.** Only a request with `lift` frees a terminal of its accounts, its limit or its daily limit. From version 4 each shard refuses any other that would, so JSON and gRPC are covered too. `receive_only` is never refused, and [a suspension keeps them](suspended-till-loses-its-bounds.md).
 An account's daily limit of zero and an empty list of inviters had the same fault, and the door refuses those without `lift`. Go has `Loosen`, `LiftDailyLimit` and `LiftInviters`, and Node `liftInviters`.
 Node's `confine` and `confinement set` can tell an empty value from one that is left out. They refuse the first, and send `lift` for the second.
 
@@ -17,4 +17,4 @@ Node's `confine` and `confinement set` can tell an empty value from one that is 
 
 **Cost.** It changes the API. A program that lifts one of these must say so, and an earlier release's client cannot. CHANGELOG.md has the step.
 
-**Test.** `TestAConfinementThatKeepsItsBoundsDropsNone`, `TestAConfinementKeepsItsBoundsUnlessItLiftsThemOrAllowsNoDebit` and `TestOnlyARequestThatSaysSoLiftsALimitOrAListOfInviters`.
+**Test.** `TestAConfinementThatKeepsItsBoundsDropsNone`, `TestAConfinementKeepsItsBoundsUnlessItLiftsThemOrOnlyReceives` and `TestOnlyARequestThatSaysSoLiftsALimitOrAListOfInviters`.

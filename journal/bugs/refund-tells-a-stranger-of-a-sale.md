@@ -9,14 +9,15 @@ Got: `pending` for the absent one. For the real one, `unavailable`: "payment …
 
 **Cause.** `beforeRefund` looks the sale up by way of an account to which the caller need have no right. It hands on every problem but `not_found` and `lost` (internal/node/router/refunds.go:29), and internal/node/leader/payments.go:155 gives this one only for a real sale.
 
-**Fix.** Before it looks up another member's sale, the router asks whether the caller may use the account that the refund debits. If not, the look-up is *blind*: unless the caller is a party, the leader answers at once that a commit which it has yet to tell is not found.
+**Fix.** Before it looks up another member's sale, the router asks whether the caller may use the account that the refund debits. If not, the look-up is *blind*: the leader gives the router a commit as soon as that account's shard has applied it, and waits for no other.
 The question comes first in every case, so the same shards are needed whether or not the sale exists. It takes version 4.
 
-**Options that lost.** Turn the refusal into "not found" afterwards: the half second of waiting would still tell. Make every look-up blind: a payee that has the sale on its statement would be told `not_refundable`.
-Give the sale at once: a refund could then commit before the payer's shard had applied its sale.
+**Options that lost.** Turn the refusal into "not found" afterwards: the half second of waiting would still tell. Call the sale absent until every shard has applied it: that was the first fix, and [aborted honest refunds](told-sale-is-not-refundable.md).
+Give the sale before any of the refund's shards has applied it: a restore could then keep the refund and lose the sale.
 
-**Cost.** One more read for a refund of a sale that another member proposed. A third member that proposes a refund for a shop, before the sale has been told to anyone, sees it abort as `not_refundable`.
+**Cost.** One more read for a refund of a sale that another member proposed.
 
 **What is left.** A sale from format version 1 has its earlier refunds added up from the payer's postings. While the payer's shard is down, that still gives a refusal which an absent sale does not (read only).
+So does a cut between the coordinator and that account's shard while the door reaches both. Hiding the sale then would abort an honest refund.
 
-**Test.** `TestABlindLookUpDoesNotWaitForASale` and `TestAnotherMembersSaleIsLookedUpBlindUnlessTheRefundsAccountIsTheCallers`.
+**Test.** `TestABlindLookUpWaitsOnlyForTheShardOfItsOwnAccount` and `TestAnotherMembersSaleIsLookedUpBlindUnlessTheRefundsAccountIsTheCallers`.

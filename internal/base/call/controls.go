@@ -28,7 +28,7 @@ type (
 		Terminal domain.TerminalID
 		domain.Restrictions
 		Replaces uint64
-		// KeepsBounds refuses it if it would free the terminal of its accounts or of a limit.
+		// KeepsBounds refuses it if it would free the terminal of its accounts or of a limit. A suspension keeps them instead.
 		KeepsBounds bool
 	}
 )

@@ -46,8 +46,8 @@ type (
 		Via domain.AccountID
 		// Receipt means that the door will sign the answer. To a shard it only raises the cost.
 		Receipt bool
-		// Blind means that the caller may have no right to Via. Unless it is a party, it is then told
-		// at once that a commit is not found, while that has yet to be told to anyone. A wait would show that it exists.
+		// Blind means that the caller has no right to Via, and that only its router sees the answer, for a refund.
+		// A commit is then given once Via's shard has applied it. A wait for the others would show that it exists.
 		Blind bool
 	}
 )

@@ -15,8 +15,8 @@ import (
 // The caller may be no party to the sale, so the question is asked by way of the account that it would debit.
 // The caller is never given the answer, and the coordinator uses it only once that account's signer has said yes.
 //
-// A sale that has committed may still wait for a shard. Only a party, or a caller that may use that account, waits with it.
-// Whether it may is asked first, so that the same shards are asked whether or not there is a sale.
+// A sale that has committed may still wait for a shard. Only its own member, or a caller that may use that account, waits with it.
+// Any other needs only that account's shard, which is asked first. So the same shards are needed whether or not there is a sale.
 func (c *chain) beforeRefund(refund call.Pay) Submission {
 	lookUp := &call.Status{ID: *refund.Terms.Remittance.Purpose().Refunds, Detail: true, Via: refund.Terms.Payer().Account}
 	question := c.Call

@@ -21,13 +21,13 @@ func TestOnlyARequestThatSaysSoLiftsALimitOrAListOfInviters(t *testing.T) {
 	}
 }
 
-func TestAConfinementKeepsItsBoundsUnlessItLiftsThemOrAllowsNoDebit(t *testing.T) {
+func TestAConfinementKeepsItsBoundsUnlessItLiftsThemOrOnlyReceives(t *testing.T) {
 	till := &pb.Terminal{Member: 1, Number: 2}
 	for request, want := range map[*pb.SetConfinementRequest]bool{
 		{Terminal: till}: true,
 		{Terminal: till, Restrictions: &pb.Restrictions{Limit: 5, Currency: "EUR"}}: true,
 		{Terminal: till, Lift: true}:                                        false,
-		{Terminal: till, Restrictions: &pb.Restrictions{Suspended: true}}:   false,
+		{Terminal: till, Restrictions: &pb.Restrictions{Suspended: true}}:   true,
 		{Terminal: till, Restrictions: &pb.Restrictions{ReceiveOnly: true}}: false,
 	} {
 		if set, _ := setConfinementIn(request); set.(*call.SetConfinement).KeepsBounds != want {

@@ -75,8 +75,8 @@ func setConfinementIn(in *pb.SetConfinementRequest) (call.Request, *domain.Probl
 		Suspended: r.GetSuspended(), ReceiveOnly: r.GetReceiveOnly(), Accounts: numbers[domain.AccountID](r.GetAccounts()),
 		Limit: r.GetLimit(), DailyLimit: r.GetDailyLimit(), Currency: domain.CurrencyOf(r.GetCurrency()),
 	}}
-	// A terminal that may debit nothing gains nothing by losing its accounts or limits, and a whole member has none.
-	set.KeepsBounds = !in.Lift && !set.Suspended && !set.ReceiveOnly && set.Terminal.Number() != 0
+	// A terminal that only receives can have no accounts or limits, and neither can a whole member.
+	set.KeepsBounds = !in.Lift && !set.ReceiveOnly && set.Terminal.Number() != 0
 	if r.GetCurrency() != "" && !set.Currency.Valid() { // or it could pass for none, and lift the confinement
 		return set, domain.Refuse(domain.Malformed, "the limit has no valid currency: use three capital letters")
 	}

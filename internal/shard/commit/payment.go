@@ -364,6 +364,11 @@ func (p *Payment) Delivered(acknowledged func(domain.ShardID) uint64) bool {
 	return p.Final()
 }
 
+// DeliveredTo is Delivered for one shard.
+func (p *Payment) DeliveredTo(shard domain.ShardID, acknowledged func(domain.ShardID) uint64) bool {
+	return p.Final() && !slices.ContainsFunc(p.owed, func(d decisionSent) bool { return d.to == shard && acknowledged(shard) < d.number })
+}
+
 // View returns the payment as terminals are shown it, without its detail.
 func (p *Payment) View() *domain.Payment { return p.ViewIn(new(domain.Payment)) }
 
