@@ -8,7 +8,7 @@
 
 **Fix.** `later.jsonl` has an abort's code, culprit, account and total, and the activation carries those and its terms. They replace `lost`, which only said that the answer was not known.
 
-**What is left.** A bound abort has the activation's time, and no votes. A hold that is below the floor and timed out before the activation is in history, and stays `lost`.
+**What is left.** A bound abort has the activation's time, and no votes. A hold that is below the floor and timed out before the activation is in history, and stays `lost`. So does one that timed out with listed draws: those can no longer be made, and its total would claim money that has not moved.
 
 **Test.** `TestABoundAbortIsAsItWasFirstGiven` and `TestAListedAbortIsReadBackWhole`. Its script on real servers passed, and was removed.
 

@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tollgate-clearing/tollgate/client"
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/atomicfile"
@@ -32,8 +31,8 @@ type later struct {
 	serial atomic.Uint64
 	// onAdd, unless it is nil, sees each new line first. It is set only while one shard at a time is exported.
 	onAdd func(*line)
-	// passingOver says that the lines come from a cluster which was passed over.
-	passingOver bool
+	// passingOver numbers, from 1 for the newest, the cluster that was passed over and that the lines come from. Otherwise it is 0.
+	passingOver uint64
 }
 
 // The tables of a later.
@@ -42,7 +41,7 @@ const (
 	subjects                   // that have a line
 	known                      // each subject and state that has a line, or needs none since the cut has it
 	traces                     // by sender, receiver and the number of the message
-	remade                     // the subjects that a cluster which was passed over has
+	remade                     // by each cluster that was passed over, the subjects that it has
 	noTable
 )
 
@@ -84,14 +83,12 @@ func (p position) after(next shard.Point) position {
 
 func knownKey(what line) []byte { return append(known.Key(), what.subject()+what.State...) }
 
-func remadeKey(what line) []byte { return append(remade.Key(), what.subject()...) }
-
 func (l *later) noteKnown(what line) { l.set(knownKey(what), nil) }
 
 // add passes over what is known already. A parent and its unborn child may add one line at once, and then give it the same key.
 func (l *later) add(at position, nth uint64, what line) {
-	if l.passingOver {
-		l.set(remadeKey(what), nil)
+	if l.passingOver != 0 {
+		l.noteRemade(what)
 	}
 	if l.has(knownKey(what)) {
 		return
@@ -168,19 +165,6 @@ func (l *later) addTraces(ends cut) {
 			})
 		}
 	}
-}
-
-// addGivenUp lists as lost what no later cluster made again, if one of those had refused all ids before a time, by a point.
-// No record shows it, since an id is lost there by being absent.
-func (l *later) addGivenUp(before domain.IDTime, by shard.Point) {
-	l.scan(lines.Key(), subjects.Key(), func(_, value []byte) {
-		var what line
-		must(0, json.Unmarshal(value, &what))
-		if what.stands() && !l.has(remadeKey(what)) && domain.IDTime(must(client.ParsePaymentID(what.ID)).Time) < before {
-			lost := domain.Lost.String()
-			l.addUnlogged(by.Clock, line{Kind: aPayment, Shard: what.Shard, At: date(by.Wall), ID: what.ID, State: lost, Reason: lost})
-		}
-	})
 }
 
 func (l *later) clear() { must(0, l.db.DeleteRange(lines.Key(), noTable.Key(), pebble.NoSync)) }

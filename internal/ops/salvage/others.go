@@ -17,22 +17,18 @@ import (
 
 // exportPassedOver notes as later what each cluster that was passed over did, as far as its bases and logs can be read.
 func (s *salvage) exportPassedOver(chosen cut) error {
-	s.later.passingOver = true
-	defer func() { s.later.passingOver = false }()
-	var givenUp domain.IDTime
-	var by shard.Point
-	for _, bases := range s.passedOver {
+	var clusters []passing
+	for i, bases := range s.passedOver {
+		s.later.passingOver = uint64(i + 1)
 		ends, err := s.exportCluster(bases, chosen)
+		s.later.passingOver = 0
 		if err != nil {
 			return err
 		}
-		if before := ends.lostForGood(); before > givenUp {
-			givenUp = before
-			by = ends[0].Point()
-		}
+		clusters = append(clusters, ends.passing())
 	}
-	if givenUp != 0 {
-		s.later.addGivenUp(givenUp, by)
+	if len(clusters) > 0 {
+		s.later.addGivenUp(clusters)
 	}
 	return nil
 }
@@ -62,20 +58,6 @@ func (s *salvage) exportCluster(bases []*backup.Base, chosen cut) (ends cut, _ e
 	return ends, nil
 }
 
-// lostForGood returns the time before which no id from an earlier cluster could start any more, on any shard.
-func (c cut) lostForGood() (before domain.IDTime) {
-	for id, s := range c {
-		k := s.Catalogue()
-		if len(k.Gaps) == 0 {
-			return 0
-		}
-		if passed := min(k.Floor, k.Gaps[len(k.Gaps)-1].To); id == 0 || passed < before {
-			before = passed
-		}
-	}
-	return before
-}
-
 func (s *salvage) exportShardOf(id domain.ShardID, bases []*backup.Base, chosen cut) (last state, err error) {
 	defer store.Recover(&err)
 	if len(bases) == 0 {
@@ -93,6 +75,9 @@ func (s *salvage) exportShardOf(id domain.ShardID, bases []*backup.Base, chosen 
 		if comparePoints(end.logged, last.logged) >= 0 {
 			last = end
 		}
+	}
+	if err == nil && last.part != nil {
+		err = s.later.noteOpen(last.part)
 	}
 	return last, err
 }
