@@ -173,6 +173,7 @@ func (c *checker) checkRun(ctx context.Context, r Run) error {
 // checkOlder reads all that the newest cut did not need. That may expire meanwhile.
 func (c *checker) checkOlder(ctx context.Context, bases []*Base, read map[Object]bool) error {
 	shipped := false
+	scheduled := map[Source]bool{} // logs are promised from a shard's first own base on
 	for i, b := range bases {
 		if !b.Sealed() {
 			c.clear += len(b.Rows)
@@ -188,9 +189,12 @@ func (c *checker) checkOlder(ctx context.Context, bases []*Base, read map[Object
 				return err
 			}
 			shipped = shipped || logs > 0
-		} else if err := c.checkLeadsTo(ctx, bases[i-1], b); err != nil {
-			return err
+		} else if scheduled[b.Source] {
+			if err := c.checkLeadsTo(ctx, bases[i-1], b); err != nil {
+				return err
+			}
 		}
+		scheduled[b.Source] = scheduled[b.Source] || b.Set == ""
 	}
 	if !shipped { // or else each shard removes its part of a set by itself, and logs can stand in for it
 		c.checkSets(bases)
@@ -198,9 +202,9 @@ func (c *checker) checkOlder(ctx context.Context, bases []*Base, read map[Object
 	return nil
 }
 
-// checkLeadsTo notes a hole between two of a shard's bases. None are promised between those by hand, or across a restore.
+// checkLeadsTo notes a hole between two of a shard's bases. No log leads across a restore.
 func (c *checker) checkLeadsTo(ctx context.Context, b, next *Base) error {
-	if b.Set != "" && next.Set != "" || b.Life != next.Life || next.At.Clock >= c.newest {
+	if b.Life != next.Life || next.At.Clock >= c.newest {
 		return nil
 	}
 	run, err := c.runOf(ctx, b, next.At.Clock)

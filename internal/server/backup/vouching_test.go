@@ -269,10 +269,12 @@ func TestACheckNamesTheTimesThatAMissingLogLeavesOut(t *testing.T) {
 	if holes := r.summary().Holes; holes != nil {
 		t.Errorf("a whole place has the holes %v", holes)
 	}
+	r.set(1)
+	r.set(3)
 	run, err := r.RunOf(t.Context(), first)
 	r.check(err)
 	r.check(r.Remove(t.Context(), run.Logs[1].Name))
-	if s := r.summary(); len(s.Holes) != 1 || s.Holes[0].Shard != 0 || !s.Holes[0].From.Equal(minute(1)) || !s.Holes[0].To.Equal(minute(4)) || !s.Time.Equal(minute(6)) {
+	if s := r.summary(); len(s.Holes) != 1 || s.Holes[0].Shard != 0 || !s.Holes[0].From.Equal(minute(1)) || !s.Holes[0].To.Equal(minute(3)) || !s.Time.Equal(minute(6)) {
 		t.Errorf("without its second log, it is %+v", s)
 	}
 }
