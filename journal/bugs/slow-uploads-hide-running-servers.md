@@ -12,4 +12,4 @@
 
 **Test.** `TestAWatchOutlastsSlowUploads`.
 
-**Cost.** A restore takes 14 s longer if old doors are out of reach, unless `--stopped` is given.
+**Cost.** A restore takes 14 s longer if old doors [may be cut off](refused-doors-hide-slow-uploads.md), unless `--stopped` is given.

@@ -6,7 +6,7 @@
 
 **Cause.** It read every object that it listed, and followed the logs only from the newest backups.
 
-**Fix.** It follows each shard's logs from each backup to the next, and prints every stretch that they do not cover. `--json` has them as `holes`.
+**Fix.** It follows each shard's logs from each backup to the next, even one that was taken by hand, which the first fix missed, and prints every stretch that they do not cover. `--json` has them as `holes`.
 
 **Why it does not fail.** An outage of the place leaves the same objects, and so does deleting a damaged log, as the manual advises. The check would then fail for `keep_for`, with nothing to mend.
 

@@ -222,7 +222,7 @@ func (r Restore) survey(ctx context.Context, config *clusterfile.Config) (s *sur
 	if err != nil {
 		return nil, err
 	}
-	if own := s.find(oldBackups); own != nil && len(doors[silent]) > 0 && !r.Stopped {
+	if own := s.find(oldBackups); own != nil && !r.Stopped && doors.mayBeCutOff() {
 		own.patience = backup.SlowestUpload
 	}
 	if err := s.ask(ctx); err != nil {

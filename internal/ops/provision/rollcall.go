@@ -55,6 +55,26 @@ func (f *Folder) checkDoors(ctx context.Context, stopped bool) (roll, error) {
 	return found, nil
 }
 
+// mayBeCutOff reports whether some server could be running unseen. A firewall refuses a connection just as a host with no server does.
+func (r roll) mayBeCutOff() bool {
+	return len(r[silent]) > 0 || slices.ContainsFunc(r[absent], func(s clusterfile.Server) bool { return !s.Removed && !isFreeHere(s.Door) })
+}
+
+// isFreeHere reports whether an address is one of this machine's, at which nothing listens. It does not listen itself, so it keeps no server from starting.
+func isFreeHere(address string) bool {
+	at, err := net.ResolveTCPAddr("tcp4", address)
+	if err != nil || at.IP.To4() == nil {
+		return false
+	}
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = syscall.Close(socket) }() // nothing was sent
+	return syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1) == nil &&
+		syscall.Bind(socket, &syscall.SockaddrInet4{Port: at.Port, Addr: [4]byte(at.IP.To4())}) == nil
+}
+
 // Down returns the servers whose doors an operator cannot use.
 func (f *Folder) Down(ctx context.Context, operator domain.TerminalID) ([]clusterfile.Server, error) {
 	found, err := callRoll(ctx, f.Config, f.TerminalDir(operator))
