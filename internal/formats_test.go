@@ -41,7 +41,7 @@ var unions = map[reflect.Type][]reflect.Type{
 }
 
 // roots lead, by their fields, to every type that has a Fields method and is in no union.
-var roots = []any{node.Replica{}, peer.Letter{}, shipper.Piece{}, store.IndexFormats, store.Stretch{}, history.Manifest{}, peer.Offer{}, peer.Header{}, lease.OwnerRow{}, lease.ValueRow{}, shard.ActNumber(0), shard.ForgottenVersion(0), ledger.FirstDelegates{}, ledger.ControlRow{}, ledger.SettledPeriod{}, ledger.SpanIndex{}, ledger.Purchase{}, ledger.PaidOrder{}, ledger.OrderRow{}, ledger.SpendingRow{}, ledger.References{}, domain.Purpose{}, commit.EndedDraw{}}
+var roots = []any{node.Replica{}, peer.Letter{}, shipper.Piece{}, store.IndexFormats, store.Stretch{}, history.Manifest{}, peer.Offer{}, peer.Header{}, lease.OwnerRow{}, lease.ValueRow{}, shard.ActNumber(0), shard.ForgottenVersion(0), ledger.FirstDelegates{}, ledger.ControlRow{}, ledger.SettledPeriod{}, ledger.SpanIndex{}, ledger.Purchase{}, ledger.PaidOrder{}, ledger.OrderRow{}, ledger.SpendingRow{}, ledger.References{}, domain.Purpose{}, commit.EndedDraw{}, commit.ListedOrder{}}
 
 // A Fields method both writes and reads, so one with two fields swapped still reads what it
 // wrote, and misreads only what other builds wrote. TestFormats pins the bytes instead.

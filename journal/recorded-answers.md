@@ -14,7 +14,7 @@ The activation reads `later.jsonl`, and gives every shard its share before any s
 | Aborted, and nowhere committed | Gives the id the same outcome, terms and total, whether it is absent, pending, authorised or `lost` |
 | Committed, and later `lost` | Keeps it `lost`, since its payer may have used a new id |
 | The same, but a hold with listed draws that stand | Keeps it for those draws, and refuses any other and its capture. It ends with the last of them, or once the gap is passed |
-| Committed or authorised, with a reference that is paid once, unless a later id took that while it had it | Lets it have the order beside another such id, or one that paid before the point and whose time was over. The next restore drops these |
+| Committed or authorised, with a reference that is paid once, unless a later id took that while it had it | Lets it have the order beside another id of the same list, or one that paid before the point and whose time was over |
 | Part of a tail that may have been replaced | Nothing, since nobody need have been told |
 
 The rows go once every shard has passed the gap. The record of acts leaves the ids out.

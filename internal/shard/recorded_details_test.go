@@ -131,25 +131,67 @@ func TestAHoldIsNotKeptForADrawThatEndedBeforeTheActivation(t *testing.T) {
 	}
 }
 
-func TestAnEarlierRestoresOrdersDoNotOutlastTheNext(t *testing.T) {
-	s := storyOfVersion(t, version.This.Newest)
-	s.play("advance 1m")
-	backup := s.Rows()
-	s.order("lunch", "committed")
-	s.goBack(backup)
-	s.activate(call.Recorded{Orders: s.orders("lunch")})
-	s.order("new", "committed")
-
-	backup, date := s.Rows(), s.Now.Wall
+// goBackAgain is a second restore, whose list has some orders.
+func (s *story) goBackAgain(backup []rows.Memory, orders []call.RecordedOrder) {
+	date := s.Now.Wall
 	for _, disk := range backup {
 		shard.RestoreHistory(disk, disk, shard.Restoration{First: 2})
 	}
-	s.Cluster = shardtest.Load(t, backup)
+	s.Cluster = shardtest.Load(s.t, backup)
 	s.Now.Wall = date
 	s.Generation = 2
 	s.play("election 1s")
-	s.askAll(func(on call.OnShard) call.Request { return &call.Activate{OnShard: on, Generation: 2, Admits: true} })
-	s.order("lunch", "lost")
+	s.askAll(func(on call.OnShard) call.Request {
+		return &call.Activate{OnShard: on, Generation: 2, Recorded: &call.Recorded{Orders: orders}, Admits: true}
+	})
+}
+
+// listedNow returns a payment that has just had its order.
+func (s *story) listedNow(name string) []call.RecordedOrder {
+	orders := s.orders(name)
+	orders[0].From = s.Now.Wall
+	return orders
+}
+
+func TestAnOrderThatWasPaidUnderANewIDStaysPaidAfterASecondRestore(t *testing.T) {
+	for _, kept := range []bool{true, false} {
+		s := storyOfVersion(t, version.This.Newest)
+		s.play("advance 1m")
+		backup := s.Rows()
+		s.order("lunch", "committed")
+		first := s.listedNow("lunch")
+		s.goBack(backup)
+		s.activate(call.Recorded{Orders: first})
+		backup = s.Rows()
+		s.order("new", "committed")
+		if kept {
+			s.goBackAgain(s.Rows(), nil)
+		} else {
+			s.goBackAgain(backup, s.listedNow("new"))
+			s.order("new", "committed")
+		}
+		s.order("lunch", "lost")
+	}
+}
+
+func TestOrdersThatOneRestoreListedAreNoDuplicatesAfterTheNext(t *testing.T) {
+	for _, lunch := range []string{"not repeated", "kept", "listed again"} {
+		s := ordersWithAnEarlyID(t)
+		backup := s.Rows()
+		var listed []call.RecordedOrder
+		if lunch != "not repeated" {
+			s.order("lunch", "committed")
+		}
+		if lunch == "kept" {
+			backup = s.Rows()
+		}
+		if lunch == "listed again" {
+			listed = s.listedNow("lunch")
+		}
+		s.goBackAgain(backup, listed)
+		s.order("lunch", "committed")
+		s.order("tea", "committed")
+	}
 }
 
 // The second payment is of a history that began before the first, or else follows it lawfully.

@@ -89,7 +89,7 @@ type Restoration struct {
 	Archived uint64
 }
 
-// RestoreHistory gives w the changes that a backup's catalogue needs. It reads only the globals, the parts and the recorded answers.
+// RestoreHistory gives w the changes that a backup's catalogue needs. It reads only the globals and the parts.
 func RestoreHistory(backup rows.Disk, w rows.Writer, r Restoration) {
 	k, start := CatalogueOf(backup), domain.IDTimeAt(r.First, 0)
 	k.Gaps = k.Gaps.With(r.Gaps...).With(domain.Gap{From: k.Floor, To: start})
@@ -112,7 +112,6 @@ func RestoreHistory(backup rows.Disk, w rows.Writer, r Restoration) {
 	for ; k.Archived > r.Archived; k.Archived-- {
 		w.Delete(rows.Archivals.Key(k.Archived))
 	}
-	commit.ForgetOrders(backup, w)
 	dirty := rows.NewDirtySet(backup)
 	dirty.Version = VersionOf(backup)
 	dirty.Write(w, catalogueKey, k)

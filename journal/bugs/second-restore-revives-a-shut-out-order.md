@@ -6,8 +6,8 @@
 
 **Cause.** A listed payment may pass one that paid before the restored point, as its lawful successor. The first restore's list was still in the rows, and the second restore had moved that point past the new payment. Nor did anything check that the earlier payment's time had been over.
 
-**Fix.** A restore drops the orders that an earlier one listed. And a listed payment passes one in the point only if that order's time was over when it began. That also covers a second restore to a later time of the first cluster, which has the first id and lists the second.
+**Fix.** Each row names the restores that listed it, and two listed payments pass each other only if one list had both. And a listed payment passes one in the point only if that order's time was over when it began. That also covers a second restore to a later time of the first cluster, which has the first id and lists the second.
 
-**Test.** `TestAnEarlierRestoresOrdersDoNotOutlastTheNext` and `TestARecordedOrderPassesOneInThePointOnlyIfItsTimeWasOver`.
+**Test.** `TestAnOrderThatWasPaidUnderANewIDStaysPaidAfterASecondRestore` and `TestARecordedOrderPassesOneInThePointOnlyIfItsTimeWasOver`.
 
-**Cost.** After a second restore, what only the first one listed is judged by its ids. So is a listed payment if the id clock was ahead of the date.
+**Cost.** The activation reads a row for each listed order. If the id clock was ahead of the date, a listed payment may be judged by its id alone.

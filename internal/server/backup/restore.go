@@ -82,7 +82,7 @@ func Fill(config *clusterfile.Config, id domain.ShardID, part Part, w rows.Write
 	var contents Contents
 	live := rows.Memory{}
 	err := part.Rows(func(key, value []byte) {
-		if table := rows.Table(key[0]); table == rows.Claims || table == rows.Parts || table == rows.Recorded || table == rows.Globals {
+		if table := rows.Table(key[0]); table == rows.Claims || table == rows.Parts || table == rows.Globals {
 			live.Set(key, value)
 		}
 		contents.Note(key, value)

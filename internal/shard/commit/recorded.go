@@ -22,7 +22,7 @@ import (
 // The kinds of row in rows.Recorded.
 const (
 	endedHold uint64 = iota // a call.RecordedAbort, of a hold that was drawn on
-	paidOrder               // a call.RecordedOrder
+	paidOrder               // a ListedOrder
 	lostDraw                // a call.RecordedDraw
 	endedDraw               // an EndedDraw
 )
@@ -35,10 +35,32 @@ func (c *Coordinator) findRecorded(kind uint64, id domain.PaymentID, row codec.V
 	return c.Version >= version.Fourth && c.mayHaveBeenLost(id) && c.dirty.Get(recordedKey(kind, id), row)
 }
 
-// ForgetOrders is for a restore. An earlier one's were judged only against its own point and list.
-// Otherwise: an order is paid; a restore lists that; it is paid under a new id; a second restore keeps or lists that; the first id pays it again.
-func ForgetOrders(backup rows.Disk, w rows.Writer) {
-	backup.Scan(rows.Recorded.Key(paidOrder), func(key, _ []byte) { w.Delete(key) })
+// A ListedOrder is the row of a call.RecordedOrder. It outlasts a second restore, whose own list may be of another history.
+// Otherwise: an order is paid; a restore lists that; it is paid under a new id; a second restore lists that; both are made again.
+type ListedOrder struct {
+	from domain.WallTime
+	// lists names each restore that has listed it, by the end of its gap before the activation.
+	lists []domain.IDTime
+}
+
+func (o *ListedOrder) Fields(c *codec.Coder) {
+	codec.Int(c, &o.from)
+	codec.Uints(c, &o.lists)
+}
+
+func (o *ListedOrder) listedWith(other *ListedOrder) bool {
+	return slices.ContainsFunc(o.lists, func(list domain.IDTime) bool { return slices.Contains(other.lists, list) })
+}
+
+func (c *Coordinator) bindOrder(o call.RecordedOrder) {
+	var row ListedOrder
+	key := recordedKey(paidOrder, o.ID)
+	c.dirty.Get(key, &row)
+	row.from = o.From
+	if !slices.Contains(row.lists, c.LostBefore) {
+		row.lists = append(row.lists, c.LostBefore)
+	}
+	c.dirty.Put(key, &row)
 }
 
 // Bind takes this shard's share of some recorded answers. It may be repeated.
@@ -50,7 +72,7 @@ func (c *Coordinator) Bind(r *call.Recorded) {
 	}
 	for _, o := range r.Orders {
 		if c.Owns(o.Account) {
-			c.dirty.Put(recordedKey(paidOrder, o.ID), &o)
+			c.bindOrder(o)
 		}
 	}
 	for _, d := range r.Draws {
