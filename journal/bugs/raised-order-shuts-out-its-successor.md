@@ -6,10 +6,10 @@
 
 **Cause.** A raise takes its hold's order, but its own terms do not say so. So it was not recorded as having had the order, and the second payment was judged by its id alone.
 
-**Fix.** Each raise of a listed hold is recorded with that hold's order.
+**Fix.** A raise's line names the order that it has, and the raise is recorded with it. So is a hold from before the point that ends with money drawn. The first fix covered only a hold that was itself listed as authorised, and a tester's generated histories lost 44 successors in 188 to the rest.
 
-**What is left.** If the hold was authorised before the point, and is raised or captured in parts after it, its successor is still [judged by the ids](replayed-order-shuts-out-its-successor.md). That matters only if the successor's id was made before the order's time was over.
+**What is left.** A record from before version 4 has no total, and one that is read across a hole in the logs has no inherited order. If such a hold is from before the point, its successor is still [judged by the ids](replayed-order-shuts-out-its-successor.md).
 
-**Test.** `TestPaymentsThatHadOneOrderAtOnceAreNotBothRecorded`.
+**Test.** `TestPaymentsThatHadOneOrderAtOnceAreNotBothRecorded` and `TestAHoldFromBeforeThePointIsRecordedWithItsOrder`.
 
 **Cost.** None.

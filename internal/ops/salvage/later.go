@@ -124,11 +124,7 @@ func (l *later) apply(s *shard.Shard, e *shard.Entry, at position) {
 		done = append(done, actLine(s.Self, act))
 	}
 	for p, state := range s.Coordinator.Changes() {
-		if state == domain.Authorised {
-			done = append(done, holdLine(s.Self, s.Now.Wall, &p.Record))
-		} else {
-			done = append(done, outcomeLine(s.Self, &p.Record))
-		}
+		done = append(done, changeLine(s, p, state))
 	}
 	for nth, what := range append(done, cancelsOfAbsent(s, e)...) {
 		l.add(at, uint64(nth), what)

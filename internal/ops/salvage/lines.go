@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
 	"github.com/tollgate-clearing/tollgate/internal/server/wire"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
 )
 
@@ -31,6 +32,8 @@ type line struct {
 	Drawn       int64            `json:"drawn,omitempty,string"`
 	// Terms are as the JSON API has them. They are absent if only another shard than the coordinator knew of the payment, or its id was cancelled first.
 	Terms json.RawMessage `json:"terms,omitempty"`
+	// Order is what a raise has from its hold, if the line comes from a log.
+	Order *inheritedOrder `json:"order,omitempty"`
 	// Unconfirmed says that a later leader may have replaced its entry. Only a caller who was given that answer may repeat it.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 
@@ -40,6 +43,25 @@ type line struct {
 
 	// number is an act's place in its list.
 	number uint64
+}
+
+// An inheritedOrder is a reference that is paid once.
+type inheritedOrder struct {
+	Reference    string `json:"reference"`
+	OnceWithinMs int64  `json:"once_within_ms"`
+}
+
+// changeLine is of a payment that an entry has authorised or decided.
+func changeLine(s *shard.Shard, p *commit.Payment, state domain.State) (l line) {
+	if state == domain.Authorised {
+		l = holdLine(s.Self, s.Now.Wall, &p.Record)
+	} else {
+		l = outcomeLine(s.Self, &p.Record)
+	}
+	if once := p.InheritedOrder(); once != nil {
+		l.Order = &inheritedOrder{once.Reference, once.Within.Milliseconds()}
+	}
+	return l
 }
 
 // subject is the same wherever a payment or an act is met: in a log or in rows, on a parent or its child, on either side of a fork.

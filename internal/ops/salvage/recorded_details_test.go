@@ -5,12 +5,15 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tollgate-clearing/tollgate/internal/base/call"
 	"github.com/tollgate-clearing/tollgate/internal/base/domain"
+	"github.com/tollgate-clearing/tollgate/internal/shard"
 	"github.com/tollgate-clearing/tollgate/internal/shard/commit"
+	"github.com/tollgate-clearing/tollgate/internal/shard/shardtest"
 )
 
 func readBack(t *testing.T, listed ...line) call.Recorded {
@@ -58,5 +61,53 @@ func TestAnIDThatWasLostAfterItsCommitStaysLost(t *testing.T) {
 	}
 	if got := readBack(t, at(1, lost), at(2, committed)).Aborts; len(got) != 0 {
 		t.Errorf("lost and then committed, it binds as %+v", got)
+	}
+}
+
+func TestAHoldFromBeforeThePointIsRecordedWithItsOrder(t *testing.T) {
+	for _, story := range []string{"captured in part", "raised", "raised before the point too"} {
+		for wait, lawful := range map[time.Duration]bool{30 * time.Second: false, 2 * time.Minute: true} {
+			c, shop := shardtest.New(t, 1), domain.Terminal(1, 1)
+			c.Open(1, shardtest.Euros(1, 1000))
+			c.Open(2, shardtest.Euros(1, 0))
+			var listed []line
+			var n uint64
+			pay := func(amount int64, within time.Duration, purpose domain.Purpose) *domain.PaymentID {
+				n++
+				proposal := shardtest.Transfer(shop, n, 1, 2, amount)
+				r := proposal.Request.(*call.Pay)
+				r.Terms.CaptureWithin = within
+				r.Terms.VoteLater = within != 0
+				r.Terms.Remittance = purpose.Remittance()
+				c.Call(proposal)
+				return &r.ID
+			}
+			order := domain.Purpose{Reference: "table", OnceWithin: time.Minute}
+			hold := pay(60, time.Hour, order)
+			if story == "raised before the point too" {
+				hold = pay(70, time.Hour, domain.Purpose{DrawsOn: hold})
+			}
+			c.Applied = func(s *shard.Shard) {
+				for p, state := range s.Coordinator.Changes() {
+					listed = append(listed, changeLine(s, p, state))
+				}
+			}
+			if story == "captured in part" {
+				pay(10, 0, domain.Purpose{DrawsOn: hold})
+				c.Call(call.Call{Caller: shop, Request: &call.Cancel{ID: *hold}})
+			} else {
+				hold = pay(80, time.Hour, domain.Purpose{DrawsOn: hold})
+				c.Call(call.Call{Caller: shop, Request: &call.Vote{ID: *hold, Yes: true}})
+			}
+
+			next := &commit.Record{ID: domain.PaymentID{Time: 9, Maker: shop, Anchor: 1}, Outcome: domain.Outcome{State: domain.Committed}}
+			next.Terms = shardtest.Transfer(shop, 9, 1, 2, 5).Request.(*call.Pay).Terms
+			next.Terms.Remittance = order.Remittance()
+			next.Decided = c.Now.Wall + domain.WallTime(wait)
+			recorded := readBack(t, append(listed, outcomeLine(0, next))...).Orders
+			if slices.ContainsFunc(recorded, func(o call.RecordedOrder) bool { return o.ID == *hold }) != lawful {
+				t.Errorf("%s, and paid again after %v: it records %+v", story, wait, recorded)
+			}
+		}
 	}
 }

@@ -49,7 +49,7 @@ func (t *tenure) lastsBeyond(when time.Time) bool {
 func (o *listedOrders) note(p *listedPayment) {
 	t, known := o.tenants[p.id.Unlabelled()]
 	switch {
-	case !known && p.stands():
+	case !known && (p.stands() || p.Drawn != 0): // the second is the end of a hold from before the point
 		t = o.admit(p)
 	case t.holding && p.State != domain.Authorised.String():
 		t.holding = false
@@ -72,8 +72,12 @@ func (o *listedOrders) admit(p *listedPayment) (t tenant) {
 		first = p.terms.Remittance.Hold().Unlabelled()
 	}
 	t.tenure = o.tenants[first].tenure
-	asks := p.terms.Remittance.Once() && len(p.terms.Credits()) > 0
-	if purpose := p.terms.Remittance.Purpose(); asks && t.tenure == nil {
+	purpose := p.terms.Remittance.Purpose()
+	if p.Order != nil {
+		purpose = domain.Purpose{Reference: p.Order.Reference, OnceWithin: time.Duration(p.Order.OnceWithinMs) * time.Millisecond}
+	}
+	asks := purpose.OnceWithin != 0 && len(p.terms.Credits()) > 0
+	if asks && t.tenure == nil {
 		t.tenure = &tenure{account: p.terms.Credits()[0].Account, reference: purpose.Reference, within: purpose.OnceWithin}
 		o.tenants[first] = t
 	}

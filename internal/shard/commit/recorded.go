@@ -114,6 +114,14 @@ func (c *Coordinator) bindAbort(a call.RecordedAbort) {
 // Drawn returns the total that an aborted hold's detail has.
 func (r *Record) Drawn() int64 { return r.drawn }
 
+// InheritedOrder returns the order that a raise has from its hold, or nil. Its terms do not show that.
+func (p *Payment) InheritedOrder() *Once {
+	if p.kin == nil {
+		return nil
+	}
+	return p.kin.once
+}
+
 // neverDrew reports whether a draw that has found nothing to claim is known not to have committed in a lost time either.
 // A hold and its draws are in one log. So whatever has the hold's end, a restored point or a list, has all of them too.
 // Otherwise: a payroll is interrupted, and its reservation is voided; after a restore its unpaid lines are lost, and no run may pay them.
