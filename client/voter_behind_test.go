@@ -41,19 +41,13 @@ var gatewayWork = map[string]func(){
 	},
 	"database": func() {
 		databasePool <- struct{}{}
-		began := time.Now()
 		time.Sleep(20 * time.Millisecond)
-		queries.Add(1)
-		inQueries.Add(int64(time.Since(began)))
 		<-databasePool
 	},
 	"nothing": func() { time.Sleep(4 * time.Second) },
 }
 
 var databasePool = make(chan struct{}, 4)
-
-// These count the database's work. A busy host makes its queries longer. A client that leaves the pool idle does not.
-var queries, inQueries atomic.Int64
 
 // A speedometer measures how fast the host lets the gateway hash. On a shared host that changes from second to second:
 // the processor itself slows, and the gateway is kept waiting for it. What the client wastes counts as neither.
@@ -75,17 +69,6 @@ type reading struct {
 	inSteps time.Duration // processor time
 	// While a vote is under way the gateway wants a processor all the time, and gets one for a part of it.
 	wanted, got time.Duration
-
-	queries   int64
-	inQueries time.Duration
-}
-
-// databaseSpeedSince returns the queries that a connection would have served in a second, or 1 if there were none.
-func (r reading) databaseSpeedSince(earlier reading) float64 {
-	if r.queries == earlier.queries {
-		return 1
-	}
-	return float64(r.queries-earlier.queries) / (r.inQueries - earlier.inQueries).Seconds()
 }
 
 // speedSince returns the steps that a second would have held since an earlier reading, or 1 if there were none.
@@ -109,7 +92,7 @@ func (s *speedometer) note(votes int) reading {
 	s.at = at
 	s.used = used
 	s.working += votes
-	return reading{s.steps.Load(), time.Duration(s.inSteps.Load()), s.wanted, s.got, queries.Load(), time.Duration(inQueries.Load())}
+	return reading{s.steps.Load(), time.Duration(s.inSteps.Load()), s.wanted, s.got}
 }
 
 // time leaves out a step in which the gateway turned to other work.
@@ -145,7 +128,7 @@ func init() {
 		}}))
 	for asked := bufio.NewScanner(os.Stdin); asked.Scan(); {
 		r := hashing.note(0)
-		fmt.Printf("%d %d %d %d %d %d\n", r.steps, r.inSteps, r.wanted, r.got, r.queries, r.inQueries)
+		fmt.Printf("%d %d %d %d\n", r.steps, r.inSteps, r.wanted, r.got)
 	}
 	os.Exit(0)
 }
@@ -166,7 +149,7 @@ func (m *market) read() (r reading) {
 	m.asking.Lock()
 	defer m.asking.Unlock()
 	must(fmt.Fprintln(m.toGateway))
-	must(fmt.Fscanln(m.fromGateway, &r.steps, &r.inSteps, &r.wanted, &r.got, &r.queries, &r.inQueries))
+	must(fmt.Fscanln(m.fromGateway, &r.steps, &r.inSteps, &r.wanted, &r.got))
 	return r
 }
 
@@ -276,9 +259,7 @@ func TestAGatewayThatIsOfferedThriceItsBestKeepsNineTenthsOfItAndRecovers(t *tes
 			m.group.Go(func() { m.offer(1, steady(best/10), storm, &modest) })
 			m.offer(0, thrice, storm, &flood)
 			kept := float64(flood.committed.Load()+modest.committed.Load()) / storm.Seconds() / best
-			afterStorm := m.read()
-			host := afterStorm.speedSince(beforeStorm) / speedAtBest
-			host *= afterStorm.databaseSpeedSince(beforeStorm) / beforeStorm.databaseSpeedSince(reading{})
+			host := m.read().speedSince(beforeStorm) / speedAtBest
 			kept /= host
 			m.offer(0, half, 5*time.Second, &meanwhile)
 			m.offer(0, half, 2*time.Second, &after)

@@ -39,7 +39,6 @@ const (
 	overload    = "internal/lab/overload"
 	drills      = "internal/lab/drill"
 	greedy      = "internal/lab/drill/greedy"
-	flood       = "internal/lab/drill/flood_test.go" // a drill at full size, whose attackers share its cores
 	nodeOutput  = "sdk/node/dist"
 	longestPart = 4 * time.Minute
 )
@@ -327,9 +326,6 @@ func (p *planner) taggedFile(step, tag string, f *file) {
 	switch step {
 	case "heavy":
 		j.last = true
-		if f.path == flood {
-			j.cores = greedyCores
-		}
 	case "known_issues":
 		j.kind = known
 		s.knownIssue = f.knownIssue
