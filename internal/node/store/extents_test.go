@@ -140,6 +140,9 @@ func flush(s *store.Store) {
 		s.State.Flush()
 		runtime.Gosched()
 	}
+	for s.State.Flushing() { // the last call may have found its flush just ended, and begun another
+		runtime.Gosched()
+	}
 }
 
 // Wherever rows are kept, they must be what a plain map would be, in old views too, and in a replica that copies them.
