@@ -339,3 +339,52 @@ slow-door-reconnect-storm.
 Of 1,051 fresh seeds at that commit, none failed: 234 ordinary, 623 that forget
 and 194 that split. Of 1,967 at b691ce73, one failed, which is the known issue
 snapshot-outlasts-a-deadline.
+
+## The refusal of 0403a984
+
+CI refused that tree for one job of 253. It was a fault of the system: [a server crashed as a replica moved](bugs/move-crashes-the-count-of-holders.md). [A build with random pauses](rare-interleavings.md) then found a data race.
+
+### Tests that had never been shaken
+
+They ran on eight cores, about four at once under the detector and six without it. Most ran once, and those of moves, repair and growth up to three times. The median run's mean sync was about 2 ms.
+
+| Withheld | Tests | Passed | The failures |
+|---|---|---|---|
+| 25% | Under the detector: the newest of `cmd/tollgate` and `ops/salvage`, and `ops/provision` | 58 of 58 | |
+| 40% | Under the detector: the rest of `cmd/tollgate`, but for `TestCommands` | 134 of 135 | The test: [it inherited an ignored SIGINT](bugs/tests-that-depend-on-their-start.md) |
+| 40% | Under the detector: the rest of `ops/salvage`; `internal/server`, `client` and 29 other packages | 221 of 221 | |
+| 40% | Under the detector: `lab/released` | 9 of 10 | No verdict: our own limit of 7 minutes stopped `TestFoldersAreUpgraded` |
+| 40% | 36 new tests, 13 drills, and the ten scripts of fixed bugs | 64 of 64 | |
+| 40% twice over, by mistake | Tests of `cmd/tollgate` | 30 of 30 | |
+| 40%, and single servers stopped | Most other new and changed tests, with and without the detector, and six drills under it | 202 of 202 | |
+
+**Not shaken:** the other drills under the detector, `storm`, `hostile`, and the tests of integration and the browser.
+
+### The failures that had not been traced
+
+40% was withheld, unless a row says otherwise.
+
+| Test | Passed | Cause |
+|---|---|---|
+| The flood of health watches | 3 of 3. Its drill, with 55% withheld, 5 of 7 | The system: [one mark shut a gateway's window](bugs/one-mark-shuts-a-light-gateways-window.md). Then 5 of 5, and its drill 3 of 4: that failure came in syncs of 87 to 228 ms |
+| The gateway's storm, case `processor` | 26 of 26 | **The 118 late refusals are still not traced.** A model had none in 1,500 seeds |
+| Its case `database` | 4 of 4. With 25% withheld only from the storm's start, 0 of 1 | It compares the rates of two moments. **That is not mended:** by its yardstick, two of five later runs kept just under the 0.9 |
+| `TestDemo` under the detector; the example banks | 5 of 5 each | Not reproduced in a lane of their own. By their logs, the earlier failures were starvation |
+| The look at the leader in `operating.txt` | 120 of 120 | |
+| `TestWithoutAMajorityEveryRequestIsAnswered` | 11 of 11 | |
+| `TestASuspendedShardKeepsItsDeadlines` | 4 of 5 | Four copies on two cores each built the whole program, and one ran out of its 10 minutes |
+| The 29 other heavy files | 5 of 5 each | |
+
+Three tests that took a step for granted were changed, and passed 5 of 5: that of a closing client, and two of `ops/salvage`. So were [three bubbles](bugs/bubbles-with-several-processors.md).
+A model that wrote none of those read every changed test. It found two changes less strict, and both were undone.
+
+| Change | Why it is less strict |
+|---|---|
+| Eight cores for the flood, in place of four | It hides faults that need a shortage of processors, such as the one that it had just found |
+| Scaling the `database` yardstick by how long the gateway's sleeps took | A client that spins lengthens those too: one that kept 0.70 to 0.89 passed with 0.99. The sleeps would have to be timed in a process of their own |
+
+**By reading,** these take a step for granted, and were not seen to fail. `TestOperatorsCommandsWorkWhereServersHaveSeveralReplicasOrNone` counts leaders in one look. java-bank-hangs-on-half-an-answer sleeps for its proxy. `TestASecondRestoreLetsNoPaymentCommitThatTheFirstLostForGood` pays only once.
+
+### Two cores again
+
+At `e5328fff`, on a fresh clone with only Go and a disk in memory, the README's test command took 38 minutes. One test failed: [that of a failed sync](bugs/test-of-rows-injects-no-fault.md). Every other passed. **So the whole command has still not passed in one run.**

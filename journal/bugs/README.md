@@ -153,6 +153,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [read-only-mirror-hides-the-first-place](read-only-mirror-hides-the-first-place.md) | fixed | `TestATakeoverFromAMirrorThatIsOnlyReadKeepsOrNamesWhatTheFirstPlaceHas` |
 | [recover-marks-without-looking-again](recover-marks-without-looking-again.md) | fixed | `TestWhatTheOldServersShipDuringARestoreIsKept` |
 | [recover-takes-expired-servers-for-stopped](recover-takes-expired-servers-for-stopped.md) | fixed | `TestRecoverTakesNoServerThatTakesConnectionsForStopped` |
+| [refused-doors-hide-slow-uploads](refused-doors-hide-slow-uploads.md) | fixed | `TestARefusedConnectionIsProofOnlyOnThisMachine` |
 | [regrown-grandchild-is-a-copy-of-its-forebear](regrown-grandchild-is-a-copy-of-its-forebear.md) | fixed | `TestARestoredClusterThatHasGrownIsSentToRecover` |
 | [rejoined-old-disk-escapes-the-doubt](rejoined-old-disk-escapes-the-doubt.md) | fixed | `TestNoMixOfVotersWithinTheBudgetForgetsAConfirmedEntry` |
 | [remounted-volume-hides-confirmed-payments](remounted-volume-hides-confirmed-payments.md) | fixed | `TestAServerLeavesFilesThatOthersHaveReplaced` |
@@ -183,6 +184,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [same-point-says-nothing-is-lost](same-point-says-nothing-is-lost.md) | fixed | `TestServersThatGoBackToTheirRestoredPointAreSentToRecover` |
 | [second-recovery-says-nothing-is-lost](second-recovery-says-nothing-is-lost.md) | fixed | `TestEachRecoveryJudgesItsOwnPoint` |
 | [second-restore-misses-its-leap](second-restore-misses-its-leap.md) | fixed | `TestASecondRestoreThatMissesADiskWithNoEntriesKeepsItsPayments` |
+| [second-restore-shuts-out-a-listed-order](second-restore-shuts-out-a-listed-order.md) | fixed | `TestOrdersThatOneRestoreListedAreNoDuplicatesAfterTheNext` |
+| [second-restore-voids-an-open-hold](second-restore-voids-an-open-hold.md) | fixed | `TestOnlyWhatTheLastClusterToKnowHadGivenUpIsListedAsLost` |
 | [shard-serves-on-below-its-floors](shard-serves-on-below-its-floors.md) | fixed | `TestAShardStopsOnceItsWitnessesShowALoss` |
 | [short-outage-hides-the-first-place](short-outage-hides-the-first-place.md) | fixed | `TestNoFailedRequestToTheFirstPlaceChangesATakeover` |
 | [slow-bucket-hides-running-servers](slow-bucket-hides-running-servers.md) | fixed | `TestNoFailedRequestHidesRunningServers` |
@@ -261,6 +264,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [ditto-marks-between-tabs-pay-a-stranger](ditto-marks-between-tabs-pay-a-stranger.md) | fixed | `TestNoRowIsLeftOutInSilence` |
 | [door-that-missed-a-grow-hides-postings](door-that-missed-a-grow-hides-postings.md) | fixed | `TestADoorThatMissedAGrowthRefusesUntilItHasTheFile` |
 | [doubled-slash-hides-the-backups](doubled-slash-hides-the-backups.md) | fixed | `TestADoubledSlashInAPrefixMeansOne` |
+| [drawn-hold-stays-lost-though-listed](drawn-hold-stays-lost-though-listed.md) | open | [its script](../../internal/lab/bugs/testdata/drawn-hold-stays-lost-though-listed/run) |
 | [earlier-release-backup-whole-but-unreadable](earlier-release-backup-whole-but-unreadable.md) | fixed | `TestABackupFromBeforeTheRowsChangedIsRefused` |
 | [empty-flag-taken-for-default](empty-flag-taken-for-default.md) | fixed | `TestAnEmptyFlagIsNotTakenForItsDefault` |
 | [end-lease-succeeds-with-a-wrong-token](end-lease-succeeds-with-a-wrong-token.md) | fixed | see the entry |
@@ -423,7 +427,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [second-raise-dodges-a-new-fee](second-raise-dodges-a-new-fee.md) | fixed | `TestASecondRaiseOwesAFeeThatNoCaptureHasPaid` |
 | [second-restore-brings-a-mistake-back](second-restore-brings-a-mistake-back.md) | fixed | `TestASecondRestoreDoesNotBringBackWhatTheFirstUndid` |
 | [second-restore-revives-a-lost-payment](second-restore-revives-a-lost-payment.md) | fixed | `TestAnIDThatWasLostAfterItsCommitStaysLost` |
-| [second-restore-revives-a-shut-out-order](second-restore-revives-a-shut-out-order.md) | fixed | `TestAnEarlierRestoresOrdersDoNotOutlastTheNext` |
+| [second-restore-revives-a-shut-out-order](second-restore-revives-a-shut-out-order.md) | fixed | `TestAnOrderThatWasPaidUnderANewIDStaysPaidAfterASecondRestore` |
 | [servers-role-told-to-vouch-again](servers-role-told-to-vouch-again.md) | fixed | TestARoleThatCannotRepeatRevocationsIsToldWhoCan (removed with `--accept-loss`) |
 | [settings-changed-after-the-call-are-sent](settings-changed-after-the-call-are-sent.md) | fixed | see the entry |
 | [settled-twice-after-restore](settled-twice-after-restore.md) | fixed | `TestNoPeriodClosesUntilEveryShardHasLeftTheGap` |
@@ -439,6 +443,8 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [stream-ends-at-a-partial-successor](stream-ends-at-a-partial-successor.md) | fixed | `TestASuccessorThatHasBackedUpOnlySomeShardsIsNotTakenForThePresent` |
 | [stream-of-a-replaced-cluster-says-nothing](stream-of-a-replaced-cluster-says-nothing.md) | fixed | `TestTheEndOfAReplacedClustersLogsIsNotTakenForThePresent` |
 | [stream-takes-a-changed-cursor](stream-takes-a-changed-cursor.md) | fixed | `TestACursorOfProgressThatNamesAnotherTimeIsRefused` |
+| [third-restore-revives-a-lost-payment](third-restore-revives-a-lost-payment.md) | fixed | `TestOnlyWhatTheLastClusterToKnowHadGivenUpIsListedAsLost` |
+| [told-sale-is-not-refundable](told-sale-is-not-refundable.md) | fixed, and never released | `TestABlindLookUpWaitsOnlyForTheShardOfItsOwnAccount` |
 | [totals-paid-after-a-failed-reservation](totals-paid-after-a-failed-reservation.md) | fixed | `TestARowOfTotalsIsRefusedIfNoEarlierRunGotItsReservation` |
 | [two-banks-pay-a-stranger](two-banks-pay-a-stranger.md) | fixed | `TestABanksGatewaySignsOnlyWhatTheBankApprovedWhicheverDoorIsKilled` |
 | [two-delegates-are-read-as-one](two-delegates-are-read-as-one.md) | fixed | `TestSeveralMembersInOneCellAreNotReadAsAnother` |
@@ -508,7 +514,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [reader-stops-payments](reader-stops-payments.md) | fixed | `TestOperatorsLeaveRoomForMembersAndEachOther` |
 | [receipts-signed-first-come](receipts-signed-first-come.md) | fixed | `TestMembersTakeTurnsAtSigning` |
 | [recover-ignores-a-second-revoked-list](recover-ignores-a-second-revoked-list.md) | fixed | `TestRecoverTakesAListOfTheRevokedAfterTheTerminalsAreIn` |
-| [refund-tells-a-stranger-of-a-sale](refund-tells-a-stranger-of-a-sale.md) | fixed | `TestABlindLookUpDoesNotWaitForASale` |
+| [refund-tells-a-stranger-of-a-sale](refund-tells-a-stranger-of-a-sale.md) | fixed | `TestABlindLookUpWaitsOnlyForTheShardOfItsOwnAccount` |
 | [refusals-quote-overlong-text](refusals-quote-overlong-text.md) | fixed | `TestARefusalQuotesOnlyTheEndsOfOverlongText` |
 | [renewal-admits-the-kept-out](renewal-admits-the-kept-out.md) | fixed | `TestARenewalDoesNotLetInThoseWhoAreKeptOut` |
 | [replaced-server-unrevocable](replaced-server-unrevocable.md) | fixed | `TestAReplacedClustersServerCanBeRevoked` |
@@ -537,6 +543,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [stranger-learns-an-id-exists](stranger-learns-an-id-exists.md) | fixed | `TestAStrangerIsToldTheSameOfACommittedPaymentAsOfAnAbsentOne` |
 | [suspended-member-kills-lost-ids](suspended-member-kills-lost-ids.md) | fixed | `TestASuspendedMembersTerminalsCannotKillItsLostPayments` |
 | [suspended-till-kills-ids](suspended-till-kills-ids.md) | fixed | `TestASuspendedTillCannotKillIDsThatAreYetToArrive` |
+| [suspended-till-loses-its-bounds](suspended-till-loses-its-bounds.md) | fixed, and never released | `TestASuspensionKeepsTheBoundsThatItLeavesOut` |
 | [thief-relabels-a-ticket](thief-relabels-a-ticket.md) | fixed | `TestAThiefCannotKeepASessionByRelabellingItsTicket` |
 | [unread-grpc-answers](unread-grpc-answers.md) | fixed | `TestAnUnreadAnswerKeepsItsPlaceAndItsBytes` |
 | [verify-calls-a-half-plain-place-encrypted](verify-calls-a-half-plain-place-encrypted.md) | fixed | `TestACheckCallsOnlyThatEncryptedWhichIs` |
@@ -847,6 +854,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [pushes-keep-a-ceiling](pushes-keep-a-ceiling.md) | fixed | `TestACeilingGoesThoughOnlyPushesAndPendingAreHeard` |
 | [quiet-shard-floor](quiet-shard-floor.md) | fixed | `TestTheFloorOfAQuietShardRises` |
 | [raise-forgets-a-paid-fee](raise-forgets-a-paid-fee.md) | fixed | `TestAPaidFeeIsRememberedHoweverManyAccountsArePaid` |
+| [raise-pending-at-finish-forgets-its-fee](raise-pending-at-finish-forgets-its-fee.md) | fixed, and never released | `TestARaiseThatIsPendingAtTheUpgradeKeepsThePaidFee` |
 | [reads-stop-when-disks-stall](reads-stop-when-disks-stall.md) | fixed | `TestReadsAreAnsweredHoweverLongTheLogStalls` |
 | [reads-wait-for-slow-witnesses](reads-wait-for-slow-witnesses.md) | open | [its script](../../internal/lab/bugs/testdata/reads-wait-for-slow-witnesses/run) |
 | [rebuilt-leader-leaves-a-hole](rebuilt-leader-leaves-a-hole.md) | fixed | `TestAShortOutageOfThePlaceLeavesNoHoleThoughAReplicaIsRebuilt` |
@@ -912,6 +920,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [suspended-shard-stretches-deadlines](suspended-shard-stretches-deadlines.md) | partly fixed; the rest is [one-clock-behind-moves-deadlines](one-clock-behind-moves-deadlines.md) | `TestASuspensionCountsTowardsDeadlines` |
 | [takeover-refused-for-leader-sites](takeover-refused-for-leader-sites.md) | fixed | `TestAnInterruptedRecoveryGoesOnAndNoFlagIsDropped` |
 | [terminal-with-a-wrong-date-cannot-connect](terminal-with-a-wrong-date-cannot-connect.md) | a limit | `TestAServerIsTrustedFromAYearBeforeItsCertificateUntilItsEnd` |
+| [test-of-rows-injects-no-fault](test-of-rows-injects-no-fault.md) | fixed | `TestRowsWhoseSyncFailedAreNeverBelieved` |
 | [tests-that-depend-on-their-start](tests-that-depend-on-their-start.md) | fixed | see the entry |
 | [tests-that-race-at-the-clients](tests-that-race-at-the-clients.md) | fixed | See the entry |
 | [tests-that-race-at-the-server](tests-that-race-at-the-server.md) | fixed | `TestAFailedSyncIsNotBelievedAfterARestart` |
@@ -995,17 +1004,23 @@ The second search, of `62de3b6`, left 47 more. [One table](known.md) settles tho
 
 Each has its own test. Nobody else has tried to break it on real processes.
 
-- **Leaders:** paused-voter-commits-nothing-in-a-storm, repeated-acquire-is-told-a-place-and-dropped.
-- **Moves:** move-takes-a-late-answer-for-an-outage, move-before-an-election-moves-nothing, read-only-bundle-revives-a-moved-seat, repair-bounces-a-slow-replica.
-- **Restores:** timed-out-hold-returns-after-a-restore, listed-capture-takes-the-voided-rest, order-of-two-lives-is-paid-twice, read-only-mirror-hides-the-first-place, root-that-writes-first-keeps-the-place, damaged-mark-counts-as-absent.
-- **Backups and the stream:** returning-server-ships-in-the-clear, other-endpoint-passes-for-one-place, backups-by-hand-stall-the-stream, stream-calls-a-lost-commit-aborted.
-- **Payrolls:** payroll-pays-u-s-dollars-as-canadian, payroll-cuts-an-amount-before-other-words, payroll-in-cents-is-paid-in-euros.
-- **Only read by a tester:** slow-bucket-hides-running-servers, proxys-page-passes-for-an-empty-listing, unreadable-disk-is-left-out-of-a-recovery, bucket-error-page-makes-servers-seem-down, slow-answer-fails-every-upload, edited-data-marks-a-live-folder, verify-passes-an-older-damaged-backup, verify-calls-a-half-plain-place-encrypted, changes-refuses-a-new-clusters-place, failed-write-back-is-forgotten, begun-payroll-is-refused-after-the-upgrade.
+- **The node:** move-crashes-the-count-of-holders, unlisted-door-is-believed, audit-races-a-closing-replica, thinking-voter-is-refused-after-aborts, one-mark-shuts-a-light-gateways-window.
+- **Refunds, raises and tills:** told-sale-is-not-refundable, suspended-till-loses-its-bounds, raise-pending-at-finish-forgets-its-fee.
+- **Restores:** second-restore-voids-an-open-hold, third-restore-revives-a-lost-payment, second-restore-shuts-out-a-listed-order, refused-doors-hide-slow-uploads, short-outage-hides-the-first-place, activate-advises-a-choice-in-one-backup, and the second parts of raised-order-shuts-out-its-successor and verify-overlooks-a-missing-log.
+- **Backups:** operator-that-writes-first-keeps-the-place, new-keys-ask-for-a-restart.
+- **Payrolls:** payroll-cuts-an-amount-before-a-dash, payroll-pays-one-foreign-line, payroll-refuses-ordinary-names-and-dates.
 
 ## Leads that nobody has followed
 
 Testers and developers suspected these, mostly from reading, and had no time to try them.
 
+- A voided payroll of 9,000 lines, run again, paid none of the 6,800 that were left in 190 s. That was seen, and may be the budget of aborts. A heading `Reference` with a no-break space in Latin-1 stopped a begun payroll from going on, once.
+- `neverDrew` may call a listed draw `not_held` if a second restore keeps its hold's end from the other history. Repeating a half-finished activation may reset a kept hold's count of draws.
+- A recorded raise is spared version 4's rules even if that version confirmed it. So after a restore, a confined till might send another terminal's raise, and void it.
+- A reservation's draw whose vote has its proposal's time would show its voter as not asked.
+- A replica follows its seats before it takes its inbox, so a stall between the two might count a late answer from an old witness.
+- A `machine remove` that began while the servers were down waited for a copied file. `grow` prints its first split before it refuses an unfinished upgrade. Deleting a log that a reader of the stream had passed stops that reader, with no `gap`. A new leader forgets a failed expiry until the next backup.
+- `backup verify` named five of six logs that a tester had deleted. With one replica and syncs of 1.5 s, an `Acquire` was not confirmed in 30 s.
 - A server that missed a new `backups.address` needs a second restart.
 - Moving a whole site that `leader_sites` names keeps its last server out until `publish`.
 - An operator's act is synced on the replica's goroutine, so a slow disk may cost the leader an election. A gRPC batch that is full of details may pass 4 MiB.

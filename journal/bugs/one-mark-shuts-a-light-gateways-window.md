@@ -8,7 +8,7 @@ In the second run most calls took 0.2 to 0.5 s, and one gateway had only one to 
 **Cause.** A leader marks a call that has waited 100 ms, unless its member has under half the average queued. After a stall under a light load that spares few. A mark takes all the room that is not in use, so one took a window from 1,024 to 1.
 It then grew by a quarter of a call for each answer, and each further mark took half a call. A payment keeps its place while its voters think, and such a window carried less than a gateway's few payments a second. Holding those back spared the leader nothing.
 
-We first took the failures for the price of saturated cores, and meant only to give the test more of them. The second run had six.
+We first took the failures for the price of saturated cores, and meant only to give the test more of them. The second run had six. The test keeps its four.
 
 **Fix.** Marks leave a 2,048th of a window's limit, as a door that is far behind does. That is 16 calls for a gateway. A leader's refusals still take it down to 1.
 

@@ -129,6 +129,7 @@ var breaks = map[string]string{
 	"dead-waiter-keeps-a-lock-for-an-outage":        "P13 P16 P92 P96 P117",
 	"disks-alone-cannot-be-salvaged":                "P474 P476",
 	"door-that-missed-a-migration-never-joins":      "P22",
+	"drawn-hold-stays-lost-though-listed":           "P891",
 	"ending-a-reservation-stalls-its-shard":         "P105 P117 P16",
 	"failed-write-stops-a-replica-for-good":         "P414 P22",
 	"feed-crawls-from-a-distant-archive":            "P47 P55",
