@@ -131,9 +131,8 @@ the same member that is not confined. A confined terminal cannot change delegate
   tollgate confinement set 12.4 --account 7 --limit 50.00 --currency EUR --as 12.1`,
 		Args: cobra.ExactArgs(1),
 	}, func(r *run) (err error) {
-		given := r.cmd.Flags().Changed
-		if given("account") && len(accounts) == 0 || given("limit") && limit == "" || given("daily-limit") && daily == "" {
-			return errors.New("an empty --account, --limit or --daily-limit would restrict nothing: give it a value, or give --receive-only to allow no debit")
+		if err := refuseEmptyBounds(r.cmd); err != nil {
+			return err
 		}
 		if (limit != "" || daily != "") != (to.Currency != "") {
 			return errors.New("--currency goes with --limit or --daily-limit: give both")
@@ -165,6 +164,17 @@ the same member that is not confined. A confined terminal cannot change delegate
 	f.StringVar(&to.Currency, "currency", "", "of the limit; it may sign for no other")
 	f.BoolVar(&to.Suspended, "suspend", false, "it may only read, and end what it has begun")
 	return cmd
+}
+
+// refuseEmptyBounds refuses a flag of "confinement set" that is given with no value, which would lift what it was meant to set.
+func refuseEmptyBounds(cmd *cobra.Command) error {
+	f := cmd.Flags()
+	accounts, _ := f.GetStringSlice("account") // it fails only for a flag that does not exist
+	empty := func(name string) bool { return f.Changed(name) && f.Lookup(name).Value.String() == "" }
+	if f.Changed("account") && len(accounts) == 0 || empty("limit") || empty("daily-limit") {
+		return errors.New("an empty --account, --limit or --daily-limit would restrict nothing: give it a value, or give --receive-only to allow no debit")
+	}
+	return nil
 }
 
 func (r *run) confine(to client.Restrictions) error {
