@@ -17,4 +17,4 @@ Node's `confine` and `confinement set` can tell an empty value from one that is 
 
 **Cost.** It changes the API. A program that lifts one of these must say so, and an earlier release's client cannot. CHANGELOG.md has the step.
 
-**Test.** `TestAConfinementThatKeepsItsBoundsDropsNone`, `TestAConfinementKeepsItsBoundsUnlessItLiftsThemOrOnlyReceives` and `TestOnlyARequestThatSaysSoLiftsALimitOrAListOfInviters`.
+**Test.** `TestAConfinementThatKeepsItsBoundsDropsNone`, `TestAConfinementKeepsItsBoundsUnlessItLiftsThemOrOnlyReceives`, `TestOnlyARequestThatSaysSoLiftsALimitOrAListOfInviters`, `TestOnlyLoosenAsksToLiftAConfinement` and `TestConfinementSetRefusesAnEmptyAccountOrLimit`.
