@@ -388,3 +388,10 @@ A model that wrote none of those read every changed test. It found two changes l
 ### Two cores again
 
 At `e5328fff`, on a fresh clone with only Go and a disk in memory, the README's test command took 38 minutes. One test failed: [that of a failed sync](bugs/test-of-rows-injects-no-fault.md). Every other passed. **So the whole command has still not passed in one run.**
+
+That failure came once in about 80 runs of a test with no real process. So the quick tests of 68 packages, all but those of the simulator and the pure state machines, then ran 20 to 600 times each, with two and with five processors. All of those 112,732 runs passed. Tests that are newer than `d3fc811b` were not among them.
+
+### The run at 47e8937e
+
+On a fresh clone and 26 cores, all 187 jobs that can fail passed at the first try, in 2,489 s. The expected failures that follow were stopped. The two changes that were then undone were still in it.
+Two changed tests of `lock`, one of `lab/attack`, and the newest ones of the client, the door and provisioning, passed 5 of 5 with 40% withheld.
