@@ -51,6 +51,15 @@ The fixes since `3733f8fe` cost nothing that the peak shows. It ran for 20 s in 
 | `3733f8fe` | 49; 40; 38 | 121; 77; 82 | 409; 428; 428 |
 | `b691ce73`, with all but the last few | 42; 40; 36 | 74; 70; 66 | 426; 431; 422 |
 
+The fixes since `0403a984` were timed in the same way, but on a busy host. No clean payment failed. The waits vary too much to show any cost, and the worst run, which is not traced, is the newer code's.
+
+| Three runs each | p50, ms | p99 in the worst 10 s, ms | Servers' µs for a commit | Core-seconds waited for the host, with the storm below |
+|---|---|---|---|---|
+| `0403a984` | 112; 47; 67 | 282; 87; 192 | 354; 422; 361 | 136; 15; 1,902 |
+| `47e8937e`, with all but the last few | 52; 56; 73 | 117; 106; 1,419 | 416; 403; 387 | 16; 481; 127 |
+
+`drill storm --full` followed each, to show what [a wider least window](one-mark-shuts-a-light-gateways-window.md) costs. Our limit of 400 s stopped five runs while they checked their histories, and the sixth was invalid. So that is not measured.
+
 **Availability.**
 
 - A restored cluster serves almost nothing [until it is activated](committed-then-expired.md), keeps earlier terminals out [until the revocations are repeated](revoked-keys-return-after-restore.md), and [grants no lease](lease-granted-twice-across-a-restore.md) for `max_lease` after that.
