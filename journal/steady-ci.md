@@ -395,3 +395,10 @@ That failure came once in about 80 runs of a test with no real process. So the q
 
 On a fresh clone and 26 cores, all 187 jobs that can fail passed at the first try, in 2,489 s. The expected failures that follow were stopped. The two changes that were then undone were still in it.
 Two changed tests of `lock`, one of `lab/attack`, and the newest ones of the client, the door and provisioning, passed 5 of 5 with 40% withheld.
+
+### The run at a59b0389
+
+`CI=true bash .ci/run` on a fresh clone, on 32 idle cores with a cold build cache, passed all 244 jobs at the first try, in 2,302 s.
+Of 57 expected failures, six passed: snapshot-outlasts-a-deadline, burst-makes-answers-late, fenced-batch-loses-its-own-lease, plain-calls-lose-their-wait-for-credit, slow-disks-shut-a-readers-window and slow-door-reconnect-storm.
+
+Of 3,018 fresh seeds at that commit, two failed: 626 were ordinary, 2,030 forget and 362 split. One was [a fault of the simulator's check](bugs/simulator-overlooks-recorded-rows.md), and one is [an open bug](bugs/resumed-leader-outlasts-a-deadline.md).

@@ -664,6 +664,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [restore-during-a-rotation-shuts-terminals-out](restore-during-a-rotation-shuts-terminals-out.md) | fixed | `TestServersKeepToTheOldAuthorityUntilTheyAreRenewed` |
 | [restored-door-hides-from-its-operators](restored-door-hides-from-its-operators.md) | fixed | `TestAnEarlierOperatorCanHelpARestoredServerThatWaits` |
 | [resumed-leader-and-blank-witness-stop-a-shard](resumed-leader-and-blank-witness-stop-a-shard.md) | partly fixed | `TestAShardGoesOnAfterAResumedLeaderAndAWitnessesLostDisk` |
+| [resumed-leader-outlasts-a-deadline](resumed-leader-outlasts-a-deadline.md) | open | `TestAShardWhoseLeaderWasResumedDecidesInTime` |
 | [right-disk-comes-too-late](right-disk-comes-too-late.md) | fixed | `TestARestoreThatMissesOneDiskWaitsForIt` |
 | [search-for-a-shard-gives-up-early](search-for-a-shard-gives-up-early.md) | fixed | `TestInRandomCutsTillsPayAndIdleVotersVoteWithinTenSeconds` |
 | [search-walks-a-dead-shard](search-walks-a-dead-shard.md) | fixed | See the entry |
@@ -903,6 +904,7 @@ The public API only gained fields, of which [a payment's digest](pending-call-to
 | [side-streams-meet-at-one-server](side-streams-meet-at-one-server.md) | refuted | `TestConnectionsAndStreamsAreBounded` |
 | [simulator-cuts-a-missing-leader](simulator-cuts-a-missing-leader.md) | fixed | See the entry |
 | [simulator-hides-a-wait-for-the-manifest](simulator-hides-a-wait-for-the-manifest.md) | fixed | See the entry |
+| [simulator-overlooks-recorded-rows](simulator-overlooks-recorded-rows.md) | fixed | `TestAReplicasRecordedAnswersAreComparedWithTheLogs` |
 | [slip-lifts-a-required-fee](slip-lifts-a-required-fee.md) | fixed | see the entry |
 | [slow-disks-shut-a-readers-window](slow-disks-shut-a-readers-window.md) | open | [its script](../../internal/lab/bugs/testdata/slow-disks-shut-a-readers-window/run) |
 | [slow-door-reconnect-storm](slow-door-reconnect-storm.md) | partly fixed | `TestABurstAtSlowDoorsFailsNoPaymentAndCausesNoHandshake` |

@@ -9,4 +9,4 @@ By reading, a replica asks the donor that last served it, and turns to another o
 
 **A fix to try.** Pass over a donor whose server is not heard.
 
-**Test.** `TestAMajorityWhoseFollowerNeedsASnapshotDecidesInTime` is expected to fail. It is that seed, so it needs a story before the node changes.
+**Test.** `TestAMajorityWhoseFollowerNeedsASnapshotDecidesInTime` is expected to fail. It is that seed, and since `a59b0389` that seed passes, though nothing was mended. So it needs a story.

@@ -167,6 +167,7 @@ var breaks = map[string]string{
 	"slow-door-reconnect-storm":                     "P105",
 	"slow-voter-holds-up-a-whole-batch":             "P361 P117",
 	"snapshot-outlasts-a-deadline":                  "P7",
+	"resumed-leader-outlasts-a-deadline":            "P7",
 	"snapshot-overwrites-a-true-disk":               "P4 P20",
 	"voter-that-slows-is-refused":                   "P133",
 	"vouch-is-believed":                             "P4 P20",
